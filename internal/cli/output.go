@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// Output is where a command speaks. It is safe for concurrent use.
+type Output struct {
+	JSON bool // the user asked for --json
+
+	mu             sync.Mutex
+	stdout, stderr io.Writer
+	printedResult  bool
+}
+
+// Say prints a line of a command's story on standard output.
+func (o *Output) Say(format string, args ...any) { o.line(o.stdout, format, args...) }
+
+// Progress prints a line about a wait on standard error.
+func (o *Output) Progress(format string, args ...any) { o.line(o.stderr, format, args...) }
+
+func (o *Output) line(w io.Writer, format string, args ...any) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	fmt.Fprintf(w, format+"\n", args...)
+}
+
+// Result prints a command's result: value with --json, and otherwise the text.
+func (o *Output) Result(value any, format string, args ...any) error {
+	o.printedResult = true
+	if !o.JSON {
+		o.Say(format, args...)
+		return nil
+	}
+	if message, ok := value.(proto.Message); ok {
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+		if err != nil {
+			return err
+		}
+		value = json.RawMessage(encoded)
+	}
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		o.Say("%s", encoded)
+	}
+	return err
+}
+
+// Log returns a structured logger on standard error, in JSON with --json.
+func (o *Output) Log() *slog.Logger {
+	if o.JSON {
+		return slog.New(slog.NewJSONHandler(o.stderr, nil))
+	}
+	return slog.New(slog.NewTextHandler(o.stderr, nil))
+}
+
+func (o *Output) fail(err error, code int) {
+	o.Progress("quayside: %v", err)
+	if o.JSON && !o.printedResult {
+		_ = o.Result(map[string]any{"error": err.Error(), "exit_code": code}, "") // strings and numbers always encode
+	}
+}

@@ -1,0 +1,35 @@
+package serve
+
+import (
+	"net"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const dialTimeout = 2 * time.Second
+
+// NewClient returns an HTTP/2 client for nodes' client ports, with its own
+// connections. It pings a silent node, so a call to a frozen one ends. Over TLS
+// it trusts the system's roots, which SSL_CERT_FILE can replace.
+func NewClient() *http.Client {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Client{Transport: &http.Transport{
+		Protocols:           &protocols,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSHandshakeTimeout: dialTimeout,
+		IdleConnTimeout:     idleTimeout / 2,
+		DisableCompression:  true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReadFrameSize: 1 << 20},
+	}}
+}
+
+// URL turns a node's address, "host:port" or a URL, into a base URL.
+func URL(address string) string {
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	return strings.TrimRight(address, "/")
+}
