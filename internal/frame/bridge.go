@@ -1,0 +1,74 @@
+package frame
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// NewAccount, as the account of a deposit, opens an account for the deposit's key.
+const NewAccount uint64 = math.MaxUint64
+
+// DepositSize is the length of a deposit frame:
+// u64 account ‖ key ‖ refund address ‖ u8 asset ‖ u64 amount.
+const DepositSize = 8 + 32 + 32 + 1 + 8
+
+// DepositItem is the content of a deposit frame.
+type DepositItem struct {
+	Account   uint64   // an account number, or NewAccount
+	PublicKey [32]byte // the new account's first key; unused otherwise
+	Refund    [32]byte // the ledger address that is paid back if it cannot be credited
+	Asset     uint8
+	Amount    uint64
+}
+
+// Append appends the deposit's frame to dst.
+func (d *DepositItem) Append(dst []byte) []byte {
+	dst = binary.LittleEndian.AppendUint64(dst, d.Account)
+	dst = append(append(dst, d.PublicKey[:]...), d.Refund[:]...)
+	return binary.LittleEndian.AppendUint64(append(dst, d.Asset), d.Amount)
+}
+
+// Decode reads a deposit frame, and reports whether data is one.
+func (d *DepositItem) Decode(data []byte) bool {
+	if len(data) != DepositSize {
+		return false
+	}
+	d.Account = binary.LittleEndian.Uint64(data)
+	copy(d.PublicKey[:], data[8:40])
+	copy(d.Refund[:], data[40:72])
+	d.Asset = data[72]
+	d.Amount = binary.LittleEndian.Uint64(data[73:])
+	return true
+}
+
+// Withdrawal is money that has left the exchange and that the ledger will pay
+// once a final root covers it.
+type Withdrawal struct {
+	To     [32]byte // a ledger address
+	Asset  uint8
+	Amount uint64
+}
+
+// withdrawalVersion also keeps a withdrawal's cell from being all zero, which is an empty cell.
+const withdrawalVersion = 1
+
+// Encode writes the withdrawal's outbox cell:
+// address ‖ u64 amount ‖ u8 asset ‖ u8 version ‖ zeros.
+func (w *Withdrawal) Encode(cell *[64]byte) {
+	clear(cell[:])
+	copy(cell[:], w.To[:])
+	binary.LittleEndian.PutUint64(cell[32:], w.Amount)
+	cell[40], cell[41] = w.Asset, withdrawalVersion
+}
+
+// Cell returns the withdrawal's outbox cell.
+func (w *Withdrawal) Cell() (cell [64]byte) {
+	w.Encode(&cell)
+	return cell
+}
+
+// DecodeWithdrawal reads an outbox cell, and reports whether it holds a withdrawal.
+func DecodeWithdrawal(cell [64]byte) (Withdrawal, bool) {
+	w := Withdrawal{To: [32]byte(cell[:]), Amount: binary.LittleEndian.Uint64(cell[32:]), Asset: cell[40]}
+	return w, w.Cell() == cell
+}
