@@ -1,0 +1,205 @@
+package state
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewell/quayside/internal/merkle"
+)
+
+const (
+	groupLevel = 2
+	pageLevel  = 8
+	chunkLevel = 16
+
+	groupCells = 1 << groupLevel
+	pageCells  = 1 << pageLevel
+	pageGroups = pageCells / groupCells // 64, so a page's dirty groups fit a word
+	chunkPages = 1 << (chunkLevel - pageLevel)
+
+	regionChunks = 1 << (RegionBits - chunkLevel)
+)
+
+type (
+	page [pageCells]Cell
+	// pageTree holds a page's nodes in heap order, down to its groups.
+	pageTree [2 * pageGroups]merkle.Hash
+)
+
+// zeroPage stands in for every page that was never written.
+var zeroPage page
+
+// chunk is one store's table of 256 pages. Each field is an array of its own,
+// so that the two that execution touches stay in cache.
+type chunk struct {
+	pages [chunkPages]*page
+	// dirty marks the groups written since the last Root or Clone. A page with
+	// a mark is this store's alone, so Set needs only one test.
+	dirty [chunkPages]uint64
+	// stale holds the marks that Clone took out of dirty.
+	stale   [chunkPages]uint64
+	trees   [chunkPages]*pageTree     // nil until the page is first hashed
+	sharers [chunkPages]*atomic.Int32 // stores that hold the page and its tree; nil for one
+	nodes   *[2 * chunkPages]merkle.Hash
+	first   Index
+	pending []change // scratch space of split
+	changed bool     // some page is dirty or stale
+}
+
+// Store is a whole state in memory. The zero value is the empty state.
+//
+// Any number of goroutines may read a store at once. Set, Patch and Release
+// need it to themselves. Root, Clone and the proofs count as reads.
+type Store struct {
+	regions [Regions][]*chunk
+	journal *Journal
+	watch   func(Index)
+
+	// hashing guards what reads may change: marks, sharers and hashes.
+	hashing sync.Mutex
+	chunks  []*chunk // in order of creation
+	upper   map[node]merkle.Hash
+}
+
+// New returns an empty store.
+func New() *Store { return new(Store) }
+
+// Get returns the cell at i, which the caller must not change. The pointer is
+// good until the store is next written.
+func (s *Store) Get(i Index) *Cell {
+	if s.watch != nil {
+		s.watch(i)
+	}
+	return s.cell(i)
+}
+
+func (s *Store) cell(i Index) *Cell {
+	if c := s.chunkAt(i); c != nil {
+		return &c.pages[uint8(i>>pageLevel)][uint8(i)]
+	}
+	return &zeroPage[0]
+}
+
+func (s *Store) chunkAt(i Index) *chunk {
+	chunks, n := s.regions[i>>RegionBits], int(i>>chunkLevel%regionChunks)
+	if n < len(chunks) {
+		return chunks[n]
+	}
+	return nil
+}
+
+// Set copies value into the cell at i.
+func (s *Store) Set(i Index, value *Cell) {
+	if s.watch != nil {
+		s.watch(i)
+	}
+	c := s.chunkAt(i)
+	if c == nil {
+		c = s.addChunk(i)
+	}
+	cell := c.edit(i)
+	if s.journal != nil {
+		s.journal.add(i, cell, value)
+	}
+	*cell = *value
+}
+
+// Watch makes every Get and Set report its index to f, until Watch(nil).
+func (s *Store) Watch(f func(Index)) { s.watch = f }
+
+// Record makes every Set write its change to j, until Record(nil).
+func (s *Store) Record(j *Journal) { s.journal = j }
+
+func (s *Store) addChunk(i Index) *chunk {
+	c := &chunk{first: i >> chunkLevel << chunkLevel}
+	for p := range c.pages {
+		c.pages[p] = &zeroPage
+	}
+	s.insert(c)
+	return c
+}
+
+func (s *Store) insert(c *chunk) {
+	chunks, n := &s.regions[c.first>>RegionBits], int(c.first>>chunkLevel%regionChunks)
+	if missing := n + 1 - len(*chunks); missing > 0 {
+		*chunks = append(*chunks, make([]*chunk, missing)...)
+	}
+	(*chunks)[n] = c
+	s.chunks = append(s.chunks, c)
+}
+
+func (c *chunk) edit(i Index) *Cell {
+	p := uint8(i >> pageLevel)
+	if c.dirty[p] == 0 {
+		c.own(p)
+	}
+	c.dirty[p] |= 1 << (uint8(i) / groupCells)
+	return &c.pages[p][uint8(i)]
+}
+
+// own makes page p safe to write.
+func (c *chunk) own(p uint8) {
+	c.changed = true
+	if c.pages[p] == &zeroPage {
+		c.pages[p] = new(page)
+		return
+	}
+	sharers := c.sharers[p]
+	if sharers == nil {
+		return
+	}
+	if sharers.Load() > 1 {
+		c.pages[p] = duplicate(c.pages[p])
+		c.trees[p] = duplicate(c.trees[p])
+		sharers.Add(-1) // only now, or the last holder could write during the copy
+	}
+	c.sharers[p] = nil
+}
+
+func duplicate[T any](original *T) *T {
+	if original == nil {
+		return nil
+	}
+	twin := new(T)
+	*twin = *original
+	return twin
+}
+
+// Clone returns an independent copy, which shares pages with s until either
+// writes to them. It is cheapest to take the Root first, so both have the hashes.
+func (s *Store) Clone() *Store {
+	s.hashing.Lock()
+	defer s.hashing.Unlock()
+	twin := &Store{upper: maps.Clone(s.upper)}
+	for _, c := range s.chunks {
+		for p, cells := range &c.pages {
+			if cells == &zeroPage {
+				continue
+			}
+			c.stale[p], c.dirty[p] = c.stale[p]|c.dirty[p], 0
+			if c.sharers[p] == nil {
+				c.sharers[p] = new(atomic.Int32)
+				c.sharers[p].Store(1)
+			}
+			c.sharers[p].Add(1)
+		}
+		copied := duplicate(c)
+		copied.nodes, copied.pending = duplicate(c.nodes), nil
+		twin.insert(copied)
+	}
+	return twin
+}
+
+// Release empties the store, so that its clones can write to the pages that
+// they shared with it without copying them. Leaving it out only costs copies.
+func (s *Store) Release() {
+	for _, c := range s.chunks {
+		for _, sharers := range &c.sharers {
+			if sharers != nil {
+				sharers.Add(-1)
+			}
+		}
+	}
+	s.regions, s.chunks, s.upper = [Regions][]*chunk{}, nil, nil
+}
