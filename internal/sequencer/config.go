@@ -1,0 +1,58 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/serve"
+)
+
+// Files in a sequencer's home. All that the node writes is under data/.
+const (
+	genesisFile = "genesis.json"
+	nodeKeyFile = "node.key"
+	// OperatorKeyFile holds the key that signs chunks, the same on every node.
+	OperatorKeyFile = "operator.key"
+	// NextOperatorKeyFile may hold the key that will replace it. The node signs
+	// with whichever of the two the ledger names, and needs no restart.
+	NextOperatorKeyFile = "operator.next.key"
+)
+
+// Config is a sequencer's node.toml.
+type Config struct {
+	serve.Config
+	Name       string   `toml:"name" comment:"This node's name, which is one of the peers'."`
+	PeerListen string   `toml:"peer_listen" comment:"Address of the port for the other sequencers."`
+	Ledger     []string `toml:"ledger" comment:"Client addresses of the ledger nodes."`
+	Peers      []Peer   `toml:"peers" comment:"Every sequencer, this one included. The names never change."`
+}
+
+// Peer is one member of the sequencers' group.
+type Peer struct {
+	Name    string      `toml:"name"`
+	Address string      `toml:"address" comment:"Where this node dials the peer's peer_listen."`
+	Key     merkle.Hash `toml:"key" comment:"The public half of the peer's node.key."`
+}
+
+func (c *Config) validate(nodeKey [32]byte) error {
+	if c.Listen == "" || c.PeerListen == "" || len(c.Ledger) == 0 {
+		return errors.New("listen, peer_listen and ledger must all be set")
+	}
+	names, keys := map[string]bool{}, map[merkle.Hash]bool{}
+	for _, peer := range c.Peers {
+		switch {
+		case peer.Name == "" || peer.Name != c.Name && peer.Address == "":
+			return fmt.Errorf("peer %q needs a name and an address", peer.Name)
+		case names[peer.Name] || keys[peer.Key]:
+			return fmt.Errorf("peer %q repeats another peer's name or key", peer.Name)
+		case peer.Name == c.Name && peer.Key != nodeKey:
+			return fmt.Errorf("%s holds key %x, but peer %q is listed with %s", nodeKeyFile, nodeKey, peer.Name, peer.Key)
+		}
+		names[peer.Name], keys[peer.Key] = true, true
+	}
+	if !names[c.Name] {
+		return fmt.Errorf("name %q is not among the peers", c.Name)
+	}
+	return nil
+}
