@@ -1,0 +1,2 @@
+// Package verifier is the node that checks the rollup from the ledger alone.
+package verifier
