@@ -1,0 +1,116 @@
+package game
+
+import "github.com/tidewell/quayside/internal/merkle"
+
+// Effects is what a transaction or the end of a block did, in order.
+type Effects struct {
+	Transfers []Transfer
+	Events    []Event
+}
+
+// Transfer is money for the ledger to move, in the bond asset.
+type Transfer struct {
+	Kind   TransferKind
+	Key    Key // unused for Burn
+	Amount uint64
+}
+
+// TransferKind says which way a Transfer goes.
+type TransferKind uint8
+
+// The kinds of Transfer.
+const (
+	Lock TransferKind = iota + 1 // from Key to the bonds held
+	Pay                          // from the bonds held to Key
+	Burn                         // from the bonds held to nobody
+)
+
+// Event is one of the types below. Together they tell a dispute's whole story,
+// so a viewer needs no state of its own. Their slices must not be changed.
+type Event interface{ event() }
+
+// Locked reports a new stake.
+type Locked struct{ Stake Stake }
+
+// Backed reports a new backing.
+type Backed struct {
+	Backing
+	Owner Key
+}
+
+// DuelStarted reports a duel that the ranking called for.
+type DuelStarted struct{ Duel Duel }
+
+// Split reports a move that picked part Pick of the last split and split it.
+// Duel is the duel after that move, so Duel.Splitter made it.
+type Split struct {
+	Duel   Duel
+	Pick   int
+	Waited uint64 // blocks since the mover's turn began
+}
+
+// Stepped reports a duel's last move. The ledger ran the step at Position from
+// Pre, and got Post where the splitter had Claimed. Duel is the duel before
+// that move, so Duel.Mover made it.
+type Stepped struct {
+	Duel               Duel
+	Pick               int
+	Waited             uint64
+	Position           uint64
+	Pre, Post, Claimed merkle.Hash
+	Proof              []byte
+}
+
+// DuelEnded reports the end of a duel; every duel gets exactly one. Reason is
+// ByProof or ByClock if the duel itself put Loser out. Otherwise it is NotOut:
+// the duel was dropped, because Loser went out elsewhere or, if Loser is 0,
+// because the ranking no longer calls for it.
+type DuelEnded struct {
+	Duel   Duel
+	Reason Reason
+	Loser  StakeID
+}
+
+// Out reports that a stake is out of every batch and duel. Stake.Out says why.
+type Out struct {
+	Stake Stake
+	Duel  DuelID // the duel that it lost, for ByProof and ByClock
+}
+
+// Forfeited reports that a stake was lost: Reward went To a key, and the rest was burned.
+type Forfeited struct {
+	Stake          Stake
+	To             Key
+	Reward, Burned uint64
+}
+
+// Finalized reports a batch's final root. The removals that follow from it come next.
+type Finalized struct {
+	Entry
+	Opened uint64  // when its fork's window last opened
+	Stake  StakeID // its highest backer
+	ByRank bool    // rival roots still had backers
+}
+
+// Removed reports a backing thrown out by a decision: of its own batch, or of
+// the batch before if FalseParent is set.
+type Removed struct {
+	Backing
+	Owner       Key
+	FalseParent bool
+}
+
+// Released reports a stake returned whole.
+type Released struct{ Stake Stake }
+
+func (Locked) event()      {}
+func (Backed) event()      {}
+func (DuelStarted) event() {}
+func (Split) event()       {}
+func (Stepped) event()     {}
+func (DuelEnded) event()   {}
+func (Out) event()         {}
+func (Forfeited) event()   {}
+func (Finalized) event()   {}
+func (Removed) event()     {}
+func (Released) event()    {}

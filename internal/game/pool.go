@@ -1,0 +1,208 @@
+package game
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+)
+
+// MaxPooled bounds the backings in a pool, and apart from them the releases:
+// ten blocks' worth, and never fewer than can be covered. Moves are bounded by
+// the duels.
+const MaxPooled = MaxHeard
+
+// Signed is a transaction with its signer, and Raw, the bytes that go in a block.
+type Signed struct {
+	Signer Key
+	Tx     Tx
+	Raw    []byte
+}
+
+// Pool holds the game transactions that wait for a block at one ledger node: one
+// valid move for each duel, and one backing or release for each stake. Every
+// call takes the State between blocks, and Update must follow each block. It is
+// not safe for concurrent use.
+type Pool struct {
+	moves    map[DuelID]*pooled
+	backings []*pooled // by rank
+	byStake  map[stakeName]*pooled
+	releases map[StakeID]*pooled
+	reserved map[Key]uint64 // by waiting locks
+	charters map[Key]bool   // claimed by a waiting lock
+	arrivals uint64
+}
+
+type pooled struct {
+	Signed
+	verdict
+	arrival uint64
+	name    stakeName
+	locks   uint64
+	rank    Stake
+}
+
+func byPooledRank(a, b *pooled) int {
+	return cmp.Or(CompareRank(a.rank, b.rank), cmp.Compare(a.arrival, b.arrival))
+}
+
+// NewPool returns an empty pool.
+func NewPool() *Pool {
+	return &Pool{
+		moves: map[DuelID]*pooled{}, byStake: map[stakeName]*pooled{}, releases: map[StakeID]*pooled{},
+		reserved: map[Key]uint64{}, charters: map[Key]bool{},
+	}
+}
+
+// Len returns the number of waiting transactions.
+func (p *Pool) Len() int { return len(p.moves) + len(p.backings) + len(p.releases) }
+
+// Reserved returns how much of a key's balance its waiting backings will lock.
+func (p *Pool) Reserved(key Key) uint64 { return p.reserved[key] }
+
+// Add takes a transaction that is valid now. Adding one that is waiting already succeeds.
+func (p *Pool) Add(s *State, env Env, tx Signed) error {
+	if move, ok := tx.Tx.(*Move); ok && p.moves[move.Duel] != nil {
+		// Decided without running a step proof again.
+		if _, err := s.checkTurn(tx.Signer, move); err != nil {
+			return err
+		}
+		return p.moves[move.Duel].sameAs(tx)
+	}
+	v, err := s.check(env, tx.Signer, tx.Tx)
+	if err != nil {
+		return err
+	}
+	p.arrivals++
+	entry := &pooled{Signed: tx, verdict: v, arrival: p.arrivals}
+	switch t := tx.Tx.(type) {
+	case *Back:
+		return p.addBacking(s, env, entry)
+	case *Move:
+		p.moves[t.Duel] = entry
+	case *Release:
+		if p.releases[t.Stake] == nil && len(p.releases) == MaxPooled {
+			return fmt.Errorf("%w: %d releases are waiting", ErrPoolFull, MaxPooled)
+		}
+		p.releases[t.Stake] = entry
+	}
+	return nil
+}
+
+func (e *pooled) sameAs(tx Signed) error {
+	if !bytes.Equal(e.Tx.Append(nil), tx.Tx.Append(nil)) {
+		return ErrPending
+	}
+	return nil
+}
+
+func (p *Pool) addBacking(s *State, env Env, e *pooled) error {
+	e.name, e.locks = footprint(e.Signer, e.Tx, e.verdict)
+	reserved := p.reserved[e.Signer]
+	old := p.byStake[e.name]
+	if old != nil {
+		// Only a better one replaces it, so replaying a player's older ones does nothing.
+		if cmp.Or(cmp.Compare(e.fresh, old.fresh), cmp.Compare(e.locks, old.locks)) <= 0 {
+			return old.sameAs(e.Signed)
+		}
+		reserved, e.arrival = reserved-old.locks, old.arrival
+	}
+	if balance := env.Balance(e.Signer); e.locks > 0 && reserved > balance-e.locks {
+		return fmt.Errorf("%w: locking %d of %d, with %d reserved by waiting backings", ErrFunds, e.locks, balance, reserved)
+	}
+	if old != nil {
+		p.dropBacking(old)
+	}
+	p.insertBacking(s, e)
+	if len(p.backings) > MaxPooled {
+		lowest := p.backings[MaxPooled]
+		if p.dropBacking(lowest); lowest == e {
+			return fmt.Errorf("%w: %d backings are waiting", ErrPoolFull, MaxPooled)
+		}
+	}
+	return nil
+}
+
+// insertBacking ranks a stake that is not yet locked as the youngest. A key's
+// charter goes to just one of them, as it would on the ledger.
+func (p *Pool) insertBacking(s *State, e *pooled) {
+	if e.stake != nil {
+		e.rank = e.stake.Stake
+	} else {
+		e.rank = Stake{ID: math.MaxUint64, Amount: e.locks, Chartered: s.charterFree(e.Signer) && !p.charters[e.Signer]}
+		if p.reserved[e.Signer] += e.locks; e.rank.Chartered {
+			p.charters[e.Signer] = true
+		}
+	}
+	at, _ := slices.BinarySearchFunc(p.backings, e, byPooledRank)
+	p.backings = slices.Insert(p.backings, at, e)
+	p.byStake[e.name] = e
+}
+
+func (p *Pool) dropBacking(e *pooled) {
+	at, _ := slices.BinarySearchFunc(p.backings, e, byPooledRank)
+	p.backings = slices.Delete(p.backings, at, at+1)
+	delete(p.byStake, e.name)
+	if e.stake != nil {
+		return
+	}
+	if p.reserved[e.Signer] -= e.locks; p.reserved[e.Signer] == 0 {
+		delete(p.reserved, e.Signer)
+	}
+	if e.rank.Chartered {
+		delete(p.charters, e.Signer)
+	}
+}
+
+// Update drops what the last block took or made invalid.
+func (p *Pool) Update(s *State, env Env) {
+	maps.DeleteFunc(p.moves, func(_ DuelID, e *pooled) bool {
+		move, _ := e.Tx.(*Move)
+		d, err := s.checkTurn(e.Signer, move)
+		return err != nil || d != e.duel
+	})
+	recheck := func(e *pooled) (err error) {
+		e.verdict, err = s.check(env, e.Signer, e.Tx)
+		return err
+	}
+	maps.DeleteFunc(p.releases, func(_ StakeID, e *pooled) bool { return recheck(e) != nil })
+	waiting := p.backings
+	p.backings = make([]*pooled, 0, len(waiting))
+	clear(p.byStake)
+	clear(p.reserved)
+	clear(p.charters)
+	for _, e := range waiting {
+		if recheck(e) == nil {
+			_ = p.addBacking(s, env, e) // refused only if its funds have gone, and then it should go too
+		}
+	}
+}
+
+// Build returns the game's lane for the next block, within slots and size bytes
+// of Raw: up to Cover backings by rank, then moves by the age of their turn,
+// then the other backings, then releases (R11). A Draft takes the result, and
+// with more room the result is only longer.
+func (p *Pool) Build(s *State, env Env, slots, size int) []Signed {
+	draft := NewDraft(s, env)
+	var lane []Signed
+	take := func(from []*pooled, limit int) (rest []*pooled) {
+		for ; len(from) > 0 && len(lane) < limit; from = from[1:] {
+			e := from[0]
+			if len(e.Raw) > size {
+				slots = len(lane)
+				return nil
+			}
+			if draft.add(e.Signer, e.Tx, e.verdict) == nil {
+				lane, size = append(lane, e.Signed), size-len(e.Raw)
+			}
+		}
+		return from
+	}
+	others := take(p.backings, min(slots, s.params.Cover))
+	take(slices.SortedFunc(maps.Values(p.moves), func(a, b *pooled) int { return byTurn(a.duel, b.duel) }), slots)
+	take(others, slots)
+	take(slices.SortedFunc(maps.Values(p.releases), func(a, b *pooled) int { return cmp.Compare(a.arrival, b.arrival) }), slots)
+	return lane
+}
