@@ -18,8 +18,7 @@ const (
 )
 
 // cursor decodes from the front of data. After a flaw it yields junk but never
-// panics, so callers check once, at the end. Its methods store no pointers,
-// which would need the runtime's write barrier.
+// panics, so callers check once, at the end.
 type cursor struct {
 	data []byte
 	at   int

@@ -41,7 +41,7 @@ type Placed struct {
 // Leaf returns the frame's leaf in its batch's commitment.
 func (p Placed) Leaf() merkle.Hash {
 	var pages [MaxFrameSize / PageSize]merkle.Hash
-	return LeafOf(p.Kind, p.First, p.Paid, uint32(len(p.Bytes)), AppendPageHashes(pages[:0], p.Bytes)) //nolint:gosec // a frame is at most 16 KiB
+	return LeafOf(p.Kind, p.First, p.Paid, uint32(len(p.Bytes)), AppendPageHashes(pages[:0], p.Bytes))
 }
 
 // AppendPageHashes appends the SHA-256 of each page of data. The last page is not padded.

@@ -1,7 +1,7 @@
 package frame
 
 // Entry is one transaction inside a frame. It holds offsets and not slices,
-// because the guest cannot store a pointer.
+// so it can be kept without keeping the frame.
 type Entry struct {
 	Key        uint64 // the signer's index in the key table
 	Sequence   uint64
