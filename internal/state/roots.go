@@ -1,0 +1,213 @@
+package state
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/parallel"
+)
+
+// history lists the values that the nodes of one level take as journals are
+// applied: one for each journal that changed the node, ordered by node and then
+// by journal. Working a level at a time gives the hasher thousands of
+// independent pairs, where working a journal at a time would give it a few.
+type history struct {
+	steps  []step
+	hashes []merkle.Hash
+}
+
+// step is a node's position within its task in the top half, and a journal in the bottom.
+type step uint64
+
+func stepOf(position int, journal uint32) step { return step(position)<<32 | step(journal) }
+func (s step) position() int                   { return int(s >> 32) }
+func (s step) journal() uint32                 { return uint32(s) }
+
+// climber is one task's working memory.
+type climber struct {
+	hasher
+	level, next history
+	sorted      []change
+	starts      [chunkPages*pageGroups + 1]uint32
+}
+
+var climbers = sync.Pool{New: func() any { return new(climber) }}
+
+// PatchRoots is [Store.Patch] that also returns the root after each journal.
+func (s *Store) PatchRoots(journals []Journal) ([]merkle.Hash, error) {
+	root := s.Root()
+	shares, err := s.split(journals)
+	if err != nil {
+		return nil, err
+	}
+	tops := make([]history, len(shares))
+	parallel.For(len(shares), func(i int) { tops[i] = shares[i].patch(journals) })
+	row := make(map[node]history, len(shares))
+	for i, share := range shares {
+		row[nodeAbove(share.chunk.first, chunkLevel)] = tops[i]
+	}
+	for range Depth - chunkLevel {
+		row = s.climbUpper(row)
+	}
+
+	roots, top := make([]merkle.Hash, len(journals)), row[1]
+	for i := range roots {
+		if len(top.steps) > 0 && int(top.steps[0].journal()) == i {
+			root, top = top.hashes[0], history{top.steps[1:], top.hashes[1:]}
+		}
+		roots[i] = root
+	}
+	s.setUpper(1, root)
+	return roots, nil
+}
+
+// climbUpper turns the histories of one row of upper nodes into their parents'.
+func (s *Store) climbUpper(row map[node]history) map[node]history {
+	parents := slices.Sorted(maps.Keys(row))
+	for i := range parents {
+		parents[i] /= 2
+	}
+	parents = slices.Compact(parents)
+	results := make([]history, len(parents))
+	parallel.For(len(parents), func(i int) {
+		c := climbers.Get().(*climber)
+		defer climbers.Put(c)
+		left, right := row[2*parents[i]], row[2*parents[i]+1]
+		children := [2]merkle.Hash{s.hashOf(2 * parents[i]), s.hashOf(2*parents[i] + 1)}
+		c.startLevel(len(left.steps) + len(right.steps))
+		c.merge(0, left, right, &children)
+		c.endLevel()
+		results[i] = c.level.clone()
+	})
+	for n, h := range row {
+		s.setUpper(n, h.hashes[len(h.hashes)-1])
+	}
+	above := make(map[node]history, len(parents))
+	for i, n := range parents {
+		above[n] = results[i]
+	}
+	return above
+}
+
+// patch applies the chunk's changes, updates its hashes, and returns the history of its top.
+func (share chunkChanges) patch(journals []Journal) history {
+	c := climbers.Get().(*climber)
+	defer climbers.Put(c)
+	ch := share.chunk
+	c.sortByGroup(share.changes)
+
+	c.startLevel(len(c.sorted))
+	lastPage := -1
+	for i, change := range c.sorted {
+		p, group := int(change.cell)/pageCells, int(change.cell)/groupCells
+		if p != lastPage {
+			ch.own(uint8(p))
+			ch.ownTree(p)
+			lastPage = p
+		}
+		journals[change.journal][change.offset:].xorInto(&ch.pages[p][uint8(change.cell)])
+		if i+1 == len(c.sorted) || c.sorted[i+1].journal != change.journal || int(c.sorted[i+1].cell)/groupCells != group {
+			c.group(c.add(stepOf(group, change.journal)), ch.pages[p].group(group%pageGroups))
+		}
+	}
+	c.flushGroups()
+	c.endLevel()
+
+	for width := pageGroups; width > 1; width /= 2 {
+		c.climb(func(position int) []merkle.Hash { return ch.trees[position/width][width+position%width:] })
+	}
+	for i, s := range c.level.steps {
+		ch.trees[s.position()][1] = c.level.hashes[i]
+	}
+	for width := chunkPages; width > 1; width /= 2 {
+		c.climb(func(position int) []merkle.Hash { return ch.nodes[width+position:] })
+	}
+	ch.nodes[1], ch.changed = c.level.hashes[len(c.level.hashes)-1], false
+	return c.level.clone()
+}
+
+// sortByGroup is a counting sort, which keeps each group's changes in order.
+func (c *climber) sortByGroup(changes []change) {
+	clear(c.starts[:])
+	for _, change := range changes {
+		c.starts[change.cell/groupCells+1]++
+	}
+	for i := range len(c.starts) - 1 {
+		c.starts[i+1] += c.starts[i]
+	}
+	c.sorted = slices.Grow(c.sorted[:0], len(changes))[:len(changes)]
+	for _, change := range changes {
+		at := &c.starts[change.cell/groupCells]
+		c.sorted[*at] = change
+		*at++
+	}
+}
+
+// climb replaces the current level with the one above. stored finds the kept
+// hashes of the current level from a position on, which climb brings up to date.
+func (c *climber) climb(stored func(position int) []merkle.Hash) {
+	steps, hashes := c.level.steps, c.level.hashes
+	c.startLevel(len(steps))
+	for start := 0; start < len(steps); {
+		left := steps[start].position() &^ 1
+		middle := start
+		for middle < len(steps) && steps[middle].position() == left {
+			middle++
+		}
+		end := middle
+		for end < len(steps) && steps[end].position() == left+1 {
+			end++
+		}
+		c.merge(left/2, history{steps[start:middle], hashes[start:middle]}, history{steps[middle:end], hashes[middle:end]},
+			(*[2]merkle.Hash)(stored(left)))
+		start = end
+	}
+	c.endLevel()
+}
+
+// merge adds the history of one parent. children holds its two children's
+// hashes from before the first journal, and is left holding their last.
+func (c *climber) merge(parent int, left, right history, children *[2]merkle.Hash) {
+	const never = 1<<32 - 1
+	l, r := &children[0], &children[1]
+	for i, j := 0, 0; i < len(left.steps) || j < len(right.steps); {
+		nextLeft, nextRight := uint32(never), uint32(never)
+		if i < len(left.steps) {
+			nextLeft = left.steps[i].journal()
+		}
+		if j < len(right.steps) {
+			nextRight = right.steps[j].journal()
+		}
+		if nextLeft <= nextRight {
+			l = &left.hashes[i]
+			i++
+		}
+		if nextRight <= nextLeft {
+			r = &right.hashes[j]
+			j++
+		}
+		c.pair(c.add(stepOf(parent, min(nextLeft, nextRight))), l, r)
+	}
+	children[0], children[1] = *l, *r
+}
+
+// startLevel makes room for n steps, so that the hasher's pointers into the level stay good.
+func (c *climber) startLevel(n int) {
+	c.next = history{slices.Grow(c.next.steps[:0], n), slices.Grow(c.next.hashes[:0], n)}
+}
+
+// add appends a step to the next level, and returns the place for its hash.
+func (c *climber) add(s step) *merkle.Hash {
+	n := len(c.next.steps)
+	c.next.steps, c.next.hashes = append(c.next.steps, s), c.next.hashes[:n+1]
+	return &c.next.hashes[n]
+}
+
+func (c *climber) endLevel() {
+	c.flushPairs()
+	c.level, c.next = c.next, c.level
+}
+
+func (h history) clone() history { return history{slices.Clone(h.steps), slices.Clone(h.hashes)} }

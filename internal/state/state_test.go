@@ -1,0 +1,270 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidewell/quayside/internal/merkle"
+)
+
+// model is the definition of the state, with none of the store's layout.
+type model map[Index]Cell
+
+func (m model) root() merkle.Hash {
+	row, blank := map[Index]merkle.Hash{}, new(Cell).Leaf()
+	for i, cell := range m {
+		row[i] = cell.Leaf()
+	}
+	at := func(i Index) merkle.Hash {
+		if hash, ok := row[i]; ok {
+			return hash
+		}
+		return blank
+	}
+	for range Depth {
+		above := map[Index]merkle.Hash{}
+		for i := range row {
+			above[i/2] = merkle.Pair(at(i&^1), at(i|1))
+		}
+		row, blank = above, merkle.Pair(blank, blank)
+	}
+	return at(0)
+}
+
+// randomIndex favours the edges of groups, pages, chunks and regions.
+func randomIndex(rng *rand.Rand) Index {
+	offset := []uint64{0, 250, 65530, 200000, 1 << 24}[rng.IntN(5)] + rng.Uint64N([]uint64{12, 700}[rng.IntN(2)])
+	return At([]uint64{0, 1, 6, OutboxRegion}[rng.IntN(4)], offset)
+}
+
+func scribble(rng *rand.Rand, s *Store, m model, writes int) {
+	for range writes {
+		i := randomIndex(rng)
+		cell := m[i]
+		for range rng.IntN(6) {
+			cell[rng.IntN(CellBytes)] = byte(rng.Uint32())
+		}
+		if rng.IntN(8) == 0 {
+			cell = Cell{}
+		}
+		m[i] = cell
+		s.Set(i, &cell)
+	}
+}
+
+func filled(seed uint64, writes int) (*rand.Rand, *Store, model) {
+	rng, s, m := rand.New(rand.NewPCG(seed, 0)), New(), model{}
+	scribble(rng, s, m, writes)
+	return rng, s, m
+}
+
+func agree(t *testing.T, s *Store, m model) {
+	t.Helper()
+	root := m.root()
+	if got := s.Root(); got != root {
+		t.Errorf("root is %v, want %v", got, root)
+	}
+	for i, cell := range m {
+		if *s.Get(i) != cell || !VerifyCell(root, i, &cell, s.Prove(i)) {
+			t.Errorf("cell %#x has the wrong value or proof", i)
+			return
+		}
+	}
+}
+
+func TestClonesAgreeWithTheModelAndNotWithEachOther(t *testing.T) {
+	if New().Root() != (model{}).root() || EmptyRoot() != New().Root() {
+		t.Error("the empty root is wrong")
+	}
+	for seed := range uint64(8) {
+		rng, first, firstModel := filled(seed, 30)
+		stores, models := []*Store{first}, []model{firstModel}
+		for range 80 {
+			switch i := rng.IntN(len(stores)); rng.IntN(6) {
+			case 0:
+				stores, models = append(stores, stores[i].Clone()), append(models, maps.Clone(models[i]))
+			case 1:
+				agree(t, stores[i], models[i])
+			case 2:
+				if len(stores) > 1 {
+					stores[i].Release()
+					stores, models = slices.Delete(stores, i, i+1), slices.Delete(models, i, i+1)
+				}
+			default:
+				scribble(rng, stores[i], models[i], rng.IntN(20))
+			}
+		}
+		for i := range stores {
+			agree(t, stores[i], models[i])
+		}
+	}
+}
+
+func TestClonesMayBeMadeAndWrittenAtOnce(t *testing.T) {
+	_, s, m := filled(1, 300)
+	var wg sync.WaitGroup
+	for seed := range uint64(4) {
+		wg.Go(func() {
+			twin, twinModel := s.Clone(), maps.Clone(m)
+			agree(t, s, m)
+			scribble(rand.New(rand.NewPCG(seed, 1)), twin, twinModel, 200)
+			agree(t, twin, twinModel)
+			twin.Release()
+		})
+	}
+	wg.Wait()
+}
+
+func TestJournalsMoveAStateBothWays(t *testing.T) {
+	for seed := range uint64(6) {
+		rng, s, m := filled(seed, int(seed)*40)
+		if seed%2 == 0 {
+			s.Root()
+		}
+		before, follower, byLevel := maps.Clone(m), s.Clone(), s.Clone()
+		journals, want := make([]Journal, 40), make([]merkle.Hash, 40)
+		for i := range journals {
+			s.Record(&journals[i])
+			scribble(rng, s, m, rng.IntN(3)*rng.IntN(30))
+			want[i] = s.Root()
+		}
+		early, _ := byLevel.PatchRoots(journals[:25])
+		late, err := byLevel.PatchRoots(journals[25:])
+		if err != nil || !slices.Equal(append(early, late...), want) {
+			t.Fatalf("seed %d: PatchRoots gave wrong roots, or %v", seed, err)
+		}
+		if err := errors.Join(follower.Patch(journals...), s.Patch(slices.Concat(journals...))); err != nil {
+			t.Fatal(err)
+		}
+		agree(t, follower, m)
+		agree(t, byLevel, m)
+		agree(t, s, before)
+		scribble(rng, byLevel, m, 50)
+		agree(t, byLevel, m)
+	}
+}
+
+func TestTruncatedJournalChangesNothing(t *testing.T) {
+	var journal Journal
+	rng, s, m := filled(1, 0)
+	s.Record(&journal)
+	scribble(rng, s, m, 20)
+	if err := s.Patch(journal[:len(journal)-1]); !errors.Is(err, ErrJournal) {
+		t.Errorf("Patch = %v, want %v", err, ErrJournal)
+	}
+	agree(t, s, m)
+}
+
+func TestWitnessFollowsTheStore(t *testing.T) {
+	rng, s, m := filled(2, 300)
+	var touched []Index
+	twin := s.Clone()
+	twin.Watch(func(i Index) { touched = append(touched, i) })
+	scribble(rng, twin, m, 60)
+	twin.Get(Cells - 1)
+	twin.Watch(nil)
+
+	witness := s.Witness(touched)
+	untouched := witness.Clone()
+	for _, i := range touched {
+		if !VerifyCell(witness.Root(), i, witness.Get(i), witness.Prove(i)) {
+			t.Fatalf("the proof of cell %#x fails", i)
+		}
+		witness.Set(i, twin.Get(i))
+	}
+	if witness.Root() != m.root() || untouched.Root() != s.Root() || witness.Get(At(9, 9)) != nil {
+		t.Error("the witness has the wrong root, or a cell that nobody touched")
+	}
+}
+
+func TestProofsHoldOnlyWhereTheyWereMade(t *testing.T) { // faults B1 and B2
+	s := New()
+	cells := []Cell{{1}, {2}, {3}, {3}, {5}, {6}, {7}}
+	for n := range cells {
+		s.Set(Outbox+Index(n), &cells[n])
+	}
+	root := s.Root()
+	for first := range cells {
+		for n := 1; first+n <= len(cells); n++ {
+			at, run := Outbox+Index(first), cells[first:][:n]
+			proof := s.ProveRange(at, n)
+			if !VerifyRange(root, at, run, proof) {
+				t.Fatalf("the proof of %d cells from %d fails", n, first)
+			}
+			for name, accepted := range map[string]bool{
+				"index + 2^depth":    VerifyRange(root, at+Cells, run, proof),
+				"another region":     VerifyRange(root, Index(first), run, proof),
+				"a repeated last":    VerifyRange(root, at, append(slices.Clone(run), run[n-1]), proof),
+				"no cells":           VerifyRange(root, at, nil, proof),
+				"a short path":       VerifyRange(root, at, run, proof[:len(proof)-1]),
+				"a long path":        VerifyRange(root, at, run, append(slices.Clone(proof), root)),
+				"past the last cell": VerifyRange(root, Cells-1, cells, proof),
+			} {
+				if accepted {
+					t.Errorf("%d cells from %d: accepted %s", n, first, name)
+				}
+			}
+		}
+	}
+	path, left, right := s.Prove(Outbox), cells[0].Leaf(), cells[1].Leaf()
+	inner := Cell(append(left[:], right[:]...))
+	if VerifyCell(root, Outbox/2, &inner, path[1:]) || VerifyRange(root, Outbox/2, []Cell{inner}, path[1:]) {
+		t.Error("an inner node passed as a cell")
+	}
+	if VerifyCell(root, Outbox+Cells, &cells[0], path) {
+		t.Error("spare index bits were ignored")
+	}
+}
+
+func snapshotOf(t testing.TB, s *Store) []byte {
+	var file bytes.Buffer
+	if err := s.WriteSnapshot(&file); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func TestSnapshotRoundTrip(t *testing.T) {
+	_, s, m := filled(3, 500)
+	file := snapshotOf(t, s)
+	read, err := ReadSnapshot(bytes.NewReader(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	agree(t, read, m)
+	for size := 0; size < len(file); size += 97 {
+		if _, err := ReadSnapshot(bytes.NewReader(file[:size])); !errors.Is(err, ErrSnapshot) {
+			t.Fatalf("the first %d bytes gave %v, want %v", size, err, ErrSnapshot)
+		}
+	}
+}
+
+func FuzzReadSnapshot(f *testing.F) {
+	_, s, _ := filled(4, 3)
+	f.Add(snapshotOf(f, s))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		s, err := ReadSnapshot(bytes.NewReader(file))
+		if err != nil {
+			return
+		}
+		again, err := ReadSnapshot(bytes.NewReader(snapshotOf(t, s)))
+		if err != nil || again.Root() != s.Root() {
+			t.Errorf("writing and reading again changed the root, or gave %v", err)
+		}
+	})
+}
+
+func FuzzPatch(f *testing.F) {
+	f.Add([]byte{1, 0, 0, 0, 0, 1, 9, 9, 9, 9, 9, 9, 9, 9})
+	f.Fuzz(func(t *testing.T, journal []byte) {
+		roots, err := New().PatchRoots([]Journal{journal, journal})
+		if err == nil && roots[1] != EmptyRoot() {
+			t.Error("a journal did not undo itself")
+		}
+	})
+}
