@@ -357,6 +357,8 @@ const (
 	Defeat_DEFEAT_RANK Defeat = 3
 	// Duels only: the ledger dropped it with no winner, as when a side lost another duel.
 	Defeat_DEFEAT_DROPPED Defeat = 4
+	// Stakes only: it built on a root that did not become final.
+	Defeat_DEFEAT_PARENT Defeat = 5
 )
 
 // Enum value maps for Defeat.
@@ -367,6 +369,7 @@ var (
 		2: "DEFEAT_CLOCK",
 		3: "DEFEAT_RANK",
 		4: "DEFEAT_DROPPED",
+		5: "DEFEAT_PARENT",
 	}
 	Defeat_value = map[string]int32{
 		"DEFEAT_NONE":    0,
@@ -374,6 +377,7 @@ var (
 		"DEFEAT_CLOCK":   2,
 		"DEFEAT_RANK":    3,
 		"DEFEAT_DROPPED": 4,
+		"DEFEAT_PARENT":  5,
 	}
 )
 
@@ -4580,6 +4584,7 @@ type GetDisputeResponse struct {
 	// Moves by backers of the valid root, and the most blocks that one took from the start of its turn.
 	HonestMoves         uint32 `protobuf:"varint,13,opt,name=honest_moves,json=honestMoves,proto3" json:"honest_moves,omitempty"`
 	HonestWaitMaxBlocks uint64 `protobuf:"varint,14,opt,name=honest_wait_max_blocks,json=honestWaitMaxBlocks,proto3" json:"honest_wait_max_blocks,omitempty"`
+	OutByParent         uint32 `protobuf:"varint,15,opt,name=out_by_parent,json=outByParent,proto3" json:"out_by_parent,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -4708,6 +4713,13 @@ func (x *GetDisputeResponse) GetHonestMoves() uint32 {
 func (x *GetDisputeResponse) GetHonestWaitMaxBlocks() uint64 {
 	if x != nil {
 		return x.HonestWaitMaxBlocks
+	}
+	return 0
+}
+
+func (x *GetDisputeResponse) GetOutByParent() uint32 {
+	if x != nil {
+		return x.OutByParent
 	}
 	return 0
 }
@@ -5089,8 +5101,11 @@ type DecidingStep struct {
 	// The function of the rules that it is in, if any.
 	Function string `protobuf:"bytes,5,opt,name=function,proto3" json:"function,omitempty"`
 	// The number of the transaction that it belongs to, if any.
-	Transaction   *uint64 `protobuf:"varint,6,opt,name=transaction,proto3,oneof" json:"transaction,omitempty"`
-	ProofBytes    uint32  `protobuf:"varint,7,opt,name=proof_bytes,json=proofBytes,proto3" json:"proof_bytes,omitempty"`
+	Transaction *uint64 `protobuf:"varint,6,opt,name=transaction,proto3,oneof" json:"transaction,omitempty"`
+	ProofBytes  uint32  `protobuf:"varint,7,opt,name=proof_bytes,json=proofBytes,proto3" json:"proof_bytes,omitempty"`
+	// The machine's hash after the step, as the ledger computed it and as the last split claimed it.
+	Result        string `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
+	Claimed       string `protobuf:"bytes,9,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5172,6 +5187,20 @@ func (x *DecidingStep) GetProofBytes() uint32 {
 		return x.ProofBytes
 	}
 	return 0
+}
+
+func (x *DecidingStep) GetResult() string {
+	if x != nil {
+		return x.Result
+	}
+	return ""
+}
+
+func (x *DecidingStep) GetClaimed() string {
+	if x != nil {
+		return x.Claimed
+	}
+	return ""
 }
 
 type GetEscrowRequest struct {
@@ -5430,7 +5459,7 @@ type WatchTransactionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The feed has now covered every transaction below this number. Resume from it.
 	Next uint64 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
-	// The last block that the feed has covered whole.
+	// The feed has covered this block and all before it.
 	Height        uint64         `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Freshness     *Freshness     `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Transactions  []*Transaction `protobuf:"bytes,4,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -5554,7 +5583,7 @@ func (x *WatchOutcomesRequest) GetIds() bool {
 type WatchOutcomesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Next  uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
-	// The last block that the feed has covered whole.
+	// The feed has covered this block and all before it.
 	Height    uint64     `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Freshness *Freshness `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	First     uint64     `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
@@ -5884,7 +5913,7 @@ type WatchBookResponse struct {
 	Next      uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
 	Height    uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Freshness *Freshness             `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	// The net changes since the last message. Applied together, they give the book at `next`.
+	// The levels that changed since the last message, once each. They give the book at `next`.
 	Changes       []*LevelChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5948,14 +5977,12 @@ func (x *WatchBookResponse) GetChanges() []*LevelChange {
 	return nil
 }
 
-// The level's lots grow by `added` and shrink by `removed`, one of which is 0.
-// A level whose lots reach 0 is gone.
 type LevelChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Side          OrderSide              `protobuf:"varint,1,opt,name=side,proto3,enum=quayside.v1.OrderSide" json:"side,omitempty"`
-	Price         uint64                 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
-	Added         uint64                 `protobuf:"varint,3,opt,name=added,proto3" json:"added,omitempty"`
-	Removed       uint64                 `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Side  OrderSide              `protobuf:"varint,1,opt,name=side,proto3,enum=quayside.v1.OrderSide" json:"side,omitempty"`
+	Price uint64                 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	// All that is now open at that price. 0 means that the level is gone.
+	Lots          uint64 `protobuf:"varint,3,opt,name=lots,proto3" json:"lots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6004,16 +6031,9 @@ func (x *LevelChange) GetPrice() uint64 {
 	return 0
 }
 
-func (x *LevelChange) GetAdded() uint64 {
+func (x *LevelChange) GetLots() uint64 {
 	if x != nil {
-		return x.Added
-	}
-	return 0
-}
-
-func (x *LevelChange) GetRemoved() uint64 {
-	if x != nil {
-		return x.Removed
+		return x.Lots
 	}
 	return 0
 }
@@ -6482,7 +6502,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x19\n" +
 	"\x05stake\x18\x04 \x01(\x04H\x00R\x05stake\x88\x01\x01B\b\n" +
-	"\x06_stake\"\xb7\x04\n" +
+	"\x06_stake\"\xdb\x04\n" +
 	"\x12GetDisputeResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12(\n" +
@@ -6503,7 +6523,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"stepProofs\x12\x1c\n" +
 	"\tforfeited\x18\f \x01(\x04R\tforfeited\x12!\n" +
 	"\fhonest_moves\x18\r \x01(\rR\vhonestMoves\x123\n" +
-	"\x16honest_wait_max_blocks\x18\x0e \x01(\x04R\x13honestWaitMaxBlocks\"\xe7\x02\n" +
+	"\x16honest_wait_max_blocks\x18\x0e \x01(\x04R\x13honestWaitMaxBlocks\x12\"\n" +
+	"\rout_by_parent\x18\x0f \x01(\rR\voutByParent\"\xe7\x02\n" +
 	"\x05Rival\x12\x14\n" +
 	"\x05stake\x18\x01 \x01(\x04R\x05stake\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -6542,7 +6563,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05stake\x18\x02 \x01(\x04R\x05stake\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05steps\x18\x04 \x01(\x04R\x05steps\x12#\n" +
-	"\rwaited_blocks\x18\x05 \x01(\x04R\fwaitedBlocks\"\xea\x01\n" +
+	"\rwaited_blocks\x18\x05 \x01(\x04R\fwaitedBlocks\"\x9c\x02\n" +
 	"\fDecidingStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05frame\x18\x02 \x01(\rR\x05frame\x12\x12\n" +
@@ -6551,7 +6572,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bfunction\x18\x05 \x01(\tR\bfunction\x12%\n" +
 	"\vtransaction\x18\x06 \x01(\x04H\x00R\vtransaction\x88\x01\x01\x12\x1f\n" +
 	"\vproof_bytes\x18\a \x01(\rR\n" +
-	"proofBytesB\x0e\n" +
+	"proofBytes\x12\x16\n" +
+	"\x06result\x18\b \x01(\tR\x06result\x12\x18\n" +
+	"\aclaimed\x18\t \x01(\tR\aclaimedB\x0e\n" +
 	"\f_transaction\"D\n" +
 	"\x10GetEscrowRequest\x120\n" +
 	"\bat_least\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xa3\x02\n" +
@@ -6618,12 +6641,11 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x122\n" +
-	"\achanges\x18\x04 \x03(\v2\x18.quayside.v1.LevelChangeR\achanges\"\x7f\n" +
+	"\achanges\x18\x04 \x03(\v2\x18.quayside.v1.LevelChangeR\achanges\"c\n" +
 	"\vLevelChange\x12*\n" +
 	"\x04side\x18\x01 \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
-	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x14\n" +
-	"\x05added\x18\x03 \x01(\x04R\x05added\x12\x18\n" +
-	"\aremoved\x18\x04 \x01(\x04R\aremoved\"\x19\n" +
+	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x12\n" +
+	"\x04lots\x18\x03 \x01(\x04R\x04lots\"\x19\n" +
 	"\x17DownloadSnapshotRequest\".\n" +
 	"\x18DownloadSnapshotResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data*v\n" +
@@ -6654,13 +6676,14 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\rSTANDING_LIVE\x10\x01\x12\x13\n" +
 	"\x0fSTANDING_BEATEN\x10\x02\x12\x14\n" +
 	"\x10STANDING_REMOVED\x10\x03\x12\x12\n" +
-	"\x0eSTANDING_FINAL\x10\x04*b\n" +
+	"\x0eSTANDING_FINAL\x10\x04*u\n" +
 	"\x06Defeat\x12\x0f\n" +
 	"\vDEFEAT_NONE\x10\x00\x12\x10\n" +
 	"\fDEFEAT_PROOF\x10\x01\x12\x10\n" +
 	"\fDEFEAT_CLOCK\x10\x02\x12\x0f\n" +
 	"\vDEFEAT_RANK\x10\x03\x12\x12\n" +
-	"\x0eDEFEAT_DROPPED\x10\x042\xab\x0e\n" +
+	"\x0eDEFEAT_DROPPED\x10\x04\x12\x11\n" +
+	"\rDEFEAT_PARENT\x10\x052\xab\x0e\n" +
 	"\x0fVerifierService\x12g\n" +
 	"\x11GetVerifierStatus\x12%.quayside.v1.GetVerifierStatusRequest\x1a&.quayside.v1.GetVerifierStatusResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetChain\x12\x1c.quayside.v1.GetChainRequest\x1a\x1d.quayside.v1.GetChainResponse\"\x03\x90\x02\x01\x12R\n" +
