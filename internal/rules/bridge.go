@@ -1,0 +1,98 @@
+package rules
+
+import "github.com/tidewell/quayside/internal/frame"
+
+// clearedPerWithdrawal is above one, so the outbox shrinks after a burst.
+const clearedPerWithdrawal = 2
+
+// maxWithdrawals is the size of the outbox's region.
+const maxWithdrawals = 1 << regionShift
+
+func (x *exchange) depositFrame(data []byte) Verdict {
+	var item frame.DepositItem
+	// The ledger builds neither of these, and could not pay their refunds.
+	if !item.Decode(data) || uint64(item.Asset) >= x.params.assets || item.Amount == 0 {
+		return Malformed
+	}
+	x.host.BeginTx(0)
+	x.account = NoAccount
+	x.host.recordOutcome(x.deposit(&item))
+	var entry frame.Entry
+	x.host.recordTx(&entry, x.account, Executed, frame.DepositWork)
+	return Applied
+}
+
+func (x *exchange) deposit(item *frame.DepositItem) Outcome {
+	opens := item.Account == frame.NewAccount
+	creditable := item.Account < uint64(x.counters.usableAccounts) ||
+		opens && x.checkNewKey(&item.PublicKey, true) == OK
+	if !creditable || !x.addToTotal(item.Asset, item.Amount) {
+		x.appendWithdrawal(&item.Refund, item.Asset, item.Amount)
+		return Refunded
+	}
+	if opens {
+		x.account = x.newAccount(&item.PublicKey)
+	} else {
+		x.account = uint32(item.Account)
+	}
+	x.credit(x.account, NoAccount, item.Asset, item.Amount, ByDeposit)
+	return OK
+}
+
+// addToTotal is the one overflow check that crediting needs.
+func (x *exchange) addToTotal(asset uint8, amount uint64) bool {
+	var sums totals
+	x.host.Load(totalsIndex(asset), raw(&sums))
+	if sums[asset%8]+amount < amount {
+		return false
+	}
+	sums[asset%8] += amount
+	x.host.Store(totalsIndex(asset), raw(&sums))
+	return true
+}
+
+func (x *exchange) takeFromTotal(asset uint8, amount uint64) {
+	var sums totals
+	x.host.Load(totalsIndex(asset), raw(&sums))
+	sums[asset%8] -= amount
+	x.host.Store(totalsIndex(asset), raw(&sums))
+}
+
+func totalsIndex(asset uint8) uint64 { return totalsStart + uint64(asset/8) }
+
+func (x *exchange) withdraw(op *frame.Op) Outcome {
+	switch {
+	case uint64(op.Asset) >= x.params.assets:
+		return NoSuchAsset
+	case op.Amount == 0:
+		return ZeroAmount
+	case x.counters.withdrawals >= maxWithdrawals/2: // the other half is kept for refunds
+		return StateFull
+	}
+	fee, available := x.params.fees.Withdrawal, x.available(x.account, op.Asset)
+	if available < op.Amount || op.Asset == FeeAsset && available-op.Amount < fee || !x.payFee(fee) {
+		return InsufficientFunds
+	}
+	x.debit(x.account, NoAccount, op.Asset, op.Amount, ByWithdrawal)
+	x.takeFromTotal(op.Asset, op.Amount)
+	x.appendWithdrawal(&op.PublicKey, op.Asset, op.Amount)
+	return OK
+}
+
+// appendWithdrawal also empties cells that the ledger has paid, so the outbox
+// does not grow with history. That changes no outcome and no work.
+func (x *exchange) appendWithdrawal(to *[32]byte, asset uint8, amount uint64) {
+	var encoded cell
+	for range clearedPerWithdrawal {
+		if x.counters.cleared < min(x.paid, x.counters.withdrawals) {
+			x.host.Store(outboxRegion|x.counters.cleared, &encoded)
+			x.counters.cleared++
+		}
+	}
+	var w frame.Withdrawal
+	w.To, w.Asset, w.Amount = *to, asset, amount
+	w.Encode(&encoded)
+	x.host.Store(outboxRegion|x.counters.withdrawals, &encoded)
+	x.host.recordWithdrawal(x.counters.withdrawals, x.account, &w)
+	x.counters.withdrawals++
+}

@@ -1,0 +1,69 @@
+//go:build !guest
+
+package rules
+
+import (
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/sig"
+	"github.com/tidewell/quayside/internal/state"
+)
+
+// Host is the rules' only way to the outside. Natively it is a store and an
+// optional record. It is for one goroutine at a time.
+type Host struct {
+	State    *state.Store
+	Recorder *Recorder // nil records nothing
+
+	scratch Scratch
+	warm    warmer
+}
+
+// NewHost returns a host over store, with no recorder.
+func NewHost(store *state.Store) *Host { return &Host{State: store} }
+
+// Load copies a cell out of the state.
+func (h *Host) Load(index uint64, c *[64]byte) { *c = *h.State.Get(state.Index(index)) }
+
+// Store copies a cell into the state.
+func (h *Host) Store(index uint64, c *[64]byte) { h.State.Set(state.Index(index), (*state.Cell)(c)) }
+
+// UsableKey reports whether key is a point of the curve and not of small order.
+func (*Host) UsableKey(key *[32]byte) bool {
+	// The copy escapes, so that every caller's key need not.
+	copied := *key
+	return sig.UsableKey(&copied)
+}
+
+// BeginTx marks the start of a frame's transaction. Only the guest has a use for it.
+func (*Host) BeginTx(int) {}
+
+// Apply is [Execute] for a placed frame.
+func (h *Host) Apply(p frame.Placed, authentic bool) {
+	Execute(h, &h.scratch, p.Kind, p.First, p.Paid, p.Bytes, authentic)
+}
+
+// NewBlock makes every account and key usable, as a block's first frame does.
+func (h *Host) NewBlock() {
+	var x exchange
+	x.begin(h, true, 0)
+	x.end()
+}
+
+// ExecuteTx runs one sequenced transaction, whose signature the caller has
+// checked, with the full allowance, and returns the work that it used. A frame
+// of such transactions, run from the same state, gets the same outcomes if it
+// declares at least their sum. The recorder sees a frame of one transaction.
+func (h *Host) ExecuteTx(tx *frame.Tx) (Status, uint32) {
+	var x exchange
+	x.begin(h, false, 0)
+	status, work := UnknownKey, uint32(0)
+	x.account = NoAccount
+	if tx.Key < uint64(x.counters.usableKeys) {
+		ops := tx.OpReader()
+		status, work = x.transaction(tx.Key, tx.Sequence, false, &ops, frame.TxWork)
+	}
+	x.end()
+	h.recordTx(&frame.Entry{Key: tx.Key, Sequence: tx.Sequence, End: len(tx.Body)}, x.account, status, work)
+	h.recordFrame(Applied)
+	return status, work
+}

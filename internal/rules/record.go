@@ -1,0 +1,150 @@
+//go:build !guest
+
+package rules
+
+import "github.com/tidewell/quayside/internal/frame"
+
+// Recorder collects what happened, in flat slices that hold no pointers. Each
+// frame owns a run of Txs, and each transaction a run of Outcomes and of Events.
+// The zero value records everything.
+type Recorder struct {
+	// NoEvents leaves Events, Withdrawals and Keys empty.
+	NoEvents bool
+
+	Frames      []FrameResult
+	Txs         []TxResult // a deposit is one, with one outcome; a skipped frame has none
+	Outcomes    []Outcome
+	Events      []Event
+	Withdrawals []Withdrawal // one for each Withdrew event
+	Keys        []Key        // one for each AccountOpened or KeyAdded event
+
+	// Where the frame and the transaction in progress begin.
+	frameTx, txOutcome, txEvent int
+}
+
+// FrameResult is what became of a frame.
+type FrameResult struct {
+	Verdict      Verdict
+	FirstTx, Txs int
+}
+
+// TxResult is what became of a transaction or a deposit.
+type TxResult struct {
+	Key, Sequence      uint64 // zero for a deposit
+	Account            uint64 // the signer's, or the one credited; NoAccount for a refund
+	Status             Status
+	Work               uint32
+	Start, End         int // its body, in the frame's bytes
+	FirstOutcome, Ops  int // Ops is 0 unless it was Executed
+	FirstEvent, Events int
+}
+
+// Event is one change of state. Its [EventKind] says what the fields mean.
+type Event struct {
+	Kind                  EventKind
+	Reason                Reason
+	Op                    uint8 // which operation of its transaction caused it
+	Asset, Market         uint8
+	Side                  frame.Side
+	OrderID, OtherOrderID uint32
+	Account, Other        uint64
+	Price, Amount, After  uint64
+}
+
+// Reset empties the recorder and keeps its memory.
+func (r *Recorder) Reset() {
+	*r = Recorder{
+		NoEvents: r.NoEvents,
+		Frames:   r.Frames[:0], Txs: r.Txs[:0], Outcomes: r.Outcomes[:0],
+		Events: r.Events[:0], Withdrawals: r.Withdrawals[:0], Keys: r.Keys[:0],
+	}
+}
+
+// TxsOf returns a frame's transactions.
+func (r *Recorder) TxsOf(f FrameResult) []TxResult { return r.Txs[f.FirstTx:][:f.Txs] }
+
+// OutcomesOf returns a transaction's outcomes, one for each operation.
+func (r *Recorder) OutcomesOf(tx *TxResult) []Outcome { return r.Outcomes[tx.FirstOutcome:][:tx.Ops] }
+
+// EventsOf returns a transaction's events, in order.
+func (r *Recorder) EventsOf(tx *TxResult) []Event { return r.Events[tx.FirstEvent:][:tx.Events] }
+
+func (h *Host) recordFrame(verdict Verdict) {
+	if r := h.Recorder; r != nil {
+		r.Frames = append(r.Frames, FrameResult{Verdict: verdict, FirstTx: r.frameTx, Txs: len(r.Txs) - r.frameTx})
+		r.frameTx = len(r.Txs)
+	}
+}
+
+func (h *Host) recordTx(tx *frame.Entry, account uint32, status Status, work uint32) {
+	if r := h.Recorder; r != nil {
+		r.Txs = append(r.Txs, TxResult{
+			Key: tx.Key, Sequence: tx.Sequence, Account: uint64(account), Status: status, Work: work,
+			Start: tx.Start, End: tx.End,
+			FirstOutcome: r.txOutcome, Ops: len(r.Outcomes) - r.txOutcome,
+			FirstEvent: r.txEvent, Events: len(r.Events) - r.txEvent,
+		})
+		r.txOutcome, r.txEvent = len(r.Outcomes), len(r.Events)
+	}
+}
+
+func (h *Host) recordOutcome(outcome Outcome) {
+	if r := h.Recorder; r != nil {
+		r.Outcomes = append(r.Outcomes, outcome)
+	}
+}
+
+// newEvent appends an event for the caller to fill in, or returns nil if none is wanted.
+func (h *Host) newEvent(kind EventKind, account uint32, amount, after uint64) *Event {
+	r := h.Recorder
+	if r == nil || r.NoEvents {
+		return nil
+	}
+	r.Events = append(r.Events, Event{})
+	e := &r.Events[len(r.Events)-1]
+	e.Kind, e.Op, e.Account, e.Amount, e.After = kind, uint8(len(r.Outcomes)-r.txOutcome), uint64(account), amount, after
+	return e
+}
+
+func (h *Host) recordBalance(kind EventKind, account, other uint32, asset uint8, amount, after uint64, why Reason) {
+	if e := h.newEvent(kind, account, amount, after); e != nil {
+		e.Other, e.Asset, e.Reason = uint64(other), asset, why
+	}
+}
+
+func (e *Event) setOrder(order *orderCell) {
+	e.Market, e.Side, e.OrderID, e.Price = order.market, frame.Side(order.side), order.id, uint64(order.price)
+}
+
+func (h *Host) recordFill(maker *orderCell, taker, takerID uint32, lots, levelLots uint64) {
+	if e := h.newEvent(Filled, maker.account, lots, levelLots); e != nil {
+		e.setOrder(maker)
+		e.Other, e.OtherOrderID = uint64(taker), takerID
+	}
+}
+
+func (h *Host) recordOrder(kind EventKind, order *orderCell, levelLots uint64, why Reason) {
+	if e := h.newEvent(kind, order.account, order.lots, levelLots); e != nil {
+		e.setOrder(order)
+		e.Reason = why
+	}
+}
+
+func (h *Host) recordWithdrawal(number uint64, account uint32, w *frame.Withdrawal) {
+	if e := h.newEvent(Withdrew, account, w.Amount, number); e != nil {
+		e.Asset = w.Asset
+		h.Recorder.Withdrawals = append(h.Recorder.Withdrawals, Withdrawal{Number: number, Withdrawal: *w})
+	}
+}
+
+func (h *Host) recordKey(index uint64, key *keyCell) {
+	kind := KeyAdded
+	if key.revoked {
+		kind = KeyRemoved
+	} else if key.older == 0 {
+		kind = AccountOpened
+	}
+	if h.newEvent(kind, key.account, 0, index) != nil && !key.revoked {
+		h.Recorder.Keys = append(h.Recorder.Keys, key.view(index))
+	}
+}
