@@ -1,0 +1,114 @@
+package machine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/machine/abi"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/state"
+)
+
+// Frame is all that it takes to run one frame and prove any of its steps.
+type Frame struct {
+	Batch  Batch
+	Index  uint32
+	Placed frame.Placed   // unused past the batch's end
+	Path   []merkle.Hash  // from Placed's leaf to Batch.Frames
+	State  *state.Partial // before the frame; never changed
+}
+
+// MissingCellError means that a frame used a cell that its witness lacks. In
+// an honest run, native replay and the guest have disagreed.
+type MissingCellError struct{ Index state.Index }
+
+func (e *MissingCellError) Error() string {
+	return fmt.Sprintf("the frame uses cell %#x, which is not in its witness", uint64(e.Index))
+}
+
+// witness is the world of a running machine.
+type witness struct {
+	frame   *Frame
+	state   *state.Partial
+	missing error
+}
+
+func (w *witness) err() error        { return w.missing }
+func (w *witness) root() merkle.Hash { return w.state.Root() }
+
+func (w *witness) holds(i state.Index) bool {
+	if !w.state.Has(i) {
+		w.missing = &MissingCellError{i}
+	}
+	return w.missing == nil
+}
+
+func (w *witness) cell(i state.Index) state.Cell {
+	if !w.holds(i) {
+		return state.Cell{}
+	}
+	return *w.state.Get(i)
+}
+
+func (w *witness) setCell(i state.Index, value *state.Cell) {
+	if w.holds(i) {
+		w.state.Set(i, value)
+	}
+}
+
+func (w *witness) frameInfo() abi.FrameInfo {
+	p := &w.frame.Placed
+	return abi.FrameInfo{Paid: p.Paid, Length: uint32(len(p.Bytes)), Chain: w.frame.Batch.Chain, Kind: uint8(p.Kind), First: p.First}
+}
+
+func (w *witness) framePage(n int) []byte {
+	data := w.frame.Placed.Bytes
+	start, end := pageBounds(n, len(data))
+	if start == end {
+		return nil
+	}
+	return data[start:end]
+}
+
+// recorder is a witness that writes down what one step reads, as [proofWorld] will read it.
+type recorder struct {
+	*witness
+	proof []byte
+}
+
+func (r *recorder) watch(ram *memory) {
+	ram.open = func(page int) {
+		r.proof = appendHashes(append(r.proof, ram.page(page)...), ram.path(page)...)
+	}
+}
+
+func (r *recorder) cell(i state.Index) state.Cell {
+	cell := r.witness.cell(i)
+	if r.missing == nil {
+		r.proof = appendHashes(append(r.proof, cell[:]...), r.state.Prove(i)...)
+	}
+	return cell
+}
+
+func (r *recorder) setCell(i state.Index, value *state.Cell) {
+	r.cell(i)
+	r.witness.setCell(i, value)
+}
+
+func (r *recorder) frameInfo() abi.FrameInfo {
+	info := r.witness.frameInfo()
+	r.proof = append(r.proof, info.Kind, byte(flag(info.First)))
+	r.proof = binary.LittleEndian.AppendUint64(r.proof, info.Paid)
+	r.proof = binary.LittleEndian.AppendUint32(r.proof, info.Length)
+	r.proof = appendHashes(r.proof, frame.AppendPageHashes(nil, r.frame.Placed.Bytes)...)
+	r.proof = appendHashes(r.proof, r.frame.Path...)
+	return info
+}
+
+func (r *recorder) framePage(n int) []byte {
+	r.frameInfo()
+	page := r.witness.framePage(n)
+	r.proof = append(r.proof, page...)
+	return page
+}
