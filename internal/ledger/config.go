@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/serve"
+)
+
+// Config is a ledger node's node.toml.
+type Config struct {
+	serve.Config
+	PeerListen string `toml:"peer_listen" comment:"Address on which the other validators connect."`
+	KeepBlocks uint64 `toml:"keep_blocks,omitempty" comment:"Turns pruning on: keep this many blocks from before the last final batch. 0 keeps all."`
+	Peers      []Peer `toml:"peers" comment:"The other validators."`
+}
+
+// Peer says how this node reaches another validator. Only the key says who it is.
+type Peer struct {
+	Key     genesis.Address `toml:"key"`
+	Address string          `toml:"address" comment:"Its peer_listen, as seen from here."`
+	API     string          `toml:"api" comment:"Its client port, from which missed blocks are fetched."`
+}
+
+// Hooks lets Go code make a validator misbehave, to show that the system bears it.
+// No configuration file reaches them.
+type Hooks struct {
+	// Censor reports whether this validator leaves a transaction out of the
+	// blocks that it proposes. It still votes for others' blocks.
+	Censor func(tx []byte) bool
+}
+
+// minKeepWindows is the least history, in challenge windows, that pruning leaves
+// before the last final batch. A verifier that has been down for longer than
+// one window has lost its promise anyway, and can start again from a snapshot.
+const minKeepWindows = 1
+
+func (c Config) validate(g *genesis.Genesis, self genesis.Address) error {
+	if !slices.Contains(g.Validators, self) {
+		return fmt.Errorf("the key in %s, %s, is not a validator of this genesis", keyFile, self)
+	}
+	if _, _, err := net.SplitHostPort(c.PeerListen); err != nil {
+		return fmt.Errorf("peer_listen must be host:port: %w", err)
+	}
+	if least := minKeepWindows * uint64(g.Game.Window); c.KeepBlocks != 0 && c.KeepBlocks < least {
+		return fmt.Errorf("keep_blocks is %d; use at least %d, or 0 to keep every block", c.KeepBlocks, least)
+	}
+	listed := map[genesis.Address]bool{self: true}
+	for _, peer := range c.Peers {
+		if !slices.Contains(g.Validators, peer.Key) {
+			return fmt.Errorf("peer %s is not a validator of this genesis", peer.Key)
+		}
+		if _, _, err := net.SplitHostPort(peer.Address); err != nil {
+			return fmt.Errorf("the address of peer %s must be host:port: %w", peer.Key.Short(), err)
+		}
+		if peer.API == "" {
+			return fmt.Errorf("peer %s has no api address", peer.Key.Short())
+		}
+		listed[peer.Key] = true
+	}
+	for _, key := range g.Validators {
+		if !listed[key] {
+			return fmt.Errorf("validator %s is missing from peers", key)
+		}
+	}
+	return nil
+}

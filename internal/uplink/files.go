@@ -1,0 +1,97 @@
+package uplink
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/serve"
+)
+
+const (
+	maxGenesisBytes = 64 << 20
+	// An opening account is a key and, for each asset, a number and an amount.
+	openingBytesPerAccount, openingBytesPerAsset = 64, 16
+	maxErrorBytes                                = 256
+	// fileHedge is how long one node may take over a file before another is asked too.
+	fileHedge   = 10 * time.Second
+	fileTimeout = 30 * time.Minute
+)
+
+// Opening returns the content of opening.bin, checked against the genesis's hash of it.
+func (c *Client) Opening(ctx context.Context) ([]byte, error) {
+	limit := maxAnswerBytes + int(c.genesis.Opening.Accounts)*(openingBytesPerAccount+openingBytesPerAsset*len(c.genesis.Assets))
+	return first(ctx, c, every(fileHedge), func(ctx context.Context, n *node) ([]byte, error) {
+		content, err := download(ctx, c.http, n.url+"/v1/opening", limit)
+		if err == nil && sha256.Sum256(content) != c.genesis.Opening.Hash {
+			return nil, errors.New("its opening file does not match the genesis")
+		}
+		return content, err
+	})
+}
+
+// FetchGenesis returns the genesis that one node serves. That is the node's word:
+// compare its id with one that you trust.
+func FetchGenesis(ctx context.Context, address string) (*genesis.Genesis, error) {
+	client := newHTTPClient()
+	defer client.CloseIdleConnections()
+	text, err := download(ctx, client, serve.URL(address)+"/v1/genesis", maxGenesisBytes)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the genesis from %s: %w", address, err)
+	}
+	return genesis.Parse(text)
+}
+
+// newHTTPClient follows no redirect: a node has no business sending its readers elsewhere.
+func newHTTPClient() *http.Client {
+	client := serve.NewClient()
+	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return client
+}
+
+type statusError struct {
+	status int
+	text   []byte
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("HTTP %d %q", e.status, e.text) }
+
+// open returns the response to a GET if its status is 200.
+func open(ctx context.Context, client *http.Client, url string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil || response.StatusCode == http.StatusOK {
+		return response, err
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // the status is the error
+	return nil, &statusError{response.StatusCode, text}
+}
+
+func readAll(response *http.Response, limit int) ([]byte, error) {
+	if response.ContentLength < 0 || response.ContentLength > int64(limit) {
+		return nil, fmt.Errorf("the answer's stated length is %d, and must be from 0 to %d", response.ContentLength, limit)
+	}
+	content := make([]byte, response.ContentLength)
+	_, err := io.ReadFull(response.Body, content)
+	return content, err
+}
+
+func download(ctx context.Context, client *http.Client, url string, limit int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, fileTimeout)
+	defer cancel()
+	response, err := open(ctx, client, url)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return readAll(response, limit)
+}

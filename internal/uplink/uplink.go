@@ -1,0 +1,161 @@
+// Package uplink is how every other part of Quayside talks to the base ledger.
+//
+// A [Client] knows the genesis and the addresses of some ledger nodes, and
+// trusts none of them. Blocks, headers, the final root and the opening file are
+// checked against the validators' signatures or the genesis. So a node that
+// lies, stalls or refuses costs only time, as long as one node is honest.
+//
+// A typical reader keeps the ledger's state beside the blocks:
+//
+//	up, _ := uplink.New(g, addresses)
+//	defer up.Close()
+//	err := up.FollowState(ctx, state, func(b uplink.Block, effects *chain.Effects) error { ... })
+//
+// A typical writer calls [Client.Submit], and again each block until it has
+// seen the transaction in one. Only inclusion is success.
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/ledger/signed"
+	"github.com/tidewell/quayside/internal/serve"
+)
+
+const (
+	// maxAnswerBytes bounds an answer to anything but a block or a file.
+	maxAnswerBytes = 1 << 20
+	// callTimeout bounds a call that a node should answer at once.
+	callTimeout = 5 * time.Second
+	// pollTimeout bounds a call that a node may hold for 20 s.
+	pollTimeout = time.Minute
+	// retryPause follows a try in which every node failed.
+	retryPause = 50 * time.Millisecond
+)
+
+// ErrUnreachable means that no ledger node gave a usable answer. Try again.
+var ErrUnreachable = errors.New("no ledger node answered")
+
+// Client talks to a chain's ledger nodes. It is safe for concurrent use.
+type Client struct {
+	genesis    *genesis.Genesis
+	validators *signed.Validators
+	http       *http.Client
+	nodes      []*node
+	// favourite is the index of the node to ask first. It starts at random, which
+	// spreads many readers over the nodes.
+	favourite atomic.Int64
+	tip       tipTracker
+
+	// life ends the sends that outlast a call to Submit.
+	life    context.Context
+	end     context.CancelFunc
+}
+
+type node struct {
+	url    string
+	api    apiconnect.LedgerServiceClient
+	outbox outbox
+}
+
+// New returns a client for the nodes at addresses, each "host:port" or a URL.
+// It does no I/O.
+func New(g *genesis.Genesis, addresses []string) (*Client, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no ledger address was given")
+	}
+	c := &Client{genesis: g, validators: signed.NewValidators(g), http: newHTTPClient()}
+	c.life, c.end = context.WithCancel(context.Background())
+	for _, address := range addresses {
+		url := serve.URL(address)
+		api := apiconnect.NewLedgerServiceClient(c.http, url, connect.WithReadMaxBytes(maxAnswerBytes))
+		c.nodes = append(c.nodes, &node{url: url, api: api})
+	}
+	c.favourite.Store(rand.Int64N(int64(len(c.nodes))))
+	return c, nil
+}
+
+// Close abandons the transactions that have not gone out, and frees the connections.
+func (c *Client) Close() {
+	c.end()
+	c.http.CloseIdleConnections()
+}
+
+// faulty returns how many validators may lie without harm.
+func (c *Client) faulty() int { return (len(c.genesis.Validators) - 1) / 3 }
+
+// first returns the first good answer. It asks the favourite node, and one more
+// whenever a node fails or the channel from hedge closes.
+func first[T any](ctx context.Context, c *Client, hedge func(context.Context) <-chan struct{},
+	ask func(context.Context, *node) (T, error),
+) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		from  int
+		value T
+		err   error
+	}
+	var (
+		none     T
+		failures []error
+		answers  = make(chan answer, len(c.nodes))
+		start    = int(c.favourite.Load())
+	)
+	for asked := 0; len(failures) < len(c.nodes); {
+		var impatient <-chan struct{}
+		if asked < len(c.nodes) {
+			i := (start + asked) % len(c.nodes)
+			go func() {
+				value, err := ask(ctx, c.nodes[i])
+				answers <- answer{i, value, err}
+			}()
+			if asked++; asked < len(c.nodes) {
+				impatient = hedge(ctx)
+			}
+		}
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				c.favourite.CompareAndSwap(int64(start), int64(a.from))
+				return a.value, nil
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", c.nodes[a.from].url, a.err))
+		case <-impatient:
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	return none, fmt.Errorf("%w: %w", ErrUnreachable, errors.Join(failures...))
+}
+
+// every is a hedge for [first] that asks another node at a steady interval.
+func every(interval time.Duration) func(context.Context) <-chan struct{} {
+	return func(context.Context) <-chan struct{} {
+		due := make(chan struct{})
+		time.AfterFunc(interval, func() { close(due) })
+		return due
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
