@@ -36,7 +36,7 @@ func DefaultLimits() Limits {
 
 		BlockFrames:     1 << 14,
 		BlockSignatures: 1 << 19,
-		BlockWork:       1 << 23,
+		BlockWork:       1 << 22,
 
 		BatchBlocks: 15,
 		InboxBlocks: 30,

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/game"
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/rules"
 )
 
 // Version is the format that this build reads and writes.
@@ -174,6 +175,18 @@ func (g *Genesis) BlockTime() time.Duration { return time.Duration(g.BlockMillis
 
 // Quorum returns the fewest validators that are more than two thirds of them.
 func (g *Genesis) Quorum() int { return 2*len(g.Validators)/3 + 1 }
+
+// Setup returns the part of the genesis that founds the exchange.
+func (g *Genesis) Setup() rules.Setup {
+	setup := rules.Setup{
+		Assets: len(g.Assets),
+		Fees:   rules.Fees{OpenAccount: g.Fees.OpenAccount, AddKey: g.Fees.AddKey, Withdrawal: g.Fees.Withdrawal},
+	}
+	for _, m := range g.Markets {
+		setup.Markets = append(setup.Markets, rules.Market{Base: m.Base, Quote: m.Quote, Lot: m.Lot, Tick: m.Tick})
+	}
+	return setup
+}
 
 // ID returns the chain's id. It hashes the whole genesis, so keep the result.
 func (g *Genesis) ID() frame.ChainID {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/game"
+	"github.com/tidewell/quayside/internal/machine"
 	"github.com/tidewell/quayside/internal/merkle"
 	"github.com/tidewell/quayside/internal/sig"
 )
@@ -22,7 +23,7 @@ const (
 	// MaxBatchFrames is the number of frames in the machine's trace of a batch.
 	MaxBatchFrames = 1 << 18
 
-	traceSteps     = 1 << 42
+	traceSteps     = MaxBatchFrames << machine.StepBits
 	maxGameTxBytes = game.MaxTxSize + 128 // with a signer and a signature
 	minBlockMillis = 10
 	minTxBytes     = 64 << 10 // holds a frame, a step proof or an upgrade's votes
@@ -55,6 +56,9 @@ func (g *Genesis) Validate() error {
 	g.checkAssets(&p)
 	g.checkMarkets(&p)
 	g.checkMoney(&p)
+	if err := g.Setup().Validate(); err != nil && len(p) == 0 {
+		p = append(p, err)
+	}
 	if len(p) > 0 {
 		return fmt.Errorf("bad genesis: %w", errors.Join(p...))
 	}

@@ -1,0 +1,172 @@
+package chain
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/sig"
+)
+
+// Address names an account on the ledger. It is the account's public key.
+type Address = genesis.Address
+
+// Kind is the first byte of a ledger transaction.
+type Kind uint8
+
+// The kinds. Their numbers are part of the signed format.
+const (
+	KindSend   Kind = 1
+	KindInbox  Kind = 2
+	KindChunk  Kind = 3
+	KindPayout Kind = 4
+	KindRotate Kind = 5
+	KindDecree Kind = 6
+	KindPlay   Kind = 7
+
+	// kindVote starts a validator's vote, so that no vote can pass as a transaction.
+	kindVote Kind = 255
+)
+
+var kindNames = map[Kind]string{
+	KindSend: "send", KindInbox: "inbox", KindChunk: "chunk", KindPayout: "payout", KindRotate: "rotate",
+	KindDecree: "decree", KindPlay: "play",
+}
+
+func (k Kind) String() string {
+	if name, ok := kindNames[k]; ok {
+		return name
+	}
+	return fmt.Sprintf("kind %d", uint8(k))
+}
+
+// Lane is a share of block space.
+type Lane uint8
+
+// The lanes.
+const (
+	GameLane Lane = iota
+	DataLane
+	OrdinaryLane
+	Lanes = 3
+)
+
+func (l Lane) String() string { return [Lanes]string{"game", "data", "ordinary"}[l] }
+
+// Lane returns the lane in which transactions of this kind travel.
+func (k Kind) Lane() Lane {
+	switch k {
+	case KindPlay:
+		return GameLane
+	case KindChunk:
+		return DataLane
+	default:
+		return OrdinaryLane
+	}
+}
+
+// Body is what a ledger transaction asks for: a [*Send], [*Inbox], [*Chunk],
+// [*Payout], [*Rotate], [*Decree] or [*Play].
+type Body interface {
+	Kind() Kind
+	appendTo(dst []byte) []byte
+}
+
+const (
+	headSize = 1 + len(Address{})
+	// TxOverhead is what the kind, the signer and the signature add to a body.
+	TxOverhead = headSize + ed25519.SignatureSize
+)
+
+// Tx is a ledger transaction that has passed every check that needs no state.
+// It points into Raw, and nothing in it may be changed.
+type Tx struct {
+	Raw    []byte // kind ‖ signer ‖ body ‖ signature
+	ID     merkle.Hash
+	Signer Address
+	Body   Body
+
+	chunk *chunkDigest // set for a chunk
+}
+
+// Sign returns the ledger transaction in which key asks for body.
+func Sign(key ed25519.PrivateKey, chain frame.ChainID, body Body) []byte {
+	raw := append([]byte{byte(body.Kind())}, key.Public().(ed25519.PublicKey)...)
+	raw = body.appendTo(raw)
+	signed := raw
+	if chunk, ok := body.(*Chunk); ok {
+		signed = signedForChunk(raw, chunk.Hash())
+	}
+	return append(raw, ed25519.Sign(key, message(chain, signed))...)
+}
+
+func message(chain frame.ChainID, signed []byte) []byte {
+	return frame.AppendMessage(nil, chain, frame.DomainLedger, signed)
+}
+
+// signedForChunk puts a chunk's hash in the place of its body. The hash is made
+// of the page hashes that the batch needs anyway, so posted data is read once.
+func signedForChunk(raw []byte, hash merkle.Hash) []byte {
+	return append(raw[:headSize:headSize], hash[:]...)
+}
+
+// Decode parses raw and makes every check that needs no state. That is nearly
+// all the work of a transaction, and it may be done at any time, with no lock.
+func (s *State) Decode(raw []byte) (*Tx, error) {
+	if limit := s.genesis.Limits.TxBytes; len(raw) > limit {
+		return nil, fmt.Errorf("%w: a ledger transaction of %d bytes, with a limit of %d", ErrTooLarge, len(raw), limit)
+	}
+	if len(raw) < TxOverhead {
+		return nil, fmt.Errorf("%w: %d bytes cannot hold a signer and a signature", ErrMalformed, len(raw))
+	}
+	signed, signature := raw[:len(raw)-ed25519.SignatureSize], signatureOf(raw)
+	body, err := s.decodeBody(Kind(raw[0]), &reader{rest: signed[headSize:]})
+	if err != nil {
+		return nil, err
+	}
+	tx := &Tx{Raw: raw, Signer: Address(raw[1:headSize]), Body: body}
+	if chunk, ok := body.(*Chunk); ok {
+		tx.chunk = chunk.digest()
+		signed = signedForChunk(raw, tx.chunk.hash)
+	}
+	m := message(s.id, signed)
+	if !verify(tx.Signer, m, signature) {
+		return nil, fmt.Errorf("%w: this is chain %s", ErrSignature, s.id)
+	}
+	tx.ID = sha256.Sum256(m)
+	return tx, nil
+}
+
+func (s *State) decodeBody(kind Kind, r *reader) (Body, error) {
+	switch kind {
+	case KindSend:
+		return decodeSend(r, s.genesis)
+	case KindInbox:
+		return decodeInbox(r, s.genesis)
+	case KindChunk:
+		return decodeChunk(r, s.genesis.Limits)
+	case KindPayout:
+		return decodePayout(r)
+	case KindRotate:
+		return decodeRotate(r)
+	case KindDecree:
+		return decodeDecree(r, s.genesis, s.id)
+	case KindPlay:
+		return decodePlay(r)
+	default:
+		return nil, fmt.Errorf("%w: unknown %v", ErrMalformed, kind)
+	}
+}
+
+type signature = [ed25519.SignatureSize]byte
+
+// signatureOf returns the end of raw, which must be long enough.
+func signatureOf(raw []byte) signature { return signature(raw[len(raw)-ed25519.SignatureSize:]) }
+
+// verify also refuses keys of small order, for which anyone can sign.
+func verify(key Address, m []byte, s signature) bool {
+	return key.Usable() && sig.Verify(key[:], m, s[:])
+}
