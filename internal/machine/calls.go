@@ -6,6 +6,7 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/machine/abi"
 	"github.com/tidewell/quayside/internal/machine/riscv"
+	"github.com/tidewell/quayside/internal/sig"
 	"github.com/tidewell/quayside/internal/state"
 )
 
@@ -55,7 +56,7 @@ func (m *machine) call() {
 	case abi.CheckKey:
 		key := m.ram.read(a, 32)
 		ok = key != nil
-		verdict = ok && checkKey(key)
+		verdict = ok && sig.UsableKey((*[32]byte)(key))
 	}
 	m.x[riscv.A0] = flag(verdict)
 	if !ok {

@@ -53,11 +53,6 @@ func checkSignature(sum, s []byte) bool {
 	return total.Sub(expected, total).IsSmallOrder()
 }
 
-func checkKey(key []byte) bool {
-	point := decodePoint(key)
-	return point != nil && !point.IsSmallOrder()
-}
-
 // decodePoint accepts non-canonical encodings, as ZIP-215 requires. It returns nil for a non-point.
 func decodePoint(bytes []byte) *curve.EdwardsPoint {
 	point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(bytes))

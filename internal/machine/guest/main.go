@@ -1,22 +1,40 @@
 //go:build guest
 
-// Command guest is the program inside the machine.
+// Command guest is the program inside the machine. It loads one frame, checks
+// its signature and hands it to the exchange's rules, as replay does natively.
+//
+// It is built only by package imagebuild, which says what it cannot contain.
+// After a change to anything that it reaches, run "go generate ./internal/machine".
 package main
 
 import (
+	"unsafe"
+
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/machine/abi"
 	"github.com/tidewell/quayside/internal/machine/hostcall"
+	"github.com/tidewell/quayside/internal/rules"
 )
 
+// workspace is all of the guest's memory but its stack. It starts as zero.
 type workspace struct {
-	data [frame.MaxFrameSize]byte
-	info abi.FrameInfo
+	info       abi.FrameInfo
+	data       [frame.MaxFrameSize]byte
+	signatures signatures
+	scratch    rules.Scratch
+	host       rules.Host
 }
+
+// This does not compile if the workspace outgrows RAM.
+const _ = abi.WorkspaceSize - unsafe.Sizeof(workspace{})
 
 func run(w *workspace) {
 	hostcall.LoadFrameInfo(&w.info)
-	for n := 0; n*frame.PageSize < int(w.info.Length); n++ {
-		hostcall.LoadFramePage(n, &w.data[n*frame.PageSize])
+	kind, data := frame.Kind(w.info.Kind), w.data[:w.info.Length]
+	for n := 0; n*frame.PageSize < len(data); n++ {
+		hostcall.LoadFramePage(n, &data[n*frame.PageSize])
 	}
+	authentic := frame.WellFormed(kind, data) && w.signatures.check(&w.host, &w.info, data)
+	hostcall.Label(0)
+	rules.Execute(&w.host, &w.scratch, kind, w.info.First, w.info.Paid, data, authentic)
 }
