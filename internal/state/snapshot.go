@@ -8,6 +8,9 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+	"sync"
+
+	"github.com/tidewell/quayside/internal/parallel"
 )
 
 // A snapshot lists the pages that hold anything, in order, and then endOfPages:
@@ -16,32 +19,82 @@ import (
 const (
 	endOfPages      = Cells
 	pageHeaderBytes = 8 + pageCells
+	maxPageBytes    = pageHeaderBytes + pageCells*CellBytes
 )
 
 // ErrSnapshot means that some bytes are not a snapshot.
 var ErrSnapshot = errors.New("malformed state snapshot")
 
-// WriteSnapshot writes every cell to w, which should be buffered. Equal states
-// give equal bytes. The caller adds a version and a checksum.
+// WriteSnapshot writes every cell to w. Equal states give equal bytes. The
+// caller adds a version and a checksum.
 func (s *Store) WriteSnapshot(w io.Writer) error {
-	buffer := make([]byte, pageHeaderBytes+pageCells*CellBytes)
-	for _, c := range slices.SortedFunc(slices.Values(s.chunks), byIndex) {
-		for p, cells := range &c.pages {
-			if cells == &zeroPage {
-				continue
-			}
-			if size := cells.pack(buffer); size > pageHeaderBytes {
-				binary.LittleEndian.PutUint64(buffer, uint64(c.first)+uint64(p)<<pageLevel)
-				if _, err := w.Write(buffer[:size]); err != nil {
-					return err
-				}
-			}
+	var buffer []byte
+	for _, c := range s.sortedChunks() {
+		buffer = c.appendPages(buffer[:0])
+		if _, err := w.Write(buffer); err != nil {
+			return err
 		}
 	}
-	return binary.Write(w, binary.LittleEndian, uint64(endOfPages))
+	_, err := Packed(nil).WriteTo(w)
+	return err
 }
 
-func byIndex(a, b *chunk) int { return cmp.Compare(a.first, b.first) }
+// Packed is a snapshot in memory.
+type Packed [][]byte
+
+var packBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Pack takes a snapshot on all cores, so that the store is soon free again
+// however slowly the snapshot is then written.
+func (s *Store) Pack() Packed {
+	chunks := s.sortedChunks()
+	packed := make(Packed, len(chunks))
+	parallel.For(len(chunks), func(i int) {
+		buffer := packBuffers.Get().(*[]byte)
+		defer packBuffers.Put(buffer)
+		*buffer = chunks[i].appendPages((*buffer)[:0])
+		packed[i] = slices.Clone(*buffer)
+	})
+	return packed
+}
+
+// Len returns about how many bytes WriteTo writes.
+func (p Packed) Len() (n int) {
+	for _, pages := range p {
+		n += len(pages)
+	}
+	return n
+}
+
+// WriteTo writes what [Store.WriteSnapshot] would have.
+func (p Packed) WriteTo(w io.Writer) (total int64, err error) {
+	for _, piece := range append(slices.Clip(p), binary.LittleEndian.AppendUint64(nil, endOfPages)) {
+		n, err := w.Write(piece)
+		if total += int64(n); err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func (s *Store) sortedChunks() []*chunk {
+	return slices.SortedFunc(slices.Values(s.chunks), func(a, b *chunk) int { return cmp.Compare(a.first, b.first) })
+}
+
+func (c *chunk) appendPages(dst []byte) []byte {
+	for p, cells := range &c.pages {
+		if cells == &zeroPage {
+			continue
+		}
+		dst = slices.Grow(dst, maxPageBytes)
+		out := dst[len(dst):cap(dst)]
+		if size := cells.pack(out); size > pageHeaderBytes {
+			binary.LittleEndian.PutUint64(out, uint64(c.first)+uint64(p)<<pageLevel)
+			dst = dst[:len(dst)+size]
+		}
+	}
+	return dst
+}
 
 func (p *page) pack(out []byte) (size int) {
 	size = pageHeaderBytes
@@ -63,7 +116,7 @@ func (p *page) pack(out []byte) (size int) {
 // result deserves no trust until its Root has been compared with a known one.
 func ReadSnapshot(r io.Reader) (*Store, error) {
 	s := New()
-	buffer := make([]byte, pageHeaderBytes+pageCells*CellBytes)
+	buffer := make([]byte, maxPageBytes)
 	for next, pages := Index(0), 0; ; pages++ {
 		if _, err := io.ReadFull(r, buffer[:8]); err != nil {
 			return nil, fmt.Errorf("%w: after %d pages: %w", ErrSnapshot, pages, err)

@@ -1,0 +1,146 @@
+package replay
+
+import (
+	"encoding/binary"
+	"io"
+	"sync"
+
+	"github.com/tidewell/quayside/internal/durable"
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/state"
+)
+
+// batch is what stays in memory of a sealed batch. Its frames and journal are
+// on disk, in parts, and so is its checkpoint's blob.
+type batch struct {
+	Checkpoint
+	parts   []partInfo
+	final   uint64        // the last batch known to be final when this one was saved
+	written chan struct{} // closed once the parts are on disk
+	tree    *merkle.Tree  // of its frames; the archivist builds it for the first witness
+}
+
+type partInfo struct{ Frames, Bytes uint32 }
+
+func newBatch(number uint64) *batch {
+	return &batch{Checkpoint: Checkpoint{Batch: number}, written: make(chan struct{})}
+}
+
+func (b *batch) frames() (count int) {
+	for _, p := range b.parts {
+		count += int(p.Frames)
+	}
+	return count
+}
+
+func (b *batch) isWritten() bool {
+	select {
+	case <-b.written:
+		return true
+	default:
+		return false
+	}
+}
+
+// part is a run of a batch's frames, with the changes that each made. Encoded, it is
+//
+//	for each frame: u8 kind ‖ u8 first ‖ u64 paid ‖ u32 length ‖ u32 end in the journal
+//	the frames' bytes
+//	the journal
+type part struct {
+	frames     []frame.Placed
+	ends       []uint32
+	journal    state.Journal
+	frameBytes int
+	encoded    []byte // what a decoded part points into
+}
+
+const frameHeaderBytes = 18
+
+// Parts are used again, since at full speed they would be most of the garbage.
+var writtenParts, readParts sync.Pool
+
+func newPart() *part {
+	if p, ok := writtenParts.Get().(*part); ok {
+		return p
+	}
+	return new(part)
+}
+
+func (p *part) recycle() {
+	clear(p.frames)
+	if p.encoded != nil {
+		readParts.Put(p)
+		return
+	}
+	*p = part{frames: p.frames[:0], ends: p.ends[:0], journal: p.journal[:0]}
+	writtenParts.Put(p)
+}
+
+// add appends a frame whose changes have just been written to the journal.
+func (p *part) add(f *frame.Placed) {
+	p.frames, p.ends = append(p.frames, *f), append(p.ends, uint32(len(p.journal)))
+	p.frameBytes += len(f.Bytes)
+}
+
+func (p *part) size() int { return len(p.frames)*frameHeaderBytes + p.frameBytes + len(p.journal) }
+
+// changes returns the journal of the frames from first up to end.
+func (p *part) changes(first, end int) state.Journal {
+	offset := func(i int) uint32 {
+		if i == 0 {
+			return 0
+		}
+		return p.ends[i-1]
+	}
+	return p.journal[offset(first):offset(end)]
+}
+
+func (p *part) encode(w io.Writer) error {
+	headers := make([]byte, len(p.frames)*frameHeaderBytes)
+	pieces := [][]byte{headers}
+	for i, f := range p.frames {
+		header := headers[i*frameHeaderBytes:]
+		if header[0] = byte(f.Kind); f.First {
+			header[1] = 1
+		}
+		binary.LittleEndian.PutUint64(header[2:], f.Paid)
+		binary.LittleEndian.PutUint32(header[10:], uint32(len(f.Bytes)))
+		binary.LittleEndian.PutUint32(header[14:], p.ends[i])
+		pieces = append(pieces, f.Bytes)
+	}
+	for _, piece := range append(pieces, p.journal) {
+		if _, err := w.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decodePart(r io.Reader, info partInfo) (*part, error) {
+	p, ok := readParts.Get().(*part)
+	if !ok || cap(p.encoded) < int(info.Bytes) {
+		p = &part{encoded: make([]byte, info.Bytes, info.Bytes+info.Bytes/8)}
+	}
+	*p = part{encoded: p.encoded[:info.Bytes], frames: p.frames[:0], ends: p.ends[:0]}
+	if _, err := io.ReadFull(r, p.encoded); err != nil || info.Frames > info.Bytes/frameHeaderBytes {
+		return nil, durable.ErrDamaged
+	}
+	rest, end := p.encoded[info.Frames*frameHeaderBytes:], uint32(0)
+	for i := range info.Frames {
+		header := p.encoded[i*frameHeaderBytes:]
+		length, nextEnd := int(binary.LittleEndian.Uint32(header[10:])), binary.LittleEndian.Uint32(header[14:])
+		if length > len(rest) || nextEnd < end {
+			return nil, durable.ErrDamaged
+		}
+		p.frames = append(p.frames, frame.Placed{
+			Kind: frame.Kind(header[0]), First: header[1] != 0, Paid: binary.LittleEndian.Uint64(header[2:]), Bytes: rest[:length],
+		})
+		p.ends, rest, end = append(p.ends, nextEnd), rest[length:], nextEnd
+	}
+	if p.journal = rest; len(rest) != int(end) {
+		return nil, durable.ErrDamaged
+	}
+	return p, nil
+}

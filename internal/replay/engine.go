@@ -1,0 +1,290 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/state"
+)
+
+const (
+	// partBytes is about how much of a batch goes in one file, and so how much
+	// of one is in memory when it is written or read.
+	partBytes = 16 << 20
+	// maxQueuedParts may wait for the disk, 256 MiB, before Apply does.
+	maxQueuedParts = 16
+
+	// A snapshot is due when the batches since the last have twice its size and
+	// at least minSnapshotGap, or number maxSnapshotBatches. That bounds a
+	// restart's work, and keeps snapshots to a third of what is written.
+	minSnapshotGap     = 64 << 20
+	maxSnapshotBatches = 64
+)
+
+var (
+	// ErrClosed means that the engine has been closed.
+	ErrClosed = errors.New("replay engine is closed")
+	// ErrNotHeld means that a batch is not yet sealed here, or is final already.
+	ErrNotHeld = errors.New("batch is not among the undecided")
+)
+
+// Config says where an engine keeps its files, and for which chain.
+type Config struct {
+	Dir   string // the engine's alone
+	Chain frame.ChainID
+}
+
+// Checkpoint is the end of a batch. Batch 0 is the opening state.
+type Checkpoint struct {
+	Batch  uint64
+	Height uint64 // of the last ledger block applied before the batch was sealed
+	Root   merkle.Hash
+	Blob   []byte // the caller's own state at that point
+}
+
+// Engine replays the posted order, and can answer for any frame of any
+// undecided batch. One goroutine calls Apply and Seal; the rest are safe from any.
+//
+// A failed write or a damaged file stops the engine for good. Done is then
+// closed, and every method that can fail returns the cause.
+type Engine struct {
+	head    *Executor
+	disk    disk
+	resumed Checkpoint
+
+	// These belong to the goroutine that calls Apply and Seal.
+	open          *batch
+	part          *part
+	snapshotAt    uint64
+	snapshotBytes int
+	sinceSnapshot int // bytes of parts
+
+	writes    chan func() error
+	snapshots chan *snapshot
+	wake      chan struct{} // tells the archivist that there may be work
+	stopped   context.Context
+	stop      context.CancelCauseFunc
+	workers   sync.WaitGroup
+
+	checkpointing sync.Mutex
+
+	mu        sync.Mutex
+	batches   map[uint64]*batch // the sealed ones still on disk
+	saved     *batch            // the latest checkpoint
+	decided   uint64            // the latest batch given to Finalize
+	onDisk    uint64            // the batch of the snapshot on disk
+	snapshot  *snapshot         // one that is packed and not yet written
+	inquiries []*inquiry
+
+	final finalState
+}
+
+// Resumed returns the checkpoint at which the engine started. The first block
+// to apply is the one after its Height.
+func (e *Engine) Resumed() Checkpoint { return e.resumed }
+
+// Prepare is [Executor.Prepare].
+func (e *Engine) Prepare(height uint64, frames []frame.Placed) *Block {
+	return e.head.Prepare(height, frames)
+}
+
+// Read is [Executor.Read], on the head state.
+func (e *Engine) Read(read func(height uint64, store *state.Store)) { e.head.Read(read) }
+
+// Apply is [Executor.Apply], and adds the block's frames to the open batch.
+func (e *Engine) Apply(b *Block, recorder *rules.Recorder, publish func()) error {
+	if err := e.Err(); err != nil {
+		return err
+	}
+	var full []*part // queued only afterwards, so that readers never wait for the disk
+	e.head.apply(b, recorder, publish, func(f *frame.Placed) {
+		if e.part.add(f); e.part.size() >= partBytes {
+			full = append(full, e.cutPart())
+		}
+	})
+	for _, p := range full {
+		e.queuePart(p)
+	}
+	return e.Err()
+}
+
+func (e *Engine) cutPart() *part {
+	done := e.part
+	e.part = newPart()
+	e.head.store.Record(&e.part.journal)
+	return done
+}
+
+func (e *Engine) queuePart(p *part) {
+	batch, number := e.open.Batch, len(e.open.parts)
+	e.open.parts = append(e.open.parts, partInfo{Frames: uint32(len(p.frames)), Bytes: uint32(p.size())})
+	e.sinceSnapshot += p.size()
+	e.queue(func() error {
+		defer p.recycle()
+		return e.disk.writePart(batch, number, p)
+	})
+}
+
+func (e *Engine) queue(write func() error) {
+	select {
+	case e.writes <- write:
+	case <-e.Done():
+	}
+}
+
+// Seal ends the open batch, whose number is given, and returns its root.
+func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
+	b := e.open
+	if number != b.Batch {
+		return merkle.Hash{}, fmt.Errorf("cannot seal batch %d: the open batch is %d", number, b.Batch)
+	}
+	if len(e.part.frames) > 0 {
+		e.queuePart(e.cutPart())
+	}
+	b.Height, b.Root = e.head.height, e.head.store.Root()
+	e.queue(func() error {
+		close(b.written)
+		e.wakeArchivist()
+		return nil
+	})
+	e.packSnapshotIfDue(b)
+	e.open = newBatch(number + 1)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.batches[number] = b
+	return b.Root, e.Err()
+}
+
+// packSnapshotIfDue copies the head on all cores, while readers go on. A clone
+// would instead make the next block copy nearly every page, with readers waiting.
+func (e *Engine) packSnapshotIfDue(b *batch) {
+	if e.sinceSnapshot < max(2*e.snapshotBytes, minSnapshotGap) && b.Batch-e.snapshotAt < maxSnapshotBatches {
+		return
+	}
+	e.mu.Lock()
+	busy := e.snapshot != nil
+	e.mu.Unlock()
+	if busy {
+		return
+	}
+	s := &snapshot{batch: b.Batch, cells: e.head.store.Pack()}
+	e.snapshotAt, e.snapshotBytes, e.sinceSnapshot = b.Batch, s.cells.Len(), 0
+	e.mu.Lock()
+	e.snapshot = s
+	e.mu.Unlock()
+}
+
+// Checkpoint returns once a restart would resume from the end of the sealed
+// batch, with blob. It must be called for every batch, in order, and does not
+// hold up Apply if another goroutine calls it.
+func (e *Engine) Checkpoint(number uint64, blob []byte) error {
+	e.checkpointing.Lock()
+	defer e.checkpointing.Unlock()
+	e.mu.Lock()
+	b, last, decided := e.batches[number], e.saved.Batch, e.decided
+	e.mu.Unlock()
+	if b == nil || number != last+1 {
+		return fmt.Errorf("cannot save batch %d: it must be sealed, and follow batch %d", number, last)
+	}
+	select {
+	case <-b.written:
+	case <-e.Done():
+	}
+	if err := e.Err(); err != nil {
+		return err
+	}
+	b.final = min(decided, number)
+	if err := e.disk.writeBatch(b, blob); err != nil {
+		e.stop(err)
+		return err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.saved = b; e.snapshot != nil && e.snapshot.batch == number {
+		e.snapshots <- e.snapshot // there is one at a time, so there is room
+	}
+	e.wakeArchivist()
+	return nil
+}
+
+// Finalize says that the ledger has made every batch up to number final, and
+// returns at once. The final state follows as far as there are checkpoints.
+func (e *Engine) Finalize(number uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if number > e.decided {
+		e.decided = number
+		e.wakeArchivist()
+	}
+}
+
+// Root returns the true root of a sealed batch that is undecided, or the last final one.
+func (e *Engine) Root(number uint64) (root merkle.Hash, ok bool) {
+	if b := e.batch(number); b != nil {
+		return b.Root, true
+	}
+	return root, false
+}
+
+func (e *Engine) batch(number uint64) *batch {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.batches[number]
+}
+
+// Done is closed when the engine has failed or been closed.
+func (e *Engine) Done() <-chan struct{} { return e.stopped.Done() }
+
+// Err returns why Done is closed, or nil while it is not.
+func (e *Engine) Err() error { return context.Cause(e.stopped) }
+
+// Close stops the engine, and returns the failure that stopped it earlier, if
+// any. What came after the last Checkpoint is dropped, as in a crash.
+func (e *Engine) Close() error {
+	e.stop(ErrClosed)
+	e.workers.Wait()
+	e.checkpointing.Lock()
+	defer e.checkpointing.Unlock()
+	if err := e.Err(); !errors.Is(err, ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// serve does the work from one queue until the engine stops.
+func serve[T any](e *Engine, queue <-chan T, work func(T) error) {
+	e.workers.Go(func() {
+		for e.Err() == nil {
+			select {
+			case item := <-queue:
+				if err := work(item); err != nil {
+					e.stop(err)
+				}
+			case <-e.Done():
+			}
+		}
+	})
+}
+
+func (e *Engine) writeSnapshot(s *snapshot) error {
+	if err := e.disk.writeSnapshot(s); err != nil {
+		return err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.onDisk, e.snapshot = s.batch, nil
+	e.wakeArchivist()
+	return nil
+}
+
+func (e *Engine) wakeArchivist() {
+	select {
+	case e.wake <- struct{}{}:
+	default:
+	}
+}
