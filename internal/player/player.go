@@ -60,7 +60,7 @@ func Backing(s *game.State, key game.Key, funds uint64, roots Roots) (*game.Back
 		back.Tag = max(back.Tag, stake.Tag+1)
 	}
 	if back.Entries = Entries(s, key, back.Tag, roots); len(back.Entries) == 0 {
-		return nil, nil //nolint:nilnil // nothing to back is the usual case
+		return nil, nil
 	}
 	if bond := s.Params().MinBond; back.Amount < bond {
 		return nil, fmt.Errorf("%w: %d, and the minimum bond is %d", ErrUnfunded, back.Amount, bond)
