@@ -18,7 +18,7 @@ type Run struct {
 	image   *Image
 	frame   Frame
 	root    merkle.Hash // before the frame
-	patches []Patch // by step
+	patches []Patch     // by step
 }
 
 // NewRun returns the trace of the exchange's rules on a frame.
