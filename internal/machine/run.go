@@ -152,3 +152,8 @@ func (r *Run) Calls() ([]HostCall, error) {
 	err := p.seek(FrameSteps)
 	return calls, err
 }
+
+// Bytes estimates the memory that the run holds. It never changes.
+func (r *Run) Bytes() int { return len(r.frame.Placed.Bytes) + bytesPerCell*r.frame.State.Len() }
+
+const bytesPerCell = 2048
