@@ -2989,7 +2989,7 @@ func (x *Transaction) GetOperations() []*Operation {
 // An operation and what came of it. Fields that its kind does not use are left out.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// transfer, order, cancel, cancel_all, withdraw, open_account, add_key, revoke_key or deposit.
+	// transfer, place_order, cancel, cancel_all, withdraw, open_account, add_key, revoke_key or deposit.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// `ok`, or one of the other GetChainResponse.outcome_names.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -3002,7 +3002,7 @@ type Operation struct {
 	Price   uint64    `protobuf:"varint,8,opt,name=price,proto3" json:"price,omitempty"`
 	Lots    uint64    `protobuf:"varint,9,opt,name=lots,proto3" json:"lots,omitempty"`
 	OrderId uint32    `protobuf:"varint,10,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	// good_till_cancelled, immediate_or_cancel or post_only.
+	// gtc (good till cancelled), ioc (immediate or cancel) or post_only.
 	TimeInForce string `protobuf:"bytes,11,opt,name=time_in_force,json=timeInForce,proto3" json:"time_in_force,omitempty"`
 	// The key that is added or that opens an account, or a withdrawal's ledger address.
 	PublicKey string `protobuf:"bytes,12,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -5104,8 +5104,10 @@ type DecidingStep struct {
 	Transaction *uint64 `protobuf:"varint,6,opt,name=transaction,proto3,oneof" json:"transaction,omitempty"`
 	ProofBytes  uint32  `protobuf:"varint,7,opt,name=proof_bytes,json=proofBytes,proto3" json:"proof_bytes,omitempty"`
 	// The machine's hash after the step, as the ledger computed it and as the last split claimed it.
-	Result        string `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
-	Claimed       string `protobuf:"bytes,9,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	Result  string `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
+	Claimed string `protobuf:"bytes,9,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	// What it works on, such as `a1 = 5, a2 = 7`.
+	Detail        string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5199,6 +5201,13 @@ func (x *DecidingStep) GetResult() string {
 func (x *DecidingStep) GetClaimed() string {
 	if x != nil {
 		return x.Claimed
+	}
+	return ""
+}
+
+func (x *DecidingStep) GetDetail() string {
+	if x != nil {
+		return x.Detail
 	}
 	return ""
 }
@@ -6563,7 +6572,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05stake\x18\x02 \x01(\x04R\x05stake\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05steps\x18\x04 \x01(\x04R\x05steps\x12#\n" +
-	"\rwaited_blocks\x18\x05 \x01(\x04R\fwaitedBlocks\"\x9c\x02\n" +
+	"\rwaited_blocks\x18\x05 \x01(\x04R\fwaitedBlocks\"\xb4\x02\n" +
 	"\fDecidingStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05frame\x18\x02 \x01(\rR\x05frame\x12\x12\n" +
@@ -6574,7 +6583,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\vproof_bytes\x18\a \x01(\rR\n" +
 	"proofBytes\x12\x16\n" +
 	"\x06result\x18\b \x01(\tR\x06result\x12\x18\n" +
-	"\aclaimed\x18\t \x01(\tR\aclaimedB\x0e\n" +
+	"\aclaimed\x18\t \x01(\tR\aclaimed\x12\x16\n" +
+	"\x06detail\x18\n" +
+	" \x01(\tR\x06detailB\x0e\n" +
 	"\f_transaction\"D\n" +
 	"\x10GetEscrowRequest\x120\n" +
 	"\bat_least\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xa3\x02\n" +
