@@ -37,7 +37,7 @@ func (p *Population) secretScalar(s *edwards25519.Scalar, account uint64) *edwar
 	return must(s.SetBytesWithClamping(digest[:32]))
 }
 
-// must is for the curve library's setters, which fail only on a wrong length.
+// must is for calls that fail only on input that this package never makes.
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
