@@ -9,4 +9,6 @@ type root struct {
 	Bench benchCmd `cmd:"" group:"Measure" help:"Measure a cluster, a verifier's replay or a dispute."`
 }
 
-type benchCmd struct{}
+type benchCmd struct {
+	Replay benchReplayCmd `cmd:"" help:"Time one verifier, from posted bytes to the root."`
+}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,10 @@ var (
 type Config struct {
 	Dir   string // the engine's alone
 	Chain frame.ChainID
+
+	// Tests set these to reach every path with little data.
+	partBytes       int
+	snapshotBatches uint64
 }
 
 // Checkpoint is the end of a batch. Batch 0 is the opening state.
@@ -103,7 +108,7 @@ func (e *Engine) Apply(b *Block, recorder *rules.Recorder, publish func()) error
 	}
 	var full []*part // queued only afterwards, so that readers never wait for the disk
 	e.head.apply(b, recorder, publish, func(f *frame.Placed) {
-		if e.part.add(f); e.part.size() >= partBytes {
+		if e.part.add(f); e.part.size() >= cmp.Or(e.disk.partBytes, partBytes) {
 			full = append(full, e.cutPart())
 		}
 	})
@@ -163,7 +168,7 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 // packSnapshotIfDue copies the head on all cores, while readers go on. A clone
 // would instead make the next block copy nearly every page, with readers waiting.
 func (e *Engine) packSnapshotIfDue(b *batch) {
-	if e.sinceSnapshot < max(2*e.snapshotBytes, minSnapshotGap) && b.Batch-e.snapshotAt < maxSnapshotBatches {
+	if e.sinceSnapshot < max(2*e.snapshotBytes, minSnapshotGap) && b.Batch-e.snapshotAt < cmp.Or(e.disk.snapshotBatches, maxSnapshotBatches) {
 		return
 	}
 	e.mu.Lock()

@@ -38,7 +38,7 @@ func (a *archivist) finalTarget() uint64 {
 	return min(a.decided, a.saved.Batch)
 }
 
-// rebuildFinal takes the cursor, a clone of the head, back to the last final
+// rebuildFinal takes the cursor, a copy of the head, back to the last final
 // batch. That also reads every undecided batch, so damage shows at the start
 // and not in the middle of a dispute.
 func (a *archivist) rebuildFinal() (err error) {

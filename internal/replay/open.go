@@ -44,7 +44,7 @@ func Create(cfg Config, store *state.Store, at Checkpoint) (*Engine, error) {
 		return nil, err
 	}
 	e := newEngine(d, map[uint64]*batch{at.Batch: first}, at, at.Batch, s.cells.Len())
-	e.final.store, e.final.at = store.Clone(), at
+	e.final.store, e.final.at = store.Copy(), at
 	close(e.final.ready)
 	e.start(store, cursor{})
 	return e, nil
@@ -77,7 +77,7 @@ func Open(cfg Config) (*Engine, error) {
 	if err := e.moveToEnd(&head, last.Batch); err != nil {
 		return nil, err
 	}
-	e.start(store, cursor{store: store.Clone(), at: head.at})
+	e.start(store, cursor{store: store.Copy(), at: head.at})
 	return e, nil
 }
 

@@ -87,7 +87,8 @@ func TestClonesAgreeWithTheModelAndNotWithEachOther(t *testing.T) {
 		for range 80 {
 			switch i := rng.IntN(len(stores)); rng.IntN(6) {
 			case 0:
-				stores, models = append(stores, stores[i].Clone()), append(models, maps.Clone(models[i]))
+				twin := []func() *Store{stores[i].Clone, stores[i].Copy}[rng.IntN(2)]()
+				stores, models = append(stores, twin), append(models, maps.Clone(models[i]))
 			case 1:
 				agree(t, stores[i], models[i])
 			case 2:

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/parallel"
 )
 
 const (
@@ -143,13 +144,13 @@ func (c *chunk) own(p uint8) {
 	c.changed = true
 	if c.pages[p] == &zeroPage {
 		c.pages[p] = new(page)
-		return
+	} else if c.sharers[p] != nil {
+		c.unshare(p)
 	}
-	sharers := c.sharers[p]
-	if sharers == nil {
-		return
-	}
-	if sharers.Load() > 1 {
+}
+
+func (c *chunk) unshare(p uint8) {
+	if sharers := c.sharers[p]; sharers.Load() > 1 {
 		c.pages[p] = duplicate(c.pages[p])
 		c.trees[p] = duplicate(c.trees[p])
 		sharers.Add(-1) // only now, or the last holder could write during the copy
@@ -188,6 +189,21 @@ func (s *Store) Clone() *Store {
 		copied.nodes, copied.pending = duplicate(c.nodes), nil
 		twin.insert(copied)
 	}
+	return twin
+}
+
+// Copy is Clone for two stores that will both be written all over. It copies
+// every page now, on all cores, so that neither writer has to.
+func (s *Store) Copy() *Store {
+	twin := s.Clone()
+	parallel.For(len(twin.chunks), func(i int) {
+		c := twin.chunks[i]
+		for p, sharers := range &c.sharers {
+			if sharers != nil {
+				c.unshare(uint8(p))
+			}
+		}
+	})
 	return twin
 }
 

@@ -1,0 +1,49 @@
+package bench
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+const (
+	postedBatchBlocks = 15
+	postedBlockTxs    = 80_000 // 40,000 a second, in blocks of 2 s
+)
+
+// postedData is signed traffic as the ledger would hand it to a verifier.
+type postedData struct {
+	chain      frame.ChainID
+	population *workload.Population
+	blocks     [][]frame.Placed
+
+	txs, bytes int
+	blockTxs   int // in the last block
+}
+
+func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
+	d := &postedData{population: workload.NewPopulation(cfg.Seed, cfg.Accounts)}
+	binary.LittleEndian.PutUint64(d.chain[:], cfg.Seed)
+	generator, err := d.population.NewGenerator(workload.Config{Chain: d.chain, Mix: cfg.Mix, OpsPerTx: cfg.OpsPerTx})
+	if err != nil {
+		return nil, err
+	}
+	for d.txs < cfg.Txs && ctx.Err() == nil {
+		d.add(generator.Frame(cfg.Txs - d.txs))
+	}
+	return d, ctx.Err()
+}
+
+func (d *postedData) add(data []byte) {
+	header, _ := frame.ReadHeader(data)
+	if len(d.blocks) == 0 || d.blockTxs >= postedBlockTxs {
+		d.blocks, d.blockTxs = append(d.blocks, nil), 0
+	}
+	block := &d.blocks[len(d.blocks)-1]
+	*block = append(*block, frame.Placed{Kind: frame.Sequenced, First: len(*block) == 0, Bytes: data})
+	d.txs += int(header.Signatures)
+	d.blockTxs += int(header.Signatures)
+	d.bytes += len(data)
+}

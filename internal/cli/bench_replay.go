@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/tidewell/quayside/internal/bench"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+type benchReplayCmd struct {
+	Accounts int          `default:"3000000" help:"Accounts in the opening state."`
+	Txs      int          `default:"1200000" help:"Transactions to replay, in blocks of 80,000 and batches of 15 blocks."`
+	Mix      workload.Mix `default:"transfers" enum:"transfers,exchange" help:"The traffic: ${enum}."`
+	OpsPerTx int          `default:"1" help:"Operations under each signature."`
+	Seed     *uint64      `help:"Seed of the keys and traffic. Without it, one is drawn."`
+	Profile  string       `type:"path" help:"Write a CPU profile of the timed part to this file."`
+}
+
+func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
+	seed := uint64(rand.Uint32())
+	if c.Seed != nil {
+		seed = *c.Seed
+	}
+	r, err := bench.Replay(ctx, bench.ReplayConfig{
+		Accounts: c.Accounts, Txs: c.Txs, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Seed: seed, Profile: c.Profile, Progress: out.Progress,
+	})
+	if err != nil {
+		return err
+	}
+	return out.Result(r, "%.0f transactions a second on %d cores, %.2f µs of CPU each, %d MB at the peak; the root is right",
+		r.TxPerS, r.Cores, r.CPUUsPerTx, r.PeakRSSMB)
+}
