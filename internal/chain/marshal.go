@@ -73,14 +73,14 @@ func (s *State) readCore(r *reader) {
 	}
 }
 
-const batchSize = 32 + 4*8
+const batchSize = 32 + 4 + 3*8
 
 func (b Batch) appendTo(dst []byte) []byte {
-	return appendU64(append(dst, b.Frames[:]...), b.Number, uint64(b.Count), b.Height, b.Posted)
+	return appendU64(le.AppendUint32(append(dst, b.Frames[:]...), b.Count), b.Number, b.Height, b.Posted)
 }
 
 func readBatch(r *reader) Batch {
-	return Batch{Frames: r.hash(), Number: r.u64(), Count: uint32(r.u64()), Height: r.u64(), Posted: r.u64()}
+	return Batch{Frames: r.hash(), Count: uint32(r.uint(4)), Number: r.u64(), Height: r.u64(), Posted: r.u64()}
 }
 
 // Unmarshal reads what [State.Marshal] wrote, with the [BuiltIn] machines. It
