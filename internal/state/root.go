@@ -3,6 +3,7 @@ package state
 import (
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/tidewell/quayside/internal/merkle"
 	"github.com/tidewell/quayside/internal/parallel"
@@ -156,4 +157,6 @@ func rehashParents(h *hasher, tree *pageTree, width int, marks uint64) (parents 
 	return parents
 }
 
-func (p *page) group(g int) *[groupCells]Cell { return (*[groupCells]Cell)(p[g*groupCells:]) }
+func (p *page) group(g int) *[groupCells]Cell {
+	return (*[groupCells]Cell)(unsafe.Pointer(p.at(uint8(g * groupCells))))
+}

@@ -107,7 +107,7 @@ func (share chunkChanges) patch(journals []Journal) history {
 			ch.ownTree(p)
 			lastPage = p
 		}
-		journals[change.journal][change.offset:].xorInto(&ch.pages[p][uint8(change.cell)])
+		journals[change.journal][change.offset:].xorInto(ch.pages[p].at(uint8(change.cell)))
 		if i+1 == len(c.sorted) || c.sorted[i+1].journal != change.journal || int(c.sorted[i+1].cell)/groupCells != group {
 			c.group(c.add(stepOf(group, change.journal)), ch.pages[p].group(group%pageGroups))
 		}

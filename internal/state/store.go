@@ -4,6 +4,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/tidewell/quayside/internal/merkle"
 	"github.com/tidewell/quayside/internal/parallel"
@@ -27,6 +28,10 @@ type (
 	// pageTree holds a page's nodes in heap order, down to its groups.
 	pageTree [2 * pageGroups]merkle.Hash
 )
+
+// at is &p[i], for which Go would test p for nil by loading its first byte. That
+// is a second cache miss on every access, and always in the same cache set.
+func (p *page) at(i uint8) *Cell { return (*Cell)(unsafe.Add(unsafe.Pointer(p), int(i)*CellBytes)) }
 
 // zeroPage stands in for every page that was never written.
 var zeroPage page
@@ -77,7 +82,7 @@ func (s *Store) Get(i Index) *Cell {
 
 func (s *Store) cell(i Index) *Cell {
 	if c := s.chunkAt(i); c != nil {
-		return &c.pages[uint8(i>>pageLevel)][uint8(i)]
+		return c.pages[uint8(i>>pageLevel)].at(uint8(i))
 	}
 	return &zeroPage[0]
 }
@@ -136,7 +141,7 @@ func (c *chunk) edit(i Index) *Cell {
 		c.own(p)
 	}
 	c.dirty[p] |= 1 << (uint8(i) / groupCells)
-	return &c.pages[p][uint8(i)]
+	return c.pages[p].at(uint8(i))
 }
 
 // own makes page p safe to write.
