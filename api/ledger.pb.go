@@ -825,10 +825,14 @@ type LedgerGetFinalRootResponse struct {
 	Batch  uint64 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	// The exchange's state root after that batch.
 	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
-	// The Merkle path from the batch and root to the header's app_hash, lowest first.
+	// The Merkle path from the batch, root, sealed_at and posted to the header's app_hash, lowest first.
 	Path [][]byte `protobuf:"bytes,4,rep,name=path,proto3" json:"path,omitempty"`
 	// The tendermint.types.SignedHeader of block `height` + 1.
-	SignedHeader  []byte `protobuf:"bytes,5,opt,name=signed_header,json=signedHeader,proto3" json:"signed_header,omitempty"`
+	SignedHeader []byte `protobuf:"bytes,5,opt,name=signed_header,json=signedHeader,proto3" json:"signed_header,omitempty"`
+	// The last block whose frames the root covers.
+	SealedAt uint64 `protobuf:"varint,6,opt,name=sealed_at,json=sealedAt,proto3" json:"sealed_at,omitempty"`
+	// How many transactions of the posted order it covers.
+	Posted        uint64 `protobuf:"varint,7,opt,name=posted,proto3" json:"posted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +902,20 @@ func (x *LedgerGetFinalRootResponse) GetSignedHeader() []byte {
 	return nil
 }
 
+func (x *LedgerGetFinalRootResponse) GetSealedAt() uint64 {
+	if x != nil {
+		return x.SealedAt
+	}
+	return 0
+}
+
+func (x *LedgerGetFinalRootResponse) GetPosted() uint64 {
+	if x != nil {
+		return x.Posted
+	}
+	return 0
+}
+
 var File_quayside_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_ledger_proto_rawDesc = "" +
@@ -954,13 +972,15 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\">\n" +
 	"\x17LedgerGetHeaderResponse\x12#\n" +
 	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\"\x1b\n" +
-	"\x19LedgerGetFinalRootRequest\"\x97\x01\n" +
+	"\x19LedgerGetFinalRootRequest\"\xcc\x01\n" +
 	"\x1aLedgerGetFinalRootResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x12\n" +
 	"\x04path\x18\x04 \x03(\fR\x04path\x12#\n" +
-	"\rsigned_header\x18\x05 \x01(\fR\fsignedHeader*\xac\x01\n" +
+	"\rsigned_header\x18\x05 \x01(\fR\fsignedHeader\x12\x1b\n" +
+	"\tsealed_at\x18\x06 \x01(\x04R\bsealedAt\x12\x16\n" +
+	"\x06posted\x18\a \x01(\x04R\x06posted*\xac\x01\n" +
 	"\x0fLedgerCondition\x12 \n" +
 	"\x1cLEDGER_CONDITION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17LEDGER_CONDITION_BEHIND\x10\x01\x12\x1e\n" +

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/serve"
 )
@@ -24,12 +25,14 @@ type Peer struct {
 	API     string          `toml:"api" comment:"Its client port, from which missed blocks are fetched."`
 }
 
-// Hooks lets Go code make a validator misbehave, to show that the system bears it.
+// Hooks lets Go code change how a validator behaves, to show that the system bears it.
 // No configuration file reaches them.
 type Hooks struct {
 	// Censor reports whether this validator leaves a transaction out of the
 	// blocks that it proposes. It still votes for others' blocks.
-	Censor func(tx []byte) bool
+	Censor func(*chain.Tx) bool
+	// Machines replaces the guest images of this build, as another release would.
+	Machines chain.Machines
 }
 
 // minKeepWindows is the least history, in challenge windows, that pruning leaves
@@ -44,7 +47,7 @@ func (c Config) validate(g *genesis.Genesis, self genesis.Address) error {
 	if _, _, err := net.SplitHostPort(c.PeerListen); err != nil {
 		return fmt.Errorf("peer_listen must be host:port: %w", err)
 	}
-	if least := minKeepWindows * uint64(g.Game.Window); c.KeepBlocks != 0 && c.KeepBlocks < least {
+	if least := minKeepWindows * g.Game.Window; c.KeepBlocks != 0 && c.KeepBlocks < least {
 		return fmt.Errorf("keep_blocks is %d; use at least %d, or 0 to keep every block", c.KeepBlocks, least)
 	}
 	listed := map[genesis.Address]bool{self: true}

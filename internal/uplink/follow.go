@@ -105,7 +105,7 @@ func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
 		record, err := c.tryBlock(ctx, height)
 		if err == nil {
 			c.tip.raise(height)
-			return newBlock(record), nil
+			return NewBlock(record), nil
 		}
 		if errors.Is(err, ErrPruned) {
 			return Block{}, err
@@ -116,7 +116,8 @@ func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
 	}
 }
 
-func newBlock(r *signed.Record) Block {
+// NewBlock returns the block in a record that is known to be signed.
+func NewBlock(r *signed.Record) Block {
 	b := Block{Height: uint64(r.Block.Height), Time: r.Block.Time, Txs: r.Block.Txs.ToSliceOfBytes(), Record: r}
 	copy(b.PriorState[:], r.Block.AppHash)
 	return b
@@ -166,10 +167,15 @@ func (c *Client) tryBlock(ctx context.Context, height uint64) (*signed.Record, e
 	if err == nil && existed && time.Since(began) > max(blockTime/4, minPatience) {
 		c.Rotate() // so that no node can make catching up crawl
 	}
-	if errors.Is(err, ErrUnreachable) && int(gone.Load()) >= min(len(c.nodes), c.faulty()+1) {
-		return nil, fmt.Errorf("block %d: %w", height, ErrPruned)
+	return record, c.orPruned(err, height, int(gone.Load()))
+}
+
+// orPruned believes that a block is gone once no node has given it, and more have said so than may lie.
+func (c *Client) orPruned(err error, height uint64, saidGone int) error {
+	if errors.Is(err, ErrUnreachable) && saidGone >= min(len(c.nodes), c.faulty()+1) {
+		return fmt.Errorf("block %d: %w", height, ErrPruned)
 	}
-	return record, err
+	return err
 }
 
 // Rotate makes the client ask another node first.

@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -109,14 +108,4 @@ func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Co
 			return none, errors.Join(ctx.Err(), fmt.Errorf("%w: %w", ErrUnreachable, problem))
 		}
 	}
-}
-
-// ErrStateMismatch means that a ledger state is not the one that the validators signed.
-var ErrStateMismatch = errors.New("the ledger state does not match the validators' hash of it")
-
-func matchState(height uint64, own [32]byte, signed []byte) error {
-	if !bytes.Equal(own[:], signed) {
-		return fmt.Errorf("%w: after block %d it is %x here and %x there", ErrStateMismatch, height, own, signed)
-	}
-	return nil
 }

@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/durable"
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/uplink"
+)
+
+// A start replays at most this much after the last checkpoint.
+const (
+	checkpointBlocks = 100
+	checkpointBytes  = 128 << 20
+)
+
+var checkpointFormat = durable.Format{Name: "ledgerstate", Version: 1}
+
+// disk names what a node keeps in its data directory.
+type disk string
+
+func (d disk) blocks() string     { return filepath.Join(string(d), "blocks") }
+func (d disk) checkpoint() string { return filepath.Join(string(d), "checkpoint") }
+func (d disk) wal() string        { return filepath.Join(string(d), "consensus", "wal") }
+func (d disk) signed() string     { return filepath.Join(string(d), "consensus", "signed") }
+
+// lock creates the directory, and keeps a second node out of it until the file is closed.
+func (d disk) lock() (*os.File, error) {
+	if err := durable.MkdirAll(filepath.Dir(d.wal())); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		_ = dir.Close() // it was only read
+		return nil, fmt.Errorf("%s is in use by another node: %w", d, err)
+	}
+	return dir, nil
+}
+
+// savedState is what the checkpoint file holds.
+type savedState struct {
+	// oldest is the lowest block that is kept. It is saved before any is removed.
+	oldest  int64
+	encoded []byte // an [uplink.Checkpoint]
+}
+
+type checkpointHead struct {
+	Chain        frame.ChainID
+	Oldest, Size int64
+}
+
+func (d disk) save(id frame.ChainID, s savedState) error {
+	return checkpointFormat.Write(d.checkpoint(), func(w io.Writer) error {
+		if err := binary.Write(w, binary.LittleEndian, checkpointHead{id, s.oldest, int64(len(s.encoded))}); err != nil {
+			return err
+		}
+		_, err := w.Write(s.encoded)
+		return err
+	})
+}
+
+func (d disk) readSaved(id frame.ChainID, use func(oldest int64, size int, encoded io.Reader) error) error {
+	return checkpointFormat.Read(d.checkpoint(), func(r *bufio.Reader) error {
+		var head checkpointHead
+		if err := binary.Read(r, binary.LittleEndian, &head); err != nil {
+			return err
+		}
+		if head.Chain != id {
+			return fmt.Errorf("this data is of chain %x, and %s is of chain %x", head.Chain[:], genesis.FileName, id[:])
+		}
+		return use(head.Oldest, int(head.Size), r)
+	})
+}
+
+// restore returns the last checkpoint, after making the first if there is none.
+func (d disk) restore(g *genesis.Genesis, machines chain.Machines) (c uplink.Checkpoint, oldest int64, err error) {
+	err = d.readSaved(g.ID(), func(kept int64, _ int, r io.Reader) error {
+		encoded, err := io.ReadAll(r)
+		if err == nil {
+			c, err = uplink.DecodeCheckpoint(g, machines, encoded)
+		}
+		oldest = kept
+		return err
+	})
+	if !errors.Is(err, os.ErrNotExist) {
+		return c, oldest, err
+	}
+	if c.State, err = machines.New(g); err != nil {
+		return c, 0, err
+	}
+	c.NextStart = g.Created
+	return c, 1, d.save(c.State.ID(), savedState{oldest: 1, encoded: c.Encode()})
+}
+
+// keepFrom returns the lowest block that pruning must leave, given a checkpoint of state.
+//
+// Every undecided batch, and so every dispute, is after the block that sealed the
+// last final batch. A verifier's snapshot is of a final batch, and carries the
+// withdrawals that are unpaid. keep is the margin for snapshots that are older.
+func keepFrom(state *chain.State, keep uint64) int64 {
+	if sealed := state.Final().SealedAt; keep != 0 && sealed > keep {
+		return int64(sealed - keep)
+	}
+	return 1
+}
+
+// saveCheckpoints writes what the application hands over, off the consensus goroutine.
+func (n *node) saveCheckpoints(ctx context.Context) error {
+	for {
+		select {
+		case saved := <-n.app.checkpoints:
+			saved.oldest = max(saved.oldest, n.store.oldestHeight())
+			if err := n.disk.save(n.id, saved); err != nil {
+				return err
+			}
+			if err := n.store.prune(saved.oldest); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// diskFailed reports whether err comes from a file, and not from a peer or a client.
+func diskFailed(err error) bool {
+	_, badFile := errors.AsType[*os.PathError](err)
+	_, badRename := errors.AsType[*os.LinkError](err)
+	return badFile || badRename || errors.Is(err, durable.ErrDamaged) || errors.Is(err, durable.ErrVersion)
+}
+
+// explain adds what to do about an error that has stopped the node.
+func (d disk) explain(err error) error {
+	switch {
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
+		return fmt.Errorf("the disk is full: %w; nothing is lost, so make room in %s and start the node again", err, d)
+	case errors.Is(err, durable.ErrDamaged), errors.Is(err, chain.ErrDamaged), errors.Is(err, uplink.ErrStateMismatch):
+		return fmt.Errorf("%w; move %s away and start the node again, and it will fetch the ledger from its peers", err, d)
+	}
+	return err
+}

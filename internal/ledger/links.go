@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/pex"
+	"github.com/cometbft/cometbft/version"
+
+	"github.com/tidewell/quayside/internal/genesis"
+)
+
+const (
+	// CometBFT's defaults allow a link 5 MB/s, in packets of 1 KiB.
+	linkBytesPerSecond = 1 << 30
+	packetBytes        = 64 << 10
+	flushDelay         = 2 * time.Millisecond
+	// maxInbound bounds the connections that are being greeted or are in use.
+	maxInbound = 1024
+	// redial is the pause between tries. CometBFT's own dialer waits seconds.
+	redial = 100 * time.Millisecond
+)
+
+func peerID(key genesis.Address) p2p.ID { return p2p.PubKeyToID(ed25519.PubKey(key[:])) }
+
+// links are the authenticated, encrypted connections between validators. A node
+// proves itself with its validator key, and the genesis says which keys are let in.
+type links struct {
+	*p2p.Switch
+	transport *p2p.MultiplexTransport
+	self      p2p.ID
+}
+
+// openLinks listens at address. Start the switch to take connections.
+func openLinks(g *genesis.Genesis, chainName string, key crypto.PrivKey, address string,
+	reactors map[string]p2p.Reactor, log cometLog,
+) (*links, error) {
+	nodeKey := p2p.NodeKey{PrivKey: key}
+	listen, err := p2p.NewNetAddressString(p2p.IDAddressString(nodeKey.ID(), anyHost(address)))
+	if err != nil {
+		return nil, fmt.Errorf("peer_listen %q: %w", address, err)
+	}
+	info := p2p.DefaultNodeInfo{
+		ProtocolVersion: p2p.NewProtocolVersion(version.P2PProtocol, version.BlockProtocol, 0),
+		DefaultNodeID:   nodeKey.ID(),
+		ListenAddr:      listen.DialString(),
+		Network:         chainName,
+		Moniker:         genesis.Address(key.PubKey().Bytes()).Short(),
+	}
+	for _, reactor := range reactors {
+		for _, channel := range reactor.GetChannels() {
+			info.Channels = append(info.Channels, channel.ID)
+		}
+	}
+
+	cfg := config.DefaultP2PConfig()
+	cfg.AllowDuplicateIP, cfg.MaxNumInboundPeers = true, len(g.Validators)
+	cfg.SendRate, cfg.RecvRate = linkBytesPerSecond, linkBytesPerSecond
+	cfg.MaxPacketMsgPayloadSize, cfg.FlushThrottleTimeout = packetBytes, flushDelay
+	transport := p2p.NewMultiplexTransport(info, nodeKey, p2p.MConnConfig(cfg))
+	p2p.MultiplexTransportMaxIncomingConnections(maxInbound)(transport)
+
+	sw := p2p.NewSwitch(cfg, transport, p2p.SwitchPeerFilters(onlyValidators(g)))
+	sw.SetLogger(log)
+	sw.SetNodeInfo(info)
+	sw.SetNodeKey(&nodeKey)
+	// The switch needs a book when it meets its own key. This one is never started or saved.
+	sw.SetAddrBook(pex.NewAddrBook("", false))
+	for name, reactor := range reactors {
+		sw.AddReactor(name, reactor)
+	}
+	if err := transport.Listen(*listen); err != nil {
+		return nil, fmt.Errorf("peer port %s: %w", address, err)
+	}
+	return &links{Switch: sw, transport: transport, self: nodeKey.ID()}, nil
+}
+
+// anyHost spells out the host in ":port", which CometBFT does not accept.
+func anyHost(address string) string {
+	if address != "" && address[0] == ':' {
+		return "0.0.0.0" + address
+	}
+	return address
+}
+
+func onlyValidators(g *genesis.Genesis) p2p.PeerFilterFunc {
+	known := map[p2p.ID]bool{}
+	for _, key := range g.Validators {
+		known[peerID(key)] = true
+	}
+	return func(_ p2p.IPeerSet, peer p2p.Peer) error {
+		if !known[peer.ID()] {
+			return errors.New("not a validator of this chain")
+		}
+		return nil
+	}
+}
+
+// dial keeps a connection to peer. Both ends dial, so one open direction is
+// enough. One of them is slower, since two dials that cross both fail.
+func (l *links) dial(ctx context.Context, peer Peer) {
+	id := peerID(peer.Key)
+	pause := redial
+	if id < l.self {
+		pause *= 5
+	}
+	for wait := pause - redial; sleep(ctx, wait) == nil; wait = pause + rand.N(pause/2) {
+		if l.Peers().Has(id) {
+			continue
+		}
+		// The name is looked up anew each time, since a replaced machine may have moved.
+		if address, err := p2p.NewNetAddressString(p2p.IDAddressString(id, peer.Address)); err == nil {
+			_ = l.DialPeerWithAddress(address) // status and metrics show who is missing
+		}
+	}
+}
+
+// start also starts the reactors. Consensus replays its log before Start returns,
+// so a failure to save a block there comes as a panic on this goroutine.
+func (l *links) start() (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case error:
+			err = cause
+		default:
+			err = fmt.Errorf("%v", cause)
+		}
+		if err != nil {
+			_ = l.transport.Close() // the first error is the one to report
+		}
+	}()
+	return l.Start()
+}
+
+func (l *links) close() {
+	_ = l.transport.Close() // nothing is left to do about an error
+	_ = l.Stop()
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

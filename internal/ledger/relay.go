@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+)
+
+// relayRetry spaces the tries of CometBFT's gossip, which repeats a failed send at once.
+const relayRetry = 10 * time.Millisecond
+
+// lateRelay makes a node wait before it passes on block parts that it got from
+// someone else. In a full mesh the proposer reaches everyone itself, and each
+// relayed copy is decrypted, hashed and logged for nothing. After the wait,
+// stock gossip resumes, so a cut link or a dying proposer is covered.
+type lateRelay struct {
+	*consensus.Reactor
+	wait  time.Duration
+	store *blockStore
+
+	mu     sync.Mutex
+	height int64
+	round  int32
+	first  time.Time // when the first part of that height and round came
+}
+
+func (r *lateRelay) Receive(e p2p.Envelope) {
+	if part, ok := e.Message.(*cmtcons.BlockPart); ok && part.Height == r.store.Height()+1 {
+		r.mu.Lock()
+		if part.Height > r.height || part.Round > r.round {
+			r.height, r.round, r.first = part.Height, part.Round, time.Now()
+		}
+		r.mu.Unlock()
+	}
+	r.Reactor.Receive(e)
+}
+
+func (r *lateRelay) holds(part *cmtcons.BlockPart) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return part.Height == r.height && part.Round == r.round && time.Since(r.first) < r.wait
+}
+
+func (r *lateRelay) InitPeer(peer p2p.Peer) p2p.Peer {
+	r.Reactor.InitPeer(latePeer{peer, r})
+	return peer
+}
+
+func (r *lateRelay) AddPeer(peer p2p.Peer) { r.Reactor.AddPeer(latePeer{peer, r}) }
+
+type latePeer struct {
+	p2p.Peer
+	relay *lateRelay
+}
+
+func (p latePeer) Send(e p2p.Envelope) bool {
+	if part, ok := e.Message.(*cmtcons.BlockPart); ok && p.relay.holds(part) {
+		time.Sleep(relayRetry)
+		return false
+	}
+	return p.Peer.Send(e)
+}
