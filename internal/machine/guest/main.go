@@ -34,7 +34,8 @@ func run(w *workspace) {
 	for n := 0; n*frame.PageSize < len(data); n++ {
 		hostcall.LoadFramePage(n, &data[n*frame.PageSize])
 	}
-	authentic := frame.WellFormed(kind, data) && w.signatures.check(&w.host, &w.info, data)
+	authentic := w.signatures.check(&w.host, &w.info, data)
 	hostcall.Label(0)
 	rules.Execute(&w.host, &w.scratch, kind, w.info.First, w.info.Paid, data, authentic)
+	hostcall.Label(0)
 }

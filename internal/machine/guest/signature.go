@@ -27,7 +27,7 @@ const (
 	coefficientsPerHash = 64 / coefficientSize
 )
 
-// check reports whether a well-formed frame is authentic.
+// check reports whether a frame is well formed and authentic.
 func (s *signatures) check(h *rules.Host, info *abi.FrameInfo, data []byte) bool {
 	kind := frame.Kind(info.Kind)
 	reader := frame.NewReader(kind, data)
@@ -48,6 +48,9 @@ func (s *signatures) check(h *rules.Host, info *abi.FrameInfo, data []byte) bool
 		hash.sum(&t.challenge)
 	}
 	hostcall.Label(0)
+	if !reader.Done() {
+		return false
+	}
 
 	var sum, one [32]byte
 	sum[0], one[0] = 1, 1 // the identity is the point with y = 1
