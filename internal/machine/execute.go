@@ -11,7 +11,7 @@ import (
 // execute runs instructions until the machine has taken the given number of
 // steps, or has trapped or made a host call.
 //
-//nolint:funlen,gocognit // one flat case per instruction; calls here would halve the speed
+//nolint:funlen // the hot loop, with one flat case for each instruction
 func (m *machine) execute(to uint32) {
 	code, x, pc, step := m.image.code, &m.x, m.pc, m.step
 	for step < to {

@@ -18,6 +18,7 @@ const maxOverhead = lastStep - rules.UnitInstructions*frame.MaxFrameWork
 
 const (
 	heavyAccounts = 1 << 14
+	fullTxs       = frame.MaxFrameWork / frame.TxWork // how many can use their whole allowance
 	fillsPerSweep = (frame.TxWork - rules.OrderWork) / rules.FillWork
 	makersFrom    = 1024 // accounts below this have sent nothing
 	deepMarket    = 0
@@ -67,16 +68,16 @@ func (x *exchange) forced(account uint64, ops []frame.Op) {
 	}
 }
 
-var sweep = frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel, OrderID: 0, Price: 1 << 31, Lots: 1 << 11}
+var sweep = frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel, OrderID: 0, Price: 1 << 31, Lots: frame.TxWork}
 
 // deepBook rests orders that are each alone at their price, and at the bottom of their owner's tree.
 func (x *exchange) deepBook() {
-	for n := range 3 * fillsPerSweep {
+	for n := range fullTxs * fillsPerSweep {
 		maker := uint64(makersFrom + 4*n)
 		x.bury(maker)
 		x.forced(maker, []frame.Op{sell(0, spread(n))})
 	}
-	for taker := range uint64(3) {
+	for taker := range uint64(fullTxs) {
 		x.bury(taker)
 	}
 }
@@ -98,17 +99,17 @@ func (x *exchange) ownOrders(accounts, each int) {
 var heavyFrames = map[string]func(*exchange) [][]frame.Op{
 	"sweeps": func(x *exchange) [][]frame.Op {
 		x.deepBook()
-		return slices.Repeat([][]frame.Op{{sweep}}, 3)
+		return slices.Repeat([][]frame.Op{{sweep}}, fullTxs)
 	},
 	"sweeps, then all the signatures and operations that fit": func(x *exchange) [][]frame.Op {
 		x.deepBook()
 		txs := fill(14, always(frame.Op{Kind: frame.CancelAll}))
-		txs[0], txs[1], txs[2] = []frame.Op{sweep}, []frame.Op{sweep}, []frame.Op{sweep}
+		copy(txs, slices.Repeat([][]frame.Op{{sweep}}, fullTxs))
 		return txs
 	},
 	"sweeps, then the most operations": func(x *exchange) [][]frame.Op {
 		x.deepBook()
-		return slices.Concat(slices.Repeat([][]frame.Op{{sweep}}, 3), fill(frame.MaxOps, always(frame.Op{Kind: frame.CancelAll}))[1:])
+		return slices.Concat(slices.Repeat([][]frame.Op{{sweep}}, fullTxs), fill(frame.MaxOps, always(frame.Op{Kind: frame.CancelAll}))[1:])
 	},
 	"sweeps of the taker's own orders": func(x *exchange) [][]frame.Op {
 		x.ownOrders(1, fillsPerSweep)
@@ -132,9 +133,21 @@ var heavyFrames = map[string]func(*exchange) [][]frame.Op{
 		x.ownOrders(10, frame.MaxOps)
 		return fill(frame.MaxOps, func(n int) frame.Op { return frame.Op{Kind: frame.Cancel, OrderID: deepID(n % frame.MaxOps)} })
 	},
+	"cancels at the bottom of a tree": func(x *exchange) [][]frame.Op {
+		x.deepBook()
+		for account := range uint64(frame.MaxSignatures) {
+			x.bury(account)
+			x.forced(account, []frame.Op{sell(0, spread(int(account)+1<<14))})
+		}
+		return fill(1, always(frame.Op{Kind: frame.Cancel}))
+	},
+	"cancel-alls, then the most operations": func(x *exchange) [][]frame.Op {
+		x.ownOrders(fullTxs, frame.TxWork/rules.CancelWork)
+		return fill(frame.MaxOps, always(frame.Op{Kind: frame.CancelAll}))
+	},
 	"cancel-alls": func(x *exchange) [][]frame.Op {
-		x.ownOrders(3, fillsPerSweep)
-		return slices.Repeat([][]frame.Op{{{Kind: frame.CancelAll, Market: deepMarket}}}, 3)
+		x.ownOrders(fullTxs, frame.TxWork/rules.CancelWork)
+		return slices.Repeat([][]frame.Op{{{Kind: frame.CancelAll, Market: deepMarket}}}, fullTxs)
 	},
 	"empty cancel-alls": func(x *exchange) [][]frame.Op {
 		x.ownOrders(40, 8)

@@ -36,16 +36,16 @@ type Output struct {
 	StackBytes int    // the most stack that the program can use
 }
 
-// Build compiles the main package pkg and makes an image of it. The program
+// Build compiles the main package in source and makes an image of it. The program
 // starts at the assembly function main.entry.
-func Build(ctx context.Context, pkg string) (*Output, error) {
+func Build(ctx context.Context, source string) (*Output, error) {
 	dir, err := os.MkdirTemp("", "quayside-guest")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	path := filepath.Join(dir, "guest.elf")
-	if err := compile(ctx, pkg, path); err != nil {
+	if err := compile(ctx, source, path); err != nil {
 		return nil, err
 	}
 	program, err := readProgram(path)
@@ -55,16 +55,17 @@ func Build(ctx context.Context, pkg string) (*Output, error) {
 	return link(program)
 }
 
-func compile(ctx context.Context, pkg, output string) error {
+func compile(ctx context.Context, source, output string) error {
 	cmd := exec.CommandContext(ctx, "go", "build", "-o", output,
 		"-tags=guest", "-trimpath", "-buildvcs=false", "-pgo=off", "-ldflags=-buildid= -w",
-		"-gcflags=all=-d=compressinstructions=0", "-asmflags=all=-d=compressinstructions=0", pkg)
+		"-gcflags=all=-d=compressinstructions=0", "-asmflags=all=-d=compressinstructions=0")
+	cmd.Dir = source
 	// An empty variable would give way to the user's "go env -w" file, so
 	// GOFLAGS and GOEXPERIMENT are set to values that change nothing.
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS=linux", "GOARCH=riscv64", "GORISCV64=rva20u64",
 		"GOTOOLCHAIN="+Toolchain, "GOFLAGS=-mod=readonly", "GOEXPERIMENT=,", "GOFIPS140=off", "GOWORK=off")
 	if log, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("compile %s: %w\n%s", pkg, err, log)
+		return fmt.Errorf("compile %s: %w\n%s", source, err, log)
 	}
 	return nil
 }

@@ -162,6 +162,9 @@ func (l *linker) mendOther(s *symbol, f *function, i int, in riscv.Inst) error {
 	if in.Op == riscv.Illegal && s.word(i) != 0 {
 		return l.refuse("holds instruction %#08x, which is not RV64IM (floating point, atomics or vectors)", s.word(i))
 	}
+	if in.Op == riscv.ECALL && s.name != entryName && !strings.HasPrefix(shortName(s), "hostcall.") {
+		return l.refuse("makes a system call, but the guest has no operating system")
+	}
 	if in.Op != riscv.AUIPC {
 		return nil
 	}

@@ -1,0 +1,219 @@
+package trace
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/machine"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/player"
+	"github.com/tidewell/quayside/internal/replay"
+	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/state"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+var (
+	_ player.Trace = (*Trace)(nil)
+
+	testChain = frame.ChainID{7}
+)
+
+// rollup is an engine with some sealed batches, and what the ledger would know of them.
+type rollup struct {
+	*replay.Engine
+	batches map[uint64]machine.Batch
+	passes  atomic.Int64
+	gate    func() error // called at the start of each pass, if set
+}
+
+func (r *rollup) Witnesses(batch uint64, frames []uint32) ([]replay.Witness, error) {
+	r.passes.Add(1)
+	if r.gate != nil {
+		if err := r.gate(); err != nil {
+			return nil, err
+		}
+	}
+	return r.Engine.Witnesses(batch, frames)
+}
+
+func newRollup(t testing.TB, accounts, batches, frames, txsPerFrame int) *rollup {
+	population, store := workload.NewPopulation(1, accounts), state.New()
+	_, err := rules.Open(store, workload.Setup(), population.Opening())
+	require.NoError(t, err)
+	generator, err := population.NewGenerator(workload.Config{Chain: testChain, Mix: workload.Exchange})
+	require.NoError(t, err)
+	engine, err := replay.Create(replay.Config{Dir: t.TempDir(), Chain: testChain}, store, replay.Checkpoint{Root: store.Root()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	r := &rollup{Engine: engine, batches: map[uint64]machine.Batch{}}
+	for batch := uint64(1); batch <= uint64(batches); batch++ {
+		placed, leaves := make([]frame.Placed, frames), make([]merkle.Hash, frames)
+		for i := range placed {
+			placed[i] = frame.Placed{First: i == 0, Bytes: generator.Frame(txsPerFrame)}
+			leaves[i] = placed[i].Leaf()
+		}
+		require.NoError(t, engine.Apply(engine.Prepare(batch, placed), nil, nil))
+		_, err := engine.Seal(batch)
+		require.NoError(t, err)
+		r.batches[batch] = machine.Batch{Chain: testChain, Frames: merkle.Root(leaves), Count: uint32(frames)}
+	}
+	return r
+}
+
+var errDisagree = errors.New("the ledger's step does not give the trace's hash")
+
+// step checks the trace against the ledger's step at one position.
+func (r *rollup) step(trace *Trace, batch, position uint64) error {
+	hashes, err := trace.Hashes(batch, []uint64{position, position + 1})
+	if err != nil {
+		return err
+	}
+	proof, err := trace.Prove(batch, position)
+	if err != nil {
+		return err
+	}
+	post, err := machine.Check(r.batches[batch], position, hashes[0], proof)
+	if err == nil && post != hashes[1] {
+		return errDisagree
+	}
+	return err
+}
+
+// A later batch exists, and none of it may show in an earlier one's padding.
+func TestTheLedgerAgreesAtEveryEdge(t *testing.T) { // faults G3, G10
+	const frames = 3
+	r := newRollup(t, 100, 3, frames, 5)
+	trace := New(r, testChain)
+	for batch := uint64(1); batch <= 2; batch++ {
+		ends, err := trace.Hashes(batch, []uint64{0, machine.Position(frames, 0), machine.BatchSteps})
+		require.NoError(t, err)
+		parent, _ := r.Root(batch - 1)
+		root, _ := r.Root(batch)
+		require.Equal(t, []merkle.Hash{parent, root, root}, ends)
+
+		for _, index := range []uint32{0, 1, frames - 1, frames, frames + 1, machine.MaxFrames - 1} {
+			run, err := trace.Run(batch, index)
+			require.NoError(t, err)
+			end, err := run.Result()
+			require.NoError(t, err)
+			for _, step := range []uint32{0, 1, end.Steps / 2, end.Steps - 1, end.Steps, machine.FrameSteps - 2, machine.FrameSteps - 1} {
+				require.NoError(t, r.step(trace, batch, machine.Position(index, step)), "batch %d, frame %d, step %d", batch, index, step)
+			}
+		}
+	}
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	r := newRollup(t, 100, 1, 2, 5)
+	trace := New(r, testChain)
+	_, err := trace.Hashes(2, []uint64{1})
+	require.ErrorIs(t, err, replay.ErrNotHeld)
+	_, err = trace.Hashes(1, []uint64{machine.BatchSteps + 1})
+	require.ErrorContains(t, err, "past a batch's")
+	_, err = trace.Prove(1, machine.BatchSteps)
+	require.ErrorContains(t, err, "past a batch's")
+
+	// A failed pass is not remembered, and keeps no core.
+	r.gate = func() error { return replay.ErrClosed }
+	for range cap(trace.cores) + 1 {
+		require.ErrorIs(t, r.step(trace, 1, 100), replay.ErrClosed)
+	}
+	r.gate = nil
+	require.NoError(t, r.step(trace, 1, 100))
+	require.Empty(t, trace.cores)
+}
+
+func (t *Trace) queued() (n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, requests := range t.waiting {
+		n += len(requests)
+	}
+	return n
+}
+
+func TestWaitingRequestsShareAPass(t *testing.T) {
+	const batches, frames = 3, maxFetch + 40
+	r := newRollup(t, 100, batches, frames, 1)
+	trace := New(r, testChain)
+	began, release := make(chan struct{}), make(chan struct{})
+	r.gate = sync.OnceValue(func() error {
+		close(began)
+		<-release
+		return nil
+	})
+	var duels errgroup.Group
+	duels.Go(func() error { return r.step(trace, 1, 100) })
+	<-began
+	for batch := range uint64(batches) {
+		for index := range uint32(frames) {
+			duels.Go(func() error { return r.step(trace, batch+1, machine.Position(index, 500)) })
+		}
+	}
+	require.Eventually(t, func() bool { return trace.queued() == batches*frames }, time.Minute, time.Millisecond)
+	close(release)
+	require.NoError(t, duels.Wait())
+	require.EqualValues(t, 1+2*batches, r.passes.Load())
+
+	trace.Forget(2)
+	require.Equal(t, frames, trace.runs.runs.Len())
+	require.Equal(t, []uint64{3}, trace.roots.Keys())
+	trace.Forget(3)
+	require.Zero(t, trace.runs.bytes)
+}
+
+func TestAFullCacheCostsOnlyTime(t *testing.T) {
+	const frames, limit = 40, 200 << 10
+	r := newRollup(t, 100, 2, frames, 4)
+	trace := New(r, testChain)
+	trace.runs.limit = limit
+	var duels errgroup.Group
+	for seed := range uint64(200) {
+		duels.Go(func() error {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			if seed%20 == 0 {
+				trace.Forget(1)
+			}
+			return r.step(trace, 1+rng.Uint64N(2), machine.Position(rng.Uint32N(frames+2), rng.Uint32N(20000)))
+		})
+	}
+	require.NoError(t, duels.Wait())
+	require.LessOrEqual(t, trace.runs.bytes, limit)
+}
+
+// BenchmarkDuels is the costliest round for a verifier, from a cold start: 511
+// duels enter different frames of full batches. In each it checks the rival's
+// 64 hashes and makes 64 of its own.
+func BenchmarkDuels(b *testing.B) {
+	const duels, batches, frames = 511, 4, 1_200_000 / frame.MaxSignatures
+	r := newRollup(b, 3_000_000, batches, frames, frame.MaxSignatures)
+	for b.Loop() {
+		trace := New(r, testChain)
+		var moves errgroup.Group
+		for duel := range uint32(duels) {
+			moves.Go(func() error {
+				for _, split := range []struct{ start, width uint32 }{{0, 1 << 18}, {3 << 18, 1 << 12}} {
+					positions := make([]uint64, 64)
+					for i := range uint32(64) {
+						positions[i] = machine.Position(duel*frames/duels, split.start+(i+1)*split.width)
+					}
+					if _, err := trace.Hashes(1+uint64(duel%batches), positions); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		require.NoError(b, moves.Wait())
+		b.ReportMetric(float64(trace.runs.bytes>>20), "MiB-cached")
+	}
+}
