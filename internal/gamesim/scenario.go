@@ -83,6 +83,7 @@ func Random(seed uint64) Scenario {
 	a.Arrival = pick(r, cast.Arrivals())
 	a.Batch = 1 + r.Uint64N(uint64(sc.Batches))*r.Uint64N(2)
 	a.Batches = 1 + r.IntN(2)*r.IntN(sc.Batches-int(a.Batch)+1)
+	a.Spread = r.IntN(4) == 0
 	sc.Lies, sc.Chained = r.IntN(2)*r.IntN(4), r.IntN(4) == 0
 	return sc
 }

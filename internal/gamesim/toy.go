@@ -15,12 +15,14 @@ import (
 // more than a real liar can do.
 type Toy struct{ Real uint64 }
 
+const stride = 0x9e3779b97f4a7c15 // makes batches differ
+
 var errToyProof = errors.New("proof is not of that machine")
 
 // sum returns what the steps of a batch before position have added.
 func (t Toy) sum(batch, position uint64) uint64 {
 	n := min(position, t.Real)
-	return n * (n + 0x9e3779b97f4a7c15*batch)
+	return n * (n + stride*batch)
 }
 
 func add(h merkle.Hash, n uint64) merkle.Hash {
@@ -30,11 +32,7 @@ func add(h merkle.Hash, n uint64) merkle.Hash {
 
 // Root returns the true root after a batch.
 func (t Toy) Root(batch uint64) merkle.Hash {
-	root := merkle.Hash{31: 1}
-	for n := range batch {
-		root = add(root, t.sum(n+1, t.Real))
-	}
-	return root
+	return add(merkle.Hash{31: 1}, t.Real*(t.Real*batch+stride*(batch*(batch+1)/2)))
 }
 
 // Hashes implements player.Trace.

@@ -14,14 +14,15 @@ const churnLives = 3
 
 // Attack describes a gang.
 type Attack struct {
-	Count     int     // liars, each with a stake
-	Stake     uint64  // of each
-	Richer    int     // how many of them lock RichStake instead
-	RichStake uint64  //
+	Count     int    // liars, each with a stake
+	Stake     uint64 // of each
+	Richer    int    // how many of them lock RichStake instead
+	RichStake uint64
 	Styles    []Style // dealt out in turn; none means Prompt
 	Arrival   Arrival // none means First
 	Batch     uint64  // the first batch that they back
 	Batches   int     // how many, from that one on; 0 means 1
+	Spread    bool    // each liar backs just one of those batches, in turn
 	// Lead is how many blocks early a timed transaction is sent. With 1, the
 	// least, it must make the very next block.
 	Lead uint64
@@ -32,6 +33,15 @@ func (a Attack) style(i int) Style {
 		return Prompt
 	}
 	return a.Styles[i%len(a.Styles)]
+}
+
+// Span returns the first and last batch that liar i backs.
+func (a Attack) Span(i int) (first, last uint64) {
+	batches := uint64(max(a.Batches, 1))
+	if a.Spread {
+		return a.Batch + uint64(i)%batches, a.Batch + uint64(i)%batches
+	}
+	return a.Batch, a.Batch + batches - 1
 }
 
 func (a Attack) amount(i int) uint64 {
@@ -113,9 +123,6 @@ func (g *Gang) Backings(s *game.State) []*game.Back {
 			return false
 		}
 		entries, done := g.entries(s, m)
-		if m.style == Churn && len(entries) > 1 {
-			entries = entries[:1]
-		}
 		if len(entries) > 0 {
 			backs = append(backs, &game.Back{Tag: g.tag(m), Amount: g.attack.amount(m.index), Entries: entries})
 		}
@@ -133,12 +140,16 @@ func (g *Gang) entries(s *game.State, m *member) (entries []game.Entry, done boo
 	}
 	backed := s.BackingsOf(stake.ID)
 	delay := g.attack.Arrival.delay(m.index, s.Params().Window)
-	done = g.LastBatch() <= s.LastOpen() && m.style != Churn
+	first, last := g.attack.Span(m.index)
+	done = last <= s.LastOpen() && m.style != Churn
 	var own merkle.Hash // its root of the batch before, if it has brought one
-	for batch := max(g.attack.Batch, s.Final().Batch+1); batch <= min(g.LastBatch(), s.LastOpen()); batch++ {
+	for batch := max(first, s.Final().Batch+1); batch <= min(last, s.LastOpen()); batch++ {
 		if len(backed) > 0 && backed[0].Batch == batch {
 			own, backed = backed[0].Root, backed[1:]
 			continue
+		}
+		if m.style == Churn && len(entries) > 0 {
+			break
 		}
 		entry, known := m.story.Claim(batch)
 		if known && s.CanBack(batch, entry.Parent) != nil {
@@ -232,10 +243,7 @@ func (g *Gang) Cheats(s *game.State, limit int) []game.Tx {
 		}
 		cheats = append(cheats, g.illegalMoves(s.Params(), d)...)
 		again := game.Entry{Batch: d.Batch, Parent: d.Parent, Root: merkle.Hash{1}}
-		cheats = append(cheats, &game.Back{Tag: side.Tag, Amount: side.Amount, Entries: []game.Entry{again}})
-		if own, _ := g.truth.Claim(d.Batch); own.Root != d.Sides[0].Root && side.ID == d.Sides[0].Stake {
-			cheats = append(cheats, &game.Release{Stake: side.ID})
-		}
+		cheats = append(cheats, &game.Back{Tag: side.Tag, Amount: side.Amount, Entries: []game.Entry{again}}, &game.Release{Stake: side.ID})
 	}
 	return cheats
 }

@@ -1,0 +1,171 @@
+package liar
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/machine"
+	"github.com/tidewell/quayside/internal/machine/abi"
+	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/state"
+)
+
+// searched is how many frames from a batch's end, or accounts from the first,
+// a forger looks through for a victim.
+const searched = 256
+
+// A plot is a lie about money, worked out natively. The machine tells the same
+// lie by making all of its writes in one step.
+type plot struct {
+	frame  int
+	state  *state.Store // the true one, before the frame
+	story  string
+	before func(*rules.Host) // mischief before the frame runs
+	after  func(*rules.Host) // or after it
+	forced bool              // the frame's bad signature passes
+}
+
+// A forger finds a plot in a batch, or returns nil if the batch gives it no chance.
+type forger func(b *batch, thief [32]byte) *plot
+
+var forgers = map[Lie]forger{
+	InventedWithdrawal: inventWithdrawal,
+	MovedCent:          moveCent,
+	WrongFill:          misplaceFill,
+	ForgedSignature:    passForgery,
+}
+
+// stateBefore returns the true state before a frame.
+func (b *batch) stateBefore(index int) *state.Store {
+	host := rules.NewHost(b.before.Clone())
+	b.run(host, 0, index)
+	return host.State
+}
+
+func inventWithdrawal(b *batch, thief [32]byte) *plot {
+	p := &plot{frame: len(b.frames) - 1}
+	p.state = b.stateBefore(p.frame)
+	// The rules refund a deposit to an account that does not exist, so one that
+	// was never made becomes a withdrawal that nobody paid for.
+	item := frame.DepositItem{Account: frame.NewAccount - 1, Refund: thief, Amount: max(rules.NewView(p.state).Totals()[0]/2, 1)}
+	p.story = fmt.Sprintf("a withdrawal of %d units, half of all the exchange's first asset, appears in the liar's name", item.Amount)
+	p.after = func(h *rules.Host) { h.Apply(frame.Placed{Kind: frame.Deposit, Bytes: item.Append(nil)}, true) }
+	return p
+}
+
+// victim returns a key whose account has some of the first asset to steal.
+func victim(view rules.View) (rules.Key, bool) {
+	for index := range min(view.UsableKeys(), searched) {
+		key, _ := view.Key(index)
+		if key.Account != rules.FeeAccount && !key.Revoked && !key.TradeOnly && view.Balance(key.Account, 0).Available > 0 {
+			return key, true
+		}
+	}
+	return rules.Key{}, false
+}
+
+var stolenCent = frame.Op{Kind: frame.Transfer, Account: rules.FeeAccount, Amount: 1}
+
+// impersonate runs an operation that a key never signed, and leaves the key's
+// sequence number as it was.
+func impersonate(h *rules.Host, index uint64, op frame.Op) {
+	var at state.Index
+	probe := h.State.Clone()
+	probe.Watch(func(i state.Index) { at = i })
+	rules.SignerKey(rules.NewHost(probe), true, index, new([32]byte)) // reads the key's cell last
+	cell := *h.State.Get(at)
+	key, _ := rules.NewView(h.State).Key(index)
+	tx, err := frame.ParseTx(append(frame.AppendBody(nil, index, key.NextSequence, []frame.Op{op}), make([]byte, 64)...))
+	if err == nil {
+		h.ExecuteTx(&tx)
+	}
+	h.State.Set(at, &cell)
+}
+
+func moveCent(b *batch, _ [32]byte) *plot {
+	p := &plot{frame: len(b.frames) - 1}
+	p.state = b.stateBefore(p.frame)
+	end := rules.NewHost(p.state.Clone())
+	b.run(end, p.frame, len(b.frames))
+	key, ok := victim(rules.NewView(end.State))
+	if !ok {
+		return nil
+	}
+	p.story = fmt.Sprintf("one cent moves from account %d to the operator's, with no transaction", key.Account)
+	p.after = func(h *rules.Host) { impersonate(h, key.Index, stolenCent) }
+	return p
+}
+
+func misplaceFill(b *batch, _ [32]byte) *plot {
+	first := max(len(b.frames)-searched, 0)
+	host := rules.NewHost(b.stateBefore(first))
+	for i := first; i < len(b.frames); i++ {
+		before := host.State.Clone()
+		for _, fill := range b.fills(host, i) {
+			keys := rules.NewView(before).Keys(fill.Account, 1)
+			if len(keys) == 0 {
+				continue
+			}
+			hide := func(h *rules.Host) {
+				impersonate(h, keys[0].Index, frame.Op{Kind: frame.Cancel, Market: fill.Market, OrderID: fill.OrderID})
+			}
+			trial := rules.NewHost(before.Clone())
+			hide(trial)
+			instead := b.fills(trial, i)
+			sameTaker := func(e rules.Event) bool { return e.Other == fill.Other && e.OtherOrderID == fill.OtherOrderID }
+			sameMaker := func(e rules.Event) bool { return e.Account == fill.Account && e.OrderID == fill.OrderID }
+			if at := slices.IndexFunc(instead, sameTaker); at >= 0 && !slices.ContainsFunc(instead, sameMaker) {
+				return &plot{frame: i, state: before, before: hide, story: fmt.Sprintf(
+					"a fill that was due to order %d of account %d goes to order %d of account %d",
+					fill.OrderID, fill.Account, instead[at].OrderID, instead[at].Account)}
+			}
+		}
+	}
+	return nil
+}
+
+// fills runs a frame, and returns the first fill of each order that took some.
+func (b *batch) fills(host *rules.Host, index int) []rules.Event {
+	host.Recorder = &rules.Recorder{}
+	b.run(host, index, index+1)
+	fills := slices.DeleteFunc(host.Recorder.Events, func(e rules.Event) bool { return e.Kind != rules.Filled })
+	host.Recorder = nil
+	return slices.CompactFunc(fills, func(a, b rules.Event) bool { return a.Other == b.Other && a.OtherOrderID == b.OtherOrderID })
+}
+
+func passForgery(b *batch, _ [32]byte) *plot {
+	for i, verdict := range slices.Backward(b.verdicts) {
+		if verdict != rules.NotAuthentic {
+			continue
+		}
+		before := b.stateBefore(i)
+		trial := rules.NewHost(before.Clone())
+		trial.Recorder = &rules.Recorder{}
+		if trial.Apply(b.frames[i], true); len(trial.Recorder.Outcomes) > 0 {
+			return &plot{frame: i, state: before, forced: true, story: fmt.Sprintf(
+				"a transaction from account %d is applied although its signature is forged", trial.Recorder.Txs[0].Account)}
+		}
+	}
+	return nil
+}
+
+// step returns the step of the true run at which the machine tells the lie.
+func (p *plot) step(calls []machine.HostCall) (uint32, bool) {
+	is := func(call abi.Call) func(machine.HostCall) bool {
+		return func(c machine.HostCall) bool { return c.Call == call }
+	}
+	switch {
+	case p.forced:
+		at := slices.IndexFunc(calls, is(abi.CheckSignature))
+		return calls[max(at, 0)].Step, at >= 0
+	case p.before != nil:
+		return calls[0].Step, true
+	}
+	for _, call := range slices.Backward(calls) {
+		if call.Call == abi.StoreCell {
+			return call.Step, true
+		}
+	}
+	return calls[len(calls)-1].Step, true
+}

@@ -1,0 +1,144 @@
+// Package liar cheats on purpose, against a real ledger, to show that it does not work.
+//
+// A liar is a verifier with a patch. It follows the ledger and replays every
+// batch honestly, then backs roots from a replay that goes wrong at one step,
+// and defends them with the honest strategy on that false trace. One process
+// and one key play any number of stakes, in the styles of package cast.
+//
+// It loses what it stakes, so it runs only on a devnet.
+package liar
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/liar/cast"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/uplink"
+)
+
+// MaxCount is the most stakes that one process plays.
+const MaxCount = 100_000
+
+// defaultLead allows for seeing a block, signing, and the next proposal having been built already.
+const defaultLead = 3
+
+// Config describes an attack. Only Genesis, Ledgers, Key and Lie are needed.
+type Config struct {
+	Genesis *genesis.Genesis
+	Ledgers []string
+	Key     ed25519.PrivateKey // needs Attack.Funds of the bond asset, and ForgedSignature some fees
+	Dir     string             // where a scratch folder is made; the system's by default
+	Lie     Lie
+
+	// Attack says who backs what and when. By default one prompt liar stakes the
+	// minimum bond, at once, as an operator would; Arrival cast.Challenge makes it
+	// a false challenge. With Batch 0 it takes the first fresh batch that the lie
+	// fits, and waits for one if need be.
+	cast.Attack
+	// Chained builds each root after the first on the liar's own, and not on the
+	// true one. Lies about money are always chained.
+	Chained bool
+	// Together holds back all roots until the last of the batches is replayed.
+	Together bool
+
+	Seed    uint64
+	Log     *slog.Logger
+	OnClaim func(Claim) // called when a lie has been made up, before it is backed
+}
+
+// Claim is a lie.
+type Claim struct {
+	Batch    uint64      `json:"batch"`
+	Root     merkle.Hash `json:"root"`
+	Position uint64      `json:"position"` // the first step whose result is false
+	Story    string      `json:"story"`    // the lie, in a sentence's words
+}
+
+// Report is what came of an attack, as read back from the ledger.
+type Report struct {
+	Claims   []Claim `json:"claims"` // the first few
+	Admitted int     `json:"false_roots_admitted"`
+	Removed  int     `json:"false_roots_removed"`
+	Final    int     `json:"false_roots_final"`
+	Moves    int     `json:"moves"`
+	Lost     uint64  `json:"stake_lost"`
+
+	// Illegal and replayed transactions that were sent, and that the ledger's
+	// nodes refused with a cause. IllegalTaken counts those found in a block.
+	IllegalSent  int            `json:"illegal_sent"`
+	IllegalTaken int            `json:"illegal_taken"`
+	Refusals     map[string]int `json:"refusals"`
+
+	PayoutsTried  int    `json:"payouts_tried"` // of an invented withdrawal
+	PayoutsPaid   int    `json:"payouts_paid"`
+	PayoutRefusal string `json:"payout_refusal,omitempty"` // the ledger's answer to the first try
+}
+
+var errFinished = errors.New("every batch of the attack is decided")
+
+// Run attacks until every batch that it lied about is decided.
+func Run(ctx context.Context, cfg Config) (Report, error) {
+	if err := cfg.complete(); err != nil {
+		return Report{}, err
+	}
+	up, err := uplink.New(cfg.Genesis, cfg.Ledgers)
+	if err != nil {
+		return Report{}, err
+	}
+	defer up.Close()
+	w, err := openWorld(ctx, cfg, up)
+	if err != nil {
+		return Report{}, err
+	}
+	defer w.close()
+
+	ctx, cancel := context.WithCancel(ctx)
+	a := newAttacker(cfg, up, w)
+	up.Statuses(ctx)
+	a.startedAt = up.Tip().Height
+	err = up.FollowState(ctx, w.ledger, func(_ uplink.Block, effects *chain.Effects) error { return a.block(ctx, effects) })
+	cancel()
+	a.running.Wait()
+	if errors.Is(err, errFinished) {
+		err = nil
+	}
+	return a.report, err
+}
+
+// complete fills in the defaults, and refuses an attack that cannot be made.
+func (c *Config) complete() error {
+	p := c.Genesis.Game
+	c.Count, c.Batches, c.Lead = cmp.Or(c.Count, 1), cmp.Or(c.Batches, 1), cmp.Or(c.Lead, defaultLead)
+	c.Stake, c.Arrival = cmp.Or(c.Stake, p.MinBond), cmp.Or(c.Arrival, cast.First)
+	c.RichStake, c.Log = cmp.Or(c.RichStake, c.Stake), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	switch {
+	case !c.Genesis.Devnet:
+		return errors.New("a liar loses its stakes, so it runs only on a devnet, and this genesis is not one")
+	case !slices.Contains(Lies(), c.Lie):
+		return fmt.Errorf("unknown lie %q; choose from %v", c.Lie, Lies())
+	case !slices.Contains(cast.Arrivals(), c.Arrival):
+		return fmt.Errorf("unknown arrival %q; choose from %v", c.Arrival, cast.Arrivals())
+	case c.Count < 1 || c.Count > MaxCount || c.Richer < 0 || c.Richer > c.Count:
+		return fmt.Errorf("%d liars, %d of them richer; want 1 to %d, and no more richer ones than that", c.Count, c.Richer, MaxCount)
+	case c.Batches < 1 || c.Batches > p.Open:
+		return fmt.Errorf("%d batches; want 1 to %d", c.Batches, p.Open)
+	case min(c.Stake, c.RichStake) < p.MinBond:
+		return fmt.Errorf("a stake of %d is under the minimum bond of %d", min(c.Stake, c.RichStake), p.MinBond)
+	case c.Spread && (c.Chained || forgers[c.Lie] != nil):
+		return errors.New("liars that are spread over batches cannot chain their roots, as a lie about money does")
+	}
+	for _, style := range c.Styles {
+		if !slices.Contains(cast.Styles(), style) {
+			return fmt.Errorf("unknown style %q; choose from %v", style, cast.Styles())
+		}
+	}
+	return nil
+}

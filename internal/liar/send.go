@@ -1,0 +1,212 @@
+package liar
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/game"
+	"github.com/tidewell/quayside/internal/liar/cast"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/player"
+	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/state"
+	"github.com/tidewell/quayside/internal/uplink"
+)
+
+const (
+	// resendBlocks is how long a liar waits for a transaction before it sends it
+	// again. A gang can have thousands waiting, too many to send every block.
+	resendBlocks = 10
+	// replayed is how many transactions from old blocks are kept to send again.
+	replayed = 32
+	// cheaters is how many duels a block get illegal moves.
+	cheaters    = 4
+	sendTimeout = 10 * time.Second
+)
+
+// The outbox remembers what has been sent lately.
+type outbox struct {
+	backings map[backingName]uint64 // when each was sent
+	answers  map[turnName]*answer
+	old      [replayed][]byte
+	seen     int                  // transactions that have passed through old
+	illegal  map[merkle.Hash]bool // a few for each block of the attack
+	forgedAt uint64
+}
+
+type backingName struct {
+	tag         uint32
+	first, last uint64
+}
+
+type turnName struct {
+	duel  game.DuelID
+	depth int
+}
+
+type answer struct {
+	signed atomic.Pointer[[]byte] // once it is computed
+	sentAt uint64
+	due    uint64 // the last block after which the duel was seen to wait for it
+}
+
+func newOutbox() outbox {
+	return outbox{backings: map[backingName]uint64{}, answers: map[turnName]*answer{}, illegal: map[merkle.Hash]bool{}}
+}
+
+// landed notes a game transaction in a block, and reports whether it was one that should have been refused.
+func (o *outbox) landed(raw []byte) bool {
+	o.old[o.seen%replayed] = bytes.Clone(raw)
+	o.seen++
+	return o.illegal[merkle.Leaf(raw)]
+}
+
+func (a *attacker) sign(body chain.Body) []byte { return chain.Sign(a.Key, a.ledger.ID(), body) }
+
+// send does not wait: only a block is success, and the next one shows that.
+func (a *attacker) send(ctx context.Context, refused func(*uplink.RefusedError), txs ...[]byte) {
+	if len(txs) == 0 {
+		return
+	}
+	a.running.Go(func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sendTimeout)
+		defer cancel()
+		results := a.up.SubmitEach(ctx, txs...)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, err := range results {
+			if refusal, ok := errors.AsType[*uplink.RefusedError](err); ok && refused != nil {
+				refused(refusal)
+			}
+		}
+	})
+}
+
+// act sends all that is due after a block.
+func (a *attacker) act(ctx context.Context, s *game.State) {
+	if a.gang == nil {
+		a.plantForgery(ctx)
+		return
+	}
+	if a.Together && s.Sealed() < a.gang.LastBatch() {
+		return
+	}
+	now := s.Height()
+	var txs [][]byte
+	maps.DeleteFunc(a.backings, func(_ backingName, sentAt uint64) bool { return now >= sentAt+resendBlocks })
+	for _, back := range a.gang.Backings(s) {
+		name := backingName{back.Tag, back.Entries[0].Batch, back.Entries[len(back.Entries)-1].Batch}
+		if _, sent := a.backings[name]; !sent {
+			a.backings[name], txs = now, append(txs, a.sign(&chain.Play{Tx: back}))
+		}
+	}
+	if s.Final().Batch >= a.gang.LastBatch() {
+		for _, release := range player.Retire(s, a.key) {
+			txs = append(txs, a.sign(&chain.Play{Tx: release}))
+		}
+	}
+	a.send(ctx, nil, append(txs, a.moves(ctx, s)...)...)
+	a.cheat(ctx, s)
+	if a.report.Admitted > 0 && (a.report.PayoutsTried == 0 || now%(5*resendBlocks) == 0) {
+		a.tryTheft(ctx)
+	}
+}
+
+// moves starts computing each move that will be due, and returns those to send now.
+func (a *attacker) moves(ctx context.Context, s *game.State) (txs [][]byte) {
+	now, p := s.Height(), s.Params()
+	for _, turn := range a.gang.Turns(s) {
+		name := turnName{turn.ID, turn.Depth}
+		ans := a.answers[name]
+		if ans == nil {
+			ans = &answer{}
+			if a.answers[name] = ans; turn.Now {
+				ans.sentAt = now // as soon as it is computed
+			}
+			a.running.Go(func() { a.compute(ctx, p, turn, ans) })
+		}
+		ans.due = now
+		if signed := ans.signed.Load(); signed != nil && turn.Now && (ans.sentAt == 0 || now >= ans.sentAt+resendBlocks) {
+			ans.sentAt, txs = now, append(txs, *signed)
+		}
+	}
+	maps.DeleteFunc(a.answers, func(_ turnName, ans *answer) bool { return ans.due != now })
+	return txs
+}
+
+func (a *attacker) compute(ctx context.Context, p game.Params, turn cast.Turn, ans *answer) {
+	move, err := a.gang.Answer(p, turn)
+	if err != nil {
+		a.Log.Debug("a liar has no move", "duel", turn.ID, "depth", turn.Depth, "cause", err)
+		return
+	}
+	signed := chain.Sign(a.Key, a.Genesis.ID(), &chain.Play{Tx: move})
+	if ans.signed.Store(&signed); turn.Now && ctx.Err() == nil {
+		a.send(ctx, nil, signed)
+	}
+}
+
+// cheat sends illegal transactions, and ones that have landed before.
+func (a *attacker) cheat(ctx context.Context, s *game.State) {
+	var txs [][]byte
+	for _, tx := range a.gang.Cheats(s, cheaters) {
+		txs = append(txs, a.sign(&chain.Play{Tx: tx}))
+	}
+	if a.gang.Has(cast.Replay) {
+		txs = append(txs, a.old[:min(a.seen, replayed)]...)
+	}
+	for _, tx := range txs {
+		a.illegal[merkle.Leaf(tx)] = true
+	}
+	a.report.IllegalSent += len(txs)
+	a.send(ctx, func(r *uplink.RefusedError) { a.report.Refusals[r.Code]++ }, txs...)
+}
+
+// planTheft proves the invented withdrawal against the false root.
+func (a *attacker) planTheft() {
+	if a.Lie != InventedWithdrawal {
+		return
+	}
+	store := a.forgery.shadow.State
+	_, count := rules.NewView(store).Outbox()
+	at := state.Outbox + state.Index(count-1)
+	a.theft = &chain.Payout{Root: a.forgery.claim.Root, First: count - 1, Cells: []state.Cell{*store.Get(at)}, Proof: store.ProveRange(at, 1)}
+}
+
+// tryTheft asks for the invented withdrawal under the false root, and under the final one (fault B3).
+func (a *attacker) tryTheft(ctx context.Context) {
+	if a.theft == nil {
+		return
+	}
+	disguised := *a.theft
+	disguised.Root = a.ledger.Final().Root
+	a.report.PayoutsTried += 2
+	a.send(ctx, func(r *uplink.RefusedError) {
+		if a.report.PayoutRefusal == "" {
+			a.report.PayoutRefusal = r.Message
+			a.Log.Info("the ledger refused to pay the invented withdrawal", "cause", r.Message)
+		}
+	}, a.sign(a.theft), a.sign(&disguised))
+}
+
+// plantForgery posts, through the inbox, a transfer from someone else's account signed with the liar's key.
+func (a *attacker) plantForgery(ctx context.Context) {
+	now, limits := a.ledger.Height(), a.Genesis.Limits
+	if a.Lie != ForgedSignature || a.forgedAt != 0 && now < a.forgedAt+2*(limits.InboxBlocks+limits.BatchBlocks) {
+		return
+	}
+	var key rules.Key
+	var found bool
+	a.engine.Read(func(_ uint64, head *state.Store) { key, found = victim(rules.NewView(head)) })
+	if found {
+		forged := frame.Sign(a.Key, a.ledger.ID(), frame.DomainForced, key.Index, key.NextForced, []frame.Op{stolenCent})
+		a.send(ctx, nil, a.sign(&chain.Inbox{Sequence: a.ledger.Sequence(chain.Address(a.key)), Forced: [][]byte{forged}}))
+		a.forgedAt = now
+	}
+}
