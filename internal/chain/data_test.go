@@ -72,7 +72,7 @@ func TestHeavyChunksAreSpreadOverBlocks(t *testing.T) {
 	for name, frames := range map[string][][]byte{
 		"frames":     slices.Repeat([][]byte{testFrame(8, 0, 0)}, 9000),
 		"signatures": slices.Repeat([][]byte{testFrame(8, frame.MaxSignatures, 0)}, 1100),
-		"work":       slices.Repeat([][]byte{testFrame(8, 0, frame.MaxFrameWork)}, 200),
+		"work":       slices.Repeat([][]byte{testFrame(8, 0, frame.MaxFrameWork)}, 2_457_600/frame.MaxFrameWork),
 	} {
 		w := newWorld(t)
 		one, two := w.chunk(0, frames...), w.chunk(0, frames...)

@@ -5,7 +5,7 @@ import (
 	"math"
 )
 
-// NewAccount, as the account of a deposit, opens an account for the deposit's key.
+// NewAccount in place of an account number opens an account for the deposit's key.
 const NewAccount uint64 = math.MaxUint64
 
 // DepositSize is the length of a deposit frame:

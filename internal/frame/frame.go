@@ -42,7 +42,7 @@ const (
 	DepositWork = 16
 	// MaxFrameWork is the most that a frame may declare. With the tested ceiling
 	// of instructions for a unit, it keeps every frame under the machine's step limit.
-	MaxFrameWork = 3 * TxWork
+	MaxFrameWork = 2 * TxWork
 )
 
 // Header starts a sequenced frame. It is all that the ledger reads of one.

@@ -39,7 +39,7 @@ const (
 	PostOnly          TimeInForce = 2 // it rests whole, or is refused if it would trade
 )
 
-// AllMarkets, as the market of a CancelAll, means every market.
+// AllMarkets is the market of a CancelAll that means every market.
 const AllMarkets = 255
 
 // Op is one operation. Fields that its Kind does not use are zero when decoded

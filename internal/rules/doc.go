@@ -13,7 +13,7 @@
 //
 // Every loop has a small fixed bound or spends work on each turn. Say Ann has
 // two asks resting at 100, and Bob sends a buy that takes both and rests its
-// remainder. He spends 4 units for the order and 4 for each fill, whatever else
+// remainder. He spends 4 units for the order and 8 for each fill, whatever else
 // the book holds: Ann's orders are found by a trie on price, 8 nodes deep, and
 // unlinked from a tree on her own names for them, at most 21 deep. Had Bob run
 // out of work after one fill, that fill would stand and the rest be dropped.

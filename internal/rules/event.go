@@ -30,5 +30,5 @@ const (
 	KeyRemoved
 )
 
-// NoAccount, as an account in a record, means the world outside the exchange.
+// NoAccount stands in a record for the world outside the exchange.
 const NoAccount = 1<<32 - 1

@@ -8,7 +8,7 @@ import "github.com/tidewell/quayside/internal/frame"
 const (
 	BaseWork     = 1 // a transfer, a revocation, or the start of a cancel-all
 	OrderWork    = 4 // and FillWork for each resting order that it meets
-	FillWork     = 4
+	FillWork     = 8
 	CancelWork   = 4 // also for each order of a cancel-all
 	WithdrawWork = 2
 	KeyWork      = 16 // opening an account or adding a key, which decompresses a point
@@ -102,9 +102,9 @@ func (x *exchange) signedFrame(scratch *Scratch, kind frame.Kind, data []byte, a
 		return NotAuthentic
 	}
 	entries := scratch.entries[:count]
-	x.host.prefetch(entries, data)
-
 	_, work := frame.Cost(kind, data)
+	x.host.prefetch(entries, data, work)
+
 	for i := range entries {
 		tx := &entries[i]
 		x.host.BeginTx(i)

@@ -57,7 +57,7 @@ type counters struct {
 	cleared                    uint64 // outbox cells below this are empty again
 	orders, book               pool
 	wallets                    ref // the last one used
-	unused                     [3]uint32
+	Unused                     [3]uint32
 }
 
 // params is fixed at genesis.
@@ -65,7 +65,7 @@ type params struct {
 	assets, markets uint64
 	fees            Fees
 	version         uint64
-	unused          [2]uint64
+	Unused          [2]uint64
 }
 
 // Fees are in units of [FeeAsset].
@@ -86,7 +86,7 @@ type keyCell struct {
 	older     uint32 // 1 + the account's previous key, or 0
 	tradeOnly bool
 	revoked   bool
-	unused    [6]byte
+	Unused    [6]byte
 }
 
 // accountCell keeps asset 0 and the first two others that the account ever
@@ -113,7 +113,7 @@ type marketCell struct {
 	trie        [2]ref // by side
 	best        [2]ref // the level with the best price, by side
 	base, quote uint8
-	unused      [30]byte
+	Unused      [30]byte
 }
 
 // levelCell is the queue of orders at one price.
@@ -121,7 +121,7 @@ type levelCell struct {
 	lots           uint64
 	price, orders  uint32
 	oldest, newest ref
-	unused         [10]uint32
+	Unused         [10]uint32
 }
 
 // orderCell is in two structures at once: its level's queue and its owner's tree.
@@ -134,13 +134,13 @@ type orderCell struct {
 	older, newer ref
 	children     [4]ref
 	market, side uint8
-	unused       [6]byte
+	Unused       [6]byte
 }
 
 // freeCell is an order or book cell that waits to be used again.
 type freeCell struct {
 	next   ref
-	unused [15]uint32
+	Unused [15]uint32
 }
 
 // cell is what the host loads and stores.

@@ -19,10 +19,15 @@ func digit(rank uint32, depth int) uint32 { return rank >> (uint(trieDepth-1-dep
 
 // firstChild returns the child with the best rank, or 0 if the table is empty.
 func (t *table) firstChild() ref {
-	for i := range t {
-		if t[i] != 0 {
-			return t[i]
+	// Most entries are empty, and testing four at once halves the machine's steps.
+	for i := 0; i <= len(t)-4; i += 4 {
+		if t[i]|t[i+1]|t[i+2]|t[i+3] == 0 {
+			continue
 		}
+		for t[i&15] == 0 {
+			i++
+		}
+		return t[i&15]
 	}
 	return 0
 }

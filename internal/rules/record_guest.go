@@ -6,7 +6,7 @@ import "github.com/tidewell/quayside/internal/frame"
 
 // The guest keeps no record and has no cache to warm.
 
-func (*Host) prefetch([]frame.Entry, []byte)                                         {}
+func (*Host) prefetch([]frame.Entry, []byte, uint32)                                 {}
 func (*Host) recordFrame(Verdict)                                                    {}
 func (*Host) recordTx(*frame.Entry, uint32, Status, uint32)                          {}
 func (*Host) recordOutcome(Outcome)                                                  {}

@@ -49,7 +49,7 @@ type Heavy struct {
 // The heavy frames trade the last market, whose credit no account keeps in its own cell.
 const (
 	heavyMarket = uint8(marketCount - 1)
-	heavyOrders = frame.MaxFrameWork / rules.FillWork
+	heavyOrders = frame.MaxFrameWork / rules.CancelWork
 )
 
 // HeavyFrames returns the frames that come nearest to the machine's step
@@ -59,7 +59,7 @@ func (p *Population) HeavyFrames(chain frame.ChainID) []Heavy {
 	const txs = frame.MaxFrameWork / frame.TxWork
 	sweep := frame.Op{
 		Kind: frame.PlaceOrder, Market: heavyMarket, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel,
-		Price: awkwardAsk(heavyOrders).Price, Lots: heavyOrders / txs,
+		Price: awkwardAsk(heavyOrders).Price, Lots: frame.TxWork / rules.FillWork,
 	}
 	var asks, cancels, nibbles []frame.Op
 	for n := range uint32(heavyOrders) {
@@ -103,11 +103,11 @@ func (p *Population) HeavyFrames(chain frame.ChainID) []Heavy {
 }
 
 // awkwardAsk has a price that needs trie nodes of its own, and an id that
-// agrees with the others in its low 20 bits, so that the owner's tree is deep.
+// agrees with the others in its low 21 bits, so that the owner's tree is deep.
 func awkwardAsk(n uint32) frame.Op {
 	return frame.Op{
 		Kind: frame.PlaceOrder, Market: heavyMarket, Side: frame.Sell,
-		OrderID: n<<20 | (1<<20 - 1), Price: uint64(n)<<16 | 0xffff, Lots: 1,
+		OrderID: n<<21 | (1<<21 - 1), Price: uint64(n)<<16 | 0xffff, Lots: 1,
 	}
 }
 
