@@ -26,6 +26,8 @@ type Config struct {
 	PeerListen string   `toml:"peer_listen" comment:"Address of the port for the other sequencers."`
 	Ledger     []string `toml:"ledger" comment:"Client addresses of the ledger nodes."`
 	Peers      []Peer   `toml:"peers" comment:"Every sequencer, this one included. The names never change."`
+
+	keptEntries uint64 // tests shorten the Raft log, to force snapshots
 }
 
 // Peer is one member of the sequencers' group.

@@ -1,0 +1,234 @@
+// Package intake decides which requests are worth ordering.
+//
+// Checks go from cheap to dear: the form of each transaction, the sender's
+// share, the key, and last the signature. So a refusal under overload costs a
+// small part of what an acceptance does.
+//
+// Signatures are checked in batches across requests, which is ten times cheaper
+// than one by one, but only while all of a batch hold. So connections are kept
+// in three lanes, each with its own queue and cores: those that have proved
+// honest, those that are new, and those that have just sent a bad signature.
+package intake
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/sequencer/job"
+)
+
+// Bytes that each lane may hold, from the gate until the answer.
+const (
+	provenBytes   = 48 << 20 // a second at 200,000 transactions, so that an election refuses none
+	newBytes      = 16 << 20
+	suspectBytes  = 2 << 20
+	questionBytes = 4 << 20
+	// What a transaction and a request weigh, beyond their own bytes.
+	txWeight      = 160
+	requestWeight = 512
+)
+
+// Signer is what the posted state says of a key.
+type Signer struct {
+	Key     [32]byte
+	Refusal job.Verdict // job.Unknown if the key may sign
+}
+
+// Node is the rest of the sequencer, as the gate needs it.
+type Node interface {
+	// Closed returns why every transaction is refused now, or job.Unknown.
+	Closed() job.Verdict
+	// Pressure is how full the backlog is, from 0 where refusals begin to 1.
+	Pressure() float64
+	// Signers looks up the key of each of txs.
+	Signers(txs []job.Tx, signers []Signer)
+	// Route has a job ordered. It does not block, and the job always ends settled.
+	Route(*job.Job)
+}
+
+// Request has the answers to a client's transactions, once Done is closed.
+type Request struct {
+	Answers []job.Answer
+	Flaws   map[int]error // why each malformed transaction is
+	LogID   uint64
+	Done    chan struct{}
+
+	job     job.Job // the transactions that are still in the running
+	places  []int   // where each of them is in the request
+	signers []Signer
+	source  *source
+	lane    *lane
+	weight  int64
+}
+
+// Gate admits requests.
+type Gate struct {
+	node                   Node
+	sources                sources
+	shares                 *shares
+	proven, fresh, suspect *lane
+	checked                atomic.Uint64
+	asked                  atomic.Int64 // the weight of the unanswered questions
+}
+
+// New returns the gate of a chain that can post capacity operations in one of its blocks.
+func New(node Node, chain frame.ChainID, capacity int) *Gate {
+	g := &Gate{node: node, shares: newShares(capacity)}
+	prefix, cores := frame.AppendMessage(nil, chain, frame.DomainSequenced, nil), runtime.GOMAXPROCS(0)
+	g.proven = newLane(g, prefix, provenBytes, cores)
+	g.fresh = newLane(g, prefix, newBytes, max(1, cores/4))
+	g.suspect = newLane(g, prefix, suspectBytes, 1)
+	return g
+}
+
+// Run checks signatures until ctx ends.
+func (g *Gate) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for _, l := range []*lane{g.proven, g.fresh, g.suspect} {
+		for range l.workers {
+			workers.Go(func() { l.work(ctx) })
+		}
+	}
+	g.shares.fade(ctx)
+}
+
+// Pressure is how close the node is to refusing everyone, from 0 to 1.
+func (g *Gate) Pressure() float64 { return g.pressure(g.proven) }
+
+func (g *Gate) pressure(l *lane) float64 {
+	return min(1, max(0, g.node.Pressure(), 2*float64(l.held.Load())/float64(l.limit)-1))
+}
+
+// Checked returns how many signatures the gate has checked.
+func (g *Gate) Checked() uint64 { return g.checked.Load() }
+
+// Admit starts a request that came over the connection from address. It does
+// not block, and keeps the order of one connection's requests as far as it can.
+func (g *Gate) Admit(address string, transactions [][]byte) *Request {
+	r := &Request{
+		Answers: make([]job.Answer, len(transactions)), Done: make(chan struct{}),
+		source: g.sources.of(address), lane: g.fresh,
+	}
+	full := job.Overloaded
+	if r.source.suspect() {
+		r.lane, full = g.suspect, job.Throttled
+	} else if r.source.proven() {
+		r.lane = g.proven
+	}
+	refusal := g.node.Closed()
+	if refusal == job.Unknown && r.lane.held.Load() >= r.lane.limit {
+		refusal = full
+	}
+	if refusal != job.Unknown {
+		return r.refuse(refusal)
+	}
+	r.parse(transactions, g.shares, g.pressure(r.lane))
+	r.signers = make([]Signer, len(r.job.Txs))
+	g.node.Signers(r.job.Txs, r.signers)
+	r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
+	r.lane.held.Add(r.weight)
+	if len(r.job.Txs) == 0 || !r.lane.enqueue(r) {
+		r.sift(func(int) job.Verdict { return full })
+		r.finish(true)
+	}
+	return r
+}
+
+// parse keeps the transactions that are well formed and within their sender's share.
+func (r *Request) parse(transactions [][]byte, shares *shares, pressure float64) {
+	r.weight = requestWeight
+	allowance := shares.allowance(pressure)
+	var over map[uint64]bool // once a key is refused, its later numbers could only leave a gap
+	for i, data := range transactions {
+		tx, err := frame.ParseTx(data)
+		switch {
+		case err != nil:
+			if r.Flaws == nil {
+				r.Flaws = map[int]error{}
+			}
+			r.Answers[i].Verdict, r.Flaws[i] = job.Malformed, err
+		case pressure > 0 && (over[tx.Key] || shares.used(tx.Key) >= allowance):
+			if over == nil {
+				over = map[uint64]bool{}
+			}
+			over[tx.Key], r.Answers[i].Verdict = true, job.Overloaded
+		default:
+			if left := len(transactions) - i; r.places == nil {
+				r.job.Txs, r.places = make([]job.Tx, 0, left), make([]int, 0, left)
+			}
+			r.job.Txs, r.places = append(r.job.Txs, job.Tx{Bytes: data, Key: tx.Key, Sequence: tx.Sequence}), append(r.places, i)
+			r.weight += int64(len(data) + txWeight)
+		}
+	}
+}
+
+// sift answers and removes each remaining transaction for which refusal returns one.
+func (r *Request) sift(refusal func(i int) job.Verdict) {
+	kept := 0
+	for i := range r.job.Txs {
+		if verdict := refusal(i); verdict != job.Unknown {
+			r.Answers[r.places[i]].Verdict = verdict
+			continue
+		}
+		if kept != i {
+			r.job.Txs[kept], r.places[kept], r.signers[kept] = r.job.Txs[i], r.places[i], r.signers[i]
+		}
+		kept++
+	}
+	r.job.Txs = r.job.Txs[:kept]
+}
+
+// pass sends on what is left of a request whose signatures have been checked.
+func (g *Gate) pass(r *Request) {
+	if len(r.job.Txs) == 0 {
+		r.finish(true)
+		return
+	}
+	for i := range r.job.Txs {
+		g.shares.charge(&r.job.Txs[i])
+	}
+	r.job.Answers, r.job.Done = make([]job.Answer, len(r.job.Txs)), r.finish
+	g.node.Route(&r.job)
+}
+
+func (r *Request) finish(bool) {
+	for i, answer := range r.job.Answers {
+		r.Answers[r.places[i]] = answer
+	}
+	r.LogID, r.job, r.places, r.signers = r.job.LogID, job.Job{}, nil, nil
+	r.lane.held.Add(-r.weight)
+	close(r.Done)
+}
+
+// Ask starts a request for the next sequence numbers of keys.
+func (g *Gate) Ask(keys []uint64) *Request {
+	r := &Request{Answers: make([]job.Answer, len(keys)), Done: make(chan struct{})}
+	if g.node.Closed() == job.NoLeader {
+		return r.refuse(job.NoLeader)
+	} else if g.asked.Load() >= questionBytes {
+		return r.refuse(job.Overloaded)
+	}
+	weight := int64(requestWeight + txWeight*len(keys))
+	g.asked.Add(weight)
+	r.job = job.Job{Txs: make([]job.Tx, len(keys)), Answers: r.Answers, Done: func(bool) {
+		g.asked.Add(-weight)
+		close(r.Done)
+	}}
+	for i, key := range keys {
+		r.job.Txs[i].Key = key
+	}
+	g.node.Route(&r.job)
+	return r
+}
+
+func (r *Request) refuse(verdict job.Verdict) *Request {
+	for i := range r.Answers {
+		r.Answers[i].Verdict = verdict
+	}
+	close(r.Done)
+	return r
+}

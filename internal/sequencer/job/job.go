@@ -1,0 +1,82 @@
+// Package job holds what passes between the node that takes a request and the
+// leader that orders it.
+package job
+
+import "github.com/tidewell/quayside/internal/sig"
+
+// Limits of one request.
+const (
+	MaxTxs   = 4096
+	MaxBytes = 1 << 20
+)
+
+// Tx is a transaction whose signature holds. With no Bytes, it is a question:
+// which sequence number must Key use next?
+type Tx struct {
+	Bytes         []byte // body ‖ R ‖ s
+	Key, Sequence uint64
+	Challenge     sig.Challenge // from the signature check, for the frame's aggregate
+}
+
+// Verdict is what became of a transaction.
+type Verdict uint8
+
+// The verdicts. Those from [Gap] on are refusals.
+const (
+	Unknown  Verdict = iota
+	Accepted         // Number is the ticket
+	Used
+	Next // answers a question; Number is the sequence number
+	Gap  // Number is the sequence number expected
+	Malformed
+	BadSignature
+	UnknownKey
+	RevokedKey
+	Overloaded
+	Throttled // the connection has sent bad signatures
+	NoLeader
+	CatchingUp
+	NoLedger
+	Paused
+
+	// Verdicts is how many there are.
+	Verdicts
+)
+
+// Refused reports whether v says that the attempt was not taken.
+func (v Verdict) Refused() bool { return v >= Gap }
+
+func (v Verdict) String() string {
+	return [Verdicts]string{"unknown", "accepted", "used", "next", "sequence_gap", "malformed", "bad_signature",
+		"unknown_key", "revoked_key", "overloaded", "throttled", "no_leader", "catching_up", "no_ledger", "paused"}[v]
+}
+
+// Answer is a verdict and its number.
+type Answer struct {
+	Verdict Verdict
+	Number  uint64
+}
+
+// Job is one request's transactions, on their way to be ordered.
+type Job struct {
+	Txs     []Tx
+	Answers []Answer // as many as Txs
+	LogID   uint64   // the log that the tickets belong to
+	// Done is called once, and must not block. If the leader was lost, settled is
+	// false and Answers mean nothing: any of Txs may have been taken.
+	Done func(settled bool)
+}
+
+// Fill gives every transaction the same verdict.
+func (j *Job) Fill(v Verdict) {
+	for i := range j.Answers {
+		j.Answers[i] = Answer{Verdict: v}
+	}
+}
+
+// Orderer is a leader, or a link to one.
+type Orderer interface {
+	// Order takes the job without blocking. If it returns false, the leader is
+	// gone, nothing was taken and Done will not be called.
+	Order(*Job) bool
+}

@@ -1,0 +1,112 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tidewell/quayside/internal/sequencer/job"
+	"github.com/tidewell/quayside/internal/sequencer/leader"
+	"github.com/tidewell/quayside/internal/sequencer/relay"
+)
+
+const (
+	sessionRetry = 20 * time.Millisecond
+	// A leader that has seen no block for staleBlocks, or that is that far behind,
+	// asks every yieldInterval whether a peer does better.
+	staleBlocks   = 2
+	minStale      = time.Second
+	yieldInterval = 250 * time.Millisecond
+)
+
+var errDeposed = errors.New("this node no longer leads")
+
+// session is a leader that takes jobs until its context ends.
+type session struct {
+	ctx     context.Context
+	orderer job.Orderer
+}
+
+// lead runs a session whenever Raft says that this node leads.
+func (n *node) lead(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := n.roleChanged.Next()
+		if r := n.member.Raft(); r != nil && r.State() == raft.Leader {
+			n.log.Info("stopped leading", "cause", n.leadOnce(ctx, r).Error())
+			time.Sleep(sessionRetry)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *node) leadOnce(ctx context.Context, r *raft.Raft) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	term := r.CurrentTerm()
+	go func() {
+		for changed := n.roleChanged.Next(); n.member.Leads(term); changed = n.roleChanged.Next() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+		end(errDeposed)
+	}()
+	defer n.session.Store(nil)
+	return leader.Lead(ctx, leader.Options{
+		Genesis: n.genesis, Raft: r, Replica: n.replica, View: n.view, Preview: n.preview, Closed: n.closed, Log: n.log,
+		Ready: func(ctx context.Context, orderer job.Orderer) {
+			n.log.Info("leading", "term", term, "ticket", n.replica.Log().Tickets)
+			n.session.Store(&session{ctx, orderer})
+			context.AfterFunc(ctx, n.router.Attach(orderer))
+		},
+	})
+}
+
+func (n *node) serveRelay(_ context.Context, conn net.Conn) {
+	if s := n.session.Load(); s != nil {
+		relay.Serve(s.ctx, conn, s.orderer)
+	}
+}
+
+// fitness is the height to which this node has run the ledger, or 0 if it could not lead.
+func (n *node) fitness() uint64 {
+	if !n.view.Synced() || n.member.Doubt() != "" {
+		return 0
+	}
+	return n.view.Ran().Height
+}
+
+// yield hands the lead to a peer that can see the ledger, whenever this node
+// cannot: it is cut off, or was elected while it was still loading its state.
+func (n *node) yield(ctx context.Context) {
+	stale := max(minStale, staleBlocks*n.genesis.BlockTime())
+	for tick := time.Tick(yieldInterval); ; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+		if n.member.Leader() != n.cfg.Name || n.view.Synced() && time.Since(n.view.Ran().Seen) < stale &&
+			time.Duration(n.ledger.Tip().Height-n.view.Ran().Height)*n.genesis.BlockTime() <= stale {
+			continue
+		}
+		reports, _ := n.member.Survey(ctx)
+		for _, peer := range reports {
+			if mine := n.fitness(); time.Duration(peer.Fitness-min(mine, peer.Fitness))*n.genesis.BlockTime() >= stale {
+				n.log.Warn("handing the lead to a peer that sees more of the ledger", "peer", peer.Name, "its_height", peer.Fitness, "height", mine)
+				// If it fails, the next round tries again.
+				n.member.Raft().LeadershipTransferToServer(raft.ServerID(peer.Name), raft.ServerAddress(peer.Name))
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/internal/sequencer/job"
+)
+
+const (
+	// earlyWait is how long a transaction that is ahead of its turn waits for
+	// those before it, which may have gone to another node.
+	earlyWait = 250 * time.Millisecond
+	// maxLead is how far ahead of its turn it may be, and maxParked how many may
+	// wait in all, so that one key cannot take every place.
+	maxLead   = 1 << 14
+	maxParked = 1 << 17
+)
+
+// slot is a key's sequence number.
+type slot struct{ key, sequence uint64 }
+
+// task is a job with transactions that are waiting for their turn.
+type task struct {
+	job      *job.Job // nil once all are decided
+	waiting  int
+	deadline time.Time
+}
+
+type waiter struct {
+	task  *task
+	index int
+}
+
+// parking holds the transactions that have come early.
+type parking struct {
+	waiters map[slot][]waiter
+	count   int
+	tasks   []*task // by deadline
+}
+
+func (p *parking) deadline() time.Time {
+	if len(p.tasks) == 0 {
+		return time.Time{}
+	}
+	return p.tasks[0].deadline
+}
+
+func (p *parking) jobs() (jobs []*job.Job) {
+	for _, t := range p.tasks {
+		if t.job != nil {
+			jobs = append(jobs, t.job)
+		}
+	}
+	return jobs
+}
+
+// order decides a job's transactions, or parks those that are early.
+func (s *session) order(j *job.Job, now time.Time) {
+	p := &s.parking
+	t := &task{job: j, waiting: 1, deadline: now.Add(earlyWait)}
+	for i := range j.Txs {
+		tx := &j.Txs[i]
+		answer := s.decide(tx)
+		if answer.Verdict == job.Gap && tx.Sequence-answer.Number <= maxLead && p.count < maxParked {
+			if p.waiters == nil {
+				p.waiters = map[slot][]waiter{}
+			}
+			at := slot{tx.Key, tx.Sequence}
+			p.waiters[at] = append(p.waiters[at], waiter{t, i})
+			p.count++
+			t.waiting++
+			answer = job.Answer{}
+		}
+		j.Answers[i] = answer
+		if answer.Verdict == job.Accepted && p.count > 0 {
+			s.release(tx.Key)
+		}
+	}
+	if s.settle(t); t.job != nil {
+		p.tasks = append(p.tasks, t)
+	}
+}
+
+// decide accepts a transaction if it is its key's next.
+func (s *session) decide(tx *job.Tx) job.Answer {
+	next, known := s.sequences.next(tx.Key)
+	switch {
+	case !known:
+		return job.Answer{Verdict: job.UnknownKey}
+	case len(tx.Bytes) == 0:
+		return job.Answer{Verdict: job.Next, Number: next}
+	case tx.Sequence < next:
+		if ticket, ok := s.sequences.ticketOf(tx); ok {
+			return job.Answer{Verdict: job.Accepted, Number: ticket}
+		}
+		return job.Answer{Verdict: job.Used}
+	case s.refusal != job.Unknown:
+		return job.Answer{Verdict: s.refusal}
+	case tx.Sequence > next:
+		return job.Answer{Verdict: job.Gap, Number: next}
+	}
+	body, ticket := s.builder.add(tx)
+	s.sequences.accept(tx.Key, tx.Sequence, body, ticket)
+	return job.Answer{Verdict: job.Accepted, Number: ticket}
+}
+
+// release decides the parked transactions of key whose turn has come.
+func (s *session) release(key uint64) {
+	p := &s.parking
+	for {
+		next, _ := s.sequences.next(key)
+		waiters := p.waiters[slot{key, next}]
+		if len(waiters) == 0 {
+			return
+		}
+		delete(p.waiters, slot{key, next})
+		for _, w := range waiters {
+			s.unpark(w)
+		}
+	}
+}
+
+func (s *session) unpark(w waiter) {
+	j := w.task.job
+	j.Answers[w.index] = s.decide(&j.Txs[w.index])
+	s.parking.count--
+	s.settle(w.task)
+}
+
+func (s *session) settle(t *task) {
+	if t.waiting--; t.waiting == 0 {
+		s.decided, t.job = append(s.decided, t.job), nil
+	}
+}
+
+// expire refuses the transactions that have waited long enough.
+func (s *session) expire(now time.Time) {
+	p := &s.parking
+	for ; len(p.tasks) > 0 && (p.tasks[0].job == nil || !now.Before(p.tasks[0].deadline)); p.tasks = p.tasks[1:] {
+		t := p.tasks[0]
+		for i := 0; t.job != nil; i++ {
+			if t.job.Answers[i].Verdict != job.Unknown {
+				continue
+			}
+			at := slot{t.job.Txs[i].Key, t.job.Txs[i].Sequence}
+			// Waiters join in the order of their deadlines, so this one is first.
+			if p.waiters[at] = slices.Clip(p.waiters[at][1:]); len(p.waiters[at]) == 0 {
+				delete(p.waiters, at)
+			}
+			s.unpark(waiter{t, i})
+		}
+	}
+}

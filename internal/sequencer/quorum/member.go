@@ -1,0 +1,214 @@
+// Package quorum runs one member of the sequencers' Raft group, and makes it
+// safe to start on an empty or old disk.
+//
+// Raft assumes that a node never forgets. Say A and C hold an entry, so it is
+// committed, and C restarts from last night's backup. If A is slow, C elects B,
+// and the entry is lost. Or C has forgotten that A was deposed, and helps it to
+// commit a rival entry. C cannot tell a backup from its own disk, so it treats
+// every start alike:
+//
+//  1. Before it speaks Raft, it asks both peers for their term and the end of
+//     their log. They answer even while they are starting themselves.
+//  2. It moves to the highest term, and abstains in it. Any vote that it gave
+//     went to a peer who had stored that term first.
+//  3. The best log is its floor. Until its own log gets there, it neither stands
+//     nor votes for a log below the floor. Any entry that it confirmed is also
+//     at a peer, so it votes at least as strictly as if it remembered.
+//
+// This holds while one disk at a time goes back. The first start is no special
+// case: every empty node writes the same first entry, and follows the same steps.
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+
+	"github.com/tidewell/quayside/internal/sequencer/peer"
+)
+
+const (
+	// A follower notices a dead leader after one to three times electionTimeout.
+	electionTimeout = 350 * time.Millisecond
+	// writesPerElection scales the timeout to a slow disk: a vote takes three
+	// synced writes at each end.
+	writesPerElection = 8
+	// commitNotice is how soon an idle follower learns of a commit.
+	commitNotice = 10 * time.Millisecond
+
+	entriesPerAppend = 128
+	cachedEntries    = 512
+	snapshotInterval = 10 * time.Second
+)
+
+// DefaultKeptEntries is some ten seconds of a busy log.
+const DefaultKeptEntries = 8192
+
+// Options is what a member is made of.
+type Options struct {
+	Dir     string
+	Network *peer.Network
+	Machine raft.FSM
+	// KeptEntries is how many entries call for a snapshot, and how many are kept
+	// behind one. It must be more than a leader ever leaves uncommitted.
+	KeptEntries uint64
+	// Fitness is passed to peers in a [Report], to help them choose a leader.
+	Fitness func() uint64
+	// Stop is called if the disk fails. The node must then end Run's context.
+	Stop func(error)
+	Log  *slog.Logger
+}
+
+// Member is this node's seat in the group.
+type Member struct {
+	Options
+	store   *store
+	streams *streams
+	logger  hclog.Logger
+	raft    atomic.Pointer[raft.Raft] // nil until the peers have been heard
+	floor   atomic.Pointer[Position]
+	doubt   atomic.Pointer[string]
+}
+
+// Open opens the member's disk and adds its protocols to the network.
+func Open(options Options) (*Member, error) {
+	m := &Member{Options: options, logger: raftLogger(options.Log)}
+	var err error
+	if m.store, err = openStore(m.Dir, m.logger, m.Stop); err != nil {
+		return nil, err
+	}
+	m.doubt.Store(new("this node is comparing logs with its peers"))
+	m.streams = &streams{network: m.Network, incoming: make(chan net.Conn)}
+	m.streams.open, m.streams.close = context.WithCancel(context.Background())
+	m.Network.Handle(reportProtocol, m.serveReport)
+	m.Network.Handle(raftProtocol, func(ctx context.Context, conn net.Conn) {
+		if m.raft.Load() != nil {
+			m.streams.serve(ctx, conn)
+		}
+	})
+	return m, nil
+}
+
+// Close releases the disk. Run, and the network, must have ended.
+func (m *Member) Close() error { return m.store.Close() }
+
+// Run takes part in the group until ctx ends. It calls changed whenever the
+// leader may have changed.
+func (m *Member) Run(ctx context.Context, changed func()) error {
+	term, floor, err := m.recall(ctx)
+	if err != nil {
+		return err
+	}
+	m.floor.Store(&floor)
+	link := &transport{member: m, rpcs: make(chan raft.RPC, queuedRPCs)}
+	link.NetworkTransport = raft.NewNetworkTransportWithLogger(m.streams, idleConnections, rpcTimeout, m.logger)
+	defer link.Close()
+	r, err := m.start(link, term)
+	if err != nil {
+		return err
+	}
+	news := make(chan raft.Observation, 1)
+	r.RegisterObserver(raft.NewObserver(news, false, nil))
+	m.raft.Store(r)
+
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	helpers.Go(func() { link.screen(ctx) })
+	helpers.Go(func() { m.catchUp(ctx) })
+	for tick := time.Tick(electionTimeout); ctx.Err() == nil; changed() {
+		select {
+		case <-news:
+		case <-tick:
+			m.allowForDisk(r)
+		case <-ctx.Done():
+		}
+	}
+	stopped := r.Shutdown()
+	m.streams.close()
+	return stopped.Error()
+}
+
+func (m *Member) start(link *transport, peersTerm uint64) (*raft.Raft, error) {
+	config := raft.DefaultConfig()
+	config.LocalID, config.Logger, config.NoLegacyTelemetry = raft.ServerID(m.Network.Self()), m.logger, true
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
+	config.CommitTimeout, config.MaxAppendEntries, config.BatchApplyCh = commitNotice, entriesPerAppend, true
+	config.SnapshotInterval, config.SnapshotThreshold, config.TrailingLogs = snapshotInterval, m.KeptEntries, m.KeptEntries
+
+	var group raft.Configuration
+	for _, name := range slices.Sorted(slices.Values(append(m.Network.Others(), m.Network.Self()))) {
+		group.Servers = append(group.Servers, raft.Server{ID: raft.ServerID(name), Address: raft.ServerAddress(name)})
+	}
+	term, end, err := m.store.standing()
+	if err != nil {
+		return nil, m.store.damaged(err)
+	}
+	if end.Index == 0 {
+		// Raft's own bootstrap writes the term first, and cannot finish after a crash.
+		first := &raft.Log{Index: 1, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(group)}
+		if err := m.store.StoreLog(first); err != nil {
+			return nil, err
+		}
+	}
+	if err := m.store.abstainThrough(max(term, peersTerm, end.Term, 1)); err != nil {
+		return nil, fmt.Errorf("cannot write the Raft log in %s: %w", m.Dir, err)
+	}
+	cache, err := raft.NewLogCache(cachedEntries, m.store)
+	if err != nil {
+		return nil, err
+	}
+	r, err := raft.NewRaft(config, m.Machine, cache, m.store, m.store.snapshots, link)
+	if err != nil {
+		return nil, m.store.damaged(err)
+	}
+	if stored := r.GetConfiguration().Configuration(); !slices.Equal(stored.Servers, group.Servers) {
+		err := fmt.Errorf("the log in %s belongs to the peers %v, but the configuration names %v", m.Dir, stored.Servers, group.Servers)
+		return nil, errors.Join(err, r.Shutdown().Error())
+	}
+	return r, nil
+}
+
+// allowForDisk keeps elections from timing out while the votes are being written.
+func (m *Member) allowForDisk(r *raft.Raft) {
+	config := r.ReloadableConfig()
+	config.ElectionTimeout = max(electionTimeout, writesPerElection*time.Duration(m.store.voteTime.Load()))
+	_ = r.ReloadConfig(config) // valid, as it is no less than the heartbeat timeout
+}
+
+// Raft returns the running Raft, or nil while the node waits for its peers.
+func (m *Member) Raft() *raft.Raft { return m.raft.Load() }
+
+// Leader returns the name of the leader, or "" if this node knows none.
+func (m *Member) Leader() string {
+	if r := m.raft.Load(); r != nil {
+		_, id := r.LeaderWithID()
+		return string(id)
+	}
+	return ""
+}
+
+// Leads reports whether this node believes that it is the leader of term.
+func (m *Member) Leads(term uint64) bool {
+	r := m.raft.Load()
+	return r != nil && r.State() == raft.Leader && r.CurrentTerm() == term
+}
+
+// Doubt says why the node does not yet trust its own log, or is "" once it does.
+func (m *Member) Doubt() string {
+	if doubt := m.doubt.Load(); doubt != nil {
+		return *doubt
+	}
+	return ""
+}
+
+// Stall returns how long the disk has been busy with one append.
+func (m *Member) Stall() time.Duration { return m.store.stalledFor() }

@@ -1,0 +1,150 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewell/quayside/internal/sequencer/peer"
+)
+
+const (
+	reportProtocol peer.Protocol = "report"
+
+	reportTimeout  = 2 * time.Second
+	maxReportBytes = 4 << 10
+	surveyRetry    = 100 * time.Millisecond
+)
+
+// Position is the end of a log. Raft orders logs by it.
+type Position struct{ Term, Index uint64 }
+
+func (p Position) before(q Position) bool {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
+}
+
+func later(p, q Position) Position {
+	if p.before(q) {
+		return q
+	}
+	return p
+}
+
+// Report is what a member says of itself, from the moment that it starts.
+type Report struct {
+	Name    string
+	Term    uint64
+	End     Position
+	Fitness uint64 // see [Options]
+}
+
+func (m *Member) serveReport(_ context.Context, conn net.Conn) {
+	term, end, err := m.store.standing()
+	if err != nil {
+		return // the log changed under the read, and the peer will ask again
+	}
+	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
+	_ = json.NewEncoder(conn).Encode(Report{Name: m.Network.Self(), Term: term, End: end, Fitness: m.Fitness()})
+}
+
+func (m *Member) ask(ctx context.Context, name string) (report Report, err error) {
+	conn, err := m.Network.Dial(ctx, name, reportProtocol)
+	if err != nil {
+		return report, err
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
+	err = json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&report)
+	return report, err
+}
+
+// Survey asks every peer for its report, and says why each of the rest gave none.
+func (m *Member) Survey(ctx context.Context) (reports []Report, silent []string) {
+	type answer struct {
+		report Report
+		err    error
+	}
+	others := m.Network.Others()
+	answers := make(chan answer)
+	for _, name := range others {
+		go func() {
+			report, err := m.ask(ctx, name)
+			report.Name = name
+			answers <- answer{report, err}
+		}()
+	}
+	for range others {
+		if a := <-answers; a.err == nil {
+			reports = append(reports, a.report)
+		} else {
+			silent = append(silent, fmt.Sprintf("%s (%v)", a.report.Name, a.err))
+		}
+	}
+	slices.Sort(silent)
+	return reports, silent
+}
+
+// witnesses returns how many peers must be heard so that one of them was in
+// any majority that this node was in.
+func (m *Member) witnesses() int {
+	size := len(m.Network.Others()) + 1
+	return min(size-size/2, size-1)
+}
+
+// recall learns bounds on all that this node may have forgotten: the highest
+// term that it can have voted in, and a log that holds whatever it confirmed.
+func (m *Member) recall(ctx context.Context) (term uint64, floor Position, err error) {
+	heard := map[string]bool{}
+	for {
+		reports, silent := m.Survey(ctx)
+		for _, report := range reports {
+			heard[report.Name] = true
+			term, floor = max(term, report.Term), later(floor, report.End)
+		}
+		if len(heard) >= m.witnesses() {
+			return term, floor, nil
+		}
+		m.doubt.Store(new("this node cannot know that its disk is current, so it waits to compare logs with " +
+			strings.Join(silent, " and ") + "; start that node, with an empty disk if its own is lost"))
+		select {
+		case <-time.After(surveyRetry):
+		case <-ctx.Done():
+			return 0, floor, ctx.Err()
+		}
+	}
+}
+
+// catchUp lifts the floor once this node's own log has reached it. Meanwhile it
+// asks again, because the log that set the floor may have ended in entries that
+// were never committed, and are gone.
+func (m *Member) catchUp(ctx context.Context) {
+	for ctx.Err() == nil {
+		floor := *m.floor.Load()
+		_, end, err := m.store.standing()
+		if err == nil && !end.before(floor) {
+			m.floor.Store(&Position{})
+			m.doubt.Store(nil)
+			return
+		}
+		m.doubt.Store(new(fmt.Sprintf("this node's log ends at entry %d, and it is catching up to a peer's at %d", end.Index, floor.Index)))
+		time.Sleep(surveyRetry)
+		if m.Leader() != "" {
+			continue
+		}
+		if reports, _ := m.Survey(ctx); len(reports) >= m.witnesses() {
+			var fresh Position
+			for _, report := range reports {
+				fresh = later(fresh, report.End)
+			}
+			if fresh.before(floor) {
+				m.floor.Store(&fresh)
+			}
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package quorum
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+	wal "github.com/hashicorp/raft-wal"
+
+	"github.com/tidewell/quayside/internal/durable"
+)
+
+// Keys under which hashicorp/raft keeps its term and vote. A test pins them.
+var (
+	termKey      = []byte("CurrentTerm")
+	voteTermKey  = []byte("LastVoteTerm")
+	candidateKey = []byte("LastVoteCand")
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// store is Raft's disk. To raft-wal it adds a checksum on every entry, since
+// raft-wal checks only its last write, and it stops the node at the first
+// error, where Raft would retry for ever or panic.
+type store struct {
+	*wal.WAL
+	snapshots *raft.FileSnapshotStore
+	dir       string
+	stop      func(error)
+
+	writingSince atomic.Pointer[time.Time] // nil between appends
+	voteTime     atomic.Int64              // how long the last write of a term or vote took
+}
+
+func openStore(dir string, log hclog.Logger, stop func(error)) (*store, error) {
+	logDir, snapshotDir := filepath.Join(dir, "log"), filepath.Join(dir, "snapshots")
+	if err := errors.Join(durable.MkdirAll(logDir), durable.MkdirAll(snapshotDir)); err != nil {
+		return nil, err
+	}
+	unfinished, _ := filepath.Glob(filepath.Join(snapshotDir, "*.tmp")) // the pattern is well formed
+	for _, path := range unfinished {
+		if err := os.RemoveAll(path); err != nil {
+			return nil, err
+		}
+	}
+	s := &store{dir: dir, stop: stop}
+	var err error
+	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, log); err != nil {
+		return nil, err
+	}
+	if s.WAL, err = wal.Open(logDir, wal.WithLogger(log)); err != nil {
+		return nil, s.damaged(err)
+	}
+	if err := s.alignWithSnapshot(); err != nil {
+		return nil, errors.Join(s.damaged(err), s.Close())
+	}
+	return s, nil
+}
+
+func (s *store) damaged(err error) error {
+	return fmt.Errorf("cannot read the Raft log in %s: %w; if it is damaged, delete that folder and start the node again, "+
+		"and it will copy the log from its peers", s.dir, err)
+}
+
+// alignWithSnapshot finishes a snapshot install that a crash cut short, by
+// dropping the log that the snapshot replaced (fault R3).
+func (s *store) alignWithSnapshot() error {
+	snapshot, err := s.snapshotPosition()
+	if err != nil {
+		return err
+	}
+	first, firstErr := s.FirstIndex()
+	last, lastErr := s.LastIndex()
+	switch {
+	case firstErr != nil || lastErr != nil || last == 0:
+		return errors.Join(firstErr, lastErr)
+	case first > snapshot.Index+1:
+		return fmt.Errorf("entries %d to %d are in neither the log nor a snapshot", snapshot.Index+1, first-1)
+	case first > snapshot.Index:
+		return nil
+	case last >= snapshot.Index:
+		var entry raft.Log
+		if err := s.read(snapshot.Index, &entry); err != nil || entry.Term == snapshot.Term {
+			return err
+		}
+	}
+	return s.WAL.DeleteRange(first, last)
+}
+
+func (s *store) snapshotPosition() (Position, error) {
+	list, err := s.snapshots.List()
+	if err != nil || len(list) == 0 {
+		return Position{}, err
+	}
+	// The description has no checksum, but the folder's name repeats it.
+	if !strings.HasPrefix(list[0].ID, fmt.Sprintf("%d-%d-", list[0].Term, list[0].Index)) {
+		return Position{}, fmt.Errorf("snapshot %s is described as term %d, entry %d", list[0].ID, list[0].Term, list[0].Index)
+	}
+	return Position{Term: list[0].Term, Index: list[0].Index}, nil
+}
+
+// standing returns the term and the end of the log as they are on disk. It
+// reads the log first: an install writes its snapshot before it drops the log.
+func (s *store) standing() (term uint64, end Position, err error) {
+	last, err := s.LastIndex()
+	if err != nil {
+		return 0, end, err
+	}
+	if last > 0 {
+		var entry raft.Log
+		if err := s.read(last, &entry); err != nil {
+			return 0, end, err
+		}
+		end = Position{Term: entry.Term, Index: entry.Index}
+	}
+	snapshot, err := s.snapshotPosition()
+	if err != nil {
+		return 0, end, err
+	}
+	term, err = s.GetUint64(termKey)
+	return term, later(end, snapshot), err
+}
+
+// abstainThrough records a vote for nobody in term, so that the node neither
+// votes again in a term that it may have forgotten, nor obeys an older leader.
+func (s *store) abstainThrough(term uint64) error {
+	if err := s.WAL.SetUint64(termKey, term); err != nil {
+		return err
+	}
+	if err := s.Set(candidateKey, []byte{0}); err != nil {
+		return err
+	}
+	return s.WAL.SetUint64(voteTermKey, term)
+}
+
+func checksum(entry *raft.Log) []byte {
+	head := binary.LittleEndian.AppendUint64(make([]byte, 0, 17), entry.Index)
+	head = append(binary.LittleEndian.AppendUint64(head, entry.Term), byte(entry.Type))
+	return binary.LittleEndian.AppendUint32(head[:0], crc32.Update(crc32.Checksum(head, castagnoli), castagnoli, entry.Data))
+}
+
+func (s *store) read(index uint64, entry *raft.Log) error {
+	if err := s.WAL.GetLog(index, entry); err != nil {
+		return err
+	}
+	if entry.Index != index || !bytes.Equal(entry.Extensions, checksum(entry)) {
+		return fmt.Errorf("entry %d fails its checksum", index)
+	}
+	entry.Extensions = nil
+	return nil
+}
+
+// halt stops the node and ends the calling goroutine, which is one of Raft's,
+// so that it acts on nothing more.
+func (s *store) halt(err error) {
+	s.stop(err)
+	runtime.Goexit()
+}
+
+func (s *store) written(err error) error {
+	if err != nil {
+		s.halt(fmt.Errorf("cannot write the Raft log in %s: %w", s.dir, err))
+	}
+	return nil
+}
+
+func (s *store) GetLog(index uint64, entry *raft.Log) error {
+	err := s.read(index, entry)
+	if err != nil && !errors.Is(err, raft.ErrLogNotFound) {
+		if first, _ := s.FirstIndex(); first == 0 || index < first { // compacted during the read
+			return raft.ErrLogNotFound
+		}
+		s.halt(s.damaged(err))
+	}
+	return err
+}
+
+func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
+
+func (s *store) StoreLogs(entries []*raft.Log) error {
+	sealed := make([]*raft.Log, len(entries))
+	for i, entry := range entries {
+		sealed[i] = new(*entry)
+		sealed[i].Extensions = checksum(entry)
+	}
+	s.writingSince.Store(new(time.Now()))
+	defer s.writingSince.Store(nil)
+	return s.written(s.WAL.StoreLogs(sealed))
+}
+
+func (s *store) DeleteRange(first, last uint64) error {
+	return s.written(s.WAL.DeleteRange(first, last))
+}
+
+func (s *store) SetUint64(key []byte, value uint64) error {
+	began := time.Now()
+	err := s.WAL.SetUint64(key, value)
+	s.voteTime.Store(int64(time.Since(began)))
+	return s.written(err)
+}
+
+// stalledFor returns how long the append in progress has taken so far.
+func (s *store) stalledFor() time.Duration {
+	if since := s.writingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}

@@ -1,0 +1,186 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tidewell/quayside/internal/sequencer/peer"
+)
+
+const (
+	raftProtocol peer.Protocol = "raft"
+
+	rpcTimeout = 3 * time.Second
+	// idleConnections to each peer are kept. All go stale when it restarts.
+	idleConnections = 2
+	appendRetry     = 50 * time.Millisecond
+	// maxStall is how long a leader's disk may hang before it lets another lead.
+	maxStall = 2 * time.Second
+	// queuedRPCs may wait for Raft's main loop.
+	queuedRPCs = 16
+)
+
+var (
+	errBelowFloor = errors.New("the candidate's log may lack accepted transactions")
+	errStalled    = errors.New("the disk is stalled")
+)
+
+// streams is the peer network as Raft wants it. Raft's addresses are names.
+type streams struct {
+	network  *peer.Network
+	incoming chan net.Conn
+	open     context.Context
+	close    context.CancelFunc
+}
+
+type name string
+
+func (name) Network() string  { return "peer" }
+func (n name) String() string { return string(n) }
+
+func (s *streams) Addr() net.Addr { return name(s.network.Self()) }
+
+func (s *streams) Close() error {
+	s.close()
+	return nil
+}
+
+func (s *streams) Accept() (net.Conn, error) {
+	select {
+	case conn := <-s.incoming:
+		return conn, nil
+	case <-s.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (s *streams) Dial(address raft.ServerAddress, _ time.Duration) (net.Conn, error) {
+	conn, err := s.network.Dial(s.open, string(address), raftProtocol)
+	if err != nil {
+		return nil, err
+	}
+	// Otherwise a frozen peer would hold up this node's shutdown.
+	release := context.AfterFunc(s.open, func() { _ = conn.Close() })
+	return watchedConn{conn, func() { release() }}, nil
+}
+
+// serve lends a peer's connection to Raft, until Raft closes it.
+func (s *streams) serve(ctx context.Context, conn net.Conn) {
+	ctx, closed := context.WithCancel(ctx)
+	defer closed()
+	select {
+	case s.incoming <- watchedConn{conn, closed}:
+		<-ctx.Done()
+	case <-ctx.Done():
+	}
+}
+
+type watchedConn struct {
+	net.Conn
+	closed func()
+}
+
+func (c watchedConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+// transport keeps candidates below the floor out of elections, in both
+// directions, and changes how Raft treats heartbeats and absent followers.
+type transport struct {
+	*raft.NetworkTransport
+	member *Member
+	rpcs   chan raft.RPC
+}
+
+func (t *transport) Consumer() <-chan raft.RPC { return t.rpcs }
+
+// screen passes peers' requests on to Raft.
+func (t *transport) screen(ctx context.Context) {
+	for {
+		select {
+		case rpc := <-t.NetworkTransport.Consumer():
+			if !t.admits(rpc.Command) {
+				rpc.Respond(nil, errBelowFloor)
+				continue
+			}
+			select {
+			case t.rpcs <- rpc:
+			case <-ctx.Done():
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *transport) admits(request any) bool {
+	floor := *t.member.floor.Load()
+	switch r := request.(type) {
+	case *raft.RequestVoteRequest:
+		return !Position{r.LastLogTerm, r.LastLogIndex}.before(floor)
+	case *raft.RequestPreVoteRequest:
+		return !Position{r.LastLogTerm, r.LastLogIndex}.before(floor)
+	default:
+		return true
+	}
+}
+
+// SetHeartbeatHandler declines Raft's handler, which changes the term and role
+// beside the main loop with no lock. Ours changes nothing. It answers the
+// current leader at once, so that a slow append does not look like a dead
+// follower, and leaves the rest to the main loop.
+func (t *transport) SetHeartbeatHandler(func(raft.RPC)) {
+	t.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) {
+		request, r := rpc.Command.(*raft.AppendEntriesRequest), t.member.raft.Load()
+		if r != nil && r.CurrentTerm() == request.Term {
+			rpc.Respond(&raft.AppendEntriesResponse{Term: request.Term, LastLog: r.LastIndex(), Success: true}, nil)
+			rpc.RespChan = make(chan raft.RPCResponse, 1)
+		}
+		select {
+		case t.rpcs <- rpc:
+		default:
+			rpc.Respond(nil, errStalled)
+		}
+	})
+}
+
+func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
+	return t.canvass(request, func() error { return t.NetworkTransport.RequestVote(id, to, request, response) })
+}
+
+func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
+	return t.canvass(request, func() error { return t.NetworkTransport.RequestPreVote(id, to, request, response) })
+}
+
+// canvass asks for a vote, past any stale connections, each of which would cost an election.
+func (t *transport) canvass(request any, send func() error) error {
+	if !t.admits(request) {
+		return errBelowFloor
+	}
+	err := send()
+	for try := 0; err != nil && try < idleConnections; try++ {
+		err = send()
+	}
+	return err
+}
+
+// AppendEntries retries at a steady pace while this node leads. Raft's own
+// back-off grows to 10 s, for which a follower that is back would be no help.
+func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	heartbeat := request.PrevLogEntry == 0 && len(request.Entries) == 0
+	if heartbeat && t.member.store.stalledFor() > maxStall {
+		return errStalled
+	}
+	for {
+		err := t.NetworkTransport.AppendEntries(id, to, request, response)
+		if err == nil || heartbeat || !t.member.Leads(request.Term) {
+			return err
+		}
+		time.Sleep(appendRetry)
+	}
+}

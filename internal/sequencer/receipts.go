@@ -1,0 +1,68 @@
+package sequencer
+
+import (
+	"fmt"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/sequencer/intake"
+	"github.com/tidewell/quayside/internal/sequencer/job"
+)
+
+// refusals holds those that are the same for every transaction. Responses share them.
+var refusals = [job.Verdicts]*api.Refusal{
+	job.BadSignature: {Code: api.Refusal_BAD_SIGNATURE,
+		Message: "the signature does not hold; check the key's index, and that it was made for this chain's id"},
+	job.UnknownKey: {Code: api.Refusal_UNKNOWN_KEY, RetryAfterMs: 250,
+		Message: "no posted block has made this key; a new key works once it is posted"},
+	job.RevokedKey: {Code: api.Refusal_REVOKED_KEY,
+		Message: "the key has been revoked; use another of the account's"},
+	job.Overloaded: {Code: api.Refusal_OVERLOADED, RetryAfterMs: 250,
+		Message: "the sequencers are full; retry later"},
+	job.Throttled: {Code: api.Refusal_OVERLOADED, RetryAfterMs: 1000,
+		Message: "this connection has sent bad signatures, and is slowed for 10 s"},
+	job.NoLeader: {Code: api.Refusal_UNAVAILABLE, RetryAfterMs: 250,
+		Message: "this node has no leader that is ready; try another node"},
+	job.CatchingUp: {Code: api.Refusal_UNAVAILABLE, RetryAfterMs: 250,
+		Message: "this node is behind the ledger; try another node"},
+	job.NoLedger: {Code: api.Refusal_UNAVAILABLE, RetryAfterMs: 1000,
+		Message: "the ledger is out of reach or is taking no data; retry later"},
+	job.Paused: {Code: api.Refusal_PAUSED, RetryAfterMs: 2000,
+		Message: "the ledger takes no data while the rules are upgraded; retry later"},
+}
+
+// receipts returns the response to a request that is done.
+func (n *node) receipts(request *intake.Request) *api.SubmitResponse {
+	log := n.replica.Log()
+	var posted uint64
+	if log.ID == request.LogID {
+		posted = log.Posted().Ticket
+	}
+	receipts := make([]api.Receipt, len(request.Answers)) // one allocation for all
+	response := &api.SubmitResponse{Receipts: make([]*api.Receipt, len(receipts)), LogId: request.LogID}
+	var gap *api.Refusal
+	for i, answer := range request.Answers {
+		receipt := &receipts[i]
+		response.Receipts[i] = receipt
+		switch answer.Verdict {
+		case job.Unknown:
+		case job.Accepted:
+			receipt.Status, receipt.Ticket = api.Receipt_ACCEPTED, answer.Number
+			if answer.Number <= posted {
+				receipt.Status, receipt.Height = api.Receipt_POSTED, log.MarksFrom(answer.Number)[0].Height
+			}
+		case job.Used:
+			receipt.Status = api.Receipt_USED
+		case job.Malformed:
+			receipt.Status, receipt.Refusal = api.Receipt_REFUSED, &api.Refusal{Code: api.Refusal_MALFORMED, Message: request.Flaws[i].Error()}
+		case job.Gap:
+			if gap == nil || gap.ExpectedSequence != answer.Number {
+				gap = &api.Refusal{Code: api.Refusal_SEQUENCE_GAP, ExpectedSequence: answer.Number,
+					Message: fmt.Sprintf("earlier numbers are missing; send sequence number %d next", answer.Number)}
+			}
+			receipt.Status, receipt.Refusal = api.Receipt_REFUSED, gap
+		default:
+			receipt.Status, receipt.Refusal = api.Receipt_REFUSED, refusals[answer.Verdict]
+		}
+	}
+	return response
+}
