@@ -18,7 +18,7 @@ type Config struct {
 	serve.Config
 
 	Ledger     []string `toml:"ledger" comment:"Client addresses of ledger nodes. List all that you can reach."`
-	Stake      uint64   `toml:"stake,omitempty" comment:"Most to lock as one stake, in the bond asset's smallest unit. By default, all of the key's balance but a reserve for fees."`
+	Stake      uint64   `toml:"stake,omitempty" comment:"Most to lock as one stake, in the bond asset's smallest unit. By default, all of the key's balance."`
 	Snapshot   []string `toml:"snapshot,omitempty" comment:"Verifiers to fetch a snapshot from when the disk is empty. They need not be trusted. With none, replay starts at genesis."`
 	HistoryMiB uint64   `toml:"history_mib,omitempty" comment:"Disk for transaction history. The oldest is dropped past it. 16384 by default."`
 

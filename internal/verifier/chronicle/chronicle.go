@@ -1,0 +1,346 @@
+// Package chronicle turns the game's events into the story of each batch, and
+// judges its roots against a node's own.
+//
+// The ledger forgets a duel when it ends and a root when it is removed. A
+// person wants to see both: who claimed what, how the search narrowed, which
+// instruction settled it and who paid. A [Chronicle] keeps that for every batch
+// until the caller has stored it elsewhere.
+//
+// It records facts and no opinions, since it runs ahead of replay. A verdict is
+// worked out when it is asked for, from a [Truth], so a root that has not been
+// replayed can only ever be "not yet checked". The package does no I/O.
+package chronicle
+
+import (
+	"bytes"
+	"encoding/gob"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/game"
+	"github.com/tidewell/quayside/internal/history"
+	"github.com/tidewell/quayside/internal/machine"
+	"github.com/tidewell/quayside/internal/merkle"
+)
+
+// Chronicle is the record of the batches that are undecided or were just
+// decided. Observe and Forget need it to themselves. Its size follows the
+// game's: an entry for each backing, and for each move that took a slot.
+type Chronicle struct {
+	saved
+	// duels finds a running duel, and claims a root, without a search.
+	duels  map[game.DuelID]*duel
+	claims map[game.Entry]int
+}
+
+// saved is the part that a checkpoint holds.
+type saved struct {
+	// Floor is the last batch that is not recorded: Batches start after it.
+	Floor   uint64
+	Batches []*batch
+	Stakes  map[game.StakeID]*stake
+	// OpenCounts is batch.Counts for the frames since the last seal.
+	OpenCounts []uint16
+}
+
+type batch struct {
+	Outline
+	Counts   []uint16 // of each frame's transactions
+	Backings []backing
+	Duels    map[game.DuelID]*duel
+	Started  int // duels, with those that were dropped before any move
+
+	shared bool // a caller has Outline.Claims, so it is copied before a change
+}
+
+// Outline is a batch and its roots.
+type Outline struct {
+	chain.Batch
+	First  uint64 // the number of its first transaction
+	Claims []Claim
+	Final  game.Final // zero until it is decided
+}
+
+// Claim is a root that someone has backed.
+type Claim struct {
+	Parent, Root  merkle.Hash
+	First, Last   uint64 // the heights of its first and last backings
+	Opened        uint64 // when the window of its last backing opened
+	Backers, Live uint32
+	Removed       bool
+}
+
+type backing struct {
+	Stake game.StakeID
+	Claim int
+	At    uint64
+}
+
+type stake struct {
+	Facts
+	Backed []place
+}
+
+// Facts is what is told of a stake.
+type Facts struct {
+	game.Stake
+	OutAt  uint64
+	PaidTo game.Key
+}
+
+// place names a claim.
+type place struct {
+	Batch uint64
+	Claim int
+}
+
+type duel struct {
+	ID      game.DuelID
+	Stakes  [2]game.StakeID
+	Roots   [2]merkle.Hash
+	Parent  merkle.Hash
+	Used    [2]uint64
+	Started uint64
+	Since   uint64
+	Moves   []move
+	Ended   uint64
+	Reason  game.Reason
+	Loser   game.StakeID
+	Step    *step
+}
+
+type move struct{ Height, Start, Steps, Waited uint64 }
+
+type step struct {
+	machine.Description
+	Position      uint64
+	ProofBytes    int
+	Post, Claimed merkle.Hash
+}
+
+// New returns a chronicle of the batches after floor, none of which may have a frame yet.
+func New(floor uint64) *Chronicle {
+	c := &Chronicle{saved: saved{Floor: floor}}
+	c.index()
+	return c
+}
+
+// Marshal encodes the chronicle. The caller adds a version and a checksum.
+func (c *Chronicle) Marshal() ([]byte, error) {
+	var out bytes.Buffer
+	err := gob.NewEncoder(&out).Encode(&c.saved)
+	return out.Bytes(), err
+}
+
+// Unmarshal reads what this node's Marshal wrote, and forgets the decided batches.
+func Unmarshal(data []byte) (*Chronicle, error) {
+	c := new(Chronicle)
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&c.saved); err != nil {
+		return nil, err
+	}
+	c.index()
+	for len(c.Batches) > 0 && c.Batches[0].decided() {
+		c.Forget(c.Floor + 1)
+	}
+	return c, nil
+}
+
+func (c *Chronicle) index() {
+	c.duels, c.claims = map[game.DuelID]*duel{}, map[game.Entry]int{}
+	if c.Stakes == nil {
+		c.Stakes = map[game.StakeID]*stake{}
+	}
+	for _, b := range c.Batches {
+		for i := range b.Claims {
+			c.claims[b.entry(i)] = i
+		}
+		for id, d := range b.Duels {
+			if d.Ended == 0 {
+				c.duels[id] = d
+			}
+		}
+	}
+}
+
+func (o *Outline) decided() bool { return o.Final.Height != 0 }
+
+func (o *Outline) entry(claim int) game.Entry {
+	return game.Entry{Batch: o.Number, Parent: o.Claims[claim].Parent, Root: o.Claims[claim].Root}
+}
+
+func (c *Chronicle) batch(number uint64) *batch {
+	if number <= c.Floor || number > c.Floor+uint64(len(c.Batches)) {
+		return nil
+	}
+	return c.Batches[number-c.Floor-1]
+}
+
+func (b *batch) edit() []Claim {
+	if b.shared {
+		b.Claims, b.shared = slices.Clone(b.Claims), false
+	}
+	return b.Claims
+}
+
+// Observe records a block. The game is as the block left it. It returns the
+// batches that the block decided, and an outline of all that are recorded.
+// Neither changes afterwards.
+func (c *Chronicle) Observe(e *chain.Effects, g *game.State) (decided []*Story, outlines []Outline) {
+	for _, placed := range e.Frames {
+		c.OpenCounts = append(c.OpenCounts, uint16(history.Count(placed)))
+	}
+	if e.Sealed != nil {
+		b := &batch{Outline: Outline{Batch: *e.Sealed, First: e.Sealed.Posted}, Counts: c.OpenCounts}
+		for _, count := range b.Counts {
+			b.First -= uint64(count)
+		}
+		c.Batches, c.OpenCounts = append(c.Batches, b), nil
+	}
+	for _, event := range e.Game {
+		c.observe(event, e.Height, g)
+	}
+	for _, b := range c.Batches {
+		if b.Final.Height == e.Height {
+			decided = append(decided, c.Story(b.Number))
+		}
+	}
+	return decided, c.Outlines()
+}
+
+// Outlines returns the recorded batches in order. Like Observe, it needs the chronicle to itself.
+func (c *Chronicle) Outlines() []Outline {
+	outlines := make([]Outline, len(c.Batches))
+	for i, b := range c.Batches {
+		outlines[i], b.shared = b.Outline, true
+	}
+	return outlines
+}
+
+func (c *Chronicle) observe(event game.Event, height uint64, g *game.State) {
+	switch e := event.(type) {
+	case game.Backed:
+		c.back(e, g)
+	case game.Out:
+		c.putOut(e.Stake, height)
+	case game.Forfeited:
+		if s := c.Stakes[e.Stake.ID]; s != nil {
+			s.Forfeited, s.PaidTo = true, e.To
+		}
+	case game.Finalized:
+		if b := c.batch(e.Batch); b != nil {
+			b.Final = game.Final{Batch: e.Batch, Root: e.Root, Height: height}
+		}
+	case game.Removed:
+		if i, ok := c.claims[e.Entry]; ok {
+			c.batch(e.Batch).edit()[i].Removed = true
+		}
+	default:
+		c.observeDuel(event, height)
+	}
+}
+
+func (c *Chronicle) back(e game.Backed, g *game.State) {
+	b := c.batch(e.Batch)
+	if b == nil {
+		return
+	}
+	i, known := c.claims[e.Entry]
+	if !known {
+		i, b.Claims = len(b.Claims), append(b.edit(), Claim{Parent: e.Parent, Root: e.Root, First: e.At})
+		c.claims[e.Entry] = i
+	}
+	claim := &b.edit()[i]
+	claim.Last, claim.Opened = e.At, e.Opened
+	claim.Backers++
+	claim.Live++
+	b.Backings = append(b.Backings, backing{Stake: e.Stake, Claim: i, At: e.At})
+
+	s := c.Stakes[e.Stake]
+	if s == nil {
+		// If the stake is gone by the end of the block, its Out event fills this in.
+		now, _ := g.Stake(e.Stake)
+		s = &stake{Facts: Facts{Stake: game.Stake{ID: e.Stake, Owner: e.Owner, Amount: now.Amount, Chartered: now.Chartered}}}
+		c.Stakes[e.Stake] = s
+	}
+	s.Backed = append(s.Backed, place{Batch: e.Batch, Claim: i})
+}
+
+func (c *Chronicle) putOut(out game.Stake, height uint64) {
+	s := c.Stakes[out.ID]
+	if s == nil || s.Out != game.NotOut {
+		return
+	}
+	s.Stake, s.OutAt = out, height
+	for _, at := range s.Backed {
+		// A batch that was decided in an earlier block stays as it was told.
+		if b := c.batch(at.Batch); !b.decided() || b.Final.Height == height {
+			b.edit()[at.Claim].Live--
+		}
+	}
+}
+
+func (c *Chronicle) observeDuel(event game.Event, height uint64) {
+	switch e := event.(type) {
+	case game.DuelStarted:
+		b, sides := c.batch(e.Duel.Batch), e.Duel.Sides
+		if b == nil {
+			return
+		}
+		if b.Started++; b.Duels == nil {
+			b.Duels = map[game.DuelID]*duel{}
+		}
+		d := &duel{
+			ID: e.Duel.ID, Parent: e.Duel.Parent, Started: height, Since: e.Duel.Since,
+			Stakes: [2]game.StakeID{sides[0].Stake, sides[1].Stake}, Roots: [2]merkle.Hash{sides[0].Root, sides[1].Root},
+		}
+		b.Duels[d.ID], c.duels[d.ID] = d, d
+	case game.Split:
+		if d := c.duels[e.Duel.ID]; d != nil {
+			d.move(move{Height: height, Start: e.Duel.Start, Steps: e.Duel.Span * uint64(len(e.Duel.Cuts)-1), Waited: e.Waited})
+		}
+	case game.Stepped:
+		if d := c.duels[e.Duel.ID]; d != nil {
+			d.move(move{Height: height, Start: e.Position, Steps: 1, Waited: e.Waited})
+			d.Step = &step{Position: e.Position, ProofBytes: len(e.Proof), Post: e.Post, Claimed: e.Claimed}
+			// The ledger ran this proof, so it reads, unless it is of an image before an upgrade.
+			d.Step.Description, _ = machine.Describe(e.Position, e.Proof)
+		}
+	case game.DuelEnded:
+		if d := c.duels[e.Duel.ID]; d != nil {
+			d.Ended, d.Reason, d.Loser = height, e.Reason, e.Loser
+			delete(c.duels, d.ID)
+			// These take no slot, so nothing else bounds how many there can be.
+			if b := c.batch(e.Duel.Batch); b != nil && len(d.Moves) == 0 && d.Reason == game.NotOut {
+				delete(b.Duels, d.ID)
+			}
+		}
+	}
+}
+
+// mover returns the side whose turn it is: 0 for the higher stake.
+func (d *duel) mover() int { return len(d.Moves) % 2 }
+
+func (d *duel) move(m move) {
+	d.Used[d.mover()] += m.Waited
+	d.Moves, d.Since = append(d.Moves, m), m.Height
+}
+
+// Forget drops the batches through number, which must be decided.
+func (c *Chronicle) Forget(number uint64) {
+	for c.Floor < number && len(c.Batches) > 0 {
+		b := c.Batches[0]
+		for i := range b.Claims {
+			delete(c.claims, b.entry(i))
+		}
+		for id := range b.Duels {
+			delete(c.duels, id)
+		}
+		for _, backed := range b.Backings {
+			s := c.Stakes[backed.Stake]
+			if s.Backed = slices.DeleteFunc(s.Backed, func(at place) bool { return at.Batch == b.Number }); len(s.Backed) == 0 {
+				delete(c.Stakes, backed.Stake)
+			}
+		}
+		c.Batches, c.Floor = slices.Delete(c.Batches, 0, 1), c.Floor+1
+	}
+}

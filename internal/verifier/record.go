@@ -1,0 +1,78 @@
+package verifier
+
+import (
+	"context"
+	"time"
+	"unsafe"
+
+	"github.com/tidewell/quayside/internal/rules"
+)
+
+const (
+	// historyQueueBytes of replayed blocks may wait to be recorded: about three million transactions.
+	historyQueueBytes = 768 << 20
+	// historyPatience is how often replay, while it waits for history, checks that it still may.
+	historyPatience = 50 * time.Millisecond
+)
+
+// handToHistory queues a replayed block. If there is no room it waits, but only
+// while nothing is at risk. Then it gives up history sooner than safety.
+func (n *node) handToHistory(ctx context.Context, b *block) error {
+	b.historyBytes = int64(b.Summary.Bytes)
+	if r := b.Results; r != nil {
+		b.historyBytes += int64(uintptr(len(r.Txs))*unsafe.Sizeof(rules.TxResult{}) + uintptr(len(r.Events))*unsafe.Sizeof(rules.Event{}))
+	}
+	b.historyBytes = min(b.historyBytes, n.historyRoomBytes)
+	for !n.historyRoom.TryAcquire(b.historyBytes) {
+		if n.atRisk() {
+			b.shed, b.historyBytes, b.Frames, b.Results, b.Decided = true, 0, nil, nil, nil
+			break
+		}
+		if err := sleep(ctx, historyPatience); err != nil {
+			return err
+		}
+	}
+	return send(ctx, n.toRecord, b)
+}
+
+// atRisk reports whether a root that the node has not checked or beaten is in
+// the second half of its window, or the game is no longer being followed
+// promptly while it has a duel.
+func (n *node) atRisk() bool {
+	s := n.assess()
+	return s.blocksLeft < int64(n.genesis.Game.Window/2) ||
+		s.view.challenger.GetDuels() > 0 && s.view.Height+staleBlocks < n.up.Tip().Height
+}
+
+// record is the third stage.
+func (n *node) record(ctx context.Context) error {
+	return each(ctx, n.toRecord, func(b *block) error {
+		n.pause("record", b.Height)
+		if err := n.append(b); err != nil {
+			return err
+		}
+		n.historyRoom.Release(b.historyBytes)
+		n.recorded.set(new(n.history.View()))
+		n.storedBatch.Store(b.final.Batch)
+		if b.checkpoint == nil {
+			return nil
+		}
+		return send(ctx, n.toSave, b.checkpoint)
+	})
+}
+
+func (n *node) append(b *block) error {
+	if b.shed {
+		n.metrics.shedBlocks.Inc()
+		n.log.Warn("history fell too far behind replay, and starts afresh; the disk is too slow", "block", b.Height)
+		return n.history.Skip(b.Position)
+	}
+	if err := n.history.Append(&b.Block); err != nil {
+		return err
+	}
+	if b.Results != nil {
+		spareRecorders.Put(b.Results)
+	}
+	n.metrics.count(b.Summary)
+	return nil
+}

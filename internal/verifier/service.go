@@ -1,0 +1,178 @@
+package verifier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/durable"
+	"github.com/tidewell/quayside/internal/history"
+	"github.com/tidewell/quayside/internal/serve"
+)
+
+const (
+	maxRequestBytes = 4 << 10
+	// positionPatience is how long a read waits for the position that it asks for.
+	positionPatience = 2 * time.Second
+	// answerPatience bounds a call that is not a stream, from its arrival until its answer has been taken.
+	answerPatience = 30 * time.Second
+	// maxWaitingReads may be in line for a core. More are refused.
+	maxWaitingReads = 4096
+	// coresPerReader limits reads that take more than microseconds to a share of
+	// the cores, so that however many come, replay and duels keep the rest.
+	coresPerReader = 4
+)
+
+// service is the public API.
+type service struct {
+	*node
+	chain *api.GetChainResponse
+	keys  keyIndex
+
+	readers, waitingReads *semaphore.Weighted
+	snapshotReaders       *semaphore.Weighted
+}
+
+func (n *node) serve(ctx context.Context) error {
+	s := &service{
+		node:         n,
+		readers:      semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerReader))),
+		waitingReads: semaphore.NewWeighted(maxWaitingReads), snapshotReaders: semaphore.NewWeighted(maxSnapshotReaders),
+	}
+	var err error
+	if s.chain, err = describeChain(n.genesis); err != nil {
+		return err
+	}
+	server := serve.New(n.ready)
+	server.Metrics.MustRegister(append(n.metrics.all, gauges{n})...)
+	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes))
+	server.Service(path, withDeadline(handler))
+	if n.cfg.Explorer != nil {
+		server.Mux.Handle("/", n.cfg.Explorer)
+	}
+	return server.Run(ctx, n.cfg.Config)
+}
+
+type controllerKey struct{}
+
+// withDeadline keeps a client that stops reading from holding an answer in
+// memory. A stream moves its deadline on with [sendWithin].
+func withDeadline(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		controller := http.NewResponseController(w)
+		_ = controller.SetWriteDeadline(time.Now().Add(answerPatience)) // fails only if the client has gone
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controllerKey{}, controller)))
+	})
+}
+
+func refuse(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}
+
+// awaitPosition waits until what a stage has published may answer a read for atLeast.
+func awaitPosition[T any](ctx context.Context, n *node, stage *latest[T], at func(*T) history.Position, atLeast *api.Position) (*T, error) {
+	good := func(value *T) bool {
+		p := at(value)
+		return p.Height >= atLeast.GetHeight() && p.Transactions >= atLeast.GetTransactions() && n.contact.notReached(p.Height) == ""
+	}
+	// The head is published last at a start, and the floor is raised before that.
+	if n.head.get() == nil {
+		return nil, refuse(connect.CodeUnavailable, "this node is loading its state; retry, or ask another verifier")
+	} else if value := stage.get(); good(value) {
+		return value, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, positionPatience)
+	defer cancel()
+	if value := stage.await(ctx, good); value != nil {
+		return value, nil
+	}
+	p := at(stage.get())
+	if reason := n.contact.notReached(p.Height); reason != "" {
+		return nil, refuse(connect.CodeUnavailable, "this node does not answer yet: %s; retry, or ask another verifier", reason)
+	}
+	return nil, refuse(connect.CodeUnavailable, "this node is at block %d with %d transactions, short of block %d with %d; retry, or ask another verifier",
+		p.Height, p.Transactions, atLeast.GetHeight(), atLeast.GetTransactions())
+}
+
+func (s *service) awaitHead(ctx context.Context, atLeast *api.Position) (*head, error) {
+	return awaitPosition(ctx, s.node, s.head, func(h *head) history.Position { return h.Position }, atLeast)
+}
+
+func (s *service) awaitLedger(ctx context.Context, atLeast *api.Position) error {
+	_, err := awaitPosition(ctx, s.node, s.ledger, func(v *ledgerView) history.Position { return v.Position }, atLeast)
+	return err
+}
+
+// awaitRecorded waits for history to reach a head, so that a read of history is never behind an earlier read of the state.
+func (s *service) awaitRecorded(ctx context.Context, h *head) (*history.View, error) {
+	return awaitPosition(ctx, s.node, s.recorded, func(v *history.View) history.Position { return v.End() }, position(&h.facts))
+}
+
+func (s *service) awaitHistory(ctx context.Context, atLeast *api.Position) (*history.View, error) {
+	h, err := s.awaitHead(ctx, atLeast)
+	if err != nil {
+		return nil, err
+	}
+	return s.awaitRecorded(ctx, h)
+}
+
+func (s *service) stamp(at history.Position) (*api.Position, *api.Freshness) {
+	return &api.Position{Height: at.Height, Transactions: at.Transactions}, s.contact.freshness(at.Height)
+}
+
+// heavy runs a read that may take milliseconds, in its turn, and gives its error a code.
+func (s *service) heavy(ctx context.Context, read func() error) error {
+	if !s.waitingReads.TryAcquire(1) {
+		return refuse(connect.CodeResourceExhausted, "%d reads are waiting already; retry later, or ask another verifier", maxWaitingReads)
+	}
+	defer s.waitingReads.Release(1)
+	if err := s.readers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.readers.Release(1)
+	err := read()
+	switch _, coded := errors.AsType[*connect.Error](err); {
+	case err == nil || coded:
+		return err
+	case ctx.Err() != nil: // the node's files may have been closed under it
+		return refuse(connect.CodeUnavailable, "this node is stopping; ask another verifier")
+	case errors.Is(err, history.ErrDropped):
+		return refuse(connect.CodeOutOfRange, "%w: this node's starts at transaction %d; ask a verifier that keeps more",
+			err, s.recorded.get().Start().Transactions)
+	case errors.Is(err, durable.ErrDamaged):
+		s.stop(err)
+	default:
+		s.log.Error("a read failed", "error", err)
+	}
+	return refuse(connect.CodeUnavailable, "this node cannot read its disk; ask another verifier")
+}
+
+// limitOf applies a request's limit, which is 0 for the default.
+func limitOf(asked uint32, usual, most int) (int, error) {
+	if asked == 0 {
+		return usual, nil
+	} else if int(asked) > most {
+		return 0, refuse(connect.CodeInvalidArgument, "%d is past the limit of %d", asked, most)
+	}
+	return int(asked), nil
+}
+
+func (s *service) checkMarket(market uint32) error {
+	if count := len(s.genesis.Markets); int(market) >= count {
+		return refuse(connect.CodeInvalidArgument, "there is no market %d: this chain has %d, numbered from 0", market, count)
+	}
+	return nil
+}
+
+// GetVerifierStatus implements the API.
+func (s *service) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
+	return s.status(), nil
+}
