@@ -35,6 +35,10 @@ func (r *lateRelay) Receive(e p2p.Envelope) {
 		}
 		r.mu.Unlock()
 	}
+	// A peer that has fetched block 1 announces a commit before it, and CometBFT would hang up.
+	if step, ok := e.Message.(*cmtcons.NewRoundStep); ok && step.Height == 1 {
+		step.LastCommitRound = noRound
+	}
 	r.Reactor.Receive(e)
 }
 

@@ -1,0 +1,292 @@
+package ledger_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/ledger/ledgertest"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/uplink"
+)
+
+func cometKey(key ed25519.PrivateKey) cmted25519.PrivKey { return cmted25519.PrivKey(key) }
+
+// copyDisk stops node i and copies its data. The function that it returns stops the node and puts the copy back.
+func (w *world) copyDisk(i int) (restore func()) {
+	w.Stop(i)
+	saved := filepath.Join(w.t.TempDir(), "data")
+	check(os.CopyFS(saved, os.DirFS(w.Data(i))))
+	return func() {
+		w.Wipe(i)
+		check(os.CopyFS(w.Data(i), os.DirFS(saved)))
+	}
+}
+
+func TestGenesisNeedsOnlyAQuorum(t *testing.T) {
+	w := newWorld(t, 4)
+	w.Restart(0)
+	w.Restart(1)
+	w.eventually("two nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 2 })
+	if s := w.status(0); s.Condition != api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM || s.Voting {
+		t.Errorf("with two of four, status = %v", s)
+	}
+	if _, err := w.api(0).GetCursors(t.Context(), &api.LedgerGetCursorsRequest{}); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a node with no quorum answered a read: %v", err)
+	}
+	if code, body := w.get(0, "/readyz"); code != http.StatusServiceUnavailable || !strings.Contains(body, "no quorum") {
+		t.Errorf("/readyz = %d %q", code, body)
+	}
+	w.Restart(2)
+	w.advance(5)
+	w.Restart(3)
+	w.agree(0, 1, 2, 3)
+}
+
+func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
+	w := newWorld(t, 4)
+	w.StartAll()
+	finish := w.post(2, 50_000)
+	w.advance(5)
+	restore := w.copyDisk(0)
+	w.StartAll()
+	for _, lose := range []func(){restore, func() { w.Wipe(0) }} {
+		w.advance(40) // more than peers keep in memory
+		lose()
+		w.advance(2)
+		floor := w.state.Height()
+		w.Restart(0)
+		w.eventually("the node votes", func() bool {
+			if cursors, err := w.api(0).GetCursors(t.Context(), &api.LedgerGetCursorsRequest{}); err == nil && cursors.Height+1 < floor {
+				t.Fatalf("the node answered from block %d, with the ledger past %d", cursors.Height, floor)
+			}
+			s := w.status(0)
+			if s.GetVoting() && s.Height < floor {
+				t.Fatalf("the node votes after block %d, with the ledger past %d", s.Height, floor)
+			}
+			return s.GetVoting()
+		})
+	}
+	finish()
+	w.agree(0, 1, 2, 3)
+	if log := w.Log(1); strings.Contains(log, "invalid msg") {
+		t.Errorf("a peer hung up on the node while it caught up:\n%s", log)
+	}
+}
+
+// The ledger halts in the middle of a height at which node 0 has voted. Node 0 then
+// forgets that vote, and the ledger cannot go on without it.
+func TestANeededNodeThatForgotItsVoteDoesNotContradictIt(t *testing.T) {
+	w := newWorld(t, 4)
+	w.StartAll()
+	restore := w.copyDisk(0)
+	w.StartAll()
+	w.Stop(3)
+	for turn := range 6 {
+		w.advance(uint64(2 + turn%4))
+		w.Stop(2)
+		w.eventually("the ledger has halted", func() bool { return w.status(1).GetIdleMillis() > 600 })
+		if turn%2 == 0 {
+			restore()
+		} else {
+			w.Wipe(0)
+		}
+		w.Restart(0)
+		w.Restart(2)
+		w.advance(3)
+		w.agree(0)
+	}
+}
+
+func TestTheLedgerSurvivesOnOneDisk(t *testing.T) {
+	w := newWorld(t, 4)
+	w.StartAll()
+	w.land((&chunker{id: w.state.ID()}).next(1000))
+	w.advance(5)
+	w.StopAll()
+	for i := range 3 {
+		w.Wipe(i)
+	}
+	w.StartAll()
+	w.agree(0, 1, 2, 3)
+}
+
+func TestAStrangerCannotJoin(t *testing.T) {
+	w := newWorld(t, 4)
+	w.StartAll()
+	w.Stop(3)
+	// The stranger founds its own chain, with the same validators and itself, at the stopped node's address.
+	keys := append(ledgertest.Keys(4), ledgertest.Key("stranger"))
+	other := ledgertest.New(t, ledgertest.Genesis(keys), keys, ledgertest.Opening)
+	stranger := &other.Nodes[4].Config
+	for i, n := range w.Nodes {
+		stranger.Peers[i].Address = n.Config.PeerListen
+	}
+	stranger.PeerListen = w.Nodes[3].Config.PeerListen
+	other.Restart(4)
+	w.advance(20)
+	if log := other.Log(4); !strings.Contains(log, "started") || strings.Contains(log, "connected") {
+		t.Errorf("the stranger's log:\n%s", log)
+	}
+}
+
+// shortWindow lets a root become final within a second or two.
+func shortWindow(g *genesis.Genesis) {
+	g.BlockMillis, g.Game.Window, g.Limits.InboxBlocks, g.Limits.BatchBlocks = 30, 20, 10, 5
+}
+
+func TestPruningKeepsWhatDisputesNeedAndAnEmptyDiskStillRejoins(t *testing.T) {
+	const keep = 25
+	w := newWorld(t, 4, shortWindow)
+	for _, n := range w.Nodes {
+		n.Config.KeepBlocks = keep
+	}
+	w.StartAll()
+	c := chunker{id: w.state.ID()}
+	w.advance(2 * keep)
+	w.land(w.back(0, w.sealBatch(&c), merkle.Hash{2}))
+	w.followUntil("a final root", func(uplink.Block, *chain.Effects) bool { return w.state.Final().Batch == 1 })
+	w.sealBatch(&c) // nobody backs this one, so it stays undecided
+	w.advance(120)
+	sealed := w.state.Final().SealedAt
+	for i := range w.Nodes {
+		w.eventually("a node has pruned", func() bool { return w.status(i).GetOldestHeight() == sealed-keep })
+	}
+	if code, _ := w.get(1, fmt.Sprint("/v1/blocks/", sealed-keep)); code != http.StatusOK {
+		t.Errorf("the oldest block gave %d", code)
+	}
+	w.eventually("the pruned files are gone", func() bool {
+		_, err := os.Stat(filepath.Join(w.Data(1), "blocks", "0", "1"))
+		return os.IsNotExist(err)
+	})
+	_, err := w.up.Block(t.Context(), sealed-keep-1)
+	wantError(t, err, uplink.ErrPruned.Error())
+
+	w.Wipe(0)
+	w.Restart(0)
+	w.agree(0)
+	if code, _ := w.get(0, fmt.Sprint("/v1/blocks/", sealed+1)); code != http.StatusOK {
+		t.Errorf("the node that rejoined answers %d for an undecided batch's block", code)
+	}
+	w.Restart(0)
+	w.Stop(1) // so that it must vote and propose from the state that it derived
+	w.advance(8)
+	w.agree(0)
+	if root := must(w.up.FinalRoot(t.Context())); root.Final != w.state.Final() {
+		t.Errorf("the proved root is %+v, want %+v", root, w.state.Final())
+	}
+}
+
+func TestANodeRefusesWhatItCannotRun(t *testing.T) {
+	for want, spoil := range map[string]func(*world){
+		"lacks the chain's guest image": func(w *world) { w.Nodes[0].Hooks.Machines = chain.Machines{} },
+		"is missing from peers":         func(w *world) { w.Nodes[0].Config.Peers = nil },
+		"keep_blocks is 5":              func(w *world) { w.Nodes[0].Config.KeepBlocks = 5 },
+		"does not have the hash":        func(w *world) { check(os.WriteFile(filepath.Join(w.Nodes[0].Home, "opening.bin"), nil, 0o600)) },
+		"in use by another node": func(w *world) {
+			w.Restart(1)
+			w.eventually("the other node runs", func() bool { return w.status(1) != nil })
+			check(os.Symlink(w.Data(1), w.Data(0)))
+		},
+		"this data is of chain": func(w *world) {
+			other := newWorld(w.t, 1)
+			other.StartAll()
+			other.StopAll()
+			check(os.Symlink(other.Data(0), w.Data(0)))
+		},
+	} {
+		w := newWorld(t, 4)
+		spoil(w)
+		w.Restart(0)
+		wantError(t, w.AwaitExit(0), want)
+		w.StopAll()
+	}
+}
+
+func TestANodeStopsAtAnUpgradeThatItLacks(t *testing.T) {
+	w := newWorld(t, 1, shortWindow)
+	w.StartAll()
+	w.advance(1)
+	upgrade := chain.Upgrade{Image: merkle.Hash{7}, Height: w.state.Height() + 150}
+	decree := &chain.Decree{Action: chain.ScheduleUpgrade, Upgrade: upgrade}
+	decree.Votes = []chain.Vote{decree.Vote(ledgertest.Keys(1)[0], w.state.ID())}
+	w.land(w.sign(rich, decree))
+	wantError(t, w.AwaitExit(0), "lacks the chain's guest image")
+
+	machines := chain.BuiltIn()
+	machines[upgrade.Image] = machines[w.Genesis.Image]
+	w.Nodes[0].Hooks.Machines = machines
+	w.Restart(0)
+	w.eventually("the new release goes on", func() bool { return w.status(0).GetHeight() > upgrade.Height+5 })
+}
+
+func flipByte(path string) {
+	content := must(os.ReadFile(path))
+	content[len(content)/2] ^= 1
+	check(os.WriteFile(path, content, 0o600))
+}
+
+func TestADamagedFileStopsTheNode(t *testing.T) {
+	w := newWorld(t, 1, func(g *genesis.Genesis) { g.BlockMillis = 10 })
+	w.StartAll()
+	w.advance(130) // past a checkpoint
+	restore := w.copyDisk(0)
+	newest := 0
+	for ; fileExists(filepath.Join(w.Data(0), "blocks", "0", fmt.Sprint(newest+1))); newest++ {
+	}
+	for _, name := range []string{"checkpoint", "consensus/signed", fmt.Sprint("blocks/0/", newest)} {
+		flipByte(filepath.Join(w.Data(0), name))
+		w.Restart(0)
+		wantError(t, w.AwaitExit(0), name, "damaged", "start the node again")
+		restore()
+	}
+	for _, spoil := range []func(string){flipByte, func(path string) { check(os.Remove(path)) }} {
+		w.StartAll()
+		spoil(filepath.Join(w.Data(0), "blocks/0/3"))
+		if code, _ := w.get(0, "/v1/blocks/3"); code == http.StatusOK {
+			t.Error("a damaged block was served")
+		}
+		wantError(t, w.AwaitExit(0), "blocks/0/3", "damaged")
+		restore()
+	}
+}
+
+func fileExists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// CometBFT recovers from a panic in consensus, logs it, and keeps its ports open.
+func TestAPanicInConsensusStopsTheNode(t *testing.T) {
+	w := newWorld(t, 1)
+	w.Nodes[0].Hooks.Censor = func(*chain.Tx) bool { panic("broken invariant") }
+	w.StartAll()
+	_ = w.up.Submit(t.Context(), (&chunker{id: w.state.ID()}).next(1000)) // the node may stop before it answers
+	wantError(t, w.AwaitExit(0), "consensus stopped", "broken invariant")
+}
+
+func TestBlocksKeepTheirPaceAndDoNotBurstAfterAHalt(t *testing.T) {
+	w := newWorld(t, 1)
+	w.StartAll()
+	w.advance(3)
+	w.Stop(0)
+	time.Sleep(20 * w.Genesis.BlockTime())
+	began := time.Now()
+	w.Restart(0)
+	w.advance(20)
+	// A busy machine only makes this longer.
+	if took, least := time.Since(began), 14*w.Genesis.BlockTime(); took < least {
+		t.Errorf("20 blocks took %v, want at least %v", took, least)
+	}
+}
