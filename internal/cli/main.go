@@ -44,6 +44,7 @@ func Main(args []string) int {
 	parser := kong.Must(&flags, kong.Name("quayside"),
 		kong.Description("Quayside is an optimistic rollup for a freight-credits exchange. Try `quayside demo`."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Vars{"devnet": defaultDevnet},
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	if len(args) == 0 {
 		args = []string{"--help"}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/serve"
+)
+
+// defaultDevnet is where devnet keeps its data, and where other commands look for a cluster.
+const defaultDevnet = ".quayside"
+
+type devnetCmd struct {
+	Dir       string        `default:"${devnet}" help:"Where the devnet is kept. The flags below shape a new one only."`
+	Ledger    int           `default:"5" help:"Ledger nodes."`
+	Verifiers int           `default:"2" help:"Verifiers."`
+	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks. A withdrawal takes about 320 blocks."`
+}
+
+func (devnetCmd) Help() string {
+	return "It runs until Ctrl-C, and goes on from the same data the next time.\n\nExample:\n\n  quayside devnet --block-time 2s"
+}
+
+func (c devnetCmd) Run(ctx context.Context, out *Output) error {
+	out.Progress("Starting the nodes in %s ...", c.Dir)
+	cluster, err := devnet.Start(ctx, devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Genesis: devnet.Sample(c.BlockTime)})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	file, faucet := filepath.Join(c.Dir, network.FileName), filepath.Join(c.Dir, devnet.FaucetFile)
+	explorer := serve.URL(cluster.Verifiers[0])
+	err = out.Result(map[string]any{
+		"chain_id": cluster.Genesis.ID(), "network": file, "faucet_key": faucet, "explorer": explorer,
+		"ledger": cluster.Ledger, "sequencers": cluster.Sequencers, "verifiers": cluster.Verifiers,
+	}, `Chain %s is up, with a block every %v. Ctrl-C stops it.
+  explorer    %s
+  network     %s
+  test money  %s
+  ledger      %s
+  sequencers  %s
+  verifiers   %s`, cluster.Genesis.ID(), cluster.Genesis.BlockTime(), explorer, file, faucet,
+		strings.Join(cluster.Ledger, " "), strings.Join(cluster.Sequencers, " "), strings.Join(cluster.Verifiers, " "))
+	if err != nil {
+		return err
+	}
+	if <-cluster.Context().Done(); ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(cluster.Context())
+}

@@ -1,0 +1,166 @@
+// Package deploy founds a chain: it makes the keys, the opening state and the
+// genesis, and lays out a home for each node.
+//
+//	network.toml, genesis.json    for clients and watchers
+//	ledger0/ ...                  node.toml, node.key, genesis.json, opening.bin
+//	sequencer0/ ...               node.toml, node.key, genesis.json, operator.key
+//	verifier0/ ...                node.toml, node.key, genesis.json
+//
+// A home is all that its machine needs. The node writes only under its data/.
+package deploy
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+
+	"github.com/tidewell/quayside/internal/durable"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/machine"
+	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/state"
+)
+
+// Names in a node's home.
+const (
+	ConfigFile  = "node.toml"
+	KeyFile     = "node.key"
+	OpeningFile = "opening.bin"
+	DataDir     = "data"
+)
+
+// Role is a kind of node, and the command that runs it.
+type Role string
+
+// The roles.
+const (
+	Ledger    Role = "ledger"
+	Sequencer Role = "sequencer"
+	Verifier  Role = "verifier"
+)
+
+// Name returns the name of a role's node number index, which is also its home's.
+func (r Role) Name(index int) string { return fmt.Sprint(r, index) }
+
+// Port is where a node listens, and how others reach that place.
+type Port struct{ Listen, Address string }
+
+// Node is one process of a plan.
+type Node struct {
+	Name   string
+	Role   Role
+	Client Port
+	Peer   Port // verifiers have none
+
+	// Funds is a verifier's money on the ledger, which it stakes. With none, it
+	// gets no key and only watches.
+	Funds     uint64
+	Chartered bool
+
+	key ed25519.PrivateKey
+}
+
+// Plan describes a new chain and its cluster.
+type Plan struct {
+	// Genesis has the parameters, assets, markets and any ledger balances.
+	// Found adds the nodes' keys and funds, the opening and the image.
+	Genesis  *genesis.Genesis
+	Accounts iter.Seq[rules.OpeningAccount]
+	Nodes    []*Node
+	// Via, if set, gives the address that one node dials to reach another's port,
+	// such as that of a proxy.
+	Via func(from, to, address string) string
+}
+
+// Found writes the plan's files into dir. It writes network.toml last, so a
+// folder that has one is complete.
+func Found(dir string, plan Plan) (*network.Network, error) {
+	if _, err := os.Stat(filepath.Join(dir, network.FileName)); err == nil {
+		return nil, fmt.Errorf("%s already holds a chain; choose another folder", dir)
+	}
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	g := plan.Genesis
+	operator := newKey()
+	g.Operator, g.Image = keyfile.Public(operator), machine.ImageHash()
+	described := &network.Network{Genesis: g}
+	for _, node := range plan.Nodes {
+		enrol(described, node)
+	}
+	opening := filepath.Join(dir, OpeningFile)
+	if err := writeOpening(opening, g, plan.Accounts); err != nil {
+		return nil, err
+	}
+	defer os.Remove(opening) // the ledger nodes' homes link to it
+	if err := g.Validate(); err != nil {
+		return nil, err
+	}
+	for _, node := range plan.Nodes {
+		if err := plan.writeHome(filepath.Join(dir, node.Name), node, operator, opening); err != nil {
+			return nil, err
+		}
+	}
+	return described, described.Save(dir)
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's generator never fails
+	return key
+}
+
+// enrol gives a node its key, and its place in the genesis and the description.
+func enrol(n *network.Network, node *Node) {
+	g := n.Genesis
+	if node.Role != Verifier || node.Funds > 0 {
+		node.key = newKey()
+	}
+	switch node.Role {
+	case Ledger:
+		n.Ledger = append(n.Ledger, node.Client.Address)
+		g.Validators = append(g.Validators, keyfile.Public(node.key))
+	case Sequencer:
+		n.Sequencers = append(n.Sequencers, node.Client.Address)
+	case Verifier:
+		n.Verifiers = append(n.Verifiers, node.Client.Address)
+		if node.key == nil {
+			return
+		}
+		address := keyfile.Public(node.key)
+		g.Balances = append(g.Balances, genesis.Balance{Address: address, Asset: genesis.BondAsset, Amount: node.Funds})
+		if node.Chartered {
+			g.Charters = append(g.Charters, address)
+		}
+	}
+}
+
+// writeOpening writes the opening file, and commits g to it as a verifier will read it.
+func writeOpening(path string, g *genesis.Genesis, accounts iter.Seq[rules.OpeningAccount]) error {
+	digest := sha256.New()
+	err := durable.Replace(path, 0o644, func(w io.Writer) error {
+		_, err := rules.WriteOpening(io.MultiWriter(w, digest), len(g.Assets), accounts)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	store := state.New()
+	summary, err := rules.OpenFrom(store, g.Setup(), file)
+	if err != nil {
+		return err
+	}
+	g.Opening = genesis.Opening{Root: store.Root(), Accounts: summary.Accounts, Totals: summary.Totals}
+	digest.Sum(g.Opening.Hash[:0])
+	return nil
+}

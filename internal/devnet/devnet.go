@@ -1,0 +1,216 @@
+// Package devnet runs a whole cluster on this machine, a process per node.
+//
+// It is what `quayside devnet`, the demo, the benchmarks and the fault tests all
+// stand on. Nodes run the same command and files as they would in production.
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/sequencer"
+	"github.com/tidewell/quayside/internal/serve"
+)
+
+// FaucetFile, in a devnet's folder, is the key to a store of every asset on the ledger.
+const FaucetFile = "faucet.key"
+
+// Options shapes a new devnet. The zero value of each field but Dir is a fair choice.
+// For a folder that already holds one, only Dir, Binary and Command count.
+type Options struct {
+	Dir    string
+	Binary string // the quayside command; by default, this process's own
+
+	Ledgers, Sequencers, Verifiers int // 7, 3 and 3 by default
+	Watchers                       int // verifiers with no key, numbered after the others
+	VerifierFunds                  uint64
+	Chartered                      bool // verifier0 has a charter
+
+	// Genesis has the parameters, assets, markets and any ledger balances, and is
+	// completed in place. By default it is Sample's, with 2 s blocks.
+	Genesis  *genesis.Genesis
+	Accounts iter.Seq[rules.OpeningAccount] // by default, only the faucet key's, which takes the fees
+
+	// Via is deploy.Plan's.
+	Via func(from, to, address string) string
+	// Command may change a node's command before each start.
+	Command func(*Node, *exec.Cmd)
+}
+
+// Cluster is a devnet's nodes.
+type Cluster struct {
+	*network.Network
+	Dir    string
+	Nodes  []*Node
+	Faucet ed25519.PrivateKey
+
+	ctx   context.Context
+	crash context.CancelCauseFunc
+}
+
+// Start founds a devnet in o.Dir unless one is there, starts every node and waits
+// until all are ready. The caller must Close it.
+func Start(ctx context.Context, o Options) (*Cluster, error) {
+	c, err := Open(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range c.Nodes {
+		if err == nil {
+			err = node.Start()
+		}
+	}
+	if err == nil {
+		err = c.WaitReady(c.Context())
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Open is Start without starting any node.
+func Open(ctx context.Context, o Options) (*Cluster, error) {
+	described, err := network.Load(filepath.Join(o.Dir, network.FileName))
+	if errors.Is(err, os.ErrNotExist) {
+		described, err = found(o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !described.Genesis.Devnet {
+		return nil, fmt.Errorf("%s holds a real chain, not a devnet", o.Dir)
+	}
+	if o.Binary == "" {
+		if o.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	c := &Cluster{Network: described, Dir: o.Dir}
+	if c.Faucet, err = keyfile.Read(filepath.Join(o.Dir, FaucetFile)); err != nil {
+		return nil, err
+	}
+	c.ctx, c.crash = context.WithCancelCause(ctx)
+	add := func(role deploy.Role, addresses []string) {
+		for i, address := range addresses {
+			name := role.Name(i)
+			c.Nodes = append(c.Nodes, &Node{
+				Name: name, Role: role, Address: address, Home: filepath.Join(o.Dir, name),
+				binary: o.Binary, command: o.Command, crashed: c.crash,
+			})
+		}
+	}
+	add(deploy.Ledger, described.Ledger)
+	add(deploy.Sequencer, described.Sequencers)
+	add(deploy.Verifier, described.Verifiers)
+	return c, nil
+}
+
+func found(o Options) (*network.Network, error) {
+	if entries, _ := os.ReadDir(o.Dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty and holds no complete devnet; delete it or choose another folder", o.Dir)
+	}
+	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	faucet, err := keyfile.Generate(filepath.Join(o.Dir, FaucetFile))
+	if err != nil {
+		return nil, err
+	}
+	plan := deploy.Plan{Genesis: o.Genesis, Accounts: o.Accounts, Via: o.Via}
+	if plan.Genesis == nil {
+		plan.Genesis = Sample(2 * time.Second)
+	}
+	if plan.Accounts == nil {
+		plan.Accounts = slices.Values([]rules.OpeningAccount{{PublicKey: keyfile.Public(faucet)}})
+	}
+	g := plan.Genesis
+	g.Devnet = true
+	for i, asset := range g.Assets {
+		g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(faucet), Asset: uint8(i), Amount: asset.Supply / faucetShare})
+	}
+	if plan.Nodes, err = o.nodes(cmp.Or(o.VerifierFunds, defaultBonds*g.Game.MinBond)); err != nil {
+		return nil, err
+	}
+	return deploy.Found(o.Dir, plan)
+}
+
+const (
+	faucetShare  = 100 // the faucet has this fraction of each asset's supply
+	defaultBonds = 10  // a verifier's funds, in minimum bonds
+)
+
+func (o Options) nodes(verifierFunds uint64) (nodes []*deploy.Node, err error) {
+	port := func() deploy.Port {
+		address, failed := serve.FreeAddress()
+		err = cmp.Or(err, failed)
+		return deploy.Port{Listen: address, Address: address}
+	}
+	for i := range cmp.Or(o.Ledgers, 7) {
+		nodes = append(nodes, &deploy.Node{Name: deploy.Ledger.Name(i), Role: deploy.Ledger, Client: port(), Peer: port()})
+	}
+	for i := range cmp.Or(o.Sequencers, 3) {
+		nodes = append(nodes, &deploy.Node{Name: deploy.Sequencer.Name(i), Role: deploy.Sequencer, Client: port(), Peer: port()})
+	}
+	challengers := cmp.Or(o.Verifiers, 3)
+	for i := range challengers + o.Watchers {
+		node := &deploy.Node{Name: deploy.Verifier.Name(i), Role: deploy.Verifier, Client: port(), Chartered: o.Chartered && i == 0}
+		if i < challengers {
+			node.Funds = verifierFunds
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, err
+}
+
+// Context ends with the one given to Start, or when a node exits by itself.
+// Its cause then names the node and quotes the end of its log.
+func (c *Cluster) Context() context.Context { return c.ctx }
+
+// Of returns the nodes of one role.
+func (c *Cluster) Of(role deploy.Role) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Role != role })
+}
+
+// Operator returns the key with which the sequencers post.
+func (c *Cluster) Operator() (ed25519.PrivateKey, error) {
+	return keyfile.Read(filepath.Join(c.Dir, deploy.Sequencer.Name(0), sequencer.OperatorKeyFile))
+}
+
+// WaitReady waits until every running node is ready.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	for _, node := range c.Nodes {
+		if node.PID() != 0 {
+			if err := node.WaitReady(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Close stops every node, and keeps the folder.
+func (c *Cluster) Close() {
+	var all sync.WaitGroup
+	for _, node := range c.Nodes {
+		all.Go(node.Stop)
+	}
+	all.Wait()
+	c.crash(nil)
+}
