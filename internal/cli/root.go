@@ -4,7 +4,15 @@ package cli
 type root struct {
 	JSON bool `help:"Print the result as one JSON object, on the last line of standard output."`
 
-	Key keyCmd `cmd:"" group:"Use" help:"Make or show a key."`
+	Demo demoCmd `cmd:"" group:"Try" help:"Watch a false root get thrown out, on a real cluster."`
+
+	Key      keyCmd      `cmd:"" group:"Use" help:"Make or show a key."`
+	Deposit  depositCmd  `cmd:"" group:"Use" help:"Move money from the ledger into the exchange."`
+	Balance  balanceCmd  `cmd:"" group:"Use" help:"Show what an account owns."`
+	Transfer transferCmd `cmd:"" group:"Use" help:"Pay an account."`
+	Order    orderCmd    `cmd:"" group:"Use" help:"Place or cancel an order."`
+	Withdraw withdrawCmd `cmd:"" group:"Use" help:"Move money from the exchange to the ledger."`
+	Roots    rootsCmd    `cmd:"" group:"Use" help:"Show batches and the state of their roots."`
 
 	Devnet    devnetCmd    `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
 	Ledger    ledgerCmd    `cmd:"" group:"Run" help:"Run a base-ledger node."`

@@ -1,0 +1,68 @@
+package client
+
+import "github.com/tidewell/quayside/internal/frame"
+
+type (
+	// Op is one operation of a transaction. Make one with the functions below.
+	Op = frame.Op
+	// Side says whether an order buys or sells its market's base asset.
+	Side = frame.Side
+	// TimeInForce says what becomes of the part of an order that does not trade at once.
+	TimeInForce = frame.TimeInForce
+)
+
+// Sides, times in force and limits.
+const (
+	Buy  = frame.Buy
+	Sell = frame.Sell
+
+	GoodTillCancelled = frame.GoodTillCancelled
+	ImmediateOrCancel = frame.ImmediateOrCancel
+	PostOnly          = frame.PostOnly
+
+	AllMarkets = frame.AllMarkets
+	MaxOps     = frame.MaxOps
+)
+
+// Order is a limit order.
+type Order struct {
+	Market      uint8
+	ID          uint32 // your name for it, unique among your open orders in Market
+	Side        Side
+	Price       uint64 // in ticks
+	Lots        uint64
+	TimeInForce TimeInForce
+}
+
+// Transfer pays an account, in the asset's smallest unit.
+func Transfer(to uint64, asset uint8, amount uint64) Op {
+	return Op{Kind: frame.Transfer, Account: to, Asset: asset, Amount: amount}
+}
+
+// Place places a limit order.
+func Place(o Order) Op {
+	return Op{Kind: frame.PlaceOrder, Market: o.Market, OrderID: o.ID, Side: o.Side, Price: o.Price, Lots: o.Lots, TimeInForce: o.TimeInForce}
+}
+
+// Cancel cancels one order.
+func Cancel(market uint8, id uint32) Op { return Op{Kind: frame.Cancel, Market: market, OrderID: id} }
+
+// CancelAll cancels the account's orders in a market, or in AllMarkets. If its
+// outcome is "more", some remain: send it again.
+func CancelAll(market uint8) Op { return Op{Kind: frame.CancelAll, Market: market} }
+
+// Withdraw moves money to a ledger address. It arrives once a root that covers it is final.
+func Withdraw(to Address, asset uint8, amount uint64) Op {
+	return Op{Kind: frame.Withdraw, PublicKey: to, Asset: asset, Amount: amount}
+}
+
+// OpenAccount opens an account for a public key. The signer pays the fee.
+func OpenAccount(public Address) Op { return Op{Kind: frame.OpenAccount, PublicKey: public} }
+
+// AddKey lets another key sign for the account, or only place and cancel its orders.
+func AddKey(public Address, tradeOnly bool) Op {
+	return Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: tradeOnly}
+}
+
+// RevokeKey ends the rights of the account's key at this index of the key table.
+func RevokeKey(index uint64) Op { return Op{Kind: frame.RevokeKey, Key: index} }

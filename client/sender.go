@@ -1,0 +1,229 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+)
+
+const (
+	// Limits of one request, within the sequencer's 4,096 transactions and 1 MiB.
+	requestTxs   = 4096
+	requestBytes = 960 << 10
+	// overdueBlocks after its acceptance, a transaction that no mark has covered
+	// is sent again. The answer settles it even if the marks come from a node that is cut off.
+	overdueBlocks = 4
+)
+
+// flight is a transaction between Send and posted.
+type flight struct {
+	sent   *Sent
+	wanted context.Context
+	bytes  []byte
+
+	doubtful bool  // some attempt may have been taken
+	refusal  error // the last, for the report
+	ticket   uint64
+	log      uint64
+	due      time.Time
+	accepted bool // sent.accepted is closed
+	settled  bool // sent.settled is closed
+}
+
+func (f *flight) settle(err error) {
+	if !f.settled {
+		f.settled, f.sent.err = true, err
+		close(f.sent.settled)
+	}
+}
+
+// sender is a Signer's one goroutine. It keeps one request open at a time, with
+// all that has queued since the last, so batches grow with the load.
+type sender struct {
+	*Signer
+	waiting  []*flight // not accepted, in sequence order
+	accepted []*flight // not posted, in sequence order
+}
+
+func (s *sender) run() {
+	for s.life.Err() == nil {
+		mark, changed := s.client.postedMark()
+		s.pass(mark)
+		s.mu.Lock()
+		s.waiting, s.fresh = append(s.waiting, s.fresh...), nil
+		s.mu.Unlock()
+		if len(s.waiting) > 0 {
+			if err := s.client.sequencers.try(s.life, s.submit); err != nil {
+				s.stop(err)
+			}
+			continue
+		}
+		var overdue <-chan time.Time
+		if len(s.accepted) > 0 {
+			overdue = time.After(time.Until(s.accepted[0].due))
+		}
+		select {
+		case <-s.wake:
+		case <-changed:
+		case <-overdue:
+		case <-s.life.Done():
+		}
+	}
+	s.abandon(context.Cause(s.life))
+}
+
+// pass settles what the mark covers, and queues again what is overdue.
+func (s *sender) pass(mark *api.PostedMark) {
+	for len(s.accepted) > 0 && s.accepted[0].log == mark.GetLogId() && s.accepted[0].ticket <= mark.GetTicket() {
+		s.client.saw(mark.Height)
+		s.land(s.accepted[0], nil)
+		s.accepted = s.accepted[1:]
+	}
+	if len(s.accepted) > 0 && time.Now().After(s.accepted[0].due) {
+		s.waiting, s.accepted = slices.Concat(s.accepted, s.waiting), nil
+	}
+}
+
+func (s *sender) land(f *flight, err error) {
+	f.settle(err)
+	<-s.room
+}
+
+// abandon tells everyone who waits what is known of their transaction.
+func (s *sender) abandon(cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range slices.Concat(s.accepted, s.waiting, s.fresh) {
+		if f.doubtful {
+			f.settle(f.sent.unknown(cause))
+		} else {
+			f.settle(fmt.Errorf("%w: %w", ErrNotTaken, cause))
+		}
+	}
+}
+
+// submit sends the head of the queue to one node. An error sends it to the next.
+func (s *sender) submit(node sequencer) error {
+	mark, _ := s.client.postedMark()
+	s.pass(mark)
+	request := &api.SubmitRequest{ChainId: s.client.chain[:]}
+	for size, i := 0, 0; i < min(len(s.waiting), requestTxs) && size < requestBytes; i++ {
+		s.giveUpIfUnwanted(s.waiting[i])
+		request.Transactions = append(request.Transactions, s.waiting[i].bytes)
+		size += len(s.waiting[i].bytes) + 4
+	}
+	batch := s.waiting[:len(request.Transactions)]
+	ctx, cancel := context.WithTimeout(s.life, attemptTimeout)
+	defer cancel()
+	response, err := node.Submit(ctx, request)
+	if err == nil && len(response.Receipts) != len(batch) {
+		err = fmt.Errorf("%d receipts for %d transactions", len(response.Receipts), len(batch))
+	}
+	if err != nil {
+		for _, f := range batch {
+			f.doubtful = f.doubtful || !final(err)
+		}
+		return err
+	}
+	return s.take(batch, response)
+}
+
+// giveUpIfUnwanted swaps a refused transaction whose time is up for one that does
+// nothing. Later transactions keep their numbers: signing them again under lower
+// ones would let a dishonest sequencer post both copies.
+func (s *sender) giveUpIfUnwanted(f *flight) {
+	if f.settled || f.doubtful || f.wanted.Err() == nil {
+		return
+	}
+	f.settle(fmt.Errorf("%w: %w", ErrNotTaken, errors.Join(context.Cause(f.wanted), f.refusal)))
+	f.bytes = s.sign(f.sent.Sequence, []Op{Transfer(s.Account, 0, 0)})
+}
+
+var errUnsure = errors.New("the node cannot tell whether it took the transaction")
+
+// take acts on a request's receipts. It returns the first reason to send again, if there is one.
+func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again error) {
+	var retry []*flight
+	var pause time.Duration
+	overtaken := false
+	for i, receipt := range response.Receipts {
+		f := batch[i]
+		switch receipt.Status {
+		case api.Receipt_ACCEPTED:
+			s.accept(f, receipt.Ticket, response.LogId)
+		case api.Receipt_POSTED:
+			s.client.saw(receipt.Height)
+			s.land(f, nil)
+		case api.Receipt_USED:
+			overtaken = overtaken || !f.doubtful
+			if !f.settled {
+				f.sent.spent = true
+			}
+			s.land(f, nil)
+		case api.Receipt_REFUSED:
+			f.refusal = &RefusalError{receipt.Refusal}
+			if len(retry) == 0 {
+				again, pause = f.refusal, time.Duration(receipt.Refusal.GetRetryAfterMs())*time.Millisecond
+				s.heed(receipt.Refusal)
+			}
+			retry = append(retry, f)
+		default:
+			f.doubtful = true
+			if retry = append(retry, f); again == nil {
+				again = errUnsure
+			}
+		}
+	}
+	s.waiting = s.waiting[len(batch)-len(retry):]
+	copy(s.waiting, retry)
+	if overtaken {
+		s.skipAhead()
+	}
+	if len(retry) < len(batch) { // the node is working, so stay with it
+		again = nil
+	}
+	_ = sleep(s.life, pause) // the loop notices if the signer was closed
+	return again
+}
+
+func (s *sender) accept(f *flight, ticket, log uint64) {
+	f.doubtful, f.ticket, f.log = true, ticket, log
+	f.due = time.Now().Add(max(overdueBlocks*s.client.genesis.BlockTime(), time.Second))
+	if !f.accepted && !f.settled {
+		f.accepted = true
+		close(f.sent.accepted)
+	}
+	s.accepted = append(s.accepted, f)
+}
+
+// heed stops the signer if the first refusal of a request can never pass.
+func (s *sender) heed(refusal *api.Refusal) {
+	switch refusal.GetCode() {
+	case api.Refusal_MALFORMED, api.Refusal_BAD_SIGNATURE, api.Refusal_REVOKED_KEY:
+		s.stop(&RefusalError{refusal})
+	case api.Refusal_SEQUENCE_GAP:
+		if len(s.accepted) == 0 { // the missing numbers are not this signer's to resend
+			s.stop(&RefusalError{refusal})
+		}
+	}
+}
+
+// skipAhead moves past the numbers that another user of the key has taken.
+func (s *sender) skipAhead() {
+	if next, err := s.client.nextSequence(s.life, s.Key); err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.next = max(s.next, next)
+	}
+}
+
+// RefusalError is a sequencer's reason for not taking a transaction.
+type RefusalError struct{ Refusal *api.Refusal }
+
+func (e *RefusalError) Error() string {
+	return fmt.Sprintf("refused (%s): %s", e.Refusal.GetCode(), e.Refusal.GetMessage())
+}

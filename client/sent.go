@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/merkle"
+)
+
+var (
+	// ErrNotTaken means that no sequencer took the transaction, and that the client has given up on it.
+	ErrNotTaken = errors.New("the transaction was not taken")
+	// ErrUnknown means that the wait ended first. The transaction may still be
+	// posted: look it up by its id before you send the same operations again.
+	ErrUnknown = errors.New("the transaction's fate is unknown")
+)
+
+// Sent is a signed transaction on its way. It is safe for concurrent use.
+type Sent struct {
+	ID       string // in hex
+	Key      uint64 // the signer's index in the key table
+	Sequence uint64
+
+	client *Client
+	forced bool
+
+	// The signer sets err and spent before it closes a channel.
+	accepted, settled chan struct{}
+	err               error
+	spent             bool // the number was used, maybe by this very transaction
+}
+
+func (c *Client) newSent(id merkle.Hash, key, sequence uint64) *Sent {
+	return &Sent{ID: id.String(), Key: key, Sequence: sequence, client: c, accepted: make(chan struct{}), settled: make(chan struct{})}
+}
+
+// Accepted waits until the transaction is on disk at a majority of sequencers.
+// An error matches [ErrNotTaken] or [ErrUnknown].
+func (s *Sent) Accepted(ctx context.Context) error {
+	select {
+	case <-s.accepted:
+		return nil
+	case <-s.settled:
+		return s.Posted(ctx)
+	case <-ctx.Done():
+		return s.unknown(context.Cause(ctx))
+	}
+}
+
+// Posted waits until the sequencers report the transaction in a ledger block.
+// Reads through the client then include it. An error is as for [Sent.Accepted].
+func (s *Sent) Posted(ctx context.Context) error {
+	if err := s.settle(ctx); err != nil || !s.spent {
+		return err
+	}
+	_, err := s.Outcome(ctx)
+	return err
+}
+
+func (s *Sent) settle(ctx context.Context) error {
+	select {
+	case <-s.settled:
+		return s.err
+	case <-ctx.Done():
+		return s.unknown(context.Cause(ctx))
+	}
+}
+
+// Outcome waits until the transaction is posted, and returns a verifier's record
+// of it. Each of its operations has an outcome, such as "ok" or "insufficient funds".
+func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
+	if err := s.settle(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		found, err := s.client.TransactionAt(ctx, &api.KeySequence{Key: s.Key, Sequence: s.Sequence, Forced: s.forced})
+		switch {
+		case err == nil && found.Transaction.Id == s.ID:
+			return found.Transaction, nil
+		case err == nil:
+			return nil, fmt.Errorf("%w: its sequence number %d went to transaction %s; is another program using the key?",
+				ErrNotTaken, s.Sequence, found.Transaction.Id)
+		case IsNotFound(err):
+			err = sleep(ctx, max(s.client.genesis.BlockTime()/8, 20*time.Millisecond))
+		}
+		if err != nil {
+			return nil, s.unknown(err)
+		}
+	}
+}
+
+func (s *Sent) unknown(cause error) error {
+	return fmt.Errorf("%w (id %s): %w", ErrUnknown, s.ID, cause)
+}
+
+// OutcomeError names the first operation of a posted transaction that was not "ok".
+type OutcomeError struct {
+	Operation int
+	Kind      string
+	Outcome   string
+}
+
+func (e *OutcomeError) Error() string {
+	return fmt.Sprintf("the %s was posted with the outcome %q", e.Kind, e.Outcome)
+}
+
+// Failure returns an [*OutcomeError] unless every operation of tx was "ok".
+func Failure(tx *api.Transaction) error {
+	for i, op := range tx.Operations {
+		if op.Outcome != "ok" {
+			return &OutcomeError{Operation: i, Kind: op.Kind, Outcome: op.Outcome}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidewell/quayside/client"
+)
+
+type rootsCmd struct {
+	clusterFlags
+	Batch uint64 `arg:"" optional:"" help:"One batch. By default, the latest ten."`
+}
+
+func (rootsCmd) Help() string { return "Example:\n\n  quayside roots 12" }
+
+func (r rootsCmd) Run(ctx context.Context, out *Output) error {
+	return r.with(ctx, func(ctx context.Context, c *client.Client) error {
+		limit := uint32(10)
+		if r.Batch != 0 {
+			limit = 1
+		}
+		list, err := c.Batches(ctx, r.Batch, limit)
+		if err != nil {
+			return err
+		}
+		warnIfStale(out, list.Freshness)
+		lines := []string{fmt.Sprintf("Batches as of block %d:", list.Position.Height)}
+		for _, batch := range list.Batches {
+			line := fmt.Sprintf("  batch %d: %d transactions, %s", batch.Number, batch.Transactions, word(batch.State, "POSTED_STATE_"))
+			if batch.FinalHeight == 0 {
+				line += fmt.Sprintf(", final in %v at the soonest", blocksTime(c, batch.BlocksToFinal))
+			}
+			lines = append(lines, line)
+			for _, root := range batch.Roots {
+				lines = append(lines, fmt.Sprintf("    root %.16s  %s, %s", root.Root, word(root.Verdict, "VERDICT_"), word(root.Standing, "STANDING_")))
+			}
+			if more := int(batch.RootCount) - len(batch.Roots); more > 0 {
+				lines = append(lines, fmt.Sprintf("    and %d more roots", more))
+			}
+		}
+		return out.Result(list, "%s", orNothing(lines))
+	})
+}
+
+// word turns an API constant such as VERDICT_NOT_YET_CHECKED into "not yet checked".
+func word(value fmt.Stringer, prefix string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(value.String(), prefix)), "_", " ")
+}
+
+func blocksTime(c *client.Client, blocks uint64) time.Duration {
+	return (time.Duration(blocks) * c.Genesis().BlockTime()).Round(time.Second)
+}
