@@ -19,9 +19,11 @@ type root struct {
 	Sequencer sequencerCmd `cmd:"" group:"Run" help:"Run a sequencer."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
 
+	Load  loadCmd  `cmd:"" group:"Measure" help:"Load a running cluster on a fixed schedule, and check every answer."`
 	Bench benchCmd `cmd:"" group:"Measure" help:"Measure a cluster, a verifier's replay or a dispute."`
 }
 
 type benchCmd struct {
-	Replay benchReplayCmd `cmd:"" help:"Time one verifier, from posted bytes to the root."`
+	Cluster benchClusterCmd `cmd:"" help:"Start a cluster, load it on a fixed schedule, and check every answer."`
+	Replay  benchReplayCmd  `cmd:"" help:"Time one verifier, from posted bytes to the root."`
 }

@@ -143,9 +143,9 @@ func (s *sender) connect(ctx context.Context) (chan<- *api.SubmitRequest, <-chan
 			deliver(answer{err: err})
 			return
 		}
-		defer stream.CloseRequest()
+		defer func() { _ = stream.CloseRequest() }()
 		pumps.Go(func() {
-			defer stream.CloseResponse()
+			defer func() { _ = stream.CloseResponse() }()
 			for more := true; more; {
 				response, err := stream.Receive()
 				more = deliver(answer{response, err})

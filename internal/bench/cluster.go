@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/load"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+// ClusterConfig describes a run of [Cluster].
+type ClusterConfig struct {
+	Accounts    int
+	Rate        float64 // operations a second
+	Duration    time.Duration
+	OpsPerTx    int
+	Mix         workload.Mix
+	Connections int
+	Seed        uint64
+
+	Faults     bool
+	FalseRoots int
+
+	Ledgers, Verifiers int
+	BlockTime          time.Duration
+	Binary             string // the quayside command; by default, this process's own
+	Keep               string // a folder for the cluster, kept afterwards; by default, a temporary one
+
+	Record   func(load.Event)
+	Progress func(format string, args ...any)
+}
+
+// ClusterResult is what [Cluster] measured.
+type ClusterResult struct {
+	Seed uint64 `json:"seed"`
+	*load.Result
+	Processes     int                   `json:"processes"`
+	PeakRSSMB     int64                 `json:"peak_rss_mb"` // of the largest node process
+	PeakRSSByRole map[deploy.Role]int64 `json:"peak_rss_mb_by_role"`
+	Faults        []Fault               `json:"faults,omitempty"`
+}
+
+func (c *ClusterConfig) check() error {
+	switch {
+	case c.Accounts < 1 || c.Ledgers < 1 || c.Verifiers < 1 || c.FalseRoots < 0:
+		return errors.New("a cluster needs at least one account, ledger node and verifier, and no negative count of false roots")
+	case c.Faults && c.Ledgers < 4:
+		return fmt.Errorf("a ledger of %d nodes halts when one is killed: faults need at least 4", c.Ledgers)
+	}
+	return load.CheckSchedule(c.Rate, c.Duration, c.OpsPerTx)
+}
+
+// Cluster starts a cluster, loads it through the public API, and stops it. If
+// there are figures it returns them, even beside an error.
+func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	dir := c.Keep
+	if dir == "" {
+		var err error
+		if dir, err = os.MkdirTemp("", "quayside-bench-"); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(dir)
+	} else if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty, and a load needs a new chain", dir)
+	}
+
+	c.Progress("Seed %d. Founding a chain of %d accounts, and starting its nodes.", c.Seed, c.Accounts)
+	population := workload.NewPopulation(c.Seed, c.Accounts)
+	cluster, err := devnet.Start(ctx, devnet.Options{
+		Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers,
+		Genesis: load.Genesis(c.BlockTime), Accounts: population.Opening(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	result := &ClusterResult{Seed: c.Seed, Processes: len(cluster.Nodes)}
+	err = c.drive(cluster, population, result)
+	cluster.Close()
+	if result.Result == nil {
+		return nil, err
+	}
+	result.describeNodes(cluster)
+	return result, errors.Join(err, result.Err())
+}
+
+// drive runs the load, with the faults beside it.
+func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Population, result *ClusterResult) error {
+	group, ctx := errgroup.WithContext(cluster.Context())
+	started := func() {
+		c.Progress("Offering %.0f operations a second for %v.", c.Rate, c.Duration)
+		if c.Faults {
+			group.Go(func() (err error) {
+				result.Faults, err = injectFaults(ctx, cluster, c.Duration, c.Progress)
+				return err
+			})
+		}
+	}
+	group.Go(func() error {
+		measured, err := load.Run(ctx, load.Config{
+			Genesis: cluster.Genesis, Population: population,
+			Ledger: cluster.Ledger, Sequencers: cluster.Sequencers, Verifiers: cluster.Verifiers,
+			Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections,
+			Depositor: cluster.Faucet, Record: c.Record, Started: started, Progress: c.Progress,
+		})
+		if err == nil {
+			result.Result = measured
+		}
+		return err
+	})
+	err := group.Wait()
+	if cause := context.Cause(cluster.Context()); cause != nil {
+		return cause // such as a node that crashed, which explains any other error
+	}
+	return err
+}
+
+// describeNodes adds what is known once the processes have ended.
+func (r *ClusterResult) describeNodes(cluster *devnet.Cluster) {
+	r.PeakRSSByRole = map[deploy.Role]int64{}
+	for _, node := range cluster.Nodes {
+		mb := node.PeakRSS() >> 20
+		r.PeakRSSMB, r.PeakRSSByRole[node.Role] = max(r.PeakRSSMB, mb), max(r.PeakRSSByRole[node.Role], mb)
+	}
+	r.VerifierLagMaxBlocks = 0
+	for i, node := range cluster.Of(deploy.Verifier) {
+		if !slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Node == node.Name }) {
+			r.VerifierLagMaxBlocks = max(r.VerifierLagMaxBlocks, r.VerifierLags[i])
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package bench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell/quayside/internal/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/load"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+func TestAClusterUnderFaultsAccountsForEveryRequest(t *testing.T) {
+	recorded := map[[2]uint64]bool{}
+	r, err := Cluster(t.Context(), ClusterConfig{
+		Accounts: 5000, Rate: 1000, Duration: 12 * time.Second, OpsPerTx: 2, Mix: workload.Exchange, Seed: 1, Faults: true,
+		Ledgers: 5, Verifiers: 2, BlockTime: 2 * devnettest.BlockTime, Binary: devnettest.Binary(t), Progress: t.Logf,
+		Record: func(e load.Event) {
+			if sent, ok := e.(load.Sent); ok {
+				for _, request := range sent.Requests {
+					recorded[[2]uint64{request.Key, request.Sequence}] = true
+				}
+			}
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(r.Faults) != 3 || r.Unknown+r.Refused == 0 {
+		t.Errorf("the faults did not touch the load: %+v, %d unknown, %d refused", r.Faults, r.Unknown, r.Refused)
+	}
+	if posted := r.Requests - r.GivenUp; r.Requests != 6000 || int64(len(recorded)) < posted {
+		t.Errorf("%d requests, %d posted and %d recorded, want 6000 and a record of each", r.Requests, posted, len(recorded))
+	}
+	if r.OKShare < 0.9 || r.Trades == 0 || r.Deposits == 0 || r.RootsCompared == 0 || r.AccountsCompared == 0 {
+		t.Errorf("some part of the load or its checks did not run: %+v", r.Result)
+	}
+}

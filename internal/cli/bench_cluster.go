@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewell/quayside/internal/bench"
+)
+
+type benchClusterCmd struct {
+	trafficFlags
+	Seed *uint64 `help:"Seed of the keys and traffic. Without it, one is drawn."`
+
+	Faults     bool          `help:"Kill and restart a sequencer leader, a ledger node and a verifier, in turn, under the load."`
+	FalseRoots int           `help:"Back this many false roots under the load, and run on until they are decided."`
+	Ledger     int           `default:"7" help:"Ledger nodes."`
+	Verifiers  int           `default:"3" help:"Verifiers."`
+	BlockTime  time.Duration `default:"2s" help:"Time between ledger blocks."`
+	Keep       string        `type:"path" help:"Put the cluster's files and logs in this new folder, and keep them."`
+}
+
+func (benchClusterCmd) Help() string {
+	return "Every ledger node keeps all posted data: about 1 GB a minute in all at the default rate.\n\n" +
+		"Example:\n\n  quayside bench cluster --accounts 3000000 --rate 40000 --duration 2m"
+}
+
+func (c *benchClusterCmd) Run(ctx context.Context, out *Output) error {
+	seed := uint64(rand.Uint32())
+	if c.Seed != nil {
+		seed = *c.Seed
+	}
+	r, err := bench.Cluster(ctx, bench.ClusterConfig{
+		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections,
+		Seed: seed, Faults: c.Faults, FalseRoots: c.FalseRoots,
+		Ledgers: c.Ledger, Verifiers: c.Verifiers, BlockTime: c.BlockTime, Keep: c.Keep, Progress: out.Progress,
+	})
+	if r == nil {
+		return err
+	}
+	return errors.Join(out.Result(r, "%v\nthe largest of %d processes held %d MB", r.Result, r.Processes, r.PeakRSSMB), err)
+}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/load"
+	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+// trafficFlags are shared by the commands that load a cluster.
+type trafficFlags struct {
+	Accounts    int           `default:"3000000" help:"Accounts in the opening state."`
+	Rate        float64       `default:"40000" help:"Operations a second that this process offers."`
+	Duration    time.Duration `default:"2m" help:"How long it offers them."`
+	OpsPerTx    int           `default:"1" help:"Operations under each signature."`
+	Mix         workload.Mix  `default:"exchange" enum:"transfers,exchange" help:"The traffic: ${enum}."`
+	Connections int           `default:"6" help:"Streams to the sequencers, each with its own keys."`
+}
+
+type loadCmd struct {
+	Network    string   `type:"path" help:"The cluster's network.toml. Without it, give the three lists of addresses."`
+	Ledger     []string `help:"Addresses of ledger nodes."`
+	Sequencers []string `help:"Addresses of sequencers."`
+	Verifiers  []string `help:"Addresses of verifiers."`
+
+	trafficFlags
+	Seed      uint64 `required:"" help:"The seed of the accounts with which the chain opened."`
+	Shard     int    `help:"Which of the load processes this is, from 0."`
+	Shards    int    `default:"1" help:"How many run at once, with the same flags. Each has its own keys."`
+	Depositor string `type:"path" help:"A funded ledger key, such as faucet.key, that deposits in every block. Give it to one shard."`
+}
+
+func (loadCmd) Help() string {
+	return "The chain must have opened with the seed's accounts, and have had no load yet.\n\n" +
+		"Example:\n\n  quayside load --network .quayside --seed 7 --accounts 3000000 --rate 20000 --shard 0 --shards 2"
+}
+
+func (c *loadCmd) Run(ctx context.Context, out *Output) error {
+	n, err := c.network(ctx)
+	if err != nil {
+		return err
+	}
+	if opened := n.Genesis.Opening.Accounts; c.Accounts < 1 || uint64(c.Accounts) != opened {
+		return fmt.Errorf("the chain opened with %d accounts, and --accounts is %d", opened, c.Accounts)
+	}
+	config := load.Config{
+		Genesis: n.Genesis, Ledger: n.Ledger, Sequencers: n.Sequencers, Verifiers: n.Verifiers,
+		Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections,
+		Shard: c.Shard, Shards: c.Shards, Progress: out.Progress,
+		Started: func() { out.Progress("Offering %.0f operations a second for %v.", c.Rate, c.Duration) },
+	}
+	if c.Depositor != "" {
+		if config.Depositor, err = keyfile.Read(c.Depositor); err != nil {
+			return err
+		}
+	}
+	out.Progress("Deriving %d accounts' keys, and waiting for the verifiers.", c.Accounts)
+	config.Population = workload.NewPopulation(c.Seed, c.Accounts)
+	r, err := load.Run(ctx, config)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		Seed uint64 `json:"seed"`
+		*load.Result
+	}{c.Seed, r}
+	return errors.Join(out.Result(result, "%v", r), r.Err())
+}
+
+// network returns the cluster that the flags name. Addresses override the file's.
+func (c *loadCmd) network(ctx context.Context) (n *network.Network, err error) {
+	switch {
+	case c.Network != "":
+		n, err = network.Load(c.Network)
+	case len(c.Ledger) > 0:
+		n = &network.Network{}
+		n.Genesis, err = uplink.FetchGenesis(ctx, c.Ledger[0])
+	default:
+		err = errors.New("give --network, or --ledger, --sequencers and --verifiers")
+	}
+	if err != nil {
+		return nil, err
+	}
+	for list, flag := range map[*[]string][]string{&n.Ledger: c.Ledger, &n.Sequencers: c.Sequencers, &n.Verifiers: c.Verifiers} {
+		if len(flag) > 0 {
+			*list = flag
+		}
+	}
+	return n, nil
+}
