@@ -142,6 +142,9 @@ func (c *checker) rootEvent(e game.Event, now uint64) error {
 			c.liars[e.Stake] = false
 			c.result.Admitted++
 		}
+		if opened, held := c.opened[e.Batch]; held && e.Parent == c.toy.Root(e.Batch-1) && e.Opened != opened {
+			return fmt.Errorf("GAME-5: batch %d has an honest backer, and its window opened again", e.Batch)
+		}
 		if e.At >= e.Opened+c.Params.Window {
 			return fmt.Errorf("R3: a backing landed in block %d of its window", e.At-e.Opened)
 		}

@@ -16,6 +16,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of TestRandom")
 	seeds     = flag.Uint64("seeds", 3000, "how many seeds TestRandom plays")
+	large     = flag.Bool("large", false, "also run the attacks and searches that take half a minute or more")
 )
 
 func TestRandom(t *testing.T) {
@@ -75,7 +76,7 @@ type attack struct {
 
 func everyBatch(sc *Scenario) { sc.Attack.Batches = sc.Batches }
 
-// With -v this prints the table in docs/protocol.md.
+// With -v and -large this prints the table in docs/protocol.md.
 func TestProductionGame(t *testing.T) {
 	attacks := []attack{
 		{name: "1 false root", count: 1, style: cast.Prompt, decided: 300},
@@ -103,15 +104,15 @@ func TestProductionGame(t *testing.T) {
 	t.Cleanup(func() { t.Log("\n" + strings.Join(rows, "\n")) })
 	for i, a := range attacks {
 		t.Run(a.name, func(t *testing.T) {
-			if a.count > 2000 && testing.Short() {
-				t.Skip("takes several seconds")
-			}
-			t.Parallel()
 			sc := Standard(a.count, a.richer)
 			sc.Attack.Styles, sc.Attack.Arrival = []cast.Style{a.style}, a.arrival
 			if a.patch != nil {
 				a.patch(&sc)
 			}
+			if a.count*sc.Attack.Batches > 20000 && !*large {
+				t.Skip("needs -large")
+			}
+			t.Parallel()
 			r, err := Run(sc)
 			rows[i] = fmt.Sprintf("| %s | %v | %d | %d | %d | %d | %d | %d | %d, %d, %d |", a.name, err == nil, r.Decided, r.HonestMoves,
 				r.HonestWait, r.HonestClock, r.Duels, r.Admitted, r.Out[game.ByProof], r.Out[game.ByClock], r.Out[game.ByRank]+r.Out[game.ByParent])
