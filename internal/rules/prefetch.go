@@ -12,17 +12,27 @@ import (
 // a time, and the loop that touches their cells is short enough for the
 // processor to overlap the misses. It only reads, so a wrong guess costs nothing but time.
 type warmer struct {
-	store *state.Store
-	cells []*state.Cell // to be touched next
-	walks []walk
-	sum   byte // keeps the loads from being optimised away
+	store       *state.Store
+	cells       []*state.Cell // to be touched next
+	walks, next []walk
+	sum         byte // keeps the loads from being optimised away
 }
 
-// walk is a search of an order tree, in progress.
+// walk is a search in progress. Its stage says what kind of cell it is at.
 type walk struct {
 	at         *state.Cell
-	name, path uint64
+	name, path uint64 // an order's name and its digits still to follow; or in a trie, a rank and a depth
+	stage      stage
 }
+
+type stage uint8
+
+const (
+	atOwner     stage = iota // an account, on the way to a named order
+	atOrder                  // an order on the path to that name
+	belowOrder               // an order on the path to the leaf that will replace it
+	atPriceNode              // a table on the path to a price
+)
 
 func (w *warmer) want(index uint64) *state.Cell {
 	c := w.store.Get(state.Index(index))
@@ -52,41 +62,67 @@ func (h *Host) prefetch(entries []frame.Entry, data []byte, work uint32) {
 		owner := w.want(accountRegion | uint64(as[keyCell](signers[i]).account))
 		// Operations past the declared work must cost no more here than they do later.
 		for ops := entries[i].OpReader(data); ops.Next(&op) && WorkOf(op.Kind) <= work; work -= WorkOf(op.Kind) {
-			switch op.Kind {
-			case frame.Transfer:
-				w.want(accountIndex(op.Account))
-			case frame.PlaceOrder, frame.Cancel:
-				name := orderName(op.Market, op.OrderID)
-				w.walks = append(w.walks, walk{at: owner, name: name, path: name})
-			}
+			w.start(owner, &op)
 		}
 	}
-	w.touch()
-
-	for atRoot := true; len(w.walks) > 0; atRoot = false {
-		w.step(atRoot)
-		w.touch()
+	for w.touch(); len(w.next) > 0; w.touch() {
+		w.walks, w.next = w.next, w.walks[:0]
+		for i := range w.walks {
+			w.step(&w.walks[i])
+		}
 	}
 }
 
-// step moves every walk down by one order, and drops those that have ended.
-func (w *warmer) step(atRoot bool) {
-	going := w.walks[:0]
-	for _, walk := range w.walks {
-		var next ref
-		if order := as[orderCell](walk.at); atRoot {
-			next = as[accountCell](walk.at).orders
-		} else if orderName(order.market, order.id) != walk.name {
-			next, walk.path = order.children[walk.path&3], walk.path>>2
-		} else {
+func (w *warmer) start(owner *state.Cell, op *frame.Op) {
+	switch op.Kind {
+	case frame.Transfer:
+		w.want(accountIndex(op.Account))
+	case frame.PlaceOrder:
+		w.toPrice(op.Market, op.Side, uint32(op.Price))
+		fallthrough
+	case frame.Cancel:
+		w.next = append(w.next, walk{at: owner, name: orderName(op.Market, op.OrderID), stage: atOwner})
+	}
+}
+
+func (w *warmer) follow(r ref, region uint64, next stage, name, path uint64) {
+	if r != 0 {
+		w.next = append(w.next, walk{at: w.want(r.in(region)), name: name, path: path, stage: next})
+	}
+}
+
+// toPrice walks a trie, unless the price is near the best one. Ordinary orders
+// are, and the few tables on their paths stay in the cache.
+func (w *warmer) toPrice(market uint8, side frame.Side, price uint32) {
+	const nearBits = 12
+	v := NewView(w.store)
+	m := read[marketCell](v, marketsStart+uint64(market))
+	if best := read[levelCell](v, m.best[side&1].in(bookRegion)); (best.price^price)>>nearBits != 0 {
+		w.follow(m.trie[side&1], bookRegion, atPriceNode, uint64(rank(side, price)), 0)
+	}
+}
+
+func (w *warmer) step(from *walk) {
+	order := as[orderCell](from.at)
+	switch {
+	case from.stage == atOwner:
+		w.follow(as[accountCell](from.at).orders, orderRegion, atOrder, from.name, from.name)
+	case from.stage == atPriceNode:
+		if from.path < trieDepth {
+			w.follow(as[table](from.at)[digit(uint32(from.name), int(from.path))], bookRegion, atPriceNode, from.name, from.path+1)
+		}
+	case from.stage == atOrder && orderName(order.market, order.id) != from.name:
+		w.follow(order.children[from.path&3], orderRegion, atOrder, from.name, from.path>>2)
+	default:
+		if from.stage == atOrder {
 			w.want(order.older.in(orderRegion))
 			w.want(order.newer.in(orderRegion))
 			w.want(order.level.in(bookRegion))
+			if order.older|order.newer == 0 {
+				w.toPrice(order.market, frame.Side(order.side), order.price)
+			}
 		}
-		if next != 0 {
-			walk.at = w.want(next.in(orderRegion))
-			going = append(going, walk)
-		}
+		branch, _ := order.firstBranch()
+		w.follow(order.children[branch], orderRegion, belowOrder, 0, 0)
 	}
-	w.walks = going
 }
