@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
+	"github.com/tidewell/quayside/internal/devnet"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/load"
 	"github.com/tidewell/quayside/internal/network"
@@ -34,19 +36,28 @@ type loadCmd struct {
 	Shard     int    `help:"Which of the load processes this is, from 0."`
 	Shards    int    `default:"1" help:"How many run at once, with the same flags. Each has its own keys."`
 	Depositor string `type:"path" help:"A funded ledger key, such as faucet.key, that deposits in every block. Give it to one shard."`
+
+	Found string `type:"path" help:"Send nothing, and found a devnet with the seed's accounts in this new folder."`
 }
 
 func (loadCmd) Help() string {
 	return "The chain must have opened with the seed's accounts, and have had no load yet.\n\n" +
-		"Example:\n\n  quayside load --network .quayside --seed 7 --accounts 3000000 --rate 20000 --shard 0 --shards 2"
+		"Example:\n\n  quayside load --found net --seed 7 --accounts 100000\n  quayside devnet --dir net &\n" +
+		"  quayside load --network net --seed 7 --accounts 100000 --rate 20000"
 }
 
 func (c *loadCmd) Run(ctx context.Context, out *Output) error {
+	if c.Accounts < 1 {
+		return fmt.Errorf("--accounts must be at least 1, not %d", c.Accounts)
+	}
+	if c.Found != "" {
+		return c.found(ctx, out)
+	}
 	n, err := c.network(ctx)
 	if err != nil {
 		return err
 	}
-	if opened := n.Genesis.Opening.Accounts; c.Accounts < 1 || uint64(c.Accounts) != opened {
+	if opened := n.Genesis.Opening.Accounts; uint64(c.Accounts) != opened {
 		return fmt.Errorf("the chain opened with %d accounts, and --accounts is %d", opened, c.Accounts)
 	}
 	config := load.Config{
@@ -71,6 +82,21 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 		*load.Result
 	}{c.Seed, r}
 	return errors.Join(out.Result(result, "%v", r), r.Err())
+}
+
+func (c *loadCmd) found(ctx context.Context, out *Output) error {
+	if entries, _ := os.ReadDir(c.Found); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty, and a load needs a new chain", c.Found)
+	}
+	cluster, err := devnet.Open(ctx, devnet.Options{
+		Dir: c.Found, Genesis: load.Genesis(2 * time.Second), Accounts: workload.NewPopulation(c.Seed, c.Accounts).Opening(),
+	})
+	if err != nil {
+		return err
+	}
+	cluster.Close()
+	return out.Result(map[string]any{"chain_id": cluster.Genesis.ID(), "dir": c.Found},
+		"Founded chain %s. Start it with: quayside devnet --dir %q", cluster.Genesis.ID(), c.Found)
 }
 
 // network returns the cluster that the flags name. Addresses override the file's.

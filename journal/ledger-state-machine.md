@@ -1,0 +1,72 @@
+# The ledger's state machine
+
+Decisions in `internal/chain` that the design left open, or that differ from it.
+
+## Posted data is hashed once
+
+A block holds up to 28 MiB, and every node needs three things from those bytes: a signature check, the chunk's hash,
+and the frames' leaves. Done plainly that is SHA-512 for Ed25519 and SHA-256 twice, and a ledger node would do it at
+each of pool, proposal and commit: nine passes.
+
+A leaf is already a hash of 1 KiB page hashes, so that one machine step can load one page. So the chunk's hash is
+defined over the same page hashes, and the signature covers that hash in place of the body. One pass gives all three.
+The pool and the last proposal keep the decoded form, found by signature and confirmed by comparing bytes. A test
+changes each byte of a pooled chunk and offers it as a proposal, since a cache keyed by signature alone would pass it.
+
+`BenchmarkFullBlock`, Validate and Apply of 56 chunks of 512 KB, on a busy 32-core EPYC, 10 blocks each:
+
+| the node has | a block |
+| --- | --- |
+| the chunks in its pool | 5.1 ms |
+| not seen them | 6.6 ms |
+
+The nine-pass form was not built or timed. With 32 cores the cache saves little wall time, as hashing is parallel.
+What it saves is a pass of CPU, which matters with thirteen nodes on one machine.
+
+## One plan builds and judges
+
+Validators must judge a proposal without changing the state. The options were to clone the state for each proposal
+(20,000 stakes), to let a failing transaction be a no-op with a result code, or to check against a small overlay.
+
+No-ops were the first choice, until the game turned out to have a cheap overlay of its own (`game.Draft`). With an
+overlay for everything, a valid block has no failed transactions, and readers need no result codes. The builder offers
+transactions to the same plan, so it cannot build what a validator would reject. The price is that the overlay counts
+no income: money received in a block is spendable from the next.
+
+## The inbox's deadline
+
+"Placed within 30 blocks" and "a block's caps include the inbox" conflict unless intake is bounded. A count of items is
+not enough: a forced transaction is charged 4,096 units of work, so 1,024 of them are a whole block. Intake is bounded
+in items, work and bytes.
+
+The marker was the harder part. If a marker must place all that it names, then after an outage it names 30 blocks'
+worth and its chunk fits no block; and the chunk's bytes are fixed in the Raft log. Reserving the inbox's largest share
+in every block would fix that, and waste a quarter of the work cap. So a block reserves what the front of the inbox
+really needs, up to twice the intake, whether or not a marker asks for it. A marker is a wish that the ledger
+remembers. With a share of one intake, a backlog would never shrink under a sustained flood.
+
+Still open: fees are flat, so a flood of paying transactions delays entry to the inbox. A fee that senders can raise
+would cure that.
+
+## Chunks and payouts are free
+
+The design has every transaction outside the game pay a fee. Only the operator can post a chunk, so a fee deters
+nobody, and an operator out of funds would strand transactions that were promised as accepted. A sequence number would
+also make three sequencers contend for it. A payout is valid only if it moves the cursor, and each withdrawal has paid
+a fee; and a verifier that has staked all its money must still be able to send one.
+
+## A bad withdrawal is void
+
+Under a wrong final root, a cell can ask for more than escrow holds. Refusing it would stop the cursor for ever, with
+every later withdrawal behind it. It is skipped and reported instead. An empty cell is different, since it is also what
+the end of the outbox looks like: a run may contain one but not end with one.
+
+## The inbox closes before an upgrade
+
+The pause lasts until earlier batches are final, which has no fixed length, and would break the 30-block deadline. So
+the inbox refuses items that would fall due in it. The notice of two windows leaves 570 blocks to force an exit.
+
+## What the tests found
+
+Changing each byte of a saved state showed four bytes that its hash did not cover: a 32-bit count written in 64 bits.
+It was harmless, but a stranger's snapshot is trusted on that hash alone.
