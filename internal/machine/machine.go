@@ -99,6 +99,7 @@ type machine struct {
 
 	// These are for whoever runs the machine. No step depends on them.
 	end    End
+	points *pointMemo
 	onCall func(abi.Call) // sees each host call before it is made
 }
 

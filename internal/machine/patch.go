@@ -19,9 +19,10 @@ type Patch struct {
 // Tampered returns the same frame with more patches. If they lead the rules to
 // a cell outside the witness, its methods return a [MissingCellError].
 func (r *Run) Tampered(patches ...Patch) *Run {
-	all := slices.Concat(r.patches, patches)
-	slices.SortStableFunc(all, func(a, b Patch) int { return cmp.Compare(a.step, b.step) })
-	return &Run{image: r.image, frame: r.frame, root: r.root, patches: all}
+	tampered := *r
+	tampered.patches = slices.Concat(r.patches, patches)
+	slices.SortStableFunc(tampered.patches, func(a, b Patch) int { return cmp.Compare(a.step, b.step) })
+	return &tampered
 }
 
 // WriteCell makes a step also write a cell. At a StoreCell step, with that

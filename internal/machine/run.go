@@ -13,12 +13,13 @@ import (
 )
 
 // Run is the trace of one frame. Each method runs the frame afresh, as far as
-// it needs to, so a Run holds only its witness and is safe for concurrent use.
+// it needs to, so a Run holds little but its witness and is safe for concurrent use.
 type Run struct {
 	image   *Image
 	frame   Frame
 	root    merkle.Hash // before the frame
 	patches []Patch     // by step
+	points  *pointMemo
 }
 
 // NewRun returns the trace of the exchange's rules on a frame.
@@ -34,7 +35,7 @@ func (image *Image) NewRun(f Frame) (*Run, error) {
 			return nil, fmt.Errorf("the frame is not number %d of batch %s", f.Index, f.Batch.Frames.Short())
 		}
 	}
-	return &Run{image: image, frame: f, root: f.State.Clone().Root()}, nil
+	return &Run{image: image, frame: f, root: f.State.Clone().Root(), points: &pointMemo{sums: map[[3][32]byte][32]byte{}}}, nil
 }
 
 // PastEnd returns the trace of any frame past a batch's end, whose root is given.
@@ -55,7 +56,7 @@ type pass struct {
 func (r *Run) start() *pass {
 	p := &pass{witness: witness{frame: &r.frame, state: r.frame.State.Clone()}, patches: r.patches}
 	p.image, p.world, p.pastEnd = r.image, &p.witness, r.frame.Index >= r.frame.Batch.Count
-	p.phase, p.result = atBoundary, r.root
+	p.phase, p.result, p.points = atBoundary, r.root, r.points
 	return p
 }
 

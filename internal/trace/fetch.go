@@ -12,7 +12,7 @@ import (
 const (
 	// gatherTime lets the moves that one block made due join the same pass.
 	gatherTime = 5 * time.Millisecond
-	// maxFetch bounds the witnesses of one pass, and so those in memory outside the cache.
+	// maxFetch bounds the witnesses of one pass. Outside the cache, two passes' are in memory at most.
 	maxFetch = 128
 )
 
@@ -52,16 +52,26 @@ func (t *Trace) fetch() {
 			return
 		}
 		err := t.load(batch, requests)
-		for _, r := range requests {
-			if r.run == nil {
-				r.done <- err
-				continue
-			}
-			// Waiting for a core here keeps witnesses from piling up faster than they are used.
-			t.cores <- struct{}{}
-			r.done <- nil
-		}
+		// The next pass overlaps this one's emulation, and goes no further
+		// ahead, so witnesses cannot pile up faster than they are used.
+		t.handing.Lock()
+		go func() {
+			defer t.handing.Unlock()
+			t.handOut(requests, err)
+		}()
 		from = batch + 1
+	}
+}
+
+// handOut wakes each caller as a core comes free. Those without a run get err.
+func (t *Trace) handOut(requests []*request, err error) {
+	for _, r := range requests {
+		if r.run == nil {
+			r.done <- err
+			continue
+		}
+		t.cores <- struct{}{}
+		r.done <- nil
 	}
 }
 

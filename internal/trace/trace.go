@@ -45,6 +45,8 @@ type Trace struct {
 	roots     *lru.Cache[uint64, []merkle.Hash]
 	rootsOnce singleflight.Group
 
+	handing sync.Mutex // held while a pass's callers wait for cores
+
 	mu       sync.Mutex
 	runs     *runCache
 	waiting  map[uint64][]*request // by batch; bounded by the callers, who block

@@ -3,6 +3,7 @@ package trace
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -190,14 +191,21 @@ func TestAFullCacheCostsOnlyTime(t *testing.T) {
 	require.LessOrEqual(t, trace.runs.bytes, limit)
 }
 
-// BenchmarkDuels is the costliest round for a verifier, from a cold start: 511
-// duels enter different frames of full batches. In each it checks the rival's
+// BenchmarkDuels is the costliest round for a verifier: 511
+// duels enter different frames of full batches, whose frame roots it has. In each it checks the rival's
 // 64 hashes and makes 64 of its own.
 func BenchmarkDuels(b *testing.B) {
 	const duels, batches, frames = 511, 4, 1_200_000 / frame.MaxSignatures
 	r := newRollup(b, 3_000_000, batches, frames, frame.MaxSignatures)
 	for b.Loop() {
+		b.StopTimer()
 		trace := New(r, testChain)
+		for batch := range uint64(batches) {
+			require.NoError(b, trace.Warm(batch+1))
+		}
+		r.passes.Store(0)
+		before := liveHeap()
+		b.StartTimer()
 		var moves errgroup.Group
 		for duel := range uint32(duels) {
 			moves.Go(func() error {
@@ -214,6 +222,18 @@ func BenchmarkDuels(b *testing.B) {
 			})
 		}
 		require.NoError(b, moves.Wait())
-		b.ReportMetric(float64(trace.runs.bytes>>20), "MiB-cached")
+		b.StopTimer()
+		b.ReportMetric(float64(liveHeap()-before)/(1<<20), "MiB-live")
+		b.ReportMetric(float64(trace.runs.bytes)/(1<<20), "MiB-estimated")
+		b.ReportMetric(float64(trace.runs.runs.Len()), "runs-cached")
+		b.ReportMetric(float64(r.passes.Load()), "passes")
+		b.StartTimer()
 	}
+}
+
+func liveHeap() int64 {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }
