@@ -32,12 +32,12 @@ On warm data the heaviest frames take at most 0.34 µs a unit (`-bench HeavyFram
 4 million units a block. That was wrong. An operator can first build a book too large for any cache, and
 `BenchmarkColdBook` does: 200,000 accounts, each with a chain of 16 orders at prices of their own.
 
-| µs a unit, on a busy shared machine, three sessions | cancel and place | place and fill |
+| µs a unit, on a busy shared machine, three runs | cancel and place | place and fill |
 | --- | --- | --- |
 | prefetching the path to a named order | 1.89, 1.62, 1.29 | 1.21, 0.85, 0.65 |
 | and to its replacing leaf, and to far prices | 0.89, 0.72, 0.74 | 1.04, 0.76, 0.66 |
 
-The last session had the state in huge pages. Walking the price trie for every order may have slowed ordinary
+The last run had the state in huge pages. Walking the price trie for every order may have slowed ordinary
 traffic (806 to 964 ns against 611 to 1,045, inside the noise), so only prices far from the best are walked.
 
 A fill's maker is not known until the order runs, so its misses still wait for one another. At 0.75 µs a unit, a
