@@ -38,14 +38,14 @@ type event struct {
 	tx int // its transaction's place in the page
 }
 
-func (p *page) next() uint64 { return p.first + uint64(len(p.txs)) }
-
 func (p *page) number(v *event) uint64 { return p.first + uint64(v.tx) }
 
 func (p *page) eventsOf(tx *entry) []event { return p.events[tx.firstEvent:tx.endEvent] }
 
 // signed reports whether the entry has a body that someone signed, and so an id.
-func (e *entry) signed() bool { return e.kind != frame.Deposit && e.effect != api.Effect_EFFECT_SKIPPED }
+func (e *entry) signed() bool {
+	return e.kind != frame.Deposit && e.effect != api.Effect_EFFECT_SKIPPED
+}
 
 func (e *entry) id(chain frame.ChainID) merkle.Hash {
 	if !e.signed() {

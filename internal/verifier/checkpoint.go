@@ -52,7 +52,7 @@ func (n *node) writeCheckpoint(c *checkpoint) error {
 // writeFirstCheckpoint saves a final state, such as the opening one, before its engine is made.
 func (n *node) writeFirstCheckpoint(at replay.Checkpoint) error {
 	// History without a state is left from an earlier life, and may not lead up to this one.
-	if err := os.RemoveAll(filepath.Join(n.data, "history")); err != nil {
+	if err := os.RemoveAll(n.historyDir()); err != nil {
 		return err
 	}
 	empty, err := chronicle.New(at.Batch).Marshal()

@@ -2,7 +2,6 @@ package verifier
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/tidewell/quayside/api"
@@ -89,13 +88,10 @@ func (n *node) followBlocks(ctx context.Context, ledger *chain.State, c *challen
 	return n.up.Follow(ctx, ledger.Height()+1, func(signed uplink.Block) error {
 		n.pause("follow", signed.Height)
 		received := time.Now()
-		if ledger.Hash() != signed.PriorState {
-			return fmt.Errorf("%w, after block %d", uplink.ErrStateMismatch, ledger.Height())
-		}
 		before := ledger.Posted()
-		effects, err := ledger.Apply(signed.Txs)
+		effects, err := signed.Apply(ledger)
 		if err != nil {
-			return fmt.Errorf("block %d: %w", signed.Height, err)
+			return err
 		}
 		view := &ledgerView{facts: factsOf(ledger), vouchers: n.ledger.get().vouchers}
 		if c != nil {

@@ -60,7 +60,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
-	gauge("ready", "1 if the node is current and answers reads.", flag(g.ready() == nil))
+	gauge("ready", "1 if the node is current and answers reads.", oneIf(g.ready() == nil))
 	if g.head.get() == nil {
 		return
 	}
@@ -91,11 +91,11 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	raised := g.alerts(a)
 	desc := prometheus.NewDesc(metricPrefix+"alert", "1 while the named alert is raised.", []string{"name"}, nil)
 	for _, name := range alertNames {
-		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, flag(slices.ContainsFunc(raised, func(a alert) bool { return a.name == name })), name)
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, oneIf(slices.ContainsFunc(raised, func(a alert) bool { return a.name == name })), name)
 	}
 }
 
-func flag(set bool) float64 {
+func oneIf(set bool) float64 {
 	if set {
 		return 1
 	}

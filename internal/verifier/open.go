@@ -25,6 +25,8 @@ func (n *node) engineConfig() replay.Config {
 	return replay.Config{Dir: filepath.Join(n.data, "replay"), Chain: n.id}
 }
 
+func (n *node) historyDir() string { return filepath.Join(n.data, "history") }
+
 // open brings the node to its last checkpoint, making a first one if the disk
 // is empty, and publishes that. It returns the ledger's state there.
 func (n *node) open(ctx context.Context) (*chain.State, error) {
@@ -47,7 +49,7 @@ func (n *node) open(ctx context.Context) (*chain.State, error) {
 		return nil, err
 	}
 	at := history.Position{Height: ledger.Height(), Transactions: ledger.Posted()}
-	dir := filepath.Join(n.data, "history")
+	dir := n.historyDir()
 	if n.history, err = history.Open(dir, n.id, n.cfg.historyBytes(), at); err != nil {
 		return nil, err
 	}

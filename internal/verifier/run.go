@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -166,6 +167,8 @@ func (n *node) advise(err error) error {
 	switch {
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		return fmt.Errorf("the disk is full: %w; free some space or lower history_mib, and start again; nothing is lost", err)
+	case errors.Is(err, durable.ErrDamaged) && strings.Contains(err.Error(), n.historyDir()):
+		return fmt.Errorf("%w; delete %s and start again: only the history until now is lost", err, n.historyDir())
 	case errors.Is(err, durable.ErrDamaged), errors.Is(err, replay.ErrWrongRoot), errors.Is(err, uplink.ErrStateMismatch):
 		return fmt.Errorf("%w; delete %s and start again, since a verifier can rebuild all of it", err, n.data)
 	case errors.Is(err, uplink.ErrPruned):

@@ -151,11 +151,8 @@ func (n *node) checkSnapshot(ctx context.Context, at replay.Checkpoint, vouchers
 	if err != nil {
 		return err
 	}
-	next, err := n.up.Block(ctx, at.Height+1)
-	if err != nil {
-		return err
-	} else if ledger.Hash() != next.PriorState {
-		return fmt.Errorf("%w: its ledger state is not the one after block %d", errNotFinal, at.Height)
+	if ledger.Height() != at.Height {
+		return fmt.Errorf("%w: its ledger state is of block %d, and the batch was sealed in block %d", errNotFinal, ledger.Height(), at.Height)
 	}
-	return nil
+	return n.up.CheckState(ctx, ledger)
 }

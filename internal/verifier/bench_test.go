@@ -1,0 +1,179 @@
+package verifier
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/ledger/ledgertest"
+	"github.com/tidewell/quayside/internal/parallel"
+	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+var (
+	benchAccounts = flag.Int("accounts", 3_000_000, "accounts in BenchmarkServing")
+	benchRate     = flag.Int("rate", 40_000, "transactions posted a second")
+	benchReads    = flag.Int("reads", 20_000, "account reads a second")
+	benchFeeds    = flag.Int("feeds", 100, "open feeds")
+	benchBlocks   = flag.Int("blocks", 20, "blocks of 2 s to post")
+)
+
+// samples collects waits from many goroutines.
+type samples struct {
+	mu    sync.Mutex
+	waits []time.Duration
+}
+
+func (s *samples) add(wait time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waits = append(s.waits, wait)
+}
+
+func (s *samples) ms(quantile float64) float64 {
+	if slices.Sort(s.waits); len(s.waits) == 0 {
+		return 0
+	}
+	return s.waits[int(quantile*float64(len(s.waits)-1))].Seconds() * 1000
+}
+
+// BenchmarkServing reads from one verifier while it replays real 2 s blocks.
+// Run it with -benchtime 1x. A read's wait runs from when it was due, and a
+// feed's from when its block was committed. The ledger and the readers share
+// the verifier's process, and so its garbage collector.
+func BenchmarkServing(b *testing.B) {
+	w := newWorld(b, setup{accounts: *benchAccounts, genesis: func(g *genesis.Genesis) { g.BlockMillis = 2000 }})
+	blocks := w.signBlocks(*benchBlocks, 2**benchRate)
+	p := w.challenger().start()
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+
+	var reads, feeds samples
+	var committed sync.Map // height to time
+	var readers, followers sync.WaitGroup
+	total := uint64(*benchBlocks * 2 * *benchRate)
+	for i := range *benchFeeds {
+		followers.Go(func() {
+			last := uint64(0)
+			err := benchFeed(ctx, p.config.Listen, i, func(next, height uint64) bool {
+				if at, ok := committed.Load(height); ok && height > last {
+					feeds.add(time.Since(at.(time.Time)))
+				}
+				last = height
+				return next < total
+			})
+			if err != nil {
+				b.Errorf("feed %d: %v", i, err)
+			}
+		})
+	}
+	const connections = 16
+	for range connections * min(*benchReads, 1) {
+		readers.Go(func() { benchRead(ctx, b, p.config.Listen, time.Second*connections/time.Duration(*benchReads), &reads) })
+	}
+	began, height := time.Now(), w.tip()
+	for _, chunks := range blocks {
+		check(b, w.up.Submit(ctx, chunks...))
+		height++
+		must(w.up.Block(ctx, height))
+		committed.Store(height, time.Now())
+	}
+	followers.Wait()
+	elapsed := time.Since(began).Seconds()
+	cancel()
+	readers.Wait()
+
+	b.ReportMetric(float64(total)/elapsed, "tx/s")
+	b.ReportMetric(float64(len(reads.waits))/elapsed, "reads/s")
+	b.ReportMetric(reads.ms(0.5), "read-p50-ms")
+	b.ReportMetric(reads.ms(0.99), "read-p99-ms")
+	b.ReportMetric(reads.ms(0.999), "read-p99.9-ms")
+	b.ReportMetric(feeds.ms(0.5), "feed-p50-ms")
+	b.ReportMetric(feeds.ms(1), "feed-max-ms")
+}
+
+// signBlocks returns the chunks of that many blocks.
+func (w *world) signBlocks(count, txs int) [][][]byte {
+	const shards, perFrame, perChunk = 8, 100, 64
+	var frames [shards][][]byte
+	parallel.For(shards, func(shard int) {
+		traffic := must(w.people.NewGenerator(workload.Config{Chain: w.g.ID(), Mix: workload.Exchange, Shard: shard, Shards: shards}))
+		for range count * txs / shards / perFrame {
+			frames[shard] = append(frames[shard], traffic.Frame(perFrame))
+		}
+	})
+	var all [][]byte
+	for i := range frames[0] {
+		for shard := range shards {
+			all = append(all, frames[shard][i])
+		}
+	}
+	var blocks [][][]byte
+	for block := range slices.Chunk(all, txs/perFrame) {
+		var chunks [][]byte
+		for run := range slices.Chunk(block, perChunk) {
+			chunk := &chain.Chunk{Number: w.chunks + 1, Prev: w.lastChunk, Frames: run}
+			w.chunks, w.lastChunk = chunk.Number, chunk.Hash()
+			chunks = append(chunks, chain.Sign(ledgertest.Key("operator"), w.g.ID(), chunk))
+		}
+		blocks = append(blocks, chunks)
+	}
+	return blocks
+}
+
+func benchRead(ctx context.Context, b *testing.B, address string, interval time.Duration, waits *samples) {
+	client := apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(address))
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for due := time.Now(); ctx.Err() == nil; due = due.Add(interval) {
+		time.Sleep(time.Until(due))
+		calls.Go(func() {
+			account := rand.Uint64N(uint64(*benchAccounts))
+			if got, err := client.GetAccount(ctx, &api.GetAccountRequest{Account: account}); err == nil && got.Keys[0].Account == account {
+				waits.add(time.Since(due))
+			} else if ctx.Err() == nil {
+				b.Errorf("account %d: %v, %v", account, got, err)
+			}
+		})
+	}
+}
+
+// benchFeed follows the i'th of a mix of feeds: of each hundred, 40 books, 30
+// markets' trades, 24 accounts, 5 of all outcomes, and 1 of all transactions in full.
+func benchFeed(ctx context.Context, address string, i int, more func(next, height uint64) bool) error {
+	client := apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(address))
+	from, market := new(uint64(0)), uint32(i%len(workload.Markets()))
+	switch i %= 100; {
+	case i < 5:
+		return drain(must(client.WatchOutcomes(ctx, &api.WatchOutcomesRequest{From: from, Ids: true})), more)
+	case i < 6:
+		return drain(must(client.WatchTransactions(ctx, &api.WatchTransactionsRequest{From: from})), more)
+	case i < 30:
+		return drain(must(client.WatchTransactions(ctx, &api.WatchTransactionsRequest{From: from, Account: new(uint64(i - 6))})), more)
+	case i < 60:
+		return drain(must(client.WatchTrades(ctx, &api.WatchTradesRequest{From: from, Market: &market})), more)
+	}
+	return drain(must(client.WatchBook(ctx, &api.WatchBookRequest{From: from, Market: market})), more)
+}
+
+func drain[T any, M interface {
+	*T
+	GetNext() uint64
+	GetHeight() uint64
+}](stream *connect.ServerStreamForClient[T], more func(next, height uint64) bool) error {
+	for stream.Receive() && more(M(stream.Msg()).GetNext(), M(stream.Msg()).GetHeight()) {
+		continue
+	}
+	return stream.Err()
+}
