@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	entryName = "main.entry.abi0"
+	entryName  = "main.entry.abi0"
+	memPackage = "github.com/tidewell/quayside/internal/machine/guest/mem"
 	// stackReserve covers what lies above the entry's callee: the fake
 	// goroutine and the space for its arguments.
 	stackReserve = 256
@@ -21,10 +22,10 @@ const (
 // replaced names the program's own versions of the runtime's memory
 // primitives. The runtime's ask the processor whether it has vectors.
 var replaced = map[string]string{
-	"runtime.memmove":              "main.memmove",
-	"runtime.memequal":             "main.memequal",
-	"runtime.memclrNoHeapPointers": "main.memclr",
-	"runtime.memclrHasPointers":    "main.memclr",
+	"runtime.memmove":              memPackage + ".Move",
+	"runtime.memequal":             memPackage + ".Equal",
+	"runtime.memclrNoHeapPointers": memPackage + ".Clear",
+	"runtime.memclrHasPointers":    memPackage + ".Clear",
 }
 
 // trapped lists the prefixes of runtime functions whose calls become traps.

@@ -1,38 +1,17 @@
-//go:build guest
+// Package mem is what the image builder puts in place of the runtime's memory
+// primitives. The machine reads and writes words at any alignment, which keeps them short.
+package mem
 
-package main
-
-import (
-	"unsafe"
-
-	"github.com/tidewell/quayside/internal/machine/abi"
-)
-
-// The assembly reads these through go_asm.h.
-const (
-	stackTop = abi.StackTop
-	callHalt = abi.Halt
-)
-
-func entry()
-
-// main never runs. It only keeps the linker from dropping what the image builder looks for.
-func main() {
-	entry()
-	memmove(nil, nil, 0)
-	memclr(nil, 0)
-	memequal(nil, nil, 0)
-}
-
-// The image builder puts the functions below in place of the runtime's. The
-// machine reads and writes words at any alignment, which keeps them short.
+import "unsafe"
 
 const wordSize = 8
 
 func at[T any](base unsafe.Pointer, offset uintptr) *T { return (*T)(unsafe.Add(base, offset)) }
 
+// Move copies n bytes, which may overlap.
+//
 //go:noinline
-func memmove(to, from unsafe.Pointer, n uintptr) {
+func Move(to, from unsafe.Pointer, n uintptr) {
 	if uintptr(to)-uintptr(from) < n { // copying forwards would overwrite the source
 		for ; n >= wordSize; n -= wordSize {
 			*at[uint64](to, n-wordSize) = *at[uint64](from, n-wordSize)
@@ -51,8 +30,10 @@ func memmove(to, from unsafe.Pointer, n uintptr) {
 	}
 }
 
+// Clear zeroes n bytes.
+//
 //go:noinline
-func memclr(to unsafe.Pointer, n uintptr) {
+func Clear(to unsafe.Pointer, n uintptr) {
 	for ; n >= wordSize; n -= wordSize {
 		*at[uint64](to, n-wordSize) = 0
 	}
@@ -61,8 +42,10 @@ func memclr(to unsafe.Pointer, n uintptr) {
 	}
 }
 
+// Equal compares n bytes.
+//
 //go:noinline
-func memequal(a, b unsafe.Pointer, n uintptr) bool {
+func Equal(a, b unsafe.Pointer, n uintptr) bool {
 	for ; n >= wordSize; n -= wordSize {
 		if *at[uint64](a, n-wordSize) != *at[uint64](b, n-wordSize) {
 			return false
