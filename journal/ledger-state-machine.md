@@ -36,7 +36,7 @@ no income: money received in a block is spendable from the next.
 ## The inbox's deadline
 
 "Placed within 30 blocks" and "a block's caps include the inbox" conflict unless intake is bounded. A count of items is
-not enough: a forced transaction is charged 4,096 units of work, so 1,024 of them are a whole block. Intake is bounded
+not enough: a forced transaction is charged 4,096 units of work, so 512 of them are a whole block. Intake is bounded
 in items, work and bytes.
 
 The marker was the harder part. If a marker must place all that it names, then after an outage it names 30 blocks'
@@ -47,6 +47,14 @@ remembers. With a share of one intake, a backlog would never shrink under a sust
 
 Still open: fees are flat, so a flood of paying transactions delays entry to the inbox. A fee that senders can raise
 would cure that.
+
+## The cap on work
+
+The first cap was 2^22 units a block, from the cost of ordinary traffic. `BenchmarkColdBook` in `internal/rules`, the
+slowest sustained work found (3.2 million cold orders), then ran at 0.65 to 0.75 µs a unit on a busy machine. That is
+3 s of execution for each 2 s block, so a hostile operator could have outrun its watchers. The cap is now 2^21, about
+1.5 s. The cost: the exchange mix uses about 4.9 units an operation, so with the sequencer's margin the ledger takes at
+most about 195,000 of those a second. Raise it only with a faster worst case.
 
 ## Chunks and payouts are free
 

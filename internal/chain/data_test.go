@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/game"
+	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/merkle"
 )
 
@@ -72,7 +73,7 @@ func TestHeavyChunksAreSpreadOverBlocks(t *testing.T) {
 	for name, frames := range map[string][][]byte{
 		"frames":     slices.Repeat([][]byte{testFrame(8, 0, 0)}, 9000),
 		"signatures": slices.Repeat([][]byte{testFrame(8, frame.MaxSignatures, 0)}, 1100),
-		"work":       slices.Repeat([][]byte{testFrame(8, 0, frame.MaxFrameWork)}, 2_457_600/frame.MaxFrameWork),
+		"work":       slices.Repeat([][]byte{testFrame(8, 0, frame.MaxFrameWork)}, int(genesis.DefaultLimits().BlockWork/2/frame.MaxFrameWork)+1),
 	} {
 		w := newWorld(t)
 		one, two := w.chunk(0, frames...), w.chunk(0, frames...)
@@ -118,9 +119,9 @@ func TestAFullInboxIsOnTimeInFullBlocks(t *testing.T) {
 		if n == 40 {
 			marker = w.InboxAdded() // thirty blocks' worth at once
 		}
-		full := []*Inbox{deposits(n, 1024), w.forced(n, 128)}[n%3%2]
+		full := []*Inbox{deposits(n, 1024), w.forced(n, 64)}[n%3%2]
 		w.rejects(ErrBlockFull, w.sign(alice, full), w.sign(bob, deposits(0, 1)))
-		e := w.block(w.sign(alice, full), w.chunk(marker, heaviest...), w.chunk(0, heaviest[:85]...))
+		e := w.block(w.sign(alice, full), w.chunk(marker, heaviest...), w.chunk(0, heaviest[:42]...))
 		if len(e.Chunks) == 0 || len(e.Inbox) == 0 {
 			t.Fatalf("block %d took %d chunks and %d items", e.Height, len(e.Chunks), len(e.Inbox))
 		}
@@ -136,6 +137,6 @@ func TestBadInboxTransactionsAreRefusedByName(t *testing.T) {
 	w.refuses(ErrMalformed, w.sign(alice, &Inbox{Deposits: []Deposit{{}}}))
 	w.refuses(ErrMalformed, w.sign(alice, &Inbox{Forced: [][]byte{make([]byte, 100)}}))
 	w.refuses(ErrTooLarge, w.sign(alice, deposits(0, 1025)))
-	w.refuses(ErrTooLarge, w.sign(alice, w.forced(0, 129)))
+	w.refuses(ErrTooLarge, w.sign(alice, w.forced(0, 65)))
 	w.refuses(ErrFunds, w.sign(pauper, w.forced(0, 1)))
 }

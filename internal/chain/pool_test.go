@@ -125,7 +125,7 @@ func BenchmarkFullBlock(b *testing.B) {
 				b.StopTimer()
 				var raws [][]byte
 				for range 56 {
-					raws = append(raws, w.chunk(0, slices.Repeat([][]byte{testFrame(3200, 57, 400)}, 160)...))
+					raws = append(raws, w.chunk(0, slices.Repeat([][]byte{testFrame(3200, 57, 200)}, 160)...))
 					if pooled {
 						w.submit(slices.Clone(raws[len(raws)-1]))
 					}

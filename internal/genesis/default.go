@@ -36,12 +36,12 @@ func DefaultLimits() Limits {
 
 		BlockFrames:     1 << 14,
 		BlockSignatures: 1 << 19,
-		BlockWork:       1 << 22,
+		BlockWork:       1 << 21,
 
 		BatchBlocks: 15,
 		InboxBlocks: 30,
 		InboxItems:  1024,
-		InboxWork:   128 * frame.TxWork,
+		InboxWork:   64 * frame.TxWork,
 		InboxBytes:  256 << 10,
 	}
 }
