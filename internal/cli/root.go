@@ -19,11 +19,13 @@ type root struct {
 	Sequencer sequencerCmd `cmd:"" group:"Run" help:"Run a sequencer."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
 
+	Liar  liarCmd  `cmd:"" group:"Measure" help:"Back false roots on a devnet, and defend them."`
 	Load  loadCmd  `cmd:"" group:"Measure" help:"Load a running cluster on a fixed schedule, and check every answer."`
 	Bench benchCmd `cmd:"" group:"Measure" help:"Measure a cluster, a verifier's replay or a dispute."`
 }
 
 type benchCmd struct {
 	Cluster benchClusterCmd `cmd:"" help:"Start a cluster, load it on a fixed schedule, and check every answer."`
+	Dispute benchDisputeCmd `cmd:"" help:"Attack one honest verifier with false roots, on a real cluster."`
 	Replay  benchReplayCmd  `cmd:"" help:"Time one verifier, from posted bytes to the root."`
 }

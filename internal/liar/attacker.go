@@ -25,8 +25,9 @@ type attacker struct {
 	*world
 	up        *uplink.Client
 	key       game.Key
+	thief     thief
 	truth     cast.Story
-	startedAt uint64 // the ledger's height
+	startedAt uint64 // the first block after the attack began
 
 	gang    *cast.Gang // once a batch has been chosen
 	parts   []*part    // by liar
@@ -49,10 +50,10 @@ func (p *part) Claim(batch uint64) (game.Entry, bool) {
 	return p.Story.Claim(batch)
 }
 
-func newAttacker(cfg Config, up *uplink.Client, w *world) *attacker {
+func newAttacker(cfg Config, up *uplink.Client, w *world, money func(uint8, uint64) string) *attacker {
 	public, _ := cfg.Key.Public().(ed25519.PublicKey)
 	return &attacker{
-		Config: cfg, world: w, up: up, key: game.Key(public),
+		Config: cfg, world: w, up: up, key: game.Key(public), thief: thief{[32]byte(public), money},
 		truth:  cast.Truth{Trace: w.trace, Roots: w.engine.Root},
 		outbox: newOutbox(), report: Report{Refusals: map[string]int{}},
 	}
@@ -68,6 +69,12 @@ func (a *attacker) block(ctx context.Context, effects *chain.Effects) error {
 		if err := a.makeUp(sealed); err != nil {
 			return fmt.Errorf("making up a lie about batch %d: %w", sealed.number, err)
 		}
+	}
+	if effects.Height < a.startedAt {
+		return nil // catching up: the key may not even have its funds yet
+	}
+	if has, needs := a.ledger.Balance(chain.Address(a.key), 0), a.Funds(); effects.Height == a.startedAt && has < needs {
+		return fmt.Errorf("key %s has %s on the ledger, and its stakes need %s", a.key, a.thief.money(0, has), a.thief.money(0, needs))
 	}
 	s := a.ledger.Game()
 	if a.gang != nil && s.Final().Batch >= a.gang.LastBatch() && len(player.Retire(s, a.key)) == 0 {
@@ -107,7 +114,7 @@ func (a *attacker) makeUp(b *batch) error {
 
 func (a *attacker) begin(b *batch) (err error) {
 	if forge := forgers[a.Lie]; forge != nil {
-		if p := forge(b, a.key); p != nil {
+		if p := forge(b, a.thief); p != nil {
 			a.forgery, err = a.forge(b, p, a.truth)
 		}
 		if err == nil && a.forgery == nil && a.Batch != 0 {
@@ -119,9 +126,6 @@ func (a *attacker) begin(b *batch) (err error) {
 		a.keepsState = false
 		a.announce(a.forgery.claim)
 		a.planTheft()
-	}
-	if has, needs := a.ledger.Balance(chain.Address(a.key), 0), a.Funds(); has < needs {
-		return fmt.Errorf("key %s has %d on the ledger, and its stakes need %d", a.key, has, needs)
 	}
 	a.Batch, a.parts = b.number, make([]*part, a.Count)
 	for i := range a.parts {
@@ -185,7 +189,13 @@ func (a *attacker) observe(effects *chain.Effects) {
 			r.Removed += count(e.Owner == a.key)
 		case game.Finalized:
 			r.Final += count(!isTrue(e.Batch, e.Root))
-			a.Log.Debug("a batch is final", "batch", e.Batch, "true", isTrue(e.Batch, e.Root))
+			if a.gang != nil && e.Batch >= a.Batch {
+				a.Log.Info("a batch is final", "batch", e.Batch, "root", e.Root.Short(), "true", isTrue(e.Batch, e.Root))
+			}
+		case game.Out:
+			if e.Stake.Owner == a.key && a.Count <= reportedClaims {
+				a.Log.Info("a liar is out", "stake", e.Stake.ID, "by", e.Stake.Out.String(), "block", effects.Height)
+			}
 		case game.Split:
 			r.Moves += count(e.Duel.Splitter().Owner == a.key)
 		case game.Stepped:

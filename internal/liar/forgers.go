@@ -27,7 +27,12 @@ type plot struct {
 }
 
 // A forger finds a plot in a batch, or returns nil if the batch gives it no chance.
-type forger func(b *batch, thief [32]byte) *plot
+type forger func(*batch, thief) *plot
+
+type thief struct {
+	address [32]byte
+	money   func(asset uint8, units uint64) string // as people write it
+}
 
 var forgers = map[Lie]forger{
 	InventedWithdrawal: inventWithdrawal,
@@ -43,13 +48,13 @@ func (b *batch) stateBefore(index int) *state.Store {
 	return host.State
 }
 
-func inventWithdrawal(b *batch, thief [32]byte) *plot {
+func inventWithdrawal(b *batch, t thief) *plot {
 	p := &plot{frame: len(b.frames) - 1}
 	p.state = b.stateBefore(p.frame)
 	// The rules refund a deposit to an account that does not exist, so one that
 	// was never made becomes a withdrawal that nobody paid for.
-	item := frame.DepositItem{Account: frame.NewAccount - 1, Refund: thief, Amount: max(rules.NewView(p.state).Totals()[0]/2, 1)}
-	p.story = fmt.Sprintf("a withdrawal of %d units, half of all the exchange's first asset, appears in the liar's name", item.Amount)
+	item := frame.DepositItem{Account: frame.NewAccount - 1, Refund: t.address, Amount: max(rules.NewView(p.state).Totals()[0]/2, 1)}
+	p.story = fmt.Sprintf("a withdrawal of %s, half of what the exchange holds, appears in the liar's name", t.money(0, item.Amount))
 	p.after = func(h *rules.Host) { h.Apply(frame.Placed{Kind: frame.Deposit, Bytes: item.Append(nil)}, true) }
 	return p
 }
@@ -83,7 +88,7 @@ func impersonate(h *rules.Host, index uint64, op frame.Op) {
 	h.State.Set(at, &cell)
 }
 
-func moveCent(b *batch, _ [32]byte) *plot {
+func moveCent(b *batch, t thief) *plot {
 	p := &plot{frame: len(b.frames) - 1}
 	p.state = b.stateBefore(p.frame)
 	end := rules.NewHost(p.state.Clone())
@@ -92,12 +97,12 @@ func moveCent(b *batch, _ [32]byte) *plot {
 	if !ok {
 		return nil
 	}
-	p.story = fmt.Sprintf("one cent moves from account %d to the operator's, with no transaction", key.Account)
+	p.story = fmt.Sprintf("%s moves from account %d to the operator's, with no transaction", t.money(0, 1), key.Account)
 	p.after = func(h *rules.Host) { impersonate(h, key.Index, stolenCent) }
 	return p
 }
 
-func misplaceFill(b *batch, _ [32]byte) *plot {
+func misplaceFill(b *batch, _ thief) *plot {
 	first := max(len(b.frames)-searched, 0)
 	host := rules.NewHost(b.stateBefore(first))
 	for i := first; i < len(b.frames); i++ {
@@ -134,7 +139,7 @@ func (b *batch) fills(host *rules.Host, index int) []rules.Event {
 	return slices.CompactFunc(fills, func(a, b rules.Event) bool { return a.Other == b.Other && a.OtherOrderID == b.OtherOrderID })
 }
 
-func passForgery(b *batch, _ [32]byte) *plot {
+func passForgery(b *batch, _ thief) *plot {
 	for i, verdict := range slices.Backward(b.verdicts) {
 		if verdict != rules.NotAuthentic {
 			continue

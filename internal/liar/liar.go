@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/liar/cast"
@@ -94,6 +95,11 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 		return Report{}, err
 	}
 	defer up.Close()
+	people, err := client.New(&client.Network{Genesis: cfg.Genesis, Ledger: cfg.Ledgers}) // only to write amounts
+	if err != nil {
+		return Report{}, err
+	}
+	defer people.Close()
 	w, err := openWorld(ctx, cfg, up)
 	if err != nil {
 		return Report{}, err
@@ -101,9 +107,9 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 	defer w.close()
 
 	ctx, cancel := context.WithCancel(ctx)
-	a := newAttacker(cfg, up, w)
+	a := newAttacker(cfg, up, w, people.FormatAmount)
 	up.Statuses(ctx)
-	a.startedAt = up.Tip().Height
+	a.startedAt = up.Tip().Height + 1
 	err = up.FollowState(ctx, w.ledger, func(_ uplink.Block, effects *chain.Effects) error { return a.block(ctx, effects) })
 	cancel()
 	a.running.Wait()
@@ -112,6 +118,9 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 	}
 	return a.report, err
 }
+
+// Check says why Run would refuse the attack, if it would.
+func (c Config) Check() error { return c.complete() }
 
 // complete fills in the defaults, and refuses an attack that cannot be made.
 func (c *Config) complete() error {

@@ -1,0 +1,210 @@
+package bench
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/game"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/player"
+	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/uplink"
+)
+
+const (
+	// Each of these keys keeps fillAhead payments waiting: three blocks' worth in all.
+	fillers   = 60
+	fillAhead = 15
+	// fillDataSlots is what --full-blocks leaves to the data lane. The game takes
+	// any slot that a lane does not use, and only the operator can use that one's,
+	// so the rest go to the ordinary lane, which anyone can fill.
+	fillDataSlots = 16
+
+	// afterBlocks is how long the ledger's memory is watched once the attack is decided.
+	afterBlocks = 45
+	// downBlocks is how long a killed verifier stays down before it is started again.
+	downBlocks = 3
+)
+
+func fundFillers(g *genesis.Genesis, seed uint64) {
+	l := &g.Limits
+	l.OrdinaryLane.Slots += l.DataLane.Slots - fillDataSlots
+	l.DataLane.Slots = fillDataSlots
+	for i := range fillers {
+		g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(benchKey(seed, 1+i)), Amount: 1_000_000 * (g.Fees.Ledger + 1)})
+	}
+}
+
+// The stagehand does all that a run of [Dispute] adds to a plain attack. It acts
+// after each block that the referee has seen, and leaves all waiting to tasks.
+type stagehand struct {
+	*DisputeConfig
+	ctx     context.Context
+	tasks   *errgroup.Group
+	cluster *devnet.Cluster
+	up      *uplink.Client
+	result  *DisputeResult
+	honest  ed25519.PrivateKey
+
+	trafficDone chan struct{}
+	done        chan struct{}
+	filled      [fillers]uint64 // the sequence number up to which each has sent
+	restarted   bool
+	decidedAt   uint64
+	killedAt    uint64 // the sequencers
+	paidAt      uint64 // the last block that sealed a batch, decided one or paid a withdrawal
+
+	mu sync.Mutex // guards result.LedgerHeapMB
+}
+
+func newStagehand(ctx context.Context, tasks *errgroup.Group, c *DisputeConfig, cluster *devnet.Cluster, result *DisputeResult) (s *stagehand, err error) {
+	s = &stagehand{
+		DisputeConfig: c, ctx: ctx, tasks: tasks, cluster: cluster, result: result,
+		trafficDone: make(chan struct{}), done: make(chan struct{}),
+	}
+	if s.honest, err = keyfile.Read(filepath.Join(cluster.Of(deploy.Verifier)[0].Home, deploy.KeyFile)); err != nil {
+		return nil, err
+	}
+	s.up, err = uplink.New(cluster.Genesis, cluster.Ledger)
+	return s, err
+}
+
+func (s *stagehand) block(r *referee, v *ledgerView) {
+	now := v.effects.Height
+	if s.decidedAt == 0 && r.decided(v.Game()) {
+		s.decidedAt = now
+		s.Progress("Block %d: the attack is decided.", now)
+	}
+	if s.FullBlocks && s.decidedAt == 0 {
+		s.fill(v)
+	}
+	// The second of an honest side's moves is the first inside a frame.
+	if s.Restart && !s.restarted && r.HonestMoves > r.HonestDuelsMax {
+		s.restarted = true
+		s.Progress("Block %d: killing the verifier, %d moves into %d duels.", now, r.HonestMoves, r.HonestDuelsMax)
+		s.tasks.Go(func() error {
+			down := downBlocks * s.BlockTime
+			rejoin, err := killAndRestart(s.ctx, s.cluster.Of(deploy.Verifier)[0], down)
+			s.result.VerifierRestartS = (down + rejoin).Seconds()
+			return err
+		})
+	}
+	s.sampleHeap(r.FalseRootsAdmitted == 0, s.decidedAt != 0)
+	if s.decidedAt != 0 && !closed(s.done) && (!s.Settle || s.settled(r, v)) && now >= s.decidedAt+afterBlocks {
+		close(s.done)
+	}
+}
+
+func (s *stagehand) submit(txs [][]byte) {
+	s.tasks.Go(func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second+s.BlockTime)
+		defer cancel()
+		s.up.SubmitEach(ctx, txs...) // the blocks show what came of it
+		return nil
+	})
+}
+
+// fill keeps more payments waiting than a block can take.
+func (s *stagehand) fill(v *ledgerView) {
+	const resendBlocks = 20
+	var txs [][]byte
+	for i := range s.filled {
+		key := benchKey(s.Seed, 1+i)
+		next := v.Sequence(keyfile.Public(key))
+		if s.filled[i] < next || (v.effects.Height+uint64(i))%resendBlocks == 0 {
+			s.filled[i] = next
+		}
+		for ; s.filled[i] < next+fillAhead; s.filled[i]++ {
+			txs = append(txs, chain.Sign(key, v.ID(), &chain.Send{Sequence: s.filled[i], To: keyfile.Public(s.cluster.Faucet), Amount: 1}))
+		}
+	}
+	s.submit(txs)
+}
+
+// settled takes the operator away once the traffic has ended, and reports when
+// every batch is final, payouts have ceased and the honest stake is back.
+func (s *stagehand) settled(r *referee, v *ledgerView) bool {
+	now, g := v.effects.Height, v.Game()
+	if s.killedAt == 0 && closed(s.trafficDone) {
+		s.killedAt, s.paidAt = now, now
+		s.Progress("Block %d: killing the sequencers for good, with %d batches undecided and %d withdrawals paid.", now, g.Sealed()-g.Final().Batch, r.WithdrawalsPaid)
+		for _, node := range s.cluster.Of(deploy.Sequencer) {
+			node.Kill()
+		}
+	}
+	if g.Final().Batch < g.Sealed() || len(v.effects.Payments) > 0 || v.OpenFrames()+len(v.InboxWaiting()) > 0 {
+		s.paidAt = now
+	}
+	if s.killedAt == 0 || now < s.paidAt+afterBlocks {
+		return false
+	}
+	var txs [][]byte
+	for _, release := range player.Retire(g, game.Key(keyfile.Public(s.honest))) {
+		stake, _ := g.Stake(release.Stake)
+		s.result.HonestReturned = stake.Amount // the referee sees that it reaches the balance
+		txs = append(txs, chain.Sign(s.honest, v.ID(), &chain.Play{Tx: release}))
+	}
+	if s.submit(txs); g.Counts().Stakes > 0 {
+		return false
+	}
+	if r.WithdrawalsPaid == 0 {
+		r.broke("no withdrawal was paid")
+	}
+	return true
+}
+
+var heapMetric = regexp.MustCompile(`(?m)^go_memstats_heap_alloc_bytes (\S+)$`)
+
+// sampleHeap reads the last ledger node's heap. The least of many samples is close to what is live.
+func (s *stagehand) sampleHeap(before, after bool) {
+	s.tasks.Go(func() error {
+		mb, err := heapMB(s.ctx, s.cluster.Ledger[len(s.cluster.Ledger)-1])
+		if err != nil {
+			return fmt.Errorf("reading a ledger node's metrics: %w", err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		heap := &s.result.LedgerHeapMB
+		if heap[1] = max(heap[1], mb); before && (heap[0] == 0 || mb < heap[0]) {
+			heap[0] = mb
+		}
+		if after && (heap[2] == 0 || mb < heap[2]) {
+			heap[2] = mb
+		}
+		return nil
+	})
+}
+
+func heapMB(ctx context.Context, address string) (float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, serve.URL(address)+"/metrics", nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	found := heapMetric.FindSubmatch(text)
+	if found == nil {
+		return 0, fmt.Errorf("no heap size in %d bytes: %w", len(text), err)
+	}
+	size, err := strconv.ParseFloat(string(found[1]), 64)
+	return math.Round(size / (1 << 20)), err
+}

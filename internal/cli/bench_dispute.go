@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewell/quayside/internal/bench"
+	"github.com/tidewell/quayside/internal/liar"
+	"github.com/tidewell/quayside/internal/liar/cast"
+)
+
+type benchDisputeCmd struct {
+	FalseRoots int           `default:"200" help:"Liars, each with a stake and a root of its own."`
+	FullBlocks bool          `help:"Keep the ledger's other lanes full."`
+	BlockTime  time.Duration `default:"2s" help:"Time between ledger blocks. A run takes 400 to 700 blocks."`
+	Seed       *uint64       `help:"Seed of the keys, traffic and lies. Without it, one is drawn."`
+
+	Richer  *int         `group:"The attack" help:"Liars who stake more than the verifier. By default a quarter, up to 63."`
+	Lie     liar.Lie     `group:"The attack" default:"mixed" help:"What they get wrong; see 'quayside liar --help'."`
+	Style   []cast.Style `group:"The attack" help:"How they play, dealt out in turn. By default, a mix."`
+	Arrival cast.Arrival `group:"The attack" default:"first" help:"When they come: first, challenge, waves or last-block."`
+	Batches int          `group:"The attack" default:"1" help:"Batches in a row that they back."`
+	Chained bool         `group:"The attack" help:"Build each false root on the one before."`
+	Spread  bool         `group:"The attack" help:"Give each liar one of the batches, and bring them all when the last is sealed."`
+
+	Chartered     bool `group:"The verifier" help:"Give it a charter."`
+	Censors       int  `group:"The verifier" help:"Validators that leave its moves out."`
+	Restart       bool `group:"The verifier" help:"Kill it in the middle of its duels, and start it again."`
+	VerifierCores int  `group:"The verifier" help:"Limit it to this many cores."`
+	Settle        bool `group:"The verifier" help:"Afterwards kill the sequencers, wait until all is final and paid, and release its stake."`
+
+	Accounts int           `group:"The cluster" default:"10000" help:"Accounts in the opening state."`
+	Rate     float64       `group:"The cluster" default:"2000" help:"Operations a second that flow meanwhile."`
+	Duration time.Duration `group:"The cluster" help:"How long they flow. By default, until the attacked windows close."`
+	Ledger   int           `group:"The cluster" default:"7" help:"Ledger nodes."`
+	Keep     string        `group:"The cluster" type:"path" help:"Put its files and logs in this new folder, and keep them."`
+}
+
+func (benchDisputeCmd) Help() string {
+	return "Examples:\n\n  quayside bench dispute --false-roots 200 --full-blocks --block-time 200ms\n" +
+		"  quayside bench dispute --false-roots 200 --full-blocks --accounts 3000000 --rate 40000"
+}
+
+func (c *benchDisputeCmd) Run(ctx context.Context, out *Output) error {
+	seed := uint64(rand.Uint32())
+	if c.Seed != nil {
+		seed = *c.Seed
+	}
+	r, err := bench.Dispute(ctx, bench.DisputeConfig{
+		FalseRoots: c.FalseRoots, Richer: c.Richer, Lie: c.Lie, Styles: c.Style, Arrival: c.Arrival,
+		Batches: c.Batches, Chained: c.Chained, Spread: c.Spread,
+		FullBlocks: c.FullBlocks, Chartered: c.Chartered, Censors: c.Censors, Restart: c.Restart, Settle: c.Settle, VerifierCores: c.VerifierCores,
+		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, Ledgers: c.Ledger, BlockTime: c.BlockTime,
+		Seed: seed, Keep: c.Keep, Progress: out.Progress,
+	})
+	if r == nil {
+		return err
+	}
+	return errors.Join(out.Result(r, "%v", r.DisputeFigures), err)
+}
