@@ -126,7 +126,7 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 	if refusal != job.Unknown {
 		return r.refuse(refusal)
 	}
-	r.parse(transactions, g.shares, g.pressure(r.lane))
+	r.parse(transactions, g.shares.ration(g.pressure(r.lane)))
 	r.signers = make([]Signer, len(r.job.Txs))
 	g.node.Signers(r.job.Txs, r.signers)
 	r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
@@ -139,10 +139,8 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 }
 
 // parse keeps the transactions that are well formed and within their sender's share.
-func (r *Request) parse(transactions [][]byte, shares *shares, pressure float64) {
+func (r *Request) parse(transactions [][]byte, ration *ration) {
 	r.weight = requestWeight
-	allowance := shares.allowance(pressure)
-	var over map[uint64]bool // once a key is refused, its later numbers could only leave a gap
 	for i, data := range transactions {
 		tx, err := frame.ParseTx(data)
 		switch {
@@ -151,11 +149,8 @@ func (r *Request) parse(transactions [][]byte, shares *shares, pressure float64)
 				r.Flaws = map[int]error{}
 			}
 			r.Answers[i].Verdict, r.Flaws[i] = job.Malformed, err
-		case pressure > 0 && (over[tx.Key] || shares.used(tx.Key) >= allowance):
-			if over == nil {
-				over = map[uint64]bool{}
-			}
-			over[tx.Key], r.Answers[i].Verdict = true, job.Overloaded
+		case !ration.grants(tx.Key, data):
+			r.Answers[i].Verdict = job.Overloaded
 		default:
 			if left := len(transactions) - i; r.places == nil {
 				r.job.Txs, r.places = make([]job.Tx, 0, left), make([]int, 0, left)

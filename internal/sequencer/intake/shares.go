@@ -14,11 +14,14 @@ import (
 const (
 	// Keys share counters. Each has one in both rows and goes by the lower, so a
 	// light sender is taken for a heavy one only if it meets one in both.
-	shareCounters = 1 << 18
+	shareCounters = 1 << 19
 	// halfLife is how fast a sender's past is forgotten.
 	halfLife = time.Second
 	// bytesPerUnit makes a transaction of many operations count for more.
 	bytesPerUnit = 16
+	// unit is what a plain transaction counts. It fades to nothing in eight half-lives,
+	// so even at one transaction each, a key that has just been served yields to one that has not.
+	unit = 256
 )
 
 // shares counts what each key has sent lately. Only transactions with a good
@@ -26,39 +29,68 @@ const (
 type shares struct {
 	capacity float64
 	seed     maphash.Seed
-	rows     [2][shareCounters]atomic.Uint32
+	rows     [2][shareCounters]atomic.Uint64
 }
 
 func newShares(capacity int) *shares {
-	return &shares{capacity: float64(max(capacity, 2)), seed: maphash.MakeSeed()}
+	return &shares{capacity: unit * float64(capacity), seed: maphash.MakeSeed()}
 }
 
 // allowance is the use at which a key is refused. It falls geometrically from
 // a whole block's worth at no pressure to nothing at full pressure. Pressure
 // rises until enough is refused, so every sender gets all that it asks or the
 // same as the heaviest.
-func (s *shares) allowance(pressure float64) uint32 {
+func (s *shares) allowance(pressure float64) uint64 {
 	if pressure >= 1 {
 		return 0
 	}
-	return uint32(math.Ceil(math.Pow(s.capacity, 1-pressure)))
+	return uint64(math.Ceil(math.Pow(s.capacity, 1-pressure)))
 }
 
-func (s *shares) counters(key uint64) (a, b *atomic.Uint32) {
+func (s *shares) counters(key uint64) (a, b *atomic.Uint64) {
 	hash := maphash.Comparable(s.seed, key)
 	return &s.rows[0][hash%shareCounters], &s.rows[1][hash>>32%shareCounters]
 }
 
-func (s *shares) used(key uint64) uint32 {
+func (s *shares) used(key uint64) uint64 {
 	a, b := s.counters(key)
 	return min(a.Load(), b.Load())
 }
 
+func cost(tx []byte) uint64 { return unit * uint64(max(1, (len(tx)-frame.SignatureSize)/bytesPerUnit)) }
+
 func (s *shares) charge(tx *job.Tx) {
-	units := uint32(max(1, (len(tx.Bytes)-frame.SignatureSize)/bytesPerUnit))
 	a, b := s.counters(tx.Key)
-	a.Add(units)
-	b.Add(units)
+	a.Add(cost(tx.Bytes))
+	b.Add(cost(tx.Bytes))
+}
+
+// ration is the shares as one request sees them, which counts its own transactions too.
+type ration struct {
+	shares    *shares
+	allowance uint64
+	used      map[uint64]uint64
+}
+
+// ration returns nil, which grants everything, if there is no pressure.
+func (s *shares) ration(pressure float64) *ration {
+	if pressure == 0 {
+		return nil
+	}
+	return &ration{s, s.allowance(pressure), map[uint64]uint64{}}
+}
+
+// grants never refuses a key and then grants it, which could only leave a gap.
+func (r *ration) grants(key uint64, tx []byte) bool {
+	if r == nil {
+		return true
+	}
+	used, seen := r.used[key]
+	if !seen {
+		used = r.shares.used(key)
+	}
+	r.used[key] = used + cost(tx)
+	return used < r.allowance
 }
 
 // fade halves every count each halfLife, until ctx ends.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/job"
 	"github.com/tidewell/quayside/internal/sequencer/preview"
@@ -21,7 +22,7 @@ const (
 
 // withMargin is the work that a frame declares. The margin covers 16 fills, and
 // more in a large frame, that the preview did not foresee.
-func withMargin(work uint32) uint32 { return work + work/16 + 64 }
+func withMargin(work uint32) uint32 { return work + work/16 + 16*rules.FillWork }
 
 // builder turns accepted transactions into frames, chunks and entries.
 type builder struct {

@@ -47,7 +47,9 @@ const (
 
 	entriesPerAppend = 128
 	cachedEntries    = 512
-	snapshotInterval = 10 * time.Second
+	// segmentBytesPerEntry makes the kept entries of a busy log fill a few files.
+	segmentBytesPerEntry = 2 << 10
+	snapshotInterval     = 10 * time.Second
 )
 
 // DefaultKeptEntries is some ten seconds of a busy log.
@@ -83,7 +85,7 @@ type Member struct {
 func Open(options Options) (*Member, error) {
 	m := &Member{Options: options, logger: raftLogger(options.Log)}
 	var err error
-	if m.store, err = openStore(m.Dir, m.logger, m.Stop); err != nil {
+	if m.store, err = openStore(m.Dir, int(m.KeptEntries)*segmentBytesPerEntry, m.logger, m.Stop); err != nil {
 		return nil, err
 	}
 	m.doubt.Store(new("this node is comparing logs with its peers"))
@@ -180,7 +182,7 @@ func (m *Member) start(link *transport, peersTerm uint64) (*raft.Raft, error) {
 // allowForDisk keeps elections from timing out while the votes are being written.
 func (m *Member) allowForDisk(r *raft.Raft) {
 	config := r.ReloadableConfig()
-	config.ElectionTimeout = max(electionTimeout, writesPerElection*time.Duration(m.store.voteTime.Load()))
+	config.ElectionTimeout = max(electionTimeout, writesPerElection*m.store.writeTime())
 	_ = r.ReloadConfig(config) // valid, as it is no less than the heartbeat timeout
 }
 

@@ -1,11 +1,8 @@
 package quorum
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -15,36 +12,26 @@ import (
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
-	wal "github.com/hashicorp/raft-wal"
 
 	"github.com/tidewell/quayside/internal/durable"
+	"github.com/tidewell/quayside/internal/sequencer/wal"
 )
 
-// Keys under which hashicorp/raft keeps its term and vote. A test pins them.
-var (
-	termKey      = []byte("CurrentTerm")
-	voteTermKey  = []byte("LastVoteTerm")
-	candidateKey = []byte("LastVoteCand")
-)
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// store is Raft's disk. To raft-wal it adds a checksum on every entry, since
-// raft-wal checks only its last write, and it stops the node at the first
-// error, where Raft would retry for ever or panic.
+// store is Raft's disk. It stops the node at the first error, where Raft would
+// retry for ever or panic.
 type store struct {
-	*wal.WAL
+	*wal.Log
+	ballot
 	snapshots *raft.FileSnapshotStore
 	dir       string
 	stop      func(error)
 
 	writingSince atomic.Pointer[time.Time] // nil between appends
-	voteTime     atomic.Int64              // how long the last write of a term or vote took
 }
 
-func openStore(dir string, log hclog.Logger, stop func(error)) (*store, error) {
-	logDir, snapshotDir := filepath.Join(dir, "log"), filepath.Join(dir, "snapshots")
-	if err := errors.Join(durable.MkdirAll(logDir), durable.MkdirAll(snapshotDir)); err != nil {
+func openStore(dir string, segmentBytes int, log hclog.Logger, stop func(error)) (*store, error) {
+	snapshotDir := filepath.Join(dir, "snapshots")
+	if err := durable.MkdirAll(snapshotDir); err != nil {
 		return nil, err
 	}
 	unfinished, _ := filepath.Glob(filepath.Join(snapshotDir, "*.tmp")) // the pattern is well formed
@@ -53,12 +40,15 @@ func openStore(dir string, log hclog.Logger, stop func(error)) (*store, error) {
 			return nil, err
 		}
 	}
-	s := &store{dir: dir, stop: stop}
+	s := &store{dir: dir, stop: stop, ballot: ballot{path: filepath.Join(dir, "ballot")}}
+	if err := s.load(); err != nil {
+		return nil, s.damaged(err)
+	}
 	var err error
 	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, log); err != nil {
 		return nil, err
 	}
-	if s.WAL, err = wal.Open(logDir, wal.WithLogger(log)); err != nil {
+	if s.Log, err = wal.Open(filepath.Join(dir, "log"), segmentBytes); err != nil {
 		return nil, s.damaged(err)
 	}
 	if err := s.alignWithSnapshot(); err != nil {
@@ -90,11 +80,11 @@ func (s *store) alignWithSnapshot() error {
 		return nil
 	case last >= snapshot.Index:
 		var entry raft.Log
-		if err := s.read(snapshot.Index, &entry); err != nil || entry.Term == snapshot.Term {
+		if err := s.Log.GetLog(snapshot.Index, &entry); err != nil || entry.Term == snapshot.Term {
 			return err
 		}
 	}
-	return s.WAL.DeleteRange(first, last)
+	return s.Log.DeleteRange(first, last)
 }
 
 func (s *store) snapshotPosition() (Position, error) {
@@ -118,7 +108,7 @@ func (s *store) standing() (term uint64, end Position, err error) {
 	}
 	if last > 0 {
 		var entry raft.Log
-		if err := s.read(last, &entry); err != nil {
+		if err := s.Log.GetLog(last, &entry); err != nil {
 			return 0, end, err
 		}
 		end = Position{Term: entry.Term, Index: entry.Index}
@@ -127,37 +117,8 @@ func (s *store) standing() (term uint64, end Position, err error) {
 	if err != nil {
 		return 0, end, err
 	}
-	term, err = s.GetUint64(termKey)
+	term, err = s.GetUint64([]byte(termKey))
 	return term, later(end, snapshot), err
-}
-
-// abstainThrough records a vote for nobody in term, so that the node neither
-// votes again in a term that it may have forgotten, nor obeys an older leader.
-func (s *store) abstainThrough(term uint64) error {
-	if err := s.WAL.SetUint64(termKey, term); err != nil {
-		return err
-	}
-	if err := s.Set(candidateKey, []byte{0}); err != nil {
-		return err
-	}
-	return s.WAL.SetUint64(voteTermKey, term)
-}
-
-func checksum(entry *raft.Log) []byte {
-	head := binary.LittleEndian.AppendUint64(make([]byte, 0, 17), entry.Index)
-	head = append(binary.LittleEndian.AppendUint64(head, entry.Term), byte(entry.Type))
-	return binary.LittleEndian.AppendUint32(head[:0], crc32.Update(crc32.Checksum(head, castagnoli), castagnoli, entry.Data))
-}
-
-func (s *store) read(index uint64, entry *raft.Log) error {
-	if err := s.WAL.GetLog(index, entry); err != nil {
-		return err
-	}
-	if entry.Index != index || !bytes.Equal(entry.Extensions, checksum(entry)) {
-		return fmt.Errorf("entry %d fails its checksum", index)
-	}
-	entry.Extensions = nil
-	return nil
 }
 
 // halt stops the node and ends the calling goroutine, which is one of Raft's,
@@ -175,11 +136,8 @@ func (s *store) written(err error) error {
 }
 
 func (s *store) GetLog(index uint64, entry *raft.Log) error {
-	err := s.read(index, entry)
+	err := s.Log.GetLog(index, entry)
 	if err != nil && !errors.Is(err, raft.ErrLogNotFound) {
-		if first, _ := s.FirstIndex(); first == 0 || index < first { // compacted during the read
-			return raft.ErrLogNotFound
-		}
 		s.halt(s.damaged(err))
 	}
 	return err
@@ -188,25 +146,21 @@ func (s *store) GetLog(index uint64, entry *raft.Log) error {
 func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
 func (s *store) StoreLogs(entries []*raft.Log) error {
-	sealed := make([]*raft.Log, len(entries))
-	for i, entry := range entries {
-		sealed[i] = new(*entry)
-		sealed[i].Extensions = checksum(entry)
-	}
 	s.writingSince.Store(new(time.Now()))
 	defer s.writingSince.Store(nil)
-	return s.written(s.WAL.StoreLogs(sealed))
+	return s.written(s.Log.StoreLogs(entries))
 }
 
 func (s *store) DeleteRange(first, last uint64) error {
-	return s.written(s.WAL.DeleteRange(first, last))
+	return s.written(s.Log.DeleteRange(first, last))
+}
+
+func (s *store) Set(key, value []byte) error {
+	return s.written(s.update(func() { s.stored.Texts[string(key)] = value }))
 }
 
 func (s *store) SetUint64(key []byte, value uint64) error {
-	began := time.Now()
-	err := s.WAL.SetUint64(key, value)
-	s.voteTime.Store(int64(time.Since(began)))
-	return s.written(err)
+	return s.written(s.update(func() { s.stored.Numbers[string(key)] = value }))
 }
 
 // stalledFor returns how long the append in progress has taken so far.
