@@ -53,8 +53,10 @@ type pointMemo struct {
 	sums map[[3][32]byte][32]byte
 }
 
-// maxMemo is all that one frame's signatures need.
-const maxMemo = 2 * frame.MaxSignatures
+const (
+	maxMemo   = 2 * frame.MaxSignatures // all that one frame's signatures need
+	memoBytes = maxMemo * 2 * 128       // a map may be half empty
+)
 
 // mulAdd is pointMulAdd. A nil memo remembers nothing.
 func (m *pointMemo) mulAdd(sum, factor, point []byte) bool {

@@ -35,7 +35,7 @@ func (image *Image) NewRun(f Frame) (*Run, error) {
 			return nil, fmt.Errorf("the frame is not number %d of batch %s", f.Index, f.Batch.Frames.Short())
 		}
 	}
-	return &Run{image: image, frame: f, root: f.State.Clone().Root(), points: &pointMemo{sums: map[[3][32]byte][32]byte{}}}, nil
+	return &Run{image: image, frame: f, root: f.State.Root(), points: &pointMemo{sums: map[[3][32]byte][32]byte{}}}, nil
 }
 
 // PastEnd returns the trace of any frame past a batch's end, whose root is given.
@@ -155,6 +155,4 @@ func (r *Run) Calls() ([]HostCall, error) {
 }
 
 // Bytes estimates the memory that the run holds. It never changes.
-func (r *Run) Bytes() int { return len(r.frame.Placed.Bytes) + bytesPerCell*r.frame.State.Len() }
-
-const bytesPerCell = 2048
+func (r *Run) Bytes() int { return len(r.frame.Placed.Bytes) + r.frame.State.Bytes() + memoBytes }

@@ -2,101 +2,138 @@ package state
 
 import (
 	"fmt"
-	"maps"
+	"math/bits"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/merkle"
 )
 
 // Partial is a witness: some cells, and the hashes that tie them to a root.
-// It can read, write and prove those cells. It is for one goroutine at a time,
-// except that any number may Clone one that is not being written.
+// It can read, write and prove those cells. Any number of goroutines may read
+// or Clone one that has not been written since its last Root.
+//
+// Hashes are kept as pairs of siblings, each pair after its parent's. Slot
+// 2k and slot 2k+1 are pair k, and the root is slot 1.
 type Partial struct {
-	cells map[Index]*Cell
-	// base is never changed, so that clones share it; changes lie over it.
-	base, changes map[node]merkle.Hash
-	dirty         map[node]struct{} // leaves written since the last Root
+	*outline
+	cells      []Cell
+	hashes     []merkle.Hash // by slot
+	dirtyCells []bool
+	dirtyPairs []bool
+}
+
+// outline is the part of a witness that never changes, and that clones share.
+type outline struct {
+	numbers map[Index]int32 // each cell's place in cells
+	leaves  []int32         // each cell's slot
+	parents []int32         // the slot above each pair
 }
 
 // Witness returns the part of the state that holds the given cells.
 func (s *Store) Witness(indexes []Index) *Partial {
-	p := newPartial(map[node]merkle.Hash{1: s.Root()})
-	for _, i := range indexes {
-		if p.Has(i) {
-			continue
+	s.Root()
+	indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
+	pairs := 1
+	for n := range indexes {
+		pairs += unshared(indexes, n)
+	}
+	p := &Partial{
+		outline: &outline{numbers: make(map[Index]int32, len(indexes)), leaves: make([]int32, len(indexes)), parents: make([]int32, 1, pairs)},
+		cells:   make([]Cell, len(indexes)), dirtyCells: make([]bool, len(indexes)),
+		hashes: make([]merkle.Hash, 2, 2*pairs), dirtyPairs: make([]bool, pairs),
+	}
+	p.hashes[1] = s.hashOf(1)
+	path := [Depth + 1]int32{Depth: 1} // the slots above the latest cell, by level
+	for n, i := range indexes {
+		level := unshared(indexes, n)
+		path[level] |= 1 // where it parts from the cell before, it goes right
+		for ; level > 0; level-- {
+			below := nodeAbove(i, level-1)
+			path[level-1] = int32(len(p.hashes)) | int32(below&1)
+			p.parents = append(p.parents, path[level])
+			p.hashes = append(p.hashes, s.hashOf(below&^1), s.hashOf(below|1))
 		}
-		p.cells[i] = duplicate(s.cell(i))
-		for n := nodeAbove(i, 0); n > 1; n /= 2 {
-			if _, known := p.base[n]; known {
-				break
-			}
-			p.base[n], p.base[n^1] = s.hashOf(n), s.hashOf(n^1)
-		}
+		p.numbers[i], p.leaves[n], p.cells[n] = int32(n), path[0], *s.cell(i)
 	}
 	return p
 }
 
-func newPartial(base map[node]merkle.Hash) *Partial {
-	return &Partial{cells: map[Index]*Cell{}, base: base, changes: map[node]merkle.Hash{}, dirty: map[node]struct{}{}}
+// unshared returns how many pairs the nth of some rising indexes adds to those before it.
+func unshared(indexes []Index, n int) int {
+	if n == 0 {
+		return Depth
+	}
+	return bits.Len64(uint64(indexes[n-1]^indexes[n])) - 1
 }
 
 // Clone returns an independent copy.
 func (p *Partial) Clone() *Partial {
-	return &Partial{cells: maps.Clone(p.cells), base: p.base, changes: maps.Clone(p.changes), dirty: maps.Clone(p.dirty)}
+	return &Partial{p.outline, slices.Clone(p.cells), slices.Clone(p.hashes), slices.Clone(p.dirtyCells), slices.Clone(p.dirtyPairs)}
 }
 
 // Len returns the number of cells in the witness.
 func (p *Partial) Len() int { return len(p.cells) }
 
+// Bytes returns about how much memory the witness takes.
+func (p *Partial) Bytes() int {
+	const perCell, perPair = CellBytes + 32, 2*32 + 5
+	return perCell*len(p.cells) + perPair*len(p.parents)
+}
+
 // Has reports whether the witness holds the cell at i.
-func (p *Partial) Has(i Index) bool { return p.cells[i] != nil }
+func (p *Partial) Has(i Index) bool { return p.Get(i) != nil }
 
 // Get returns the cell at i, which the caller must not change, or nil if the
 // witness does not hold it.
-func (p *Partial) Get(i Index) *Cell { return p.cells[i] }
+func (p *Partial) Get(i Index) *Cell {
+	if n, ok := p.numbers[i]; ok {
+		return &p.cells[n]
+	}
+	return nil
+}
 
 // Set copies value into the cell at i, which the witness must hold.
 func (p *Partial) Set(i Index, value *Cell) {
-	p.require(i)
-	p.cells[i] = duplicate(value)
-	p.dirty[nodeAbove(i, 0)] = struct{}{}
+	n := p.require(i)
+	p.cells[n], p.dirtyCells[n] = *value, true
 }
 
 // Prove returns the [Depth] siblings of the cell at i, lowest first. The
 // witness must hold that cell.
 func (p *Partial) Prove(i Index) []merkle.Hash {
-	p.require(i)
 	p.Root()
-	return proveRange(i, 1, p.hashOf)
+	siblings := make([]merkle.Hash, 0, Depth)
+	for slot := p.leaves[p.require(i)]; slot > 1; slot = p.parents[slot/2] {
+		siblings = append(siblings, p.hashes[slot^1])
+	}
+	return siblings
 }
 
 // Root returns the root of the whole state, with the witness's changes.
 func (p *Partial) Root() merkle.Hash {
-	for n := range p.dirty {
-		p.changes[n] = p.cells[Index(n-Cells)].Leaf()
-	}
-	for row := p.dirty; len(row) > 0; {
-		parents := make(map[node]struct{}, len(row))
-		for n := range row {
-			if _, done := parents[n/2]; !done && n > 1 {
-				parents[n/2] = struct{}{}
-				p.changes[n/2] = merkle.Pair(p.hashOf(n&^1), p.hashOf(n|1))
-			}
+	for n, dirty := range p.dirtyCells {
+		if dirty {
+			p.dirtyCells[n] = false
+			p.setHash(p.leaves[n], p.cells[n].Leaf())
 		}
-		row = parents
 	}
-	clear(p.dirty)
-	return p.hashOf(1)
+	for pair := len(p.parents) - 1; pair > 0; pair-- {
+		if p.dirtyPairs[pair] {
+			p.dirtyPairs[pair] = false
+			p.setHash(p.parents[pair], merkle.Pair(p.hashes[2*pair], p.hashes[2*pair+1]))
+		}
+	}
+	return p.hashes[1]
 }
 
-func (p *Partial) hashOf(n node) merkle.Hash {
-	if hash, ok := p.changes[n]; ok {
-		return hash
-	}
-	return p.base[n]
+func (p *Partial) setHash(slot int32, hash merkle.Hash) {
+	p.hashes[slot], p.dirtyPairs[slot/2] = hash, true
 }
 
-func (p *Partial) require(i Index) {
-	if !p.Has(i) {
+func (p *Partial) require(i Index) int32 {
+	n, ok := p.numbers[i]
+	if !ok {
 		panic(fmt.Sprintf("state: cell %#x is not in the witness", uint64(i)))
 	}
+	return n
 }

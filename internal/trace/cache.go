@@ -10,7 +10,7 @@ const (
 	// maxCachedRuns is twice the duels that one stake can be in.
 	maxCachedRuns = 1024
 	// maxCachedBytes holds that many ordinary frames, but only some of the heaviest.
-	maxCachedBytes = 4 << 30
+	maxCachedBytes = 1 << 30
 )
 
 type runKey struct {

@@ -40,7 +40,9 @@ type Source interface {
 type Trace struct {
 	source Source
 	chain  frame.ChainID
-	cores  chan struct{} // holds a token for each emulation in progress
+	// cores holds a token for each emulation in progress. A quarter of the
+	// cores are left free, or replay and the engine's passes would queue behind them.
+	cores chan struct{}
 
 	roots     *lru.Cache[uint64, []merkle.Hash]
 	rootsOnce singleflight.Group
@@ -57,7 +59,7 @@ type Trace struct {
 func New(source Source, chain frame.ChainID) *Trace {
 	roots, _ := lru.New[uint64, []merkle.Hash](maxBatches) // fails only for a size below 1
 	return &Trace{
-		source: source, chain: chain, cores: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		source: source, chain: chain, cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
 		roots: roots, runs: newRunCache(maxCachedBytes), waiting: map[uint64][]*request{},
 	}
 }

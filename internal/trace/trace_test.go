@@ -173,7 +173,7 @@ func TestWaitingRequestsShareAPass(t *testing.T) {
 }
 
 func TestAFullCacheCostsOnlyTime(t *testing.T) {
-	const frames, limit = 40, 200 << 10
+	const frames, limit = 40, 1 << 20
 	r := newRollup(t, 100, 2, frames, 4)
 	trace := New(r, testChain)
 	trace.runs.limit = limit
