@@ -27,7 +27,7 @@ import (
 	"github.com/tidewell/quayside/internal/serve"
 )
 
-// FaucetFile, in a devnet's folder, is the key to a store of every asset on the ledger.
+// FaucetFile is the key, in a devnet's folder, to a store of every asset on the ledger.
 const FaucetFile = "faucet.key"
 
 // Options shapes a new devnet. The zero value of each field but Dir is a fair choice.
