@@ -70,7 +70,7 @@ func (s *Sent) settle(ctx context.Context) error {
 }
 
 // Outcome waits until the transaction is posted, and returns a verifier's record
-// of it. Each of its operations has an outcome, such as "ok" or "insufficient funds".
+// of it. Each of its operations has an outcome, such as "ok" or "insufficient_funds".
 func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 	if err := s.settle(ctx); err != nil {
 		return nil, err

@@ -29,8 +29,8 @@ func TestBadInputMovesNoMoney(t *testing.T) {
 	e.refuseBadTransactions(ann, bob)
 	for outcome, op := range map[string]client.Op{
 		"overflow":           client.Place(client.Order{Market: laxUSD, Side: client.Buy, Price: math.MaxUint32, Lots: math.MaxUint64}),
-		"insufficient funds": client.Transfer(bob.Account, usd, math.MaxUint64),
-		"no such account":    client.Transfer(999, usd, 1),
+		"insufficient_funds": client.Transfer(bob.Account, usd, math.MaxUint64),
+		"no_such_account":    client.Transfer(999, usd, 1),
 	} {
 		if tx, err := ann.Do(e.ctx, op); tx == nil || tx.Operations[0].Outcome != outcome {
 			t.Errorf("want the outcome %q, got %v", outcome, err)
