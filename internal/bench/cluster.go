@@ -46,6 +46,8 @@ type ClusterResult struct {
 	PeakRSSMB     int64                 `json:"peak_rss_mb"` // of the largest node process
 	PeakRSSByRole map[deploy.Role]int64 `json:"peak_rss_mb_by_role"`
 	Faults        []Fault               `json:"faults,omitempty"`
+	// With false roots only.
+	*DisputeFigures
 }
 
 func (c *ClusterConfig) check() error {
@@ -75,17 +77,20 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 		return nil, fmt.Errorf("%s is not empty, and a load needs a new chain", dir)
 	}
 
+	options := devnet.Options{Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers, Genesis: load.Genesis(c.BlockTime)}
+	attack, err := c.planAttack(&options)
+	if err != nil {
+		return nil, err
+	}
 	c.Progress("Seed %d. Founding a chain of %d accounts, and starting its nodes.", c.Seed, c.Accounts)
 	population := workload.NewPopulation(c.Seed, c.Accounts)
-	cluster, err := devnet.Start(ctx, devnet.Options{
-		Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers,
-		Genesis: load.Genesis(c.BlockTime), Accounts: population.Opening(),
-	})
+	options.Accounts = population.Opening()
+	cluster, err := devnet.Start(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	result := &ClusterResult{Seed: c.Seed, Processes: len(cluster.Nodes)}
-	err = c.drive(cluster, population, result)
+	err = c.drive(cluster, population, attack, result)
 	cluster.Close()
 	if result.Result == nil {
 		return nil, err
@@ -94,11 +99,31 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 	return result, errors.Join(err, result.Err())
 }
 
-// drive runs the load, with the faults beside it.
-func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Population, result *ClusterResult) error {
+// planAttack funds the liars, if there are to be any.
+func (c *ClusterConfig) planAttack(o *devnet.Options) (*Attack, error) {
+	if c.FalseRoots == 0 {
+		return nil, nil
+	}
+	attack := NewAttack(c.FalseRoots, c.Verifiers, c.Seed, o.Genesis, c.Progress)
+	if least := time.Duration((attack.Batch+1)*o.Genesis.Limits.BatchBlocks) * c.BlockTime; c.Duration < least {
+		return nil, fmt.Errorf("false roots need a duration of at least %v, to fill the batch that they attack", least)
+	}
+	attack.Genesis = o.Genesis
+	attack.Fund(o)
+	return attack, attack.Check()
+}
+
+// drive runs the load, with the faults and the attack beside it.
+func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Population, attack *Attack, result *ClusterResult) error {
 	group, ctx := errgroup.WithContext(cluster.Context())
 	started := func() {
 		c.Progress("Offering %.0f operations a second for %v.", c.Rate, c.Duration)
+		if attack != nil {
+			group.Go(func() (err error) {
+				result.DisputeFigures, err = attack.Run(ctx, cluster)
+				return err
+			})
+		}
 		if c.Faults {
 			group.Go(func() (err error) {
 				result.Faults, err = injectFaults(ctx, cluster, c.Duration, c.Progress)
@@ -125,12 +150,23 @@ func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Popu
 	return err
 }
 
+func (r *ClusterResult) String() string {
+	text := fmt.Sprintf("%v\nthe largest of %d processes held %d MB", r.Result, r.Processes, r.PeakRSSMB)
+	if r.DisputeFigures != nil {
+		text += fmt.Sprintf("\n%v", r.DisputeFigures)
+	}
+	return text
+}
+
 // describeNodes adds what is known once the processes have ended.
 func (r *ClusterResult) describeNodes(cluster *devnet.Cluster) {
 	r.PeakRSSByRole = map[deploy.Role]int64{}
 	for _, node := range cluster.Nodes {
 		mb := node.PeakRSS() >> 20
 		r.PeakRSSMB, r.PeakRSSByRole[node.Role] = max(r.PeakRSSMB, mb), max(r.PeakRSSByRole[node.Role], mb)
+	}
+	if r.DisputeFigures != nil { // which may run on after the load
+		r.BlockTxsMax = max(r.BlockTxsMax, r.DisputeBlockTxsMax)
 	}
 	r.VerifierLagMaxBlocks = 0
 	for i, node := range cluster.Of(deploy.Verifier) {

@@ -39,5 +39,5 @@ func (c *benchClusterCmd) Run(ctx context.Context, out *Output) error {
 	if r == nil {
 		return err
 	}
-	return errors.Join(out.Result(r, "%v\nthe largest of %d processes held %d MB", r.Result, r.Processes, r.PeakRSSMB), err)
+	return errors.Join(out.Result(r, "%v", r), err)
 }
