@@ -53,8 +53,6 @@ func (a admission) Closed() job.Verdict {
 		return job.CatchingUp
 	case a.router.Hopeless():
 		return job.NoLeader
-	case a.backlogPressure() >= 1 && a.member.Doubt() == "":
-		return job.Overloaded
 	}
 	return job.Unknown
 }

@@ -120,13 +120,10 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 		r.lane = g.proven
 	}
 	refusal := g.node.Closed()
-	if refusal == job.Unknown && r.lane.held.Load() >= r.lane.limit {
-		refusal = full
-	}
 	if refusal != job.Unknown {
 		return r.refuse(refusal)
 	}
-	r.parse(transactions, g.shares.ration(g.pressure(r.lane)))
+	r.parse(transactions, g.shares.ration(g.pressure(r.lane)), full)
 	r.signers = make([]Signer, len(r.job.Txs))
 	g.node.Signers(r.job.Txs, r.signers)
 	r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
@@ -139,8 +136,12 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 }
 
 // parse keeps the transactions that are well formed and within their sender's share.
-func (r *Request) parse(transactions [][]byte, ration *ration) {
+func (r *Request) parse(transactions [][]byte, ration *ration, full job.Verdict) {
 	r.weight = requestWeight
+	r.source.mu.Lock()
+	defer r.source.mu.Unlock()
+	holes := &r.source.holes
+	holes.age()
 	for i, data := range transactions {
 		tx, err := frame.ParseTx(data)
 		switch {
@@ -149,9 +150,13 @@ func (r *Request) parse(transactions [][]byte, ration *ration) {
 				r.Flaws = map[int]error{}
 			}
 			r.Answers[i].Verdict, r.Flaws[i] = job.Malformed, err
+		case holes.precede(tx.Key, tx.Sequence):
+			r.Answers[i].Verdict = full
 		case !ration.grants(tx.Key, data):
-			r.Answers[i].Verdict = job.Overloaded
+			r.Answers[i].Verdict = full
+			holes.add(tx.Key, tx.Sequence)
 		default:
+			holes.fill(tx.Key)
 			if left := len(transactions) - i; r.places == nil {
 				r.job.Txs, r.places = make([]job.Tx, 0, left), make([]int, 0, left)
 			}

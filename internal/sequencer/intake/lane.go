@@ -89,12 +89,13 @@ func (l *lane) gather(ctx context.Context, batch []*Request) []*Request {
 		if len(l.queue) > 0 {
 			r := <-l.queue
 			batch, size = append(batch, r), size+len(r.job.Txs)
-		} else if !paced {
-			time.Sleep(batchInterval - time.Since(l.gathered))
-			paced = true
-		} else {
+			continue
+		}
+		if paced {
 			break
 		}
+		time.Sleep(batchInterval - time.Since(l.gathered))
+		paced = true
 	}
 	l.gathered = time.Now()
 	return batch

@@ -85,6 +85,9 @@ func (r *ration) grants(key uint64, tx []byte) bool {
 	if r == nil {
 		return true
 	}
+	if r.allowance == 0 {
+		return false
+	}
 	used, seen := r.used[key]
 	if !seen {
 		used = r.shares.used(key)

@@ -20,6 +20,9 @@ const (
 type source struct {
 	good atomic.Int64
 	bad  atomic.Pointer[time.Time]
+
+	mu    sync.Mutex
+	holes holes
 }
 
 func (s *source) proven() bool { return s.good.Load() >= proofSignatures }

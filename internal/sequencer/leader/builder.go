@@ -20,9 +20,9 @@ const (
 	minCutInterval = 10 * time.Millisecond
 )
 
-// withMargin is the work that a frame declares. The margin covers 16 fills, and
-// more in a large frame, that the preview did not foresee.
-func withMargin(work uint32) uint32 { return work + work/16 + 16*rules.FillWork }
+// withMargin is the work that a frame declares. The margin covers a few fills
+// that the preview did not foresee. It counts against the block's cap, used or not.
+func withMargin(work uint32) uint32 { return work + work/64 + 4*rules.FillWork }
 
 // builder turns accepted transactions into frames, chunks and entries.
 type builder struct {

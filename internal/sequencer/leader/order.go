@@ -37,6 +37,9 @@ type parking struct {
 	waiters map[slot][]waiter
 	count   int
 	tasks   []*task // by deadline
+	// missed holds the numbers that have been waited for in vain. Nothing waits
+	// for those again, since each wait holds up the answers behind it on a stream.
+	missed map[slot]bool
 }
 
 func (p *parking) deadline() time.Time {
@@ -44,6 +47,13 @@ func (p *parking) deadline() time.Time {
 		return time.Time{}
 	}
 	return p.tasks[0].deadline
+}
+
+func (p *parking) miss(at slot) {
+	if p.missed == nil || len(p.missed) == maxParked {
+		p.missed = map[slot]bool{}
+	}
+	p.missed[at] = true
 }
 
 func (p *parking) jobs() (jobs []*job.Job) {
@@ -62,7 +72,7 @@ func (s *session) order(j *job.Job, now time.Time) {
 	for i := range j.Txs {
 		tx := &j.Txs[i]
 		answer := s.decide(tx)
-		if answer.Verdict == job.Gap && tx.Sequence-answer.Number <= maxLead && p.count < maxParked {
+		if answer.Verdict == job.Gap && tx.Sequence-answer.Number <= maxLead && p.count < maxParked && !p.missed[slot{tx.Key, answer.Number}] {
 			if p.waiters == nil {
 				p.waiters = map[slot][]waiter{}
 			}
@@ -148,6 +158,8 @@ func (s *session) expire(now time.Time) {
 			if p.waiters[at] = slices.Clip(p.waiters[at][1:]); len(p.waiters[at]) == 0 {
 				delete(p.waiters, at)
 			}
+			next, _ := s.sequences.next(at.key)
+			p.miss(slot{at.key, next})
 			s.unpark(waiter{t, i})
 		}
 	}

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/rules"
@@ -111,8 +112,8 @@ func (s *sequences) remember(key uint64, body []byte, ticket uint64) {
 
 func (s *sequences) ticketOf(tx *job.Tx) (uint64, bool) {
 	id := identity{tx.Key, maphash.Bytes(s.seed, tx.Bytes[:len(tx.Bytes)-frame.SignatureSize])}
-	for i := len(s.generations) - 1; i >= 0; i-- {
-		if ticket, ok := s.generations[i].tickets[id]; ok {
+	for _, g := range slices.Backward(s.generations) {
+		if ticket, ok := g.tickets[id]; ok {
 			return ticket, true
 		}
 	}

@@ -55,6 +55,9 @@ func (pen *Pen) Try(tx *frame.Tx) uint32 {
 	if status != rules.Executed { // the preview lacks a key or a number that the ledger has
 		return uint32(tx.Ops) * rules.KeyWork
 	}
+	if pen.p.run.stale { // it is known to be wrong about something
+		return min(frame.TxWork, work+rules.FillWork)
+	}
 	return work
 }
 

@@ -1,0 +1,57 @@
+package intake
+
+import "time"
+
+const (
+	// A hole is remembered for one to two holeLife. By then the client has heard
+	// of it, and may have filled it through another connection.
+	holeLife = 250 * time.Millisecond
+	// maxHoles bounds each generation of one connection's.
+	maxHoles = 1 << 12
+)
+
+// holes is the first sequence number of each key that one connection has lately
+// had refused. The numbers behind it are already on their way. Each would cost a
+// signature check and a wait at the leader, only to be refused as a gap.
+type holes struct {
+	recent, old map[uint64]uint64
+	turned      time.Time
+}
+
+func (h *holes) age() {
+	if len(h.recent)+len(h.old) == 0 {
+		return
+	}
+	switch since := time.Since(h.turned); {
+	case since > 2*holeLife:
+		*h = holes{}
+	case since > holeLife:
+		*h = holes{old: h.recent, turned: time.Now()}
+	}
+}
+
+// precede reports whether a hole comes before this number.
+func (h *holes) precede(key, sequence uint64) bool {
+	hole, found := h.recent[key]
+	if !found {
+		hole, found = h.old[key]
+	}
+	return found && hole < sequence
+}
+
+func (h *holes) add(key, sequence uint64) {
+	if len(h.recent)+len(h.old) == 0 {
+		h.turned = time.Now()
+	}
+	if h.recent == nil {
+		h.recent = map[uint64]uint64{}
+	}
+	if len(h.recent) < maxHoles {
+		h.recent[key] = sequence
+	}
+}
+
+func (h *holes) fill(key uint64) {
+	delete(h.recent, key)
+	delete(h.old, key)
+}

@@ -1,0 +1,117 @@
+package quorum
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hashicorp/raft"
+)
+
+var quiet = raftLogger(slog.New(slog.DiscardHandler))
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func filled(t *testing.T, dir string, stop func(error), first, last uint64) *store {
+	s := must(openStore(dir, 100, quiet, stop))
+	t.Cleanup(func() { _ = s.Close() })
+	for index := first; index <= last; index++ {
+		check(s.StoreLog(&raft.Log{Index: index, Term: 1}))
+	}
+	return s
+}
+
+// Fault R3: the node dies after each write of a snapshot's install.
+func TestCrashDuringInstall(t *testing.T) {
+	for _, snapshot := range []Position{{Term: 1, Index: 50}, {Term: 2, Index: 8}} {
+		for writes := range 4 {
+			dir := t.TempDir()
+			s := filled(t, dir, nil, 1, 10)
+			sink := must(s.snapshots.Create(1, snapshot.Index, snapshot.Term, raft.Configuration{}, 1, nil))
+			must(sink.Write([]byte("state")))
+			want := Position{1, 10}
+			if writes > 0 {
+				check(sink.Close())
+				want = snapshot
+			}
+			if writes > 1 {
+				check(s.DeleteRange([]uint64{5, 1}[writes-2], 10))
+			}
+			s = filled(t, dir, nil, 1, 0)
+			if _, end, err := s.standing(); end != want || err != nil {
+				t.Fatalf("%v after %d writes: the log ends at %v, %v", snapshot, writes, end, err)
+			}
+			if err := s.Log.StoreLog(&raft.Log{Index: want.Index + 1, Term: 2}); err != nil {
+				t.Fatalf("%v after %d writes: %v", snapshot, writes, err)
+			}
+		}
+	}
+}
+
+func TestLostSnapshotIsNamed(t *testing.T) {
+	dir := t.TempDir()
+	filled(t, dir, nil, 20, 30)
+	if _, err := openStore(dir, 100, quiet, nil); err == nil || !strings.Contains(err.Error(), "entries 1 to 19") {
+		t.Fatal(err)
+	}
+}
+
+func TestFullDiskStopsTheNode(t *testing.T) {
+	if _, err := os.Stat("/dev/full"); err != nil {
+		t.Skip("this system has no /dev/full")
+	}
+	dir, stopped := t.TempDir(), make(chan error, 2)
+	s := filled(t, dir, func(err error) { stopped <- err }, 1, 1)
+	check(os.Symlink("/dev/full", filepath.Join(dir, "ballot.tmp")))
+	go func() {
+		defer close(stopped)
+		_ = s.SetUint64([]byte(termKey), 2)
+		stopped <- errors.New("Raft went on after a failed write")
+	}()
+	if err := <-stopped; !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), dir) {
+		t.Errorf("stopped with %v", err)
+	}
+	if err := <-stopped; err != nil {
+		t.Error(err)
+	}
+}
+
+// This pins the keys that abstainThrough writes to those that Raft reads.
+func TestAbstainingBindsRaft(t *testing.T) {
+	s := filled(t, t.TempDir(), nil, 1, 0)
+	check(s.abstainThrough(7))
+	_, own := raft.NewInmemTransport("voter")
+	_, other := raft.NewInmemTransport("candidate")
+	other.Connect("voter", own)
+	config := raft.DefaultConfig()
+	config.LocalID, config.Logger = "voter", quiet
+	r := must(raft.NewRaft(config, &raft.MockFSM{}, s, s, s.snapshots, own))
+	defer func() { check(r.Shutdown().Error()) }()
+
+	header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte("candidate"), Addr: []byte("candidate")}
+	var appended raft.AppendEntriesResponse
+	check(other.AppendEntries("voter", "voter", &raft.AppendEntriesRequest{RPCHeader: header, Term: 6}, &appended))
+	if appended.Success {
+		t.Error("it obeyed the leader of an older term")
+	}
+	for term := uint64(6); term <= 8; term++ {
+		var vote raft.RequestVoteResponse
+		check(other.RequestVote("voter", "voter", &raft.RequestVoteRequest{RPCHeader: header, Term: term}, &vote))
+		if vote.Granted != (term == 8) {
+			t.Errorf("in term %d, granted = %v", term, vote.Granted)
+		}
+	}
+}
