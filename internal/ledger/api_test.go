@@ -51,7 +51,7 @@ func TestAPaymentIsPostedAndRead(t *testing.T) {
 	if code, body := w.get(0, "/quayside.v1.LedgerService/GetCursors?encoding=json&message={}"); code != http.StatusOK || !strings.Contains(body, `"nextChunk":"2"`) {
 		t.Errorf("a plain GET gave %d %s", code, body)
 	}
-	if got := w.metric(2, `quayside_ledger_transaction_bytes_total{lane="data"}`); got != 1000 {
+	if got := w.metric(2, dataMetric); got != 1000 {
 		t.Errorf("the metric counts %v bytes of data, want 1000", got)
 	}
 }

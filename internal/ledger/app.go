@@ -65,6 +65,9 @@ func (a *app) apply(txs [][]byte, headerTime time.Time) (*chain.Effects, error) 
 		return nil, fmt.Errorf("apply block %d: %w", before.height+1, err)
 	}
 	a.pool.Update()
+	for lane, count := range a.pool.Len() {
+		a.metrics.waiting.WithLabelValues(chain.Lane(lane).String()).Set(float64(count))
+	}
 	now := &progress{
 		height: before.height + 1, hash: a.state.Hash(), at: time.Now(),
 		nextStart: a.timing.nextStart(before.nextStart, headerTime), priorFinal: &priorFinal,

@@ -23,8 +23,8 @@ type leapError struct{ to savedState }
 func (*leapError) Error() string { return "starting again from a peer's checkpoint" }
 
 // catchUp fetches blocks as any reader does, whenever the node is two or more
-// behind. Gossip brings one block at a time, and from every peer at once, and
-// CometBFT's own block sync runs only at a start.
+// behind, or stays one behind. Gossip brings one block at a time, and from every
+// peer at once, and CometBFT's own block sync runs only at a start.
 func (n *node) catchUp(ctx context.Context) error {
 	var addresses []string
 	for _, peer := range n.cfg.Peers {
@@ -40,9 +40,12 @@ func (n *node) catchUp(ctx context.Context) error {
 		return err
 	}
 	defer peers.Close()
-	for sleep(ctx, watchInterval) == nil {
+	for inStep := time.Now(); sleep(ctx, watchInterval) == nil; {
 		height, tip := n.store.Height(), n.engine.rollCall.knownTip()
-		if tip < height+2 {
+		if tip <= height {
+			inStep = time.Now()
+		}
+		if tip <= height || tip == height+1 && time.Since(inStep) < n.timing.fresh {
 			continue
 		}
 		n.log.Info("behind; fetching blocks from peers", "height", height, "tip", tip)

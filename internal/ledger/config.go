@@ -31,6 +31,8 @@ type Hooks struct {
 	// Censor reports whether this validator leaves a transaction out of the
 	// blocks that it proposes. It still votes for others' blocks.
 	Censor func(*chain.Tx) bool
+	// Signed is told of each signature: step 0 is a proposal, 1 a prevote and 2 a precommit.
+	Signed func(height int64, round int32, step int)
 	// Machines replaces the guest images of this build, as another release would.
 	Machines chain.Machines
 }

@@ -34,6 +34,7 @@ func (n *node) startEngine(ctx context.Context) (*engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	signer.observer = n.hooks.Signed
 	if err := resetWAL(n.disk.wal(), n.store.Height(), n.log); err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ const (
 	intakeBytes = 256 << 20
 	freeBytes   = 128 << 10
 	// A client has readTimeout to send a request, and writeTimeout to take a block.
-	readTimeout  = 15 * time.Second
+	readTimeout  = pollWait + 5*time.Second // in HTTP/1.1 it also ends a request that waits
 	writeTimeout = 30 * time.Second
 )
 
@@ -104,9 +104,7 @@ type intake struct {
 }
 
 func (i *intake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Path == apiconnect.LedgerServiceSubmitProcedure {
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readTimeout)) // both protocols have deadlines
-	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readTimeout)) // both protocols have deadlines
 	body := &meteredBody{ReadCloser: r.Body, intake: i}
 	defer func() { i.held.Add(-body.charged) }()
 	r.Body = body

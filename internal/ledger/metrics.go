@@ -15,6 +15,7 @@ const metricPrefix = "quayside_ledger_"
 type metrics struct {
 	interval                         prometheus.Histogram
 	txs, bytes, submitted            *prometheus.CounterVec
+	waiting                          *prometheus.GaugeVec
 	extraRounds, served, doubleSigns prometheus.Counter
 }
 
@@ -31,9 +32,12 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Name: "block_interval_seconds", Help: "Time between blocks, as this node applied them.",
 			Buckets: []float64{.05, .1, .15, .25, .5, 1, 1.5, 2, 2.5, 3, 4, 6, 10, 30},
 		}),
-		txs:         counters("transactions_total", "Transactions in blocks.", "lane"),
-		bytes:       counters("transaction_bytes_total", "Bytes of transactions in blocks.", "lane"),
-		submitted:   counters("submitted_total", "Transactions offered to the pool: pooled, or the code of the refusal.", "result"),
+		txs:       counters("transactions_total", "Transactions in blocks.", "lane"),
+		bytes:     counters("transaction_bytes_total", "Bytes of transactions in blocks.", "lane"),
+		submitted: counters("submitted_total", "Transactions offered to the pool: pooled, or the code of the refusal.", "result"),
+		waiting: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "pool_transactions", Help: "Transactions left in the pool after the last block.",
+		}, []string{"lane"}),
 		extraRounds: counter("extra_rounds_total", "Rounds of consensus that decided no block."),
 		served:      counter("served_bytes_total", "Bytes of blocks and checkpoints sent to readers."),
 		doubleSigns: counter("double_signs_total", "Pairs of contradicting votes seen from other validators."),

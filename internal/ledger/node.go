@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 
@@ -204,41 +203,4 @@ func (n *node) open(ctx context.Context) error {
 		n.store.publish(last.Block, parts, last.Commit, signed.EncodeRecord(last.Commit, parts))
 	}
 	return ctx.Err()
-}
-
-// rejoin asks the guard, again and again, until the node signs at the height that it is deciding.
-func (n *node) rejoin(ctx context.Context) error {
-	e := n.engine
-	g := guard{peers: len(n.genesis.Validators) - 1, quorum: n.genesis.Quorum(), overdue: n.timing.overdue}
-	for ; ctx.Err() == nil; _ = sleep(ctx, watchInterval) {
-		p := n.app.progress.Load()
-		if e.signer.signsAt(p.height + 1) {
-			n.log.Info("voting", "height", p.height+1)
-			return nil
-		}
-		// The tip is read last, so that it covers every report that was counted.
-		peers := e.rollCall.count(p.height + 1)
-		from, round := p.height+1, peers.round
-		switch g.decide(survey{
-			now: time.Now(), height: p.height, tip: e.rollCall.knownTip(), idle: time.Since(p.at),
-			answered: peers.answered, voting: peers.voting,
-		}) {
-		case holdAll:
-			continue
-		case aboveFence:
-			from, round = g.fence+1, noRound
-		case needed:
-			n.log.Info("the ledger needs this node's vote", "height", from, "peers_answered", peers.answered, "peers_voting", peers.voting)
-		}
-		votes, err := e.signer.allow(from, round)
-		if err != nil {
-			return err
-		}
-		for _, vote := range votes {
-			if _, err := e.consensus.AddVote(vote, ""); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

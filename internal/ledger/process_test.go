@@ -25,7 +25,10 @@ import (
 	"github.com/tidewell/quayside/internal/uplink"
 )
 
-const childVariable = "LEDGER_TEST_NODE"
+const (
+	childVariable = "LEDGER_TEST_NODE"
+	dataMetric    = `quayside_ledger_transaction_bytes_total{lane="data"}`
+)
 
 // child tells the test binary to be a node, so that a test can kill or pause it.
 type child struct {
@@ -232,15 +235,15 @@ func measure(b *testing.B, w *world, node *process, readers int) {
 		})
 	}
 	must(w.up.Block(ctx, first))
-	const cpu, data = "process_cpu_seconds_total", `quayside_ledger_transaction_bytes_total{lane="data"}`
-	cpuBefore, dataBefore, writtenBefore, began := w.metric(0, cpu), w.metric(0, data), node.written(), time.Now()
+	const cpu = "process_cpu_seconds_total"
+	cpuBefore, dataBefore, writtenBefore, began := w.metric(0, cpu), w.metric(0, dataMetric), node.written(), time.Now()
 	var gaps []time.Duration
 	var rounds int32
 	for last := began; b.Loop(); last = time.Now() {
 		rounds += must(w.up.Block(ctx, first+uint64(len(gaps))+1)).Record.Commit.Round
 		gaps = append(gaps, time.Since(last))
 	}
-	blocks, posted := float64(len(gaps)), w.metric(0, data)-dataBefore
+	blocks, posted := float64(len(gaps)), w.metric(0, dataMetric)-dataBefore
 	b.ReportMetric(slices.Max(gaps).Seconds(), "longest-s")
 	b.ReportMetric(float64(rounds), "extra-rounds")
 	b.ReportMetric(posted/blocks/1e6, "MB/block")
@@ -256,6 +259,53 @@ func measure(b *testing.B, w *world, node *process, readers int) {
 		}
 	}
 	b.ReportMetric(spread.Seconds(), "reader-spread-s")
+}
+
+// BenchmarkRecovery times how soon a node of seven is ready again, under 4.5 MB
+// blocks. It takes two minutes; use -benchtime=1x.
+func BenchmarkRecovery(b *testing.B) {
+	w := newWorld(b, 7, func(g *genesis.Genesis) { g.BlockMillis = 2000 })
+	nodes := w.spawnAll()
+	w.post(9, 500_000)
+	timed := func(unit string, recovery func()) {
+		began := time.Now()
+		recovery()
+		b.ReportMetric(time.Since(began).Seconds(), unit)
+	}
+	current := func() {
+		w.eventually("node 0 is current", func() bool { return w.status(0).GetCondition() == api.LedgerCondition_LEDGER_CONDITION_CURRENT })
+	}
+	for b.Loop() {
+		check(nodes[0].Signal(syscall.SIGSTOP))
+		time.Sleep(time.Minute - httpClient.Timeout)
+		if w.status(0) != nil {
+			b.Fatal("something woke the node")
+		}
+		check(nodes[0].Signal(syscall.SIGCONT))
+		timed("paused-s", current)
+
+		nodes[0].kill()
+		nodes[0] = w.spawn(0, 0)
+		timed("killed-s", current)
+		timed("then-voting-s", func() { w.AwaitReady(0) })
+
+		nodes[0].kill()
+		w.Wipe(0)
+		nodes[0] = w.spawn(0, 0)
+		timed("wiped-s", current)
+		b.ReportMetric(w.metric(0, dataMetric)/1e6, "wiped-MB")
+
+		for _, p := range nodes {
+			p.kill()
+		}
+		for i := range nodes {
+			nodes[i] = w.spawn(i, 0)
+		}
+		timed("all-killed-s", func() {
+			current()
+			w.advance(1)
+		})
+	}
 }
 
 // written returns the bytes that the process has sent to disk, where the system tells.

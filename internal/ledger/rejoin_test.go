@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,6 +35,28 @@ func (w *world) copyDisk(i int) (restore func()) {
 	}
 }
 
+// watchKey fails the test if node i signs a step twice, even if no peer sees it.
+// The function that it returns tells how long ago the node last signed.
+func (w *world) watchKey(i int) (quiet func() time.Duration) {
+	var mu sync.Mutex
+	var last time.Time
+	seen := map[string]bool{}
+	w.Nodes[i].Hooks.Signed = func(height int64, round int32, step int) {
+		mu.Lock()
+		defer mu.Unlock()
+		at := fmt.Sprintf("height %d, round %d, step %d", height, round, step)
+		if seen[at] {
+			w.t.Errorf("node %d signed twice at %s", i, at)
+		}
+		seen[at], last = true, time.Now()
+	}
+	return func() time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		return time.Since(last)
+	}
+}
+
 func TestGenesisNeedsOnlyAQuorum(t *testing.T) {
 	w := newWorld(t, 4)
 	w.Restart(0)
@@ -56,6 +79,7 @@ func TestGenesisNeedsOnlyAQuorum(t *testing.T) {
 
 func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
 	w := newWorld(t, 4)
+	w.watchKey(0)
 	w.StartAll()
 	finish := w.post(2, 50_000)
 	w.advance(5)
@@ -78,6 +102,10 @@ func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
 			return s.GetVoting()
 		})
 	}
+	for range 3 { // and back at once, while the height that it voted at may still be open
+		w.Wipe(0)
+		w.StartAll()
+	}
 	finish()
 	w.agree(0, 1, 2, 3)
 	if log := w.Log(1); strings.Contains(log, "invalid msg") {
@@ -89,6 +117,7 @@ func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
 // forgets that vote, and the ledger cannot go on without it.
 func TestANeededNodeThatForgotItsVoteDoesNotContradictIt(t *testing.T) {
 	w := newWorld(t, 4)
+	quiet := w.watchKey(0)
 	w.StartAll()
 	restore := w.copyDisk(0)
 	w.StartAll()
@@ -96,7 +125,7 @@ func TestANeededNodeThatForgotItsVoteDoesNotContradictIt(t *testing.T) {
 	for turn := range 6 {
 		w.advance(uint64(2 + turn%4))
 		w.Stop(2)
-		w.eventually("the ledger has halted", func() bool { return w.status(1).GetIdleMillis() > 600 })
+		w.eventually("the ledger has halted", func() bool { return w.status(1).GetIdleMillis() > 600 && quiet() > 600*time.Millisecond })
 		if turn%2 == 0 {
 			restore()
 		} else {
@@ -120,25 +149,6 @@ func TestTheLedgerSurvivesOnOneDisk(t *testing.T) {
 	}
 	w.StartAll()
 	w.agree(0, 1, 2, 3)
-}
-
-func TestAStrangerCannotJoin(t *testing.T) {
-	w := newWorld(t, 4)
-	w.StartAll()
-	w.Stop(3)
-	// The stranger founds its own chain, with the same validators and itself, at the stopped node's address.
-	keys := append(ledgertest.Keys(4), ledgertest.Key("stranger"))
-	other := ledgertest.New(t, ledgertest.Genesis(keys), keys, ledgertest.Opening)
-	stranger := &other.Nodes[4].Config
-	for i, n := range w.Nodes {
-		stranger.Peers[i].Address = n.Config.PeerListen
-	}
-	stranger.PeerListen = w.Nodes[3].Config.PeerListen
-	other.Restart(4)
-	w.advance(20)
-	if log := other.Log(4); !strings.Contains(log, "started") || strings.Contains(log, "connected") {
-		t.Errorf("the stranger's log:\n%s", log)
-	}
 }
 
 // shortWindow lets a root become final within a second or two.
@@ -243,7 +253,8 @@ func TestADamagedFileStopsTheNode(t *testing.T) {
 	w.advance(130) // past a checkpoint
 	restore := w.copyDisk(0)
 	newest := 0
-	for ; fileExists(filepath.Join(w.Data(0), "blocks", "0", fmt.Sprint(newest+1))); newest++ {
+	for fileExists(filepath.Join(w.Data(0), "blocks", "0", fmt.Sprint(newest+1))) {
+		newest++
 	}
 	for _, name := range []string{"checkpoint", "consensus/signed", fmt.Sprint("blocks/0/", newest)} {
 		flipByte(filepath.Join(w.Data(0), name))

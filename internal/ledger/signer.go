@@ -59,7 +59,8 @@ type signer struct {
 	key       crypto.PrivKey
 	chainName string
 	path      string
-	from      atomic.Int64 // the lowest height at which it signs
+	observer  func(height int64, round int32, step int) // may be nil
+	from      atomic.Int64                              // the lowest height at which it signs
 
 	mu   sync.Mutex
 	last lastSigned
@@ -96,7 +97,7 @@ func (s *signer) SignProposal(_ string, proposal *cmtproto.Proposal) error {
 	if !s.signsAt(at.Height) || !at.after(s.last.Position) || !at.after(s.mayHaveProposed) {
 		return errWithheld
 	}
-	if err := s.record(lastSigned{Position: at}); err != nil {
+	if err := s.spend(lastSigned{Position: at}); err != nil {
 		return err
 	}
 	var err error
@@ -126,11 +127,20 @@ func (s *signer) signVote(vote *cmtproto.Vote) error {
 	if done.Signature, err = s.key.Sign(types.VoteSignBytes(s.chainName, vote)); err != nil {
 		return err
 	}
-	if err := s.record(lastSigned{votePosition(vote), signed.Marshal(&done)}); err != nil {
+	if err := s.spend(lastSigned{votePosition(vote), signed.Marshal(&done)}); err != nil {
 		return err
 	}
 	vote.Signature = done.Signature
 	return nil
+}
+
+// spend uses up a position for a new signature.
+func (s *signer) spend(last lastSigned) error {
+	err := s.record(last)
+	if at := last.Position; err == nil && s.observer != nil {
+		s.observer(at.Height, at.Round, at.Step)
+	}
+	return err
 }
 
 // record also syncs the file's directory, which the consensus log shares. So the

@@ -47,7 +47,7 @@ func (e *RefusedError) Error() string {
 func (c *Client) Submit(ctx context.Context, txs ...[]byte) error {
 	results := c.SubmitEach(ctx, txs...)
 	// A failure to reach the nodes is the same for all, so say it once.
-	return errors.Join(slices.CompactFunc(results, func(a, b error) bool { return errors.Is(a, b) })...)
+	return errors.Join(slices.CompactFunc(results, errors.Is)...)
 }
 
 // SubmitEach is [Client.Submit] with one result for each transaction.

@@ -58,8 +58,8 @@ type Client struct {
 	tip       tipTracker
 
 	// life ends the sends that outlast a call to Submit.
-	life    context.Context
-	end     context.CancelFunc
+	life context.Context
+	end  context.CancelFunc
 }
 
 type node struct {

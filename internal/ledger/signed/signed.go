@@ -27,8 +27,8 @@ import (
 
 const (
 	lengthBytes = 4
-	// envelopeBytes is room for a header and a commit, which for 100 validators take 12 KB.
-	envelopeBytes = 64 << 10
+	// commitBytes is room for a commit, which for 100 validators takes 11 KB.
+	commitBytes = 64 << 10
 	// txPrefixBytes is the most that protobuf adds to a transaction.
 	txPrefixBytes = 6
 )
@@ -50,9 +50,11 @@ func NewValidators(g *genesis.Genesis) *Validators {
 		members[i] = types.NewValidator(ed25519.PubKey(key[:]), 1)
 	}
 	id := g.ID()
+	// CometBFT sets aside room for a header and a commit, with signatures far longer than ours.
+	reserved := types.MaxBlockSizeBytes - int(types.MaxDataBytes(types.MaxBlockSizeBytes, 0, len(members)))
 	return &Validators{
 		ChainName:     hex.EncodeToString(id[:]),
-		MaxBlockBytes: g.Limits.BlockBytes + g.Limits.BlockTxs*txPrefixBytes + envelopeBytes,
+		MaxBlockBytes: g.Limits.BlockBytes + g.Limits.BlockTxs*txPrefixBytes + reserved,
 		set:           types.NewValidatorSet(members),
 	}
 }
@@ -61,7 +63,7 @@ func NewValidators(g *genesis.Genesis) *Validators {
 func (v *Validators) Set() *types.ValidatorSet { return v.set.Copy() }
 
 // MaxRecordBytes bounds a record.
-func (v *Validators) MaxRecordBytes() int { return v.MaxBlockBytes + envelopeBytes }
+func (v *Validators) MaxRecordBytes() int { return v.MaxBlockBytes + commitBytes }
 
 // CheckCommit returns nil if a quorum signed the commit and no signature in it is false.
 func (v *Validators) CheckCommit(commit *types.Commit) error {

@@ -1,0 +1,305 @@
+package ledger
+
+// These tests pin what this package assumes of CometBFT's insides.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/ledger/signed"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/serve"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func quietLog() cometLog {
+	return cometLog{life: context.Background(), log: quiet, fail: func(error) {}}
+}
+
+func testGenesis(validators int) (*genesis.Genesis, []ed25519.PrivKey) {
+	g := genesis.Default()
+	var keys []ed25519.PrivKey
+	for i := range validators {
+		key := ed25519.GenPrivKeyFromSecret([]byte{byte(i)})
+		keys, g.Validators = append(keys, key), append(g.Validators, genesis.Address(key.PubKey().Bytes()))
+	}
+	return g, keys
+}
+
+// hashApp's hash is its height.
+type hashApp struct{ proxy.AppConnConsensus }
+
+func (hashApp) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	hash := merkle.Hash{byte(r.Height)}
+	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(r.Txs)), AppHash: hash[:]}, nil
+}
+
+func (hashApp) Commit(context.Context) (*abci.ResponseCommit, error) {
+	return &abci.ResponseCommit{}, nil
+}
+
+func TestDerivedStateIsWhatCometBFTComputes(t *testing.T) {
+	for validators := 1; validators <= 10; validators++ {
+		g, _ := testGenesis(validators)
+		v := signed.NewValidators(g)
+		executor := sm.NewBlockExecutor(derivedStore{validators: v}, quietLog(), hashApp{}, &mempool.NopMempool{}, witness{}, nil)
+		state, commit := cometState(g, v, nil, merkle.Hash{}), &types.Commit{}
+		for height := int64(1); height <= int64(4*validators); height++ {
+			block := must(state.MakeBlock(height, make([]types.Tx, height%3), commit, nil, state.Validators.Proposer.Address))
+			meta := types.NewBlockMeta(block, must(block.MakePartSet(types.BlockPartSizeBytes)))
+			state = must(executor.ApplyVerifiedBlock(state, meta.BlockID, block))
+			if derived := cometState(g, v, meta, merkle.Hash{byte(height)}); !bytes.Equal(derived.Bytes(), state.Bytes()) {
+				t.Fatalf("%d validators, height %d:\nderived  %+v\ncomputed %+v", validators, height, derived, state)
+			}
+			commit = &types.Commit{Height: height, BlockID: meta.BlockID}
+			for _, member := range state.Validators.Validators {
+				commit.Signatures = append(commit.Signatures,
+					types.CommitSig{BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: member.Address, Timestamp: time.Now().UTC()})
+			}
+		}
+	}
+}
+
+func TestEveryLegalBlockFitsCometBFTsCap(t *testing.T) { // fault C3
+	g, _ := testGenesis(genesis.MaxValidators)
+	txs := make(types.Txs, g.Limits.BlockTxs)
+	for i := range txs {
+		txs[i] = make([]byte, g.Limits.BlockBytes/len(txs)+1)
+	}
+	if err := txs.Validate(types.MaxDataBytes(int64(signed.NewValidators(g).MaxBlockBytes), 0, len(g.Validators))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheScheduleAbsorbsSlowBlocksAndForgetsStalls(t *testing.T) {
+	pace := newTiming(2 * time.Second)
+	// Each block takes so many milliseconds to decide, and starts at the time in want.
+	took := []int{100, 900, 100, 2500, 100, 100, 60_000, 100, 100, 100, 100}
+	want := []int{0, 2000, 4000, 6000, 8500, 10_500, 12_500, 72_500, 74_500, 76_500, 78_500}
+	zero := time.Unix(1e9, 0)
+	now, due, header := zero, zero, zero
+	for i := range took {
+		if got := int(now.Sub(zero).Milliseconds()); got != want[i] {
+			t.Fatalf("block %d starts at %d ms, want %d", i+1, got, want[i])
+		}
+		now = now.Add(time.Duration(took[i]) * time.Millisecond)
+		due, header = pace.nextStart(due, header), now
+		cfg := pace.consensusConfig("")
+		pace.plan(cfg, due.Sub(now), true)
+		now = cfg.Commit(now)
+	}
+}
+
+// walHeights returns the heights of the marks and steps in a log, marks as negatives.
+func walHeights(t *testing.T, path string) []int64 {
+	t.Helper()
+	var heights []int64
+	decoder := consensus.NewWALDecoder(bytes.NewReader(must(os.ReadFile(path))))
+	for {
+		message, err := decoder.Decode()
+		if consensus.IsDataCorruptionError(err) {
+			t.Fatal(err)
+		} else if err != nil {
+			return heights
+		}
+		switch m := message.Msg.(type) {
+		case consensus.EndHeightMessage:
+			heights = append(heights, -m.Height)
+		case types.EventDataRoundState:
+			heights = append(heights, m.Height)
+		}
+	}
+}
+
+func TestTheLogKeepsJustTheOpenHeight(t *testing.T) { // fault R2
+	path := filepath.Join(t.TempDir(), "wal")
+	wal, trimmer := must(consensus.NewWAL(path)), walTrimmer{path: path}
+	must(0, wal.Start())
+	step := func(height int64) {
+		must(0, wal.WriteSync(types.EventDataRoundState{Height: height}))
+		wal.Group().RotateFile()
+	}
+	for height := int64(1); height <= 5; height++ {
+		step(height)
+		must(0, wal.WriteSync(consensus.EndHeightMessage{Height: height}))
+		wal.Group().RotateFile() // the worst moment: the mark is in a closed file
+		must(0, trimmer.blockEnded())
+	}
+	step(6)
+	must(0, wal.WriteSync(types.EventDataRoundState{Height: 6}))
+	must(0, wal.Stop())
+	wal.Wait()
+	if files := must(rotatedWALs(path)); len(files) != 3 {
+		t.Errorf("the closed files are %v, want those of heights 5 and 6", files)
+	}
+	must(0, os.WriteFile(path, append(must(os.ReadFile(path)), 1, 2, 3), 0o600))
+
+	for _, c := range []struct {
+		height int64
+		want   []int64
+	}{{5, []int64{-5, 6, 6}}, {5, []int64{-5, 6, 6}}, {6, []int64{-6}}} { // the last is a crash before the mark
+		must(0, resetWAL(path, c.height, quiet))
+		if got := walHeights(t, path); !slices.Equal(got, c.want) || len(must(rotatedWALs(path))) != 0 {
+			t.Errorf("after a reset at %d the log has %v, want %v", c.height, got, c.want)
+		}
+	}
+}
+
+// partSink is a peer that reports when it is sent a block part.
+type partSink struct {
+	*mock.Peer
+	got chan time.Time
+}
+
+func (p partSink) Send(e p2p.Envelope) bool {
+	if _, ok := e.Message.(*cmtcons.BlockPart); ok {
+		p.got <- time.Now()
+	}
+	return true
+}
+
+func TestGossipSendsPartsThroughTheLateRelay(t *testing.T) {
+	g, keys := testGenesis(4)
+	v, store := signed.NewValidators(g), newBlockStore(t.TempDir(), 1)
+	cfg := newTiming(time.Hour).consensusConfig(filepath.Join(t.TempDir(), "wal"))
+	state := consensus.NewState(cfg, cometState(g, v, nil, merkle.Hash{}), sm.NewBlockExecutor(nil, quietLog(), nil, nil, nil, nil),
+		store, &mempool.NopMempool{}, witness{})
+	relay := &lateRelay{Reactor: consensus.NewReactor(state, false), wait: 300 * time.Millisecond, store: store}
+	bus := types.NewEventBus()
+	must(0, bus.Start())
+	relay.SetEventBus(bus)
+	l := must(openLinks(g, v.ChainName, keys[0], must(serve.FreeAddress()), map[string]p2p.Reactor{"C": relay}, quietLog()))
+	must(0, l.start())
+	defer l.close()
+
+	parts := types.NewPartSetFromData(make([]byte, 2*types.BlockPartSizeBytes), types.BlockPartSizeBytes)
+	id := types.BlockID{Hash: make([]byte, 32), PartSetHeader: parts.Header()}
+	proposal := types.NewProposal(1, 0, noRound, id).ToProto()
+	proposer := slices.IndexFunc(keys, func(k ed25519.PrivKey) bool { return k.PubKey().Equals(v.Set().Proposer.PubKey) })
+	proposal.Signature = must(keys[proposer].Sign(types.ProposalSignBytes(v.ChainName, proposal)))
+	source, sink := partSink{mock.NewPeer(nil), make(chan time.Time, 9)}, partSink{mock.NewPeer(nil), make(chan time.Time, 9)}
+	for _, peer := range []partSink{source, sink} {
+		relay.InitPeer(peer)
+		relay.AddPeer(peer)
+		relay.Receive(p2p.Envelope{Src: peer, ChannelID: consensus.StateChannel, Message: &cmtcons.NewRoundStep{Height: 1, Step: 3, LastCommitRound: noRound}})
+		relay.Receive(p2p.Envelope{Src: peer, ChannelID: consensus.DataChannel, Message: &cmtcons.Proposal{Proposal: *proposal}})
+	}
+	began := time.Now()
+	relay.Receive(p2p.Envelope{Src: source, ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 1, Part: *must(parts.GetPart(0).ToProto())}})
+	// The reactor looks at the round's state anew with each vote.
+	vote := &types.Vote{Type: cmtproto.PrevoteType, Height: 1, Timestamp: began, ValidatorAddress: keys[1].PubKey().Address()}
+	vote.ValidatorIndex, _ = v.Set().GetByAddress(vote.ValidatorAddress)
+	vote.Signature = must(keys[1].Sign(types.VoteSignBytes(v.ChainName, vote.ToProto())))
+	must(state.AddVote(vote, source.ID()))
+	select {
+	case at := <-sink.got:
+		if at.Sub(began) < relay.wait {
+			t.Errorf("the part was relayed after %v, want %v", at.Sub(began), relay.wait)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the part was never relayed")
+	}
+}
+
+// A node is given its own forgotten prevote, which completes a quorum, before it
+// has come to prevote. CometBFT then waits for ever.
+func TestANodeThatIsGivenItsOwnPrevoteEarlyIsUnstuck(t *testing.T) {
+	g, keys := testGenesis(4)
+	v, dir := signed.NewValidators(g), t.TempDir()
+	cfg := newTiming(100 * time.Millisecond).consensusConfig(filepath.Join(dir, "wal"))
+	e := &engine{signer: must(openSigner(filepath.Join(dir, "signed"), keys[0], v.ChainName))}
+	e.consensus = consensus.NewState(cfg, cometState(g, v, nil, merkle.Hash{}), sm.NewBlockExecutor(nil, quietLog(), nil, nil, nil, nil),
+		newBlockStore(dir, 1), &mempool.NopMempool{}, witness{})
+	bus := types.NewEventBus()
+	must(0, bus.Start())
+	e.consensus.SetEventBus(bus)
+	var index int32
+	for _, key := range []ed25519.PrivKey{keys[2], keys[1], keys[0]} {
+		vote := &types.Vote{Type: cmtproto.PrevoteType, Height: 1, Timestamp: time.Now(), ValidatorAddress: key.PubKey().Address()}
+		index, _ = v.Set().GetByAddress(vote.ValidatorAddress)
+		vote.ValidatorIndex = index
+		vote.Signature = must(key.Sign(types.VoteSignBytes(v.ChainName, vote.ToProto())))
+		must(e.consensus.Votes.AddVote(vote, "peer", false))
+	}
+	must(0, e.consensus.Start())
+	defer func() {
+		must(0, e.consensus.Stop())
+		e.consensus.Wait()
+	}()
+	for e.stuckAt() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(10 * cfg.TimeoutPrevote)
+	stuck := e.stuckAt()
+	if stuck == nil {
+		t.Fatal("CometBFT went on by itself, so unstick can go")
+	}
+	must(e.signer.allow(1, noRound))
+	must(0, e.unstick(*stuck))
+	must(0, e.unstick(*stuck))
+	for deadline := time.Now().Add(time.Minute); e.consensus.GetRoundState().Votes.Precommits(0).GetByIndex(index) == nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the node did not precommit")
+		}
+	}
+}
+
+func TestOnlyValidatorsOfThisChainAreLetIn(t *testing.T) {
+	g, keys := testGenesis(3)
+	open := func(g *genesis.Genesis, chainName string, key ed25519.PrivKey) *links {
+		l := must(openLinks(g, chainName, key, must(serve.FreeAddress()), nil, quietLog()))
+		must(0, l.start())
+		t.Cleanup(l.close)
+		return l
+	}
+	node := open(g, "chain", keys[0])
+	stranger, otherChain, member := open(g, "chain", testKey), open(g, "other", keys[1]), open(g, "chain", keys[2])
+	for _, caller := range []*links{stranger, otherChain, open(g, "chain", keys[0]), member} {
+		_ = caller.DialPeerWithAddress(node.NetAddress()) // a caller may learn of the refusal only later
+	}
+	for deadline := time.Now().Add(time.Minute); stranger.Peers().Size() > 0 || !node.Peers().Has(member.self); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the node has %d peers, and the stranger %d", node.Peers().Size(), stranger.Peers().Size())
+		}
+	}
+	if err := node.DialPeerWithAddress(stranger.NetAddress()); err == nil || node.Peers().Size() != 1 {
+		t.Errorf("the node has %d peers, want only the member; dialling the stranger gave %v", node.Peers().Size(), err)
+	}
+}
+
+func TestOnlyDiskErrorsInCometBFTsLogStopTheNode(t *testing.T) {
+	for cause, stops := range map[error]bool{
+		fmt.Errorf("flush: %w", &fs.PathError{Op: "write", Path: "wal", Err: syscall.ENOSPC}): true,
+		syscall.ECONNRESET: false,
+		errWithheld:        false,
+	} {
+		log, stopped := quietLog(), false
+		log.fail = func(error) { stopped = true }
+		if log.With("module", "consensus").Error("failed", "height", 3, "err", cause); stopped != stops {
+			t.Errorf("%v: stopped = %v", cause, stopped)
+		}
+	}
+}

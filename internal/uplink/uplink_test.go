@@ -1,0 +1,298 @@
+package uplink_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/ledger/ledgertest"
+	"github.com/tidewell/quayside/internal/ledger/signed"
+	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/uplink"
+)
+
+var (
+	errDone = errors.New("done")
+	rich    = ledgertest.Key("rich")
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func start(t testing.TB, validators int) (*ledgertest.Cluster, context.Context) {
+	keys := ledgertest.Keys(validators)
+	c := ledgertest.Start(t, ledgertest.Genesis(keys), keys, ledgertest.Opening)
+	ctx, cancel := context.WithTimeout(t.Context(), ledgertest.Patience)
+	t.Cleanup(cancel)
+	return c, ctx
+}
+
+func mockNode(t *testing.T, handler http.HandlerFunc) string {
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(func() { _ = server.Config.Close() })
+	return server.URL
+}
+
+// relay is a node that gives what the one at address gives, changed by edit.
+func relay(t *testing.T, address string, edit func(r *http.Request, body []byte) []byte) string {
+	return mockNode(t, func(w http.ResponseWriter, r *http.Request) {
+		request := must(http.NewRequestWithContext(r.Context(), r.Method, serve.URL(address)+r.URL.RequestURI(), r.Body))
+		request.Header.Set("Content-Type", r.Header.Get("Content-Type"))
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+			return
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		body = edit(r, body)
+		w.Header().Set("Content-Type", response.Header.Get("Content-Type"))
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.WriteHeader(response.StatusCode)
+		_, _ = w.Write(body)
+	})
+}
+
+func rewrite[T proto.Message](body []byte, message T, change func(T)) []byte {
+	_ = proto.Unmarshal(body, message) // an error answer becomes a lie all the same
+	change(message)
+	return must(proto.Marshal(message))
+}
+
+func fetch(address, path string) []byte {
+	response, err := http.Get(serve.URL(address) + path)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return body
+}
+
+func badNodes(t *testing.T, honest, otherChain string) map[string]string {
+	refusing := func(status int) string {
+		return mockNode(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+	}
+	return map[string]string{
+		"dead":          must(serve.FreeAddress()),
+		"frozen":        mockNode(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }),
+		"rate-limited":  refusing(http.StatusTooManyRequests),
+		"claims pruned": refusing(http.StatusGone),
+		"another chain": otherChain,
+		"stops midway": mockNode(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Length", "1000")
+			_ = http.NewResponseController(w).Flush()
+			<-r.Context().Done()
+		}),
+		"claims a terabyte": mockNode(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Length", "1000000000000") }),
+		"flips a bit": relay(t, honest, func(_ *http.Request, body []byte) []byte {
+			if len(body) > 0 {
+				body[len(body)*2/3] ^= 1
+			}
+			return body
+		}),
+		"serves slower than the ledger": relay(t, honest, func(_ *http.Request, body []byte) []byte {
+			time.Sleep(3 * time.Second)
+			return body
+		}),
+		"tells plausible lies": relay(t, honest, func(r *http.Request, body []byte) []byte {
+			switch path := r.URL.Path; {
+			case strings.HasPrefix(path, "/v1/blocks/"):
+				return fetch(honest, "/v1/blocks/1")
+			case strings.HasSuffix(path, "/GetAccount"):
+				return rewrite(body, &api.LedgerGetAccountResponse{}, func(m *api.LedgerGetAccountResponse) { m.Balances = []uint64{1} })
+			case strings.HasSuffix(path, "/GetFinalRoot"):
+				return rewrite(body, &api.LedgerGetFinalRootResponse{}, func(m *api.LedgerGetFinalRootResponse) { m.Batch = 9 })
+			case strings.HasSuffix(path, "/GetStatus"):
+				return rewrite(body, &api.LedgerGetStatusResponse{}, func(m *api.LedgerGetStatusResponse) { m.Height = 1 << 40 })
+			}
+			return body
+		}),
+	}
+}
+
+func TestABadNodeCostsOnlyTime(t *testing.T) {
+	c, ctx := start(t, 4)
+	other, _ := start(t, 1)
+	sequence, payee := uint64(0), genesis.Address(keyfile.Public(ledgertest.Key("payee")))
+	for name, bad := range badNodes(t, c.Addresses[0], other.Addresses[0]) {
+		// It is listed most often, so it is nearly always the first to be asked.
+		up := must(uplink.New(c.Genesis, append(slices.Repeat([]string{bad}, 6), c.Addresses[1])))
+		tx := chain.Sign(rich, c.Genesis.ID(), &chain.Send{Sequence: sequence, To: payee, Amount: 10})
+		sequence++
+		state := must(chain.New(c.Genesis))
+		err := up.FollowState(ctx, state, func(b uplink.Block, _ *chain.Effects) error {
+			if state.Sequence(keyfile.Public(rich)) == sequence {
+				return errDone
+			}
+			if b.Height == 1 || b.Height >= up.Tip().Height {
+				_ = up.Submit(ctx, tx) // only the block counts
+			}
+			return nil
+		})
+		if !errors.Is(err, errDone) {
+			t.Fatalf("%s: following: %v", name, err)
+		}
+		if err := up.CheckState(ctx, state); err != nil {
+			t.Errorf("%s: checking a true state: %v", name, err)
+		}
+		if tip := up.Tip(); tip.Height < state.Height() || tip.Height > 1<<20 {
+			t.Errorf("%s: the tip is %d, at block %d", name, tip.Height, state.Height())
+		}
+		up.Close()
+
+		must(c.Uplink().Block(ctx, state.Height()+3))
+		up = must(uplink.New(c.Genesis, []string{bad, c.Addresses[1], c.Addresses[2]}))
+		if account, err := up.Account(ctx, payee); err != nil || account.Balances[0] != 10*sequence {
+			t.Errorf("%s: the account is %v, %v", name, account, err)
+		}
+		if root, err := up.FinalRoot(ctx); err != nil || root.Final != state.Final() {
+			t.Errorf("%s: the final root is %v, %v", name, root, err)
+		}
+		up.Close()
+	}
+}
+
+func TestALoneLiarIsNeverBelieved(t *testing.T) {
+	c, ctx := start(t, 1)
+	other, _ := start(t, 1)
+	bad := badNodes(t, c.Addresses[0], other.Addresses[0])
+	for _, name := range []string{"another chain", "tells plausible lies"} {
+		up := must(uplink.New(c.Genesis, []string{bad[name]}))
+		brief, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+		if _, err := up.Block(brief, 2); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%s: Block = %v", name, err)
+		}
+		cancel()
+		if root, err := up.FinalRoot(ctx); !errors.Is(err, uplink.ErrUnreachable) {
+			t.Errorf("%s: FinalRoot = %v, %v", name, root, err)
+		}
+	}
+	if _, err := must(uplink.New(c.Genesis, []string{bad["flips a bit"]})).Opening(ctx); !errors.Is(err, uplink.ErrUnreachable) {
+		t.Errorf("a changed opening file: %v", err)
+	}
+	if got := must(must(uplink.New(c.Genesis, []string{bad["flips a bit"], c.Addresses[0]})).Opening(ctx)); !bytes.Equal(got, ledgertest.Opening) {
+		t.Errorf("the opening file is %q", got)
+	}
+}
+
+func TestASnapshotIsCheckedAgainstASignedHeader(t *testing.T) { // fault V2
+	c, ctx := start(t, 1)
+	up := c.Uplink()
+	honest, forged := must(chain.New(c.Genesis)), must(chain.New(c.Genesis))
+	must(honest.Apply(nil))
+	must(forged.Apply([][]byte{chain.Sign(rich, forged.ID(), &chain.Send{To: c.Genesis.Operator, Amount: 1})}))
+	if err := up.CheckState(ctx, must(chain.Unmarshal(c.Genesis, honest.Marshal()))); err != nil {
+		t.Errorf("the true state: %v", err)
+	}
+	if err := up.CheckState(ctx, must(chain.Unmarshal(c.Genesis, forged.Marshal()))); !errors.Is(err, uplink.ErrStateMismatch) {
+		t.Errorf("a state with a cent moved: %v", err)
+	}
+	if err := up.FollowState(ctx, forged, nil); !errors.Is(err, uplink.ErrStateMismatch) || forged.Height() != 1 {
+		t.Errorf("following from it: %v, at block %d", err, forged.Height())
+	}
+}
+
+func TestTheTipStaysFreshBehindASlowReader(t *testing.T) { // fault V3
+	c, ctx := start(t, 1)
+	up := c.Uplink()
+	err := up.Follow(ctx, 1, func(uplink.Block) error {
+		for up.Tip().Height < 30 && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return errors.Join(errDone, ctx.Err())
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the tip stayed at %d", up.Tip().Height)
+	}
+}
+
+func TestSubmitReachesSlowNodesInOrderWithoutWaiting(t *testing.T) {
+	release, received := make(chan struct{}), make(chan []byte, 3000)
+	var quick atomic.Int64
+	node := func(take func([]byte)) string {
+		return mockNode(t, func(w http.ResponseWriter, r *http.Request) {
+			rewrite(must(io.ReadAll(r.Body)), &api.LedgerSubmitRequest{}, func(m *api.LedgerSubmitRequest) {
+				if len(m.Transactions) > 1024 {
+					t.Errorf("a request has %d transactions", len(m.Transactions))
+				}
+				for _, tx := range m.Transactions {
+					take(tx)
+				}
+			})
+			w.Header().Set("Content-Type", "application/proto")
+		})
+	}
+	g := ledgertest.Genesis(ledgertest.Keys(4))
+	up := must(uplink.New(g, []string{node(func([]byte) { quick.Add(1) }), node(func(tx []byte) { <-release; received <- tx })}))
+	defer up.Close()
+	var all [][]byte
+	for _, count := range []int{1, 2500, 3, 7} {
+		var txs [][]byte
+		for range count {
+			txs = append(txs, fmt.Append(nil, len(all)+len(txs)))
+		}
+		all = append(all, txs...)
+		if err := up.Submit(t.Context(), txs...); err != nil || quick.Load() != int64(len(all)) {
+			t.Fatalf("Submit = %v, with %d of %d at the quick node", err, quick.Load(), len(all))
+		}
+	}
+	close(release)
+	for _, want := range all {
+		if got := <-received; !bytes.Equal(got, want) {
+			t.Fatalf("the slow node got %s in place of %s", got, want)
+		}
+	}
+	if err := must(uplink.New(g, []string{must(serve.FreeAddress())})).Submit(t.Context(), all...); !errors.Is(err, uplink.ErrUnreachable) {
+		t.Errorf("with no node up: %v", err)
+	}
+}
+
+// FuzzRecord checks that no change to a block's record can change what a reader takes from it.
+func FuzzRecord(f *testing.F) {
+	// The validators' signatures hold in the fuzzer's other processes only if the chain is the same.
+	keys := ledgertest.Keys(1)
+	g := ledgertest.Genesis(keys)
+	g.Nonce, g.Created = [32]byte{}, time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+	c := ledgertest.New(f, g, keys, ledgertest.Opening)
+	c.StartAll()
+	record, validators := fetch(c.Addresses[0], "/v1/blocks/1"), signed.NewValidators(g)
+	c.StopAll()
+	want := must(validators.Record(record, 1)).Block.Hash()
+	f.Add(record)
+	for i := range record {
+		changed := slices.Clone(record)
+		changed[i] ^= 1
+		f.Add(changed)
+		f.Add(record[:i])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if got, err := validators.Record(data, 1); err == nil && (!bytes.Equal(got.Block.Hash(), want) || len(got.Block.Txs) > 0) {
+			t.Errorf("another block was accepted: %v", got.Block)
+		}
+		_, _ = validators.Header(data) // it must not panic
+	})
+}
