@@ -24,7 +24,9 @@ type app struct {
 	metrics    *metrics
 	log        *slog.Logger
 	fail       func(error)
-	// committed runs on the consensus goroutine after each block.
+	censor     func(*chain.Tx) bool // may be nil
+	// These run on the consensus goroutine: before a proposal, and after each block.
+	round     func() int32
 	committed func(*progress) error
 
 	mu    sync.RWMutex
@@ -48,9 +50,8 @@ type progress struct {
 	priorFinal *chain.FinalProof
 }
 
-func (a *app) begin(c uplink.Checkpoint, censor func(*chain.Tx) bool) {
+func (a *app) begin(c uplink.Checkpoint) {
 	a.state, a.pool = c.State, chain.NewPool(c.State)
-	a.pool.Skip = censor
 	a.checkpoints = make(chan savedState, 1)
 	a.progress.Store(&progress{height: int64(c.State.Height()), hash: c.State.Hash(), at: time.Now(), nextStart: c.NextStart})
 }
@@ -105,6 +106,17 @@ func (a *app) submit(raw [][]byte) (results []error, height uint64) {
 func (a *app) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	room := dataRoom(a.state.Genesis(), a.round())
+	a.pool.Skip = func(tx *chain.Tx) bool {
+		if a.censor != nil && a.censor(tx) {
+			return true
+		}
+		if tx.Body.Kind() != chain.KindChunk {
+			return false
+		}
+		room -= len(tx.Raw)
+		return room < 0
+	}
 	return &abci.ResponsePrepareProposal{Txs: a.pool.Build()}, nil
 }
 

@@ -40,6 +40,7 @@ func (n *node) startEngine(ctx context.Context) (*engine, error) {
 	}
 	log := cometLog{life: ctx, log: n.log, fail: n.fail}
 	e := &engine{config: n.timing.consensusConfig(n.disk.wal()), signer: signer, trimmer: walTrimmer{path: n.disk.wal()}}
+	n.app.round = func() int32 { return e.consensus.Round } // its lock is held
 	n.app.committed = func(p *progress) error { return n.planNext(e, p) }
 
 	noPool := &mempool.NopMempool{}

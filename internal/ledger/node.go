@@ -172,8 +172,8 @@ func (n *node) open(ctx context.Context) error {
 		return err
 	}
 	n.store = newBlockStore(n.disk.blocks(), oldest)
-	n.app = &app{timing: n.timing, keepBlocks: n.cfg.KeepBlocks, metrics: n.metrics, log: n.log, fail: n.fail}
-	n.app.begin(checkpoint, n.hooks.Censor)
+	n.app = &app{timing: n.timing, keepBlocks: n.cfg.KeepBlocks, metrics: n.metrics, log: n.log, fail: n.fail, censor: n.hooks.Censor}
+	n.app.begin(checkpoint)
 
 	var last *signed.Record
 	height := int64(checkpoint.State.Height())

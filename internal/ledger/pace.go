@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/config"
+
+	"github.com/tidewell/quayside/internal/genesis"
 )
 
 // timing holds every delay of a node, as a function of the block time. The
@@ -69,4 +71,15 @@ func (t timing) plan(c *config.ConsensusConfig, pause time.Duration, proposerHea
 // forgotten, so that no burst of blocks eats a dispute's window afterwards.
 func (t timing) nextStart(start, header time.Time) time.Time {
 	return header.Add(min(max(start.Sub(header), 0), t.block) + t.block)
+}
+
+// dataRoom returns how many bytes of chunks a proposal may hold in a round.
+//
+// Dead proposers explain as many failed rounds as there may be faulty validators.
+// Beyond that, the block is probably too large for the links just now. Waiting for
+// the timeouts to outgrow it would halt the ledger for minutes, and dispute moves
+// with it. So each further round offers a quarter as much, down to one chunk.
+func dataRoom(g *genesis.Genesis, round int32) int {
+	excess := max(int(round)-(len(g.Validators)-g.Quorum()), 0)
+	return max(g.Limits.BlockBytes>>(2*excess), g.Limits.TxBytes)
 }

@@ -9,8 +9,13 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 )
 
-// relayRetry spaces the tries of CometBFT's gossip, which repeats a failed send at once.
-const relayRetry = 10 * time.Millisecond
+const (
+	// relayRetry spaces the tries of CometBFT's gossip, which repeats a failed send at once.
+	relayRetry = 10 * time.Millisecond
+	// A node waits longer while parts are still arriving, since the links are then
+	// busy enough. maxRelayWaits bounds that, so that a trickle cannot stop all relaying.
+	maxRelayWaits = 10
+)
 
 // lateRelay makes a node wait before it passes on block parts that it got from
 // someone else. In a full mesh the proposer reaches everyone itself, and each
@@ -24,7 +29,8 @@ type lateRelay struct {
 	mu     sync.Mutex
 	height int64
 	round  int32
-	first  time.Time // when the first part of that height and round came
+	// When the first and the latest part of that height and round came.
+	first, latest time.Time
 }
 
 func (r *lateRelay) Receive(e p2p.Envelope) {
@@ -33,6 +39,7 @@ func (r *lateRelay) Receive(e p2p.Envelope) {
 		if part.Height > r.height || part.Round > r.round {
 			r.height, r.round, r.first = part.Height, part.Round, time.Now()
 		}
+		r.latest = time.Now()
 		r.mu.Unlock()
 	}
 	// A peer that has fetched block 1 announces a commit before it, and CometBFT would hang up.
@@ -45,7 +52,11 @@ func (r *lateRelay) Receive(e p2p.Envelope) {
 func (r *lateRelay) holds(part *cmtcons.BlockPart) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return part.Height == r.height && part.Round == r.round && time.Since(r.first) < r.wait
+	if part.Height != r.height || part.Round != r.round {
+		return false
+	}
+	waited, stillArriving := time.Since(r.first), time.Since(r.latest) < r.wait/2
+	return waited < r.wait || stillArriving && waited < maxRelayWaits*r.wait
 }
 
 func (r *lateRelay) InitPeer(peer p2p.Peer) p2p.Peer {
