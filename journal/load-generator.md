@@ -22,6 +22,14 @@ on the posted frames, with no signature checks and no hashing. At the end, escro
 withdrawals and waiting deposits, and each verifier must agree on a sample of about 300 accounts. This shares the rules
 with the nodes, so it finds lost, repeated and misread data and broken conservation, but not a wrong rule.
 
+## Its cost
+
+Offering 200,000 a second at 3 million accounts, of which a busy machine served 140,000, the load process used 1.5 cores
+and 1.6 GB. Most of the memory is its own books and the population's keys. No run has yet lasted an hour.
+
+In that run, 773,000 of 1,093,000 refusals were sequence gaps behind an overload refusal of the same key. So a sender
+waits for all of its answers before it goes on, and treats those gaps as part of the overload.
+
 ## The checker can fail
 
 A unit test damages a good record in ten ways, one for each promise that the tally checks, and expects each to be named.

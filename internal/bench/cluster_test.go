@@ -10,23 +10,29 @@ import (
 )
 
 func TestAClusterUnderFaultsAccountsForEveryRequest(t *testing.T) {
-	recorded := map[[2]uint64]bool{}
+	recorded, lastNode := map[[2]uint64]bool{}, map[uint64]int{}
+	var sendersMoved, feedMoved bool
 	r, err := Cluster(t.Context(), ClusterConfig{
 		Accounts: 5000, Rate: 1000, Duration: 12 * time.Second, OpsPerTx: 2, Mix: workload.Exchange, Seed: 1, Faults: true,
 		Ledgers: 5, Verifiers: 2, BlockTime: 2 * devnettest.BlockTime, Binary: devnettest.Binary(t), Progress: t.Logf,
 		Record: func(e load.Event) {
-			if sent, ok := e.(load.Sent); ok {
-				for _, request := range sent.Requests {
-					recorded[[2]uint64{request.Key, request.Sequence}] = true
+			switch e := e.(type) {
+			case load.Sent:
+				for _, request := range e.Requests {
+					node, known := lastNode[request.Key]
+					sendersMoved = sendersMoved || known && node != e.Node
+					recorded[[2]uint64{request.Key, request.Sequence}], lastNode[request.Key] = true, e.Node
 				}
+			case load.Replayed:
+				feedMoved = feedMoved || e.Node != 0
 			}
 		},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(r.Faults) != 3 || r.Unknown+r.Refused == 0 {
-		t.Errorf("the faults did not touch the load: %+v, %d unknown, %d refused", r.Faults, r.Unknown, r.Refused)
+	if len(r.Faults) != 3 || !sendersMoved || !feedMoved {
+		t.Errorf("the faults did not touch the load: %+v, senders moved %v, feed moved %v", r.Faults, sendersMoved, feedMoved)
 	}
 	if posted := r.Requests - r.GivenUp; r.Requests != 6000 || int64(len(recorded)) < posted {
 		t.Errorf("%d requests, %d posted and %d recorded, want 6000 and a record of each", r.Requests, posted, len(recorded))
