@@ -134,18 +134,26 @@ func (w *world) signBlocks(count, txs int) [][][]byte {
 
 func benchRead(ctx context.Context, b *testing.B, address string, interval time.Duration, waits *samples) {
 	client := apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(address))
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for due := time.Now(); ctx.Err() == nil; due = due.Add(interval) {
-		time.Sleep(time.Until(due))
-		calls.Go(func() {
-			account := rand.Uint64N(uint64(*benchAccounts))
-			if got, err := client.GetAccount(ctx, &api.GetAccountRequest{Account: account}); err == nil && got.Keys[0].Account == account {
-				waits.add(time.Since(due))
-			} else if ctx.Err() == nil {
-				b.Errorf("account %d: %v, %v", account, got, err)
+	const inFlight = 128
+	schedule := make(chan time.Time)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer close(schedule)
+	for range inFlight {
+		callers.Go(func() {
+			for due := range schedule {
+				account := rand.Uint64N(uint64(*benchAccounts))
+				if got, err := client.GetAccount(ctx, &api.GetAccountRequest{Account: account}); err == nil && got.Keys[0].Account == account {
+					waits.add(time.Since(due))
+				} else if ctx.Err() == nil {
+					b.Errorf("account %d: %v, %v", account, got, err)
+				}
 			}
 		})
+	}
+	for due := time.Now(); ctx.Err() == nil; due = due.Add(interval) {
+		time.Sleep(time.Until(due))
+		schedule <- due
 	}
 }
 

@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -32,8 +33,9 @@ type contact struct {
 	genesis *genesis.Genesis
 	up      *uplink.Client
 	silence time.Duration
+	started time.Time
 
-	// assured is when the tip last rose, as far as can be believed.
+	// assured is when the tip was last known to be right.
 	assured atomic.Pointer[time.Time]
 	// floor is the height that no earlier life of this node can have answered
 	// beyond. It counts once called is set.
@@ -42,7 +44,7 @@ type contact struct {
 }
 
 func newContact(g *genesis.Genesis, up *uplink.Client) *contact {
-	return &contact{genesis: g, up: up, silence: max(staleBlocks*g.BlockTime(), minSilence)}
+	return &contact{genesis: g, up: up, silence: max(staleBlocks*g.BlockTime(), minSilence), started: time.Now()}
 }
 
 // since also counts time that the machine spent asleep, which the monotonic clock does not.
@@ -52,7 +54,9 @@ func (c *contact) keep(ctx context.Context) error {
 	for patience := firstRollCall; ; {
 		tip := c.up.Tip()
 		if assured := c.assured.Load(); assured != nil && since(*assured) <= c.silence {
-			c.assured.Store(&tip.Advanced)
+			if tip.Advanced.After(*assured) {
+				c.assured.Store(&tip.Advanced)
+			}
 		} else if assured == nil || tip.Advanced.After(*assured) {
 			if c.callRoll(ctx, patience) {
 				patience = firstRollCall
@@ -111,8 +115,8 @@ func (c *contact) notReached(height uint64) string {
 // likelyTip is the highest block known, plus those that a silence may be hiding.
 func (c *contact) likelyTip() uint64 {
 	tip := c.up.Tip().Height
-	if assured := c.assured.Load(); assured != nil && since(*assured) > c.silence {
-		tip += uint64(since(*assured) / c.genesis.BlockTime())
+	if silent := since(*cmp.Or(c.assured.Load(), &c.started)); silent > c.silence {
+		tip += uint64(silent / c.genesis.BlockTime())
 	}
 	return tip
 }
@@ -127,7 +131,7 @@ func (c *contact) freshness(height uint64) *api.Freshness {
 		f.Reason = fmt.Sprintf("the node has heard of no new block for %v: it was paused or cut off, or the ledger has halted",
 			since(*assured).Round(time.Second))
 	case time.Duration(f.BlocksBehind)*c.genesis.BlockTime() > c.silence:
-		f.Reason = fmt.Sprintf("the node is %d blocks behind the ledger", f.BlocksBehind)
+		f.Reason = fmt.Sprintf("the position is %d blocks behind the ledger", f.BlocksBehind)
 	}
 	f.Stale = f.Reason != ""
 	return f

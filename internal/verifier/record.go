@@ -5,6 +5,9 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/time/rate"
+
+	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/rules"
 )
 
@@ -15,16 +18,24 @@ const (
 	historyPatience = 50 * time.Millisecond
 )
 
-// handToHistory queues a replayed block. If there is no room it waits, but only
-// while nothing is at risk. Then it gives up history sooner than safety.
-func (n *node) handToHistory(ctx context.Context, b *block) error {
+// historyAllowance is how long replay may wait for history while something is
+// at risk: a thirtieth of a window at a stretch, which rides out a slow sync,
+// and half of its time in all.
+func historyAllowance(g *genesis.Genesis) *rate.Limiter {
+	stretch := time.Duration(g.Game.Window) * g.BlockTime() / 30
+	return rate.NewLimiter(rate.Every(2*historyPatience), int(stretch/historyPatience))
+}
+
+// handToHistory queues a replayed block. If there is no room it waits, but not
+// for long while something is at risk: it gives up history sooner than safety.
+func (n *node) handToHistory(ctx context.Context, b *block, allowance *rate.Limiter) error {
 	b.historyBytes = int64(b.Summary.Bytes)
 	if r := b.Results; r != nil {
 		b.historyBytes += int64(uintptr(len(r.Txs))*unsafe.Sizeof(rules.TxResult{}) + uintptr(len(r.Events))*unsafe.Sizeof(rules.Event{}))
 	}
 	b.historyBytes = min(b.historyBytes, n.historyRoomBytes)
 	for !n.historyRoom.TryAcquire(b.historyBytes) {
-		if n.atRisk() {
+		if n.atRisk() && !allowance.Allow() {
 			b.shed, b.historyBytes, b.Frames, b.Results, b.Decided = true, 0, nil, nil, nil
 			break
 		}

@@ -27,7 +27,7 @@ var spareRecorders = sync.Pool{New: func() any { return new(rules.Recorder) }}
 
 // replay is the second stage. It checks signatures up to two blocks ahead of execution.
 func (n *node) replay(ctx context.Context) error {
-	prepared := make(chan *block, 1)
+	prepared, allowance := make(chan *block, 1), historyAllowance(n.genesis)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return each(ctx, n.toReplay, func(b *block) error {
@@ -42,7 +42,7 @@ func (n *node) replay(ctx context.Context) error {
 				return err
 			}
 			n.replayRoom.Release(b.replayBytes)
-			return n.handToHistory(ctx, b)
+			return n.handToHistory(ctx, b, allowance)
 		})
 	})
 	return tasks.Wait()
