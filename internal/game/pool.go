@@ -3,6 +3,7 @@ package game
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -26,13 +27,14 @@ type Signed struct {
 // call takes the State between blocks, and Update must follow each block. It is
 // not safe for concurrent use.
 type Pool struct {
-	moves    map[DuelID]*pooled
-	backings []*pooled // by rank
-	byStake  map[stakeName]*pooled
-	releases map[StakeID]*pooled
-	reserved map[Key]uint64 // by waiting locks
-	charters map[Key]bool   // claimed by a waiting lock
-	arrivals uint64
+	moves     map[DuelID]*pooled
+	backings  []*pooled // by rank
+	byStake   map[stakeName]*pooled
+	releases  map[StakeID]*pooled
+	reserved  map[Key]uint64  // by waiting locks
+	charters  map[Key]bool    // claimed by a waiting lock
+	misproved map[*stake]bool // sent a malformed proof since the last block
+	arrivals  uint64
 }
 
 type pooled struct {
@@ -52,7 +54,7 @@ func byPooledRank(a, b *pooled) int {
 func NewPool() *Pool {
 	return &Pool{
 		moves: map[DuelID]*pooled{}, byStake: map[stakeName]*pooled{}, releases: map[StakeID]*pooled{},
-		reserved: map[Key]uint64{}, charters: map[Key]bool{},
+		reserved: map[Key]uint64{}, charters: map[Key]bool{}, misproved: map[*stake]bool{},
 	}
 }
 
@@ -64,12 +66,8 @@ func (p *Pool) Reserved(key Key) uint64 { return p.reserved[key] }
 
 // Add takes a transaction that is valid now. Adding one that is waiting already succeeds.
 func (p *Pool) Add(s *State, env Env, tx Signed) error {
-	if move, ok := tx.Tx.(*Move); ok && p.moves[move.Duel] != nil {
-		// Decided without running a step proof again.
-		if _, err := s.checkTurn(tx.Signer, move); err != nil {
-			return err
-		}
-		return p.moves[move.Duel].sameAs(tx)
+	if move, ok := tx.Tx.(*Move); ok {
+		return p.addMove(s, env, tx, move)
 	}
 	v, err := s.check(env, tx.Signer, tx.Tx)
 	if err != nil {
@@ -80,8 +78,6 @@ func (p *Pool) Add(s *State, env Env, tx Signed) error {
 	switch t := tx.Tx.(type) {
 	case *Back:
 		return p.addBacking(s, env, entry)
-	case *Move:
-		p.moves[t.Duel] = entry
 	case *Release:
 		if p.releases[t.Stake] == nil && len(p.releases) == MaxPooled {
 			return fmt.Errorf("%w: %d releases are waiting", ErrPoolFull, MaxPooled)
@@ -89,6 +85,29 @@ func (p *Pool) Add(s *State, env Env, tx Signed) error {
 		p.releases[t.Stake] = entry
 	}
 	return nil
+}
+
+// addMove runs a step at most once for each duel, and once more a block for each
+// stake, however many proofs are sent: they cost their sender nothing.
+func (p *Pool) addMove(s *State, env Env, tx Signed, move *Move) error {
+	d, err := s.checkTurn(tx.Signer, move)
+	if err != nil {
+		return err
+	}
+	if waiting := p.moves[d.ID]; waiting != nil {
+		return waiting.sameAs(tx)
+	}
+	mover := d.stakes[d.Depth%2]
+	if d.Span == 1 && p.misproved[mover] {
+		return fmt.Errorf("%w: stake %d has sent one already; try again after the next block", ErrProof, mover.ID)
+	}
+	v, err := s.checkMove(env, tx.Signer, move)
+	if err == nil {
+		p.moves[d.ID] = &pooled{Signed: tx, verdict: v}
+	} else if errors.Is(err, ErrProof) {
+		p.misproved[mover] = true
+	}
+	return err
 }
 
 func (e *pooled) sameAs(tx Signed) error {
@@ -173,6 +192,7 @@ func (p *Pool) Update(s *State, env Env) {
 	clear(p.byStake)
 	clear(p.reserved)
 	clear(p.charters)
+	clear(p.misproved)
 	for _, e := range waiting {
 		if recheck(e) == nil {
 			_ = p.addBacking(s, env, e) // refused only if its funds have gone, and then it should go too

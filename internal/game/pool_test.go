@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewell/quayside/internal/game"
+	"github.com/tidewell/quayside/internal/merkle"
 )
 
 func signed(key game.Key, tx game.Tx) game.Signed {
@@ -134,5 +135,32 @@ func TestADraftRefusesWhatItsOwnTransactionsVoid(t *testing.T) {
 	}
 	if g.Hash() != before {
 		t.Error("a draft changed the game")
+	}
+}
+
+func TestAFloodOfProofsRunsOneStepABlock(t *testing.T) {
+	g, pool := newTable(t, small, 1), game.NewPool()
+	lie := g.lie(9, 0)
+	g.apply(lia, backing(0, 200, lie, 1))
+	g.apply(hal, backing(0, 100, g.truth, 1))
+	g.end()
+	g.apply(lia, g.answer(1, lie))
+	g.apply(hal, g.answer(1, g.truth))
+	g.end()
+	steps := 0
+	g.env.Step = func(batch, position uint64, pre merkle.Hash, proof []byte) (merkle.Hash, error) {
+		steps++
+		return g.toy.Step(batch, position, pre, proof)
+	}
+	for i := range byte(100) {
+		g.offer(pool, lia, &game.Move{Duel: 1, Depth: 2, Proof: []byte{i}}, game.ErrProof)
+	}
+	g.end()
+	pool.Update(g.State, g.env)
+	for range 100 {
+		g.offer(pool, lia, g.answer(1, lie), nil)
+	}
+	if lane := pool.Build(g.State, g.env, 10, 1<<20); steps != 2 || len(lane) != 1 {
+		t.Errorf("%d steps were run, for %d moves", steps, len(lane))
 	}
 }
