@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ type devnetCmd struct {
 	Ledger    int           `default:"5" help:"Ledger nodes."`
 	Verifiers int           `default:"2" help:"Verifiers."`
 	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks. A withdrawal takes about 320 blocks."`
+	foundingFlags
 }
 
 func (devnetCmd) Help() string {
@@ -26,13 +28,21 @@ func (devnetCmd) Help() string {
 }
 
 func (c devnetCmd) Run(ctx context.Context, out *Output) error {
+	file, faucet := filepath.Join(c.Dir, network.FileName), filepath.Join(c.Dir, devnet.FaucetFile)
+	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Genesis: devnet.Sample(c.BlockTime)}
+	if _, err := os.Stat(file); err != nil {
+		if options.Accounts, err = c.read(out, options.Genesis); err != nil {
+			return err
+		}
+	} else if c.Assets != "" || c.Balances != "" {
+		out.Progress("%s already holds a chain, so --assets and --balances are not read. Another --dir starts a new one.", c.Dir)
+	}
 	out.Progress("Starting the nodes in %s ...", c.Dir)
-	cluster, err := devnet.Start(ctx, devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Genesis: devnet.Sample(c.BlockTime)})
+	cluster, err := devnet.Start(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	file, faucet := filepath.Join(c.Dir, network.FileName), filepath.Join(c.Dir, devnet.FaucetFile)
 	explorer := serve.URL(cluster.Verifiers[0])
 	err = out.Result(map[string]any{
 		"chain_id": cluster.Genesis.ID(), "network": file, "faucet_key": faucet, "explorer": explorer,
