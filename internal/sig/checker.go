@@ -38,15 +38,15 @@ type Checker struct {
 }
 
 type signature struct {
-	end    int    // in text
-	key    uint32 // in points
-	factor factor // its coefficient times its claim's weight
+	end         int    // in text
+	key         uint32 // in points
+	coefficient factor // 1 for a whole signature
 }
 
 type claim struct {
 	first, end int // in signatures
 	s          scalar
-	weight     factor
+	weight     uint64
 	aggregate  bool
 }
 
@@ -102,7 +102,7 @@ func (c *Checker) Challenge(i int) Challenge { return c.challenges[i] }
 // less, whatever its author knows, and a true one never fails.
 func (c *Checker) Check() []bool {
 	if c.math == nil {
-		c.math = new(library)
+		c.math = fastest()
 	}
 	c.hashMessages()
 	c.decodePoints()
@@ -162,7 +162,7 @@ func (c *Checker) decodePoints() {
 	c.math.decode(c.onCurve, c.points)
 }
 
-// weigh draws each claim's weight, and sets each signature's factor.
+// weigh draws each claim's weight, and sets each signature's coefficient.
 func (c *Checker) weigh() {
 	c.hashCoefficients()
 	c.buffer = resize(c.buffer, 8*len(c.claims))
@@ -170,13 +170,14 @@ func (c *Checker) weigh() {
 	blocks := c.blocks
 	for n := range c.claims {
 		cl := &c.claims[n]
-		cl.weight = factor{binary.LittleEndian.Uint64(c.buffer[8*n:]) | 1}
+		// With 63 bits, a factor's top digit never carries into one more window.
+		cl.weight = binary.LittleEndian.Uint64(c.buffer[8*n:]) >> 1
 		if !cl.aggregate {
-			c.signatures[cl.first].factor = cl.weight
+			c.signatures[cl.first].coefficient = factor{1}
 			continue
 		}
 		for i := range cl.size() {
-			c.signatures[cl.first+i].factor = coefficient(&blocks[i/coefficientsPerHash], i).times(cl.weight[0])
+			c.signatures[cl.first+i].coefficient = coefficient(&blocks[i/coefficientsPerHash], i)
 		}
 		blocks = blocks[cl.blocks():]
 	}
@@ -221,31 +222,37 @@ func (c *Checker) wellFormed(cl *claim) bool {
 
 // hold reports whether the weighted sum of the claims' equations is true.
 func (c *Checker) hold(claims []uint32) bool {
+	weightOf := func(cl *claim) uint64 {
+		if len(claims) == 1 {
+			return 1 // nothing can cancel, and shorter scalars are quicker
+		}
+		return cl.weight
+	}
 	// First come the terms of −B and the keys; slots says where a key's is.
 	c.terms, c.sums = append(c.terms[:0], term{}), append(c.sums[:0], wide{})
 	for _, n := range claims {
 		cl := &c.claims[n]
-		c.sums[0].addProduct(cl.weight, &[8]uint64{cl.s[0], cl.s[1], cl.s[2], cl.s[3]})
+		c.sums[0].addProduct(factor{weightOf(cl)}, &[8]uint64{cl.s[0], cl.s[1], cl.s[2], cl.s[3]})
 		for i := cl.first; i < cl.end; i++ {
 			key := c.signatures[i].key
 			if c.slots[key] == 0 {
 				c.slots[key] = uint32(len(c.terms))
-				c.terms, c.sums = append(c.terms, term{point: key}), append(c.sums, wide{})
+				c.terms, c.sums = append(c.terms, term{Point: key}), append(c.sums, wide{})
 			}
 			var h [8]uint64
 			for w := range h {
 				h[w] = binary.LittleEndian.Uint64(c.challenges[i][8*w:])
 			}
-			c.sums[c.slots[key]].addProduct(c.signatures[i].factor, &h)
+			c.sums[c.slots[key]].addProduct(c.signatures[i].coefficient.times(weightOf(cl)), &h)
 		}
 	}
 	for i := range c.terms {
-		c.terms[i].scalar, c.slots[c.terms[i].point] = c.sums[i].reduce(), 0
+		c.terms[i].Scalar, c.slots[c.terms[i].Point] = c.sums[i].reduce(), 0
 	}
 	for _, n := range claims {
 		for i := c.claims[n].first; i < c.claims[n].end; i++ {
-			f := &c.signatures[i].factor
-			c.terms = append(c.terms, term{scalar{f[0], f[1], f[2]}, uint32(c.firstR + i)})
+			f := c.signatures[i].coefficient.times(weightOf(&c.claims[n]))
+			c.terms = append(c.terms, term{Scalar: scalar{f[0], f[1], f[2]}, Point: uint32(c.firstR + i)})
 		}
 	}
 	return c.math.vanishes(c.terms)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/tidewell/quayside/internal/avx512"
 )
 
 // arithmetic is the costly part of a check. An implementation keeps a table of
@@ -20,10 +22,7 @@ type arithmetic interface {
 }
 
 // term is a multiple of a point in the table.
-type term struct {
-	scalar scalar
-	point  uint32
-}
+type term = avx512.Term
 
 // library is the arithmetic of curve25519-voi, which runs on any processor.
 type library struct {
@@ -51,9 +50,9 @@ func (l *library) vanishes(terms []term) bool {
 	n := len(terms)
 	l.scalars, l.toScalar, l.toPoint = resize(l.scalars, n), resize(l.toScalar, n), resize(l.toPoint, n)
 	for i, t := range terms {
-		encoded := t.scalar.bytes()
+		encoded := scalar(t.Scalar).bytes()
 		l.toScalar[i], _ = l.scalars[i].SetBits(encoded[:]) // fails only on a wrong length
-		l.toPoint[i] = &l.table[t.point]
+		l.toPoint[i] = &l.table[t.Point]
 	}
 	return new(curve.EdwardsPoint).MultiscalarMulVartime(l.toScalar, l.toPoint).IsSmallOrder()
 }

@@ -1,45 +1,63 @@
 package sig
 
+import "slices"
+
 // sumOverhead is the fixed cost of one multi-scalar multiplication, in units
 // of what one more signature adds to it.
 const sumOverhead = 6
 
 // findFalse marks the false ones among claims, of which there is at least one.
 //
-// Halving finds a few false claims for little more than one further pass, but
-// if most are false it costs a pass for every level. So halving gets half of
-// what it would cost to test each claim alone, and when that is spent the rest
-// are tested alone. No mix of claims costs more than the two together.
+// Anyone can send a false signature, so whole signatures are set apart and
+// searched by halving. Only the operator can post a false aggregate, and could
+// make halving useless, so if one is false then each is tested alone. For a
+// frame of some size that costs only about twice its share of the whole sum.
 func (c *Checker) findFalse(claims []uint32) {
-	budget := (c.signaturesIn(claims) + sumOverhead*len(claims)) / 2
-	for suspects := [][]uint32{claims}; len(suspects) > 0; suspects = suspects[1:] {
+	isAggregate := func(n uint32) bool { return c.claims[n].aggregate }
+	singles := slices.DeleteFunc(slices.Clone(claims), isAggregate)
+	aggregates := slices.DeleteFunc(claims, func(n uint32) bool { return !isAggregate(n) })
+	switch {
+	case len(aggregates) == 0:
+		c.halve(singles)
+	case len(singles) == 0 || c.hold(singles):
+		c.testAlone(aggregates)
+	default:
+		if c.halve(singles); !c.hold(aggregates) {
+			c.testAlone(aggregates)
+		}
+	}
+}
+
+func (c *Checker) testAlone(claims []uint32) {
+	for i, n := range claims {
+		c.valid[n] = c.hold(claims[i : i+1])
+	}
+}
+
+// halve finds a few false signatures for little more than one further pass. If
+// most are false it would cost a pass for every level, so it may spend half of
+// what testing each alone costs, and then tests the rest alone.
+func (c *Checker) halve(singles []uint32) {
+	budget := len(singles) * (1 + sumOverhead) / 2
+	for suspects := [][]uint32{singles}; len(suspects) > 0; suspects = suspects[1:] {
 		group := suspects[0]
 		if len(group) == 1 {
 			c.valid[group[0]] = false
 			continue
 		}
-		left, right := group[:len(group)/2], group[len(group)/2:]
-		if c.signaturesIn(group)+2*sumOverhead > budget {
-			for i, n := range group {
-				c.valid[n] = c.hold(group[i : i+1])
-			}
+		if len(group)+2*sumOverhead > budget {
+			c.testAlone(group)
 			continue
 		}
-		budget -= c.signaturesIn(left) + sumOverhead
+		left, right := group[:len(group)/2], group[len(group)/2:]
+		budget -= len(left) + sumOverhead
 		if c.hold(left) {
 			suspects = append(suspects, right)
 			continue
 		}
 		suspects = append(suspects, left)
-		if budget -= c.signaturesIn(right) + sumOverhead; !c.hold(right) {
+		if budget -= len(right) + sumOverhead; !c.hold(right) {
 			suspects = append(suspects, right)
 		}
 	}
-}
-
-func (c *Checker) signaturesIn(claims []uint32) (n int) {
-	for _, i := range claims {
-		n += c.claims[i].size()
-	}
-	return n
 }

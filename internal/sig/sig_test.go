@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	ed "filippo.io/edwards25519"
+
+	"github.com/tidewell/quayside/internal/avx512"
 )
 
 type signed struct {
@@ -144,7 +146,12 @@ func eachPath(t *testing.T, test func(*testing.T, *Checker)) {
 	}
 }
 
-func paths() map[string]arithmetic { return map[string]arithmetic{"library": new(library)} }
+func paths() map[string]arithmetic {
+	if !avx512.Enabled {
+		return map[string]arithmetic{"library": new(library)}
+	}
+	return map[string]arithmetic{"library": new(library), "vector": fastest(), "vector-only": &vector{curve: new(avx512.Curve)}}
+}
 
 func TestEdgeCasesGetOneVerdictEverywhere(t *testing.T) { // fault E1
 	rng := rand.New(rand.NewPCG(1, 1))

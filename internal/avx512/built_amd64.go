@@ -1,0 +1,3 @@
+package avx512
+
+const built = true
