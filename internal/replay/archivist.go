@@ -7,9 +7,13 @@ import (
 	"time"
 )
 
-// cursorIdle is how long the cursor's memory is kept after the last inquiry.
-// Moves in a duel come a few blocks apart.
-const cursorIdle = time.Minute
+const (
+	// duelPause is how long after an inquiry another is expected. Until then the
+	// cursor is not taken away to survey, and a watcher keeps its memory.
+	duelPause = 30 * time.Second
+	// copyCostInParts is about how many parts the cursor can cross in the time of one copy of the state.
+	copyCostInParts = 16
+)
 
 // archivist is the one goroutine that reads or deletes batches on disk. It
 // moves the final state and answers inquiries, so neither holds up the head.
@@ -26,7 +30,7 @@ type inquiry struct {
 	done   chan error
 }
 
-// inquire waits for the archivist to run answer, with the cursor at the start of b.
+// inquire waits for the archivist to run answer.
 func (e *Engine) inquire(b *batch, answer func(*archivist) error) error {
 	q := &inquiry{batch: b, answer: answer, done: make(chan error, 1)}
 	e.mu.Lock()
@@ -47,7 +51,7 @@ func (a *archivist) run() error {
 			return err
 		}
 	}
-	idle := time.NewTimer(cursorIdle)
+	var pause <-chan time.Time // not nil during a dispute
 	for {
 		if err := cmp.Or(a.advanceFinal(), a.Err()); err != nil {
 			return err
@@ -55,18 +59,23 @@ func (a *archivist) run() error {
 		if err := a.prune(); err != nil {
 			return err
 		}
+		var err error
 		if q := a.nextInquiry(); q != nil {
-			if err := a.serve(q); err != nil {
-				return err
+			err, pause = a.serve(q), time.After(duelPause)
+		} else if b := a.nextToSurvey(); b != nil && pause == nil {
+			err = a.survey(b, 1)
+		} else {
+			select {
+			case <-a.wake:
+			case <-a.Done():
+			case <-pause:
+				if pause = nil; a.disk.Watcher {
+					a.cursor = cursor{}
+				}
 			}
-			idle.Reset(cursorIdle)
-			continue
 		}
-		select {
-		case <-a.wake:
-		case <-a.Done():
-		case <-idle.C:
-			a.dropCursor()
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -93,17 +102,9 @@ func (a *archivist) nextInquiry() *inquiry {
 }
 
 func (a *archivist) serve(q *inquiry) error {
-	start, afterFinal := startOf(q.batch.Batch), startOf(a.final.at.Batch+1)
-	if start.compare(afterFinal) < 0 {
+	if q.batch.Batch <= a.final.at.Batch {
 		q.done <- notHeld(q.batch.Batch)
 		return nil
-	}
-	if a.cursor.store == nil || len(a.spans(afterFinal, start)) < len(a.spans(a.cursor.at, start))/2 {
-		a.dropCursor()
-		a.cursor = cursor{store: a.final.store.Clone(), at: afterFinal}
-	}
-	if err := a.moveToEnd(&a.cursor, q.batch.Batch-1); err != nil {
-		return err
 	}
 	if err := q.answer(a); err != nil {
 		return err
@@ -112,11 +113,14 @@ func (a *archivist) serve(q *inquiry) error {
 	return nil
 }
 
-func (a *archivist) dropCursor() {
-	if a.cursor.store != nil {
-		a.cursor.store.Release()
+// goTo puts the cursor at a position after the final state, from which it
+// starts afresh if that is much the shorter way.
+func (a *archivist) goTo(to position) error {
+	afterFinal := startOf(a.final.at.Batch + 1)
+	if a.cursor.store == nil || len(a.spans(afterFinal, to))+copyCostInParts < len(a.spans(a.cursor.at, to)) {
+		a.cursor = cursor{store: a.final.store.Copy(), at: afterFinal}
 	}
-	a.cursor = cursor{}
+	return a.move(&a.cursor, to)
 }
 
 // prune deletes the batches that neither a restart nor a dispute can need.
@@ -129,7 +133,7 @@ func (a *archivist) prune() error {
 		return nil
 	}
 	if a.oldest = oldest; a.cursor.at.batch <= oldest {
-		a.dropCursor()
+		a.cursor = cursor{}
 	}
 	return a.disk.remove(func(n uint64) bool { return n < oldest })
 }

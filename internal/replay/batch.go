@@ -18,7 +18,11 @@ type batch struct {
 	parts   []partInfo
 	final   uint64        // the last batch known to be final when this one was saved
 	written chan struct{} // closed once the parts are on disk
-	tree    *merkle.Tree  // of its frames; the archivist builds it for the first witness
+
+	// The archivist works these out, a part at a time.
+	roots  []merkle.Hash // before each frame, and after the last
+	leaves []merkle.Hash // of the frames
+	tree   *merkle.Tree  // over the leaves; nil until all three are whole and checked
 }
 
 type partInfo struct{ Frames, Bytes uint32 }
@@ -61,11 +65,13 @@ const frameHeaderBytes = 18
 // Parts are used again, since at full speed they would be most of the garbage.
 var writtenParts, readParts sync.Pool
 
-func newPart() *part {
-	if p, ok := writtenParts.Get().(*part); ok {
+// newPart makes room for a journal somewhat longer than the last, because
+// growing one would copy it on the thread that executes.
+func newPart(lastJournalBytes int) *part {
+	if p, ok := writtenParts.Get().(*part); ok && cap(p.journal) > lastJournalBytes {
 		return p
 	}
-	return new(part)
+	return &part{journal: state.NewJournal(min(2*lastJournalBytes, partBytes+partBytes/8))}
 }
 
 func (p *part) recycle() {
@@ -78,23 +84,31 @@ func (p *part) recycle() {
 	writtenParts.Put(p)
 }
 
-// add appends a frame whose changes have just been written to the journal.
-func (p *part) add(f *frame.Placed) {
+// add appends a frame whose changes have just been written to the journal, and returns them.
+func (p *part) add(f *frame.Placed) state.Journal {
+	start := p.start(len(p.frames))
 	p.frames, p.ends = append(p.frames, *f), append(p.ends, uint32(len(p.journal)))
 	p.frameBytes += len(f.Bytes)
+	return p.journal[start:]
+}
+
+// start returns where a frame's changes begin in the journal.
+func (p *part) start(frame int) uint32 {
+	if frame == 0 {
+		return 0
+	}
+	return p.ends[frame-1]
 }
 
 func (p *part) size() int { return len(p.frames)*frameHeaderBytes + p.frameBytes + len(p.journal) }
 
-// changes returns the journal of the frames from first up to end.
-func (p *part) changes(first, end int) state.Journal {
-	offset := func(i int) uint32 {
-		if i == 0 {
-			return 0
-		}
-		return p.ends[i-1]
+// changes returns the journal of each frame from first up to end.
+func (p *part) changes(first, end int) []state.Journal {
+	journals, start := make([]state.Journal, 0, end-first), p.start(first)
+	for _, next := range p.ends[first:end] {
+		journals, start = append(journals, p.journal[start:next]), next
 	}
-	return p.journal[offset(first):offset(end)]
+	return journals
 }
 
 func (p *part) encode(w io.Writer) error {

@@ -5,7 +5,10 @@ import (
 	"sync"
 
 	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/parallel"
+	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/sig"
+	"github.com/tidewell/quayside/internal/state"
 )
 
 // Signatures are checked in runs of this many. A longer run costs less for
@@ -36,24 +39,54 @@ const (
 // so that the block needed first is done first.
 type verifier struct {
 	chain frame.ChainID
-	cores chan struct{} // one token for each run in progress
+	cores *cores
 
 	mu      sync.Mutex
-	keys    [][32]byte    // the key table; it only grows, so a run can keep a copy of the slice
+	keys    keyTable
 	started chan struct{} // closed once the latest block's last run has begun
+}
+
+// keyTable holds the keys by index. It only grows, so a run can keep a copy of the slice.
+type keyTable [][32]byte
+
+func (t keyTable) at(index uint64) *[32]byte {
+	if index < uint64(len(t)) {
+		return &t[index]
+	}
+	return nil
+}
+
+// Authenticate returns whether the signatures of each frame hold. The frames are
+// any from one ledger block, and store is the state before that block.
+func Authenticate(chain frame.ChainID, store *state.Store, frames []frame.Placed) []bool {
+	view, b := rules.NewView(store), &Block{Frames: frames, verdicts: make([]verdict, len(frames))}
+	keys, runs := view.KeyCount(), b.runs(runtime.GOMAXPROCS(0))
+	parallel.For(len(runs), func(i int) {
+		b.check(chain, runs[i], func(index uint64) *[32]byte {
+			if index < keys {
+				return view.PublicKey(index)
+			}
+			return nil
+		})
+	})
+	valid := make([]bool, len(frames))
+	for i := range valid {
+		valid[i] = b.verdicts[i] == authentic
+	}
+	return valid
 }
 
 var checkers = sync.Pool{New: func() any { return new(sig.Checker) }}
 
 func newVerifier(chain frame.ChainID) *verifier {
-	v := &verifier{chain: chain, cores: make(chan struct{}, runtime.GOMAXPROCS(0)), started: make(chan struct{})}
+	v := &verifier{chain: chain, cores: newCores(), started: make(chan struct{})}
 	close(v.started)
 	return v
 }
 
 // start begins checking the block's unchecked frames, and returns at once.
 func (v *verifier) start(b *Block) {
-	runs := b.runs(cap(v.cores))
+	runs := b.runs(runtime.GOMAXPROCS(0))
 	if len(runs) == 0 {
 		return
 	}
@@ -65,10 +98,10 @@ func (v *verifier) start(b *Block) {
 		defer close(started)
 		<-earlier
 		for _, run := range runs {
-			v.cores <- struct{}{}
+			v.cores.await()
 			b.checked.Go(func() {
-				v.check(b, run, keys)
-				<-v.cores
+				defer v.cores.release()
+				b.check(v.chain, run, keys.at)
 			})
 		}
 	})
@@ -95,12 +128,14 @@ func (b *Block) runs(cores int) (runs [][]int) {
 	return runs
 }
 
-func (v *verifier) check(b *Block, run []int, keys [][32]byte) {
+// check gives a verdict to each frame of the run, unless keyAt lacks one of its keys.
+func (b *Block) check(chain frame.ChainID, run []int, keyAt func(uint64) *[32]byte) {
 	checker := checkers.Get().(*sig.Checker)
 	defer checkers.Put(checker)
 	checker.Reset()
 	var (
 		entries [frame.MaxSignatures + 1]frame.Entry
+		keys    [frame.MaxSignatures]*[32]byte
 		signers [frame.MaxSignatures][32]byte
 		prefix  [frame.PrefixSize]byte
 		claims  = make([]int, 0, len(run))
@@ -109,7 +144,8 @@ func (v *verifier) check(b *Block, run []int, keys [][32]byte) {
 		f := &b.Frames[i]
 		reader, count, known := frame.NewReader(f.Kind, f.Bytes), 0, true
 		for ; reader.Next(&entries[count]); count++ {
-			known = known && entries[count].Key < uint64(len(keys))
+			keys[count] = keyAt(entries[count].Key)
+			known = known && keys[count] != nil
 		}
 		if !reader.Done() {
 			b.verdicts[i] = rejected
@@ -119,9 +155,9 @@ func (v *verifier) check(b *Block, run []int, keys [][32]byte) {
 		}
 		// In a loop of their own, these cache misses overlap.
 		for n := range count {
-			signers[n] = keys[entries[n].Key]
+			signers[n] = *keys[n]
 		}
-		frame.AppendMessage(prefix[:0], v.chain, f.Kind.Domain(), nil)
+		frame.AppendMessage(prefix[:0], chain, f.Kind.Domain(), nil)
 		if tx := &entries[0]; f.Kind == frame.Forced {
 			checker.AddSingle(&signers[0], (*[frame.SignatureSize]byte)(f.Bytes[tx.End:]), prefix[:], tx.Body(f.Bytes))
 		} else {

@@ -93,7 +93,7 @@ func (e *Engine) visit(spans []span, use func(span, *part) error) error {
 func (e *Engine) move(c *cursor, to position) error {
 	spans := e.spans(c.at, to)
 	c.at = to
-	return e.visit(spans, func(s span, p *part) error { return c.store.Patch(p.changes(s.first, s.end)) })
+	return e.visit(spans, func(s span, p *part) error { return c.store.Patch(p.changes(s.first, s.end)...) })
 }
 
 // moveToEnd takes the cursor to the end of a batch, and checks its root there.

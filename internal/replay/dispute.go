@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/merkle"
-	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
 )
@@ -26,65 +25,36 @@ type Witness struct {
 
 func notHeld(batch uint64) error { return fmt.Errorf("%w: %d", ErrNotHeld, batch) }
 
-// FrameRoots returns the root before each frame of an undecided batch, and
-// then the batch's own. Calls for many batches are best made at the same time.
-func (e *Engine) FrameRoots(number uint64) ([]merkle.Hash, error) {
-	b := e.batch(number)
-	if b == nil {
-		return nil, notHeld(number)
+// undecided returns a batch that is sealed and not final.
+func (e *Engine) undecided(number uint64) (*batch, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if b := e.batches[number]; b != nil && number > e.decided {
+		return b, nil
 	}
-	var roots []merkle.Hash
-	if err := e.inquire(b, func(a *archivist) (err error) {
-		roots, err = a.frameRoots(b)
-		return err
-	}); err != nil {
+	return nil, notHeld(number)
+}
+
+// FrameRoots returns the root before each frame of an undecided batch, and then
+// the batch's own, which the caller must not change. They are usually ready. If
+// not, calls for many batches are best made at the same time.
+func (e *Engine) FrameRoots(number uint64) ([]merkle.Hash, error) {
+	b, err := e.undecided(number)
+	if err == nil && !e.isSurveyed(b) {
+		err = e.inquire(b, func(a *archivist) error { return a.survey(b, len(b.parts)) })
+	}
+	if err != nil {
 		return nil, err
 	}
-	return roots, nil
-}
-
-func (a *archivist) frameRoots(b *batch) ([]merkle.Hash, error) {
-	roots := append(make([]merkle.Hash, 0, b.frames()+1), a.cursor.store.Root())
-	err := a.cross(b, func(_ span, p *part) error {
-		journals := make([]state.Journal, len(p.frames))
-		for i := range journals {
-			journals[i] = p.changes(i, i+1)
-		}
-		after, err := a.cursor.store.PatchRoots(journals)
-		roots = append(roots, after...)
-		return err
-	})
-	return roots, err
-}
-
-// cross takes the cursor from the start of b to its end, with patch applying
-// each part. It checks the root there, which vouches for all that patch saw.
-func (a *archivist) cross(b *batch, patch func(span, *part) error) error {
-	var leaves []merkle.Hash
-	end := startOf(b.Batch + 1)
-	err := a.visit(a.spans(a.cursor.at, end), func(s span, p *part) error {
-		if b.tree == nil {
-			leaves = append(leaves, make([]merkle.Hash, len(p.frames))...)
-			parallel.For(len(p.frames), func(i int) { leaves[s.offset+i] = p.frames[i].Leaf() })
-		}
-		return patch(s, p)
-	})
-	if err != nil {
-		return err
-	}
-	if b.tree == nil {
-		b.tree = merkle.NewTree(leaves)
-	}
-	a.cursor.at = end
-	return a.moveToEnd(&a.cursor, b.Batch)
+	return b.roots, nil
 }
 
 // Witnesses returns a witness for each of the given frames of an undecided
 // batch. One call costs a pass over the batch, however many frames it names.
 func (e *Engine) Witnesses(number uint64, frames []uint32) ([]Witness, error) {
-	b := e.batch(number)
-	if b == nil {
-		return nil, notHeld(number)
+	b, err := e.undecided(number)
+	if err != nil {
+		return nil, err
 	}
 	for _, f := range frames {
 		if int(f) >= b.frames() {
@@ -104,11 +74,18 @@ func (a *archivist) witnesses(b *batch, frames []uint32, witnesses []Witness) er
 		order[i] = i
 	}
 	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(frames[i], frames[j]) })
-	err := a.cross(b, func(s span, p *part) (err error) {
+	if err := a.survey(b, len(b.parts)); err != nil {
+		return err
+	}
+	if err := a.goTo(startOf(b.Batch)); err != nil {
+		return err
+	}
+	end := startOf(b.Batch + 1)
+	err := a.visit(a.spans(a.cursor.at, end), func(s span, p *part) (err error) {
 		at := 0
 		for ; len(order) > 0 && int(frames[order[0]]) < s.offset+s.end; order = order[1:] {
 			w, next := &witnesses[order[0]], int(frames[order[0]])-s.offset
-			if err := a.cursor.store.Patch(p.changes(at, next)); err != nil {
+			if err := a.cursor.store.Patch(p.changes(at, next)...); err != nil {
 				return err
 			}
 			at, w.Frame = next, p.frames[next]
@@ -117,12 +94,16 @@ func (a *archivist) witnesses(b *batch, frames []uint32, witnesses []Witness) er
 				return err
 			}
 		}
-		return a.cursor.store.Patch(p.changes(at, s.end))
+		return a.cursor.store.Patch(p.changes(at, s.end)...)
 	})
 	if err != nil {
 		return err
 	}
+	a.cursor.at = end
 	for i, f := range frames {
+		if root := witnesses[i].State.Root(); root != b.roots[f] {
+			return fmt.Errorf("%w: before frame %d of batch %d it is %v, and should be %v", ErrWrongRoot, f, b.Batch, root, b.roots[f])
+		}
 		witnesses[i].Path, witnesses[i].Frames, witnesses[i].Count = b.tree.Prove(int(f)), b.tree.Root(), uint32(b.tree.Len())
 	}
 	return nil

@@ -1,9 +1,8 @@
 // Package replay turns posted frames into states and roots, and keeps what a
 // dispute over them may need.
 //
-// An [Executor] checks a block's signatures on all cores and then runs its
-// frames on one. The next block's signatures can be checked meanwhile. An
-// [Engine] adds hashing and a directory:
+// An [Engine] checks a block's signatures on all cores and then runs its frames
+// on one, while the next block's signatures are checked. Its caller does this:
 //
 //	Prepare, Apply   each ledger block   the head state moves; its changes are journalled
 //	Seal             each batch          the root
@@ -18,10 +17,12 @@
 //	           final           ▲         snapshot  head
 //	                         cursor
 //
-// The head is the only state that runs whole batches. The final state follows
-// the journal and serves proofs. The cursor exists only during a dispute: it is
-// a clone of the final state, moved to whichever frame is asked for. A restart
-// loads the latest snapshot, redoes the few batches after it, and is ready; the
-// final state is then rebuilt in the background by undoing. Whenever a state
-// stops at the end of a batch, its root is compared with the recorded one.
+// The head is the only state that runs whole batches. Three more follow the
+// journal. The mirror takes each block, and serves reads. The final state serves
+// proofs. The cursor surveys each new batch while replay is idle, for the root
+// after every frame, and in a dispute goes to whichever frame needs a witness.
+//
+// A restart loads the latest snapshot, redoes the few batches after it, and is
+// ready; the final state is then rebuilt in the background by undoing. The roots
+// of all but the mirror are compared with the recorded ones as they move.
 package replay

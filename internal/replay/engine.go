@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/merkle"
@@ -38,6 +39,9 @@ var (
 type Config struct {
 	Dir   string // the engine's alone
 	Chain frame.ChainID
+	// Watcher says that the caller will not duel. The engine then saves a copy of
+	// the state, and some time, by not working out frame roots before they are asked for.
+	Watcher bool
 
 	// Tests set these to reach every path with little data.
 	partBytes       int
@@ -58,9 +62,12 @@ type Checkpoint struct {
 // A failed write or a damaged file stops the engine for good. Done is then
 // closed, and every method that can fail returns the cause.
 type Engine struct {
-	head    *Executor
+	head    *executor
+	mirror  mirror
 	disk    disk
 	resumed Checkpoint
+	// unapplied is the latest block given to Prepare, until it is applied. While it is nil, replay is idle.
+	unapplied atomic.Pointer[Block]
 
 	// These belong to the goroutine that calls Apply and Seal.
 	open          *batch
@@ -93,34 +100,44 @@ type Engine struct {
 // to apply is the one after its Height.
 func (e *Engine) Resumed() Checkpoint { return e.resumed }
 
-// Prepare is [Executor.Prepare].
+// Prepare starts checking the signatures of one ledger block's frames, and
+// returns at once. A caller that is behind should prepare a block or two ahead
+// of the one that it applies. The frames must not change afterwards.
 func (e *Engine) Prepare(height uint64, frames []frame.Placed) *Block {
-	return e.head.Prepare(height, frames)
+	b := &Block{Height: height, Frames: frames, verdicts: make([]verdict, len(frames))}
+	e.unapplied.Store(b)
+	e.head.verifier.start(b)
+	return b
 }
 
-// Read is [Executor.Read], on the head state.
-func (e *Engine) Read(read func(height uint64, store *state.Store)) { e.head.Read(read) }
-
-// Apply is [Executor.Apply], and adds the block's frames to the open batch.
+// Apply waits for the block's signatures, runs its frames and adds them to the
+// open batch. It appends what happened to recorder. It calls publish just before
+// readers can see the block, while none is reading. Either may be nil.
 func (e *Engine) Apply(b *Block, recorder *rules.Recorder, publish func()) error {
 	if err := e.Err(); err != nil {
 		return err
 	}
-	var full []*part // queued only afterwards, so that readers never wait for the disk
-	e.head.apply(b, recorder, publish, func(f *frame.Placed) {
-		if e.part.add(f); e.part.size() >= cmp.Or(e.disk.partBytes, partBytes) {
+	changes := make([]state.Journal, 0, len(b.Frames))
+	var full []*part // queued only afterwards, since the writer reuses their journals
+	e.head.apply(b, recorder, func(f *frame.Placed) {
+		changes = append(changes, e.part.add(f))
+		if e.part.size() >= cmp.Or(e.disk.partBytes, partBytes) {
 			full = append(full, e.cutPart())
 		}
 	})
+	e.mirror.advance(b.Height, changes, publish)
 	for _, p := range full {
 		e.queuePart(p)
+	}
+	if e.unapplied.CompareAndSwap(b, nil) {
+		e.wakeArchivist()
 	}
 	return e.Err()
 }
 
 func (e *Engine) cutPart() *part {
 	done := e.part
-	e.part = newPart()
+	e.part = newPart(len(done.journal))
 	e.head.store.Record(&e.part.journal)
 	return done
 }
@@ -151,7 +168,7 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 	if len(e.part.frames) > 0 {
 		e.queuePart(e.cutPart())
 	}
-	b.Height, b.Root = e.head.height, e.head.store.Root()
+	b.Height, b.Root = e.mirror.height, e.head.store.Root()
 	e.queue(func() error {
 		close(b.written)
 		e.wakeArchivist()
@@ -165,8 +182,8 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 	return b.Root, e.Err()
 }
 
-// packSnapshotIfDue copies the head on all cores, while readers go on. A clone
-// would instead make the next block copy nearly every page, with readers waiting.
+// packSnapshotIfDue copies the head on all cores. A clone would instead make
+// the next block copy nearly every page, on the one thread that executes.
 func (e *Engine) packSnapshotIfDue(b *batch) {
 	if e.sinceSnapshot < max(2*e.snapshotBytes, minSnapshotGap) && b.Batch-e.snapshotAt < cmp.Or(e.disk.snapshotBatches, maxSnapshotBatches) {
 		return

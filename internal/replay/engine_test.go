@@ -207,8 +207,16 @@ func runOn(w Witness, authentic bool) merkle.Hash {
 }
 
 func TestDisputesInEveryBatchWhileReplayGoesOn(t *testing.T) {
+	for _, watcher := range []bool{false, true} {
+		cfg := small(t.TempDir())
+		cfg.Watcher = watcher
+		disputeEveryBatch(t, cfg)
+	}
+}
+
+func disputeEveryBatch(t *testing.T, cfg Config) {
 	s := shared()
-	e := s.create(t, small(t.TempDir()))
+	e := s.create(t, cfg)
 	s.play(t, e, 1, 12, true)
 	s.finalize(t, e, 2)
 	var disputes sync.WaitGroup
@@ -233,9 +241,24 @@ func TestDisputesInEveryBatchWhileReplayGoesOn(t *testing.T) {
 	check(t, e.Close())
 }
 
+func TestFrameRootsAreReadyBeforeTheyAreNeeded(t *testing.T) {
+	s := shared()
+	e := s.create(t, small(t.TempDir()))
+	s.play(t, e, 1, 3, true)
+	eventually(t, "the frame roots", func() bool { return e.isSurveyed(e.batch(3)) })
+	for _, name := range must(filepath.Glob(filepath.Join(e.disk.Dir, "*.part"))) {
+		check(t, os.Remove(name))
+	}
+	for batch := uint64(1); batch <= 3; batch++ {
+		if roots, err := e.FrameRoots(batch); err != nil || !slices.Equal(roots, s.batches[batch].roots) {
+			t.Errorf("batch %d has the wrong frame roots, or gave %v", batch, err)
+		}
+	}
+}
+
 func TestReadsSeeWholeBlocks(t *testing.T) {
 	s := shared()
-	x, published := NewExecutor(testChain, s.opening.Clone(), 0), uint64(0)
+	x, published := s.create(t, small(t.TempDir())), uint64(0)
 	var readers sync.WaitGroup
 	readers.Go(func() {
 		for last := uint64(0); last < uint64(len(s.blocks)); {
@@ -248,16 +271,31 @@ func TestReadsSeeWholeBlocks(t *testing.T) {
 		}
 	})
 	for i, block := range s.blocks {
-		x.Apply(x.Prepare(uint64(i+1), block), nil, func() { published++ })
+		check(t, x.Apply(x.Prepare(uint64(i+1), block), nil, func() { published++ }))
 	}
 	readers.Wait()
 }
 
 func TestSeveralBlocksGivenAsOne(t *testing.T) {
-	s, store := shared(), shared().opening.Clone()
-	x := NewExecutor(testChain, store, 0)
-	if x.Apply(x.Prepare(1, slices.Concat(s.blocks[:3*batchBlocks]...)), nil, nil); store.Root() != s.root(3) {
+	s := shared()
+	e := s.create(t, small(t.TempDir()))
+	check(t, e.Apply(e.Prepare(1, slices.Concat(s.blocks[:3*batchBlocks]...)), nil, nil))
+	if must(e.Seal(1)) != s.root(3) {
 		t.Error("the root is wrong")
+	}
+}
+
+func TestAuthenticateNamesTheValidFrames(t *testing.T) {
+	s := shared()
+	host := rules.NewHost(s.opening.Clone())
+	for i, block := range s.blocks[:batchBlocks] {
+		want := s.batches[1].authentic[i*len(s.blocks[0]):][:len(block)]
+		if got := Authenticate(testChain, host.State, block[1:]); !slices.Equal(got, want[1:]) { // after the deposit
+			t.Errorf("block %d: got %v, want %v", i+1, got, want[1:])
+		}
+		for f := range block {
+			host.Apply(block[f], want[f])
+		}
 	}
 }
 
@@ -451,7 +489,7 @@ func FuzzDecodePart(f *testing.F) {
 	f.Add(make([]byte, frameHeaderBytes), uint32(1))
 	f.Fuzz(func(t *testing.T, data []byte, frames uint32) {
 		p, err := decodePart(bytes.NewReader(data), partInfo{Frames: frames, Bytes: uint32(len(data))})
-		if err == nil && len(p.changes(0, int(frames))) != len(p.journal) {
+		if err == nil && len(slices.Concat(p.changes(0, int(frames))...)) != len(p.journal) {
 			t.Error("the frames do not cover the journal")
 		}
 	})

@@ -108,7 +108,7 @@ func (d disk) recover(onDisk uint64) (map[uint64]*batch, Checkpoint, error) {
 
 func newEngine(d disk, batches map[uint64]*batch, at Checkpoint, onDisk uint64, snapshotBytes int) *Engine {
 	e := &Engine{
-		disk: d, resumed: at, open: newBatch(at.Batch + 1), part: newPart(),
+		disk: d, resumed: at, open: newBatch(at.Batch + 1), part: newPart(0),
 		snapshotAt: onDisk, snapshotBytes: snapshotBytes,
 		writes: make(chan func() error, maxQueuedParts), snapshots: make(chan *snapshot, 1), wake: make(chan struct{}, 1),
 		batches: batches, saved: batches[at.Batch], decided: batches[at.Batch].final, onDisk: onDisk,
@@ -121,7 +121,9 @@ func newEngine(d disk, batches map[uint64]*batch, at Checkpoint, onDisk uint64, 
 // start begins the background work. If there is no final state yet, the
 // archivist makes it from spare.
 func (e *Engine) start(head *state.Store, spare cursor) {
-	e.head = NewExecutor(e.disk.Chain, head, e.resumed.Height)
+	e.head = newExecutor(e.disk.Chain, head)
+	e.mirror.store, e.mirror.height = head.Copy(), e.resumed.Height
+	e.mirror.store.DropHashes()
 	head.Record(&e.part.journal)
 	serve(e, e.writes, func(write func() error) error { return write() })
 	serve(e, e.snapshots, e.writeSnapshot)

@@ -164,11 +164,14 @@ func (c *cluster) readLedger() map[string][]landing {
 	defer cancel()
 	up, store := c.ledger.Uplink(), state.New()
 	must(rules.Open(store, c.genesis.Setup(), c.population.Opening()))
-	executor, tip := replay.NewExecutor(c.record.chain, store, 0), must(up.Cursors(ctx)).Height
+	host, tip := rules.NewHost(store), must(up.Cursors(ctx)).Height
 	landings, position, errTip := map[string][]landing{}, 0, errors.New("at the tip")
 	err := up.FollowState(ctx, must(chain.New(c.genesis)), func(_ uplink.Block, e *chain.Effects) error {
 		var r rules.Recorder
-		executor.Apply(executor.Prepare(e.Height, e.Frames), &r, nil)
+		host.Recorder = &r
+		for i, authentic := range replay.Authenticate(c.record.chain, store, e.Frames) {
+			host.Apply(e.Frames[i], authentic)
+		}
 		for i, f := range e.Frames {
 			for _, tx := range r.TxsOf(r.Frames[i]) {
 				if position++; f.Kind == frame.Sequenced {

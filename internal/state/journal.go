@@ -3,10 +3,8 @@ package state
 import (
 	"encoding/binary"
 	"errors"
-	"math/bits"
 	"slices"
-
-	"github.com/tidewell/quayside/internal/parallel"
+	"unsafe"
 )
 
 const (
@@ -16,7 +14,7 @@ const (
 )
 
 // ErrJournal means that some bytes are not a journal.
-var ErrJournal = errors.New("journal ends in the middle of a change")
+var ErrJournal = errors.New("malformed journal")
 
 // Journal is a list of changes to cells. Each is
 //
@@ -26,8 +24,10 @@ var ErrJournal = errors.New("journal ends in the middle of a change")
 type Journal []byte
 
 func (j *Journal) add(i Index, old, value *Cell) {
-	*j = slices.Grow(*j, maxDeltaBytes)
 	start := len(*j)
+	if cap(*j)-start < maxDeltaBytes {
+		*j = slices.Grow(*j, start+maxDeltaBytes)
+	}
 	out := (*j)[start : start+maxDeltaBytes]
 	mask, size := uint64(0), deltaHeaderBytes
 	for w := range cellWords {
@@ -45,70 +45,11 @@ func (j *Journal) add(i Index, old, value *Cell) {
 	}
 }
 
-func (j Journal) index() Index { return Index(binary.LittleEndian.Uint32(j)) | Index(j[4])<<32 }
-
-// xorInto applies the journal's first change to cell.
-func (j Journal) xorInto(cell *Cell) {
-	words := j[deltaHeaderBytes:]
-	for mask := j[5]; mask != 0; mask &= mask - 1 {
-		word := cell[8*bits.TrailingZeros8(mask):]
-		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)^binary.LittleEndian.Uint64(words))
-		words = words[8:]
+// NewJournal returns an empty journal with room for that many bytes.
+func NewJournal(capacity int) Journal {
+	j := make(Journal, 0, capacity)
+	if capacity >= hugePageBytes {
+		adviseHugePages(unsafe.Pointer(unsafe.SliceData(j)), uintptr(capacity))
 	}
-}
-
-// change locates one change among several journals.
-type change struct {
-	journal, offset uint32
-	cell            uint16 // within its chunk
-}
-
-// chunkChanges is one chunk's share of some journals, in their order.
-type chunkChanges struct {
-	chunk   *chunk
-	changes []change
-}
-
-// split sorts the journals' changes by chunk, largest share first, so that
-// the longest task starts first.
-func (s *Store) split(journals []Journal) ([]chunkChanges, error) {
-	for _, c := range s.chunks {
-		c.pending = c.pending[:0]
-	}
-	for n, j := range journals {
-		for offset := 0; offset < len(j); {
-			rest := j[offset:]
-			if len(rest) < deltaHeaderBytes || len(rest) < deltaHeaderBytes+8*bits.OnesCount8(rest[5]) {
-				return nil, ErrJournal
-			}
-			i := rest.index()
-			c := s.chunkAt(i)
-			if c == nil {
-				c = s.addChunk(i)
-			}
-			c.pending = append(c.pending, change{journal: uint32(n), offset: uint32(offset), cell: uint16(i)})
-			offset += deltaHeaderBytes + 8*bits.OnesCount8(rest[5])
-		}
-	}
-	var shares []chunkChanges
-	for _, c := range s.chunks {
-		if len(c.pending) > 0 {
-			shares = append(shares, chunkChanges{c, c.pending})
-		}
-	}
-	slices.SortFunc(shares, func(a, b chunkChanges) int { return len(b.changes) - len(a.changes) })
-	return shares, nil
-}
-
-// Patch applies the journals' changes, on all cores. That redoes them on the
-// state from before, and undoes them on the state from after. On an error
-// nothing has changed.
-func (s *Store) Patch(journals ...Journal) error {
-	shares, err := s.split(journals)
-	parallel.For(len(shares), func(n int) {
-		for _, ch := range shares[n].changes {
-			journals[ch.journal][ch.offset:].xorInto(shares[n].chunk.edit(Index(ch.cell)))
-		}
-	})
-	return err
+	return j
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/parallel"
 )
 
 // Partial is a witness: some cells, and the hashes that tie them to a root.
@@ -40,21 +41,28 @@ func (s *Store) Witness(indexes []Index) *Partial {
 	p := &Partial{
 		outline: &outline{numbers: make(map[Index]int32, len(indexes)), leaves: make([]int32, len(indexes)), parents: make([]int32, 1, pairs)},
 		cells:   make([]Cell, len(indexes)), dirtyCells: make([]bool, len(indexes)),
-		hashes: make([]merkle.Hash, 2, 2*pairs), dirtyPairs: make([]bool, pairs),
+		hashes: make([]merkle.Hash, 2*pairs), dirtyPairs: make([]bool, pairs),
 	}
 	p.hashes[1] = s.hashOf(1)
+	lefts := make([]node, 1, pairs)    // the first node of each pair
 	path := [Depth + 1]int32{Depth: 1} // the slots above the latest cell, by level
 	for n, i := range indexes {
 		level := unshared(indexes, n)
 		path[level] |= 1 // where it parts from the cell before, it goes right
 		for ; level > 0; level-- {
 			below := nodeAbove(i, level-1)
-			path[level-1] = int32(len(p.hashes)) | int32(below&1)
+			path[level-1] = int32(2*len(p.parents)) | int32(below&1)
 			p.parents = append(p.parents, path[level])
-			p.hashes = append(p.hashes, s.hashOf(below&^1), s.hashOf(below|1))
+			lefts = append(lefts, below&^1)
 		}
 		p.numbers[i], p.leaves[n], p.cells[n] = int32(n), path[0], *s.cell(i)
 	}
+	const pairsPerTask = 1024 // nearly every pair is a cache miss
+	parallel.For((pairs+pairsPerTask-1)/pairsPerTask, func(task int) {
+		for k := max(1, task*pairsPerTask); k < min(pairs, (task+1)*pairsPerTask); k++ {
+			p.hashes[2*k], p.hashes[2*k+1] = s.hashOf(lefts[k]), s.hashOf(lefts[k]+1)
+		}
+	})
 	return p
 }
 

@@ -130,6 +130,9 @@ func (c *chunk) rehash() {
 	}
 	for i, p := range pages {
 		c.nodes[chunkPages+p], pages[i] = c.trees[p][1], chunkPages+p
+		if c.pages[p] == &zeroPage {
+			c.trees[p] = nil // it was reclaimed
+		}
 	}
 	for pages[0] > 1 {
 		for i := range pages {

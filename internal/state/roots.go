@@ -38,12 +38,13 @@ var climbers = sync.Pool{New: func() any { return new(climber) }}
 // PatchRoots is [Store.Patch] that also returns the root after each journal.
 func (s *Store) PatchRoots(journals []Journal) ([]merkle.Hash, error) {
 	root := s.Root()
-	shares, err := s.split(journals)
+	shares, done, err := s.split(journals)
+	defer done()
 	if err != nil {
 		return nil, err
 	}
 	tops := make([]history, len(shares))
-	parallel.For(len(shares), func(i int) { tops[i] = shares[i].patch(journals) })
+	parallel.For(len(shares), func(i int) { tops[i] = shares[i].patchAndHash() })
 	row := make(map[node]history, len(shares))
 	for i, share := range shares {
 		row[nodeAbove(share.chunk.first, chunkLevel)] = tops[i]
@@ -91,12 +92,12 @@ func (s *Store) climbUpper(row map[node]history) map[node]history {
 	return above
 }
 
-// patch applies the chunk's changes, updates its hashes, and returns the history of its top.
-func (share chunkChanges) patch(journals []Journal) history {
+// patchAndHash applies the chunk's changes, updates its hashes, and returns the history of its top.
+func (share *share) patchAndHash() history {
 	c := climbers.Get().(*climber)
 	defer climbers.Put(c)
 	ch := share.chunk
-	c.sortByGroup(share.changes)
+	c.sortByGroup(share)
 
 	c.startLevel(len(c.sorted))
 	lastPage := -1
@@ -107,7 +108,7 @@ func (share chunkChanges) patch(journals []Journal) history {
 			ch.ownTree(p)
 			lastPage = p
 		}
-		journals[change.journal][change.offset:].xorInto(ch.pages[p].at(uint8(change.cell)))
+		change.applyTo(ch.pages[p].at(uint8(change.cell)))
 		if i+1 == len(c.sorted) || c.sorted[i+1].journal != change.journal || int(c.sorted[i+1].cell)/groupCells != group {
 			c.group(c.add(stepOf(group, change.journal)), ch.pages[p].group(group%pageGroups))
 		}
@@ -129,19 +130,23 @@ func (share chunkChanges) patch(journals []Journal) history {
 }
 
 // sortByGroup is a counting sort, which keeps each group's changes in order.
-func (c *climber) sortByGroup(changes []change) {
+func (c *climber) sortByGroup(share *share) {
 	clear(c.starts[:])
-	for _, change := range changes {
-		c.starts[change.cell/groupCells+1]++
+	for _, run := range share.runs {
+		for i := range run {
+			c.starts[run[i].cell/groupCells+1]++
+		}
 	}
 	for i := range len(c.starts) - 1 {
 		c.starts[i+1] += c.starts[i]
 	}
-	c.sorted = slices.Grow(c.sorted[:0], len(changes))[:len(changes)]
-	for _, change := range changes {
-		at := &c.starts[change.cell/groupCells]
-		c.sorted[*at] = change
-		*at++
+	c.sorted = slices.Grow(c.sorted[:0], share.size)[:share.size]
+	for _, run := range share.runs {
+		for _, change := range run {
+			at := &c.starts[change.cell/groupCells]
+			c.sorted[*at] = change
+			*at++
+		}
 	}
 }
 

@@ -90,6 +90,9 @@ func TestClonesAgreeWithTheModelAndNotWithEachOther(t *testing.T) {
 				twin := []func() *Store{stores[i].Clone, stores[i].Copy}[rng.IntN(2)]()
 				stores, models = append(stores, twin), append(models, maps.Clone(models[i]))
 			case 1:
+				if rng.IntN(4) == 0 {
+					stores[i].DropHashes()
+				}
 				agree(t, stores[i], models[i])
 			case 2:
 				if len(stores) > 1 {
@@ -147,6 +150,51 @@ func TestJournalsMoveAStateBothWays(t *testing.T) {
 		agree(t, s, before)
 		scribble(rng, byLevel, m, 50)
 		agree(t, byLevel, m)
+	}
+}
+
+// The live run of cells crosses three chunks, and for a while fills one.
+func TestAQueueKeepsOnlyItsLivePages(t *testing.T) {
+	const written, live = 150_000, 300
+	s, follower, m := New(), New(), model{}
+	var journal Journal
+	s.Record(&journal)
+	for n, cleared := Index(0), Index(0); n < written; n++ {
+		s.Set(Outbox+n, &Cell{1})
+		for i := 0; i < 3 && n > written/2 && cleared+live <= n; i, cleared = i+1, cleared+1 {
+			s.Set(Outbox+cleared, new(Cell))
+		}
+		if n%20_000 == 0 {
+			s.Root()
+		}
+	}
+	for n := Index(written - live); n < written; n++ {
+		m[Outbox+n] = Cell{1}
+	}
+	if err := follower.Patch(journal); err != nil {
+		t.Fatal(err)
+	}
+	for _, store := range []*Store{s.Copy(), s, follower} {
+		agree(t, store, m)
+		for _, c := range store.chunks[:2] {
+			if c.pages != [chunkPages]*page(slices.Repeat([]*page{&zeroPage}, chunkPages)) || c.trees != [chunkPages]*pageTree{} {
+				t.Errorf("the chunk at %#x still holds pages", c.first)
+			}
+		}
+	}
+}
+
+func TestCopyOfFullChunksIsIndependent(t *testing.T) {
+	s := New()
+	for i := range Index(3 << chunkLevel) {
+		s.Set(i, &Cell{byte(i), byte(i >> 8), 1})
+	}
+	root, twin := s.Root(), s.Copy()
+	twin.Set(70_000, new(Cell))
+	changed := twin.Root()
+	twin.Set(70_000, s.Get(70_000))
+	if changed == root || s.Root() != root || twin.Root() != root {
+		t.Error("the copy and its original are not equal and apart")
 	}
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -19,6 +20,8 @@ const (
 	pageCells  = 1 << pageLevel
 	pageGroups = pageCells / groupCells // 64, so a page's dirty groups fit a word
 	chunkPages = 1 << (chunkLevel - pageLevel)
+
+	hugePageBytes = 2 << 20
 
 	regionChunks = 1 << (RegionBits - chunkLevel)
 )
@@ -49,8 +52,7 @@ type chunk struct {
 	sharers [chunkPages]*atomic.Int32 // stores that hold the page and its tree; nil for one
 	nodes   *[2 * chunkPages]merkle.Hash
 	first   Index
-	pending []change // scratch space of split
-	changed bool     // some page is dirty or stale
+	changed bool // some page is dirty or stale
 }
 
 // Store is a whole state in memory. The zero value is the empty state.
@@ -109,6 +111,7 @@ func (s *Store) Set(i Index, value *Cell) {
 		s.journal.add(i, cell, value)
 	}
 	*cell = *value
+	c.reclaim(i)
 }
 
 // Watch makes every Get and Set report its index to f, until Watch(nil).
@@ -122,8 +125,24 @@ func (s *Store) addChunk(i Index) *chunk {
 	for p := range c.pages {
 		c.pages[p] = &zeroPage
 	}
+	if c.first > 0 && s.chunkAt(c.first-1).full() { // a large region is growing
+		slab := newSlab()
+		for p := range slab {
+			c.pages[p] = &slab[p]
+		}
+	}
 	s.insert(c)
 	return c
+}
+
+func (c *chunk) full() bool { return c != nil && !slices.Contains(c.pages[:], &zeroPage) }
+
+// newSlab allocates a chunk's pages in one piece, which huge pages can back.
+// Execution reads all over the state, and would otherwise miss the TLB each time.
+func newSlab() *[chunkPages]page {
+	slab := new([chunkPages]page)
+	adviseHugePages(unsafe.Pointer(slab), unsafe.Sizeof(*slab))
+	return slab
 }
 
 func (s *Store) insert(c *chunk) {
@@ -147,20 +166,30 @@ func (c *chunk) edit(i Index) *Cell {
 // own makes page p safe to write.
 func (c *chunk) own(p uint8) {
 	c.changed = true
-	if c.pages[p] == &zeroPage {
+	switch {
+	case c.pages[p] == &zeroPage:
 		c.pages[p] = new(page)
-	} else if c.sharers[p] != nil {
-		c.unshare(p)
+	case c.sharers[p] != nil && c.sharers[p].Load() > 1:
+		c.moveTo(new(page), p)
+	default:
+		c.sharers[p] = nil
 	}
 }
 
-func (c *chunk) unshare(p uint8) {
-	if sharers := c.sharers[p]; sharers.Load() > 1 {
-		c.pages[p] = duplicate(c.pages[p])
-		c.trees[p] = duplicate(c.trees[p])
-		sharers.Add(-1) // only now, or the last holder could write during the copy
-	}
+// moveTo replaces the shared page p with a copy.
+func (c *chunk) moveTo(copied *page, p uint8) {
+	*copied = *c.pages[p]
+	c.pages[p], c.trees[p] = copied, duplicate(c.trees[p])
+	c.sharers[p].Add(-1) // only now, or the last holder could write during the copy
 	c.sharers[p] = nil
+}
+
+// reclaim frees the page of i, just written, if i is its last cell and all are
+// zero. So a queue such as the outbox, cleared in order, keeps only its live pages.
+func (c *chunk) reclaim(i Index) {
+	if p := uint8(i >> pageLevel); uint8(i) == pageCells-1 && *c.pages[p] == zeroPage {
+		c.pages[p], c.trees[p], c.dirty[p], c.stale[p] = &zeroPage, nil, 0, 1
+	}
 }
 
 func duplicate[T any](original *T) *T {
@@ -191,7 +220,7 @@ func (s *Store) Clone() *Store {
 			c.sharers[p].Add(1)
 		}
 		copied := duplicate(c)
-		copied.nodes, copied.pending = duplicate(c.nodes), nil
+		copied.nodes = duplicate(c.nodes)
 		twin.insert(copied)
 	}
 	return twin
@@ -203,13 +232,31 @@ func (s *Store) Copy() *Store {
 	twin := s.Clone()
 	parallel.For(len(twin.chunks), func(i int) {
 		c := twin.chunks[i]
+		var slab *[chunkPages]page
+		if c.full() {
+			slab = newSlab()
+		}
 		for p, sharers := range &c.sharers {
-			if sharers != nil {
-				c.unshare(uint8(p))
+			if slab != nil {
+				c.moveTo(&slab[p], uint8(p))
+			} else if sharers != nil {
+				c.moveTo(new(page), uint8(p))
 			}
 		}
 	})
 	return twin
+}
+
+// DropHashes frees the hashes of a store that is not expected to need a root.
+// If it does, they are all computed again.
+func (s *Store) DropHashes() {
+	for _, c := range s.chunks {
+		for p, tree := range &c.trees {
+			if tree != nil {
+				c.trees[p], c.stale[p], c.changed = nil, 1<<pageGroups-1, true
+			}
+		}
+	}
 }
 
 // Release empties the store, so that its clones can write to the pages that

@@ -22,7 +22,7 @@ import (
 const openingRetry = 250 * time.Millisecond
 
 func (n *node) engineConfig() replay.Config {
-	return replay.Config{Dir: filepath.Join(n.data, "replay"), Chain: n.id}
+	return replay.Config{Dir: filepath.Join(n.data, "replay"), Chain: n.id, Watcher: n.key == nil}
 }
 
 func (n *node) historyDir() string { return filepath.Join(n.data, "history") }

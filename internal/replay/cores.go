@@ -1,0 +1,45 @@
+package replay
+
+import (
+	"runtime"
+	"sync"
+)
+
+// cores shares the processors between signature checks, which can wait, and
+// execution, which is the one serial stage. Go's scheduler has no priorities:
+// given more goroutines than processors, it would make execution take turns.
+type cores struct {
+	mu    sync.Mutex
+	freed sync.Cond
+	free  int
+}
+
+func newCores() *cores {
+	c := &cores{free: runtime.GOMAXPROCS(0)}
+	c.freed.L = &c.mu
+	return c
+}
+
+// await takes a core once one is free.
+func (c *cores) await() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.free <= 0 {
+		c.freed.Wait()
+	}
+	c.free--
+}
+
+// seize takes a core at once. If none is free, the next check to end is not replaced.
+func (c *cores) seize() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.free--
+}
+
+func (c *cores) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.free++
+	c.freed.Signal()
+}

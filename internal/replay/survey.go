@@ -1,0 +1,66 @@
+package replay
+
+import (
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/parallel"
+)
+
+// To survey a batch is to work out the root after each of its frames, which the
+// first moves of any duel need. That costs about as much as checking the batch's
+// signatures, and an attacker can dispute a whole window of batches at once. So
+// it is done ahead of need, but only while no block is waiting to be replayed.
+
+// nextToSurvey returns the oldest undecided batch that is not surveyed, if there is time for it.
+func (a *archivist) nextToSurvey() *batch {
+	if a.disk.Watcher || a.unapplied.Load() != nil {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for n := a.decided + 1; a.batches[n] != nil && a.batches[n].isWritten(); n++ {
+		if a.batches[n].tree == nil {
+			return a.batches[n]
+		}
+	}
+	return nil
+}
+
+func (e *Engine) isSurveyed(b *batch) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return b.tree != nil
+}
+
+// survey goes on with a batch for up to that many parts. At the batch's end it
+// checks the root, which vouches for all those before it.
+func (a *archivist) survey(b *batch, parts int) error {
+	if b.tree != nil {
+		return nil
+	}
+	if err := a.goTo(position{b.Batch, len(b.leaves)}); err != nil {
+		return err
+	}
+	if b.roots == nil {
+		b.roots = append(make([]merkle.Hash, 0, b.frames()+1), a.cursor.store.Root())
+		b.leaves = make([]merkle.Hash, 0, b.frames())
+	}
+	spans := a.spans(a.cursor.at, startOf(b.Batch+1))
+	err := a.visit(spans[:min(parts, len(spans))], func(s span, p *part) error {
+		b.leaves = b.leaves[:s.offset+s.end]
+		parallel.For(s.end, func(i int) { b.leaves[s.offset+i] = p.frames[i].Leaf() })
+		roots, err := a.cursor.store.PatchRoots(p.changes(0, s.end))
+		b.roots, a.cursor.at.frame = append(b.roots, roots...), len(b.leaves)
+		return err
+	})
+	if err != nil || parts < len(spans) {
+		return err
+	}
+	if err := a.moveToEnd(&a.cursor, b.Batch); err != nil {
+		return err
+	}
+	tree := merkle.NewTree(b.leaves)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	b.tree = tree
+	return nil
+}

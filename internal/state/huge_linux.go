@@ -1,0 +1,14 @@
+package state
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+// adviseHugePages covers every huge page that the memory lies in. It is only
+// advice, so a kernel that refuses it changes nothing but speed.
+func adviseHugePages(memory unsafe.Pointer, size uintptr) {
+	start := uintptr(memory) &^ (hugePageBytes - 1)
+	end := (uintptr(memory) + size + hugePageBytes - 1) &^ (hugePageBytes - 1)
+	_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, start, end-start, syscall.MADV_HUGEPAGE)
+}
