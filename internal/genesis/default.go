@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/game"
+	"github.com/tidewell/quayside/internal/rules"
 )
 
 // Default returns a genesis with a fresh nonce and the default parameters. The
@@ -18,6 +19,7 @@ func Default() *Genesis {
 		Limits:      DefaultLimits(),
 		Game:        game.DefaultParams(),
 		Fees:        DefaultFees(),
+		Room:        rules.DefaultRoom(),
 	}
 	rand.Read(g.Nonce[:])
 	return g

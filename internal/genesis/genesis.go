@@ -52,6 +52,8 @@ type Genesis struct {
 	Assets  []Asset  `json:"assets"`
 	Markets []Market `json:"markets,omitempty"`
 	Fees    Fees     `json:"fees"`
+	// Room bounds the exchange's state, and with it a verifier's memory.
+	Room rules.Room `json:"room"`
 	// Balances is the money on the base ledger, outside the exchange.
 	Balances []Balance `json:"balances,omitempty"`
 	Opening  Opening   `json:"opening"`
@@ -181,6 +183,7 @@ func (g *Genesis) Setup() rules.Setup {
 	setup := rules.Setup{
 		Assets: len(g.Assets),
 		Fees:   rules.Fees{OpenAccount: g.Fees.OpenAccount, AddKey: g.Fees.AddKey, Withdrawal: g.Fees.Withdrawal},
+		Room:   g.Room,
 	}
 	for _, m := range g.Markets {
 		setup.Markets = append(setup.Markets, rules.Market{Base: m.Base, Quote: m.Quote, Lot: m.Lot, Tick: m.Tick})

@@ -3,7 +3,7 @@ package rules
 // checkNewKey says whether a public key can join the key table.
 func (x *exchange) checkNewKey(public *[32]byte, opensAccount bool) Outcome {
 	switch {
-	case x.counters.keys >= MaxKeys || opensAccount && x.counters.accounts >= MaxAccounts:
+	case x.counters.keys >= x.params.room.NewKeys || opensAccount && x.counters.accounts >= MaxAccounts:
 		return StateFull
 	case !x.host.UsableKey(public):
 		return BadKey

@@ -106,6 +106,15 @@ func (x *exchange) pay(from, to uint32, asset uint8, amount uint64, why Reason) 
 	return true
 }
 
+// affords reports whether the signer has an amount of an asset available, and a fee besides.
+func (x *exchange) affords(asset uint8, amount, fee uint64) bool {
+	available := x.available(x.account, asset)
+	if asset == FeeAsset {
+		return available >= amount && available-amount >= fee
+	}
+	return available >= amount && (fee == 0 || x.available(x.account, FeeAsset) >= fee)
+}
+
 func (x *exchange) payFee(fee uint64) bool {
 	return fee == 0 || x.pay(x.account, FeeAccount, FeeAsset, fee, ByFee)
 }

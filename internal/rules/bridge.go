@@ -27,6 +27,7 @@ func (x *exchange) deposit(item *frame.DepositItem) Outcome {
 	creditable := item.Account < uint64(x.counters.usableAccounts) ||
 		opens && x.checkNewKey(&item.PublicKey, true) == OK
 	if !creditable || !x.addToTotal(item.Asset, item.Amount) {
+		x.clearPaid()
 		x.appendWithdrawal(&item.Refund, item.Asset, item.Amount)
 		return Refunded
 	}
@@ -69,26 +70,35 @@ func (x *exchange) withdraw(op *frame.Op) Outcome {
 	case x.counters.withdrawals >= maxWithdrawals/2: // the other half is kept for refunds
 		return StateFull
 	}
-	fee, available := x.params.fees.Withdrawal, x.available(x.account, op.Asset)
-	if available < op.Amount || op.Asset == FeeAsset && available-op.Amount < fee || !x.payFee(fee) {
+	x.clearPaid()
+	if x.counters.withdrawals-x.counters.cleared >= uint64(x.params.room.Outbox) && !x.mayPassOutbox {
+		return StateFull
+	}
+	if !x.affords(op.Asset, op.Amount, x.params.fees.Withdrawal) {
 		return InsufficientFunds
 	}
+	x.mayPassOutbox = false
+	x.payFee(x.params.fees.Withdrawal)
 	x.debit(x.account, NoAccount, op.Asset, op.Amount, ByWithdrawal)
 	x.takeFromTotal(op.Asset, op.Amount)
 	x.appendWithdrawal(&op.PublicKey, op.Asset, op.Amount)
 	return OK
 }
 
-// appendWithdrawal also empties cells that the ledger has paid, so the outbox
-// does not grow with history. That changes no outcome and no work.
-func (x *exchange) appendWithdrawal(to *[32]byte, asset uint8, amount uint64) {
-	var encoded cell
+// clearPaid empties cells that the ledger has paid, so the outbox does not grow
+// with history. It runs for a refused withdrawal too, so a full outbox drains.
+func (x *exchange) clearPaid() {
+	var empty cell
 	for range clearedPerWithdrawal {
 		if x.counters.cleared < min(x.paid, x.counters.withdrawals) {
-			x.host.Store(outboxRegion|x.counters.cleared, &encoded)
+			x.host.Store(outboxRegion|x.counters.cleared, &empty)
 			x.counters.cleared++
 		}
 	}
+}
+
+func (x *exchange) appendWithdrawal(to *[32]byte, asset uint8, amount uint64) {
+	var encoded cell
 	var w frame.Withdrawal
 	w.To, w.Asset, w.Amount = *to, asset, amount
 	w.Encode(&encoded)

@@ -36,6 +36,8 @@ type exchange struct {
 	account   uint32
 	workLeft  uint32
 	exhausted bool // a step was refused, so all later ones are too
+	// mayPassOutbox lets a forced transaction make one withdrawal, however full the outbox is.
+	mayPassOutbox bool
 }
 
 func (x *exchange) begin(h *Host, first bool, paid uint64) {
@@ -121,6 +123,7 @@ func (x *exchange) transaction(signer, sequence uint64, forced bool, ops *frame.
 	var key keyCell
 	x.host.Load(keyRegion|signer, raw(&key))
 	x.signer, x.account, x.workLeft, x.exhausted = signer, key.account, allowance, false
+	x.mayPassOutbox = forced
 
 	// The two counters are apart, and a revoked key's still advance, so nothing
 	// sent through the inbox can void a number that the sequencer has accepted.

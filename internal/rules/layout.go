@@ -57,7 +57,7 @@ type counters struct {
 	cleared                    uint64 // outbox cells below this are empty again
 	orders, book               pool
 	wallets                    ref // the last one used
-	Unused                     [3]uint32
+	Unused                     uint32
 }
 
 // params is fixed at genesis.
@@ -65,7 +65,21 @@ type params struct {
 	assets, markets uint64
 	fees            Fees
 	version         uint64
-	Unused          [2]uint64
+	room            Room // with NewKeys counted from key 0
+}
+
+// Room bounds the state, so that nobody can run a verifier out of memory. Only
+// what adds to the state is ever refused for want of room, with [StateFull].
+type Room struct {
+	// NewKeys is how many keys, and so accounts, may be added to the opening ones.
+	NewKeys uint32 `json:"new_keys"`
+	// Orders is how many may rest at once. The books get as many cells for their prices.
+	Orders uint32 `json:"orders"`
+	// CrowdFee is paid for an order that rests, while over half of either is in use.
+	CrowdFee uint32 `json:"crowd_fee"`
+	// Outbox is how many withdrawals may wait to be paid. Past it, a forced
+	// transaction can still make one, so the way out is never shut.
+	Outbox uint32 `json:"outbox"`
 }
 
 // Fees are in units of [FeeAsset].
@@ -156,12 +170,11 @@ func asAccount(w *walletCell) *accountCell { return (*accountCell)(unsafe.Pointe
 type pool struct {
 	last ref // the highest ever used
 	free ref
+	used uint32
 }
 
-// hasRoom reports whether the pool can supply all that one order may need.
-func (p *pool) hasRoom() bool { return p.last < math.MaxUint32-2*trieDepth }
-
 func (p *pool) take(h *Host, region uint64) ref {
+	p.used++
 	if p.free == 0 {
 		p.last++
 		return p.last
@@ -176,5 +189,6 @@ func (p *pool) take(h *Host, region uint64) ref {
 func (p *pool) release(h *Host, region uint64, r ref) {
 	var free freeCell
 	free.next, p.free = p.free, r
+	p.used--
 	h.Store(r.in(region), raw(&free))
 }

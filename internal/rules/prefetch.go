@@ -31,6 +31,8 @@ const (
 	atOwner     stage = iota // an account, on the way to a named order
 	atOrder                  // an order on the path to that name
 	belowOrder               // an order on the path to the leaf that will replace it
+	atPayee                  // an account, on the way to its balance of an asset
+	atWallet                 // the table of that account's other balances
 	atPriceNode              // a table on the path to a price
 )
 
@@ -76,7 +78,9 @@ func (h *Host) prefetch(entries []frame.Entry, data []byte, work uint32) {
 func (w *warmer) start(owner *state.Cell, op *frame.Op) {
 	switch op.Kind {
 	case frame.Transfer:
-		w.want(accountIndex(op.Account))
+		if payee := w.want(accountIndex(op.Account)); op.Asset != 0 {
+			w.next = append(w.next, walk{at: payee, name: uint64(op.Asset), stage: atPayee})
+		}
 	case frame.PlaceOrder:
 		w.toPrice(op.Market, op.Side, uint32(op.Price))
 		fallthrough
@@ -107,6 +111,10 @@ func (w *warmer) step(from *walk) {
 	switch {
 	case from.stage == atOwner:
 		w.follow(as[accountCell](from.at).orders, orderRegion, atOrder, from.name, from.name)
+	case from.stage == atPayee:
+		w.follow(as[accountCell](from.at).wallet, walletRegion, atWallet, from.name, 0)
+	case from.stage == atWallet:
+		w.want(as[table](from.at)[from.name/4%16].in(walletRegion))
 	case from.stage == atPriceNode:
 		if from.path < trieDepth {
 			w.follow(as[table](from.at)[digit(uint32(from.name), int(from.path))], bookRegion, atPriceNode, from.name, from.path+1)

@@ -3,6 +3,7 @@
 package rules
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -18,6 +19,15 @@ type Setup struct {
 	Assets  int // how many; they are numbered from 0
 	Markets []Market
 	Fees    Fees
+	Room    Room // the zero value means DefaultRoom
+}
+
+// maxRoom keeps every count of cells within 32 bits.
+const maxRoom = 1 << 30
+
+// DefaultRoom returns the room of docs/parameters.md.
+func DefaultRoom() Room {
+	return Room{NewKeys: 1 << 21, Orders: 1 << 22, CrowdFee: 100, Outbox: 1 << 20}
 }
 
 // Market is one order book. An order for n lots at price p trades n×Lot units
@@ -34,6 +44,10 @@ func (s Setup) Validate() error {
 	}
 	if len(s.Markets) > MaxMarkets {
 		return fmt.Errorf("there are %d markets, and the limit is %d", len(s.Markets), MaxMarkets)
+	}
+	if r := cmp.Or(s.Room, DefaultRoom()); min(r.Orders, r.Outbox) < 1 || max(r.NewKeys, r.Orders, r.Outbox) > maxRoom {
+		return fmt.Errorf("there is room for %d new keys, %d orders and %d withdrawals: the last two must be at least 1, and none over %d",
+			r.NewKeys, r.Orders, r.Outbox, maxRoom)
 	}
 	for number, m := range s.Markets {
 		switch {
@@ -98,14 +112,13 @@ func Open(store *state.Store, setup Setup, accounts iter.Seq[OpeningAccount]) (S
 		return Summary{}, errors.New("the store already holds an exchange")
 	}
 	x.params = params{assets: uint64(setup.Assets), markets: uint64(len(setup.Markets)), fees: setup.Fees, version: layoutVersion}
-	x.host.Store(paramsIndex, raw(&x.params))
 	for number, m := range setup.Markets {
 		x.host.Store(marketsStart+uint64(number), raw(&marketCell{base: m.Base, quote: m.Quote, lot: m.Lot, tick: m.Tick}))
 	}
 
 	summary := Summary{Totals: make([]uint64, setup.Assets)}
 	if accounts == nil {
-		return summary, nil
+		accounts = func(func(OpeningAccount) bool) {}
 	}
 	for account := range accounts {
 		if err := summary.add(account); err != nil {
@@ -121,6 +134,9 @@ func Open(store *state.Store, setup Setup, accounts iter.Seq[OpeningAccount]) (S
 	for asset, total := range summary.Totals {
 		x.addToTotal(uint8(asset), total)
 	}
+	x.params.room = cmp.Or(setup.Room, DefaultRoom())
+	x.params.room.NewKeys += x.counters.keys
+	x.host.Store(paramsIndex, raw(&x.params))
 	x.counters.usableAccounts, x.counters.usableKeys = x.counters.accounts, x.counters.keys
 	x.end()
 	return summary, nil

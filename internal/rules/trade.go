@@ -50,9 +50,14 @@ func (x *exchange) placeOrder(op *frame.Op) Outcome {
 		return DuplicateOrder
 	case rests && owner.openOrders == MaxOpenOrders:
 		return TooManyOrders
-	case rests && (!x.counters.orders.hasRoom() || !x.counters.book.hasRoom()):
+	case rests && x.booksUsed() >= x.params.room.Orders:
 		return StateFull
-	case x.available(x.account, asset) < stake:
+	}
+	var fee uint64
+	if rests && x.booksUsed() > x.params.room.Orders/2 {
+		fee = uint64(x.params.room.CrowdFee)
+	}
+	if !x.affords(asset, stake, fee) {
 		return InsufficientFunds
 	}
 
@@ -70,6 +75,7 @@ func (x *exchange) placeOrder(op *frame.Op) Outcome {
 	if outcome == OK && lots != 0 {
 		if rests {
 			x.rest(&b, &owner, free, op, lots)
+			x.payFee(fee)
 		} else if lots == op.Lots {
 			outcome = Unfilled
 		}
@@ -77,6 +83,9 @@ func (x *exchange) placeOrder(op *frame.Op) Outcome {
 	x.storeBook(&b)
 	return outcome
 }
+
+// booksUsed is the fuller of the two regions that a resting order takes from.
+func (x *exchange) booksUsed() uint32 { return max(x.counters.orders.used, x.counters.book.used) }
 
 // crosses loads the other side's best level, and reports whether the order reaches it.
 func (x *exchange) crosses(b *book, op *frame.Op, best *levelCell) bool {

@@ -47,6 +47,16 @@ func (v View) Setup() Setup {
 	return setup
 }
 
+// Usage is how much of one kind of [Room] is taken.
+type Usage struct{ Used, Limit uint64 }
+
+// Room returns how full the key table, the books and the outbox are.
+func (v View) Room() (keys, books, outbox Usage) {
+	c, room := read[counters](v, countersIndex), read[params](v, paramsIndex).room
+	return Usage{uint64(c.keys), uint64(room.NewKeys)}, Usage{uint64(max(c.orders.used, c.book.used)), uint64(room.Orders)},
+		Usage{c.withdrawals - c.cleared, uint64(room.Outbox)}
+}
+
 // Totals returns, for each asset, all that the accounts own, held or not.
 func (v View) Totals() []uint64 {
 	sums := make([]uint64, read[params](v, paramsIndex).assets)
