@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/tidewell/quayside/internal/deploy"
 	"github.com/tidewell/quayside/internal/ledger"
@@ -13,6 +14,10 @@ import (
 	"github.com/tidewell/quayside/internal/sequencer"
 	"github.com/tidewell/quayside/internal/verifier"
 )
+
+// nodeGCPercent is well under Go's 100. A node's heap is mostly state and
+// posted bytes, which hold no pointers, so collecting often costs little.
+const nodeGCPercent = 40
 
 // nodeFlags are common to the three roles.
 type nodeFlags struct {
@@ -24,6 +29,9 @@ func runNode[Config any](ctx context.Context, out *Output, flags nodeFlags, run 
 	var config Config
 	if err := network.ReadTOML(filepath.Join(flags.Home, deploy.ConfigFile), &config); err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(nodeGCPercent)
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
