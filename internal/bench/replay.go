@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidewell/quayside/internal/avx512"
+	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/merkle"
 	"github.com/tidewell/quayside/internal/replay"
 	"github.com/tidewell/quayside/internal/rules"
@@ -25,6 +27,9 @@ type ReplayConfig struct {
 	Accounts, Txs int
 	OpsPerTx      int
 	Mix           workload.Mix
+	Attack        ReplayAttack   // if set, it replaces Txs, OpsPerTx and Mix
+	ForgedEvery   int            // in an attack, one frame in this many has a false signature
+	Limits        genesis.Limits // what an attack fills
 	Seed          uint64
 	Profile       string // a file for the CPU profile of the timed part, or empty
 	Progress      func(format string, args ...any)
@@ -42,6 +47,8 @@ type ReplayResult struct {
 	BytesPerTx float64     `json:"bytes_per_tx"`
 	Seconds    float64     `json:"seconds"`   // from posted bytes to the last root
 	DurableS   float64     `json:"durable_s"` // and on to its checkpoint
+	BlockS     []float64   `json:"block_s"`   // from the end of each block to the end of the next
+	Vector     bool        `json:"vector"`
 	Cores      int         `json:"cores"`
 	Seed       uint64      `json:"seed"`
 	Root       merkle.Hash `json:"root"`
@@ -54,12 +61,12 @@ func Replay(ctx context.Context, cfg ReplayConfig) (ReplayResult, error) {
 	if cfg.Accounts < 2 || cfg.Txs < 1 {
 		return ReplayResult{}, fmt.Errorf("there must be at least 2 accounts and 1 transaction, not %d and %d", cfg.Accounts, cfg.Txs)
 	}
-	cfg.Progress("making %d accounts and %d transactions, with seed %d", cfg.Accounts, cfg.Txs, cfg.Seed)
+	cfg.Progress("making %d accounts and their traffic, with seed %d", cfg.Accounts, cfg.Seed)
 	posted, err := newPostedData(ctx, cfg)
 	if err != nil {
 		return ReplayResult{}, err
 	}
-	cfg.Progress("replaying %d blocks on %d cores", len(posted.blocks), runtime.GOMAXPROCS(0))
+	cfg.Progress("replaying %d transactions in %d blocks on %d cores", posted.txs, len(posted.blocks), runtime.GOMAXPROCS(0))
 	result, err := posted.timeReplay(ctx, cfg.Profile)
 	if err != nil {
 		return result, err
@@ -120,19 +127,21 @@ func (d *postedData) timeReplay(ctx context.Context, profile string) (result Rep
 		TxPerS: txs / seconds, CPUUsPerTx: float64((cpuAfter - cpuBefore).Microseconds()) / txs, PeakRSSMB: peakMB,
 		Txs: d.txs, OpsPerS: float64(tally.ops) / seconds, OKShare: float64(tally.ok) / float64(max(tally.ops, 1)),
 		BytesPerTx: float64(d.bytes) / txs, Seconds: seconds, DurableS: time.Since(start).Seconds(),
-		Cores: runtime.GOMAXPROCS(0), Root: tally.root,
+		BlockS: tally.blockSeconds, Vector: avx512.Enabled, Cores: runtime.GOMAXPROCS(0), Root: tally.root,
 	}, nil
 }
 
 type replayTally struct {
-	batches uint64
-	ops, ok int
-	root    merkle.Hash
+	batches      uint64
+	ops, ok      int
+	root         merkle.Hash
+	blockSeconds []float64
 }
 
 func (d *postedData) replay(ctx context.Context, engine *replay.Engine) (tally replayTally, err error) {
 	var recorder rules.Recorder
 	var prepared []*replay.Block
+	last := time.Now()
 	for i := range d.blocks {
 		for next := len(prepared); next < min(len(d.blocks), i+1+replayAhead); next++ {
 			prepared = append(prepared, engine.Prepare(uint64(next+1), d.blocks[next]))
@@ -153,6 +162,7 @@ func (d *postedData) replay(ctx context.Context, engine *replay.Engine) (tally r
 				return tally, err
 			}
 		}
+		tally.blockSeconds, last = append(tally.blockSeconds, time.Since(last).Round(time.Millisecond).Seconds()), time.Now()
 	}
 	return tally, nil
 }
@@ -166,7 +176,7 @@ func (d *postedData) checkRoot(root merkle.Hash) error {
 	host := rules.NewHost(store)
 	for _, block := range d.blocks {
 		for _, f := range block {
-			host.Apply(f, true)
+			host.Apply(f, !d.forged[&f.Bytes[0]])
 		}
 	}
 	if want := store.Root(); root != want {

@@ -19,6 +19,8 @@ type postedData struct {
 	population *workload.Population
 	blocks     [][]frame.Placed
 
+	forged map[*byte]bool // frames whose signatures are false, by their first byte
+
 	txs, bytes int
 	blockTxs   int // in the last block
 }
@@ -26,21 +28,26 @@ type postedData struct {
 func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
 	d := &postedData{population: workload.NewPopulation(cfg.Seed, cfg.Accounts)}
 	binary.LittleEndian.PutUint64(d.chain[:], cfg.Seed)
+	if cfg.Attack != "" {
+		return d, d.addAttack(ctx, cfg)
+	}
 	generator, err := d.population.NewGenerator(workload.Config{Chain: d.chain, Mix: cfg.Mix, OpsPerTx: cfg.OpsPerTx})
 	if err != nil {
 		return nil, err
 	}
 	for d.txs < cfg.Txs && ctx.Err() == nil {
+		if len(d.blocks) == 0 || d.blockTxs >= postedBlockTxs {
+			d.startBlock()
+		}
 		d.add(generator.Frame(cfg.Txs - d.txs))
 	}
 	return d, ctx.Err()
 }
 
+func (d *postedData) startBlock() { d.blocks, d.blockTxs = append(d.blocks, nil), 0 }
+
 func (d *postedData) add(data []byte) {
 	header, _ := frame.ReadHeader(data)
-	if len(d.blocks) == 0 || d.blockTxs >= postedBlockTxs {
-		d.blocks, d.blockTxs = append(d.blocks, nil), 0
-	}
 	block := &d.blocks[len(d.blocks)-1]
 	*block = append(*block, frame.Placed{Kind: frame.Sequenced, First: len(*block) == 0, Bytes: data})
 	d.txs += int(header.Signatures)
