@@ -57,6 +57,9 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	if !n.Genesis.Devnet {
+		return fmt.Errorf("chain %s is not a devnet, and keys made from a seed work only on one; found one with `quayside init --load-accounts`", n.Genesis.ID())
+	}
 	if opened := n.Genesis.Opening.Accounts; uint64(c.Accounts) != opened {
 		return fmt.Errorf("the chain opened with %d accounts, and --accounts is %d", opened, c.Accounts)
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -32,6 +33,10 @@ func runNode[Config any](ctx context.Context, out *Output, flags nodeFlags, run 
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(nodeGCPercent)
+	}
+	// Paths in node.toml are relative to the home.
+	if err := errors.Join(os.Chdir(flags.Home), network.TrustCA(flags.Home)); err != nil {
+		return err
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

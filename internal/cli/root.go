@@ -15,6 +15,7 @@ type root struct {
 	Roots    rootsCmd    `cmd:"" group:"Use" help:"Show batches and the state of their roots."`
 
 	Devnet    devnetCmd    `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
+	Init      initCmd      `cmd:"" group:"Run" help:"Found a chain, and write each machine's folder."`
 	Ledger    ledgerCmd    `cmd:"" group:"Run" help:"Run a base-ledger node."`
 	Sequencer sequencerCmd `cmd:"" group:"Run" help:"Run a sequencer."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`

@@ -6,6 +6,7 @@
 //	sequencer0/ ...               node.toml, node.key, genesis.json, operator.key
 //	verifier0/ ...                node.toml, node.key, genesis.json
 //
+// With TLS there are also ca.pem and ca.key, and each home has ca.pem, tls.pem and tls.key.
 // A home is all that its machine needs. The node writes only under its data/.
 package deploy
 
@@ -33,7 +34,12 @@ const (
 	KeyFile     = "node.key"
 	OpeningFile = "opening.bin"
 	DataDir     = "data"
+	CertFile    = "tls.pem"
+	CertKeyFile = "tls.key"
 )
+
+// CAKeyFile lies in the cluster's folder, and signs the nodes' certificates. No node needs it.
+const CAKeyFile = "ca.key"
 
 // Role is a kind of node, and the command that runs it.
 type Role string
@@ -57,6 +63,8 @@ type Node struct {
 	Role   Role
 	Client Port
 	Peer   Port // verifiers have none
+	// TLSHost, if set, turns on TLS at the client port, with a certificate for this name.
+	TLSHost string
 
 	// Funds is a verifier's money on the ledger, which it stakes. With none, it
 	// gets no key and only watches.
@@ -76,6 +84,10 @@ type Plan struct {
 	// Via, if set, gives the address that one node dials to reach another's port,
 	// such as that of a proxy.
 	Via func(from, to, address string) string
+	// Services adds a systemd unit to each home.
+	Services bool
+	// Finish, if set, may add to the genesis once it has the nodes' funds and the opening.
+	Finish func()
 }
 
 // Found writes the plan's files into dir. It writes network.toml last, so a
@@ -99,13 +111,14 @@ func Found(dir string, plan Plan) (*network.Network, error) {
 		return nil, err
 	}
 	defer os.Remove(opening) // the ledger nodes' homes link to it
+	if plan.Finish != nil {
+		plan.Finish()
+	}
 	if err := g.Validate(); err != nil {
 		return nil, err
 	}
-	for _, node := range plan.Nodes {
-		if err := plan.writeHome(filepath.Join(dir, node.Name), node, operator, opening); err != nil {
-			return nil, err
-		}
+	if err := plan.writeHomes(dir, operator, opening); err != nil {
+		return nil, err
 	}
 	return described, described.Save(dir)
 }

@@ -14,6 +14,29 @@ import (
 	"github.com/tidewell/quayside/internal/verifier"
 )
 
+func (p Plan) writeHomes(dir string, operator ed25519.PrivateKey, opening string) (err error) {
+	var ca *authority
+	if p.Nodes[0].TLSHost != "" {
+		if ca, err = newAuthority(dir); err != nil {
+			return err
+		}
+	}
+	for _, node := range p.Nodes {
+		home := filepath.Join(dir, node.Name)
+		err := p.writeHome(home, node, operator, opening)
+		if err == nil && ca != nil {
+			err = ca.equip(home, node.TLSHost)
+		}
+		if err == nil && p.Services {
+			err = writeUnit(home, node)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (p Plan) writeHome(home string, node *Node, operator ed25519.PrivateKey, opening string) error {
 	if err := durable.MkdirAll(home); err != nil {
 		return err
@@ -42,7 +65,12 @@ func (p Plan) writeHome(home string, node *Node, operator ed25519.PrivateKey, op
 	return network.WriteTOML(filepath.Join(home, ConfigFile), config)
 }
 
-func clientPort(node *Node) serve.Config { return serve.Config{Listen: node.Client.Listen} }
+func clientPort(node *Node) serve.Config {
+	if node.TLSHost == "" {
+		return serve.Config{Listen: node.Client.Listen}
+	}
+	return serve.Config{Listen: node.Client.Listen, TLSCert: CertFile, TLSKey: CertKeyFile}
+}
 
 func (p Plan) ledgerConfig(node *Node) ledger.Config {
 	config := ledger.Config{Config: clientPort(node), PeerListen: node.Peer.Listen}

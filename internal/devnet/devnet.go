@@ -28,7 +28,7 @@ import (
 )
 
 // FaucetFile is the key, in a devnet's folder, to a store of every asset on the ledger.
-const FaucetFile = "faucet.key"
+const FaucetFile = deploy.FaucetFile
 
 // Options shapes a new devnet. The zero value of each field but Dir is a fair choice.
 // For a folder that already holds one, only Dir, Binary and Command count.
@@ -112,7 +112,7 @@ func Open(ctx context.Context, o Options) (*Cluster, error) {
 			name := role.Name(i)
 			c.Nodes = append(c.Nodes, &Node{
 				Name: name, Role: role, Address: address, Home: filepath.Join(o.Dir, name),
-				binary: o.Binary, command: o.Command, crashed: c.crash,
+				binary: o.Binary, command: o.Command, crashed: c.crash, http: serve.NewClient(),
 			})
 		}
 	}

@@ -34,6 +34,7 @@ type Node struct {
 	binary  string
 	command func(*Node, *exec.Cmd)
 	crashed func(error)
+	http    *http.Client
 
 	mu       sync.Mutex
 	process  *os.Process // nil while the node is down
@@ -198,7 +199,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := n.http.Do(request)
 	if err != nil {
 		return err
 	}

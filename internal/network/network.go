@@ -13,10 +13,14 @@ import (
 
 	"github.com/tidewell/quayside/internal/durable"
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/serve"
 )
 
 // FileName is the name under which a cluster's description is written.
 const FileName = "network.toml"
+
+// CAFile may lie beside a genesis file. It is the authority that signed the nodes' TLS certificates.
+const CAFile = "ca.pem"
 
 // Network is all that a client needs to know of a cluster.
 type Network struct {
@@ -26,7 +30,8 @@ type Network struct {
 	Verifiers  []string         `toml:"verifiers"`
 }
 
-// Load reads the description at path, which may also be its folder.
+// Load reads the description at path, which may also be its folder, and
+// trusts the [CAFile] beside it.
 func Load(path string) (*Network, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, FileName)
@@ -36,10 +41,21 @@ func Load(path string) (*Network, error) {
 	if err == nil {
 		n.Genesis, err = genesis.Load(filepath.Join(filepath.Dir(path), genesis.FileName))
 	}
+	if err == nil {
+		err = TrustCA(filepath.Dir(path))
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &n, nil
+}
+
+// TrustCA makes this process's later connections to nodes trust dir's [CAFile], if it has one.
+func TrustCA(dir string) error {
+	if err := serve.Trust(filepath.Join(dir, CAFile)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // Save writes the description and the genesis into dir.

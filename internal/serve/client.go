@@ -11,7 +11,7 @@ const dialTimeout = 2 * time.Second
 
 // NewClient returns an HTTP/2 client for nodes' client ports, with its own
 // connections. It pings a silent node, so a call to a frozen one ends. Over TLS
-// it trusts the system's roots, which SSL_CERT_FILE can replace.
+// it trusts the system's roots, and those given to [Trust].
 func NewClient() *http.Client {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
@@ -19,6 +19,7 @@ func NewClient() *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		Protocols:           &protocols,
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     clientTLS(),
 		TLSHandshakeTimeout: dialTimeout,
 		IdleConnTimeout:     idleTimeout / 2,
 		DisableCompression:  true,

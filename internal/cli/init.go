@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/game"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/load"
+	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+type initCmd struct {
+	Dir string `arg:"" type:"path" help:"A new folder for the cluster's files."`
+
+	Ledger     []string `required:"" placeholder:"HOST" help:"The ledger nodes' machines, as HOST or HOST:PORT. Ports 7100 and 7101 by default."`
+	Sequencers []string `required:"" placeholder:"HOST" help:"The sequencers' machines. Ports 7200 and 7201 by default."`
+	Verifiers  []string `required:"" placeholder:"HOST" help:"The verifiers' machines. Port 7400 by default."`
+	TLS        bool     `default:"true" negatable:"" help:"Make a certificate authority, and turn on TLS at every client port."`
+
+	BlockTime time.Duration     `default:"2s" help:"Time between ledger blocks."`
+	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.window=600."`
+	Bonds     uint64            `default:"10" help:"Each verifier's funds, in minimum bonds."`
+	Charters  bool              `default:"true" negatable:"" help:"Charter the first eight verifiers, so that no larger stake can outrank theirs."`
+
+	Devnet       bool   `help:"Mark the chain as a devnet, on which development keys and liars work."`
+	LoadAccounts int    `placeholder:"N" help:"Found a devnet with the N accounts, assets and markets that quayside load drives."`
+	Seed         uint64 `default:"1" help:"The seed of those accounts."`
+}
+
+func (initCmd) Help() string {
+	return "Each node gets a folder with its keys, certificate, configuration and systemd unit. See docs/operating.md.\n\n" +
+		"Example:\n\n  quayside init cluster --ledger l0,l1,l2,l3,l4 --sequencers s0,s1,s2 --verifiers v0,v1,v2"
+}
+
+func (c *initCmd) Run(ctx context.Context, out *Output) error {
+	if entries, _ := os.ReadDir(c.Dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; init never overwrites a chain's keys, so choose another folder", c.Dir)
+	}
+	plan, err := c.plan()
+	if err != nil {
+		return err
+	}
+	n, err := c.found(ctx, plan)
+	if err != nil {
+		written, _ := os.ReadDir(c.Dir) // it was empty, so all of this is ours
+		for _, entry := range written {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(c.Dir, entry.Name())))
+		}
+		return err
+	}
+	var homes strings.Builder
+	for _, node := range plan.Nodes {
+		fmt.Fprintf(&homes, "  %-11s %s\n", node.Name, node.Client.Address)
+	}
+	g := n.Genesis
+	return out.Result(map[string]any{
+		"chain_id": g.ID(), "dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts,
+		"ledger": n.Ledger, "sequencers": n.Sequencers, "verifiers": n.Verifiers,
+	}, "Founded chain %s in %s, with %d accounts.\n%sThe ledger bears the loss of %d nodes, and the sequencers of %d.\n"+
+		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
+		g.ID(), c.Dir, g.Opening.Accounts, &homes, len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+}
+
+func (c *initCmd) plan() (plan deploy.Plan, err error) {
+	plan.Services = true
+	if plan.Nodes, err = (deploy.Hosts{Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers}).Nodes(c.TLS); err != nil {
+		return plan, err
+	}
+	if err := c.exchange(&plan); err != nil {
+		return plan, err
+	}
+	g := plan.Genesis
+	for name, value := range c.Set {
+		if err := deploy.SetParameter(g, name, value); err != nil {
+			return plan, err
+		}
+	}
+	// Found checks everything, but only after the long work on the opening.
+	if err := g.Game.Validate(game.Ledger{Slots: g.Limits.GameLane.Slots, Validators: len(c.Ledger), BatchBlocks: g.Limits.BatchBlocks}); err != nil {
+		return plan, err
+	}
+	over, funds := bits.Mul64(c.Bonds, g.Game.MinBond)
+	if c.Bonds == 0 || over != 0 || funds > genesis.MaxSupply {
+		return plan, fmt.Errorf("--bonds is %d; a verifier needs at least one, and no more than the supply holds", c.Bonds)
+	}
+	for i, node := range plan.Nodes[len(c.Ledger)+len(c.Sequencers):] {
+		node.Funds, node.Chartered = funds, c.Charters && i < game.MaxCharters
+	}
+	return plan, nil
+}
+
+// exchange gives plan its assets, markets and opening accounts.
+func (c *initCmd) exchange(plan *deploy.Plan) error {
+	switch {
+	case c.LoadAccounts < 0 || c.LoadAccounts > rules.MaxAccounts:
+		return fmt.Errorf("--load-accounts must be from 1 to %d", rules.MaxAccounts)
+	case c.LoadAccounts > 0:
+		plan.Genesis, plan.Accounts = load.Genesis(c.BlockTime), workload.NewPopulation(c.Seed, c.LoadAccounts).Opening()
+		return nil
+	}
+	plan.Genesis = devnet.Sample(c.BlockTime)
+	plan.Genesis.Devnet = c.Devnet
+	return nil
+}
+
+func (c *initCmd) found(ctx context.Context, plan deploy.Plan) (*network.Network, error) {
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	name := deploy.TreasuryFile
+	if plan.Genesis.Devnet {
+		name = deploy.FaucetFile
+	}
+	treasury, err := keyfile.Generate(filepath.Join(c.Dir, name))
+	if err != nil {
+		return nil, err
+	}
+	if plan.Accounts == nil { // account 0 takes the fees
+		plan.Accounts = slices.Values([]rules.OpeningAccount{{PublicKey: keyfile.Public(treasury)}})
+	}
+	plan.Finish = func() { deploy.GiveRest(plan.Genesis, keyfile.Public(treasury)) }
+	n, err := deploy.Found(c.Dir, plan)
+	return n, errors.Join(err, ctx.Err())
+}

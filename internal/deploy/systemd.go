@@ -1,0 +1,37 @@
+package deploy
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/tidewell/quayside/internal/durable"
+)
+
+// A node that stops says why and is safe to start again, so systemd never gives up on it.
+const unitText = `[Unit]
+Description=Quayside %[1]s
+Wants=network-online.target
+After=network-online.target
+StartLimitIntervalSec=0
+
+[Service]
+User=quayside
+ExecStart=/usr/local/bin/quayside %[2]s --json --home /var/lib/quayside/%[1]s
+Restart=always
+RestartSec=2
+LimitNOFILE=65536
+UMask=0077
+NoNewPrivileges=yes
+PrivateDevices=yes
+PrivateTmp=yes
+ProtectHome=yes
+ProtectSystem=strict
+ReadWritePaths=/var/lib/quayside/%[1]s
+
+[Install]
+WantedBy=multi-user.target
+`
+
+func writeUnit(home string, node *Node) error {
+	return durable.ReplaceBytes(filepath.Join(home, "quayside-"+node.Name+".service"), 0o644, fmt.Appendf(nil, unitText, node.Name, node.Role))
+}
