@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledger/ledgertest"
 	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/state"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
@@ -55,11 +56,13 @@ func (s *samples) ms(quantile float64) float64 {
 func BenchmarkServing(b *testing.B) {
 	w := newWorld(b, setup{accounts: *benchAccounts, genesis: func(g *genesis.Genesis) { g.BlockMillis = 2000 }})
 	blocks := w.signBlocks(*benchBlocks, 2**benchRate)
-	p := w.challenger().start()
+	p, running := w.challenger(), new(node)
+	p.adjust = func(n *node) { running = n }
+	p.start()
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
 
-	var reads, feeds samples
+	var reads, feeds, locks samples
 	var committed sync.Map // height to time
 	var readers, followers sync.WaitGroup
 	total := uint64(*benchBlocks * 2 * *benchRate)
@@ -78,7 +81,17 @@ func BenchmarkServing(b *testing.B) {
 			}
 		})
 	}
-	const connections = 16
+	// This is the part of a read's wait that is due to replay, and not to HTTP or a busy machine.
+	readers.Go(func() {
+		for due := time.Now(); ctx.Err() == nil; due = due.Add(time.Millisecond) {
+			time.Sleep(time.Until(due))
+			readers.Go(func() {
+				began := time.Now()
+				running.engine.Read(func(uint64, *state.Store) { locks.add(time.Since(began)) })
+			})
+		}
+	})
+	const connections = 64
 	for range connections * min(*benchReads, 1) {
 		readers.Go(func() { benchRead(ctx, b, p.config.Listen, time.Second*connections/time.Duration(*benchReads), &reads) })
 	}
@@ -99,6 +112,8 @@ func BenchmarkServing(b *testing.B) {
 	b.ReportMetric(reads.ms(0.5), "read-p50-ms")
 	b.ReportMetric(reads.ms(0.99), "read-p99-ms")
 	b.ReportMetric(reads.ms(0.999), "read-p99.9-ms")
+	b.ReportMetric(locks.ms(0.99), "lock-p99-ms")
+	b.ReportMetric(locks.ms(1), "lock-max-ms")
 	b.ReportMetric(feeds.ms(0.5), "feed-p50-ms")
 	b.ReportMetric(feeds.ms(1), "feed-max-ms")
 }
@@ -134,7 +149,7 @@ func (w *world) signBlocks(count, txs int) [][][]byte {
 
 func benchRead(ctx context.Context, b *testing.B, address string, interval time.Duration, waits *samples) {
 	client := apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(address))
-	const inFlight = 128
+	const inFlight = 32
 	schedule := make(chan time.Time)
 	var callers sync.WaitGroup
 	defer callers.Wait()
