@@ -1,0 +1,179 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/audit/model"
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/network"
+)
+
+// Record is all that an audit sees.
+type Record struct {
+	Genesis *genesis.Genesis
+	Opening []byte
+	Calls   iter.Seq2[Call, error] // it is read twice
+	Blocks  iter.Seq2[Block, error]
+}
+
+// Open returns the record in dir.
+func Open(dir string) (Record, error) {
+	n, err := network.Load(dir)
+	if err != nil {
+		return Record{}, fmt.Errorf("%s holds no record: %w", dir, err)
+	}
+	opening, err := readOpening(dir, n.Genesis)
+	return Record{Genesis: n.Genesis, Opening: opening, Calls: Calls(dir), Blocks: Blocks(dir, n.Genesis)}, err
+}
+
+// JudgeDir audits the record in dir.
+func JudgeDir(ctx context.Context, dir string) (*Report, error) {
+	record, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return Judge(ctx, record)
+}
+
+// judge holds what the passes share.
+type judge struct {
+	*Report
+	genesis  *genesis.Genesis
+	chain    frame.ChainID
+	exchange *model.Exchange
+	hasher   hasher
+
+	reads map[uint64][]Call // of state, by the height that they name
+	order postedOrder
+	game  disputes
+	money books
+	talk  receipts
+	clock timeline
+	names []string // of outcomes, by a feed's code
+}
+
+// Judge audits a record. An error means that it could not be judged at all.
+func Judge(ctx context.Context, record Record) (*Report, error) {
+	g := record.Genesis
+	j := &judge{
+		Report: newReport(), genesis: g, chain: g.ID(), reads: map[uint64][]Call{},
+		order: postedOrder{ends: []int{0}}, game: newDisputes(g), money: newBooks(g), talk: newReceipts(), clock: newTimeline(),
+	}
+	var modelErr, hasherErr error
+	j.exchange, modelErr = openModel(g, record.Opening)
+	j.hasher, hasherErr = openHasher(g, record.Opening)
+	if err := errors.Join(modelErr, hasherErr); err != nil {
+		return nil, err
+	}
+	if err := each(ctx, record.Calls, j.collect); err != nil {
+		return nil, err
+	}
+	j.checkReadsAt(0)
+	if err := each(ctx, record.Blocks, j.block); err != nil {
+		return nil, err
+	}
+	if j.exchange.Lost {
+		return nil, errors.New("a cancel_all answered `more`, and the documents do not say which orders it removed")
+	}
+	j.endOfBlocks()
+	if err := each(ctx, record.Calls, j.call); err != nil {
+		return nil, err
+	}
+	j.endOfReceipts()
+	return j.Report, nil
+}
+
+func each[T any](ctx context.Context, all iter.Seq2[T, error], use func(T)) error {
+	for item, err := range all {
+		if err != nil {
+			return err
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		use(item)
+	}
+	return nil
+}
+
+// positioned is a verifier's answer to a read.
+type positioned interface {
+	GetPosition() *api.Position
+	GetFreshness() *api.Freshness
+}
+
+// collect is the first pass.
+func (j *judge) collect(c Call) {
+	j.Calls++
+	switch response := c.Response.(type) {
+	case *api.GetChainResponse:
+		j.names = response.GetOutcomeNames()
+	case *api.NextSequenceResponse:
+		request, _ := c.Request.(*api.NextSequenceRequest)
+		for _, key := range request.GetKeys() {
+			j.talk.asked[key] = nil
+		}
+	case *api.LedgerGetStatusResponse:
+		j.reads[response.GetHeight()] = append(j.reads[response.GetHeight()], c)
+	case positioned:
+		height := response.GetPosition().GetHeight()
+		j.reads[height] = append(j.reads[height], c)
+	}
+}
+
+// block is the second pass.
+func (j *judge) block(b Block) {
+	j.Blocks = b.Height
+	j.checkBlock(b)
+	j.checkInbox(b)
+	j.replay(b)
+	j.checkPayouts(b)
+	j.checkGame(b)
+	j.money.state = b.State
+	j.checkReadsAt(b.Height)
+}
+
+func (j *judge) endOfBlocks() {
+	j.Transactions = len(j.order.txs)
+	for height, calls := range j.reads {
+		id := ReadsTrue
+		if _, ledger := calls[0].Response.(*api.LedgerGetStatusResponse); ledger {
+			id = OneLedger
+		}
+		j.violate(id, "%v answered from block %d, and the ledger ends at %d", calls[0], height, j.Blocks)
+	}
+}
+
+// call is the third pass.
+func (j *judge) call(c Call) {
+	switch request := c.Request.(type) {
+	case *api.SubmitRequest:
+		j.checkSubmit(c, request)
+	case *api.LedgerSubmitRequest:
+		j.checkLedgerSubmit(c, request)
+	case *api.GetTransactionRequest:
+		j.checkLookup(c, request)
+	}
+	switch response := c.Response.(type) {
+	case *api.PostedMark:
+		j.takeMark(c, response)
+	case *api.NextSequenceResponse:
+		j.checkNext(c, response)
+	case *api.WatchOutcomesResponse:
+		j.checkOutcomesFeed(c, response)
+	case *api.WatchTransactionsResponse:
+		j.checkTransactionsFeed(c, response)
+	case *api.WatchTradesResponse:
+		j.checkTradesFeed(c, response)
+	case *api.ListBatchesResponse:
+		j.checkBatches(c, response)
+	case *api.LedgerGetStatusResponse:
+		j.clock.heights.raise(c.Ended, response.GetHeight())
+	}
+	j.checkTimes(c)
+}

@@ -1,0 +1,156 @@
+package audit
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/audit/model"
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/merkle"
+)
+
+// books is the audit's own account of the ledger's money, from the transactions in its blocks.
+type books struct {
+	deposited, paidOut []uint64 // by asset
+	paid               uint64   // withdrawals
+	inbox              []waiting
+	forced             map[uint64]uint64 // the block of each unpaid, forced withdrawal
+	lastChunk          uint64            // the last block with a chunk
+	operator           genesis.Address
+	state              merkle.Hash
+}
+
+// waiting is an item in the inbox.
+type waiting struct {
+	since   uint64
+	deposit model.Deposit
+	forced  []byte // nil for a deposit
+}
+
+func newBooks(g *genesis.Genesis) books {
+	return books{deposited: slices.Clone(g.Opening.Totals), paidOut: make([]uint64, len(g.Assets)), forced: map[uint64]uint64{}, operator: g.Operator}
+}
+
+func (j *judge) checkBlock(b Block) {
+	size, operator := 0, j.money.operator
+	for _, tx := range b.Txs {
+		size += len(tx.Raw)
+		switch body := tx.Body.(type) {
+		case *chain.Chunk:
+			if j.money.lastChunk = b.Height; tx.Signer != operator {
+				j.violate(NoForgery, "block %d has chunk %d from %s, who is not the operator", b.Height, body.Number, tx.Signer.Short())
+			}
+		case *chain.Rotate:
+			j.money.operator = body.Key
+		case *chain.Decree:
+			if body.Action == chain.SetOperator {
+				j.money.operator = body.Operator
+			}
+		}
+	}
+	j.exercise(BlocksCapped, 1)
+	if limits := j.genesis.Limits; len(b.Txs) > limits.BlockTxs || size > limits.BlockBytes || len(b.Frames) > limits.BlockFrames {
+		j.violate(BlocksCapped, "block %d has %d transactions, %d bytes and %d frames", b.Height, len(b.Txs), size, len(b.Frames))
+	}
+	if b.Evidence > 0 {
+		j.violate(OneLedger, "block %d has evidence that a validator signed twice", b.Height)
+	}
+}
+
+func (j *judge) checkLedgerStatus(c Call, status *api.LedgerGetStatusResponse) {
+	if status.GetHeight() == 0 {
+		return
+	}
+	j.exercise(OneLedger, 1)
+	if !bytes.Equal(status.GetStateHash(), j.money.state[:]) {
+		j.violate(OneLedger, "%v has state %x after block %d, and the signed blocks give %s", c, status.GetStateHash(), status.GetHeight(), j.money.state)
+	}
+}
+
+// checkLedgerSubmit holds that a ledger node refuses a stranger's transactions.
+func (j *judge) checkLedgerSubmit(c Call, request *api.LedgerSubmitRequest) {
+	if response, ok := c.Response.(*api.LedgerSubmitResponse); ok && c.Forged {
+		j.exercise(NoForgery, len(response.GetRefusals()))
+		if len(response.GetRefusals()) != len(request.GetTransactions()) {
+			j.violate(NoForgery, "%v refused only %d of %d forged ledger transactions", c, len(response.GetRefusals()), len(request.GetTransactions()))
+		}
+	}
+}
+
+func (j *judge) checkInbox(b Block) {
+	m := &j.money
+	for _, tx := range b.Txs {
+		inbox, ok := tx.Body.(*chain.Inbox)
+		if !ok {
+			continue
+		}
+		for _, d := range inbox.Deposits {
+			m.deposited[d.Asset] += d.Amount
+			m.inbox = append(m.inbox, waiting{since: b.Height, deposit: model.Deposit{Account: d.Account, Key: d.PublicKey, Refund: tx.Signer, Asset: d.Asset, Amount: d.Amount}})
+		}
+		for _, forced := range inbox.Forced {
+			m.inbox = append(m.inbox, waiting{since: b.Height, forced: forced})
+		}
+	}
+	for _, placed := range b.Frames {
+		if placed.Kind == frame.Sequenced {
+			continue
+		}
+		j.exercise(InboxOnTime, 1)
+		if len(m.inbox) == 0 || !m.inbox[0].is(placed) {
+			j.violate(InboxOnTime, "block %d places the %v item %x, which is not the next in the inbox", b.Height, placed.Kind, placed.Bytes)
+			continue
+		}
+		m.inbox = m.inbox[1:]
+	}
+	if len(m.inbox) > 0 && b.Height >= m.inbox[0].since+j.genesis.Limits.InboxBlocks {
+		j.violate(InboxOnTime, "an item entered the inbox in block %d, and still waits after block %d", m.inbox[0].since, b.Height)
+	}
+}
+
+func (w waiting) is(placed frame.Placed) bool {
+	if placed.Kind == frame.Forced {
+		return bytes.Equal(w.forced, placed.Bytes)
+	}
+	deposit, ok := model.DecodeDeposit(placed.Bytes)
+	return ok && w.forced == nil && deposit == w.deposit
+}
+
+// checkPayouts runs before the block's decisions, since a payout needs an earlier block's.
+func (j *judge) checkPayouts(b Block) {
+	m, final := &j.money, j.game.batches[j.game.final]
+	for _, p := range b.Payments {
+		j.exercise(PaidWhenFinal, 1)
+		j.exercise(PaidWithinEscrow, 1)
+		switch got := (model.Withdrawal{To: p.To, Asset: p.Asset, Amount: p.Amount}); {
+		case p.Number != m.paid:
+			j.violate(PaidWhenFinal, "block %d pays withdrawal %d, and the next is %d", b.Height, p.Number, m.paid)
+		case p.Number >= uint64(final.withdrawals):
+			j.violate(PaidWhenFinal, "block %d pays withdrawal %d, and the final batch %d covers only %d", b.Height, p.Number, j.game.final, final.withdrawals)
+		case p.Void || got != j.exchange.Withdrawals[p.Number]:
+			j.violate(PaidWhenFinal, "block %d pays withdrawal %d as %+v, and it was made as %+v", b.Height, p.Number, p, j.exchange.Withdrawals[p.Number])
+		}
+		m.paid = p.Number + 1
+		if p.Void || int(p.Asset) >= len(m.paidOut) {
+			continue
+		}
+		if m.paidOut[p.Asset] += p.Amount; m.paidOut[p.Asset] > m.deposited[p.Asset] {
+			j.violate(PaidWithinEscrow, "by block %d, %d of asset %d is paid out, and %d deposited", b.Height, m.paidOut[p.Asset], p.Asset, m.deposited[p.Asset])
+		}
+		if made, forced := m.forced[p.Number]; forced && m.lastChunk+j.genesis.Limits.InboxBlocks <= made {
+			j.exercise(ExitAlone, 1)
+		}
+		delete(m.forced, p.Number)
+	}
+	// A batch's length each to seal it, back it and send its payout, around the longest dispute.
+	limit := 3*j.genesis.Limits.BatchBlocks + disputeBound(j.genesis)
+	for number, made := range m.forced {
+		if b.Height > made+limit {
+			j.violate(ExitAlone, "withdrawal %d was forced in block %d, and is unpaid after block %d", number, made, b.Height)
+			delete(m.forced, number)
+		}
+	}
+}

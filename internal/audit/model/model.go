@@ -1,0 +1,282 @@
+// Package model is a second implementation of the exchange, for checking the first.
+//
+// It was written from docs/exchange.md and docs/signing.md alone, and imports
+// nothing of this module. It uses plain maps and lists, and has no state root.
+// Where it and a verifier disagree, the rules or their documentation are wrong.
+//
+// It leaves out the limits behind `state_full`, which take hundreds of millions
+// of accounts to reach. It cannot follow a cancel_all that answers `more`, since
+// the documents do not say which orders go first: see [Exchange.Lost].
+package model
+
+import "math/bits"
+
+const (
+	txWork       = 4096
+	orderWork    = 4 // for each order that a cancel_all removes
+	meetingWork  = 8
+	feeAsset     = 0
+	feeAccount   = 0
+	outcomeOK    = "ok"
+	outcomeFunds = "insufficient_funds"
+)
+
+var opWork = [...]uint64{transfer: 1, placeOrder: 4, cancel: 4, cancelAll: 1, withdraw: 2, openAccount: 16, addKey: 16, revokeKey: 1}
+
+// Terms is what genesis fixes.
+type Terms struct {
+	Assets                                   int
+	Markets                                  []Market
+	OpenAccountFee, AddKeyFee, WithdrawalFee uint64
+	// UsableKey reports whether a public key is on the curve and not of small order.
+	UsableKey func(*[32]byte) bool
+}
+
+// Market trades lots of Base for ticks of Quote.
+type Market struct {
+	Base, Quote uint8
+	Lot, Tick   uint64
+}
+
+// Balance is what an account has of one asset.
+type Balance struct {
+	Asset           uint8
+	Available, Held uint64
+}
+
+// Account is an account's money and open orders.
+type Account struct {
+	Balances []Balance // in no order, and some may be empty
+	Orders   map[OrderName]*Order
+}
+
+// Key is an entry of the key table.
+type Key struct {
+	Public             [32]byte
+	Account            uint64
+	TradeOnly, Revoked bool
+	Next, NextForced   uint64
+}
+
+// Withdrawal is money that the ledger owes.
+type Withdrawal struct {
+	To     [32]byte
+	Asset  uint8
+	Amount uint64
+}
+
+// Result is what one transaction did.
+type Result struct {
+	Applied  bool     // it had its key's next sequence number
+	Outcomes []string // one for each operation
+	Trades   []Trade
+}
+
+// Exchange is the whole state.
+type Exchange struct {
+	Accounts    []Account
+	Keys        []Key
+	Withdrawals []Withdrawal
+	// Lost is set once the state no longer follows from the documents.
+	Lost bool
+
+	terms                      Terms
+	books                      [][2]side
+	totals                     []uint64
+	usableAccounts, usableKeys uint64
+
+	work   uint64 // left to the running transaction
+	halted bool   // one of its steps did not fit
+	trades []Trade
+}
+
+// New returns an exchange with no accounts.
+func New(terms Terms) *Exchange {
+	return &Exchange{terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets)}
+}
+
+// Open adds an account with its first key, and returns its number.
+func (x *Exchange) Open(key [32]byte) uint64 {
+	number := uint64(len(x.Accounts))
+	x.Accounts, x.Keys = append(x.Accounts, Account{}), append(x.Keys, Key{Public: key, Account: number})
+	return number
+}
+
+// Fund brings money in from outside.
+func (x *Exchange) Fund(account uint64, asset uint8, amount uint64) {
+	x.totals[asset] += amount
+	x.balance(account, asset).Available += amount
+}
+
+// BeginBlock makes the accounts and keys of earlier blocks usable.
+func (x *Exchange) BeginBlock() {
+	x.usableAccounts, x.usableKeys = uint64(len(x.Accounts)), uint64(len(x.Keys))
+}
+
+// Signer returns the public key that may sign under this number in this block, or nil.
+func (x *Exchange) Signer(key uint64) *[32]byte {
+	if key >= x.usableKeys {
+		return nil
+	}
+	return &x.Keys[key].Public
+}
+
+// balance returns a pointer that is good until the next call.
+func (x *Exchange) balance(account uint64, asset uint8) *Balance {
+	a := &x.Accounts[account]
+	for i := range a.Balances {
+		if a.Balances[i].Asset == asset {
+			return &a.Balances[i]
+		}
+	}
+	a.Balances = append(a.Balances, Balance{Asset: asset})
+	return &a.Balances[len(a.Balances)-1]
+}
+
+// Credit runs a deposit, and returns its outcome.
+func (x *Exchange) Credit(d Deposit) string {
+	_, carry := bits.Add64(x.totals[d.Asset], d.Amount, 0)
+	switch {
+	case carry == 0 && d.Account == newAccount && x.terms.UsableKey(&d.Key):
+		x.Fund(x.Open(d.Key), d.Asset, d.Amount)
+	case carry == 0 && d.Account < x.usableAccounts:
+		x.Fund(d.Account, d.Asset, d.Amount)
+	default:
+		x.Withdrawals = append(x.Withdrawals, Withdrawal{d.Refund, d.Asset, d.Amount})
+		return "refunded"
+	}
+	return outcomeOK
+}
+
+// Run runs an authentic frame, and passes each transaction's result to yield.
+func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
+	left := f.work
+	for i := range f.Txs {
+		tx := &f.Txs[i]
+		next := &x.Keys[tx.Key].Next
+		if forced {
+			next = &x.Keys[tx.Key].NextForced
+		}
+		if tx.Sequence != *next {
+			yield(tx, Result{})
+			continue
+		}
+		*next++
+		allowance := min(left, txWork)
+		x.work, x.halted, x.trades = allowance, false, nil
+		outcomes := make([]string, len(tx.ops))
+		for n := range tx.ops {
+			outcomes[n] = x.run(tx.Key, &tx.ops[n])
+		}
+		left -= allowance - x.work
+		yield(tx, Result{Applied: true, Outcomes: outcomes, Trades: x.trades})
+	}
+}
+
+func (x *Exchange) spend(work uint64) bool {
+	if x.halted = x.halted || work > x.work; !x.halted {
+		x.work -= work
+	}
+	return !x.halted
+}
+
+func (x *Exchange) run(signer uint64, o *op) string {
+	key := x.Keys[signer]
+	trading := o.kind == placeOrder || o.kind == cancel || o.kind == cancelAll
+	switch {
+	case !x.spend(opWork[o.kind]):
+		return "out_of_work"
+	case key.Revoked:
+		return "key_revoked"
+	case key.TradeOnly && !trading:
+		return "not_allowed"
+	case trading && int(o.market) >= len(x.books) && (o.kind != cancelAll || o.market != allMarkets):
+		return "no_such_market"
+	case (o.kind == transfer || o.kind == withdraw) && int(o.asset) >= x.terms.Assets:
+		return "no_such_asset"
+	}
+	switch o.kind {
+	case transfer:
+		return x.transfer(key.Account, o)
+	case placeOrder:
+		return x.place(key.Account, o)
+	case cancel:
+		return x.cancel(key.Account, o)
+	case cancelAll:
+		return x.cancelAll(key.Account, o.market)
+	case withdraw:
+		return x.withdraw(key.Account, o)
+	case revokeKey:
+		return x.revoke(signer, o.target)
+	}
+	return x.register(key.Account, o)
+}
+
+func (x *Exchange) move(from, to uint64, asset uint8, amount uint64) bool {
+	source := x.balance(from, asset)
+	if source.Available < amount {
+		return false
+	}
+	source.Available -= amount
+	x.balance(to, asset).Available += amount
+	return true
+}
+
+func (x *Exchange) transfer(from uint64, o *op) string {
+	switch {
+	case o.target >= x.usableAccounts:
+		return "no_such_account"
+	case o.amount == 0:
+		return "zero_amount"
+	case !x.move(from, o.target, o.asset, o.amount):
+		return outcomeFunds
+	}
+	return outcomeOK
+}
+
+func (x *Exchange) withdraw(from uint64, o *op) string {
+	if o.amount == 0 {
+		return "zero_amount"
+	}
+	if x.balance(from, o.asset).Available < o.amount {
+		return outcomeFunds
+	}
+	x.balance(from, o.asset).Available -= o.amount
+	if !x.move(from, feeAccount, feeAsset, x.terms.WithdrawalFee) {
+		x.balance(from, o.asset).Available += o.amount
+		return outcomeFunds
+	}
+	x.totals[o.asset] -= o.amount
+	x.Withdrawals = append(x.Withdrawals, Withdrawal{o.key, o.asset, o.amount})
+	return outcomeOK
+}
+
+// register opens an account or adds a key.
+func (x *Exchange) register(payer uint64, o *op) string {
+	fee := x.terms.AddKeyFee
+	if o.kind == openAccount {
+		fee = x.terms.OpenAccountFee
+	}
+	switch {
+	case !x.terms.UsableKey(&o.key):
+		return "bad_key"
+	case !x.move(payer, feeAccount, feeAsset, fee):
+		return outcomeFunds
+	case o.kind == openAccount:
+		x.Open(o.key)
+	default:
+		x.Keys = append(x.Keys, Key{Public: o.key, Account: payer, TradeOnly: o.flags&tradeOnlyFlag != 0})
+	}
+	return outcomeOK
+}
+
+func (x *Exchange) revoke(signer, target uint64) string {
+	switch {
+	case target >= x.usableKeys || x.Keys[target].Account != x.Keys[signer].Account || x.Keys[target].Revoked:
+		return "no_such_key"
+	case target == signer:
+		return "own_key"
+	}
+	x.Keys[target].Revoked = true
+	return outcomeOK
+}

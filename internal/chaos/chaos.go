@@ -1,0 +1,324 @@
+// Package chaos strikes a loaded cluster with seeded faults, and audits what its clients saw.
+//
+// A run starts a devnet with a proxy on every link between two nodes. Four kinds
+// of client work on it throughout, and all that they send and get is recorded:
+//
+//	the load  sends skewed traffic at a fixed rate, and makes deposits
+//	users     send operations that fail, send twice, and ask for sequence numbers
+//	readers   read from every verifier, and carry their feeds from one to the next
+//	liars     back false roots, and duel
+//
+// Faults come in rounds. A round strikes, heals and waits until every node is
+// ready again. At the end the run waits until all is final and paid, and package
+// audit judges the record.
+//
+// A seed fixes the faults, their lengths, the lies and the traffic. It cannot fix
+// how the machine interleaves them, so a failing run keeps its logs and record.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/audit"
+	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/load"
+	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+// RecordDir, in a run's folder, holds its record.
+const RecordDir = "record"
+
+const (
+	// calm is the time between rounds.
+	calm = 2 * time.Second
+	// headroom is the ledger's capacity over the load's rate. It is small, so
+	// that an outage leaves a backlog, and five times it fits one machine.
+	headroom = 3
+	// inboxItems is what one block may add to the inbox.
+	inboxItems = 16
+)
+
+// Config describes a run.
+type Config struct {
+	Seed      uint64
+	Accounts  int
+	Rate      float64 // operations a second
+	Ledgers   int
+	BlockTime time.Duration
+
+	Rounds int           // to draw, if Faults is empty
+	Faults []string      // a round for each, of names from [Faults] joined by "+"
+	Hold   time.Duration // the longest that a drawn fault lasts, and how long a named one does
+	// Leave ends the run with every sequencer gone for good. A third of the seeds do so anyway.
+	Leave bool
+
+	// Attach is the folder of a devnet that is already running, with the seed's
+	// accounts. The run then strikes nothing, and lasts for Duration.
+	Attach   string
+	Duration time.Duration
+
+	Dir      string // a new folder for the cluster and the record
+	Binary   string // the quayside command; by default, this process's own
+	Progress func(format string, args ...any)
+}
+
+// run is what the parts of a run share.
+type run struct {
+	Config
+	ctx        context.Context // ends the background
+	background sync.WaitGroup
+
+	cluster    *devnet.Cluster
+	links      *links
+	chain      frame.ChainID
+	population *workload.Population
+	client     *client.Client
+	http       *http.Client
+	record     *audit.Recorder
+	flooders   []*signer
+	attacks    atomic.Int64
+
+	mu          sync.Mutex
+	result      *Result
+	longestWait time.Duration
+}
+
+func (c *Config) plan(random *rand.Rand) ([]round, error) {
+	entries, _ := os.ReadDir(c.Dir)
+	switch {
+	case len(entries) > 0:
+		return nil, fmt.Errorf("%s is not empty, and a run needs a new folder", c.Dir)
+	case c.Accounts < 100:
+		return nil, fmt.Errorf("a run needs at least 100 accounts, not %d", c.Accounts)
+	case c.Attach != "":
+		return nil, load.CheckSchedule(c.Rate, c.Duration, 1)
+	case c.Ledgers < 4:
+		return nil, fmt.Errorf("a ledger of %d nodes halts when one fails: faults need at least 4", c.Ledgers)
+	case c.Hold < time.Second || c.Rounds < 1:
+		return nil, errors.New("a run needs at least one round, and faults of at least a second")
+	}
+	rounds, err := named(c.Faults)
+	if len(c.Faults) == 0 {
+		rounds, c.Leave = draw(random, c.Rounds), c.Leave || c.Seed%3 == 0
+	}
+	c.Duration = time.Duration(len(rounds)) * (c.Hold + calm)
+	return rounds, errors.Join(err, load.CheckSchedule(c.Rate, c.Duration, 1))
+}
+
+// Run makes one run. An error means that it could not start: see [Result.Err] for the verdict.
+func Run(ctx context.Context, config Config) (*Result, error) {
+	random := rand.New(rand.NewPCG(config.Seed, 0))
+	rounds, err := config.plan(random)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{Config: config, links: newLinks(ctx), http: serve.NewClient(), result: &Result{Seed: config.Seed}}
+	defer r.links.close()
+	defer r.http.CloseIdleConnections()
+	r.population = workload.NewPopulation(r.Seed, r.Accounts)
+	if r.cluster, err = r.start(r.links.ctx); err != nil {
+		return nil, err
+	}
+	defer r.cluster.Close()
+	r.chain = r.cluster.Genesis.ID()
+	if r.client, err = client.New(r.cluster.Network); err != nil {
+		return nil, err
+	}
+	defer r.client.Close()
+	recordDir := filepath.Join(r.Dir, RecordDir)
+	if r.record, err = audit.NewRecorder(recordDir, r.cluster.Network); err != nil {
+		return nil, err
+	}
+	r.result.Started = time.Now()
+
+	err = r.play(random, rounds)
+	if cause := context.Cause(r.cluster.Context()); cause != nil {
+		err = cause // such as a node that crashed, which explains any other error
+	}
+	if err = errors.Join(err, r.record.Close()); err != nil {
+		r.problem("%v", err)
+	}
+	if err := r.judge(ctx, recordDir); err != nil {
+		r.problem("the record could not be judged: %v", err)
+	}
+	return r.result, context.Cause(ctx)
+}
+
+func (r *run) start(ctx context.Context) (*devnet.Cluster, error) {
+	if r.Attach != "" {
+		if _, err := os.Stat(filepath.Join(r.Attach, genesis.FileName)); err != nil {
+			return nil, fmt.Errorf("%s holds no devnet: %w", r.Attach, err)
+		}
+		return devnet.Open(ctx, devnet.Options{Dir: r.Attach})
+	}
+	g := load.Genesis(r.BlockTime)
+	g.Limits.InboxItems = inboxItems
+	g.Limits.BlockSignatures = max(int(headroom*r.Rate*r.BlockTime.Seconds()), 2*frame.MaxSignatures) + 2*inboxItems
+	// With an even seed, all rests on the first verifier.
+	challengers := 1 + int(r.Seed%2)
+	return devnet.Start(ctx, devnet.Options{
+		Dir: r.Dir, Binary: r.Binary, Ledgers: r.Ledgers, Verifiers: challengers, Watchers: 3 - challengers,
+		Genesis: g, Accounts: r.population.Opening(), Via: r.links.via,
+		Command: func(node *devnet.Node, cmd *exec.Cmd) {
+			cmd.Stdout = appender(node.LogFile())
+			cmd.Stderr = cmd.Stdout
+		},
+	})
+}
+
+// appender writes a node's log from this process, so that a node whose disk is full can still say so.
+type appender string
+
+func (path appender) Write(p []byte) (int, error) {
+	file, err := os.OpenFile(string(path), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return 0, err
+	}
+	n, err := file.Write(p)
+	return n, errors.Join(err, file.Close())
+}
+
+// play runs the clients and the faults, and then lets everything settle.
+func (r *run) play(random *rand.Rand, rounds []round) error {
+	var stop context.CancelFunc
+	r.ctx, stop = context.WithCancel(r.cluster.Context())
+	defer r.background.Wait()
+	defer stop()
+	r.background.Go(func() { r.record.Observe(r.ctx, r.Seed) })
+	if err := errors.Join(r.trespass(r.ctx, random), r.fundLiars(r.ctx, 2*len(rounds)+1)); err != nil {
+		return err
+	}
+	if err := r.serve(random, rounds); err != nil {
+		return err
+	}
+	height, err := r.drained(r.ctx)
+	if err != nil {
+		return err
+	}
+	r.Progress("%4.0f s: waiting until block %d is final.", r.record.Now().Seconds(), height)
+	if r.Leave {
+		if err := r.leave(r.ctx); err != nil {
+			return fmt.Errorf("leaving with no sequencer: %w", err)
+		}
+	}
+	return r.settle(r.ctx, height)
+}
+
+// serve returns when the faults are over and every client has its answers.
+func (r *run) serve(random *rand.Rand, rounds []round) error {
+	group, ctx := errgroup.WithContext(r.ctx)
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	over := make(chan struct{})
+	for account := range uint64(flooders) {
+		r.flooders = append(r.flooders, r.newSigner(firstFlooder+account))
+	}
+	started := func() {
+		for account := range uint64(users) {
+			group.Go(func() error {
+				r.newSigner(account).trade(ctx, over)
+				return context.Cause(ctx)
+			})
+		}
+		group.Go(func() error {
+			defer close(over)
+			time.AfterFunc(r.Duration+time.Duration(len(rounds)+1)*recoveryLimit, func() { giveUp(errors.New("the clients were never served")) })
+			return r.strikeAll(ctx, random, rounds)
+		})
+	}
+	group.Go(func() (err error) {
+		c := r.cluster
+		r.result.Load, err = load.Run(ctx, load.Config{
+			Genesis: c.Genesis, Population: r.population, Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers,
+			Rate: r.Rate, Duration: r.Duration, Reserved: reserved, Depositor: c.Faucet, Record: r.record.Load, Started: started,
+		})
+		return err
+	})
+	return group.Wait()
+}
+
+func (r *run) strikeAll(ctx context.Context, random *rand.Rand, rounds []round) error {
+	r.Progress("%4.0f s: the load begins.", r.record.Now().Seconds())
+	if r.attack(random); r.Attach != "" {
+		sleep(ctx, r.Duration)
+	}
+	for number, faults := range rounds {
+		if number%2 == 1 {
+			r.attack(random)
+		}
+		sleep(ctx, calm)
+		if err := r.strikeRound(ctx, random, faults); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// strikeRound strikes, heals, and waits until every node is ready.
+func (r *run) strikeRound(ctx context.Context, random *rand.Rand, faults round) error {
+	report := Round{From: r.record.Now().Seconds(), Faults: make([]Struck, len(faults))}
+	var group errgroup.Group
+	for i, f := range faults {
+		s := &strike{run: r, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)), hold: r.Hold}
+		if len(r.Faults) == 0 {
+			s.hold = s.between(r.Hold/4, r.Hold)
+		}
+		report.Halts = report.Halts || f.halts
+		group.Go(func() (err error) {
+			struck := &report.Faults[i]
+			if struck.Name = f.name; f.target != "" {
+				if s.node, err = s.choose(f.target); err != nil {
+					return err
+				}
+				struck.Node = s.node.Name
+			}
+			r.Progress("%4.0f s: %s %s", r.record.Now().Seconds(), f.name, struck.Node)
+			err = f.strike(s)
+			struck.Note = s.note
+			return err
+		})
+	}
+	err := group.Wait()
+	if report.Healed = r.record.Now().Seconds(); err == nil {
+		err = Rejoin(ctx, r.cluster.Nodes...)
+	}
+	report.Ready = r.record.Now().Seconds()
+	if r.result.Rounds = append(r.result.Rounds, report); err != nil {
+		return fmt.Errorf("in the round of %v: %w", report.Faults, err)
+	}
+	return nil
+}
+
+// judge fetches the blocks, stops the cluster and audits the record.
+func (r *run) judge(ctx context.Context, dir string) (err error) {
+	fetching, cancel := context.WithTimeout(ctx, recoveryLimit+r.Duration)
+	defer cancel()
+	if err := audit.Fetch(fetching, dir); err != nil {
+		return err
+	}
+	r.cluster.Close()
+	for _, node := range r.cluster.Nodes {
+		r.result.PeakRSSMB = max(r.result.PeakRSSMB, node.PeakRSS()>>20)
+	}
+	r.Progress("%4.0f s: auditing the record.", r.record.Now().Seconds())
+	if r.result.Audit, err = audit.JudgeDir(ctx, dir); err == nil {
+		r.result.notePauses()
+	}
+	return err
+}

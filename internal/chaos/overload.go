@@ -1,0 +1,145 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/uplink"
+)
+
+const (
+	overloadFactor = 5
+	// leastServed is the share of its capacity that an overloaded cluster must serve.
+	leastServed = 0.9
+	// starved is how long a modest user may wait while others flood.
+	starved = 5 * time.Second
+	// The backlog takes these blocks to fill, and they are not measured.
+	warmBlocks, measuredBlocks = 10, 60
+	floodPace                  = 20 * time.Millisecond
+	stalledReaders             = 8
+)
+
+// capacity returns the transactions that the operator is sure of in a block.
+func capacity(g *genesis.Genesis) int { return chain.ChunkLimit(g.Limits).Signatures }
+
+// overload offers five times what the ledger can take, half of it from one key,
+// with bad signatures and readers that never read (fault S2).
+func (s *strike) overload() error {
+	up, err := uplink.New(s.cluster.Genesis, s.cluster.Ledger)
+	if err != nil {
+		return err
+	}
+	defer up.Close()
+	flood, stop := context.WithCancel(s.ctx)
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer stop()
+	perTick := overloadFactor * capacity(s.cluster.Genesis) * int(floodPace) / int(s.cluster.Genesis.BlockTime())
+	for i, flooder := range s.flooders {
+		share := perTick / 2
+		if i > 0 {
+			share = share/(flooders-1) + 1
+		}
+		all.Go(func() { flooder.flood(s.ctx, flood.Done(), share) })
+	}
+	all.Go(func() {
+		for random := rand.New(rand.NewPCG(s.Seed, 0)); sleep(flood, floodPace); {
+			s.forge(flood, random, perTick/10+1)
+		}
+	})
+	for range stalledReaders {
+		all.Go(s.stallReaders(flood))
+	}
+
+	s.takeLongestWait()
+	served, err := s.measure(up)
+	wait := s.takeLongestWait()
+	s.note = fmt.Sprintf("served %.1f%% of capacity; a modest user waited up to %v", 100*served, wait.Round(time.Millisecond))
+	if err == nil && (served < leastServed || wait > starved) {
+		s.problem("under overload the cluster %s", s.note)
+	}
+	return err
+}
+
+var errMeasured = errors.New("enough blocks are measured")
+
+// measure returns the share of their capacity that the next blocks use.
+func (s *strike) measure(up *uplink.Client) (float64, error) {
+	up.Statuses(s.ctx)
+	first, posted := up.Tip().Height+warmBlocks, 0
+	ledger, err := chain.New(s.cluster.Genesis)
+	if err != nil {
+		return 0, err
+	}
+	err = up.Follow(s.ctx, first, func(block uplink.Block) error {
+		if block.Height == first+measuredBlocks {
+			return errMeasured
+		}
+		for _, raw := range block.Txs {
+			if chain.Kind(raw[0]) != chain.KindChunk {
+				continue
+			}
+			tx, err := ledger.Decode(raw)
+			if err != nil {
+				return err
+			}
+			for _, data := range tx.Body.(*chain.Chunk).Frames {
+				posted += chain.LoadOf(frame.Sequenced, data).Signatures
+			}
+		}
+		return nil
+	})
+	if !errors.Is(err, errMeasured) {
+		return 0, err
+	}
+	return float64(posted) / float64(measuredBlocks*capacity(s.cluster.Genesis)), nil
+}
+
+// flood offers count transactions at each tick, and heeds no request to wait.
+func (s *signer) flood(ctx context.Context, stop <-chan struct{}, count int) {
+	const mostInRequest = 4096
+	began, offered := time.Now(), 0
+	for sleep(ctx, floodPace) {
+		select {
+		case <-stop:
+			s.deliver(ctx)
+			return
+		default:
+		}
+		due := min(int(time.Since(began)/floodPace)*count-offered, mostInRequest)
+		for len(s.waiting) < due {
+			s.sign(frame.Op{Kind: frame.Transfer, Account: s.random.Uint64N(reserved), Amount: 1})
+		}
+		s.waiting = s.waiting[s.offer(ctx, s.waiting[:due], false):]
+		offered += due
+	}
+}
+
+// stallReaders opens the heaviest feeds on every node, and reads nothing until ctx ends.
+func (r *run) stallReaders(ctx context.Context) func() {
+	return func() {
+		client := serve.NewClient()
+		defer client.CloseIdleConnections()
+		for _, address := range r.cluster.Verifiers {
+			if feed, err := apiconnect.NewVerifierServiceClient(client, serve.URL(address)).WatchTransactions(ctx, &api.WatchTransactionsRequest{}); err == nil {
+				defer feed.Close()
+			}
+		}
+		for _, address := range r.cluster.Sequencers {
+			if feed, err := apiconnect.NewSequencerServiceClient(client, serve.URL(address)).WatchProvisional(ctx, &api.WatchProvisionalRequest{}); err == nil {
+				defer feed.Close()
+			}
+		}
+		<-ctx.Done()
+	}
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tidewell/quayside/internal/chaos"
+)
+
+type chaosCmd struct {
+	Seed      *uint64       `help:"Seed of the faults, lies and traffic. Without it, one is drawn."`
+	Rounds    int           `default:"8" help:"Rounds of faults to draw."`
+	Faults    []string      `help:"Strike these instead, a round for each. Join faults with + to strike them together."`
+	Hold      time.Duration `default:"12s" help:"The longest that a fault lasts."`
+	Leave     bool          `help:"End with every sequencer gone, and a user who forces a withdrawal. A third of the seeds do anyway."`
+	Accounts  int           `default:"10000" help:"Accounts in the opening state."`
+	Rate      float64       `default:"1000" help:"Operations a second. The ledger's capacity is set to three times that."`
+	Ledger    int           `default:"5" help:"Ledger nodes."`
+	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks."`
+	Keep      string        `type:"path" help:"Put the logs and the record in this new folder. Otherwise they are kept only if the run fails."`
+
+	Attach   string        `type:"path" help:"Start and strike nothing: load, attack and audit the running devnet that 'load --found' made in this folder."`
+	Duration time.Duration `default:"2m" help:"With --attach, how long the load lasts."`
+}
+
+func (chaosCmd) Help() string {
+	return "Faults: " + strings.Join(chaos.Faults(), ", ") + ".\n\n" +
+		"Example:\n\n  quayside chaos --seed 7\n  quayside chaos --faults pause:leader+empty-disk:ledger,overload --keep run1"
+}
+
+func (c *chaosCmd) Run(ctx context.Context, out *Output) (err error) {
+	config := chaos.Config{
+		Seed: uint64(rand.Uint32()), Accounts: c.Accounts, Rate: c.Rate, Ledgers: c.Ledger, BlockTime: c.BlockTime,
+		Rounds: c.Rounds, Faults: c.Faults, Hold: c.Hold, Leave: c.Leave, Attach: c.Attach, Duration: c.Duration,
+		Dir: c.Keep, Progress: out.Progress,
+	}
+	if c.Seed != nil {
+		config.Seed = *c.Seed
+	} else if c.Attach != "" {
+		return errors.New("--attach needs the --seed and --accounts with which the chain was founded")
+	}
+	if c.Keep == "" {
+		if config.Dir, err = os.MkdirTemp("", "quayside-chaos-"); err != nil {
+			return err
+		}
+	}
+	out.Progress("Seed %d.", config.Seed)
+	result, err := chaos.Run(ctx, config)
+	if err == nil && result.Err() != nil {
+		return errors.Join(out.Result(result, "%v", result), fmt.Errorf("seed %d failed; its logs and record are in %s:\n%w", config.Seed, config.Dir, result.Err()))
+	}
+	if c.Keep == "" {
+		err = errors.Join(err, os.RemoveAll(config.Dir))
+	}
+	if err != nil {
+		return err
+	}
+	return out.Result(result, "%v", result)
+}
