@@ -41,7 +41,7 @@ import (
 	"github.com/tidewell/quayside/internal/workload"
 )
 
-// RecordDir, in a run's folder, holds its record.
+// RecordDir is the folder of a run's record, within the run's own.
 const RecordDir = "record"
 
 const (

@@ -137,7 +137,8 @@ func (l *links) carry(ctx context.Context, hangUp func(), source, sink net.Conn,
 			return
 		}
 		h := l.harm(from, to)
-		for ; h.cut && sleep(ctx, linkPoll); h = l.harm(from, to) {
+		for h.cut && sleep(ctx, linkPoll) {
+			h = l.harm(from, to)
 		}
 		if luck := rand.Float64(); h.lossy && luck < dropShare {
 			return

@@ -22,6 +22,8 @@ type root struct {
 
 	Liar  liarCmd  `cmd:"" group:"Measure" help:"Back false roots on a devnet, and defend them."`
 	Load  loadCmd  `cmd:"" group:"Measure" help:"Load a running cluster on a fixed schedule, and check every answer."`
+	Chaos chaosCmd `cmd:"" group:"Measure" help:"Strike a loaded cluster with seeded faults, and audit what its clients saw."`
+	Audit auditCmd `cmd:"" group:"Measure" help:"Judge a record of a run against each promise."`
 	Bench benchCmd `cmd:"" group:"Measure" help:"Measure a cluster, a verifier's replay or a dispute."`
 }
 
