@@ -49,6 +49,16 @@ func (h *Host) NewBlock() {
 	x.end()
 }
 
+// Prefetch pulls the cells that a sequenced frame will use into the cache, as
+// Apply does, for a caller of ExecuteTx. It changes nothing.
+func (h *Host) Prefetch(data []byte) {
+	reader, entries, count := frame.NewReader(frame.Sequenced, data), h.scratch.entries[:], 0
+	for keys := NewView(h.State).KeyCount(); count < len(entries) && reader.Next(&entries[count]) && entries[count].Key < keys; {
+		count++
+	}
+	h.prefetch(entries[:count], data, frame.MaxFrameWork)
+}
+
 // ExecuteTx runs one sequenced transaction, whose signature the caller has
 // checked, with the full allowance, and returns the work that it used. A frame
 // of such transactions, run from the same state, gets the same outcomes if it

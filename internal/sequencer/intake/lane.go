@@ -108,8 +108,7 @@ func (l *lane) check(checker *sig.Checker, batch []*Request) {
 			r.sift(func(int) job.Verdict { return job.Throttled })
 		}
 		for i := range r.job.Txs {
-			data := r.job.Txs[i].Bytes
-			body := data[:len(data)-frame.SignatureSize]
+			data, body := r.job.Txs[i].Bytes, r.job.Txs[i].Body()
 			checker.AddSingle(&r.signers[i].Key, (*[frame.SignatureSize]byte)(data[len(body):]), l.prefix, body)
 		}
 	}

@@ -2,7 +2,10 @@
 // leader that orders it.
 package job
 
-import "github.com/tidewell/quayside/internal/sig"
+import (
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/sig"
+)
 
 // Limits of one request.
 const (
@@ -17,6 +20,9 @@ type Tx struct {
 	Key, Sequence uint64
 	Challenge     sig.Challenge // from the signature check, for the frame's aggregate
 }
+
+// Body returns the signed bytes.
+func (tx *Tx) Body() []byte { return tx.Bytes[:len(tx.Bytes)-frame.SignatureSize] }
 
 // Verdict is what became of a transaction.
 type Verdict uint8

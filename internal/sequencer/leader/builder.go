@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/genesis"
-	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/job"
 	"github.com/tidewell/quayside/internal/sequencer/preview"
@@ -20,10 +19,6 @@ const (
 	minCutInterval = 10 * time.Millisecond
 )
 
-// withMargin is the work that a frame declares. The margin covers a few fills
-// that the preview did not foresee. It counts against the block's cap, used or not.
-func withMargin(work uint32) uint32 { return work + work/64 + 4*rules.FillWork }
-
 // builder turns accepted transactions into frames, chunks and entries.
 type builder struct {
 	writer *writer
@@ -34,12 +29,13 @@ type builder struct {
 	tickets uint64 // the last one given
 	inbox   uint64 // the last marker
 
-	// The frame in progress.
+	// The transactions that have tickets and no frame yet.
 	txs        [][]byte
 	challenges []sig.Challenge
 	scalars    [][frame.ScalarSize]byte
 	bytes      int
-	work       uint32
+	draft      []byte
+	margins    margins
 
 	// The chunk in progress.
 	open     bool
@@ -55,46 +51,63 @@ func newBuilder(g *genesis.Genesis, log *backlog.Log, w *writer, pen *preview.Pe
 	slots := g.Limits.DataLane.Slots
 	perBlock := max(1, slots*2/3)
 	return &builder{writer: w, pen: pen, launch: launch, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
-		limit: backlog.ChunkSize(g.Limits, perBlock), slots: slots, interval: max(minCutInterval, g.BlockTime()/time.Duration(perBlock))}
+		margins: margins{blockTime: g.BlockTime(), blockWork: float64(g.Limits.BlockWork)},
+		limit:   backlog.ChunkSize(g.Limits, perBlock), slots: slots, interval: max(minCutInterval, g.BlockTime()/time.Duration(perBlock))}
 }
 
-// add puts a transaction in the frame in progress, and returns its body and ticket.
-func (b *builder) add(tx *job.Tx) (body []byte, ticket uint64) {
-	parsed, err := frame.ParseTx(tx.Bytes)
-	if err != nil {
-		panic(fmt.Sprintf("leader: the gate passed a transaction that does not parse: %v", err))
-	}
+// add gives a transaction its place, and returns its ticket.
+func (b *builder) add(tx *job.Tx) uint64 {
 	size := frame.PostedSize(tx.Bytes)
-	if len(b.txs) == frame.MaxSignatures || frame.Overhead+b.bytes+size > frame.MaxFrameSize ||
-		withMargin(b.work+frame.TxWork) > frame.MaxFrameWork {
-		if b.endFrame(); len(b.entry) >= entryBytes {
+	if len(b.txs) == frame.MaxSignatures || frame.Overhead+b.bytes+size > frame.MaxFrameSize {
+		if b.frameWaiting(); len(b.entry) >= entryBytes {
 			b.send()
 		}
 	}
 	b.txs, b.challenges = append(b.txs, tx.Bytes), append(b.challenges, tx.Challenge)
-	b.scalars = append(b.scalars, [frame.ScalarSize]byte(parsed.Signature[frame.PointSize:]))
-	b.bytes, b.work, b.tickets = b.bytes+size, b.work+b.pen.Try(&parsed), b.tickets+1
-	return parsed.Body, b.tickets
+	b.scalars = append(b.scalars, [frame.ScalarSize]byte(tx.Bytes[size:]))
+	b.bytes, b.tickets = b.bytes+size, b.tickets+1
+	return b.tickets
 }
 
-func (b *builder) endFrame() {
+// frameWaiting runs the waiting transactions and frames them: in one frame,
+// unless their work is too much. Running them together overlaps their cache misses.
+func (b *builder) frameWaiting() {
 	if len(b.txs) == 0 {
 		return
 	}
-	s := sig.Aggregate(b.challenges, b.scalars)
-	data := frame.AppendFrame(make([]byte, 0, frame.Overhead+b.bytes), b.txs, &s, withMargin(b.work))
-	size := backlog.SizeOf(data)
-	if b.size.Frames > 0 && b.size.Plus(size).Per(b.limit) > 1 {
-		b.cut(time.Now())
+	b.draft = frame.AppendFrame(b.draft[:0], b.txs, new([frame.ScalarSize]byte), 0)
+	b.pen.Expect(b.draft)
+	first, work := 0, uint32(0)
+	for i, data := range b.txs {
+		if work+frame.TxWork+maxMargin > frame.MaxFrameWork {
+			b.frame(first, i, work)
+			first, work = i, 0
+		}
+		tx, err := frame.ParseTx(data)
+		if err != nil {
+			panic(fmt.Sprintf("leader: the gate passed a transaction that does not parse: %v", err))
+		}
+		work += b.pen.Try(&tx)
 	}
-	b.entry.Frame(data)
-	b.pen.Frame(backlog.Step{Frame: data, Ticket: b.tickets + 1 - uint64(len(b.txs))})
-	b.open, b.size = true, b.size.Plus(size)
+	b.frame(first, len(b.txs), work)
 	clear(b.txs)
-	b.txs, b.challenges, b.scalars, b.bytes, b.work = b.txs[:0], b.challenges[:0], b.scalars[:0], 0, 0
+	b.txs, b.challenges, b.scalars, b.bytes = b.txs[:0], b.challenges[:0], b.scalars[:0], 0
 }
 
-// mark asks the ledger for the inbox's items through this one. No frame may be in progress.
+// frame writes the waiting transactions from first to end, which were seen to use work.
+func (b *builder) frame(first, end int, work uint32) {
+	s, now := sig.Aggregate(b.challenges[first:end], b.scalars[first:end]), time.Now()
+	data := frame.AppendFrame(make([]byte, 0, frame.Overhead+b.bytes), b.txs[first:end], &s, work+b.margins.grant(work, now))
+	size := backlog.SizeOf(data)
+	if b.size.Frames > 0 && b.size.Plus(size).Per(b.limit) > 1 {
+		b.cut(now)
+	}
+	b.entry.Frame(data)
+	b.pen.Frame(backlog.Step{Frame: data, Ticket: b.tickets + 1 - uint64(len(b.txs)-first)})
+	b.open, b.size = true, b.size.Plus(size)
+}
+
+// mark asks the ledger for the inbox's items through this one. No transaction may be waiting.
 func (b *builder) mark(item uint64) {
 	if item > b.inbox {
 		b.entry.Inbox(item)
@@ -126,7 +139,7 @@ func (b *builder) cutDue(log *backlog.Log) time.Time {
 
 // finish ends a batch. It sends an entry if there is anything in it, or if answers wait for one.
 func (b *builder) finish(log *backlog.Log, now time.Time, awaited bool) {
-	b.endFrame()
+	b.frameWaiting()
 	if b.open && !now.Before(b.cutDue(log)) {
 		b.cut(now)
 	}

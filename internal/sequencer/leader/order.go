@@ -110,8 +110,8 @@ func (s *session) decide(tx *job.Tx) job.Answer {
 	case tx.Sequence > next:
 		return job.Answer{Verdict: job.Gap, Number: next}
 	}
-	body, ticket := s.builder.add(tx)
-	s.sequences.accept(tx.Key, tx.Sequence, body, ticket)
+	ticket := s.builder.add(tx)
+	s.sequences.accept(tx, ticket)
 	return job.Answer{Verdict: job.Accepted, Number: ticket}
 }
 

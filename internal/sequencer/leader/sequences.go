@@ -97,9 +97,9 @@ func (s *sequences) learn(batch []*job.Job, posted rules.View) {
 	}
 }
 
-func (s *sequences) accept(key, sequence uint64, body []byte, ticket uint64) {
-	s.set(key, sequence+1)
-	s.remember(key, body, ticket)
+func (s *sequences) accept(tx *job.Tx, ticket uint64) {
+	s.set(tx.Key, tx.Sequence+1)
+	s.remember(tx.Key, tx.Body(), ticket)
 }
 
 func (s *sequences) remember(key uint64, body []byte, ticket uint64) {
@@ -111,7 +111,7 @@ func (s *sequences) remember(key uint64, body []byte, ticket uint64) {
 }
 
 func (s *sequences) ticketOf(tx *job.Tx) (uint64, bool) {
-	id := identity{tx.Key, maphash.Bytes(s.seed, tx.Bytes[:len(tx.Bytes)-frame.SignatureSize])}
+	id := identity{tx.Key, maphash.Bytes(s.seed, tx.Body())}
 	for _, g := range slices.Backward(s.generations) {
 		if ticket, ok := g.tickets[id]; ok {
 			return ticket, true

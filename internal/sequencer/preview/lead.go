@@ -43,6 +43,9 @@ func (pen *Pen) Begin() { pen.p.mu.Lock() }
 // End unlocks the preview.
 func (pen *Pen) End() { pen.p.mu.Unlock() }
 
+// Expect readies the cache for the transactions of a frame, which are about to be tried.
+func (pen *Pen) Expect(draft []byte) { pen.p.run.host.Prefetch(draft) }
+
 // Try runs the next transaction, and returns the work to declare for it.
 func (pen *Pen) Try(tx *frame.Tx) uint32 {
 	host := pen.p.run.host
