@@ -33,7 +33,11 @@ The floor can be a log whose tail never committed and is then lost with its node
 
 ## What else we changed around hashicorp/raft v1.7.3
 
-These came from reading its source, and are in `quorum/transport.go` and `quorum/store.go`.
+`TestSeededFaults` hung in four of five runs on a busy machine. When an append fails, the goroutine that reads Raft's
+pipeline leaves, and the one that writes to it can block for ever. Heartbeats go on, so the follower looks healthy and
+never gets another entry. We turned pipelining off, which costs half a round trip on average.
+
+The rest came from reading its source, and are in `quorum/transport.go` and `quorum/store.go`.
 
 - Its fast path for heartbeats sets the term and the role beside the main loop. Ours only answers the current leader.
 - Its back-off for an absent follower grows to 10 s, during which a follower that is back cannot help to commit.

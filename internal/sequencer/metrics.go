@@ -17,7 +17,9 @@ type metrics struct {
 }
 
 func newMetrics(n *node, registry prometheus.Registerer) *metrics {
-	with := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registry))
+	registry = prometheus.WrapRegistererWithPrefix(metricPrefix, registry)
+	registry.MustRegister(n.member.Metrics())
+	with := promauto.With(registry)
 	gauge := func(name, help string, read func() float64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}

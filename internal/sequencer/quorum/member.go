@@ -32,6 +32,7 @@ import (
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewell/quayside/internal/sequencer/peer"
 )
@@ -112,7 +113,12 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 	}
 	m.floor.Store(&floor)
 	link := &transport{member: m, rpcs: make(chan raft.RPC, queuedRPCs)}
-	link.NetworkTransport = raft.NewNetworkTransportWithLogger(m.streams, idleConnections, rpcTimeout, m.logger)
+	link.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream: m.streams, MaxPool: idleConnections, Timeout: rpcTimeout, Logger: m.logger,
+		// Raft's pipeline can deadlock when a follower fails with two appends in
+		// flight, and then the leader never sends that follower anything again.
+		MaxRPCsInFlight: 1,
+	})
 	defer link.Close()
 	r, err := m.start(link, term)
 	if err != nil {
@@ -211,6 +217,9 @@ func (m *Member) Doubt() string {
 	}
 	return ""
 }
+
+// Metrics returns the member's measurements of its disk.
+func (m *Member) Metrics() prometheus.Collector { return m.store.appendTime }
 
 // Stall returns how long the disk has been busy with one append.
 func (m *Member) Stall() time.Duration { return m.store.stalledFor() }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewell/quayside/internal/durable"
 	"github.com/tidewell/quayside/internal/sequencer/wal"
@@ -27,6 +28,7 @@ type store struct {
 	stop      func(error)
 
 	writingSince atomic.Pointer[time.Time] // nil between appends
+	appendTime   prometheus.Histogram
 }
 
 func openStore(dir string, segmentBytes int, log hclog.Logger, stop func(error)) (*store, error) {
@@ -41,6 +43,8 @@ func openStore(dir string, segmentBytes int, log hclog.Logger, stop func(error))
 		}
 	}
 	s := &store{dir: dir, stop: stop, ballot: ballot{path: filepath.Join(dir, "ballot")}}
+	s.appendTime = prometheus.NewHistogram(prometheus.HistogramOpts{Name: "sync_seconds",
+		Help: "Time to write and sync entries of the log.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13)})
 	if err := s.load(); err != nil {
 		return nil, s.damaged(err)
 	}
@@ -146,8 +150,12 @@ func (s *store) GetLog(index uint64, entry *raft.Log) error {
 func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
 func (s *store) StoreLogs(entries []*raft.Log) error {
-	s.writingSince.Store(new(time.Now()))
-	defer s.writingSince.Store(nil)
+	began := time.Now()
+	s.writingSince.Store(&began)
+	defer func() {
+		s.writingSince.Store(nil)
+		s.appendTime.Observe(time.Since(began).Seconds())
+	}()
 	return s.written(s.Log.StoreLogs(entries))
 }
 
