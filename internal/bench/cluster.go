@@ -24,6 +24,7 @@ type ClusterConfig struct {
 	OpsPerTx    int
 	Mix         workload.Mix
 	Connections int
+	Single      bool
 	Seed        uint64
 
 	Faults     bool
@@ -135,7 +136,7 @@ func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Popu
 		measured, err := load.Run(ctx, load.Config{
 			Genesis: cluster.Genesis, Population: population,
 			Ledger: cluster.Ledger, Sequencers: cluster.Sequencers, Verifiers: cluster.Verifiers,
-			Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections,
+			Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
 			Depositor: cluster.Faucet, Record: c.Record, Started: started, Progress: c.Progress,
 		})
 		if err == nil {

@@ -23,6 +23,7 @@ type trafficFlags struct {
 	OpsPerTx    int           `default:"1" help:"Operations under each signature."`
 	Mix         workload.Mix  `default:"exchange" enum:"transfers,exchange" help:"The traffic: ${enum}."`
 	Connections int           `default:"6" help:"Streams to the sequencers, each with its own keys."`
+	Single      bool          `help:"Send one transaction to a request, and wait for its answer. Use thousands of --connections."`
 }
 
 type loadCmd struct {
@@ -65,7 +66,7 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 	}
 	config := load.Config{
 		Genesis: n.Genesis, Ledger: n.Ledger, Sequencers: n.Sequencers, Verifiers: n.Verifiers,
-		Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections,
+		Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
 		Shard: c.Shard, Shards: c.Shards, Progress: out.Progress,
 		Started: func() { out.Progress("Offering %.0f operations a second for %v.", c.Rate, c.Duration) },
 	}

@@ -17,10 +17,14 @@ type schedule struct {
 
 func (s *schedule) over() bool { return s.next >= s.total }
 
+// due returns when the next arrival is due.
+func (s *schedule) due() time.Duration {
+	return time.Duration(float64(s.next) / s.perSecond * float64(time.Second))
+}
+
 // take returns when the next arrival was due, if that is by now.
 func (s *schedule) take(now time.Duration) (due time.Duration, ok bool) {
-	due = time.Duration(float64(s.next) / s.perSecond * float64(time.Second))
-	if s.over() || due > now {
+	if due = s.due(); s.over() || due > now {
 		return 0, false
 	}
 	s.next += s.stride
@@ -31,7 +35,7 @@ func (s *schedule) take(now time.Duration) (due time.Duration, ok bool) {
 const (
 	maxBatchTxs   = 1024
 	maxBatchBytes = 512 << 10
-	arenaBytes    = 256 << 10
+	arenaBytes    = 64 << 10
 )
 
 // backlog decides what one sender sends next. It does no I/O.

@@ -54,6 +54,8 @@ type Config struct {
 	Mix      workload.Mix // workload.Exchange by default
 	// Connections is the number of streams, each with its own keys. 6 by default.
 	Connections int
+	// Single makes each connection send one transaction to a call, instead of a stream.
+	Single bool
 	// This process is shard Shard of Shards. All need the same Connections.
 	Shard, Shards int
 	// Reserved accounts, those numbered below it, never send.

@@ -63,8 +63,12 @@ func (r *run) newSenders(t *tally) ([]*sender, error) {
 
 // send returns when every arrival has been taken or given up, or ctx ends.
 func (s *sender) send(ctx context.Context) {
+	attempt := s.stream
+	if s.Single {
+		attempt = s.singly
+	}
 	for {
-		err := s.stream(ctx)
+		err := attempt(ctx)
 		if err == nil {
 			return
 		}
@@ -118,6 +122,38 @@ func (s *sender) stream(ctx context.Context) error {
 			case len(s.out) == 0:
 				s.resume(ctx)
 			}
+		}
+	}
+	return nil
+}
+
+// singly is stream for a client that makes one call for each transaction, and waits for its answer.
+func (s *sender) singly(ctx context.Context) error {
+	for !s.done() {
+		r, ok := s.next(s.now(), s.tally.hasRoom())
+		if !ok {
+			if !sleep(ctx, max(s.schedule.due()-s.now(), sendEvery)) {
+				return ctx.Err()
+			}
+			continue
+		}
+		sent := Sent{At: s.now(), Node: s.node, Requests: []Request{r}}
+		s.emit(ctx, sent)
+		s.out, s.txsOut = append(s.out, sent), 1
+		call, cancel := context.WithTimeout(ctx, answerTimeout)
+		response, err := s.clients[s.node].Submit(call, &api.SubmitRequest{ChainId: s.chain[:], Transactions: [][]byte{r.Bytes}})
+		cancel()
+		if err != nil {
+			return err
+		}
+		if err := s.checkResponse(response); err != nil {
+			s.fail(fmt.Errorf("sequencer %s: %w", s.Sequencers[s.node], err))
+			return err
+		}
+		if s.answered(ctx, response, nil); s.moveOn {
+			return errMoveOn
+		} else if len(s.returned) > 0 {
+			s.resume(ctx)
 		}
 	}
 	return nil
