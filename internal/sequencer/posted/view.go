@@ -19,7 +19,9 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/replay"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/peer"
@@ -138,7 +140,7 @@ func (v *View) Read(read func(rules.View)) {
 func (v *View) Fork() (*state.Store, *Head) {
 	v.whole.Lock()
 	defer v.whole.Unlock()
-	return v.host.State.Clone(), v.Ran()
+	return v.host.State.Copy(), v.Ran()
 }
 
 // Run follows the ledger until ctx ends.
@@ -203,16 +205,34 @@ func headOf(s *chain.State, taken []Taken) *Head {
 	return head
 }
 
-// execute runs a block's frames, and returns their fingerprints.
-func (v *View) execute(effects *chain.Effects) []uint64 {
-	own, log := make([]bool, len(effects.Frames)), v.Replica.Log()
+// authenticate returns whether each frame's signatures hold. It checks only
+// those that did not come through a sequencer's gate.
+func (v *View) authenticate(effects *chain.Effects) []bool {
+	authentic, log := make([]bool, len(effects.Frames)), v.Replica.Log()
 	for _, chunk := range effects.Chunks {
 		made := log.Made(backlog.Link{Number: chunk.Number, Hash: chunk.Hash})
 		for i := chunk.Start; i < chunk.End; i++ {
-			own[i] = made
+			authentic[i] = made
 		}
 	}
-	authentic := Authenticate(v.chain.ID(), v.host.State, effects.Frames, own)
+	var others []frame.Placed
+	for i, placed := range effects.Frames {
+		if !authentic[i] {
+			others = append(others, placed)
+		}
+	}
+	verdicts := replay.Authenticate(v.chain.ID(), v.host.State, others)
+	for i := range authentic {
+		if !authentic[i] {
+			authentic[i], verdicts = verdicts[0], verdicts[1:]
+		}
+	}
+	return authentic
+}
+
+// execute runs a block's frames, and returns their fingerprints.
+func (v *View) execute(effects *chain.Effects) []uint64 {
+	authentic := v.authenticate(effects)
 	prints := make([]uint64, len(effects.Frames))
 	for i, placed := range effects.Frames {
 		v.host.Recorder.Reset()

@@ -3,6 +3,7 @@ package preview
 import (
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/replay"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/posted"
@@ -59,7 +60,7 @@ func (r *run) placeInbox(through uint64, head *posted.Head) bool {
 	for i := range frames {
 		frames[i] = frame.Placed{Kind: r.inbox[i].Kind, Bytes: r.inbox[i].Bytes}
 	}
-	for i, authentic := range posted.Authenticate(r.chain, r.host.State, frames, make([]bool, count)) {
+	for i, authentic := range replay.Authenticate(r.chain, r.host.State, frames) {
 		r.place(frames[i].Kind, frames[i].Bytes, authentic, head)
 	}
 	r.inboxPlaced, r.inbox = through, r.inbox[count:]
