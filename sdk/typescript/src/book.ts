@@ -1,0 +1,27 @@
+import { type Freshness, type LevelChange, OrderSide } from "./gen/quayside/v1/verifier_pb.js";
+
+interface Level {
+  price: bigint;
+  lots: bigint;
+}
+
+/** A market's whole book, as it stands before transaction number `next`. Best prices come first. */
+export interface Book {
+  bids: readonly Level[];
+  asks: readonly Level[];
+  next: bigint;
+  freshness?: Freshness;
+}
+
+/** Returns one side's levels after the changes. */
+export function changed(levels: readonly Level[], side: OrderSide, changes: LevelChange[]): readonly Level[] {
+  const own = new Map(changes.filter((change) => change.side === side).map(({ price, lots }) => [price, lots]));
+  if (own.size === 0) {
+    return levels;
+  }
+  const better = side === OrderSide.BUY ? -1 : 1;
+  return levels
+    .filter(({ price }) => !own.has(price))
+    .concat([...own].map(([price, lots]) => ({ price, lots })).filter(({ lots }) => lots > 0n))
+    .sort((a, b) => (a.price < b.price ? -better : better));
+}

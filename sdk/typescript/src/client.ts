@@ -1,0 +1,80 @@
+import type { CallOptions } from "./deadline.js";
+import { hex, whole } from "./encoding.js";
+import { NoAccountError } from "./errors.js";
+import type { ProvisionalUpdate } from "./gen/quayside/v1/sequencer_pb.js";
+import type { Key } from "./gen/quayside/v1/verifier_pb.js";
+import type { SigningKey } from "./keys.js";
+import type { Whole } from "./operations.js";
+import { openSession, Reader, type ReaderOptions, type Session } from "./reader.js";
+import { Sequencers } from "./sequencers.js";
+import { Signer } from "./signer.js";
+
+export interface ClientOptions extends ReaderOptions {
+  sequencers: readonly string[];
+}
+
+/** A {@link Reader} that can also send transactions. */
+export class Client extends Reader {
+  readonly #sequencers: Sequencers;
+
+  private constructor(session: Session, { sequencers, fetch }: ClientOptions) {
+    super(session);
+    this.#sequencers = new Sequencers(sequencers, fetch, session.life);
+  }
+
+  static override async connect(options: ClientOptions): Promise<Client> {
+    return new Client(await openSession(options), options);
+  }
+
+  /**
+   * Returns a signer for the oldest account that was opened with this key. For an account to which the key was
+   * added, name the account: anyone can add your public key to their own, and money sent there would be theirs.
+   */
+  signer(key: SigningKey, options: CallOptions & { account?: Whole } = {}): Promise<Signer> {
+    return this.life.run(options, async (signal) => {
+      const entry = await this.#entryOf(key.publicKey, options.account, { signal, timeoutMs: Infinity });
+      const next = await this.#sequencers.nextSequence(entry.index, signal);
+      return new Signer({ reader: this, sequencers: this.#sequencers, clientLife: this.life, key, entry, next });
+    });
+  }
+
+  /**
+   * Follows the likely outcomes and fills of transactions as they are accepted. They can change until posted.
+   * An update with a `reset`, as the first is and each after a change of node, withdraws all that came before.
+   */
+  watchProvisional(
+    options: { accounts?: readonly Whole[]; markets?: readonly (string | number)[]; signal?: AbortSignal } = {},
+  ): AsyncGenerator<ProvisionalUpdate, void> {
+    const accounts = options.accounts?.map((account) => whole("account", account));
+    const markets = options.markets?.map((market) => this.catalog.market(market).id);
+    return this.until(options.signal, (signal) =>
+      this.#sequencers.ring.follow(signal, (node, call) => node.watchProvisional({ accounts, markets }, call)),
+    );
+  }
+
+  async #entryOf(publicKey: string, account: Whole | undefined, options: CallOptions): Promise<Key> {
+    hex("publicKey", publicKey);
+    const wanted = async (key: Key) => {
+      if (account !== undefined) {
+        return key.account === whole("account", account);
+      }
+      const { keys, moreKeys } = await this.account(key.account, options);
+      return !moreKeys && keys[0]?.index === key.index;
+    };
+    for (let from = 0n, more = true; more;) {
+      const page = await this.findKeys(publicKey, { ...options, from });
+      for (const key of page.keys) {
+        if (!key.revoked && (await wanted(key))) {
+          return key;
+        }
+        from = key.index + 1n;
+      }
+      more = page.more;
+    }
+    throw new NoAccountError(
+      account === undefined
+        ? `no account was opened with key ${publicKey}; open one, or name the account that the key was added to`
+        : `account ${account} does not have key ${publicKey}, or has revoked it`,
+    );
+  }
+}

@@ -1,0 +1,150 @@
+/** The signed format of docs/signing.md. Types can be bypassed, so every field is checked again here. */
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { InputError } from "./errors.js";
+import type { SigningKey } from "./keys.js";
+import { MAX_OPERATIONS, type Operation, type Whole } from "./operations.js";
+
+/** `T` for the sequencer, `F` for a transaction forced through the ledger's inbox. */
+export type Domain = "T" | "F";
+
+export interface UnsignedTransaction {
+  chainId: string;
+  domain: Domain;
+  /** The signer's index in the key table. */
+  key: Whole;
+  sequence: Whole;
+  operations: readonly Operation[];
+}
+
+export interface SignedTransaction {
+  id: string;
+  /** The body and its signature, as a sequencer takes them. */
+  bytes: Uint8Array;
+}
+
+const CHAIN_ID_BYTES = 20;
+const KEY_BYTES = 32;
+const ANOTHER_FOLLOWS = 0x80;
+const SIDE_FLAGS = new Map([
+  ["buy", 0],
+  ["sell", 0x10],
+]);
+const TIME_IN_FORCE_FLAGS = new Map([
+  ["gtc", 0],
+  ["ioc", 0x20],
+  ["post_only", 0x40],
+]);
+const TRADE_ONLY_FLAGS = new Map([
+  [false, 0],
+  [true, 0x10],
+]);
+
+/** Checks that a value is a whole number of at most so many bits. */
+export function whole(name: string, value: Whole, bits = 64): bigint {
+  if (typeof value !== "bigint" && !Number.isSafeInteger(value)) {
+    throw new InputError(`${name} must be a bigint or a safe integer, not the ${typeof value} ${value}`);
+  }
+  const exact = BigInt(value);
+  if (BigInt.asUintN(bits, exact) !== exact) {
+    throw new InputError(`${name} must be from 0 to ${2n ** BigInt(bits) - 1n}, not ${exact}`);
+  }
+  return exact;
+}
+
+/** The error leaves the text out, since a secret may have been passed by mistake. */
+export function hex(name: string, text: string, bytes = KEY_BYTES): Uint8Array {
+  if (!/^[\da-f]*$/i.test(text) || text.length !== 2 * bytes) {
+    throw new InputError(`${name} must be ${2 * bytes} hex digits`);
+  }
+  return hexToBytes(text);
+}
+
+function byte(name: string, value: number): number {
+  return Number(whole(name, value, 8));
+}
+
+function varint(name: string, value: Whole, bits?: number): number[] {
+  const bytes = [];
+  let rest = whole(name, value, bits);
+  for (; rest >= 0x80n; rest >>= 7n) {
+    bytes.push(Number(rest & 0x7fn) | 0x80);
+  }
+  bytes.push(Number(rest));
+  return bytes;
+}
+
+function flag<T>(name: string, flags: Map<T, number>, value: T): number {
+  const bits = flags.get(value);
+  if (bits === undefined) {
+    throw new InputError(`${name} must be ${[...flags.keys()].join(" or ")}, not ${JSON.stringify(value)}`);
+  }
+  return bits;
+}
+
+function encodeOperation(op: Operation, follows: number): number[] {
+  const { kind } = op;
+  switch (kind) {
+    case "transfer":
+      return [follows | 1, byte("asset", op.asset), ...varint("account", op.account), ...varint("amount", op.amount)];
+    case "place_order":
+      return [
+        follows |
+          2 |
+          flag("side", SIDE_FLAGS, op.side) |
+          flag("timeInForce", TIME_IN_FORCE_FLAGS, op.timeInForce ?? "gtc"),
+        byte("market", op.market),
+        ...varint("orderId", op.orderId, 32),
+        ...varint("price", op.price),
+        ...varint("lots", op.lots),
+      ];
+    case "cancel":
+      return [follows | 3, byte("market", op.market), ...varint("orderId", op.orderId, 32)];
+    case "cancel_all":
+      return [follows | 4, byte("market", op.market)];
+    case "withdraw":
+      return [follows | 5, byte("asset", op.asset), ...hex("address", op.address), ...varint("amount", op.amount)];
+    case "open_account":
+      return [follows | 6, ...hex("publicKey", op.publicKey)];
+    case "add_key":
+      return [follows | 7 | flag("tradeOnly", TRADE_ONLY_FLAGS, op.tradeOnly), ...hex("publicKey", op.publicKey)];
+    case "revoke_key":
+      return [follows | 8, ...varint("key", op.key)];
+    default:
+      throw new InputError(`there is no operation of kind ${JSON.stringify(kind)}`);
+  }
+}
+
+export function encodeOperations(operations: readonly Operation[]): number[] {
+  if (operations.length < 1 || operations.length > MAX_OPERATIONS) {
+    throw new InputError(`a transaction has 1 to ${MAX_OPERATIONS} operations, not ${operations.length}`);
+  }
+  return operations.flatMap((op, i) => encodeOperation(op, i + 1 < operations.length ? ANOTHER_FOLLOWS : 0));
+}
+
+/** Makes the messages that one key signs on one chain. */
+export class Messages {
+  readonly #head: number[];
+
+  constructor(chainId: string, domain: Domain, key: Whole) {
+    this.#head = [domain.charCodeAt(0), ...hex("chainId", chainId, CHAIN_ID_BYTES), ...varint("key", key)];
+  }
+
+  at(sequence: Whole, encodedOperations: number[]): Uint8Array<ArrayBuffer> {
+    return new Uint8Array(this.#head.concat(varint("sequence", sequence), encodedOperations));
+  }
+}
+
+export function idOf(message: Uint8Array): string {
+  return bytesToHex(sha256(message));
+}
+
+export async function signMessage(key: SigningKey, message: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
+  return concatBytes(message.subarray(1 + CHAIN_ID_BYTES), await key.sign(message));
+}
+
+/** Signs one transaction, with no network. A {@link Signer} does this for you, and keeps the sequence numbers. */
+export async function signTransaction(key: SigningKey, tx: UnsignedTransaction): Promise<SignedTransaction> {
+  const message = new Messages(tx.chainId, tx.domain, tx.key).at(tx.sequence, encodeOperations(tx.operations));
+  return { id: idOf(message), bytes: await signMessage(key, message) };
+}

@@ -1,0 +1,25 @@
+/**
+ * The client of a Quayside exchange, for Node and browsers.
+ *
+ * A {@link Client} reads from verifiers, and a {@link Signer} sends one key's transactions to the sequencers.
+ * Between them they take care of sequence numbers, batching, deadlines, back-off, failover and resending:
+ *
+ *     const client = await Client.connect({ sequencers, verifiers });
+ *     const signer = await client.signer(await importKey(pem));
+ *     const posted = await signer.execute(transfer(42, client.catalog.parseAmount("1,250.50 USD")));
+ *
+ * @module
+ */
+export type { Book } from "./book.js";
+export { Catalog, type Amount } from "./catalog.js";
+export { Client, type ClientOptions } from "./client.js";
+export type { CallOptions } from "./deadline.js";
+export { signTransaction, type Domain, type SignedTransaction, type UnsignedTransaction } from "./encoding.js";
+export * from "./errors.js";
+export * as sequencer from "./gen/quayside/v1/sequencer_pb.js";
+export * as verifier from "./gen/quayside/v1/verifier_pb.js";
+export { generatePem, importKey, type SigningKey } from "./keys.js";
+export * from "./operations.js";
+export { Reader, type FeedOptions, type ReaderOptions } from "./reader.js";
+export type { Sent } from "./sent.js";
+export type { Signer } from "./signer.js";

@@ -1,0 +1,96 @@
+/**
+ * The parts of the client that need files: key files and network.toml.
+ *
+ * @module
+ */
+import { existsSync } from "node:fs";
+import { open, readFile, rm, stat } from "node:fs/promises";
+import { dirname, join } from "node:path";
+import { rootCertificates } from "node:tls";
+import { isDeepStrictEqual } from "node:util";
+import { parse } from "smol-toml";
+import { Client } from "./client.js";
+import { type CallOptions, toError } from "./deadline.js";
+import { InputError } from "./errors.js";
+import { generatePem, importKey, type SigningKey } from "./keys.js";
+
+/** Windows has no permission bits, and cannot sync a folder. */
+const POSIX = process.platform !== "win32";
+
+async function parseFile<T>(path: string, read: (text: string) => T | Promise<T>): Promise<T> {
+  const text = await readFile(path, "utf8");
+  try {
+    return await read(text.replace(/^\uFEFF/, ""));
+  } catch (cause) {
+    throw new InputError(`${path}: ${toError(cause).message}`, { cause });
+  }
+}
+
+/** Loads a key file, as `quayside key new` writes them. It refuses one that other users can open. */
+export async function readKeyFile(path: string): Promise<SigningKey> {
+  const mode = (await stat(path)).mode & 0o777;
+  if (POSIX && mode & 0o077) {
+    throw new InputError(`key file ${path} is open to other users (mode ${mode.toString(8)}); run chmod 600 on it`);
+  }
+  return parseFile(path, importKey);
+}
+
+/** Makes a new key and saves it, for its owner alone. It never replaces a file, since that could lose money. */
+export async function createKeyFile(path: string): Promise<SigningKey> {
+  const pem = await generatePem();
+  const file = await open(path, "wx", 0o600);
+  try {
+    await file.writeFile(pem);
+    await file.sync();
+  } catch (error) {
+    await rm(path);
+    throw error;
+  } finally {
+    await file.close();
+  }
+  if (POSIX) {
+    const folder = await open(dirname(path));
+    await folder.sync().finally(() => folder.close());
+  }
+  return importKey(pem);
+}
+
+function addresses(table: Record<string, unknown>, role: string): string[] {
+  const list = table[role] ?? [];
+  if (!Array.isArray(list) || !list.every((address) => typeof address === "string")) {
+    throw new Error(`${role} must be a list of addresses`);
+  }
+  return list;
+}
+
+/** Returns a fetch that also trusts the cluster's own certificate authority, if it has one. */
+async function fetchTrusting(caFile: string): Promise<typeof fetch | undefined> {
+  if (!existsSync(caFile)) {
+    return undefined;
+  }
+  const undici = await import("undici");
+  const dispatcher = new undici.Agent({ connect: { ca: [...rootCertificates, await readFile(caFile, "utf8")] } });
+  const trusting: typeof undici.fetch = (url, init) => undici.fetch(url, { ...init, dispatcher });
+  return trusting as unknown as typeof fetch; // the same interface, declared twice
+}
+
+/** Connects to the cluster that a network.toml, or its folder, describes, and checks it against the genesis there. */
+export async function openNetwork(path: string, options: CallOptions = {}): Promise<Client> {
+  const file = (await stat(path)).isDirectory() ? join(path, "network.toml") : path;
+  const nodes = await parseFile(file, (text) => {
+    const table = parse(text);
+    return { sequencers: addresses(table, "sequencers"), verifiers: addresses(table, "verifiers") };
+  });
+  const genesisFile = join(dirname(file), "genesis.json");
+  const genesis = await parseFile<unknown>(genesisFile, JSON.parse);
+  const client = await Client.connect({
+    ...options,
+    ...nodes,
+    fetch: await fetchTrusting(join(dirname(file), "ca.pem")),
+  });
+  if (!isDeepStrictEqual(genesis, JSON.parse(client.chain.genesisJson))) {
+    client.close();
+    throw new InputError(`the verifiers in ${file} serve chain ${client.chain.chainId}, which is not ${genesisFile}'s`);
+  }
+  return client;
+}

@@ -1,0 +1,273 @@
+import { create } from "@bufbuild/protobuf";
+import type { Client } from "@connectrpc/connect";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { type Life, onDeadline, sleep, toError } from "./deadline.js";
+import { NotTakenError, RefusalError, UnknownFateError } from "./errors.js";
+import {
+  Receipt_Status,
+  type Refusal,
+  Refusal_Code,
+  RefusalSchema,
+  type SequencerService,
+  type SubmitResponse,
+} from "./gen/quayside/v1/sequencer_pb.js";
+import type { Reader } from "./reader.js";
+import { type Attempt, isFinal } from "./ring.js";
+import type { Tracker } from "./sent.js";
+import type { Sequencers } from "./sequencers.js";
+
+/** Limits of one request, within the sequencer's 4,096 transactions and 1 MiB. */
+const REQUEST_TRANSACTIONS = 4096;
+const REQUEST_BYTES = 960 << 10;
+const BYTES_PER_FIELD = 4;
+/**
+ * This many blocks after its acceptance, a transaction that no mark has covered is sent again.
+ * The answer settles it even if the marks come from a node that is cut off.
+ */
+const OVERDUE_BLOCKS = 4;
+const SOONEST_OVERDUE_MS = 1000;
+const NEVER_PASSES = [Refusal_Code.MALFORMED, Refusal_Code.BAD_SIGNATURE, Refusal_Code.REVOKED_KEY];
+
+/** A transaction between `send` and posted. */
+interface Flight {
+  sent: Tracker;
+  /** Absent while it is being signed. */
+  bytes?: Uint8Array;
+  /** Says why the caller no longer wants it, if so. */
+  unwanted: () => Error | undefined;
+  /** Some attempt may have been taken. */
+  doubtful: boolean;
+  refusal?: Refusal;
+  ticket: bigint;
+  log: bigint;
+  due: number;
+}
+
+interface Owner {
+  /** Signs a transaction that does nothing but use up a number. */
+  signNothing(sequence: bigint): Promise<Uint8Array>;
+  madeRoom(): void;
+  /** Another user of the key has taken some of its numbers. */
+  overtaken(signal: AbortSignal): Promise<void>;
+}
+
+/**
+ * Carries one key's transactions until they are posted. It keeps one request open at a time, with all that has been
+ * signed since the last, so batches grow with the load. Bytes that may have been taken are only ever sent unchanged.
+ */
+export class Outbox {
+  /** Not accepted, in sequence order. */
+  #waiting: Flight[] = [];
+  /** Not posted, in sequence order. */
+  #accepted: Flight[] = [];
+  #running = false;
+  #wake: (() => void) | undefined;
+  readonly #chainId: Uint8Array;
+
+  constructor(
+    private readonly reader: Reader,
+    private readonly sequencers: Sequencers,
+    private readonly life: Life,
+    private readonly owner: Owner,
+  ) {
+    this.#chainId = hexToBytes(reader.chain.chainId);
+    life.onEnd((cause) => this.#abandon(cause));
+  }
+
+  get size(): number {
+    return this.#waiting.length + this.#accepted.length;
+  }
+
+  add(sent: Tracker, signing: Promise<Uint8Array>, unwanted: Flight["unwanted"]): void {
+    const flight: Flight = { sent, unwanted, doubtful: false, ticket: 0n, log: 0n, due: 0 };
+    this.#waiting.push(flight);
+    this.#fill(flight, signing);
+    if (!this.#running) {
+      void this.#run();
+    }
+  }
+
+  #fill(flight: Flight, signing: Promise<Uint8Array>): void {
+    flight.bytes = undefined;
+    void signing.then((bytes) => {
+      flight.bytes = bytes;
+      this.#wake?.();
+    });
+  }
+
+  /** Runs only while there is something to carry, so that an idle signer holds no timer or socket. */
+  async #run(): Promise<void> {
+    this.#running = true;
+    const { signal, release } = this.life.begin({ timeoutMs: Infinity });
+    const stopMarks = this.sequencers.onMark(() => {
+      this.#passMark();
+      this.#wake?.();
+    });
+    try {
+      while (this.size > 0 && !signal.aborted) {
+        this.#passMark();
+        this.#requeueOverdue();
+        if (this.#waiting[0]?.bytes) {
+          const after = await this.sequencers.ring.call(signal, (node, call) => this.#submit(node, call));
+          if (after.overtaken) {
+            await this.owner.overtaken(signal);
+          }
+          if (after.pauseMs > 0) {
+            await sleep(after.pauseMs, signal);
+          }
+        } else if (this.size > 0) {
+          await this.#idle(signal);
+        }
+      }
+    } catch (error) {
+      this.life.end(toError(error));
+    } finally {
+      this.#running = false;
+      stopMarks();
+      release();
+    }
+  }
+
+  async #idle(signal: AbortSignal): Promise<void> {
+    const untilOverdue = (this.#accepted[0]?.due ?? Infinity) - performance.now();
+    let stop: (() => void) | undefined;
+    await new Promise<void>((wake) => {
+      this.#wake = wake;
+      stop = onDeadline(Math.max(untilOverdue, 0), signal, () => wake());
+    });
+    stop?.();
+  }
+
+  #passMark(): void {
+    const { mark } = this.sequencers;
+    const uncovered = this.#accepted.findIndex(({ log, ticket }) => log !== mark?.logId || ticket > mark.ticket);
+    const covered = this.#accepted.splice(0, uncovered < 0 ? Infinity : uncovered);
+    if (covered.length > 0) {
+      this.reader.saw({ height: mark?.height });
+      covered.forEach(({ sent }) => sent.settle("posted"));
+      this.owner.madeRoom();
+    }
+  }
+
+  #requeueOverdue(): void {
+    if (performance.now() >= (this.#accepted[0]?.due ?? Infinity)) {
+      this.#waiting = this.#accepted.concat(this.#waiting);
+      this.#accepted = [];
+    }
+  }
+
+  /** Tells everyone who waits what is known of their transaction. */
+  #abandon(cause: Error): void {
+    for (const { sent, doubtful } of this.#accepted.concat(this.#waiting)) {
+      sent.settle(doubtful ? new UnknownFateError(sent.id, cause) : new NotTakenError(cause));
+    }
+  }
+
+  /** Returns the signed transactions at the head of the queue that fit in one request. */
+  #nextBatch(): { batch: Flight[]; transactions: Uint8Array[] } {
+    const transactions = [];
+    let size = 0;
+    for (const flight of this.#waiting) {
+      if (!flight.bytes || transactions.length === REQUEST_TRANSACTIONS || size >= REQUEST_BYTES) {
+        break;
+      }
+      transactions.push(flight.bytes);
+      size += flight.bytes.length + BYTES_PER_FIELD;
+    }
+    return { batch: this.#waiting.slice(0, transactions.length), transactions };
+  }
+
+  /**
+   * Swaps each refused transaction whose time is up for one that does nothing. Later transactions keep their
+   * numbers: signing them again under lower ones would let a dishonest sequencer post both copies.
+   */
+  #giveUpUnwanted(): void {
+    for (const flight of this.#waiting.slice(0, REQUEST_TRANSACTIONS)) {
+      const cause = flight.bytes && !flight.doubtful && !flight.sent.settled ? flight.unwanted() : undefined;
+      if (cause) {
+        flight.sent.settle(new NotTakenError(flight.refusal ? new RefusalError(flight.refusal) : cause));
+        this.#fill(flight, this.owner.signNothing(flight.sent.sequence));
+      }
+    }
+  }
+
+  /** Sends the head of the queue to one node. It throws, which sends it to the next, if that node took nothing. */
+  async #submit(node: Client<typeof SequencerService>, call: Attempt): Promise<Aftermath> {
+    call.signal.throwIfAborted();
+    this.#requeueOverdue();
+    this.#giveUpUnwanted();
+    const { batch, transactions } = this.#nextBatch();
+    if (batch.length === 0) {
+      return { overtaken: false, pauseMs: 0 };
+    }
+    // While the request is open, any of them may be taken.
+    const certain = batch.filter((flight) => !flight.doubtful);
+    certain.forEach((flight) => (flight.doubtful = true));
+    const response = await node.submit({ chainId: this.#chainId, transactions }, call).catch((error: unknown) => {
+      certain.forEach((flight) => (flight.doubtful = !isFinal(error)));
+      throw error;
+    });
+    if (response.receipts.length !== batch.length) {
+      throw new Error(`it gave ${response.receipts.length} receipts for ${batch.length} transactions`);
+    }
+    certain.forEach((flight) => (flight.doubtful = false));
+    const { again, overtaken } = this.#take(batch, response);
+    const refusal = again[0]?.refusal;
+    if (refusal && this.#isHopeless(refusal)) {
+      this.life.end(new RefusalError(refusal));
+    }
+    const pauseMs = refusal?.retryAfterMs ?? 0;
+    if (again.length < batch.length) {
+      return { overtaken, pauseMs };
+    }
+    await sleep(pauseMs, call.signal);
+    throw refusal ? new RefusalError(refusal) : new Error("it cannot tell whether it took the transaction");
+  }
+
+  /** Acts on a request's receipts, and leaves what must be sent again at the head of the queue. */
+  #take(batch: Flight[], { receipts, logId }: SubmitResponse) {
+    const again: Flight[] = [];
+    const overdueMs = Math.max(OVERDUE_BLOCKS * Number(this.reader.chain.blockTimeMs), SOONEST_OVERDUE_MS);
+    const due = performance.now() + overdueMs;
+    let overtaken = false;
+    for (const [i, flight] of batch.entries()) {
+      const receipt = receipts[i];
+      flight.refusal = undefined;
+      switch (receipt?.status) {
+        case Receipt_Status.ACCEPTED:
+          this.#accepted.push(Object.assign(flight, { doubtful: true, ticket: receipt.ticket, log: logId, due }));
+          flight.sent.accept();
+          break;
+        case Receipt_Status.POSTED:
+          this.reader.saw({ height: receipt.height });
+          flight.sent.settle("posted");
+          break;
+        case Receipt_Status.USED:
+          overtaken ||= !flight.doubtful;
+          flight.sent.settle("used");
+          break;
+        case Receipt_Status.REFUSED:
+          flight.refusal = receipt.refusal ?? create(RefusalSchema);
+          again.push(flight);
+          break;
+        default:
+          flight.doubtful = true;
+          again.push(flight);
+      }
+    }
+    this.#waiting.splice(0, batch.length, ...again);
+    this.owner.madeRoom();
+    return { again, overtaken };
+  }
+
+  #isHopeless({ code }: Refusal): boolean {
+    // With nothing accepted, the numbers that are missing are not this signer's to resend.
+    return NEVER_PASSES.includes(code) || (code === Refusal_Code.SEQUENCE_GAP && this.#accepted.length === 0);
+  }
+}
+
+/** What is left to do after a request that a node took part of. */
+interface Aftermath {
+  overtaken: boolean;
+  pauseMs: number;
+}

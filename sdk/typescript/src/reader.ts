@@ -1,0 +1,332 @@
+import type { Client } from "@connectrpc/connect";
+import { type Book, changed } from "./book.js";
+import { Catalog } from "./catalog.js";
+import { type CallOptions, Life, sleep } from "./deadline.js";
+import { whole } from "./encoding.js";
+import { ClosedError, InputError } from "./errors.js";
+import {
+  type Freshness,
+  type GetChainResponse,
+  type GetWithdrawalResponse,
+  OrderSide,
+  type Position,
+  VerifierService,
+} from "./gen/quayside/v1/verifier_pb.js";
+import type { Whole } from "./operations.js";
+import { type Attempt, Ring } from "./ring.js";
+
+export interface ReaderOptions extends CallOptions {
+  /** Addresses such as `host:7400` or `https://host:7400`. */
+  verifiers: readonly string[];
+  /** The chain that you expect, in hex. Without it, the client takes the first verifier's word. */
+  chainId?: string;
+  /** How long connecting, and each later call, keeps trying unless it is told otherwise. Two minutes by default. */
+  timeoutMs?: number;
+  /** Makes the requests, in place of the global `fetch`. */
+  fetch?: typeof fetch;
+}
+
+export interface FeedOptions {
+  /** The first transaction number, such as an earlier message's `next`. By default, the present. */
+  from?: Whole;
+  /** Ends the feed. So does leaving its loop, or closing the client. */
+  signal?: AbortSignal;
+}
+
+type Verifier = Client<typeof VerifierService>;
+type Floor = Pick<Position, "height" | "transactions">;
+type Ask<T> = (node: Verifier, atLeast: Floor, attempt: Attempt) => Promise<T>;
+
+interface Answer {
+  position?: Position;
+  freshness?: Freshness;
+}
+
+interface FeedMessage {
+  next: bigint;
+  height: bigint;
+  freshness?: Freshness;
+}
+
+/** What a reader needs once it has connected. */
+export interface Session {
+  life: Life;
+  verifiers: Ring<typeof VerifierService>;
+  chain: GetChainResponse;
+}
+
+const DEFAULT_TIMEOUT_MS = 120_000;
+/** The most orders, or levels on a side, that a verifier lists. */
+const LONGEST_LIST = 100_000;
+
+const max = (a: bigint, b: bigint) => (a > b ? a : b);
+const optional = (name: string, value?: Whole) => (value === undefined ? undefined : whole(name, value));
+const size = (name: string, value = 0) => Number(whole(name, value, 32));
+
+export async function openSession(options: ReaderOptions): Promise<Session> {
+  const life = new Life(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+  const verifiers = new Ring("verifier", VerifierService, options.verifiers, options.fetch);
+  const chain = await life.run(options, (signal) => verifiers.call(signal, (node, call) => node.getChain({}, call)));
+  if (options.chainId !== undefined && options.chainId.toLowerCase() !== chain.chainId) {
+    throw new InputError(`the verifiers serve chain ${chain.chainId}, not ${options.chainId}`);
+  }
+  return { life, verifiers, chain };
+}
+
+/**
+ * Reads from verifiers. No read answers from before a position that this reader had seen when the read began,
+ * whichever node answers. Batches and disputes keep that order among themselves, but may run ahead of the rest.
+ */
+export class Reader {
+  /** What genesis fixes: the chain's id, fees and parameters. */
+  readonly chain: GetChainResponse;
+  readonly catalog: Catalog;
+  protected readonly life: Life;
+  readonly #verifiers: Ring<typeof VerifierService>;
+  readonly #seen: Floor = { height: 0n, transactions: 0n };
+  #gameHeight = 0n;
+
+  protected constructor({ life, verifiers, chain }: Session) {
+    this.life = life;
+    this.#verifiers = verifiers;
+    this.chain = chain;
+    this.catalog = new Catalog(chain.assets, chain.markets);
+  }
+
+  static async connect(options: ReaderOptions): Promise<Reader> {
+    return new Reader(await openSession(options));
+  }
+
+  /** Ends every call, feed and signer. What was accepted is still posted. */
+  close(): void {
+    this.life.end(new ClosedError("the client is closed"));
+  }
+
+  /** Makes later reads include this much of the posted order, such as a position that another client has seen. */
+  saw({ height = 0n, transactions = 0n }: Partial<Floor> = {}): void {
+    this.#seen.height = max(this.#seen.height, height);
+    this.#seen.transactions = max(this.#seen.transactions, transactions);
+  }
+
+  /** One verifier's health and progress. It describes that node, so it can go back when another answers. */
+  status(options?: CallOptions) {
+    return this.#ask(options, this.#seen, (node, _, call) => node.getVerifierStatus({}, call));
+  }
+
+  /** An account's balances and keys. */
+  async account(account: Whole, options?: CallOptions) {
+    const request = { account: whole("account", account) };
+    return this.#read(options, (node, atLeast, call) => node.getAccount({ ...request, atLeast }, call));
+  }
+
+  /** One entry of the key table. */
+  async key(index: Whole, options?: CallOptions) {
+    const request = { index: whole("key", index) };
+    return this.#read(options, (node, atLeast, call) => node.getKey({ ...request, atLeast }, call));
+  }
+
+  /** A page of the key table's entries that hold a public key. Anyone can add your key to their own account. */
+  async findKeys(publicKey: string, options: CallOptions & { from?: Whole } = {}) {
+    const request = { publicKey: publicKey.toLowerCase(), fromIndex: optional("from", options.from) };
+    return this.#read(options, (node, atLeast, call) => node.findKeys({ ...request, atLeast }, call));
+  }
+
+  /** An account's open orders: by default, all of them. */
+  async orders(account: Whole, options: CallOptions & { market?: string | number; limit?: number } = {}) {
+    const limit = size("limit", options.limit ?? LONGEST_LIST);
+    const request = { account: whole("account", account), market: this.#marketId(options.market), limit };
+    return this.#read(options, (node, atLeast, call) => node.listOrders({ ...request, atLeast }, call));
+  }
+
+  /** A market's best price levels: by default, 50 on each side. */
+  async book(market: string | number, options: CallOptions & { depth?: number } = {}) {
+    const request = { market: this.#marketId(market), depth: size("depth", options.depth) };
+    return this.#read(options, (node, atLeast, call) => node.getBook({ ...request, atLeast }, call));
+  }
+
+  /** A market's latest trades, oldest first. */
+  async trades(market: string | number, options: CallOptions & { limit?: number } = {}) {
+    const request = { market: this.#marketId(market), limit: size("limit", options.limit) };
+    return this.#read(options, (node, atLeast, call) => node.listTrades({ ...request, atLeast }, call));
+  }
+
+  /** A posted transaction: by its id, by its number, or by the sequence number that it used up. */
+  async transaction(which: string | Whole | { key: Whole; sequence: Whole; forced?: boolean }, options?: CallOptions) {
+    const by =
+      typeof which === "string"
+        ? ({ case: "id", value: which.toLowerCase() } as const)
+        : typeof which === "object"
+          ? ({
+              case: "keySequence",
+              value: { ...which, key: whole("key", which.key), sequence: whole("sequence", which.sequence) },
+            } as const)
+          : ({ case: "number", value: whole("transaction", which) } as const);
+    return this.#read(options, (node, atLeast, call) => node.getTransaction({ by, atLeast }, call));
+  }
+
+  /** One page of an account's statement. While `more` is set, ask again from `next`. */
+  async statement(account: Whole, options: CallOptions & { from?: Whole; limit?: number; latest?: boolean } = {}) {
+    const { from, limit, latest } = options;
+    const request = {
+      account: whole("account", account),
+      from: optional("from", from),
+      limit: size("limit", limit),
+      latest,
+    };
+    return this.#read(options, (node, atLeast, call) => node.getStatement({ ...request, atLeast }, call));
+  }
+
+  /** A withdrawal's state, by the number in its operation's outcome. */
+  async withdrawal(number: Whole, options?: CallOptions) {
+    const request = { number: whole("withdrawal", number) };
+    return this.#read(options, (node, atLeast, call) => node.getWithdrawal({ ...request, atLeast }, call));
+  }
+
+  /** Waits until the ledger has paid a withdrawal. That takes a whole window, so by default it has no time limit. */
+  waitUntilPaid(number: Whole, options: CallOptions & { progress?: (state: GetWithdrawalResponse) => void } = {}) {
+    return this.life.run({ ...options, timeoutMs: options.timeoutMs ?? Infinity }, async (signal) => {
+      for (;;) {
+        const state = await this.withdrawal(number, { signal, timeoutMs: Infinity });
+        if (state.paid) {
+          return state;
+        }
+        options.progress?.(state);
+        await sleep(Number(this.chain.blockTimeMs), signal);
+        signal.throwIfAborted();
+      }
+    });
+  }
+
+  /** Ledger blocks, with their use of slots: by default, the latest. */
+  async blocks(options: CallOptions & { from?: Whole; limit?: number } = {}) {
+    const request = { from: optional("from", options.from), limit: size("limit", options.limit) };
+    return this.#read(options, (node, atLeast, call) => node.listBlocks({ ...request, atLeast }, call));
+  }
+
+  /** Each asset's escrow, deposits and payouts. */
+  escrow(options?: CallOptions) {
+    return this.#read(options, (node, atLeast, call) => node.getEscrow({ atLeast }, call));
+  }
+
+  /** Batches with their roots: by default, the latest. */
+  async batches(options: CallOptions & { from?: Whole; limit?: number; disputed?: boolean } = {}) {
+    const { from, limit, disputed } = options;
+    const request = { from: optional("from", from), limit: size("limit", limit), disputed };
+    return this.#readGame(options, (node, atLeast, call) => node.listBatches({ ...request, atLeast }, call));
+  }
+
+  /** A batch's rivals and their duels, or only one stake's. */
+  async dispute(batch: Whole, options: CallOptions & { limit?: number; stake?: Whole } = {}) {
+    const { limit, stake } = options;
+    const request = { batch: whole("batch", batch), limit: size("limit", limit), stake: optional("stake", stake) };
+    return this.#readGame(options, (node, atLeast, call) => node.getDispute({ ...request, atLeast }, call));
+  }
+
+  /** Follows posted transactions, all or one account's, with no gap or repeat. */
+  watchTransactions(options: FeedOptions & { account?: Whole } = {}) {
+    const account = optional("account", options.account);
+    return this.#feed(options, (node, from, call) => node.watchTransactions({ from, account }, call));
+  }
+
+  /** Follows every posted transaction's outcomes, in columns. */
+  watchOutcomes(options: FeedOptions & { ids?: boolean } = {}) {
+    return this.#feed(options, (node, from, call) => node.watchOutcomes({ from, ids: options.ids }, call));
+  }
+
+  /** Follows posted trades, with no gap or repeat. */
+  watchTrades(options: FeedOptions & { market?: string | number; account?: Whole } = {}) {
+    const request = { market: this.#marketId(options.market), account: optional("account", options.account) };
+    return this.#feed(options, (node, from, call) => node.watchTrades({ ...request, from }, call));
+  }
+
+  /** Yields a market's whole book: now, after each change, and at least once a second. */
+  async *watchBook(name: string | number, { signal }: Pick<FeedOptions, "signal"> = {}): AsyncGenerator<Book, void> {
+    const market = this.#marketId(name);
+    const start = await this.book(name, { depth: LONGEST_LIST, signal });
+    if (start.more) {
+      throw new RangeError(`the book of ${name} has over ${LONGEST_LIST} levels on a side; poll book() for its top`);
+    }
+    const first = start.position?.transactions ?? 0n;
+    let book: Book = { bids: start.bids, asks: start.asks, next: first, freshness: start.freshness };
+    yield book;
+    const feed = this.#feed({ from: first, signal }, (node, from, call) => node.watchBook({ from, market }, call));
+    for await (const { changes, next, freshness } of feed) {
+      const bids = changed(book.bids, OrderSide.BUY, changes);
+      book = { bids, asks: changed(book.asks, OrderSide.SELL, changes), next, freshness };
+      yield book;
+    }
+  }
+
+  /** Runs a feed until its caller or the client ends it, which is no error. */
+  protected async *until<T>(stop: AbortSignal | undefined, feed: (signal: AbortSignal) => AsyncIterable<T>) {
+    const { signal, release } = this.life.begin({ signal: stop, timeoutMs: Infinity });
+    try {
+      yield* feed(signal);
+    } catch (error) {
+      if (!signal.aborted) {
+        throw error;
+      }
+    } finally {
+      release();
+    }
+  }
+
+  #marketId(market?: string | number): number | undefined {
+    return market === undefined ? undefined : this.catalog.market(market).id;
+  }
+
+  /** Looks for a node that is current. It returns a stale answer, marked so, only after as many tries as nodes. */
+  #ask<T extends Answer>(options: CallOptions | undefined, atLeast: Floor, ask: Ask<T>): Promise<T> {
+    let tries = 0;
+    return this.life.run(options, (signal) =>
+      this.#verifiers.call(signal, async (node, call) => {
+        tries++;
+        const answer = await ask(node, atLeast, call);
+        if (answer.freshness?.stale && tries < this.#verifiers.size) {
+          throw new Error(`its answer is stale: ${answer.freshness.reason}`);
+        }
+        return answer;
+      }),
+    );
+  }
+
+  async #read<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
+    const answer = await this.#ask(options, this.#seen, ask);
+    this.saw(answer.position);
+    return answer;
+  }
+
+  /** These reads run ahead of replay. They have a floor of their own, so that the others need not wait for it. */
+  async #readGame<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
+    const answer = await this.#ask(options, { ...this.#seen, height: max(this.#seen.height, this.#gameHeight) }, ask);
+    this.#gameHeight = max(this.#gameHeight, answer.position?.height ?? 0n);
+    return answer;
+  }
+
+  #feed<T extends FeedMessage>(
+    options: FeedOptions,
+    open: (node: Verifier, from: bigint, attempt: Attempt) => AsyncIterable<T>,
+  ): AsyncGenerator<T, void> {
+    const from = optional("from", options.from);
+    return this.until(options.signal, (signal) => this.#resume(signal, from, open));
+  }
+
+  async *#resume<T extends FeedMessage>(
+    signal: AbortSignal,
+    from: bigint | undefined,
+    open: (node: Verifier, from: bigint, attempt: Attempt) => AsyncIterable<T>,
+  ): AsyncGenerator<T, void> {
+    // The start is fixed first, so that a node that fails before its first message leaves no gap.
+    const first = from ?? (await this.escrow({ signal })).position?.transactions ?? 0n;
+    let next = first;
+    let height = 0n;
+    const stale = (message: T) => message.freshness?.stale === true;
+    for await (const message of this.#verifiers.follow(signal, (node, call) => open(node, next, call), stale)) {
+      next = message.next = max(next, message.next);
+      height = message.height = max(height, message.height);
+      // The caller's own start may lie in the future, and must not hold up reads.
+      this.saw({ height, transactions: next > first ? next : 0n });
+      yield message;
+    }
+  }
+}

@@ -1,0 +1,74 @@
+import { type Life, sleep, toError } from "./deadline.js";
+import { isNotFound } from "./errors.js";
+import { type PostedMark, SequencerService } from "./gen/quayside/v1/sequencer_pb.js";
+import { Ring } from "./ring.js";
+
+/** How long the stream of marks stays open after its last listener has left. It keeps a Node process alive. */
+const LINGER_MS = 250;
+
+/** A client's sequencers, and the one stream of posted marks that its signers share. */
+export class Sequencers {
+  readonly ring: Ring<typeof SequencerService>;
+  /** The newest mark: every ticket of its log up to its own is posted. */
+  mark: PostedMark | undefined;
+  readonly #listeners = new Set<() => void>();
+  #closeStream: (() => void) | undefined;
+  #lingering: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    addresses: readonly string[],
+    fetch: typeof globalThis.fetch | undefined,
+    private readonly life: Life,
+  ) {
+    this.ring = new Ring("sequencer", SequencerService, addresses, fetch);
+  }
+
+  nextSequence(key: bigint, signal: AbortSignal): Promise<bigint> {
+    return this.ring.call(signal, async (node, call) => {
+      const { sequences } = await node.nextSequence({ keys: [key] }, call).catch((error: unknown) => {
+        // A verifier has seen the key, so a node that has not is only behind.
+        throw isNotFound(error) ? new Error(toError(error).message) : error;
+      });
+      if (sequences[0] === undefined) {
+        throw new Error("it gave no sequence number");
+      }
+      return sequences[0];
+    });
+  }
+
+  /** Calls listener at each mark, until the result is called. */
+  onMark(listener: () => void): () => void {
+    clearTimeout(this.#lingering);
+    this.#listeners.add(listener);
+    if (!this.#closeStream) {
+      const { signal, release } = this.life.begin({ timeoutMs: Infinity });
+      this.#closeStream = release;
+      void this.#watch(signal);
+    }
+    return () => {
+      if (this.#listeners.delete(listener) && this.#listeners.size === 0) {
+        this.#lingering = setTimeout(() => {
+          this.#closeStream?.();
+          this.#closeStream = undefined;
+        }, LINGER_MS);
+      }
+    };
+  }
+
+  async #watch(signal: AbortSignal): Promise<void> {
+    while (!signal.aborted) {
+      const turn = this.ring.turn;
+      try {
+        for await (const mark of this.ring.follow(signal, (node, call) => node.watchPosted({}, call))) {
+          this.mark = mark;
+          this.#listeners.forEach((listener) => listener());
+          if (this.ring.turn !== turn) {
+            break; // the signers have left this node, which may be cut off and sending old marks
+          }
+        }
+      } catch {
+        await sleep(LINGER_MS, signal); // signers also resend when no mark comes
+      }
+    }
+  }
+}

@@ -1,0 +1,156 @@
+import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
+import { encodeOperations, idOf, Messages, signMessage } from "./encoding.js";
+import { ClosedError, NotTakenError, OutcomeError } from "./errors.js";
+import type { Key, Transaction } from "./gen/quayside/v1/verifier_pb.js";
+import type { SigningKey } from "./keys.js";
+import { type Operation, transfer } from "./operations.js";
+import { Outbox } from "./outbox.js";
+import type { Reader } from "./reader.js";
+import { type Sent, Tracker } from "./sent.js";
+import type { Sequencers } from "./sequencers.js";
+
+/** One signer's transactions between `send` and posted. */
+const MAX_IN_FLIGHT = 1 << 17;
+/** Signatures in the making. Waiting for them also gives the network a turn, in a loop that only sends. */
+const MAX_SIGNING = 256;
+/** Calls to `send` that wait for room. */
+const MAX_IN_LINE = 1 << 17;
+
+interface Parts {
+  reader: Reader;
+  sequencers: Sequencers;
+  clientLife: Life;
+  key: SigningKey;
+  entry: Key;
+  next: bigint;
+}
+
+/** Sends one key's transactions, in the order of the calls to `send`. Use a key from one signer at a time. */
+export class Signer {
+  readonly account: bigint;
+  /** The key's index in the key table. */
+  readonly key: bigint;
+  readonly #parts: Parts;
+  readonly #life: Life;
+  readonly #messages: Messages;
+  readonly #outbox: Outbox;
+  /** Oldest first. Each is called once, with nothing when its turn has come, or else with why it never will. */
+  readonly #line = new Set<(cause?: Error) => void>();
+  #next: bigint;
+  #signing = 0;
+
+  /** Use `Client.signer`. */
+  constructor(parts: Parts) {
+    const { reader, sequencers, clientLife, entry } = parts;
+    this.account = entry.account;
+    this.key = entry.index;
+    this.#parts = parts;
+    this.#next = parts.next;
+    this.#messages = new Messages(reader.chain.chainId, "T", entry.index);
+    this.#life = new Life(clientLife.timeoutMs);
+    const nothing = encodeOperations([transfer(this.account, { asset: 0, units: 0 })]);
+    this.#outbox = new Outbox(reader, sequencers, this.#life, {
+      signNothing: (sequence) => this.#sign(this.#messages.at(sequence, nothing)),
+      madeRoom: () => this.#moveLine(),
+      overtaken: async (signal) => {
+        const next = await sequencers.nextSequence(this.key, signal);
+        this.#next = next > this.#next ? next : this.#next;
+      },
+    });
+    this.#life.onEnd(clientLife.onEnd((cause) => this.#life.end(cause)));
+    this.#life.onEnd((cause) => this.#line.forEach((leave) => leave(cause)));
+  }
+
+  /**
+   * Numbers 1 to 256 operations as one transaction, and queues it. It waits only while the queue is full.
+   * If it fails, nothing was sent.
+   *
+   * If the options' time ends while every attempt has been refused, as under overload, the signer gives the
+   * transaction up with a `NotTakenError`. Otherwise it resends the same bytes until it knows, or is closed.
+   */
+  async send(operations: Operation | readonly Operation[], options: CallOptions = {}): Promise<Sent> {
+    const encoded = encodeOperations("kind" in operations ? [operations] : operations);
+    const { signal, timeoutMs = this.#life.timeoutMs } = options;
+    const due = performance.now() + timeoutMs;
+    const unwanted = () =>
+      signal?.aborted ? toError(signal.reason) : performance.now() >= due ? expired(timeoutMs) : undefined;
+    const cause = this.#life.cause() ?? unwanted();
+    if (cause) {
+      throw new NotTakenError(cause);
+    }
+    if (this.#line.size === 0 && this.#hasRoom()) {
+      return this.#admit(encoded, unwanted);
+    }
+    if (this.#line.size >= MAX_IN_LINE) {
+      throw new NotTakenError(new Error(`${MAX_IN_LINE} calls to send are waiting already; await each one`));
+    }
+    return new Promise((resolve, reject) => {
+      const leave = (cause?: Error) => {
+        stop();
+        this.#line.delete(leave);
+        if (cause) {
+          reject(new NotTakenError(cause));
+        } else {
+          resolve(this.#admit(encoded, unwanted));
+        }
+      };
+      const stop = onDeadline(timeoutMs, signal, leave);
+      this.#line.add(leave);
+    });
+  }
+
+  /** Sends a transaction and waits until it is posted. It fails with an `OutcomeError` unless all of it was `ok`. */
+  async execute(operations: Operation | readonly Operation[], options?: CallOptions): Promise<Transaction> {
+    // With no limit of its own, the wait ends when the call does, and then says that the fate is unknown.
+    const posted = await this.#parts.clientLife.run(options, async (signal) => {
+      const call = { signal, timeoutMs: Infinity };
+      return (await this.send(operations, call)).outcome(call);
+    });
+    for (const [index, { outcome }] of posted.operations.entries()) {
+      if (outcome !== "ok") {
+        throw new OutcomeError(posted, index, outcome);
+      }
+    }
+    return posted;
+  }
+
+  /** Stops sending. What was accepted is still posted. */
+  close(): void {
+    this.#life.end(new ClosedError("the signer is closed"));
+  }
+
+  #hasRoom(): boolean {
+    return this.#outbox.size < MAX_IN_FLIGHT && this.#signing < MAX_SIGNING && !this.#life.cause();
+  }
+
+  #moveLine(): void {
+    for (const leave of this.#line) {
+      if (!this.#hasRoom()) {
+        return;
+      }
+      leave();
+    }
+  }
+
+  #admit(operations: number[], unwanted: () => Error | undefined): Sent {
+    const sequence = this.#next++;
+    const message = this.#messages.at(sequence, operations);
+    const sent = new Tracker(idOf(message), this.key, sequence, this.#parts.reader, this.#parts.clientLife);
+    this.#outbox.add(sent, this.#sign(message), unwanted);
+    return sent;
+  }
+
+  /** If the key fails to sign, no later number can be used either, so the signer stops. */
+  async #sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
+    this.#signing++;
+    try {
+      return await signMessage(this.#parts.key, message);
+    } catch (error) {
+      this.#life.end(toError(error));
+      return new Uint8Array();
+    } finally {
+      this.#signing--;
+      this.#moveLine();
+    }
+  }
+}

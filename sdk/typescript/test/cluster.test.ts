@@ -1,0 +1,296 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { appendFile, copyFile, cp, mkdir, readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { build } from "esbuild";
+import * as quayside from "../src/index.js";
+import { createKeyFile, openNetwork, readKeyFile } from "../src/node.js";
+import { launchChromium } from "./chromium.js";
+import { Devnet, eventually, repository, run } from "./devnet.js";
+import { vectorPem, vectors } from "./vectors.js";
+
+const { addKey, cancelAll, openAccount, placeOrder, revokeKey, transfer, withdraw } = quayside;
+const devnet = await Devnet.start();
+const client = await openNetwork(devnet.network);
+after(async () => {
+  client.close();
+  await devnet.close();
+});
+const amount = (text: string) => client.catalog.parseAmount(text);
+const newKey = async () => quayside.importKey(await quayside.generatePem());
+const dollars = async (account: bigint) => (await client.account(account)).balances[0]?.available ?? 0n;
+
+async function trader(name: string, ...deposits: string[]) {
+  const file = join(devnet.folder, `${name}.key`);
+  const key = await createKeyFile(file);
+  await devnet.deposit(file, ...deposits);
+  // The deposit was another client's, so this one's verifier may not have it yet.
+  const signer = await eventually(() => client.signer(key).catch(() => undefined));
+  await eventually(async () => (await client.account(signer.account)).balances.length === deposits.length);
+  return { key, file, signer };
+}
+
+const shipper = await trader("shipper", "1,000,000 USD");
+const carrier = await trader("carrier", "100 USD", "1,000,000 LAX");
+
+test("every operation works on the real rules, and outcomes and errors come back", async () => {
+  const [owner, quoter] = [await newKey(), await newKey()];
+  await assert.rejects(client.signer(owner), { name: "NoAccountError" });
+  const opened = await shipper.signer.execute(openAccount(owner.publicKey));
+  const signer = await client.signer(owner);
+  assert.equal(signer.account, opened.operations[0]?.newAccount);
+  await shipper.signer.execute(transfer(signer.account, amount("50 USD")));
+  assert.equal(await dollars(signer.account), 50_00n);
+
+  await signer.execute(addKey(quoter.publicKey, { tradeOnly: true }));
+  await assert.rejects(client.signer(quoter), { name: "NoAccountError" });
+  const quoting = await client.signer(quoter, { account: signer.account });
+  const bid = { market: 1, side: "buy", price: 100, lots: 2 } as const;
+  await quoting.execute([
+    placeOrder({ ...bid, orderId: 1 }),
+    placeOrder({ ...bid, orderId: 2 }),
+    quayside.cancel(1, 1),
+  ]);
+  assert.deepEqual(
+    (await client.orders(signer.account)).orders.map(({ id }) => id),
+    [2],
+  );
+  const both = [cancelAll(), withdraw(quoter.publicKey, amount("1 USD"))];
+  await assert.rejects(quoting.execute(both), { name: "OutcomeError", operation: 1, outcome: "not_allowed" });
+
+  const left = await signer.execute([revokeKey(quoting.key), withdraw(owner.publicKey, amount("10 USD"))]);
+  const number = left.operations[1]?.withdrawal?.number ?? -1n;
+  assert.equal((await client.withdrawal(number)).withdrawal?.amount, 10_00n);
+  assert.equal((await client.transaction(left.id.toUpperCase())).transaction?.number, left.number);
+  assert.equal((await client.statement(signer.account)).closing[0]?.amount, await dollars(signer.account));
+  await assert.rejects(client.account(999_999), quayside.isNotFound);
+  await assert.rejects(client.waitUntilPaid(number, { timeoutMs: 300 }), { name: "DeadlineError" });
+});
+
+test("a second user of a key is told so, and then goes on", async () => {
+  const second = await client.signer(carrier.key);
+  await carrier.signer.execute(transfer(0, amount("0.01 USD")));
+  await assert.rejects(second.execute(transfer(0, amount("0.02 USD"))), {
+    name: "NotTakenError",
+    message: /another program/,
+  });
+  await second.execute(transfer(0, amount("0.03 USD")));
+  carrier.signer = second;
+});
+
+test("the wrong chain is refused, and files from Go and from Windows work", async () => {
+  await assert.rejects(quayside.Client.connect({ ...devnet.addresses, chainId: vectors.chain }), /serve chain/);
+  const folder = join(devnet.folder, "windows");
+  await mkdir(folder);
+  const save = async (name: string, edit = (text: string) => text) => {
+    const text = edit(await readFile(join(devnet.network, name), "utf8"));
+    await writeFile(join(folder, name), `\uFEFF${text.replaceAll("\n", "\r\n")}`);
+  };
+  await Promise.all([save("network.toml"), save("genesis.json")]);
+  (await openNetwork(join(folder, "network.toml"))).close();
+  await save("genesis.json", (text) => text.replace("LAX", "JFK"));
+  await assert.rejects(openNetwork(folder), /which is not .*genesis.json's/);
+  assert.equal((await client.signer(await readKeyFile(devnet.faucet))).account, 0n);
+});
+
+test("a cluster's own certificate authority is trusted only where its ca.pem lies", async () => {
+  const folder = join(devnet.folder, "tls");
+  await mkdir(folder);
+  const [ca, key] = [join(folder, "ca.pem"), join(folder, "tls.key")];
+  const subject = ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"];
+  await run("openssl", ["req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", key, "-out", ca, ...subject]);
+  const config = join(devnet.network, "verifier1/node.toml");
+  const plain = await readFile(config, "utf8");
+  const verifiers = [`https://${devnet.addresses.verifiers[1] ?? ""}`];
+  await copyFile(join(devnet.network, "genesis.json"), join(folder, "genesis.json"));
+  await appendFile(join(folder, "network.toml"), `verifiers = ${JSON.stringify(verifiers)}`);
+  await devnet.kill("verifier", 1);
+  await writeFile(config, `tls_cert = ${JSON.stringify(ca)}\ntls_key = ${JSON.stringify(key)}\n${plain}`);
+  const node = devnet.background("verifier", "--home", join(config, ".."));
+
+  const secure = await openNetwork(folder);
+  assert.equal((await secure.account(0)).account, 0n);
+  assert.ok((await secure.watchTrades().next()).value);
+  secure.close();
+  await assert.rejects(quayside.Reader.connect({ verifiers, timeoutMs: 2000 }), /self-signed certificate/);
+
+  node.kill();
+  await once(node, "exit");
+  await writeFile(config, plain);
+  await devnet.restart("verifier", 1);
+});
+
+test("under load, with nodes killed and paused, all is posted once and no feed has a gap or a repeat", async (t) => {
+  const start = (await client.escrow()).position?.transactions ?? 0n;
+  const [paid, held] = [await dollars(carrier.signer.account), await dollars(shipper.signer.account)];
+  const stop = new AbortController();
+  t.after(() => stop.abort());
+  const { signal } = stop;
+  const seen = { numbers: [] as bigint[], ids: [] as string[], trades: 0, resets: 0, fills: 0, reads: 0 };
+  let book: quayside.Book | undefined;
+  const each = async <T>(feed: AsyncIterable<T>, take: (message: T) => void) => {
+    for await (const message of feed) {
+      take(message);
+    }
+  };
+  const watchers = Promise.all([
+    each(client.watchTransactions({ from: start, signal }), ({ transactions }) => {
+      seen.numbers.push(...transactions.map(({ number }) => number));
+      seen.ids.push(...transactions.map(({ id }) => id));
+    }),
+    each(
+      client.watchTrades({ from: start, market: "LAX-USD", signal }),
+      ({ trades }) => (seen.trades += trades.length),
+    ),
+    each(client.watchBook("LAX-USD", { signal }), (now) => (book = now)),
+    each(client.watchProvisional({ markets: ["LAX-USD"], signal }), ({ reset, transactions }) => {
+      seen.resets += reset ? 1 : 0;
+      seen.fills += transactions.length;
+    }),
+    (async () => {
+      for (let last = 0n; !signal.aborted; seen.reads++) {
+        await sleep(10);
+        const now = await dollars(carrier.signer.account);
+        assert.ok(now >= last, "a read went back");
+        last = now;
+      }
+    })(),
+  ]);
+
+  // Each round pays a cent, and trades one lot at a cent. A few asks rest further out.
+  const sent: quayside.Sent[] = [];
+  const faults = { over: false };
+  let rounds = 0;
+  const load = (async () => {
+    while (!faults.over) {
+      await sleep(20);
+      for (const end = rounds + 10; rounds < end; rounds++) {
+        const order = { market: 0, orderId: rounds, price: 1, lots: 1 };
+        const far =
+          rounds % 50
+            ? []
+            : [placeOrder({ ...order, orderId: 2 ** 31 + rounds, side: "sell", price: 2 + (rounds % 37) })];
+        sent.push(
+          await shipper.signer.send([
+            transfer(carrier.signer.account, amount("0.01 USD")),
+            placeOrder({ ...order, side: "buy" }),
+          ]),
+        );
+        sent.push(await carrier.signer.send([placeOrder({ ...order, side: "sell" }), ...far]));
+      }
+    }
+  })();
+  const outage = async (role: "sequencer" | "verifier", index: number) => {
+    await devnet.kill(role, index);
+    const mark = sent.length + 100;
+    await (await eventually(() => sent[mark])).outcome();
+    await devnet.restart(role, index);
+  };
+  try {
+    await outage("sequencer", await devnet.leader());
+    for (const index of [0, 1, 2]) {
+      await outage("sequencer", index);
+      await outage("verifier", index % 2);
+    }
+    for (const [role, index] of [
+      ["sequencer", await devnet.leader()],
+      ["verifier", 0],
+      ["verifier", 1],
+    ] as const) {
+      devnet.signal(role, index, "SIGSTOP");
+      const mark = sent.length + 100;
+      await (await eventually(() => sent[mark])).outcome();
+      devnet.signal(role, index, "SIGCONT");
+    }
+  } finally {
+    faults.over = true;
+    await load;
+  }
+
+  await Promise.all(sent.map((tx) => tx.posted()));
+  assert.equal(await dollars(carrier.signer.account), paid + 2n * BigInt(rounds));
+  assert.equal(await dollars(shipper.signer.account), held - 2n * BigInt(rounds));
+  const end = await client.book("LAX-USD", { depth: 1000 });
+  await eventually(
+    () => seen.ids.length >= sent.length && seen.trades >= rounds && book?.next === end.position?.transactions,
+  );
+  stop.abort();
+  await watchers;
+  assert.ok(seen.numbers.every((number, i) => number === start + BigInt(i)));
+  assert.deepEqual(seen.ids.sort(), sent.map(({ id }) => id).sort());
+  assert.equal(seen.trades, rounds);
+  const levels = (side: quayside.Book["asks"] = []) => side.map(({ price, lots }) => [price, lots]);
+  assert.deepEqual([levels(book?.bids), levels(book?.asks)], [[], levels(end.asks)]);
+  assert.ok(seen.resets > 1 && seen.fills > 0 && end.asks.length > 1);
+  t.diagnostic(`${sent.length} transactions, ${seen.reads} reads, ${seen.resets} provisional resets`);
+});
+
+test("in Chromium, from another origin, it signs the vectors, pays and follows a feed through a dead leader", async (t) => {
+  const entryPoints = [join(repository, "sdk/typescript/src/index.ts")];
+  const bundle = await build({ entryPoints, bundle: true, globalName: "quayside", write: false });
+  const site = createServer((_, response) => response.end("A trader's own page")).listen(0, "127.0.0.1");
+  await once(site, "listening");
+  const browser = await launchChromium();
+  t.after(() => browser.close().then(() => site.close()));
+  const page = await browser.newPage();
+  await page.goto(`http://127.0.0.1:${(site.address() as AddressInfo).port}`);
+  await page.addScriptTag({ content: bundle.outputFiles[0]?.text });
+  let leader = -1;
+  await page.exposeFunction("killLeader", async () => devnet.kill("sequencer", (leader = await devnet.leader())));
+
+  const { file } = await trader("browser", "10 USD");
+  const input = { vectors, vectorPem, addresses: devnet.addresses, pem: await readFile(file, "utf8") };
+  const result = await page.evaluate(async ({ vectors, vectorPem, addresses, pem }) => {
+    const { quayside: q, killLeader } = window as unknown as {
+      quayside: typeof quayside;
+      killLeader: () => Promise<void>;
+    };
+    const signed = [];
+    for (const vector of vectors.transactions) {
+      const tx = { ...vector, chainId: vectors.chain, operations: vector.ops };
+      const { bytes } = await q.signTransaction(await q.importKey(vectorPem), tx);
+      signed.push([...bytes].map((byte) => byte.toString(16).padStart(2, "0")).join(""));
+    }
+    const client = await q.Client.connect(addresses);
+    const signer = await client.signer(await q.importKey(pem));
+    const from = (await client.escrow()).position?.transactions;
+    for (let i = 0; i < 600; i++) {
+      const sent = await signer.send(q.transfer(0, client.catalog.parseAmount("0.01 USD")));
+      if (i === 300) {
+        await sent.accepted().then(killLeader);
+      }
+    }
+    let fed = 0;
+    for await (const { transactions } of client.watchTransactions({ account: signer.account, from })) {
+      if ((fed += transactions.length) >= 600) {
+        break;
+      }
+    }
+    const left = (await client.account(signer.account)).balances[0]?.available ?? 0n;
+    return { signed, fed, left: client.catalog.formatAmount("USD", left) };
+  }, input);
+  assert.deepEqual(result, { signed: vectors.transactions.map((tx) => tx.transaction), fed: 600, left: "4.00 USD" });
+  await devnet.restart("sequencer", leader);
+});
+
+test("the packed package installs outside the checkout, and its example compiles and runs", async () => {
+  const cwd = join(devnet.folder, "app");
+  await mkdir(cwd);
+  await writeFile(join(cwd, "package.json"), '{"type": "module"}');
+  const packed = await run("npm", ["pack", "--silent", "--pack-destination", cwd, "-w", "sdk/typescript"], {
+    cwd: repository,
+  });
+  await run("npm", ["install", "--prefer-offline", `./${packed.stdout.trim()}`, "@types/node@20"], { cwd });
+  await cp(join(cwd, "node_modules/@tidewell/quayside/examples"), cwd, { recursive: true });
+  await copyFile(carrier.file, join(cwd, "carrier.key"));
+  const flags = ["--strict", "--module", "nodenext", "--types", "node", "trade.ts"];
+  await run(join(repository, "node_modules/.bin/tsc"), flags, { cwd });
+  await devnet.deposit(carrier.file, "1,000 USD", "40 SHA");
+  const { stdout } = await run("node", ["trade.js", devnet.network, "carrier.key"], { cwd, timeout: 120_000 });
+  assert.match(stdout, /^provisional: 10 SHA at 25.50 USD\nposted: +10 SHA at 25.50 USD/m);
+  assert.match(stdout, /^the buyer has 245.00 USD and 10 SHA$/m);
+});

@@ -1,0 +1,184 @@
+/** Answers that a real cluster seldom gives, from scripted nodes behind a stand-in for fetch. */
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { Code, ConnectError, createConnectRouter, type ServiceImpl } from "@connectrpc/connect";
+import { createFetchHandler } from "@connectrpc/connect/protocol";
+import { Client, importKey, sequencer, type SigningKey, transfer, verifier } from "../src/index.js";
+import { eventually } from "./devnet.js";
+import { vectorPem, vectors } from "./vectors.js";
+
+type Receipt = MessageInitShape<typeof sequencer.ReceiptSchema>;
+
+interface Script {
+  receipt?: (tx: Buffer, request: number) => Receipt;
+  verifier?: Partial<ServiceImpl<typeof verifier.VerifierService>>;
+  key?: SigningKey;
+}
+
+const { Receipt_Status: Status, Refusal_Code: Refused } = sequencer;
+const key = await importKey(vectorPem);
+const pay = (units: number) => transfer(9, { asset: 0, units });
+const body = (tx: Buffer) => tx.subarray(0, -64).toString("hex");
+const posted: Receipt = { status: Status.POSTED, height: 77n };
+const refused = (code: sequencer.Refusal_Code): Receipt => ({
+  status: Status.REFUSED,
+  refusal: { code, retryAfterMs: 5 },
+});
+
+async function scripted(t: TestContext, script: Script) {
+  const requests: Buffer[][] = [];
+  const entry = { index: 7n, account: 3n, publicKey: key.publicKey };
+  const router = createConnectRouter()
+    .service(verifier.VerifierService, {
+      getChain: () => ({ chainId: vectors.chain, blockTimeMs: 10n }),
+      findKeys: () => ({ keys: [entry] }),
+      ...script.verifier,
+    })
+    .service(sequencer.SequencerService, {
+      nextSequence: () => ({ sequences: [0n] }),
+      submit({ transactions }) {
+        const copies = transactions.map((tx) => Buffer.from(tx));
+        requests.push(copies);
+        return { logId: 1n, receipts: copies.map((tx) => script.receipt?.(tx, requests.length) ?? posted) };
+      },
+      // These marks are of another log, so they must cover no ticket.
+      async *watchPosted(_, { signal }) {
+        while (!signal.aborted) {
+          yield { ticket: 1000n, height: 5n, logId: 2n };
+          await sleep(20);
+        }
+      },
+    });
+  const fetch: typeof globalThis.fetch = async (url, init) => {
+    const request = new Request(url, init);
+    await sleep(1);
+    const handler = router.handlers.find(({ requestPath }) => request.url.endsWith(requestPath));
+    assert.ok(handler);
+    return createFetchHandler(handler)(request);
+  };
+  const client = await Client.connect({ sequencers: ["s0:1", "s1:1"], verifiers: ["v0:1", "v1:1"], fetch });
+  t.after(() => client.close());
+  return { client, signer: await client.signer(script.key ?? key, { account: 3 }), requests };
+}
+
+test("a lost or unknown answer is settled with the same bytes, even past the deadline", async (t) => {
+  const { signer, requests } = await scripted(t, {
+    receipt(_, request) {
+      if (request === 1) {
+        throw new ConnectError("lost", Code.Unavailable);
+      }
+      return (
+        [{ status: Status.UNKNOWN }, refused(Refused.OVERLOADED), refused(Refused.UNAVAILABLE)][request - 2] ?? posted
+      );
+    },
+  });
+  const stop = new AbortController();
+  const sent = await signer.send(pay(1), { signal: stop.signal });
+  await eventually(() => requests.length > 0);
+  stop.abort();
+  await sent.posted();
+  assert.equal(requests.length, 5);
+  assert.equal(new Set(requests.flat().map((tx) => tx.toString("hex"))).size, 1);
+});
+
+test("a transaction refused until its deadline is swapped for nothing, and later ones keep their numbers", async (t) => {
+  let full = true;
+  const { signer, requests } = await scripted(t, { receipt: () => (full ? refused(Refused.OVERLOADED) : posted) });
+  const stop = new AbortController();
+  const first = await signer.send(pay(1), { signal: stop.signal });
+  const second = await signer.send(pay(2));
+  await eventually(() => requests.length > 1);
+  stop.abort();
+  await assert.rejects(first.posted(), { name: "NotTakenError", message: /OVERLOADED/ });
+  full = false;
+  await second.posted();
+  assert.deepEqual([...new Set(requests.flat().map(body))].sort(), ["070001000300", "070001000901", "070101000902"]);
+  await assert.rejects(first.accepted(), { name: "NotTakenError" });
+});
+
+test("a mark of another log covers nothing, so what is overdue is sent again", async (t) => {
+  const { signer, requests } = await scripted(t, {
+    receipt: (_, request) => (request === 1 ? { status: Status.ACCEPTED, ticket: 1n } : posted),
+  });
+  await (await signer.send(pay(1))).posted();
+  assert.deepEqual(requests[1], requests[0]);
+});
+
+test("closing says unknown of what was accepted, and a hopeless refusal says not taken", async (t) => {
+  const open = await scripted(t, { receipt: () => ({ status: Status.ACCEPTED, ticket: 1n }) });
+  const sent = await open.signer.send(pay(1));
+  await sent.accepted();
+  await assert.rejects(sent.posted({ timeoutMs: 10 }), { name: "UnknownFateError", id: sent.id });
+  open.client.close();
+  await assert.rejects(sent.posted(), { name: "UnknownFateError", message: /closed/ });
+  await assert.rejects(open.signer.send(pay(1)), { name: "NotTakenError", message: /closed/ });
+
+  const { signer } = await scripted(t, { receipt: () => refused(Refused.REVOKED_KEY) });
+  await assert.rejects(signer.execute(pay(1)), { name: "NotTakenError", message: /REVOKED_KEY/ });
+});
+
+test("closing while a request is open says unknown", async (t) => {
+  const { signer } = await scripted(t, {
+    receipt() {
+      signer.close();
+      return posted;
+    },
+  });
+  await assert.rejects(signer.execute(pay(1)), { name: "UnknownFateError" });
+});
+
+test("a key that fails to sign stops its signer", async (t) => {
+  const broken = { publicKey: key.publicKey, sign: () => Promise.reject(new Error("the module is locked")) };
+  const { signer, requests } = await scripted(t, { key: broken });
+  await assert.rejects(signer.execute(pay(1)), { name: "NotTakenError", message: /locked/ });
+  assert.deepEqual(requests, []);
+});
+
+test("calls that wait for room keep their order, and one that gives up takes no number", async (t) => {
+  const { signer } = await scripted(t, {});
+  const stop = new AbortController();
+  const before = Array.from({ length: 1000 }, () => signer.send(pay(1)));
+  const quitter = signer.send(pay(2), { signal: stop.signal });
+  const after = signer.send(pay(3));
+  stop.abort();
+  await assert.rejects(quitter, { name: "NotTakenError" });
+  const all = await Promise.all([...before, after]);
+  assert.ok(all.every(({ sequence }, i) => sequence === BigInt(i)));
+  await (await after).posted();
+});
+
+test("reads carry the highest position seen, and prefer a node that is current", async (t) => {
+  const floors: bigint[] = [];
+  const { client, signer } = await scripted(t, {
+    verifier: {
+      getAccount({ atLeast }) {
+        floors.push(atLeast?.height ?? -1n);
+        return { position: { height: 80n }, freshness: { stale: floors.length !== 2 } };
+      },
+      listBatches: () => ({ position: { height: 90n } }),
+      getKey: () => Promise.reject(new ConnectError("not yet at that position", Code.Unavailable)),
+    },
+  });
+  await (await signer.send(pay(1))).posted();
+  assert.equal((await client.account(3)).freshness?.stale, false);
+  await client.batches();
+  assert.equal((await client.account(3)).freshness?.stale, true);
+  assert.deepEqual(floors, [77n, 77n, 80n, 80n]);
+  await assert.rejects(client.key(1, { timeoutMs: 1000 }), { name: "DeadlineError", message: /v\d:1: .*not yet at/ });
+});
+
+test("a feed asks every node for old history before it gives up", async (t) => {
+  let asked = 0;
+  const { client } = await scripted(t, {
+    verifier: {
+      watchTrades() {
+        asked++;
+        throw new ConnectError("dropped", Code.OutOfRange);
+      },
+    },
+  });
+  await assert.rejects(client.watchTrades({ from: 0 }).next(), { code: Code.OutOfRange });
+  assert.equal(asked, 2);
+});

@@ -1,0 +1,72 @@
+import assert from "node:assert/strict";
+import { generateKeyPairSync } from "node:crypto";
+import { chmod, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { inspect } from "node:util";
+import { cancelAll, importKey, InputError, type Operation, signTransaction } from "../src/index.js";
+import { createKeyFile, readKeyFile } from "../src/node.js";
+import { vectorPem, vectors, vectorSecret } from "./vectors.js";
+
+const key = await importKey(vectorPem);
+
+test("every vector is reproduced", async () => {
+  assert.equal(key.publicKey, vectors.publicKey);
+  assert.ok(vectors.transactions.length >= 10);
+  for (const vector of vectors.transactions) {
+    const { id, bytes } = await signTransaction(key, { ...vector, chainId: vectors.chain, operations: vector.ops });
+    assert.deepEqual([id, Buffer.from(bytes).toString("hex")], [vector.id, vector.transaction], vector.name);
+  }
+});
+
+test("an operation that could be misread is refused with the cause", async () => {
+  const pay = { kind: "transfer", account: 1, asset: 0, amount: 1 };
+  const order = { kind: "place_order", market: 0, orderId: 1, side: "buy", price: 1, lots: 1 };
+  const cases: [unknown[], RegExp][] = [
+    [[], /1 to 256 operations, not 0/],
+    [Array(257).fill(cancelAll()), /not 257/],
+    [[{ ...pay, amount: 12.5 }], /amount must be a bigint or a safe integer/],
+    [[{ ...pay, amount: 2 ** 53 }], /safe integer/],
+    [[{ ...pay, amount: "5" }], /not the string 5/],
+    [[{ ...pay, amount: undefined }], /amount must be/],
+    [[{ ...pay, amount: -1n }], /from 0 to 18446744073709551615, not -1/],
+    [[{ ...pay, account: 2n ** 64n }], /account must be from 0/],
+    [[{ ...pay, asset: 256 }], /asset must be from 0 to 255/],
+    [[{ ...order, orderId: 2 ** 32 }], /orderId must be from 0 to 4294967295/],
+    [[{ ...order, side: "SELL" }], /side must be buy or sell/],
+    [[{ ...order, timeInForce: "fok" }], /timeInForce must be/],
+    [[{ kind: "add_key", publicKey: key.publicKey }], /tradeOnly must be/],
+    [[{ kind: "withdraw", address: "abcd", asset: 0, amount: 1 }], /address must be 64 hex digits/],
+    [[{ kind: "mint" }], /no operation of kind "mint"/],
+  ];
+  for (const [operations, message] of cases) {
+    const tx = { chainId: vectors.chain, domain: "T", key: 0, sequence: 0 } as const;
+    await assert.rejects(signTransaction(key, { ...tx, operations: operations as Operation[] }), {
+      name: "InputError",
+      message,
+    });
+  }
+});
+
+test("key files are private, never replaced, and never quoted", async (t) => {
+  const folder = await mkdtemp(join(tmpdir(), "quayside-keys-"));
+  t.after(() => rm(folder, { recursive: true }));
+  const path = join(folder, "a.key");
+  const made = await createKeyFile(path);
+  assert.equal((await stat(path)).mode & 0o777, 0o600);
+  await assert.rejects(createKeyFile(path), { code: "EEXIST" });
+  assert.equal((await readKeyFile(path)).publicKey, made.publicKey);
+
+  await writeFile(path, `\uFEFF${(await readFile(path, "utf8")).replaceAll("\n", "\r\n")}`);
+  assert.equal((await readKeyFile(path)).publicKey, made.publicKey);
+  await chmod(path, 0o644);
+  await assert.rejects(readKeyFile(path), /mode 644\); run chmod 600/);
+
+  const other = generateKeyPairSync("x25519").privateKey.export({ type: "pkcs8", format: "pem" }).toString();
+  for (const text of [vectorSecret, vectorPem.replace("MC4C", "MC5C"), other]) {
+    const quoted = (error: unknown) => inspect(error, { depth: 9 }).includes(vectorSecret.slice(-20));
+    await assert.rejects(importKey(text), (error) => error instanceof InputError && !quoted(error));
+  }
+  assert.deepEqual(JSON.parse(JSON.stringify(key)), { publicKey: vectors.publicKey });
+});
