@@ -595,8 +595,16 @@ type LedgerGetCursorsResponse struct {
 	FinalBatch uint64 `protobuf:"varint,8,opt,name=final_batch,json=finalBatch,proto3" json:"final_batch,omitempty"`
 	// How many withdrawals have been paid. They are paid in order.
 	PaidWithdrawals uint64 `protobuf:"varint,9,opt,name=paid_withdrawals,json=paidWithdrawals,proto3" json:"paid_withdrawals,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The serial numbers that the next rotation and the next decree must carry.
+	Rotations uint64 `protobuf:"varint,10,opt,name=rotations,proto3" json:"rotations,omitempty"`
+	Decrees   uint64 `protobuf:"varint,11,opt,name=decrees,proto3" json:"decrees,omitempty"`
+	// The hash of the guest image in force.
+	Image []byte `protobuf:"bytes,12,opt,name=image,proto3" json:"image,omitempty"`
+	// If an upgrade is scheduled or under way: its image, and the block from which data pauses.
+	UpgradeImage  []byte `protobuf:"bytes,13,opt,name=upgrade_image,json=upgradeImage,proto3" json:"upgrade_image,omitempty"`
+	UpgradeHeight uint64 `protobuf:"varint,14,opt,name=upgrade_height,json=upgradeHeight,proto3" json:"upgrade_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerGetCursorsResponse) Reset() {
@@ -688,6 +696,41 @@ func (x *LedgerGetCursorsResponse) GetFinalBatch() uint64 {
 func (x *LedgerGetCursorsResponse) GetPaidWithdrawals() uint64 {
 	if x != nil {
 		return x.PaidWithdrawals
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetRotations() uint64 {
+	if x != nil {
+		return x.Rotations
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetDecrees() uint64 {
+	if x != nil {
+		return x.Decrees
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetImage() []byte {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *LedgerGetCursorsResponse) GetUpgradeImage() []byte {
+	if x != nil {
+		return x.UpgradeImage
+	}
+	return nil
+}
+
+func (x *LedgerGetCursorsResponse) GetUpgradeHeight() uint64 {
+	if x != nil {
+		return x.UpgradeHeight
 	}
 	return 0
 }
@@ -954,7 +997,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bbalances\x18\x02 \x03(\x04R\bbalances\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\"\x19\n" +
-	"\x17LedgerGetCursorsRequest\"\xc8\x02\n" +
+	"\x17LedgerGetCursorsRequest\"\xe2\x03\n" +
 	"\x18LedgerGetCursorsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x1d\n" +
@@ -967,7 +1010,13 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\fsealed_batch\x18\a \x01(\x04R\vsealedBatch\x12\x1f\n" +
 	"\vfinal_batch\x18\b \x01(\x04R\n" +
 	"finalBatch\x12)\n" +
-	"\x10paid_withdrawals\x18\t \x01(\x04R\x0fpaidWithdrawals\"0\n" +
+	"\x10paid_withdrawals\x18\t \x01(\x04R\x0fpaidWithdrawals\x12\x1c\n" +
+	"\trotations\x18\n" +
+	" \x01(\x04R\trotations\x12\x18\n" +
+	"\adecrees\x18\v \x01(\x04R\adecrees\x12\x14\n" +
+	"\x05image\x18\f \x01(\fR\x05image\x12#\n" +
+	"\rupgrade_image\x18\r \x01(\fR\fupgradeImage\x12%\n" +
+	"\x0eupgrade_height\x18\x0e \x01(\x04R\rupgradeHeight\"0\n" +
 	"\x16LedgerGetHeaderRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\">\n" +
 	"\x17LedgerGetHeaderResponse\x12#\n" +

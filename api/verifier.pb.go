@@ -186,6 +186,8 @@ const (
 	Route_ROUTE_SEQUENCED   Route = 1
 	Route_ROUTE_DEPOSIT     Route = 2
 	Route_ROUTE_FORCED      Route = 3
+	// The ledger's mark where an upgrade's rules begin. It has no operations.
+	Route_ROUTE_UPGRADE Route = 4
 )
 
 // Enum value maps for Route.
@@ -195,12 +197,14 @@ var (
 		1: "ROUTE_SEQUENCED",
 		2: "ROUTE_DEPOSIT",
 		3: "ROUTE_FORCED",
+		4: "ROUTE_UPGRADE",
 	}
 	Route_value = map[string]int32{
 		"ROUTE_UNSPECIFIED": 0,
 		"ROUTE_SEQUENCED":   1,
 		"ROUTE_DEPOSIT":     2,
 		"ROUTE_FORCED":      3,
+		"ROUTE_UPGRADE":     4,
 	}
 )
 
@@ -6672,12 +6676,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\tOrderSide\x12\x1a\n" +
 	"\x16ORDER_SIDE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORDER_SIDE_BUY\x10\x01\x12\x13\n" +
-	"\x0fORDER_SIDE_SELL\x10\x02*X\n" +
+	"\x0fORDER_SIDE_SELL\x10\x02*k\n" +
 	"\x05Route\x12\x15\n" +
 	"\x11ROUTE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROUTE_SEQUENCED\x10\x01\x12\x11\n" +
 	"\rROUTE_DEPOSIT\x10\x02\x12\x10\n" +
-	"\fROUTE_FORCED\x10\x03*K\n" +
+	"\fROUTE_FORCED\x10\x03\x12\x11\n" +
+	"\rROUTE_UPGRADE\x10\x04*K\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x0eEFFECT_APPLIED\x10\x00\x12\x19\n" +
 	"\x15EFFECT_WRONG_SEQUENCE\x10\x01\x12\x12\n" +

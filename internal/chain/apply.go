@@ -26,7 +26,8 @@ type Effects struct {
 
 	Game     []game.Event
 	Payments []Payment
-	Upgraded bool // [State.Image] is new from the next block on
+	Image    merkle.Hash // the guest image that judged the block's step proofs
+	Upgraded bool        // [State.Image] is new from the next block on
 }
 
 // TakenChunk says where a chunk's own frames went.
@@ -45,7 +46,7 @@ func (s *State) Apply(txs [][]byte) (*Effects, error) {
 		return nil, err
 	}
 	s.proposal = nil
-	e := &Effects{Height: p.height, Txs: p.txs}
+	e := &Effects{Height: p.height, Txs: p.txs, Image: s.image}
 	s.placeFrames(p, e)
 	for _, tx := range p.txs {
 		lane := &e.Lanes[tx.Body.Kind().Lane()]

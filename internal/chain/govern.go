@@ -169,9 +169,13 @@ func (s *State) setOperator(key Address) {
 // pausedAt reports whether the block at height may place no frames.
 func (s *State) pausedAt(height uint64) bool { return s.upgrade != nil && height >= s.upgrade.Height }
 
-// finishUpgrade switches images once the old one has nothing left to judge.
+// finishUpgrade switches images once the old one has nothing left to judge. The
+// next frame is the upgrade's own, which tells the native rules to switch too.
 func (s *State) finishUpgrade(e *Effects) {
 	if s.pausedAt(s.height) && len(s.sealed) == 0 {
 		s.image, s.upgrade, e.Upgraded = s.upgrade.Image, nil, true
+		// The inbox is empty by now, and a marked item goes before any chunk.
+		e.Inbox = append(e.Inbox, s.inbox.add(s.height+1, frame.Upgrade, slices.Clone(s.image[:])))
+		s.inbox.marked = s.inbox.added()
 	}
 }

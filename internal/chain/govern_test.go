@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/merkle"
 )
 
@@ -75,7 +76,10 @@ func TestAnUpgradeWaitsUntilEarlierBatchesAreFinal(t *testing.T) {
 		expect(t, "frames in the pause", len(e.Frames), 0)
 	}
 	expect(t, "upgraded", e.Upgraded && w.Image() == newImage, true)
-	expect(t, "chunks that waited", len(w.block(w.sign(alice, deposits(1, 1))).Chunks), 1)
+	w.restart()
+	e = w.block(w.sign(alice, deposits(1, 1)))
+	expect(t, "chunks that waited", len(e.Chunks), 1)
+	expect(t, "the upgrade's frame comes first", e.Frames[0].Kind == frame.Upgrade && merkle.Hash(e.Frames[0].Bytes) == newImage, true)
 }
 
 func TestACancelledUpgradeEndsThePause(t *testing.T) {

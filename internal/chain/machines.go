@@ -15,12 +15,15 @@ type Machine func(chain frame.ChainID, batch Batch, position uint64, pre merkle.
 // Machines are the guest images that a build can judge by, by hash.
 type Machines map[merkle.Hash]Machine
 
-// BuiltIn returns the images in this build. A release that changes the rules
-// keeps the old image here too, for the disputes before the upgrade.
+// BuiltIn returns the images in this build: its own, and every earlier release's.
 func BuiltIn() Machines {
-	return Machines{machine.ImageHash(): func(chain frame.ChainID, b Batch, position uint64, pre merkle.Hash, proof []byte) (merkle.Hash, error) {
-		return machine.Check(machine.Batch{Chain: chain, Frames: b.Frames, Count: b.Count}, position, pre, proof)
-	}}
+	machines := make(Machines)
+	for _, image := range machine.Editions() {
+		machines[image.Hash()] = func(chain frame.ChainID, b Batch, position uint64, pre merkle.Hash, proof []byte) (merkle.Hash, error) {
+			return image.Check(machine.Batch{Chain: chain, Frames: b.Frames, Count: b.Count}, position, pre, proof)
+		}
+	}
+	return machines
 }
 
 func (s *State) machine() (Machine, error) {

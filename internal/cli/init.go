@@ -30,6 +30,8 @@ type initCmd struct {
 	Verifiers  []string `required:"" placeholder:"HOST" help:"The verifiers' machines. Port 7400 by default."`
 	TLS        bool     `default:"true" negatable:"" help:"Make a certificate authority, and turn on TLS at every client port."`
 
+	foundingFlags
+
 	BlockTime time.Duration     `default:"2s" help:"Time between ledger blocks."`
 	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.window=600."`
 	Bonds     uint64            `default:"10" help:"Each verifier's funds, in minimum bonds."`
@@ -49,7 +51,7 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 	if entries, _ := os.ReadDir(c.Dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; init never overwrites a chain's keys, so choose another folder", c.Dir)
 	}
-	plan, err := c.plan()
+	plan, err := c.plan(out)
 	if err != nil {
 		return err
 	}
@@ -74,12 +76,12 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		g.ID(), c.Dir, g.Opening.Accounts, &homes, len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
 }
 
-func (c *initCmd) plan() (plan deploy.Plan, err error) {
+func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 	plan.Services = true
 	if plan.Nodes, err = (deploy.Hosts{Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers}).Nodes(c.TLS); err != nil {
 		return plan, err
 	}
-	if err := c.exchange(&plan); err != nil {
+	if err := c.exchange(out, &plan); err != nil {
 		return plan, err
 	}
 	g := plan.Genesis
@@ -103,17 +105,20 @@ func (c *initCmd) plan() (plan deploy.Plan, err error) {
 }
 
 // exchange gives plan its assets, markets and opening accounts.
-func (c *initCmd) exchange(plan *deploy.Plan) error {
+func (c *initCmd) exchange(out *Output, plan *deploy.Plan) (err error) {
 	switch {
 	case c.LoadAccounts < 0 || c.LoadAccounts > rules.MaxAccounts:
 		return fmt.Errorf("--load-accounts must be from 1 to %d", rules.MaxAccounts)
+	case c.LoadAccounts > 0 && c.Assets+c.Balances != "":
+		return errors.New("--load-accounts brings its own assets and balances, so leave out --assets and --balances")
 	case c.LoadAccounts > 0:
 		plan.Genesis, plan.Accounts = load.Genesis(c.BlockTime), workload.NewPopulation(c.Seed, c.LoadAccounts).Opening()
 		return nil
 	}
 	plan.Genesis = devnet.Sample(c.BlockTime)
 	plan.Genesis.Devnet = c.Devnet
-	return nil
+	plan.Accounts, err = c.read(out, plan.Genesis)
+	return err
 }
 
 func (c *initCmd) found(ctx context.Context, plan deploy.Plan) (*network.Network, error) {

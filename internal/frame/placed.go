@@ -17,7 +17,11 @@ const (
 	Sequenced Kind = 0 // the operator's: header ‖ (body ‖ R)* ‖ s
 	Deposit   Kind = 1 // from the inbox: a DepositItem
 	Forced    Kind = 2 // from the inbox: body ‖ R ‖ s, signed in DomainForced
+	Upgrade   Kind = 3 // the ledger's own, first under a new guest image: that image's hash
 )
+
+// UpgradeSize is the length of an upgrade's frame.
+const UpgradeSize = sha256.Size
 
 // Domain returns the domain in which the transactions of such a frame are signed.
 func (k Kind) Domain() Domain {
@@ -73,7 +77,7 @@ func LeafOf(kind Kind, first bool, paid uint64, length uint32, pages []merkle.Ha
 // frame, and which the rules never exceed.
 func Cost(kind Kind, data []byte) (signatures, work uint32) {
 	switch kind {
-	case Deposit:
+	case Deposit, Upgrade:
 		return 0, DepositWork
 	case Forced:
 		return 1, TxWork

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/game"
+	"github.com/tidewell/quayside/internal/machine/retired"
 	"github.com/tidewell/quayside/internal/merkle"
 	"github.com/tidewell/quayside/internal/rules"
 )
@@ -181,9 +182,10 @@ func (g *Genesis) Quorum() int { return 2*len(g.Validators)/3 + 1 }
 // Setup returns the part of the genesis that founds the exchange.
 func (g *Genesis) Setup() rules.Setup {
 	setup := rules.Setup{
-		Assets: len(g.Assets),
-		Fees:   rules.Fees{OpenAccount: g.Fees.OpenAccount, AddKey: g.Fees.AddKey, Withdrawal: g.Fees.Withdrawal},
-		Room:   g.Room,
+		Assets:  len(g.Assets),
+		Fees:    rules.Fees{OpenAccount: g.Fees.OpenAccount, AddKey: g.Fees.AddKey, Withdrawal: g.Fees.Withdrawal},
+		Room:    g.Room,
+		Edition: retired.Edition(g.Image),
 	}
 	for _, m := range g.Markets {
 		setup.Markets = append(setup.Markets, rules.Market{Base: m.Base, Quote: m.Quote, Lot: m.Lot, Tick: m.Tick})

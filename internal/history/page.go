@@ -44,7 +44,7 @@ func (p *page) eventsOf(tx *entry) []event { return p.events[tx.firstEvent:tx.en
 
 // signed reports whether the entry has a body that someone signed, and so an id.
 func (e *entry) signed() bool {
-	return e.kind != frame.Deposit && e.effect != api.Effect_EFFECT_SKIPPED
+	return e.kind != frame.Deposit && e.kind != frame.Upgrade && e.effect != api.Effect_EFFECT_SKIPPED
 }
 
 func (e *entry) id(chain frame.ChainID) merkle.Hash {

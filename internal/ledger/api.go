@@ -86,13 +86,18 @@ func (s *service) GetCursors(context.Context, *api.LedgerGetCursorsRequest) (*ap
 	s.app.mu.RLock()
 	defer s.app.mu.RUnlock()
 	state := s.app.state
-	operator := state.Operator()
+	operator, image := state.Operator(), state.Image()
 	chunk, hash := state.LastChunk()
-	return &api.LedgerGetCursorsResponse{
+	cursors := &api.LedgerGetCursorsResponse{
 		Height: state.Height(), Operator: operator[:], NextChunk: chunk + 1, LastChunkHash: hash[:],
 		InboxAdded: state.InboxAdded(), InboxPlaced: state.InboxPlaced(),
 		SealedBatch: state.Sealed(), FinalBatch: state.Final().Batch, PaidWithdrawals: state.Paid(),
-	}, nil
+		Rotations: state.Rotations(), Decrees: state.Decrees(), Image: image[:],
+	}
+	if upgrade, ok := state.Upgrade(); ok {
+		cursors.UpgradeImage, cursors.UpgradeHeight = upgrade.Image[:], upgrade.Height
+	}
+	return cursors, nil
 }
 
 func (s *service) GetHeader(ctx context.Context, r *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error) {

@@ -37,11 +37,16 @@ func (d Description) String() string {
 
 // Describe reads a step of [Guest] from its proof. It does not check the proof.
 func Describe(position uint64, proof []byte) (Description, error) {
+	return Guest().Describe(position, proof)
+}
+
+// Describe is [Describe] for any program.
+func (image *Image) Describe(position uint64, proof []byte) (Description, error) {
 	r := reader{rest: proof}
 	c, _, _ := decode(&r)
 	d := Description{Transaction: -1}
 	d.Frame, d.Step = Split(position)
-	code := Guest().code
+	code := image.code
 	switch at := (c.pc - abi.CodeBase) / 4; {
 	case r.failure != nil:
 		return d, r.failure
@@ -54,14 +59,14 @@ func Describe(position uint64, proof []byte) (Description, error) {
 	case c.pc%4 != 0 || at >= uint64(len(code)):
 		d.Instruction, d.Detail = "trap", fmt.Sprintf("pc %#x is outside the image", c.pc)
 	default:
-		d.Transaction, d.PC, d.Function = int(c.label)-1, c.pc, functionAt(c.pc)
+		d.Transaction, d.PC, d.Function = int(c.label)-1, c.pc, image.functionAt(c.pc)
 		d.Instruction, d.Detail = code[at].String(), detail(code[at], &c.x)
 	}
 	return d, nil
 }
 
-func functionAt(pc uint64) (function string) {
-	for line := range strings.Lines(guestSymbols) {
+func (image *Image) functionAt(pc uint64) (function string) {
+	for line := range strings.Lines(image.symbols) {
 		var start uint64
 		var name string
 		if _, err := fmt.Sscanf(line, "%x %s", &start, &name); err != nil || start > pc {

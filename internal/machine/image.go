@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tidewell/quayside/internal/machine/abi"
+	"github.com/tidewell/quayside/internal/machine/retired"
 	"github.com/tidewell/quayside/internal/machine/riscv"
 	"github.com/tidewell/quayside/internal/merkle"
 )
@@ -21,21 +22,36 @@ var guestFile []byte
 // Image is a program for the machine. Every ledger node holds the whole of it,
 // so fetching an instruction needs no proof.
 type Image struct {
-	hash  merkle.Hash
-	bytes []byte
-	code  []riscv.Inst
+	hash    merkle.Hash
+	bytes   []byte
+	code    []riscv.Inst
+	symbols string
 }
 
 // Guest returns the exchange's rules, as this release was built with them.
-var Guest = sync.OnceValue(func() *Image {
-	image, err := LoadImage(guestFile)
+var Guest = sync.OnceValue(func() *Image { return builtIn(guestFile, guestSymbols) })
+
+// Editions returns the guests of all releases, by edition of the rules. The last is [Guest].
+var Editions = sync.OnceValue(func() (images []*Image) {
+	for _, old := range retired.Images() {
+		images = append(images, builtIn(old.File, string(old.Symbols)))
+	}
+	return append(images, Guest())
+})
+
+// Named returns the one of [Editions] that has this hash, or else [Guest].
+func Named(hash merkle.Hash) *Image { return Editions()[retired.Edition(hash)] }
+
+func builtIn(file []byte, symbols string) *Image {
+	image, err := LoadImage(file)
 	if err != nil {
 		panic(err)
 	}
+	image.symbols = symbols
 	return image
-})
+}
 
-// ImageHash returns the hash of [Guest], which a chain's genesis must name.
+// ImageHash returns the hash of [Guest], which a new chain's genesis names.
 func ImageHash() merkle.Hash { return sha256.Sum256(guestFile) }
 
 // LoadImage reads an image file, and keeps the slice.

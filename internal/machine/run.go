@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/machine/abi"
 	"github.com/tidewell/quayside/internal/machine/riscv"
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
 )
 
@@ -22,8 +23,14 @@ type Run struct {
 	points  *pointMemo
 }
 
-// NewRun returns the trace of the exchange's rules on a frame.
-func NewRun(f Frame) (*Run, error) { return Guest().NewRun(f) }
+// NewRun returns the trace of the exchange's rules on a frame, in the edition that is in force there.
+func NewRun(f Frame) (*Run, error) {
+	edition := int(rules.EditionFor(f.Placed, f.State))
+	if edition >= len(Editions()) {
+		return nil, fmt.Errorf("frame %d is under edition %d of the rules, which this release lacks", f.Index, edition)
+	}
+	return Editions()[edition].NewRun(f)
+}
 
 // NewRun is [NewRun] for any program.
 func (image *Image) NewRun(f Frame) (*Run, error) {

@@ -75,15 +75,18 @@ func SignerKey(h *Host, first bool, index uint64, public *[32]byte) bool {
 }
 
 // Execute applies one frame, which may hold any bytes. Authentic is the verdict
-// on its signatures, and is ignored for a deposit. A first frame begins a new
+// on its signatures, and is ignored for a deposit or an upgrade. A first frame begins a new
 // block even if it is skipped.
 func Execute(h *Host, scratch *Scratch, kind frame.Kind, first bool, paid uint64, data []byte, authentic bool) {
 	var x exchange
 	x.begin(h, first, paid)
 	var verdict Verdict
-	if kind == frame.Deposit {
+	switch kind {
+	case frame.Deposit:
 		verdict = x.depositFrame(data)
-	} else {
+	case frame.Upgrade:
+		verdict = x.upgradeFrame(data)
+	default:
 		verdict = x.signedFrame(scratch, kind, data, authentic)
 	}
 	x.end()

@@ -18,3 +18,6 @@ func (*Host) UsableKey(key *[32]byte) bool { return hostcall.CheckKey(key) }
 
 // BeginTx labels the following steps with their transaction, for the dispute viewer.
 func (*Host) BeginTx(index int) { hostcall.Label(index + 1) }
+
+// editionOf need not look, since an upgrade's frame names the image that runs it.
+func editionOf(*[32]byte) uint32 { return Edition }

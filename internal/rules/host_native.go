@@ -4,6 +4,7 @@ package rules
 
 import (
 	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/machine/retired"
 	"github.com/tidewell/quayside/internal/sig"
 	"github.com/tidewell/quayside/internal/state"
 )
@@ -76,4 +77,18 @@ func (h *Host) ExecuteTx(tx *frame.Tx) (Status, uint32) {
 	h.recordTx(&frame.Entry{Key: tx.Key, Sequence: tx.Sequence, End: len(tx.Body)}, x.account, status, work)
 	h.recordFrame(Applied)
 	return status, work
+}
+
+func editionOf(image *[32]byte) uint32 { return retired.Edition(*image) }
+
+// EditionFor returns the edition of the rules that runs a frame, given a witness of what it touches.
+func EditionFor(p frame.Placed, witness *state.Partial) uint32 {
+	if p.Kind == frame.Upgrade && len(p.Bytes) == frame.UpgradeSize {
+		return editionOf((*[frame.UpgradeSize]byte)(p.Bytes))
+	}
+	var before params
+	if c := witness.Get(state.Index(paramsIndex)); c != nil {
+		*raw(&before) = *c
+	}
+	return before.edition
 }

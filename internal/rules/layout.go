@@ -60,12 +60,13 @@ type counters struct {
 	Unused                     uint32
 }
 
-// params is fixed at genesis.
+// params is fixed at genesis, but for the edition.
 type params struct {
 	assets, markets uint64
 	fees            Fees
-	version         uint64
-	room            Room // with NewKeys counted from key 0
+	version         uint32
+	edition         uint32 // see [Edition]
+	room            Room   // with NewKeys counted from key 0
 }
 
 // Room bounds the state, so that nobody can run a verifier out of memory. Only

@@ -19,7 +19,8 @@ type Setup struct {
 	Assets  int // how many; they are numbered from 0
 	Markets []Market
 	Fees    Fees
-	Room    Room // the zero value means DefaultRoom
+	Room    Room   // the zero value means DefaultRoom
+	Edition uint32 // of the rules, at first
 }
 
 // maxRoom keeps every count of cells within 32 bits.
@@ -111,7 +112,7 @@ func Open(store *state.Store, setup Setup, accounts iter.Seq[OpeningAccount]) (S
 	if x.params.version != 0 {
 		return Summary{}, errors.New("the store already holds an exchange")
 	}
-	x.params = params{assets: uint64(setup.Assets), markets: uint64(len(setup.Markets)), fees: setup.Fees, version: layoutVersion}
+	x.params = params{assets: uint64(setup.Assets), markets: uint64(len(setup.Markets)), fees: setup.Fees, version: layoutVersion, edition: setup.Edition}
 	for number, m := range setup.Markets {
 		x.host.Store(marketsStart+uint64(number), raw(&marketCell{base: m.Base, quote: m.Quote, lot: m.Lot, tick: m.Tick}))
 	}

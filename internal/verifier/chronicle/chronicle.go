@@ -197,7 +197,7 @@ func (c *Chronicle) Observe(e *chain.Effects, g *game.State) (decided []*Story, 
 		c.Batches, c.OpenCounts = append(c.Batches, b), nil
 	}
 	for _, event := range e.Game {
-		c.observe(event, e.Height, g)
+		c.observe(event, e, g)
 	}
 	for _, b := range c.Batches {
 		if b.Final.Height == e.Height {
@@ -216,7 +216,8 @@ func (c *Chronicle) Outlines() []Outline {
 	return outlines
 }
 
-func (c *Chronicle) observe(event game.Event, height uint64, g *game.State) {
+func (c *Chronicle) observe(event game.Event, block *chain.Effects, g *game.State) {
+	height := block.Height
 	switch e := event.(type) {
 	case game.Backed:
 		c.back(e, g)
@@ -235,7 +236,7 @@ func (c *Chronicle) observe(event game.Event, height uint64, g *game.State) {
 			c.batch(e.Batch).edit()[i].Removed = true
 		}
 	default:
-		c.observeDuel(event, height)
+		c.observeDuel(event, height, block.Image)
 	}
 }
 
@@ -279,7 +280,7 @@ func (c *Chronicle) putOut(out game.Stake, height uint64) {
 	}
 }
 
-func (c *Chronicle) observeDuel(event game.Event, height uint64) {
+func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Hash) {
 	switch e := event.(type) {
 	case game.DuelStarted:
 		b, sides := c.batch(e.Duel.Batch), e.Duel.Sides
@@ -302,8 +303,7 @@ func (c *Chronicle) observeDuel(event game.Event, height uint64) {
 		if d := c.duels[e.Duel.ID]; d != nil {
 			d.move(move{Height: height, Start: e.Position, Steps: 1, Waited: e.Waited})
 			d.Step = &step{Position: e.Position, ProofBytes: len(e.Proof), Post: e.Post, Claimed: e.Claimed}
-			// The ledger ran this proof, so it reads, unless it is of an image before an upgrade.
-			d.Step.Description, _ = machine.Describe(e.Position, e.Proof)
+			d.Step.Description, _ = machine.Named(image).Describe(e.Position, e.Proof) // the ledger ran this proof, so it reads
 		}
 	case game.DuelEnded:
 		if d := c.duels[e.Duel.ID]; d != nil {
