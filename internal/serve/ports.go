@@ -8,12 +8,12 @@ import (
 	"sync"
 )
 
-// Ports for local clusters lie below the range from which Linux and macOS draw
+// Ports for local clusters lie below the ranges from which systems draw
 // the ports of outgoing connections. Otherwise a node that is down for a moment
 // could find its port taken by one of its own peers' dials.
 const (
 	firstLocalPort = 10000
-	localPorts     = 22000
+	localPorts     = 6000
 )
 
 // reserved holds a UDP socket for each port given out. It tells other processes

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,11 +23,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/rs/cors"
+	"golang.org/x/net/netutil"
 )
 
 const (
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
+	// maxConnections bounds the memory that clients' connections take.
+	maxConnections = 32_768
 	// maxStreams bounds the calls in progress on one connection.
 	maxStreams = 1000
 	// A peer that is silent for pingAfter is pinged, and dropped pingTimeout later.
@@ -96,7 +100,6 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 		MaxAge:         int(time.Hour.Seconds()),
 	})
 	server := &http.Server{
-		Addr:              cfg.Listen,
 		Handler:           anyOrigin.Handler(s.Mux),
 		Protocols:         &protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
@@ -105,14 +108,31 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	var err error
-	if cfg.TLSCert != "" || cfg.TLSKey != "" {
-		err = server.ListenAndServeTLS(cfg.TLSCert, cfg.TLSKey)
-	} else {
-		err = server.ListenAndServe()
+	listener, err := listen(cfg.Listen)
+	if err == nil {
+		defer listener.Close()
+		if cfg.TLSCert != "" || cfg.TLSKey != "" {
+			err = server.ServeTLS(listener, cfg.TLSCert, cfg.TLSKey)
+		} else {
+			err = server.Serve(listener)
+		}
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	return fmt.Errorf("client port %s: %w", cfg.Listen, err)
+}
+
+// listen keeps a quarter of the process's file descriptors from clients, whose
+// connections wait past that. A node that cannot open its own files must stop.
+func listen(address string) (net.Listener, error) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return netutil.LimitListener(listener, int(min(files.Cur/4*3, maxConnections))), nil
 }
