@@ -105,7 +105,7 @@ func (s *stagehand) block(r *referee, v *ledgerView) {
 		})
 	}
 	s.sampleHeap(r.FalseRootsAdmitted == 0, s.decidedAt != 0)
-	if s.decidedAt != 0 && !closed(s.done) && (!s.Settle || s.settled(r, v)) && now >= s.decidedAt+afterBlocks {
+	if !closed(s.done) && (!s.Settle || s.settled(r, v)) && s.decidedAt != 0 && now >= s.decidedAt+afterBlocks {
 		close(s.done)
 	}
 }

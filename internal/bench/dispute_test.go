@@ -1,0 +1,44 @@
+package bench
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell/quayside/internal/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/liar/cast"
+)
+
+// Faults C4 and C5: the verifier is killed among its duels, a validator leaves its
+// moves out, every block is full, and the operator is gone before anything is final.
+func TestOneVerifierBeatsAGangOnARealCluster(t *testing.T) {
+	r, err := Dispute(t.Context(), DisputeConfig{
+		FalseRoots: 22, Batches: 2, Chained: true, Censors: 1, Restart: true, Settle: true, FullBlocks: true,
+		Accounts: 1000, Rate: 1000, Duration: 12 * time.Second, Ledgers: 4, BlockTime: 2 * devnettest.BlockTime, Seed: 1,
+		Binary: devnettest.Binary(t), Progress: t.Logf,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.FalseRootsRemoved != 44 || r.LiarsInADuel != 22 || r.OutByProof == 0 || r.OutByClock == 0 || r.HonestReturned != r.HonestStake {
+		t.Errorf("%+v; %d came back", *r.DisputeFigures, r.HonestReturned)
+	}
+	if r.VerifierRestartS == 0 || r.CensoredBlocks == 0 || r.BlockTxsMax != 300 || len(r.RefusedAs) == 0 {
+		t.Errorf("some hardship never came: %+v; the restart took %v s", *r.DisputeFigures, r.VerifierRestartS)
+	}
+}
+
+func TestADisputeThatCannotBeStagedIsRefused(t *testing.T) {
+	for want, change := range map[string]func(*DisputeConfig){
+		"at least one false root": func(c *DisputeConfig) { c.FalseRoots = 0 },
+		"bears 2 censors":         func(c *DisputeConfig) { c.Censors = 3 },
+		"does not fill":           func(c *DisputeConfig) { c.Duration = time.Second },
+		"unknown style":           func(c *DisputeConfig) { c.Styles = []cast.Style{"sly"} },
+	} {
+		c := DisputeConfig{FalseRoots: 1, Accounts: 10, Rate: 10, Ledgers: 7, BlockTime: time.Second}
+		change(&c)
+		if _, err := Dispute(t.Context(), c); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
