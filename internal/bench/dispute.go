@@ -31,7 +31,8 @@ type DisputeConfig struct {
 	Arrival    cast.Arrival
 	Batches    int
 	Chained    bool
-	Spread     bool // over the batches, and all brought at once when the last is sealed
+	Spread     bool // over the batches; it implies Together
+	Together   bool // no root is brought until the last batch is sealed
 
 	FullBlocks    bool
 	Chartered     bool
@@ -114,7 +115,7 @@ func (c *DisputeConfig) plan(o *devnet.Options) (*Attack, error) {
 	g := o.Genesis
 	a := NewAttack(c.FalseRoots, 1, c.Seed, g, c.Progress)
 	a.Lie, a.Arrival, a.Batches = cmp.Or(c.Lie, a.Lie), c.Arrival, max(c.Batches, 1)
-	a.Chained, a.Spread, a.Together = c.Chained, c.Spread, c.Spread
+	a.Chained, a.Spread, a.Together = c.Chained, c.Spread, c.Together || c.Spread
 	if c.Richer != nil {
 		a.Richer = *c.Richer
 	}

@@ -13,7 +13,7 @@ import (
 // moves out, every block is full, and the operator is gone before anything is final.
 func TestOneVerifierBeatsAGangOnARealCluster(t *testing.T) {
 	r, err := Dispute(t.Context(), DisputeConfig{
-		FalseRoots: 22, Batches: 2, Chained: true, Censors: 1, Restart: true, Settle: true, FullBlocks: true,
+		FalseRoots: 22, Batches: 2, Chained: true, Together: true, Censors: 1, Restart: true, Settle: true, FullBlocks: true,
 		Accounts: 1000, Rate: 1000, Duration: 12 * time.Second, Ledgers: 4, BlockTime: 2 * devnettest.BlockTime, Seed: 1,
 		Binary: devnettest.Binary(t), Progress: t.Logf,
 	})

@@ -17,13 +17,14 @@ type benchDisputeCmd struct {
 	BlockTime  time.Duration `default:"2s" help:"Time between ledger blocks. A run takes 400 to 700 blocks."`
 	Seed       *uint64       `help:"Seed of the keys, traffic and lies. Without it, one is drawn."`
 
-	Richer  *int         `group:"The attack" help:"Liars who stake more than the verifier. By default a quarter, up to 63."`
-	Lie     liar.Lie     `group:"The attack" default:"mixed" help:"What they get wrong; see 'quayside liar --help'."`
-	Style   []cast.Style `group:"The attack" help:"How they play, dealt out in turn. By default, a mix."`
-	Arrival cast.Arrival `group:"The attack" default:"first" help:"When they come: first, challenge, waves or last-block."`
-	Batches int          `group:"The attack" default:"1" help:"Batches in a row that they back."`
-	Chained bool         `group:"The attack" help:"Build each false root on the one before."`
-	Spread  bool         `group:"The attack" help:"Give each liar one of the batches, and bring them all when the last is sealed."`
+	Richer   *int         `group:"The attack" help:"Liars who stake more than the verifier. By default a quarter, up to 63."`
+	Lie      liar.Lie     `group:"The attack" default:"mixed" help:"What they get wrong; see 'quayside liar --help'."`
+	Style    []cast.Style `group:"The attack" help:"How they play, dealt out in turn. By default, a mix."`
+	Arrival  cast.Arrival `group:"The attack" default:"first" help:"When they come: first, challenge, waves or last-block."`
+	Batches  int          `group:"The attack" default:"1" help:"Batches in a row that they back."`
+	Chained  bool         `group:"The attack" help:"Build each false root on the one before."`
+	Together bool         `group:"The attack" help:"Bring no root until the last of the batches is sealed."`
+	Spread   bool         `group:"The attack" help:"Give each liar one of the batches, and bring them together."`
 
 	Chartered     bool `group:"The verifier" help:"Give it a charter."`
 	Censors       int  `group:"The verifier" help:"Validators that leave its moves out."`
@@ -50,7 +51,7 @@ func (c *benchDisputeCmd) Run(ctx context.Context, out *Output) error {
 	}
 	r, err := bench.Dispute(ctx, bench.DisputeConfig{
 		FalseRoots: c.FalseRoots, Richer: c.Richer, Lie: c.Lie, Styles: c.Style, Arrival: c.Arrival,
-		Batches: c.Batches, Chained: c.Chained, Spread: c.Spread,
+		Batches: c.Batches, Chained: c.Chained, Spread: c.Spread, Together: c.Together,
 		FullBlocks: c.FullBlocks, Chartered: c.Chartered, Censors: c.Censors, Restart: c.Restart, Settle: c.Settle, VerifierCores: c.VerifierCores,
 		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, Ledgers: c.Ledger, BlockTime: c.BlockTime,
 		Seed: seed, Keep: c.Keep, Progress: out.Progress,

@@ -36,7 +36,7 @@ type liarCmd struct {
 
 func (liarCmd) Help() string {
 	list := func(names any) string { return strings.ReplaceAll(strings.Trim(fmt.Sprint(names), "[]"), " ", ", ") }
-	return fmt.Sprintf("It runs until its roots are decided, and fails if any became final. The devnet needs traffic, since only data makes a batch.\n\n"+
+	return fmt.Sprintf("It runs until its roots are decided, and fails if any became final. On an idle devnet it makes a deposit, to have a batch.\n\n"+
 		"Lies: %s.\n\nStyles: %s.\n\nArrivals: %s.\n\nExamples:\n\n  quayside liar invented-withdrawal\n"+
 		"  quayside liar mixed --count 200 --style prompt,jam,slow --arrival challenge",
 		list(liar.Lies()), list(cast.Styles()), list(cast.Arrivals()))

@@ -35,7 +35,7 @@ const defaultLead = 3
 type Config struct {
 	Genesis *genesis.Genesis
 	Ledgers []string
-	Key     ed25519.PrivateKey // needs Attack.Funds of the bond asset, and ForgedSignature some fees
+	Key     ed25519.PrivateKey // needs Attack.Funds of the bond asset, and a little more to use the inbox
 	Dir     string             // where a scratch folder is made; the system's by default
 	Lie     Lie
 
@@ -141,6 +141,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("%d batches; want 1 to %d", c.Batches, p.Open)
 	case min(c.Stake, c.RichStake) < p.MinBond:
 		return fmt.Errorf("a stake of %d is under the minimum bond of %d", min(c.Stake, c.RichStake), p.MinBond)
+	case max(c.Stake, c.RichStake) > genesis.MaxSupply/uint64(c.Count):
+		return fmt.Errorf("%d stakes of %d are more money than a chain can have", c.Count, max(c.Stake, c.RichStake))
 	case c.Spread && (c.Chained || forgers[c.Lie] != nil):
 		return errors.New("liars that are spread over batches cannot chain their roots, as a lie about money does")
 	}

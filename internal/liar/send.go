@@ -3,6 +3,7 @@ package liar
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"maps"
 	"sync/atomic"
@@ -26,8 +27,11 @@ const (
 	// replayed is how many transactions from old blocks are kept to send again.
 	replayed = 32
 	// cheaters is how many duels a block get illegal moves.
-	cheaters    = 4
-	sendTimeout = 10 * time.Second
+	cheaters = 4
+	// A chain with no data for idleBatches gets a deposit of plantedUnits.
+	idleBatches  = 2
+	plantedUnits = 10_000
+	sendTimeout  = 10 * time.Second
 )
 
 // The outbox remembers what has been sent lately.
@@ -37,7 +41,8 @@ type outbox struct {
 	old      [replayed][]byte
 	seen     int                  // transactions that have passed through old
 	illegal  map[merkle.Hash]bool // a few for each block of the attack
-	forgedAt uint64
+
+	plantedAt, busyAt uint64 // when the liar last used the inbox, and when data last waited for a batch
 }
 
 type backingName struct {
@@ -90,11 +95,10 @@ func (a *attacker) send(ctx context.Context, refused func(*uplink.RefusedError),
 
 // act sends all that is due after a block.
 func (a *attacker) act(ctx context.Context, s *game.State) {
-	if a.gang == nil {
-		a.plantForgery(ctx)
-		return
+	if a.gang == nil || s.Sealed() < a.gang.LastBatch() {
+		a.plant(ctx)
 	}
-	if a.Together && s.Sealed() < a.gang.LastBatch() {
+	if a.gang == nil || a.Together && s.Sealed() < a.gang.LastBatch() {
 		return
 	}
 	now := s.Height()
@@ -195,18 +199,37 @@ func (a *attacker) tryTheft(ctx context.Context) {
 	}, a.sign(a.theft), a.sign(&disguised))
 }
 
-// plantForgery posts, through the inbox, a transfer from someone else's account signed with the liar's key.
-func (a *attacker) plantForgery(ctx context.Context) {
+// plant gives the liar something to lie about, through the inbox: a transfer from
+// someone's account with a stranger's signature if that is the lie, and otherwise,
+// on a chain with no traffic, a deposit.
+func (a *attacker) plant(ctx context.Context) {
 	now, limits := a.ledger.Height(), a.Genesis.Limits
-	if a.Lie != ForgedSignature || a.forgedAt != 0 && now < a.forgedAt+2*(limits.InboxBlocks+limits.BatchBlocks) {
+	if a.ledger.OpenFrames()+len(a.ledger.InboxWaiting()) > 0 {
+		a.busyAt = now
+	}
+	if a.plantedAt != 0 && now < a.plantedAt+limits.InboxBlocks+2*limits.BatchBlocks {
 		return
 	}
 	var key rules.Key
-	var found bool
-	a.engine.Read(func(_ uint64, head *state.Store) { key, found = victim(rules.NewView(head)) })
-	if found {
-		forged := frame.Sign(a.Key, a.ledger.ID(), frame.DomainForced, key.Index, key.NextForced, []frame.Op{stolenCent})
-		a.send(ctx, nil, a.sign(&chain.Inbox{Sequence: a.ledger.Sequence(chain.Address(a.key)), Forced: [][]byte{forged}}))
-		a.forgedAt = now
+	forge := a.Lie == ForgedSignature && a.gang == nil
+	if forge {
+		a.engine.Read(func(_ uint64, head *state.Store) { key, forge = victim(rules.NewView(head)) })
+	}
+	inbox := &chain.Inbox{Sequence: a.ledger.Sequence(chain.Address(a.key))}
+	switch {
+	case forge:
+		stranger := ed25519.NewKeyFromSeed(a.key[:]) // the victim may be the liar's own account
+		inbox.Forced = [][]byte{frame.Sign(stranger, a.ledger.ID(), frame.DomainForced, key.Index, key.NextForced, []frame.Op{stolenCent})}
+	case now < max(a.busyAt, a.startedAt)+idleBatches*limits.BatchBlocks:
+		return
+	case a.Lie == WrongFill && a.gang == nil:
+		a.Log.Info("waiting for a trade that could have gone to another order")
+		inbox = nil
+	default:
+		a.Log.Info("the chain is idle, so the liar makes a deposit to have a batch to lie about")
+		inbox.Deposits = []chain.Deposit{{Account: frame.NewAccount, PublicKey: a.key, Amount: plantedUnits}}
+	}
+	if a.plantedAt = now; inbox != nil {
+		a.send(ctx, func(r *uplink.RefusedError) { a.Log.Warn("the inbox refused the liar", "cause", r.Message) }, a.sign(inbox))
 	}
 }
