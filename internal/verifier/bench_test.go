@@ -54,7 +54,10 @@ func (s *samples) ms(quantile float64) float64 {
 // feed's from when its block was committed. The ledger and the readers share
 // the verifier's process, and so its garbage collector.
 func BenchmarkServing(b *testing.B) {
-	w := newWorld(b, setup{accounts: *benchAccounts, genesis: func(g *genesis.Genesis) { g.BlockMillis = 2000 }})
+	w := newWorld(b, setup{accounts: *benchAccounts, genesis: func(g *genesis.Genesis) {
+		g.BlockMillis = 2000
+		g.Limits.BlockWork *= 8 // a generator's frames declare far more work than they use
+	}})
 	blocks := w.signBlocks(*benchBlocks, 2**benchRate)
 	p, running := w.challenger(), new(node)
 	p.adjust = func(n *node) { running = n }
@@ -106,7 +109,11 @@ func BenchmarkServing(b *testing.B) {
 	elapsed := time.Since(began).Seconds()
 	cancel()
 	readers.Wait()
+	p.stop()
+	began = time.Now()
+	p.start()
 
+	b.ReportMetric(time.Since(began).Seconds(), "restart-s")
 	b.ReportMetric(float64(total)/elapsed, "tx/s")
 	b.ReportMetric(float64(len(reads.waits))/elapsed, "reads/s")
 	b.ReportMetric(reads.ms(0.5), "read-p50-ms")
