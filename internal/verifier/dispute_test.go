@@ -138,6 +138,9 @@ func TestTwoHundredRootsPostedWhileCutOff(t *testing.T) {
 	if !account.Freshness.Stale || account.Position.Transactions != 0 || before.SafetyBlocks >= int64(w.g.Game.Window) {
 		t.Errorf("while cut off it answers %v, with status %v", account, before)
 	}
+	if _, err := honest.GetTransaction(t.Context(), byNumber(0)); err == nil || !strings.Contains(err.Error(), "stale") {
+		t.Errorf("of a transaction that it has not heard of it says %v", err)
+	}
 	link.sever()
 	link.open()
 

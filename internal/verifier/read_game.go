@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/history"
 	"github.com/tidewell/quayside/internal/verifier/chronicle"
@@ -84,7 +82,7 @@ func (s *service) dispute(batch uint64) (out *api.GetDisputeResponse, err error)
 	if story != nil {
 		out = judge.Dispute(story)
 	} else if batch == 0 || batch > view.sealed {
-		return nil, refuse(connect.CodeNotFound, "there is no batch %d: as of block %d, batches 1 to %d are sealed", batch, view.Height, view.sealed)
+		return nil, s.notFound(view.Height, "there is no batch %d: as of block %d, batches 1 to %d are sealed", batch, view.Height, view.sealed)
 	} else if out, err = s.recorded.get().Dispute(batch); errors.Is(err, history.ErrNotFound) {
 		return nil, history.ErrDropped
 	} else if err != nil {

@@ -56,7 +56,7 @@ func (s *service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 	out := new(api.GetTransactionResponse)
 	return out, s.heavy(ctx, func() (err error) {
 		if out.Transaction, err = find(*view); errors.Is(err, history.ErrNotFound) {
-			return refuse(connect.CodeNotFound, "no such transaction is in blocks %d to %d, which is what this node keeps; it may not be posted yet",
+			return s.notFound(view.End().Height, "no such transaction is in blocks %d to %d, which is what this node keeps; it may not be posted yet",
 				view.Start().Height+1, view.End().Height)
 		} else if err != nil {
 			return err
@@ -103,7 +103,7 @@ func (s *service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 	if err != nil {
 		return nil, err
 	} else if r.Number >= count {
-		return nil, refuse(connect.CodeNotFound, "there is no withdrawal %d: as of block %d there are %d, numbered from 0", r.Number, h.Height, count)
+		return nil, s.notFound(h.Height, "there is no withdrawal %d: as of block %d there are %d, numbered from 0", r.Number, h.Height, count)
 	}
 	view, err := s.awaitRecorded(ctx, h)
 	if err != nil {
@@ -141,7 +141,7 @@ func (s *service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 	var exists bool
 	h := s.readHead(func(v rules.View) { account, exists = v.Account(r.Account) })
 	if !exists {
-		return nil, noAccount(r.Account, h.Position)
+		return nil, s.noAccount(r.Account, h.Position)
 	}
 	holdings := history.Holdings{Account: r.Account, At: h.Transactions, Amounts: make([]uint64, len(s.genesis.Assets))}
 	for _, balance := range account.Balances {

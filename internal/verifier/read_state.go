@@ -30,8 +30,8 @@ func (s *service) readHead(read func(rules.View)) (h *head) {
 	return h
 }
 
-func noAccount(number uint64, at history.Position) error {
-	return refuse(connect.CodeNotFound, "there is no account %d as of block %d", number, at.Height)
+func (s *service) noAccount(number uint64, at history.Position) error {
+	return s.notFound(at.Height, "there is no account %d as of block %d", number, at.Height)
 }
 
 func describeKey(k rules.Key) *api.Key {
@@ -58,7 +58,7 @@ func (s *service) GetAccount(ctx context.Context, r *api.GetAccountRequest) (*ap
 		keys = v.Keys(r.Account, maxAccountKeys+1)
 	})
 	if !exists {
-		return nil, noAccount(r.Account, h.Position)
+		return nil, s.noAccount(r.Account, h.Position)
 	}
 	out := &api.GetAccountResponse{Account: r.Account, OpenOrders: uint64(account.OpenOrders), MoreKeys: len(keys) > maxAccountKeys}
 	out.Position, out.Freshness = s.stamp(h.Position)
@@ -80,7 +80,7 @@ func (s *service) GetKey(ctx context.Context, r *api.GetKeyRequest) (*api.GetKey
 	var exists bool
 	h := s.readHead(func(v rules.View) { key, exists = v.Key(r.Index) })
 	if !exists {
-		return nil, refuse(connect.CodeNotFound, "there is no key %d as of block %d", r.Index, h.Height)
+		return nil, s.notFound(h.Height, "there is no key %d as of block %d", r.Index, h.Height)
 	}
 	out := &api.GetKeyResponse{Key: describeKey(key)}
 	out.Position, out.Freshness = s.stamp(h.Position)
@@ -127,7 +127,7 @@ func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 		var exists bool
 		h := s.readHead(func(v rules.View) { exists, orders = r.Account < v.AccountCount(), v.Orders(r.Account, market) })
 		if !exists {
-			return noAccount(r.Account, h.Position)
+			return s.noAccount(r.Account, h.Position)
 		}
 		for _, o := range orders[:min(limit, len(orders))] {
 			out.Orders = append(out.Orders, &api.Order{Id: o.ID, Market: uint32(o.Market), Side: history.Side(o.Side), Price: o.Price, Lots: o.Lots})
@@ -196,7 +196,7 @@ func (s *service) ProveBalance(ctx context.Context, r *api.ProveBalanceRequest) 
 	if err != nil {
 		return nil, err
 	} else if !exists {
-		return nil, refuse(connect.CodeNotFound, "there is no account %d at the final root, which is batch %d's; a new account gets there after the window", r.Account, out.Batch)
+		return nil, s.notFound(h.Height, "there is no account %d at the final root, which is batch %d's; a new account gets there after the window", r.Account, out.Batch)
 	}
 	for _, cell := range proof {
 		told := &api.CellProof{Index: uint64(cell.Index), Cell: hex.EncodeToString(cell.Cell[:])}

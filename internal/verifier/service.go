@@ -77,6 +77,19 @@ func refuse(code connect.Code, format string, args ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, args...))
 }
 
+// notFound is an answer too, so it also says if it is stale.
+func (s *service) notFound(height uint64, format string, args ...any) error {
+	fresh, text := s.contact.freshness(height), fmt.Sprintf(format, args...)
+	if fresh.Stale {
+		text += "; this answer is stale: " + fresh.Reason
+	}
+	refusal := connect.NewError(connect.CodeNotFound, errors.New(text))
+	if detail, err := connect.NewErrorDetail(fresh); err == nil {
+		refusal.AddDetail(detail)
+	}
+	return refusal
+}
+
 // awaitPosition waits until what a stage has published may answer a read for atLeast.
 func awaitPosition[T any](ctx context.Context, n *node, stage *latest[T], at func(*T) history.Position, atLeast *api.Position) (*T, error) {
 	good := func(value *T) bool {
