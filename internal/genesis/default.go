@@ -37,8 +37,8 @@ func DefaultLimits() Limits {
 		OrdinaryLane: Lane{Slots: 52, Bytes: 2 << 20},
 
 		BlockFrames:     1 << 14,
-		BlockSignatures: 1 << 19,
-		BlockWork:       1 << 21,
+		BlockSignatures: 420_000,
+		BlockWork:       2_800_000,
 
 		BatchBlocks: 15,
 		InboxBlocks: 30,

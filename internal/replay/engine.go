@@ -147,7 +147,8 @@ func (e *Engine) queuePart(p *part) {
 	e.open.parts = append(e.open.parts, partInfo{Frames: uint32(len(p.frames)), Bytes: uint32(p.size())})
 	e.sinceSnapshot += p.size()
 	e.queue(func() error {
-		defer p.recycle()
+		// Once the mirror can be read, it has finished with the part's journal.
+		defer e.Read(func(uint64, *state.Store) { p.recycle() })
 		return e.disk.writePart(batch, number, p)
 	})
 }

@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"slices"
+
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
@@ -22,7 +24,9 @@ func newExecutor(chain frame.ChainID, store *state.Store) *executor {
 // apply waits for the block's signatures, and runs its frames.
 func (x *executor) apply(b *Block, recorder *rules.Recorder, afterFrame func(*frame.Placed)) {
 	x.finishChecks(b)
-	x.host.Recorder = recorder
+	if x.host.Recorder = recorder; recorder != nil {
+		b.makeRoom(recorder)
+	}
 	x.verifier.cores.seize()
 	defer x.verifier.cores.release()
 	for i := range b.Frames {
@@ -37,6 +41,18 @@ func (x *executor) apply(b *Block, recorder *rules.Recorder, afterFrame func(*fr
 		afterFrame(f)
 	}
 	x.learnKeys()
+}
+
+// makeRoom grows a recorder once, to what the block usually needs.
+func (b *Block) makeRoom(r *rules.Recorder) {
+	const usualEvents = 2 // for a transaction
+	txs := 0
+	for i, f := range b.Frames {
+		if signatures, _ := frame.Cost(f.Kind, f.Bytes); b.verdicts[i] == authentic {
+			txs += int(signatures)
+		}
+	}
+	r.Txs, r.Outcomes, r.Events = slices.Grow(r.Txs, txs), slices.Grow(r.Outcomes, txs), slices.Grow(r.Events, usualEvents*txs)
 }
 
 // finishChecks also checks the frames whose keys were made since Prepare. One

@@ -22,13 +22,17 @@ func (e *Engine) Read(read func(height uint64, store *state.Store)) {
 	read(e.mirror.height, e.mirror.store)
 }
 
+// advance publishes a block and returns. The mirror takes its changes while the
+// next block runs, and readers wait until it has.
 func (m *mirror) advance(height uint64, changes []state.Journal, publish func()) {
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	if err := m.store.Patch(changes...); err != nil {
-		panic("replay: the head wrote a " + err.Error())
-	}
 	if m.height = height; publish != nil {
 		publish()
 	}
+	go func() {
+		defer m.mu.Unlock()
+		if err := m.store.Patch(changes...); err != nil {
+			panic("replay: the head wrote a " + err.Error())
+		}
+	}()
 }

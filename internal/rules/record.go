@@ -2,7 +2,11 @@
 
 package rules
 
-import "github.com/tidewell/quayside/internal/frame"
+import (
+	"slices"
+
+	"github.com/tidewell/quayside/internal/frame"
+)
 
 // Recorder collects what happened, in flat slices that hold no pointers. Each
 // frame owns a run of Txs, and each transaction a run of Outcomes and of Events.
@@ -99,6 +103,9 @@ func (h *Host) newEvent(kind EventKind, account uint32, amount, after uint64) *E
 	r := h.Recorder
 	if r == nil || r.NoEvents {
 		return nil
+	}
+	if len(r.Events) == cap(r.Events) {
+		r.Events = slices.Grow(r.Events, len(r.Events)) // append alone would copy a large block's events five times over
 	}
 	r.Events = append(r.Events, Event{})
 	e := &r.Events[len(r.Events)-1]

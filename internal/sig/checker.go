@@ -28,6 +28,7 @@ type Checker struct {
 	signatures []signature
 	claims     []claim
 	valid      []bool
+	wary       int // how many more checks will test each aggregate alone
 
 	challenges []Challenge
 	points     [][32]byte // −B, then the distinct keys, then each signature's R
@@ -107,16 +108,23 @@ func (c *Checker) Check() []bool {
 	c.hashMessages()
 	c.decodePoints()
 	c.weigh()
-	c.valid, c.live = resize(c.valid, len(c.claims)), c.live[:0]
+	c.valid = resize(c.valid, len(c.claims))
+	c.testSingles(c.wellFormedClaims(false))
+	c.testAggregates(c.wellFormedClaims(true))
+	return c.valid
+}
+
+// wellFormedClaims marks the claims of one kind as valid if they are well formed, and lists those.
+func (c *Checker) wellFormedClaims(aggregates bool) []uint32 {
+	c.live = c.live[:0]
 	for i := range c.claims {
-		if c.valid[i] = c.wellFormed(&c.claims[i]); c.valid[i] {
-			c.live = append(c.live, uint32(i))
+		if cl := &c.claims[i]; cl.aggregate == aggregates {
+			if c.valid[i] = c.wellFormed(cl); c.valid[i] {
+				c.live = append(c.live, uint32(i))
+			}
 		}
 	}
-	if len(c.live) > 0 && !c.hold(c.live) {
-		c.findFalse(c.live)
-	}
-	return c.valid
+	return c.live
 }
 
 func (c *Checker) hashMessages() {

@@ -1,29 +1,26 @@
 package sig
 
-import "slices"
+const (
+	// sumOverhead is the fixed cost of one multi-scalar multiplication, in units
+	// of what one more signature adds to it.
+	sumOverhead = 6
+	// waryChecks is how many checks after a false aggregate skip the joint test.
+	waryChecks = 32
+)
 
-// sumOverhead is the fixed cost of one multi-scalar multiplication, in units
-// of what one more signature adds to it.
-const sumOverhead = 6
-
-// findFalse marks the false ones among claims, of which there is at least one.
-//
-// Anyone can send a false signature, so whole signatures are set apart and
-// searched by halving. Only the operator can post a false aggregate, and could
-// make halving useless, so if one is false then each is tested alone. For a
-// frame of some size that costs only about twice its share of the whole sum.
-func (c *Checker) findFalse(claims []uint32) {
-	isAggregate := func(n uint32) bool { return c.claims[n].aggregate }
-	singles := slices.DeleteFunc(slices.Clone(claims), isAggregate)
-	aggregates := slices.DeleteFunc(claims, func(n uint32) bool { return !isAggregate(n) })
-	switch {
-	case len(aggregates) == 0:
-		c.halve(singles)
-	case len(singles) == 0 || c.hold(singles):
-		c.testAlone(aggregates)
-	default:
-		if c.halve(singles); !c.hold(aggregates) {
-			c.testAlone(aggregates)
+// testAggregates marks the false ones. Only the operator can post one, and could
+// make halving useless, so if one is false then each is tested alone: for a frame
+// of some size that costs about twice its share of the joint test. An operator
+// who has done it once may go on, and must not make us pay for both each time.
+func (c *Checker) testAggregates(claims []uint32) {
+	if len(claims) == 0 || c.wary == 0 && c.hold(claims) {
+		return
+	}
+	c.wary = max(0, c.wary-1)
+	c.testAlone(claims)
+	for _, n := range claims {
+		if !c.valid[n] {
+			c.wary = waryChecks
 		}
 	}
 }
@@ -34,10 +31,14 @@ func (c *Checker) testAlone(claims []uint32) {
 	}
 }
 
-// halve finds a few false signatures for little more than one further pass. If
-// most are false it would cost a pass for every level, so it may spend half of
-// what testing each alone costs, and then tests the rest alone.
-func (c *Checker) halve(singles []uint32) {
+// testSingles marks the false ones, which anyone can send. Halving finds a few
+// for little more than one further pass. If most are false it would cost a pass
+// for every level, so it may spend half of what testing each alone costs, and
+// then the rest are tested alone.
+func (c *Checker) testSingles(singles []uint32) {
+	if len(singles) == 0 || c.hold(singles) {
+		return
+	}
 	budget := len(singles) * (1 + sumOverhead) / 2
 	for suspects := [][]uint32{singles}; len(suspects) > 0; suspects = suspects[1:] {
 		group := suspects[0]

@@ -255,7 +255,9 @@ func TestCheckerNamesExactlyTheFalseClaims(t *testing.T) {
 	eachPath(t, func(t *testing.T, c *Checker) {
 		for seed, shape := range [][2]int{{0, 1}, {1, 1}, {2, 3}, {9, 20}, {300, 1}, {100, 4}, {12, 256}} {
 			for _, percent := range []int{0, 2, 30, 100} {
-				checkMix(t, c, uint64(seed), shape[0], shape[1], percent)
+				for _, c.wary = range []int{0, 1} {
+					checkMix(t, c, uint64(seed), shape[0], shape[1], percent)
+				}
 			}
 		}
 	})
