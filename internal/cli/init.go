@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/devkeys"
 	"github.com/tidewell/quayside/internal/devnet"
 	"github.com/tidewell/quayside/internal/game"
 	"github.com/tidewell/quayside/internal/genesis"
@@ -63,17 +64,21 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		}
 		return err
 	}
-	var homes strings.Builder
-	for _, node := range plan.Nodes {
-		fmt.Fprintf(&homes, "  %-11s %s\n", node.Name, node.Client.Address)
-	}
 	g := n.Genesis
 	return out.Result(map[string]any{
 		"chain_id": g.ID(), "dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts,
 		"ledger": n.Ledger, "sequencers": n.Sequencers, "verifiers": n.Verifiers,
-	}, "Founded chain %s in %s, with %d accounts.\n%sThe ledger bears the loss of %d nodes, and the sequencers of %d.\n"+
+	}, "Founded chain %s in %s, with %d accounts.\n%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
 		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
-		g.ID(), c.Dir, g.Opening.Accounts, &homes, len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+		g.ID(), c.Dir, g.Opening.Accounts, listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+}
+
+func listHomes(nodes []*deploy.Node) string {
+	var list strings.Builder
+	for _, node := range nodes {
+		fmt.Fprintf(&list, "  %-11s %s\n", node.Name, node.Client.Address)
+	}
+	return list.String()
 }
 
 func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
@@ -117,8 +122,15 @@ func (c *initCmd) exchange(out *Output, plan *deploy.Plan) (err error) {
 	}
 	plan.Genesis = devnet.Sample(c.BlockTime)
 	plan.Genesis.Devnet = c.Devnet
-	plan.Accounts, err = c.read(out, plan.Genesis)
-	return err
+	if plan.Accounts, err = c.read(out, plan.Genesis); plan.Accounts == nil {
+		return err
+	}
+	for account := range plan.Accounts {
+		if err := devkeys.Check(plan.Genesis, account.PublicKey); err != nil {
+			return exitError{fmt.Errorf("%s: %w", c.Balances, err), exitUsage}
+		}
+	}
+	return nil
 }
 
 func (c *initCmd) found(ctx context.Context, plan deploy.Plan) (*network.Network, error) {

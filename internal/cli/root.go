@@ -15,10 +15,17 @@ type root struct {
 	Roots    rootsCmd    `cmd:"" group:"Use" help:"Show batches and the state of their roots."`
 
 	Devnet    devnetCmd    `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
-	Init      initCmd      `cmd:"" group:"Run" help:"Found a chain, and write each machine's folder."`
+	Watch     watchCmd     `cmd:"" group:"Run" help:"Check every root yourself, and with a key fight the false ones."`
 	Ledger    ledgerCmd    `cmd:"" group:"Run" help:"Run a base-ledger node."`
 	Sequencer sequencerCmd `cmd:"" group:"Run" help:"Run a sequencer."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
+
+	Init      initCmd      `cmd:"" group:"Operate" help:"Found a chain, and write each machine's folder."`
+	Configure configureCmd `cmd:"" group:"Operate" help:"Move a node to another host, or renew the certificates."`
+	Status    statusCmd    `cmd:"" group:"Operate" help:"Show the whole cluster, and what is stuck and why."`
+	Rotate    rotateCmd    `cmd:"" group:"Operate" help:"Replace the key with which the sequencers post."`
+	Decree    decreeCmd    `cmd:"" group:"Operate" help:"Have the validators upgrade the rules, or replace a stolen posting key."`
+	Version   versionCmd   `cmd:"" group:"Operate" help:"Print the release, and the hash of its guest image."`
 
 	Liar  liarCmd  `cmd:"" group:"Measure" help:"Back false roots on a devnet, and defend them."`
 	Load  loadCmd  `cmd:"" group:"Measure" help:"Load a running cluster on a fixed schedule, and check every answer."`

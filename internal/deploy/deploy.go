@@ -84,7 +84,8 @@ type Plan struct {
 	// Via, if set, gives the address that one node dials to reach another's port,
 	// such as that of a proxy.
 	Via func(from, to, address string) string
-	// Services adds a systemd unit to each home.
+	// Services adds what a lasting cluster needs: systemd units, Prometheus's files,
+	// and the other verifiers as each one's sources of a snapshot.
 	Services bool
 	// Finish, if set, may add to the genesis once it has the nodes' funds and the opening.
 	Finish func()
@@ -102,9 +103,8 @@ func Found(dir string, plan Plan) (*network.Network, error) {
 	g := plan.Genesis
 	operator := newKey()
 	g.Operator, g.Image = keyfile.Public(operator), machine.ImageHash()
-	described := &network.Network{Genesis: g}
 	for _, node := range plan.Nodes {
-		enrol(described, node)
+		enrol(g, node)
 	}
 	opening := filepath.Join(dir, OpeningFile)
 	if err := writeOpening(opening, g, plan.Accounts); err != nil {
@@ -117,10 +117,19 @@ func Found(dir string, plan Plan) (*network.Network, error) {
 	if err := g.Validate(); err != nil {
 		return nil, err
 	}
-	if err := plan.writeHomes(dir, operator, opening); err != nil {
+	for _, node := range plan.Nodes {
+		if err := plan.furnish(filepath.Join(dir, node.Name), node, operator, opening); err != nil {
+			return nil, err
+		}
+	}
+	if plan.Nodes[0].TLSHost == "" {
+		return plan.configure(dir, nil)
+	}
+	ca, err := newAuthority(dir)
+	if err != nil {
 		return nil, err
 	}
-	return described, described.Save(dir)
+	return plan.configure(dir, ca)
 }
 
 func newKey() ed25519.PrivateKey {
@@ -128,28 +137,21 @@ func newKey() ed25519.PrivateKey {
 	return key
 }
 
-// enrol gives a node its key, and its place in the genesis and the description.
-func enrol(n *network.Network, node *Node) {
-	g := n.Genesis
-	if node.Role != Verifier || node.Funds > 0 {
-		node.key = newKey()
+// enrol gives a node its key, and its place in the genesis.
+func enrol(g *genesis.Genesis, node *Node) {
+	if node.Role == Verifier && node.Funds == 0 {
+		return
 	}
-	switch node.Role {
-	case Ledger:
-		n.Ledger = append(n.Ledger, node.Client.Address)
-		g.Validators = append(g.Validators, keyfile.Public(node.key))
-	case Sequencer:
-		n.Sequencers = append(n.Sequencers, node.Client.Address)
-	case Verifier:
-		n.Verifiers = append(n.Verifiers, node.Client.Address)
-		if node.key == nil {
-			return
-		}
-		address := keyfile.Public(node.key)
+	node.key = newKey()
+	address := keyfile.Public(node.key)
+	if node.Role == Ledger {
+		g.Validators = append(g.Validators, address)
+	}
+	if node.Funds > 0 {
 		g.Balances = append(g.Balances, genesis.Balance{Address: address, Asset: genesis.BondAsset, Amount: node.Funds})
-		if node.Chartered {
-			g.Charters = append(g.Charters, address)
-		}
+	}
+	if node.Chartered {
+		g.Charters = append(g.Charters, address)
 	}
 }
 

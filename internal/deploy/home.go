@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"os"
 	"path/filepath"
 
@@ -14,16 +15,39 @@ import (
 	"github.com/tidewell/quayside/internal/verifier"
 )
 
-func (p Plan) writeHomes(dir string, operator ed25519.PrivateKey, opening string) (err error) {
-	var ca *authority
-	if p.Nodes[0].TLSHost != "" {
-		if ca, err = newAuthority(dir); err != nil {
-			return err
-		}
+// furnish writes the files of a home that do not depend on any address.
+func (p Plan) furnish(home string, node *Node, operator ed25519.PrivateKey, opening string) error {
+	if err := durable.MkdirAll(home); err != nil {
+		return err
 	}
+	err := network.SaveGenesis(home, p.Genesis)
+	if node.key != nil {
+		err = errors.Join(err, keyfile.Write(filepath.Join(home, KeyFile), node.key))
+	}
+	switch node.Role {
+	case Ledger:
+		return errors.Join(err, os.Link(opening, filepath.Join(home, OpeningFile)))
+	case Sequencer:
+		return errors.Join(err, keyfile.Write(filepath.Join(home, sequencer.OperatorKeyFile), operator))
+	default:
+		return err
+	}
+}
+
+// configure writes every file that holds an address, and network.toml last. With no TLS, ca is nil.
+func (p Plan) configure(dir string, ca *authority) (*network.Network, error) {
+	described := &network.Network{Genesis: p.Genesis}
 	for _, node := range p.Nodes {
+		var err error
 		home := filepath.Join(dir, node.Name)
-		err := p.writeHome(home, node, operator, opening)
+		switch node.Role {
+		case Ledger:
+			described.Ledger, err = append(described.Ledger, node.Client.Address), amend(home, node, p.addressLedger)
+		case Sequencer:
+			described.Sequencers, err = append(described.Sequencers, node.Client.Address), amend(home, node, p.addressSequencer)
+		case Verifier:
+			described.Verifiers, err = append(described.Verifiers, node.Client.Address), amend(home, node, p.addressVerifier)
+		}
 		if err == nil && ca != nil {
 			err = ca.equip(home, node.TLSHost)
 		}
@@ -31,49 +55,37 @@ func (p Plan) writeHomes(dir string, operator ed25519.PrivateKey, opening string
 			err = writeUnit(home, node)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
-}
-
-func (p Plan) writeHome(home string, node *Node, operator ed25519.PrivateKey, opening string) error {
-	if err := durable.MkdirAll(home); err != nil {
-		return err
-	}
-	if node.key != nil {
-		if err := keyfile.Write(filepath.Join(home, KeyFile), node.key); err != nil {
-			return err
+	if p.Services {
+		if err := writeMonitoring(dir, p.Nodes); err != nil {
+			return nil, err
 		}
 	}
-	var config any
-	var err error
-	switch node.Role {
-	case Ledger:
-		config, err = p.ledgerConfig(node), os.Link(opening, filepath.Join(home, OpeningFile))
-	case Sequencer:
-		config, err = p.sequencerConfig(node), keyfile.Write(filepath.Join(home, sequencer.OperatorKeyFile), operator)
-	case Verifier:
-		config = verifier.Config{Config: clientPort(node), Ledger: p.ledgerFrom(node)}
-	}
-	if err != nil {
-		return err
-	}
-	if err := network.SaveGenesis(home, p.Genesis); err != nil {
-		return err
-	}
-	return network.WriteTOML(filepath.Join(home, ConfigFile), config)
+	return described, described.Save(dir)
 }
 
-func clientPort(node *Node) serve.Config {
-	if node.TLSHost == "" {
-		return serve.Config{Listen: node.Client.Listen}
+// amend changes a node.toml, or makes it, and keeps the settings that change leaves alone.
+func amend[Config any](home string, node *Node, change func(*Node, *Config)) error {
+	var config Config
+	path := filepath.Join(home, ConfigFile)
+	if err := network.ReadTOML(path, &config); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
-	return serve.Config{Listen: node.Client.Listen, TLSCert: CertFile, TLSKey: CertKeyFile}
+	change(node, &config)
+	return network.WriteTOML(path, config)
 }
 
-func (p Plan) ledgerConfig(node *Node) ledger.Config {
-	config := ledger.Config{Config: clientPort(node), PeerListen: node.Peer.Listen}
+func addressClientPort(node *Node, config *serve.Config) {
+	if config.Listen = node.Client.Listen; node.TLSHost != "" && config.TLSCert == "" {
+		config.TLSCert, config.TLSKey = CertFile, CertKeyFile
+	}
+}
+
+func (p Plan) addressLedger(node *Node, config *ledger.Config) {
+	addressClientPort(node, &config.Config)
+	config.PeerListen, config.Peers = node.Peer.Listen, nil
 	for _, peer := range p.Nodes {
 		if peer.Role == Ledger && peer != node {
 			config.Peers = append(config.Peers, ledger.Peer{
@@ -81,11 +93,11 @@ func (p Plan) ledgerConfig(node *Node) ledger.Config {
 			})
 		}
 	}
-	return config
 }
 
-func (p Plan) sequencerConfig(node *Node) sequencer.Config {
-	config := sequencer.Config{Config: clientPort(node), Name: node.Name, PeerListen: node.Peer.Listen, Ledger: p.ledgerFrom(node)}
+func (p Plan) addressSequencer(node *Node, config *sequencer.Config) {
+	addressClientPort(node, &config.Config)
+	config.Name, config.PeerListen, config.Ledger, config.Peers = node.Name, node.Peer.Listen, p.reach(node, Ledger), nil
 	for _, peer := range p.Nodes {
 		if peer.Role == Sequencer {
 			config.Peers = append(config.Peers, sequencer.Peer{
@@ -93,12 +105,20 @@ func (p Plan) sequencerConfig(node *Node) sequencer.Config {
 			})
 		}
 	}
-	return config
 }
 
-func (p Plan) ledgerFrom(node *Node) (addresses []string) {
+func (p Plan) addressVerifier(node *Node, config *verifier.Config) {
+	addressClientPort(node, &config.Config)
+	config.Ledger = p.reach(node, Ledger)
+	if p.Services { // a replaced machine need not replay the chain's whole life
+		config.Snapshot = p.reach(node, Verifier)
+	}
+}
+
+// reach returns the addresses at which node finds the client ports of a role's other nodes.
+func (p Plan) reach(node *Node, role Role) (addresses []string) {
 	for _, to := range p.Nodes {
-		if to.Role == Ledger {
+		if to.Role == role && to != node {
 			addresses = append(addresses, p.route(node, to, to.Client))
 		}
 	}

@@ -13,6 +13,8 @@ import (
 // The port for peers is always the next one.
 type Hosts struct{ Ledger, Sequencers, Verifiers []string }
 
+const httpsPrefix = "https://"
+
 var (
 	usualPort = map[Role]int{Ledger: 7100, Sequencer: 7200, Verifier: 7400}
 	hostName  = regexp.MustCompile(`^[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?$`)
@@ -65,7 +67,7 @@ func (n *Node) place(entry string, secure bool, taken map[string]string) error {
 		taken[p.Address] = n.Name
 	}
 	if secure {
-		n.TLSHost, n.Client.Address = host, "https://"+n.Client.Address
+		n.TLSHost, n.Client.Address = host, httpsPrefix+n.Client.Address
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -78,13 +77,7 @@ func (n *Node) wait(cmd *exec.Cmd) {
 	_ = cmd.Wait() // ProcessState has the result
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if usage, ok := cmd.ProcessState.SysUsage().(*syscall.Rusage); ok {
-		rss := usage.Maxrss
-		if runtime.GOOS != "darwin" {
-			rss <<= 10
-		}
-		n.peakRSS = max(n.peakRSS, rss)
-	}
+	n.peakRSS = max(n.peakRSS, endedPeak(cmd.ProcessState))
 	if !n.expected {
 		n.crashed(fmt.Errorf("%s stopped by itself (%v); %s ends:\n%s", n.Name, cmd.ProcessState, n.LogFile(), n.LogTail()))
 	}
@@ -134,6 +127,7 @@ func (n *Node) signal(s syscall.Signal) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.process != nil {
+		n.peakRSS = max(n.peakRSS, livePeak(n.process.Pid))
 		_ = n.process.Signal(s) // it fails only if the process has just exited
 	}
 }
@@ -154,7 +148,8 @@ func (n *Node) PID() int {
 	return n.process.Pid
 }
 
-// PeakRSS returns the most bytes of memory that any of the node's ended processes held.
+// PeakRSS returns the most bytes of memory that any of the node's processes
+// held, of those that were stopped or killed.
 func (n *Node) PeakRSS() int64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -2,8 +2,8 @@
 //
 // A node has one client port. It speaks HTTP/1.1 and HTTP/2, in the clear or
 // over TLS, and carries the node's Connect service (so also gRPC and gRPC-Web),
-// gRPC reflection, /metrics, /healthz and /readyz. Nothing on it is
-// administrative, and nothing rests on cookies, so any origin may call it.
+// gRPC reflection, /metrics, /healthz, /readyz and /version. Nothing on it
+// is administrative, and nothing rests on cookies, so any origin may call it.
 package serve
 
 import (
@@ -59,6 +59,7 @@ func New(ready func() error) *Server {
 	s.Mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}))
 	s.Mux.Handle("GET /healthz", probe(func() error { return nil }))
 	s.Mux.Handle("GET /readyz", probe(ready))
+	s.describe(ready)
 	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(func() []string { return s.services }))
 	s.Mux.Handle(grpcreflect.NewHandlerV1(reflector))
 	s.Mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector))
@@ -111,10 +112,10 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 	listener, err := listen(cfg.Listen)
 	if err == nil {
 		defer listener.Close()
-		if cfg.TLSCert != "" || cfg.TLSKey != "" {
-			err = server.ServeTLS(listener, cfg.TLSCert, cfg.TLSKey)
-		} else {
+		if cfg.TLSCert == "" && cfg.TLSKey == "" {
 			err = server.Serve(listener)
+		} else if server.TLSConfig, err = s.secure(cfg); err == nil {
+			err = server.ServeTLS(listener, "", "")
 		}
 	}
 	if ctx.Err() != nil {

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/tidewell/quayside/internal/deploy"
+)
+
+type configureCmd struct {
+	Dir  string            `arg:"" type:"existingdir" help:"The folder that init wrote."`
+	Move map[string]string `mapsep:"," placeholder:"NODE=HOST" help:"Give a node a new HOST or HOST:PORT."`
+}
+
+func (configureCmd) Help() string {
+	return "It keeps the genesis, the nodes' keys and any setting that is not an address. Copy the folders out, and restart the nodes in turn.\n\n" +
+		"Example:\n\n  quayside configure cluster --move ledger2=l2b.example"
+}
+
+func (c configureCmd) Run(out *Output) error {
+	nodes, err := deploy.Configure(c.Dir, c.Move)
+	if err != nil {
+		return err
+	}
+	addresses := make(map[string]string)
+	for _, node := range nodes {
+		addresses[node.Name] = node.Client.Address
+	}
+	return out.Result(addresses, "Wrote each node's addresses and certificate afresh.\n%s", strings.TrimRight(listHomes(nodes), "\n"))
+}

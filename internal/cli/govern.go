@@ -1,0 +1,199 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/govern"
+	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/machine"
+	"github.com/tidewell/quayside/internal/uplink"
+)
+
+// ledgerFlags are for commands that talk to the ledger alone.
+type ledgerFlags struct {
+	networkFlag
+	Timeout time.Duration `default:"2m" help:"How long to keep trying."`
+}
+
+func (f ledgerFlags) with(ctx context.Context, use func(context.Context, govern.Ledger) error) error {
+	n, err := f.load()
+	if err != nil {
+		return err
+	}
+	up, err := uplink.New(n.Genesis, n.Ledger)
+	if err != nil {
+		return err
+	}
+	defer up.Close()
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	return use(ctx, govern.Ledger{Genesis: n.Genesis, Uplink: up})
+}
+
+type rotateCmd struct {
+	ledgerFlags
+	From string `required:"" type:"path" help:"The posting key's file."`
+	To   string `required:"" type:"path" help:"The new key's file. Put it on each sequencer first, as operator.next.key."`
+}
+
+func (rotateCmd) Help() string {
+	return "It is safe to run again. See docs/operating.md.\n\nExample:\n\n  quayside rotate --from cluster/sequencer0/operator.key --to next.key"
+}
+
+func (c rotateCmd) Run(ctx context.Context, out *Output) error {
+	from, err := keyfile.Read(c.From)
+	if err != nil {
+		return err
+	}
+	to, err := keyfile.Read(c.To)
+	if err != nil {
+		return err
+	}
+	return c.with(ctx, func(ctx context.Context, ledger govern.Ledger) error {
+		next := genesis.Address(keyfile.Public(to))
+		if err := ledger.Rotate(ctx, from, next); err != nil {
+			return err
+		}
+		return out.Result(map[string]any{"operator": next}, "The posting key is now %s.", next)
+	})
+}
+
+type decreeCmd struct {
+	Operator decreeOperatorCmd `cmd:"" help:"Draft a decree that replaces a lost or stolen posting key."`
+	Upgrade  decreeUpgradeCmd  `cmd:"" help:"Draft a decree that schedules this release's rules."`
+	Cancel   decreeCancelCmd   `cmd:"" help:"Draft a decree that cancels the scheduled upgrade."`
+	Vote     decreeVoteCmd     `cmd:"" help:"Add one validator's vote to a draft. It needs no network."`
+	Send     decreeSendCmd     `cmd:"" help:"Send a decree that more than two thirds have voted for."`
+}
+
+func (decreeCmd) Help() string {
+	return "Example:\n\n  quayside decree upgrade upgrade.json\n" +
+		"  quayside decree vote upgrade.json --home /var/lib/quayside/ledger0\n  quayside decree send upgrade.json"
+}
+
+type draftFlags struct {
+	File string `arg:"" type:"path" help:"A new file for the draft."`
+	ledgerFlags
+}
+
+// draft writes the motion for an order. An upgrade with no height gets three
+// windows: the ledger asks for two, and the third is for gathering the votes.
+func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order) error {
+	if _, err := os.Lstat(f.File); err == nil {
+		return fmt.Errorf("%s exists; choose another name for the draft", f.File)
+	}
+	return f.with(ctx, func(ctx context.Context, ledger govern.Ledger) error {
+		at, err := ledger.Cursors(ctx)
+		if err != nil {
+			return err
+		}
+		g, deadline := ledger.Genesis, ""
+		if order.Action == govern.Upgrade {
+			order.Height = cmp.Or(order.Height, at.Height+3*g.Game.Window)
+			left := time.Duration(order.Height-2*g.Game.Window-at.Height) * g.BlockTime()
+			deadline = fmt.Sprintf(", and must be sent within %v", left.Round(time.Second))
+		}
+		m, err := govern.Draft(g, at, order)
+		if err == nil {
+			err = m.Write(f.File)
+		}
+		if err != nil {
+			return err
+		}
+		return out.Result(m, "Drafted: %v.\nIt needs %d votes%s.", m.Order, g.Quorum(), deadline)
+	})
+}
+
+type decreeOperatorCmd struct {
+	draftFlags
+	Key genesis.Address `required:"" placeholder:"HEX" help:"The new posting key's public half, as quayside key show prints it."`
+}
+
+func (decreeOperatorCmd) Help() string {
+	return "Example:\n\n  quayside decree operator new-key.json --key $(quayside key show next.key)"
+}
+
+func (c decreeOperatorCmd) Run(ctx context.Context, out *Output) error {
+	return c.draft(ctx, out, govern.Order{Action: govern.SetOperator, Operator: c.Key})
+}
+
+type decreeUpgradeCmd struct {
+	draftFlags
+	At uint64 `placeholder:"BLOCK" help:"The block from which data pauses. By default, three windows from now."`
+}
+
+func (decreeUpgradeCmd) Help() string {
+	return "Run it with the new release.\n\nExample:\n\n  quayside decree upgrade upgrade.json --at 500000"
+}
+
+func (c decreeUpgradeCmd) Run(ctx context.Context, out *Output) error {
+	return c.draft(ctx, out, govern.Order{Action: govern.Upgrade, Image: machine.ImageHash(), Height: c.At})
+}
+
+type decreeCancelCmd struct{ draftFlags }
+
+func (decreeCancelCmd) Help() string { return "Example:\n\n  quayside decree cancel cancel.json" }
+
+func (c decreeCancelCmd) Run(ctx context.Context, out *Output) error {
+	return c.draft(ctx, out, govern.Order{Action: govern.Cancel})
+}
+
+type decreeVoteCmd struct {
+	File string `arg:"" type:"path" help:"The draft, which gets the vote."`
+	Home string `required:"" type:"existingdir" help:"A ledger node's folder, with its key and the genesis."`
+}
+
+func (decreeVoteCmd) Help() string {
+	return "Example:\n\n  quayside decree vote upgrade.json --home /var/lib/quayside/ledger0"
+}
+
+func (c decreeVoteCmd) Run(out *Output) error {
+	m, err := govern.Read(c.File)
+	if err != nil {
+		return err
+	}
+	g, err := genesis.Load(filepath.Join(c.Home, genesis.FileName))
+	if err != nil {
+		return err
+	}
+	key, err := keyfile.Read(filepath.Join(c.Home, deploy.KeyFile))
+	if err != nil {
+		return err
+	}
+	if err := m.Vote(g, key); err != nil {
+		return err
+	}
+	if err := m.Write(c.File); err != nil {
+		return err
+	}
+	return out.Result(m, "Voted to %v.\nThis copy has %d of the %d votes needed.", m.Order, len(m.Votes), g.Quorum())
+}
+
+type decreeSendCmd struct {
+	Files []string `arg:"" type:"path" help:"The decree, or several copies of it with different votes."`
+	ledgerFlags
+}
+
+func (decreeSendCmd) Help() string {
+	return "It is safe to run again.\n\nExample:\n\n  quayside decree send upgrade.ledger*.json"
+}
+
+func (c decreeSendCmd) Run(ctx context.Context, out *Output) error {
+	m, err := govern.Read(c.Files...)
+	if err != nil {
+		return err
+	}
+	return c.with(ctx, func(ctx context.Context, ledger govern.Ledger) error {
+		if err := ledger.Enact(ctx, m); err != nil {
+			return err
+		}
+		return out.Result(m, "The ledger has enacted the decree to %v.", m.Order)
+	})
+}

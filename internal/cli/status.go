@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/tidewell/quayside/internal/health"
+	"github.com/tidewell/quayside/internal/network"
+)
+
+// Exit codes of status.
+const (
+	exitDegraded = 6
+	exitStuck    = 7
+)
+
+const statusPoll = 250 * time.Millisecond
+
+// networkFlag names a cluster, for commands that need no exchange client.
+type networkFlag struct {
+	Network string `env:"QUAYSIDE_NETWORK" default:"${devnet}" help:"The cluster's network.toml, or its folder."`
+}
+
+func (f networkFlag) load() (*network.Network, error) {
+	n, err := network.Load(f.Network)
+	if err != nil {
+		return nil, fmt.Errorf("%w; name the cluster with --network", err)
+	}
+	return n, nil
+}
+
+type statusCmd struct {
+	networkFlag
+	Wait time.Duration `help:"Keep asking for this long, until the cluster is healthy."`
+}
+
+func (statusCmd) Help() string {
+	return fmt.Sprintf("It exits with 0 if all is well, %d if the cluster works but needs attention, and %d if something is stuck.\n\n"+
+		"Example:\n\n  quayside status --network cluster --wait 5m", exitDegraded, exitStuck)
+}
+
+func (c statusCmd) Run(ctx context.Context, out *Output) error {
+	n, err := c.load()
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(c.Wait)
+	report := health.Take(ctx, n).Diagnose()
+	for report.Condition != health.Healthy && time.Now().Before(deadline) && ctx.Err() == nil {
+		time.Sleep(statusPoll)
+		report = health.Take(ctx, n).Diagnose()
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err := out.Result(report, "%s", statusScreen(report)); err != nil {
+		return err
+	}
+	switch report.Condition {
+	case health.Stuck:
+		return exitError{errors.New("the cluster is stuck"), exitStuck}
+	case health.Degraded:
+		return exitError{errors.New("the cluster works, but needs attention"), exitDegraded}
+	default:
+		return nil
+	}
+}
+
+func statusScreen(r health.Report) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Chain %s is %s at block %d.\n", r.Chain, r.Condition, r.Height)
+	if r.Image != "" {
+		fmt.Fprintf(&text, "Batch %d is sealed and %d is final. Posting key %.8s, image %.8s.\n", r.SealedBatch, r.FinalBatch, r.Operator, r.Image)
+	}
+	if r.UpgradeHeight != 0 {
+		fmt.Fprintf(&text, "An upgrade to image %.8s pauses data from block %d.\n", r.UpgradeImage, r.UpgradeHeight)
+	}
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tRELEASE\tBLOCK\t")
+	for _, row := range r.Nodes {
+		height := "-"
+		if row.Height != 0 {
+			height = fmt.Sprint(row.Height)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", row.Name, row.Address, row.State, printable(row.Release), height, printable(row.Detail))
+	}
+	_ = table.Flush() // a Builder takes every write
+	text.WriteString("\n")
+	for _, why := range r.Stuck {
+		fmt.Fprintf(&text, "STUCK  %s\n", why)
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(&text, "warn   %s\n", printable(warning))
+	}
+	return strings.TrimSpace(text.String())
+}
+
+// printable keeps a node's words from steering the terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}, text)
+}

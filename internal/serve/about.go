@@ -1,0 +1,55 @@
+package serve
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidewell/quayside/internal/release"
+)
+
+// describe adds what every role says of itself in the same way.
+func (s *Server) describe(ready func() error) {
+	build := release.This()
+	s.Mux.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(build) // it fails only if the client has gone
+	})
+	s.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "quayside_build_info", Help: "Always 1. Its labels name the release and its guest image.",
+		ConstLabels: prometheus.Labels{"release": build.Release, "image": build.Image.String()},
+	}, func() float64 { return 1 }))
+	s.gauge("quayside_ready", "1 while /readyz passes.", func() float64 {
+		if ready() != nil {
+			return 0
+		}
+		return 1
+	})
+	s.gauge("quayside_disk_free_bytes", "Room left on the disk of the node's data.", func() float64 {
+		var disk syscall.Statfs_t
+		if syscall.Statfs("data", &disk) != nil { // a node runs in its home
+			return math.NaN()
+		}
+		return float64(disk.Bavail) * float64(disk.Bsize)
+	})
+}
+
+func (s *Server) gauge(name, help string, read func() float64) {
+	s.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read))
+}
+
+// secure loads the client port's certificate, and reports when it expires.
+func (s *Server) secure(cfg Config) (*tls.Config, error) {
+	pair, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
+	if err != nil {
+		return nil, fmt.Errorf("tls_cert and tls_key: %w", err)
+	}
+	s.gauge("quayside_tls_expiry_seconds", "Unix time at which the client port's certificate expires.",
+		func() float64 { return float64(pair.Leaf.NotAfter.Unix()) })
+	return &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}, nil
+}
