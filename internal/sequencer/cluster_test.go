@@ -52,6 +52,11 @@ type member struct {
 	done     chan error
 }
 
+func (m *member) log() string {
+	text, _ := os.ReadFile(filepath.Join(m.home, "log")) // a node that never ran has none
+	return string(text)
+}
+
 func must[T any](value T, err error) T {
 	check(err)
 	return value
@@ -88,7 +93,7 @@ func startCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
 	for i := range 3 {
 		m := &member{home: t.TempDir(), toPeer: map[int]*proxy{}, toLedger: newProxy(t, c.ledger.Addresses[0])}
 		m.cfg = Config{Config: serve.Config{Listen: must(serve.FreeAddress())}, Name: fmt.Sprint("s", i),
-			PeerListen: must(serve.FreeAddress()), Ledger: []string{m.toLedger.address}, keptEntries: 256}
+			PeerListen: must(serve.FreeAddress()), Ledger: []string{m.toLedger.address}, keptEntries: 256, saveEffort: 40_000}
 		m.SequencerServiceClient = c.dial(m)
 		check(os.WriteFile(filepath.Join(m.home, genesisFile), must(g.Marshal()), 0o600))
 		check(keyfile.Write(filepath.Join(m.home, nodeKeyFile), ledgertest.Key(m.cfg.Name)))
@@ -118,7 +123,7 @@ func (c *cluster) finish() {
 	defer func() {
 		for i, m := range c.members {
 			c.stop(i)
-			if log, _ := os.ReadFile(filepath.Join(m.home, "log")); c.t.Failed() {
+			if log := m.log(); c.t.Failed() {
 				c.t.Logf("the end of s%d's log:\n%s", i, log[max(0, len(log)-4000):])
 			}
 		}

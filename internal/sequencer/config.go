@@ -27,7 +27,8 @@ type Config struct {
 	Ledger     []string `toml:"ledger" comment:"Client addresses of the ledger nodes."`
 	Peers      []Peer   `toml:"peers" comment:"Every sequencer, this one included. The names never change."`
 
-	keptEntries uint64 // tests shorten the Raft log, to force snapshots
+	// Tests lower these, to force snapshots and checkpoints.
+	keptEntries, saveEffort uint64
 }
 
 // Peer is one member of the sequencers' group.

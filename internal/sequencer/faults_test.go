@@ -3,20 +3,26 @@ package sequencer
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/ledger/ledgertest"
+	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
@@ -153,7 +159,69 @@ func TestWipedNodeCatchesUpAndLeads(t *testing.T) {
 		c.start(leader)
 		c.awaitReady(leader)
 		l.advance(300)
+		if !strings.Contains(c.members[leader].log(), "copied the posted state") {
+			t.Errorf("s%d replayed the whole ledger", leader)
+		}
 	}
+}
+
+func TestRestartNeedsNoOldBlocks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	posted := c.post(0, c.pay(1, 0))[0].Height
+	for i := range c.members {
+		c.await("there is a checkpoint", func() bool {
+			_, err := os.Stat(filepath.Join(c.data(i), "posted.checkpoint"))
+			return err == nil && c.status(i).LedgerHeight > posted+50
+		})
+	}
+	c.stop(0, 1, 2)
+	c.ledgerLinks(severed)
+	c.start(0, 1, 2)
+	for i := range c.members {
+		c.await("the checkpoint is loaded", func() bool { return c.status(i).LedgerHeight > 0 })
+	}
+	c.ledgerLinks(passing)
+	if got := c.post(1, c.pay(1, 0), c.pay(1, 1)); got[0].Status != api.Receipt_USED || got[1].Ticket != 2 {
+		t.Errorf("after the restart: %v", got)
+	}
+}
+
+func TestFullDiskStopsOneNode(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat("/dev/full"); err != nil {
+		t.Skip("this system has no /dev/full")
+	}
+	c := startCluster(t)
+	l := c.steadyLoad()
+	leader, _, _ := c.roles()
+	next := filepath.Join(c.data(leader), "posted.checkpoint.tmp")
+	c.await("the disk is full", func() bool { return os.Symlink("/dev/full", next) == nil })
+	if err := c.exit(leader); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("it stopped with %v", err)
+	}
+	l.advance(300)
+	check(os.RemoveAll(next))
+	c.start(leader)
+	c.awaitReady(leader)
+}
+
+func TestReaderThatStopsReadingIsDropped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	// A small window, so that the node's writes block soon.
+	client := serve.NewClient()
+	client.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 1 << 10
+	stalled := must(apiconnect.NewSequencerServiceClient(client, serve.URL(c.members[0].cfg.Listen)).
+		WatchProvisional(t.Context(), &api.WatchProvisionalRequest{}))
+	defer stalled.Close()
+	l := c.steadyLoad()
+	c.await("the feed is dropped", func() bool {
+		l.advance(100)
+		response := must(http.Get(serve.URL(c.members[0].cfg.Listen) + "/metrics"))
+		defer response.Body.Close()
+		return bytes.Contains(must(io.ReadAll(response.Body)), []byte(metricPrefix+"streams 0\n"))
+	})
 }
 
 // Faults S3 and S5.

@@ -147,7 +147,7 @@ func open(home string, cfg Config, log *slog.Logger, stop func(error)) (*node, e
 		return nil, err
 	}
 	n.view = posted.New(posted.Options{Genesis: g, Ledger: n.ledger, Network: n.network, Replica: n.replica,
-		Path: filepath.Join(data, "posted.checkpoint"), Stop: stop, Log: log})
+		Path: filepath.Join(data, "posted.checkpoint"), SaveEffort: cmp.Or(cfg.saveEffort, posted.DefaultSaveEffort), Stop: stop, Log: log})
 	n.preview = preview.New(n.chain, n.view, n.replica)
 	n.poster = &poster.Poster{Genesis: g, Chain: n.chain, Ledger: n.ledger, Replica: n.replica, View: n.view,
 		KeyFiles: []string{filepath.Join(home, OperatorKeyFile), filepath.Join(home, NextOperatorKeyFile)},

@@ -24,11 +24,8 @@ import (
 // between two counts is roughly the time that it takes to replay from one to the other.
 const (
 	blockEffort = 2000
-	// A checkpoint is due after minSaveEffort, or one unit for each key if that is
-	// more, so that saving a large state stays a small part of the work.
-	minSaveEffort = 4_000_000
-	// copyEffort is how far behind a peer a node must be to take its state instead.
-	copyEffort = 2 * minSaveEffort
+	// DefaultSaveEffort keeps the replay at a restart to a few seconds.
+	DefaultSaveEffort = 4_000_000
 
 	checkpointProtocol peer.Protocol = "checkpoint"
 	// copySilence is how long either end of a copy waits for the other.
@@ -108,7 +105,7 @@ func (v *View) load(ctx context.Context) error {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w; if the file is damaged, delete it and start the node again, and it will be rebuilt", err)
 	}
-	if v.copyFromPeer(ctx, copyEffort) || err == nil {
+	if v.copyFromPeer(ctx, 2*v.SaveEffort) || err == nil {
 		return nil
 	}
 	opening, err := v.Ledger.Opening(ctx)
@@ -131,7 +128,7 @@ func (v *View) load(ctx context.Context) error {
 
 // saveIfDue begins to write a checkpoint if enough has happened. The caller holds whole.
 func (v *View) saveIfDue() {
-	if v.effort-v.saved >= max(minSaveEffort, rules.NewView(v.host.State).KeyCount()) {
+	if v.effort-v.saved >= max(v.SaveEffort, rules.NewView(v.host.State).KeyCount()) {
 		v.save()
 	}
 }

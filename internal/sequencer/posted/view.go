@@ -73,8 +73,11 @@ type Options struct {
 	Network *peer.Network
 	Replica *backlog.Replica
 	Path    string // of the checkpoint
-	Stop    func(error)
-	Log     *slog.Logger
+	// A checkpoint is due after SaveEffort, or one unit for each key if that is
+	// more. A node that starts twice that far behind a peer takes the peer's state.
+	SaveEffort uint64
+	Stop       func(error)
+	Log        *slog.Logger
 }
 
 // View follows the ledger.
