@@ -96,7 +96,7 @@ func (j *judge) checkInbox(b Block) {
 		}
 	}
 	for _, placed := range b.Frames {
-		if placed.Kind == frame.Sequenced {
+		if placed.Kind != frame.Deposit && placed.Kind != frame.Forced {
 			continue
 		}
 		j.exercise(InboxOnTime, 1)

@@ -97,7 +97,8 @@ func (j *judge) checkReceipt(c Call, tx stray, receipt *api.Receipt) {
 			j.talk.doubted[tx] = Call{Node: c.Node, Ended: c.Ended}
 		}
 	case api.Receipt_USED:
-		if !used {
+		// A node may have passed it on twice, so this very attempt may be what used the number.
+		if p.attempts |= wasUnknown; !used {
 			j.violate(UnknownSettles, "%v answered %v as used, and that number never was", c, tx)
 		}
 	case api.Receipt_POSTED:

@@ -140,6 +140,8 @@ func (j *judge) replay(b Block) {
 		switch {
 		case placed.Kind == frame.Deposit:
 			j.runDeposit(b, placed.Bytes)
+		case placed.Kind == frame.Upgrade:
+			j.order.txs = append(j.order.txs, posted{route: uint8(api.Route_ROUTE_UPGRADE), outcomes: digestOutcomes(nil)})
 		case authentic[i]:
 			j.runFrame(b, frames[i], placed.Kind == frame.Forced)
 		default:

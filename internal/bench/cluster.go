@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell/quayside/internal/audit"
 	"github.com/tidewell/quayside/internal/deploy"
 	"github.com/tidewell/quayside/internal/devnet"
 	"github.com/tidewell/quayside/internal/load"
@@ -48,6 +49,7 @@ type ClusterResult struct {
 	PeakRSSByRole map[deploy.Role]int64 `json:"peak_rss_mb_by_role"`
 	Faults        []Fault               `json:"faults,omitempty"`
 	// With false roots only.
+	Audit *audit.Report `json:"audit,omitempty"` // of a run with faults
 	*DisputeFigures
 }
 
@@ -91,7 +93,7 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 		return nil, err
 	}
 	result := &ClusterResult{Seed: c.Seed, Processes: len(cluster.Nodes)}
-	err = c.drive(cluster, population, attack, result)
+	err = c.audited(cluster, result, func() error { return c.drive(cluster, population, attack, result) })
 	cluster.Close()
 	if result.Result == nil {
 		return nil, err

@@ -2,23 +2,15 @@ package bench
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
-	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/chaos"
 	"github.com/tidewell/quayside/internal/deploy"
 	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/serve"
 )
 
-const (
-	// A run has at least one fault of each kind, and a long one has one a minute.
-	maxFaultGap = time.Minute
-	// recoveryLimit is how long a restarted node may take to be ready.
-	recoveryLimit = 2 * time.Minute
-)
+// A run has at least one fault of each kind, and a long one has one a minute.
+const maxFaultGap = time.Minute
 
 // Fault is one node that was killed and started again. Times are in seconds.
 type Fault struct {
@@ -40,7 +32,7 @@ func injectFaults(ctx context.Context, c *devnet.Cluster, duration time.Duration
 		var node *devnet.Node
 		switch turn % 3 {
 		case 0:
-			if node, err = sequencerLeader(ctx, c); err != nil {
+			if node, err = chaos.Leader(ctx, c); err != nil {
 				return faults, err
 			}
 		case 1:
@@ -62,38 +54,12 @@ func injectFaults(ctx context.Context, c *devnet.Cluster, duration time.Duration
 }
 
 func killAndRestart(ctx context.Context, node *devnet.Node, down time.Duration) (rejoin time.Duration, err error) {
-	node.Kill()
-	if err := waitUntil(ctx, time.Now().Add(down)); err != nil {
+	if err := chaos.Crash(ctx, down, node); err != nil {
 		return 0, err
 	}
 	restarted := time.Now()
-	if err := node.Start(); err != nil {
-		return 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
-	defer cancel()
-	if err := node.WaitReady(ctx); err != nil {
-		return 0, fmt.Errorf("%s did not rejoin after its restart: %w", node.Name, err)
-	}
-	return time.Since(restarted), nil
-}
-
-func sequencerLeader(ctx context.Context, c *devnet.Cluster) (*devnet.Node, error) {
-	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
-	defer cancel()
-	client := serve.NewClient()
-	defer client.CloseIdleConnections()
-	for {
-		for _, node := range c.Of(deploy.Sequencer) {
-			status, err := apiconnect.NewSequencerServiceClient(client, serve.URL(node.Address)).Status(ctx, &api.SequencerStatusRequest{})
-			if err == nil && status.GetRole() == "leader" {
-				return node, nil
-			}
-		}
-		if err := waitUntil(ctx, time.Now().Add(50*time.Millisecond)); err != nil {
-			return nil, errors.Join(errors.New("the sequencers have no leader to kill"), err)
-		}
-	}
+	err = chaos.Rejoin(ctx, node)
+	return time.Since(restarted), err
 }
 
 func waitUntil(ctx context.Context, when time.Time) error {

@@ -4,7 +4,8 @@
 // of client work on it throughout, and all that they send and get is recorded:
 //
 //	the load  sends skewed traffic at a fixed rate, and makes deposits
-//	users     send operations that fail, send twice, and ask for sequence numbers
+//	users     send operations that fail, send twice, and ask for sequence numbers;
+//	          they also go round the sequencers, through the inbox
 //	readers   read from every verifier, and carry their feeds from one to the next
 //	liars     back false roots, and duel
 //
@@ -61,6 +62,7 @@ type Config struct {
 	Rate      float64 // operations a second
 	Ledgers   int
 	BlockTime time.Duration
+	Window    uint64 // in blocks; by default, the usual 300
 
 	Rounds int           // to draw, if Faults is empty
 	Faults []string      // a round for each, of names from [Faults] joined by "+"
@@ -128,15 +130,15 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Config: config, links: newLinks(ctx), http: serve.NewClient(), result: &Result{Seed: config.Seed}}
+	r := &run{Config: config, links: newLinks(ctx), result: &Result{Seed: config.Seed}}
 	defer r.links.close()
-	defer r.http.CloseIdleConnections()
 	r.population = workload.NewPopulation(r.Seed, r.Accounts)
 	if r.cluster, err = r.start(r.links.ctx); err != nil {
 		return nil, err
 	}
 	defer r.cluster.Close()
-	r.chain = r.cluster.Genesis.ID()
+	r.chain, r.http = r.cluster.Genesis.ID(), serve.NewClient() // only now does it trust the cluster's certificates
+	defer r.http.CloseIdleConnections()
 	if r.client, err = client.New(r.cluster.Network); err != nil {
 		return nil, err
 	}
@@ -170,6 +172,10 @@ func (r *run) start(ctx context.Context) (*devnet.Cluster, error) {
 	g := load.Genesis(r.BlockTime)
 	g.Limits.InboxItems = inboxItems
 	g.Limits.BlockSignatures = max(int(headroom*r.Rate*r.BlockTime.Seconds()), 2*frame.MaxSignatures) + 2*inboxItems
+	if r.Window != 0 {
+		// A shorter clock is safe only with fewer duels at once.
+		g.Game.Window, g.Game.Clock, g.Game.Cover, g.Game.Heard = r.Window, r.Window*g.Game.Clock/g.Game.Window, 32, 64
+	}
 	// With an even seed, all rests on the first verifier.
 	challengers := 1 + int(r.Seed%2)
 	return devnet.Start(ctx, devnet.Options{
@@ -201,7 +207,7 @@ func (r *run) play(random *rand.Rand, rounds []round) error {
 	defer r.background.Wait()
 	defer stop()
 	r.background.Go(func() { r.record.Observe(r.ctx, r.Seed) })
-	if err := errors.Join(r.trespass(r.ctx, random), r.fundLiars(r.ctx, 2*len(rounds)+1)); err != nil {
+	if err := errors.Join(r.trespass(r.ctx, random), r.fund(r.ctx, 2*len(rounds)+1)); err != nil {
 		return err
 	}
 	if err := r.serve(random, rounds); err != nil {
@@ -223,7 +229,7 @@ func (r *run) play(random *rand.Rand, rounds []round) error {
 // serve returns when the faults are over and every client has its answers.
 func (r *run) serve(random *rand.Rand, rounds []round) error {
 	group, ctx := errgroup.WithContext(r.ctx)
-	ctx, giveUp := context.WithCancelCause(ctx)
+	waiting, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	over := make(chan struct{})
 	for account := range uint64(flooders) {
@@ -232,14 +238,16 @@ func (r *run) serve(random *rand.Rand, rounds []round) error {
 	started := func() {
 		for account := range uint64(users) {
 			group.Go(func() error {
-				r.newSigner(account).trade(ctx, over)
-				return context.Cause(ctx)
+				r.newSigner(account).trade(waiting, over)
+				return context.Cause(waiting)
 			})
 		}
+		group.Go(func() error { return r.force(ctx, over) })
 		group.Go(func() error {
 			defer close(over)
-			time.AfterFunc(r.Duration+time.Duration(len(rounds)+1)*recoveryLimit, func() { giveUp(errors.New("the clients were never served")) })
-			return r.strikeAll(ctx, random, rounds)
+			err := r.strikeAll(ctx, random, rounds)
+			time.AfterFunc(recoveryLimit, func() { giveUp(errors.New("a user was not served, long after the last fault")) })
+			return err
 		})
 	}
 	group.Go(func() (err error) {

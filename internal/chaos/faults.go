@@ -238,8 +238,14 @@ func (s *strike) oldDisk() error {
 // fullDisk makes writes fail, some of them half done. The node must stop and say why.
 func (s *strike) fullDisk() error {
 	exited, logged := s.node.ExpectExit(), s.logSize()
-	if err := limitFiles(s.node.PID(), s.random.Uint64N(64)); err != nil {
+	// Each limit is half the last, so the large files fail first, at any offset.
+	pid, limit := s.node.PID(), 1<<20+s.random.Uint64N(1<<20)
+	if err := limitFiles(pid, limit); err != nil {
 		return err
+	}
+	for limit > 0 && sleep(s.ctx, poll*time.Duration(1+s.random.IntN(6))) && s.node.PID() == pid {
+		limit /= 2
+		_ = limitFiles(pid, limit) // it fails only if the node has just stopped
 	}
 	select {
 	case <-exited:

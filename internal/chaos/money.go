@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -24,12 +25,15 @@ const (
 	leaverPrice, leaverOrder = 1, 7
 )
 
-// fundLiars gives a key to each attack that the run can make.
-func (r *run) fundLiars(ctx context.Context, count int) error {
-	for i := range count {
-		key := r.derive("liar", i)
+// fund gives money on the ledger to the inbox's user, and to each attack that the run can make.
+func (r *run) fund(ctx context.Context, attacks int) error {
+	keys := []ed25519.PrivateKey{r.derive("forcer", 0)}
+	for i := range attacks {
+		keys = append(keys, r.derive("liar", i))
+	}
+	for _, key := range keys {
 		if err := r.client.LedgerSend(ctx, r.cluster.Faucet, client.AddressOf(key), genesis.BondAsset, 2*mostLiars*richBonds*r.cluster.Genesis.Game.MinBond); err != nil {
-			return fmt.Errorf("funding a liar: %w", err)
+			return fmt.Errorf("funding a key: %w", err)
 		}
 	}
 	return nil

@@ -112,7 +112,9 @@ func (s *signer) flood(ctx context.Context, stop <-chan struct{}, count int) {
 	for sleep(ctx, floodPace) {
 		select {
 		case <-stop:
+			ctx, cancel := context.WithTimeout(ctx, recoveryLimit) // the audit reports what stays unknown
 			s.deliver(ctx)
+			cancel()
 			return
 		default:
 		}
