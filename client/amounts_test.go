@@ -4,13 +4,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewell/quayside/internal/amount"
 	"github.com/tidewell/quayside/internal/genesis"
 )
 
-var shop = &Client{genesis: &Genesis{
+var goods = &Genesis{
 	Assets:  []genesis.Asset{{Symbol: "USD", Decimals: 2}, {Symbol: "TEU", Decimals: 3}},
 	Markets: []genesis.Market{{Name: "TEU-USD", Base: 1, Lot: 100, Tick: 5}},
-}}
+}
+
+var shop = &Client{genesis: goods, assets: amount.Of(goods.Assets)}
 
 func TestAmountsAsPeopleWriteThem(t *testing.T) {
 	for text, want := range map[string]string{
@@ -34,8 +37,8 @@ func TestDoubtfulAmountsAreRefusedWithTheCause(t *testing.T) {
 		"1.250 USD":    "ambiguous",
 		"1,25 USD":     "decimal mark",
 		"1.250,50 USD": "decimal mark",
-		"-5 USD":       "not a number",
-		"1e3 USD":      "not a number",
+		"-5 USD":       "negative",
+		"1e3 USD":      "scientific",
 		"0.005 USD":    "multiple of 0.01",
 		"5":            "an amount and an asset",
 		"5 EUR":        "USD, TEU",

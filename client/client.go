@@ -19,17 +19,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/amount"
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
@@ -47,19 +43,13 @@ type (
 	Address = genesis.Address
 )
 
-const (
-	// attemptTimeout is how long one node may take over a call before the next is asked.
-	attemptTimeout = 5 * time.Second
-	firstBackoff   = 20 * time.Millisecond
-	longestBackoff = 500 * time.Millisecond
-)
-
 // ErrClosed means that the Client or Signer was closed.
 var ErrClosed = errors.New("the client is closed")
 
 // Client talks to one chain. It is safe for concurrent use.
 type Client struct {
 	genesis    *Genesis
+	assets     amount.Assets
 	chain      frame.ChainID
 	http       *http.Client
 	ledger     *uplink.Client
@@ -72,7 +62,9 @@ type Client struct {
 	height atomic.Uint64 // the highest ledger block that an answer has named
 	posted postedWatch
 
-	ledgerTurn sync.Mutex // one ledger transaction at a time, since each takes the next number
+	ledgerTurns turns[Address] // one ledger transaction of an address at a time, since each takes the next number
+	forcedTurns turns[uint64]
+	nextForced  sync.Map // by key index: the number after the last that this client forced
 }
 
 // Open returns a client for the cluster that a network.toml describes. It dials nothing yet.
@@ -90,7 +82,7 @@ func New(n *Network) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{genesis: n.Genesis, chain: n.Genesis.ID(), http: serve.NewClient(), ledger: ledger}
+	c := &Client{genesis: n.Genesis, assets: amount.Of(n.Genesis.Assets), chain: n.Genesis.ID(), http: serve.NewClient(), ledger: ledger}
 	c.life, c.close = context.WithCancelCause(context.Background())
 	c.sequencers.fill("sequencer", c.http, n.Sequencers, apiconnect.NewSequencerServiceClient)
 	c.verifiers.fill("verifier", c.http, n.Verifiers, apiconnect.NewVerifierServiceClient)
@@ -122,70 +114,3 @@ func (c *Client) saw(height uint64) {
 }
 
 func (c *Client) atLeast() *api.Position { return &api.Position{Height: c.height.Load()} }
-
-// ring is the nodes of one role. Callers stay with one until it fails them.
-type ring[Node any] struct {
-	role      string
-	addresses []string
-	nodes     []Node
-	turn      atomic.Uint64
-}
-
-func (r *ring[Node]) fill(role string, h *http.Client, addresses []string, dial func(connect.HTTPClient, string, ...connect.ClientOption) Node) {
-	r.role, r.addresses = role, addresses
-	for _, address := range addresses {
-		r.nodes = append(r.nodes, dial(h, serve.URL(address)))
-	}
-	r.turn.Store(uint64(rand.Uint32()))
-}
-
-// try calls nodes in turn until one gives an answer, or an error that another would give too.
-func (r *ring[Node]) try(ctx context.Context, call func(Node) error) error {
-	if len(r.nodes) == 0 {
-		return fmt.Errorf("the network lists no %s", r.role)
-	}
-	var wait backoff
-	var last error
-	for lacking := 0; ; {
-		turn := r.turn.Load()
-		at := turn % uint64(len(r.nodes))
-		err := call(r.nodes[at])
-		if connect.CodeOf(err) == connect.CodeOutOfRange { // another may keep more history
-			lacking++
-		}
-		if err == nil || final(err) || lacking == len(r.nodes) {
-			return err
-		}
-		if ctx.Err() == nil || last == nil {
-			last = fmt.Errorf("%s: %w", r.addresses[at], err)
-		}
-		if ctx.Err() == nil {
-			r.turn.CompareAndSwap(turn, turn+1)
-		}
-		if wait.sleep(ctx) != nil {
-			return fmt.Errorf("no %s answered (%w); the last was %w", r.role, context.Cause(ctx), last)
-		}
-	}
-}
-
-func final(err error) bool {
-	code := connect.CodeOf(err)
-	return code == connect.CodeInvalidArgument || code == connect.CodeNotFound || code == connect.CodeFailedPrecondition
-}
-
-// backoff doubles its wait each time, with jitter so that clients do not return together.
-type backoff struct{ last time.Duration }
-
-func (b *backoff) sleep(ctx context.Context) error {
-	b.last = min(max(2*b.last, firstBackoff), longestBackoff)
-	return sleep(ctx, b.last/2+rand.N(b.last/2))
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
-	}
-}

@@ -1,22 +1,15 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/frame"
-	"github.com/tidewell/quayside/internal/uplink"
 )
-
-// refusedBlocks is how long the ledger may refuse a transaction before the client
-// believes it. A node a block behind can refuse what the others would take.
-const refusedBlocks = 3
 
 // LedgerAccount returns an address's money on the base ledger, by asset.
 func (c *Client) LedgerAccount(ctx context.Context, address Address) (*api.LedgerGetAccountResponse, error) {
@@ -86,7 +79,7 @@ func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d chain.
 			}
 		}
 		if err := sleep(ctx, c.genesis.BlockTime()/4); err != nil {
-			return fmt.Errorf("the ledger has the deposit and will post it, so do not send it again; the wait ended: %w", err)
+			return fmt.Errorf("%w: the ledger has the deposit and will post it, so do not send it again; the wait ended: %w", ErrUnknown, err)
 		}
 	}
 }
@@ -94,6 +87,11 @@ func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d chain.
 // Force sends a transaction through the ledger's inbox, which needs no sequencer.
 // The ledger posts it within 30 blocks. Payer's ledger address pays the fee.
 func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, ops ...Op) (*Sent, error) {
+	done, err := c.forcedTurns.take(ctx, entry.Index)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	current, err := c.Key(ctx, entry.Index)
 	if err != nil {
 		return nil, err
@@ -101,54 +99,21 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	if public := AddressOf(key).String(); public != current.Key.PublicKey {
 		return nil, fmt.Errorf("entry %d of the key table holds %s, not %s", entry.Index, current.Key.PublicKey, public)
 	}
-	tx := frame.Sign(key, c.chain, frame.DomainForced, entry.Index, current.Key.NextForcedSequence, ops)
+	sequence := current.Key.NextForcedSequence // which leaves out what still waits in the inbox
+	if next, ok := c.nextForced.Load(entry.Index); ok {
+		sequence = max(sequence, next.(uint64))
+	}
+	tx := frame.Sign(key, c.chain, frame.DomainForced, entry.Index, sequence, ops)
 	if _, err := frame.ParseTx(tx); err != nil {
 		return nil, err
 	}
+	sent := c.newSent(frame.ID(c.chain, frame.DomainForced, bodyOf(tx)), entry.Index, sequence)
 	err = c.include(ctx, payer, func(sequence uint64) chain.Body { return &chain.Inbox{Sequence: sequence, Forced: [][]byte{tx}} })
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("forcing %s: %w", sent.ID, err)
 	}
-	sent := c.newSent(frame.ID(c.chain, frame.DomainForced, bodyOf(tx)), entry.Index, current.Key.NextForcedSequence)
+	c.nextForced.Store(entry.Index, sequence+1)
 	sent.forced, sent.spent = true, true
 	close(sent.settled)
 	return sent, nil
-}
-
-var errIncluded = errors.New("included")
-
-// include signs a ledger transaction with key's next number, and sends it each
-// block until it finds it in a signed block.
-func (c *Client) include(ctx context.Context, key ed25519.PrivateKey, body func(sequence uint64) chain.Body) error {
-	c.ledgerTurn.Lock()
-	defer c.ledgerTurn.Unlock()
-	account, err := c.LedgerAccount(ctx, AddressOf(key))
-	if err != nil {
-		return err
-	}
-	tx := chain.Sign(key, c.chain, body(account.NextSequence))
-	var refusedAt uint64         // the tip when the present run of refusals began
-	_ = c.ledger.Submit(ctx, tx) // only a block is an answer
-	err = c.ledger.Follow(ctx, account.Height+1, func(block uplink.Block) error {
-		if slices.ContainsFunc(block.Txs, func(other []byte) bool { return bytes.Equal(other, tx) }) {
-			c.saw(block.Height)
-			return errIncluded
-		}
-		refusal, refused := errors.AsType[*uplink.RefusedError](c.ledger.Submit(ctx, tx))
-		switch {
-		case !refused:
-			refusedAt = 0
-		case refusedAt == 0:
-			refusedAt = max(block.Height, c.ledger.Tip().Height)
-		case block.Height >= refusedAt+refusedBlocks:
-			return fmt.Errorf("%w by the ledger: %s", ErrNotTaken, refusal.Message)
-		}
-		return nil
-	})
-	if errors.Is(err, errIncluded) {
-		return nil
-	} else if errors.Is(err, ErrNotTaken) {
-		return err
-	}
-	return fmt.Errorf("%w; check the ledger balance before you send it again: %w", ErrUnknown, err)
 }

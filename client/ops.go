@@ -39,6 +39,9 @@ func Transfer(to uint64, asset uint8, amount uint64) Op {
 	return Op{Kind: frame.Transfer, Account: to, Asset: asset, Amount: amount}
 }
 
+// Nothing is an operation that only uses up a sequence number. It cancels no order, in no market.
+func Nothing() Op { return Cancel(AllMarkets, 0) }
+
 // Place places a limit order.
 func Place(o Order) Op {
 	return Op{Kind: frame.PlaceOrder, Market: o.Market, OrderID: o.ID, Side: o.Side, Price: o.Price, Lots: o.Lots, TimeInForce: o.TimeInForce}

@@ -1,10 +1,7 @@
 package client
 
 import (
-	"context"
-	"errors"
 	"sync"
-	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
@@ -19,8 +16,6 @@ type postedWatch struct {
 	mark    *api.PostedMark
 	changed chan struct{} // closed and replaced with each mark
 }
-
-var errStreamEnded = errors.New("the stream ended")
 
 // postedMark returns the newest mark, or nil, and a channel that closes at the next.
 func (c *Client) postedMark() (*api.PostedMark, <-chan struct{}) {
@@ -40,21 +35,13 @@ func (c *Client) postedMark() (*api.PostedMark, <-chan struct{}) {
 
 // watchPosted follows one node, until it falls silent or signers move to another.
 func (c *Client) watchPosted(node sequencer) error {
-	ctx, cancel := context.WithCancel(c.life)
-	defer cancel()
-	silence := time.AfterFunc(attemptTimeout, cancel)
-	defer silence.Stop()
 	turn := c.sequencers.turn.Load()
-	stream, err := node.WatchPosted(ctx, &api.WatchPostedRequest{})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for w := &c.posted; stream.Receive() && c.sequencers.turn.Load() == turn; silence.Reset(attemptTimeout) {
+	return receive(c.life, node, sequencer.WatchPosted, &api.WatchPostedRequest{}, func(mark *api.PostedMark) (bool, error) {
+		w := &c.posted
 		w.mu.Lock()
+		defer w.mu.Unlock()
 		close(w.changed)
-		w.mark, w.changed = stream.Msg(), make(chan struct{})
-		w.mu.Unlock()
-	}
-	return errors.Join(errStreamEnded, stream.Err())
+		w.mark, w.changed = mark, make(chan struct{})
+		return c.sequencers.turn.Load() == turn, errStreamEnded
+	})
 }

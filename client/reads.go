@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"errors"
+	"iter"
 
 	"connectrpc.com/connect"
 
@@ -17,32 +17,34 @@ type answer interface {
 	GetFreshness() *api.Freshness
 }
 
-var errStale = errors.New("its answer is stale")
-
 // read asks verifiers until one answers. It looks for one that is current, and
-// returns a stale answer, marked so, only after as many tries as there are nodes.
+// returns a stale answer, marked so, only once it has tried them all.
 func read[Request any, Response answer](ctx context.Context, c *Client, method func(verifier, context.Context, Request) (Response, error), request Request) (Response, error) {
-	var response Response
-	tries := 0
-	err := c.verifiers.try(ctx, func(v verifier) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		tries++
-		if response, err = method(v, ctx, request); err == nil && response.GetFreshness().GetStale() && tries < len(c.verifiers.nodes) {
-			return errStale
+	response, err := ask(ctx, &c.verifiers, func(ctx context.Context, v verifier) (_ Response, stale bool, _ error) {
+		response, err := method(v, ctx, request)
+		if IsNotFound(err) && len(c.verifiers.nodes) > 1 { // a node that is cut off would say so for ever
+			status, failed := v.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
+			return response, failed != nil || status.Freshness.GetStale(), err
 		}
-		return err
+		return response, response.GetFreshness().GetStale(), err
 	})
-	if err != nil {
-		var none Response
-		return none, err
+	if err == nil {
+		c.saw(response.GetPosition().GetHeight())
 	}
-	c.saw(response.GetPosition().GetHeight())
-	return response, nil
+	return response, err
 }
 
 // IsNotFound reports whether a read failed because the thing does not exist, or not yet.
 func IsNotFound(err error) bool { return connect.CodeOf(err) == connect.CodeNotFound }
+
+// Position returns how far the posted order has got. A feed can start from its Transactions.
+func (c *Client) Position(ctx context.Context) (*api.Position, error) {
+	escrow, err := c.Escrow(ctx) // the smallest read that every chain can answer
+	return escrow.GetPosition(), err
+}
+
+// IsDropped reports whether a read failed because no verifier keeps history that old.
+func IsDropped(err error) bool { return connect.CodeOf(err) == connect.CodeOutOfRange }
 
 // Account returns an account's balances and keys.
 func (c *Client) Account(ctx context.Context, account uint64) (*api.GetAccountResponse, error) {
@@ -63,6 +65,38 @@ func (c *Client) Orders(ctx context.Context, account uint64) (*api.ListOrdersRes
 // Book returns the best depth price levels on each side of a market.
 func (c *Client) Book(ctx context.Context, market uint8, depth uint32) (*api.GetBookResponse, error) {
 	return read(ctx, c, verifier.GetBook, &api.GetBookRequest{Market: uint32(market), Depth: depth, AtLeast: c.atLeast()})
+}
+
+// Trades returns up to limit of a market's latest trades, oldest first.
+func (c *Client) Trades(ctx context.Context, market uint8, limit uint32) (*api.ListTradesResponse, error) {
+	return read(ctx, c, verifier.ListTrades, &api.ListTradesRequest{Market: uint32(market), Limit: limit, AtLeast: c.atLeast()})
+}
+
+// statementPage is the most lines that a verifier gives at once.
+const statementPage = 50_000
+
+// Statement returns the pages of an account's statement, from a transaction number
+// up to now. If from is nil, it starts with the oldest that a verifier keeps.
+func (c *Client) Statement(ctx context.Context, account uint64, from *uint64) iter.Seq2[*api.GetStatementResponse, error] {
+	return func(yield func(*api.GetStatementResponse, error) bool) {
+		for next := from; ; {
+			page, err := read(ctx, c, verifier.GetStatement, &api.GetStatementRequest{Account: account, From: next, Limit: statementPage, AtLeast: c.atLeast()})
+			if !yield(page, err) || !page.GetMore() {
+				return
+			}
+			next = &page.Next
+		}
+	}
+}
+
+// LatestStatement returns the last 50,000 lines of an account's statement.
+func (c *Client) LatestStatement(ctx context.Context, account uint64) (*api.GetStatementResponse, error) {
+	return read(ctx, c, verifier.GetStatement, &api.GetStatementRequest{Account: account, Latest: true, Limit: statementPage, AtLeast: c.atLeast()})
+}
+
+// TransactionNumbered returns the transaction at a place in the posted order.
+func (c *Client) TransactionNumbered(ctx context.Context, number uint64) (*api.GetTransactionResponse, error) {
+	return read(ctx, c, verifier.GetTransaction, &api.GetTransactionRequest{By: &api.GetTransactionRequest_Number{Number: number}, AtLeast: c.atLeast()})
 }
 
 // Transaction returns the posted transaction with this id, in hex.

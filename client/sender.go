@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -17,16 +19,17 @@ const (
 	// overdueBlocks after its acceptance, a transaction that no mark has covered
 	// is sent again. The answer settles it even if the marks come from a node that is cut off.
 	overdueBlocks = 4
+	// A node has this long to answer before the request goes to the next. The time
+	// doubles whenever it runs out, so that a slow link is not taken for a frozen node.
+	leastPatience = time.Second
 )
 
 // flight is a transaction between Send and posted.
 type flight struct {
-	sent   *Sent
-	wanted context.Context
-	bytes  []byte
+	sent  *Sent
+	bytes []byte
 
-	doubtful bool  // some attempt may have been taken
-	refusal  error // the last, for the report
+	doubtful bool // some attempt may have been taken
 	ticket   uint64
 	log      uint64
 	due      time.Time
@@ -46,7 +49,8 @@ func (f *flight) settle(err error) {
 type sender struct {
 	*Signer
 	waiting  []*flight // not accepted, in sequence order
-	accepted []*flight // not posted, in sequence order
+	accepted []*flight // not posted, oldest acceptance first
+	patience time.Duration
 }
 
 func (s *sender) run() {
@@ -85,12 +89,13 @@ func (s *sender) pass(mark *api.PostedMark) {
 	}
 	if len(s.accepted) > 0 && time.Now().After(s.accepted[0].due) {
 		s.waiting, s.accepted = slices.Concat(s.accepted, s.waiting), nil
+		slices.SortFunc(s.waiting, func(a, b *flight) int { return cmp.Compare(a.sent.Sequence, b.sent.Sequence) })
 	}
 }
 
 func (s *sender) land(f *flight, err error) {
 	f.settle(err)
-	<-s.room
+	s.room.Release(1)
 }
 
 // abandon tells everyone who waits what is known of their transaction.
@@ -99,9 +104,9 @@ func (s *sender) abandon(cause error) {
 	defer s.mu.Unlock()
 	for _, f := range slices.Concat(s.accepted, s.waiting, s.fresh) {
 		if f.doubtful {
-			f.settle(f.sent.unknown(cause))
+			s.land(f, f.sent.unknown(cause))
 		} else {
-			f.settle(fmt.Errorf("%w: %w", ErrNotTaken, cause))
+			s.land(f, f.sent.notTaken(cause))
 		}
 	}
 }
@@ -117,15 +122,19 @@ func (s *sender) submit(node sequencer) error {
 		size += len(s.waiting[i].bytes) + 4
 	}
 	batch := s.waiting[:len(request.Transactions)]
-	ctx, cancel := context.WithTimeout(s.life, attemptTimeout)
+	ctx, cancel := context.WithTimeout(s.life, s.patience)
 	defer cancel()
+	began := time.Now()
 	response, err := node.Submit(ctx, request)
+	s.patience = min(max(2*time.Since(began), leastPatience), attemptTimeout)
 	if err == nil && len(response.Receipts) != len(batch) {
 		err = fmt.Errorf("%d receipts for %d transactions", len(response.Receipts), len(batch))
 	}
 	if err != nil {
 		for _, f := range batch {
-			f.doubtful = f.doubtful || !final(err)
+			if f.doubtful = f.doubtful || !final(err) && !neverSent(err); !f.doubtful {
+				f.sent.refused(err)
+			}
 		}
 		return err
 	}
@@ -136,11 +145,19 @@ func (s *sender) submit(node sequencer) error {
 // nothing. Later transactions keep their numbers: signing them again under lower
 // ones would let a dishonest sequencer post both copies.
 func (s *sender) giveUpIfUnwanted(f *flight) {
-	if f.settled || f.doubtful || f.wanted.Err() == nil {
+	if f.settled || f.doubtful {
 		return
 	}
-	f.settle(fmt.Errorf("%w: %w", ErrNotTaken, errors.Join(context.Cause(f.wanted), f.refusal)))
-	f.bytes = s.sign(f.sent.Sequence, []Op{Transfer(s.Account, 0, 0)})
+	if err := f.sent.depart(); err != nil {
+		f.settle(err)
+		f.bytes = s.sign(f.sent.Sequence, []Op{Nothing()})
+	}
+}
+
+// neverSent reports whether a call failed before it had a connection.
+func neverSent(err error) bool {
+	failed, ok := errors.AsType[*net.OpError](err)
+	return ok && failed.Op == "dial"
 }
 
 var errUnsure = errors.New("the node cannot tell whether it took the transaction")
@@ -165,9 +182,12 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 			}
 			s.land(f, nil)
 		case api.Receipt_REFUSED:
-			f.refusal = &RefusalError{receipt.Refusal}
+			refusal := &RefusalError{receipt.Refusal}
+			if !f.doubtful {
+				f.sent.refused(refusal)
+			}
 			if len(retry) == 0 {
-				again, pause = f.refusal, time.Duration(receipt.Refusal.GetRetryAfterMs())*time.Millisecond
+				again, pause = refusal, time.Duration(receipt.Refusal.GetRetryAfterMs())*time.Millisecond
 				s.heed(receipt.Refusal)
 			}
 			retry = append(retry, f)
@@ -186,7 +206,9 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 	if len(retry) < len(batch) { // the node is working, so stay with it
 		again = nil
 	}
-	_ = sleep(s.life, pause) // the loop notices if the signer was closed
+	if pause > 0 {
+		_ = sleep(s.life, pause) // the loop notices if the signer was closed
+	}
 	return again
 }
 

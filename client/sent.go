@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tidewell/quayside/api"
@@ -13,6 +14,9 @@ import (
 var (
 	// ErrNotTaken means that no sequencer took the transaction, and that the client has given up on it.
 	ErrNotTaken = errors.New("the transaction was not taken")
+	// ErrOvertaken is an [ErrNotTaken]: another transaction was posted under its
+	// sequence number. It can never run, so its operations are safe to send again.
+	ErrOvertaken = fmt.Errorf("%w: another program is using the key", ErrNotTaken)
 	// ErrUnknown means that the wait ended first. The transaction may still be
 	// posted: look it up by its id before you send the same operations again.
 	ErrUnknown = errors.New("the transaction's fate is unknown")
@@ -31,6 +35,48 @@ type Sent struct {
 	accepted, settled chan struct{}
 	err               error
 	spent             bool // the number was used, maybe by this very transaction
+
+	// Whether to give the transaction up is settled once, by the signer or by a
+	// caller whose wait has ended, whichever sees first that its time is up.
+	mu      sync.Mutex
+	wanted  context.Context
+	away    bool  // a node has it now, or may have taken it
+	refusal error // why the last attempt was not taken
+	givenUp error
+}
+
+// depart marks the transaction as on its way to a node, unless it is given up.
+func (s *Sent) depart() (givenUp error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A caller that cancels as soon as Send returns still gets one attempt.
+	if s.refusal != nil || errors.Is(s.wanted.Err(), context.DeadlineExceeded) {
+		s.giveUpIfLate()
+	}
+	s.away = s.givenUp == nil
+	return s.givenUp
+}
+
+func (s *Sent) refused(why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.away, s.refusal = false, why
+}
+
+func (s *Sent) giveUpIfLate() {
+	if !s.forced && !s.away && s.givenUp == nil && s.wanted.Err() != nil {
+		s.givenUp = s.notTaken(errors.Join(context.Cause(s.wanted), s.refusal))
+	}
+}
+
+// interrupted says what is known of the transaction when a wait for it has ended.
+func (s *Sent) interrupted(ctx context.Context) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.giveUpIfLate(); s.givenUp != nil {
+		return s.givenUp
+	}
+	return s.unknown(context.Cause(ctx))
 }
 
 func (c *Client) newSent(id merkle.Hash, key, sequence uint64) *Sent {
@@ -42,11 +88,21 @@ func (c *Client) newSent(id merkle.Hash, key, sequence uint64) *Sent {
 func (s *Sent) Accepted(ctx context.Context) error {
 	select {
 	case <-s.accepted:
-		return nil
 	case <-s.settled:
-		return s.Posted(ctx)
 	case <-ctx.Done():
-		return s.unknown(context.Cause(ctx))
+	}
+	if closed(s.accepted) {
+		return nil
+	}
+	return s.Posted(ctx)
+}
+
+func closed(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -63,10 +119,12 @@ func (s *Sent) Posted(ctx context.Context) error {
 func (s *Sent) settle(ctx context.Context) error {
 	select {
 	case <-s.settled:
-		return s.err
 	case <-ctx.Done():
-		return s.unknown(context.Cause(ctx))
 	}
+	if closed(s.settled) {
+		return s.err
+	}
+	return s.interrupted(ctx)
 }
 
 // Outcome waits until the transaction is posted, and returns a verifier's record
@@ -81,8 +139,7 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 		case err == nil && found.Transaction.Id == s.ID:
 			return found.Transaction, nil
 		case err == nil:
-			return nil, fmt.Errorf("%w: its sequence number %d went to transaction %s; is another program using the key?",
-				ErrNotTaken, s.Sequence, found.Transaction.Id)
+			return nil, fmt.Errorf("%w, and sequence number %d went to transaction %s", ErrOvertaken, s.Sequence, found.Transaction.Id)
 		case IsNotFound(err):
 			err = sleep(ctx, max(s.client.genesis.BlockTime()/8, 20*time.Millisecond))
 		}
@@ -91,6 +148,8 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 		}
 	}
 }
+
+func (*Sent) notTaken(cause error) error { return fmt.Errorf("%w: %w", ErrNotTaken, cause) }
 
 func (s *Sent) unknown(cause error) error {
 	return fmt.Errorf("%w (id %s): %w", ErrUnknown, s.ID, cause)

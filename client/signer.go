@@ -7,15 +7,25 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/frame"
 )
 
-// maxInFlight bounds one signer's transactions between Send and posted.
-const maxInFlight = 1 << 17
+const (
+	// maxInFlight bounds one signer's transactions between Send and posted.
+	maxInFlight = 1 << 17
+	// MaxRecorded is the most transactions that [Signer.SendRecorded] takes at once.
+	MaxRecorded = 4096
+)
 
 // Signer sends one key's transactions, in the order of the calls to Send. It is
-// safe for concurrent use. Use a key from one Signer at a time.
+// safe for concurrent use.
+//
+// Give each program a key of its own: see [AddKey]. Two that share one get in
+// each other's way, and if both sign the very same operations under one number,
+// those are one transaction, which runs once and which both see as theirs.
 type Signer struct {
 	Account uint64
 	Key     uint64 // the index in the key table
@@ -24,7 +34,7 @@ type Signer struct {
 	private ed25519.PrivateKey
 	life    context.Context
 	stop    context.CancelCauseFunc
-	room    chan struct{} // one token for each transaction in flight
+	room    *semaphore.Weighted // one unit for each transaction in flight
 	wake    chan struct{}
 
 	mu    sync.Mutex
@@ -52,30 +62,33 @@ func (c *Client) SignerFor(ctx context.Context, key ed25519.PrivateKey, entry *a
 	}
 	s := &Signer{
 		Account: entry.Account, Key: entry.Index, client: c, private: key, next: next,
-		room: make(chan struct{}, maxInFlight), wake: make(chan struct{}, 1),
+		room: semaphore.NewWeighted(maxInFlight), wake: make(chan struct{}, 1),
 	}
 	s.life, s.stop = context.WithCancelCause(c.life)
-	go (&sender{Signer: s}).run()
+	go (&sender{Signer: s, patience: leastPatience}).run()
 	return s, nil
 }
 
-func (c *Client) nextSequence(ctx context.Context, key uint64) (next uint64, err error) {
-	err = c.sequencers.try(ctx, func(node sequencer) error {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
+func (c *Client) nextSequence(ctx context.Context, key uint64) (uint64, error) {
+	return ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (uint64, bool, error) {
 		response, err := node.NextSequence(ctx, &api.NextSequenceRequest{Keys: []uint64{key}})
-		if IsNotFound(err) { // a verifier has seen the key, so this node is just behind
-			return errors.New(err.Error())
-		} else if err != nil {
-			return err
+		switch {
+		case IsNotFound(err): // a verifier has seen the key, so this node is just behind
+			return 0, false, errors.New(err.Error())
+		case err != nil:
+			return 0, false, err
+		case len(response.Sequences) != 1:
+			return 0, false, fmt.Errorf("%d answers for one key", len(response.Sequences))
 		}
-		if len(response.Sequences) != 1 {
-			return fmt.Errorf("%d answers for one key", len(response.Sequences))
-		}
-		next = response.Sequences[0]
-		return nil
+		return response.Sequences[0], false, nil
 	})
-	return next, err
+}
+
+// Next returns the sequence number that the next transaction will have.
+func (s *Signer) Next() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.next
 }
 
 // Send signs 1 to [MaxOps] operations as one transaction and queues it. It blocks
@@ -85,44 +98,77 @@ func (c *Client) nextSequence(ctx context.Context, key uint64) (next uint64, err
 // signer gives the transaction up and reports [ErrNotTaken]. Otherwise it
 // resends the same bytes until it knows, or until it is closed.
 func (s *Signer) Send(ctx context.Context, ops ...Op) (*Sent, error) {
-	if _, err := frame.ParseBody(frame.AppendBody(nil, s.Key, 0, ops)); err != nil {
+	sent, err := s.SendRecorded(ctx, [][]Op{ops}, nil)
+	if err != nil {
 		return nil, err
 	}
-	select {
-	case s.room <- struct{}{}:
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case <-s.life.Done():
-		return nil, context.Cause(s.life)
+	return sent[0], nil
+}
+
+// SendRecorded is Send for up to [MaxRecorded] transactions. It calls record, if not nil,
+// once they are signed and before any leaves the process, and sends none if that fails.
+// A program that saves their ids and numbers there can learn their fate after a crash.
+// Record must not call the signer.
+func (s *Signer) SendRecorded(ctx context.Context, txs [][]Op, record func([]*Sent) error) (sent []*Sent, err error) {
+	if len(txs) > MaxRecorded {
+		return nil, fmt.Errorf("%d transactions at once, and the limit is %d", len(txs), MaxRecorded)
 	}
+	for _, ops := range txs {
+		if len(ops) < 1 || len(ops) > MaxOps {
+			return nil, fmt.Errorf("%w: it has %d operations, and must have 1 to %d", frame.ErrMalformed, len(ops), MaxOps)
+		} else if _, err := frame.ParseBody(frame.AppendBody(nil, s.Key, 0, ops)); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.room.Acquire(ctx, int64(len(txs))); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotTaken, context.Cause(ctx))
+	}
+	defer func() {
+		if err != nil {
+			s.room.Release(int64(len(txs)))
+		}
+	}()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.life.Err() != nil {
-		return nil, context.Cause(s.life)
+		return nil, fmt.Errorf("%w: %w", ErrNotTaken, context.Cause(s.life))
 	}
-	f := &flight{wanted: ctx, bytes: s.sign(s.next, ops)}
-	f.sent = s.client.newSent(frame.ID(s.client.chain, frame.DomainSequenced, bodyOf(f.bytes)), s.Key, s.next)
-	s.next++
-	s.fresh = append(s.fresh, f)
+	fresh := s.fresh
+	for i, ops := range txs {
+		sequence := s.next + uint64(i)
+		f := &flight{bytes: s.sign(sequence, ops)}
+		f.sent = s.client.newSent(frame.ID(s.client.chain, frame.DomainSequenced, bodyOf(f.bytes)), s.Key, sequence)
+		f.sent.wanted = ctx
+		fresh, sent = append(fresh, f), append(sent, f.sent)
+	}
+	if record != nil {
+		if err := record(sent); err != nil {
+			return nil, err
+		}
+	}
+	s.fresh, s.next = fresh, s.next+uint64(len(txs))
 	select {
 	case s.wake <- struct{}{}:
 	default:
 	}
-	return f.sent, nil
+	return sent, nil
 }
 
 // Do sends a transaction and waits for its outcome. If an operation was not "ok",
-// it returns the transaction together with an [*OutcomeError].
+// it returns the transaction together with an [*OutcomeError]. If another user of
+// the key takes the transaction's number, Do signs it again under a new one.
 func (s *Signer) Do(ctx context.Context, ops ...Op) (*api.Transaction, error) {
-	sent, err := s.Send(ctx, ops...)
-	if err != nil {
-		return nil, err
+	for {
+		sent, err := s.Send(ctx, ops...)
+		if err != nil {
+			return nil, err
+		}
+		if tx, err := sent.Outcome(ctx); err == nil {
+			return tx, Failure(tx)
+		} else if !errors.Is(err, ErrOvertaken) {
+			return nil, err
+		}
 	}
-	tx, err := sent.Outcome(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return tx, Failure(tx)
 }
 
 // Close stops the signer. What was accepted is still posted.

@@ -8,38 +8,46 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/amount"
 )
 
 type balanceCmd struct {
-	clusterFlags
-	Key     string  `env:"QUAYSIDE_KEY" type:"path" help:"Show the account that this key opened."`
-	Account *uint64 `help:"Show this account."`
-	Ledger  bool    `help:"Show the key's money on the base ledger instead."`
+	accountFlags
+	Ledger  bool   `help:"Show the key's money on the base ledger instead."`
+	Address string `help:"Show this address's money on the base ledger."`
 }
 
 func (balanceCmd) Help() string { return "Example:\n\n  quayside balance --key carrier.key" }
 
 func (b balanceCmd) Run(ctx context.Context, out *Output) error {
 	return b.with(ctx, func(ctx context.Context, c *client.Client) error {
-		if b.Account != nil && !b.Ledger {
-			return showAccount(ctx, out, c, *b.Account)
+		if !b.Ledger && b.Address == "" {
+			account, err := b.account(ctx, c)
+			if err != nil {
+				return err
+			}
+			return showAccount(ctx, out, c, account)
 		}
-		if b.Key == "" {
-			return exitError{errors.New("say whose balance to show, with --key or, in the exchange, --account"), exitUsage}
-		}
-		key, err := client.ReadKey(b.Key)
+		address, err := addressOr(b.Address, b.Key)
 		if err != nil {
 			return err
 		}
-		if b.Ledger {
-			return showLedgerAccount(ctx, out, c, client.AddressOf(key))
-		}
-		entry, err := c.OwnKey(ctx, client.AddressOf(key))
-		if err != nil {
-			return err
-		}
-		return showAccount(ctx, out, c, entry.Account)
+		return showLedgerAccount(ctx, out, c, address)
 	})
+}
+
+// addressOr reads an address, or if there is none, takes that of a key file.
+func addressOr(text, keyFile string) (client.Address, error) {
+	if text != "" {
+		return parseAddress(text)
+	} else if keyFile == "" {
+		return client.Address{}, usage(errors.New("say whose ledger address, with --key or --address"))
+	}
+	key, err := client.ReadKey(keyFile)
+	if err != nil {
+		return client.Address{}, err
+	}
+	return client.AddressOf(key), nil
 }
 
 func showAccount(ctx context.Context, out *Output, c *client.Client, number uint64) error {
@@ -50,13 +58,17 @@ func showAccount(ctx context.Context, out *Output, c *client.Client, number uint
 	warnIfStale(out, account.Freshness)
 	lines := []string{fmt.Sprintf("Account %d, as of block %d:", number, account.Position.Height)}
 	for _, balance := range account.Balances {
-		line := "  " + c.FormatAmount(uint8(balance.Asset), balance.Available)
-		if balance.Held > 0 {
-			line += fmt.Sprintf(", and %s held for orders", c.FormatAmount(uint8(balance.Asset), balance.Held))
-		}
-		lines = append(lines, line)
+		lines = append(lines, describeBalance(amount.Of(c.Genesis().Assets), balance))
 	}
 	return out.Result(account, "%s", orNothing(lines))
+}
+
+func describeBalance(assets amount.Assets, balance *api.Balance) string {
+	line := "  " + assets.Format(uint8(balance.Asset), balance.Available)
+	if balance.Held > 0 {
+		line += fmt.Sprintf(", and %s held for orders", assets.Format(uint8(balance.Asset), balance.Held))
+	}
+	return line
 }
 
 func showLedgerAccount(ctx context.Context, out *Output, c *client.Client, address client.Address) error {

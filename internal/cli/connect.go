@@ -2,14 +2,13 @@ package cli
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
 	"time"
 
-	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/genesis"
 )
 
 // Exit codes of the commands that use a cluster.
@@ -17,6 +16,8 @@ const (
 	exitNotTaken = 3
 	exitUnknown  = 4
 	exitOutcome  = 5
+	exitNotFound = 8
+	exitBadProof = 9
 )
 
 // clusterFlags say which cluster a command uses.
@@ -37,65 +38,57 @@ func (f clusterFlags) with(ctx context.Context, use func(context.Context, *clien
 	ctx, cancel := context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("gave up after %v", f.Timeout))
 	defer cancel()
 	err = use(ctx, c)
+	_, coded := errors.AsType[exitError](err)
 	_, failed := errors.AsType[*client.OutcomeError](err)
 	switch {
+	case coded:
+		return err
 	case failed:
 		return exitError{err, exitOutcome}
-	case errors.Is(err, client.ErrNotTaken):
-		return exitError{err, exitNotTaken}
 	case errors.Is(err, client.ErrUnknown):
 		return exitError{err, exitUnknown}
+	case errors.Is(err, client.ErrNotTaken):
+		return exitError{err, exitNotTaken}
+	case client.IsNotFound(err) || errors.Is(err, client.ErrNoAccount):
+		return exitError{err, exitNotFound}
 	}
 	return err
 }
 
-// signerFlags say who signs a transaction, and how it travels.
-type signerFlags struct {
-	clusterFlags
-	Key     string  `required:"" env:"QUAYSIDE_KEY" type:"path" help:"Your key file."`
-	Account *uint64 `help:"The account to act for, if the key was added to it. By default, the one that the key opened."`
-	Force   bool    `help:"Go through the ledger's inbox, which needs no sequencer. The key's ledger address pays a fee."`
-}
-
-func keyEntry(ctx context.Context, c *client.Client, key ed25519.PrivateKey, account *uint64) (*api.Key, error) {
-	if account != nil {
-		return c.KeyIn(ctx, client.AddressOf(key), *account)
+// usage marks err, if any, as a mistake in what was typed.
+func usage(err error) error {
+	if err == nil {
+		return nil
 	}
-	return c.OwnKey(ctx, client.AddressOf(key))
+	return exitError{err, exitUsage}
 }
 
-// do posts one transaction and returns its record, or an error unless all of it was "ok".
-func (f signerFlags) do(ctx context.Context, out *Output, c *client.Client, ops ...client.Op) (*api.Transaction, error) {
+// accountFlags say whose account a read is about.
+type accountFlags struct {
+	clusterFlags
+	Key     string  `env:"QUAYSIDE_KEY" type:"path" help:"The account that this key opened."`
+	Account *uint64 `env:"QUAYSIDE_ACCOUNT" help:"The account with this number."`
+}
+
+func (f accountFlags) account(ctx context.Context, c *client.Client) (uint64, error) {
+	if f.Account != nil {
+		return *f.Account, nil
+	} else if f.Key == "" {
+		return 0, usage(errors.New("say which account, with --account or --key"))
+	}
 	key, err := client.ReadKey(f.Key)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	entry, err := keyEntry(ctx, c, key, f.Account)
-	if err != nil {
-		return nil, err
+	entry, err := c.OwnKey(ctx, client.AddressOf(key))
+	return entry.GetAccount(), err
+}
+
+// parseAddress reads a public key that can own money.
+func parseAddress(text string) (client.Address, error) {
+	address, err := genesis.ParseAddress(text)
+	if err == nil && !address.Usable() {
+		err = fmt.Errorf("%s is not a public key: check it for a typing mistake", text)
 	}
-	var sent *client.Sent
-	if f.Force {
-		if sent, err = c.Force(ctx, key, key, entry, ops...); err != nil {
-			return nil, err
-		}
-		out.Progress("The ledger has %s, and will post it within %d blocks.", sent.ID, c.Genesis().Limits.InboxBlocks)
-	} else {
-		signer, err := c.SignerFor(ctx, key, entry)
-		if err != nil {
-			return nil, err
-		}
-		if sent, err = signer.Send(ctx, ops...); err != nil {
-			return nil, err
-		}
-		if err := sent.Accepted(ctx); err != nil {
-			return nil, err
-		}
-		out.Progress("Accepted as %s; waiting for a ledger block.", sent.ID)
-	}
-	tx, err := sent.Outcome(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return tx, client.Failure(tx)
+	return address, usage(err)
 }

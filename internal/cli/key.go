@@ -1,15 +1,21 @@
 package cli
 
 import (
+	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/keyfile"
 )
 
 type keyCmd struct {
-	New  keyNewCmd  `cmd:"" help:"Make a key, in a file that only you can read."`
-	Show keyShowCmd `cmd:"" help:"Print a key's public half, which is also its ledger address."`
+	New    keyNewCmd    `cmd:"" help:"Make a key, in a file that only you can read."`
+	Show   keyShowCmd   `cmd:"" help:"Print a key's public half, which is also its ledger address."`
+	Add    keyAddCmd    `cmd:"" help:"Let another key sign for your account, or only trade for it."`
+	Revoke keyRevokeCmd `cmd:"" help:"End another key's rights to your account."`
+	List   keyListCmd   `cmd:"" help:"List an account's keys."`
 }
 
 type keyNewCmd struct {
@@ -43,4 +49,99 @@ func (c keyShowCmd) Run(out *Output) error {
 func printKey(out *Output, key ed25519.PrivateKey) error {
 	public := fmt.Sprintf("%x", keyfile.Public(key))
 	return out.Result(map[string]string{"public_key": public}, "%s", public)
+}
+
+type keyAddCmd struct {
+	signerFlags
+	PublicKey  string `arg:"" help:"The other key, as from 'quayside key show'."`
+	FullRights bool   `help:"Let it also transfer, withdraw and change keys. By default it can only place and cancel orders."`
+}
+
+func (keyAddCmd) Help() string {
+	return "Example:\n\n  quayside key add --key owner.key $(quayside key new trader.key)"
+}
+
+func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
+	public, err := parseAddress(k.PublicKey)
+	if err != nil {
+		return err
+	}
+	return k.with(ctx, func(ctx context.Context, c *client.Client) error {
+		tx, err := k.do(ctx, out, c, client.AddKey(public, !k.FullRights))
+		if err != nil {
+			return err
+		}
+		return out.Result(tx, "Key %s has %s. Use it with --account %d.", public.Short(), rights(!k.FullRights), tx.Account)
+	})
+}
+
+func rights(tradeOnly bool) string {
+	if tradeOnly {
+		return "the right to trade, and no other"
+	}
+	return "full rights"
+}
+
+type keyRevokeCmd struct {
+	signerFlags
+	PublicKey string `arg:"" help:"The other key, as from 'quayside key list'."`
+}
+
+func (keyRevokeCmd) Help() string {
+	return "Its orders stay open.\n\nExample:\n\n  quayside key revoke --key owner.key $(quayside key show trader.key)"
+}
+
+func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
+	public, err := parseAddress(k.PublicKey)
+	if err != nil {
+		return err
+	}
+	return k.with(ctx, func(ctx context.Context, c *client.Client) error {
+		account, err := accountFlags{Key: k.Key, Account: k.Account}.account(ctx, c)
+		if err != nil {
+			return err
+		}
+		// A key can be added twice, and is not revoked while any entry works.
+		entry, err := c.KeyIn(ctx, public, account)
+		for err == nil {
+			tx, failed := k.do(ctx, out, c, client.RevokeKey(entry.Index))
+			if failed != nil {
+				return failed
+			}
+			if entry, err = c.KeyIn(ctx, public, account); errors.Is(err, client.ErrNoAccount) {
+				return out.Result(tx, "Key %s is revoked, in block %d.", public.Short(), tx.Height)
+			}
+		}
+		return err
+	})
+}
+
+type keyListCmd struct{ accountFlags }
+
+func (keyListCmd) Help() string { return "Example:\n\n  quayside key list --key owner.key" }
+
+func (k keyListCmd) Run(ctx context.Context, out *Output) error {
+	return k.with(ctx, func(ctx context.Context, c *client.Client) error {
+		number, err := k.account(ctx, c)
+		if err != nil {
+			return err
+		}
+		account, err := c.Account(ctx, number)
+		if err != nil {
+			return err
+		}
+		warnIfStale(out, account.Freshness)
+		lines := []string{fmt.Sprintf("Account %d's keys, as of block %d:", number, account.Position.Height)}
+		if account.MoreKeys {
+			lines = append(lines, "  (older keys are left out)")
+		}
+		for _, key := range account.Keys {
+			state := rights(key.TradeOnly)
+			if key.Revoked {
+				state = "revoked"
+			}
+			lines = append(lines, fmt.Sprintf("  %s  %s", key.PublicKey, state))
+		}
+		return out.Result(account, "%s", orNothing(lines))
+	})
 }

@@ -3,11 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"strings"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/genesis"
 )
 
 // amountArg is an amount and its asset, typed as one argument or as two.
@@ -16,11 +15,15 @@ type amountArg struct {
 }
 
 func (a amountArg) parse(c *client.Client) (asset uint8, units uint64, err error) {
-	if asset, units, err = c.ParseAmount(strings.Join(a.Amount, " ")); err != nil {
-		err = exitError{err, exitUsage}
+	asset, units, err = c.ParseAmount(strings.Join(a.Amount, " "))
+	if err == nil && units == 0 {
+		err = errors.New("the amount is 0")
 	}
-	return asset, units, err
+	return asset, units, usage(err)
 }
+
+// depositBlocks is the usual wait: one to enter the inbox, and one or two to be placed.
+const depositBlocks = 3
 
 type depositCmd struct {
 	clusterFlags
@@ -44,15 +47,17 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		payer, err := client.ReadKey(cmp.Or(d.From, d.Key))
+		payer, err := holdKey(ctx, out, cmp.Or(d.From, d.Key))
 		if err != nil {
 			return err
 		}
+		defer payer.release()
+		out.Progress("Depositing; it takes about %v.", blocksTime(c, depositBlocks))
 		var account uint64
 		if d.Account != nil {
-			account, err = *d.Account, c.Deposit(ctx, payer, *d.Account, asset, units)
+			account, err = *d.Account, c.Deposit(ctx, payer.private, *d.Account, asset, units)
 		} else {
-			account, err = c.DepositTo(ctx, payer, client.AddressOf(key), asset, units)
+			account, err = c.DepositTo(ctx, payer.private, client.AddressOf(key), asset, units)
 		}
 		if err != nil {
 			return err
@@ -86,44 +91,36 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-type withdrawCmd struct {
-	signerFlags
+type sendCmd struct {
+	clusterFlags
 	amountArg
-	To string `help:"The ledger address to pay. By default, the key's own."`
+	Key string `required:"" env:"QUAYSIDE_KEY" type:"path" help:"The key file whose ledger address pays."`
+	To  string `required:"" help:"The ledger address to pay, as from 'quayside key show'."`
 }
 
-func (withdrawCmd) Help() string { return "Example:\n\n  quayside withdraw --key carrier.key 400 USD" }
+func (sendCmd) Help() string {
+	return "Example:\n\n  quayside send --key .quayside/faucet.key --to $(quayside key show carrier.key) 50 USD"
+}
 
-func (w withdrawCmd) Run(ctx context.Context, out *Output) error {
-	return w.with(ctx, func(ctx context.Context, c *client.Client) error {
-		asset, units, err := w.parse(c)
+func (s sendCmd) Run(ctx context.Context, out *Output) error {
+	return s.with(ctx, func(ctx context.Context, c *client.Client) error {
+		asset, units, err := s.parse(c)
 		if err != nil {
 			return err
 		}
-		to, err := w.address()
+		to, err := parseAddress(s.To)
 		if err != nil {
 			return err
 		}
-		tx, err := w.do(ctx, out, c, client.Withdraw(to, asset, units))
+		payer, err := holdKey(ctx, out, s.Key)
 		if err != nil {
 			return err
 		}
-		return out.Result(tx, "Withdrawal %d, of %s, is posted in block %d. The ledger pays it once its root is final.",
-			tx.Operations[0].Withdrawal.GetNumber(), c.FormatAmount(asset, units), tx.Height)
+		defer payer.release()
+		if err := c.LedgerSend(ctx, payer.private, to, asset, units); err != nil {
+			return err
+		}
+		amount := c.FormatAmount(asset, units)
+		return out.Result(map[string]any{"to": to, "amount": amount}, "Sent %s to %s on the ledger.", amount, to.Short())
 	})
-}
-
-func (w withdrawCmd) address() (client.Address, error) {
-	if w.To == "" {
-		key, err := client.ReadKey(w.Key)
-		if err != nil {
-			return client.Address{}, err
-		}
-		return client.AddressOf(key), nil
-	}
-	to, err := genesis.ParseAddress(w.To)
-	if err == nil && !to.Usable() {
-		err = fmt.Errorf("%s is not a ledger address: check it for a typing mistake", w.To)
-	}
-	return to, err
 }

@@ -6,12 +6,15 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 )
 
 type orderCmd struct {
-	Place  orderPlaceCmd  `cmd:"" help:"Place a limit order."`
-	Cancel orderCancelCmd `cmd:"" help:"Cancel an order."`
+	Place     orderPlaceCmd     `cmd:"" help:"Place a limit order."`
+	Cancel    orderCancelCmd    `cmd:"" help:"Cancel an order."`
+	CancelAll orderCancelAllCmd `cmd:"" help:"Cancel all of an account's orders."`
+	List      orderListCmd      `cmd:"" help:"List an account's open orders."`
 }
 
 type orderPlaceCmd struct {
@@ -49,7 +52,7 @@ func (o orderPlaceCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
 		order, err := o.order(c)
 		if err != nil {
-			return exitError{err, exitUsage}
+			return usage(err)
 		}
 		tx, err := o.do(ctx, out, c, client.Place(order))
 		if err != nil {
@@ -81,7 +84,7 @@ func (o orderCancelCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
 		market, err := c.Market(o.Market)
 		if err != nil {
-			return exitError{err, exitUsage}
+			return usage(err)
 		}
 		tx, err := o.do(ctx, out, c, client.Cancel(market, o.ID))
 		if err != nil {
@@ -89,4 +92,79 @@ func (o orderCancelCmd) Run(ctx context.Context, out *Output) error {
 		}
 		return out.Result(tx, "Order %d is cancelled, in block %d.", o.ID, tx.Height)
 	})
+}
+
+type orderCancelAllCmd struct {
+	signerFlags
+	Market string `arg:"" optional:"" help:"Only in this market."`
+}
+
+func (orderCancelAllCmd) Help() string {
+	return "Example:\n\n  quayside order cancel-all --key carrier.key"
+}
+
+func (o orderCancelAllCmd) Run(ctx context.Context, out *Output) error {
+	return o.with(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		market := uint8(client.AllMarkets)
+		if o.Market != "" {
+			if market, err = c.Market(o.Market); err != nil {
+				return usage(err)
+			}
+		}
+		tx, err := o.do(ctx, out, c, client.CancelAll(market))
+		for ; client.Unfinished(err); tx, err = o.do(ctx, out, c, client.CancelAll(market)) {
+			out.Progress("More orders remain; going on.")
+			if !o.Force {
+				if err := o.cancelEverything(ctx, out, c, market); err != nil {
+					return err
+				}
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return out.Result(tx, "All are cancelled, as of block %d.", tx.Height)
+	})
+}
+
+func (o orderCancelAllCmd) cancelEverything(ctx context.Context, out *Output, c *client.Client, market uint8) error {
+	key, err := o.hold(ctx, out, c)
+	if err != nil {
+		return err
+	}
+	defer key.release()
+	signer, err := c.SignerFor(ctx, key.private, key.entry)
+	if err != nil {
+		return err
+	}
+	defer signer.Close()
+	return signer.CancelEverything(ctx, market)
+}
+
+type orderListCmd struct{ accountFlags }
+
+func (orderListCmd) Help() string { return "Example:\n\n  quayside order list --key carrier.key" }
+
+func (o orderListCmd) Run(ctx context.Context, out *Output) error {
+	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
+		account, err := o.account(ctx, c)
+		if err != nil {
+			return err
+		}
+		list, err := c.Orders(ctx, account)
+		if err != nil {
+			return err
+		}
+		warnIfStale(out, list.Freshness)
+		lines := []string{fmt.Sprintf("Account %d's open orders, as of block %d:", account, list.Position.Height)}
+		for _, order := range list.Orders {
+			lines = append(lines, fmt.Sprintf("  order %d: %s", order.Id, describeOrder(c, order.Market, order.Side, order.Lots, order.Price)))
+		}
+		return out.Result(list, "%s", orNothing(lines))
+	})
+}
+
+func describeOrder(c *client.Client, market uint32, side api.OrderSide, lots, price uint64) string {
+	m := uint8(market)
+	return fmt.Sprintf("%s %s at %s in %s", word(side, "ORDER_SIDE_"), c.FormatLots(m, lots), c.FormatPrice(m, price), c.Genesis().Markets[m].Name)
 }

@@ -6,13 +6,22 @@ type root struct {
 
 	Demo demoCmd `cmd:"" group:"Try" help:"Watch a false root get thrown out, on a real cluster."`
 
-	Key      keyCmd      `cmd:"" group:"Use" help:"Make or show a key."`
-	Deposit  depositCmd  `cmd:"" group:"Use" help:"Move money from the ledger into the exchange."`
-	Balance  balanceCmd  `cmd:"" group:"Use" help:"Show what an account owns."`
-	Transfer transferCmd `cmd:"" group:"Use" help:"Pay an account."`
-	Order    orderCmd    `cmd:"" group:"Use" help:"Place or cancel an order."`
-	Withdraw withdrawCmd `cmd:"" group:"Use" help:"Move money from the exchange to the ledger."`
-	Roots    rootsCmd    `cmd:"" group:"Use" help:"Show batches and the state of their roots."`
+	Key        keyCmd        `cmd:"" group:"Use" help:"Make a key, or change who can sign for an account."`
+	Deposit    depositCmd    `cmd:"" group:"Use" help:"Move money from the ledger into the exchange."`
+	Balance    balanceCmd    `cmd:"" group:"Use" help:"Show what an account owns."`
+	Transfer   transferCmd   `cmd:"" group:"Use" help:"Pay an account."`
+	Order      orderCmd      `cmd:"" group:"Use" help:"Place, cancel or list orders."`
+	Withdraw   withdrawCmd   `cmd:"" group:"Use" help:"Move money from the exchange to the ledger."`
+	Withdrawal withdrawalCmd `cmd:"" group:"Use" help:"Show a withdrawal's state, or wait for it."`
+	Send       sendCmd       `cmd:"" group:"Use" help:"Pay an address on the base ledger."`
+	Pay        payCmd        `cmd:"" group:"Use" help:"Pay every row of a CSV file, once."`
+	Markets    marketsCmd    `cmd:"" group:"Use" help:"List the assets, markets and fees."`
+	Book       bookCmd       `cmd:"" group:"Use" help:"Show a market's book."`
+	Trades     tradesCmd     `cmd:"" group:"Use" help:"Show or follow a market's trades."`
+	Tx         txCmd         `cmd:"" group:"Use" help:"Look up a transaction's state and outcome."`
+	Statement  statementCmd  `cmd:"" group:"Use" help:"Export an account's statement as CSV."`
+	Proof      proofCmd      `cmd:"" group:"Use" help:"Get or check a proof of an account's balances."`
+	Roots      rootsCmd      `cmd:"" group:"Use" help:"Show batches and the state of their roots."`
 
 	Devnet    devnetCmd    `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
 	Watch     watchCmd     `cmd:"" group:"Run" help:"Check every root yourself, and with a key fight the false ones."`

@@ -51,5 +51,5 @@ func word(value fmt.Stringer, prefix string) string {
 }
 
 func blocksTime(c *client.Client, blocks uint64) time.Duration {
-	return (time.Duration(blocks) * c.Genesis().BlockTime()).Round(time.Second)
+	return (time.Duration(blocks)*c.Genesis().BlockTime() + time.Second - 1).Truncate(time.Second)
 }

@@ -66,9 +66,14 @@ func Read(path string, columns []Column, take func(Row) error) error {
 	return problems.Err()
 }
 
+// Text returns a file's text as UTF-8, whichever byte-order mark it starts with.
+func Text(file io.Reader) io.Reader {
+	return transform.NewReader(file, encodings.BOMOverride(transform.Nop))
+}
+
 // decode returns the file's text, and the start of it.
 func decode(file io.Reader) (*bufio.Reader, string) {
-	text := bufio.NewReaderSize(transform.NewReader(file, encodings.BOMOverride(transform.Nop)), headBytes)
+	text := bufio.NewReaderSize(Text(file), headBytes)
 	head, _ := text.Peek(headBytes)                                  // an error comes up again when the rows are read
 	if slices.Contains(head, '\r') && !slices.Contains(head, '\n') { // "CSV (Macintosh)"
 		return decode(transform.NewReader(text, runes.Map(func(r rune) rune {

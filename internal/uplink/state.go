@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/ledger/signed"
 	"github.com/tidewell/quayside/internal/merkle"
 )
 
@@ -97,9 +98,24 @@ func (c *Client) CheckState(ctx context.Context, state *chain.State) error {
 
 // FinalRoot is a final root that the validators' signatures prove.
 type FinalRoot struct {
-	chain.Final
+	chain.FinalProof
 	// Height is the block after which it was the last final root.
 	Height uint64
+	// Header is the next block's, with its signatures, and Time is that block's time.
+	Header []byte
+	Time   time.Time
+}
+
+// CheckFinalRoot returns the root that proof shows, if the validators signed header and it bears the proof out.
+func CheckFinalRoot(validators *signed.Validators, proof chain.FinalProof, header []byte) (FinalRoot, error) {
+	checked, err := validators.Header(header)
+	if err != nil {
+		return FinalRoot{}, err
+	}
+	if !proof.Verify(toHash(checked.AppHash)) {
+		return FinalRoot{}, errors.New("its proof of the final root is false")
+	}
+	return FinalRoot{FinalProof: proof, Height: uint64(checked.Height - 1), Header: header, Time: checked.Time}, nil
 }
 
 // FinalRoot returns the last final root. A node can hold back a newer root but
@@ -140,20 +156,17 @@ func (c *Client) finalRoot(ctx context.Context, n *node) (FinalRoot, error) {
 	if err != nil {
 		return FinalRoot{}, fmt.Errorf("%s: %w", n.url, err)
 	}
-	header, err := c.validators.Header(response.SignedHeader)
-	if err != nil {
-		return FinalRoot{}, fmt.Errorf("%s: %w", n.url, err)
-	}
 	proof := chain.FinalProof{Final: chain.Final{
 		Batch: response.Batch, Root: toHash(response.Root), SealedAt: response.SealedAt, Posted: response.Posted,
 	}}
 	for _, sibling := range response.Path {
 		proof.Path = append(proof.Path, toHash(sibling))
 	}
-	if !proof.Verify(toHash(header.AppHash)) {
-		return FinalRoot{}, fmt.Errorf("%s: its proof of the final root is false", n.url)
+	root, err := CheckFinalRoot(c.validators, proof, response.SignedHeader)
+	if err != nil {
+		return FinalRoot{}, fmt.Errorf("%s: %w", n.url, err)
 	}
-	return FinalRoot{Final: proof.Final, Height: uint64(header.Height - 1)}, nil
+	return root, nil
 }
 
 // toHash pads or cuts bytes of the wrong length, which then fail their check.

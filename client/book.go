@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/tidewell/quayside/api"
+)
+
+// deepest is the most levels of one side that a verifier gives.
+const deepest = 100_000
+
+// Level is what is open at one price.
+type Level struct{ Price, Lots uint64 }
+
+// Book is a market's posted price levels, best first.
+type Book struct {
+	Bids, Asks []Level
+	Height     uint64 // the last ledger block that it covers in full
+	Next       uint64 // it is the book before the transaction with this number
+	Stale      bool   // no verifier is current
+}
+
+// FollowBook keeps a whole copy of a market's book, and yields it after each
+// message of its feed. The copy is good until the next turn of the loop.
+func (c *Client) FollowBook(ctx context.Context, market uint8) iter.Seq2[*Book, error] {
+	return func(yield func(*Book, error) bool) {
+		first, err := c.Book(ctx, market, deepest)
+		if err == nil && first.More {
+			err = fmt.Errorf("the book has over %d levels on a side, so it cannot be copied whole", deepest)
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		book := &Book{Bids: levels(first.Bids), Asks: levels(first.Asks)}
+		for update, err := range c.WatchBook(ctx, first.Position.Transactions, market) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, change := range update.Changes {
+				book.apply(change)
+			}
+			book.Height, book.Next, book.Stale = max(update.Height, first.Position.Height), update.Next, update.Freshness.GetStale()
+			if !yield(book, nil) {
+				return
+			}
+		}
+	}
+}
+
+func levels(told []*api.Level) (side []Level) {
+	for _, level := range told {
+		side = append(side, Level{level.Price, level.Lots})
+	}
+	return side
+}
+
+func (b *Book) apply(change *api.LevelChange) {
+	side, order := &b.Asks, 1
+	if change.Side == api.OrderSide_ORDER_SIDE_BUY {
+		side, order = &b.Bids, -1
+	}
+	at, found := slices.BinarySearchFunc(*side, change.Price, func(l Level, price uint64) int { return order * cmp.Compare(l.Price, price) })
+	switch {
+	case found && change.Lots == 0:
+		*side = slices.Delete(*side, at, at+1)
+	case found:
+		(*side)[at].Lots = change.Lots
+	case change.Lots != 0:
+		*side = slices.Insert(*side, at, Level{change.Price, change.Lots})
+	}
+}

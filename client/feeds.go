@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api"
+)
+
+// Filter narrows a feed. A nil field lets everything through.
+type Filter struct {
+	Account *uint64
+	Market  *uint32 // for trades only
+}
+
+// WatchTransactions follows posted transactions from the one numbered from.
+//
+// Like every posted feed it moves to another verifier when one fails, falls silent
+// or goes stale, with no gap and no repeat. A message comes at least once a second,
+// and its Next is where to resume, in this process or another. The feed ends with an
+// error only when ctx does, the request is wrong, or no verifier keeps history that old.
+func (c *Client) WatchTransactions(ctx context.Context, from uint64, filter Filter) iter.Seq2[*api.WatchTransactionsResponse, error] {
+	return posted(ctx, c, from, verifier.WatchTransactions, func(from *uint64) *api.WatchTransactionsRequest {
+		return &api.WatchTransactionsRequest{From: from, Account: filter.Account}
+	})
+}
+
+// WatchTrades follows posted trades: see [Client.WatchTransactions].
+func (c *Client) WatchTrades(ctx context.Context, from uint64, filter Filter) iter.Seq2[*api.WatchTradesResponse, error] {
+	return posted(ctx, c, from, verifier.WatchTrades, func(from *uint64) *api.WatchTradesRequest {
+		return &api.WatchTradesRequest{From: from, Account: filter.Account, Market: filter.Market}
+	})
+}
+
+// WatchOutcomes follows the ids and outcomes of all posted transactions, in columns: see [Client.WatchTransactions].
+func (c *Client) WatchOutcomes(ctx context.Context, from uint64) iter.Seq2[*api.WatchOutcomesResponse, error] {
+	return posted(ctx, c, from, verifier.WatchOutcomes, func(from *uint64) *api.WatchOutcomesRequest {
+		return &api.WatchOutcomesRequest{From: from, Ids: true}
+	})
+}
+
+// WatchBook follows the changes to a market's price levels: see [Client.WatchTransactions].
+// [Client.FollowBook] applies them for you.
+func (c *Client) WatchBook(ctx context.Context, from uint64, market uint8) iter.Seq2[*api.WatchBookResponse, error] {
+	return posted(ctx, c, from, verifier.WatchBook, func(from *uint64) *api.WatchBookRequest {
+		return &api.WatchBookRequest{From: from, Market: uint32(market)}
+	})
+}
+
+// WatchProvisional follows the likely outcomes of transactions as they are accepted,
+// for these accounts and markets, or for all if there are none. They can change until posted.
+//
+// An update with a Reset withdraws all before it. The first has one, and so has
+// the first from each new node. Nothing is replayed, so keep your books by a posted feed.
+func (c *Client) WatchProvisional(ctx context.Context, accounts []uint64, markets []uint32) iter.Seq2[*api.ProvisionalUpdate, error] {
+	request := &api.WatchProvisionalRequest{Accounts: accounts, Markets: markets}
+	return func(yield func(*api.ProvisionalUpdate, error) bool) {
+		err := c.sequencers.try(ctx, func(node sequencer) error {
+			return receive(ctx, node, sequencer.WatchProvisional, request, func(update *api.ProvisionalUpdate) (bool, error) {
+				return yield(update, nil), nil
+			})
+		})
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+type feedMessage[T any] interface {
+	*T
+	GetNext() uint64
+	GetHeight() uint64
+	GetFreshness() *api.Freshness
+}
+
+var errStuck = errors.New("its feed is stale and has stopped moving")
+
+func posted[Request, T any, Message feedMessage[T]](ctx context.Context, c *Client, from uint64,
+	open func(verifier, context.Context, Request) (*connect.ServerStreamForClient[T], error), request func(from *uint64) Request,
+) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		next, height := from, uint64(0)
+		err := c.verifiers.try(ctx, func(node verifier) error {
+			moved := time.Now()
+			return receive(ctx, node, open, request(new(next)), func(received *T) (bool, error) {
+				m := Message(received)
+				advanced := m.GetNext() > next || m.GetHeight() > height
+				// A node that is behind the last one has nothing to add yet.
+				if advanced || m.GetHeight() == height {
+					next, height = max(next, m.GetNext()), max(height, m.GetHeight())
+					if c.saw(height); !yield(received, nil) {
+						return false, nil
+					}
+				}
+				if advanced || !m.GetFreshness().GetStale() {
+					moved = time.Now()
+				} else if time.Since(moved) > hedgeAfter {
+					return false, errStuck
+				}
+				return true, nil
+			})
+		})
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+var errStreamEnded = errors.New("the feed ended or fell silent")
+
+// receive passes one node's stream to take, until that returns false or the node falls silent.
+func receive[Node, Request, T any](ctx context.Context, node Node,
+	open func(Node, context.Context, Request) (*connect.ServerStreamForClient[T], error), request Request, take func(*T) (more bool, err error),
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(feedSilence, cancel)
+	defer silence.Stop()
+	stream, err := open(node, ctx, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer cancel() // first, since Close reads what is left
+	for ; stream.Receive(); silence.Reset(feedSilence) {
+		silence.Stop() // the caller's time is not the node's
+		if more, err := take(stream.Msg()); !more {
+			return err
+		}
+	}
+	if ctx.Err() != nil || stream.Err() == nil {
+		return errStreamEnded
+	}
+	return stream.Err()
+}

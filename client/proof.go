@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/ledger/signed"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/state"
+	"github.com/tidewell/quayside/internal/uplink"
+)
+
+const proofVersion = 1
+
+// ErrBadProof means that a proof does not show what it claims.
+var ErrBadProof = errors.New("the proof is wrong")
+
+// BalanceProof shows all of an account's balances at a final root. It can be
+// saved as JSON and checked anywhere, with nothing but the genesis:
+//
+//	validators' signatures → block header → final root → the account's cells
+//
+// It states no balance of its own, so there is none to be misread as proved.
+type BalanceProof struct {
+	Version      int              `json:"version"`
+	ChainID      string           `json:"chain_id"`
+	Account      uint64           `json:"account"`
+	SignedHeader string           `json:"signed_header"` // a tendermint.types.SignedHeader, in hex
+	FinalRoot    chain.FinalProof `json:"final_root"`
+	Cells        []ProvedCell     `json:"cells"`
+}
+
+// ProvedCell is a cell of the state, with the siblings that tie it to the root.
+type ProvedCell struct {
+	Index    uint64        `json:"index"`
+	Cell     string        `json:"cell"` // in hex
+	Siblings []merkle.Hash `json:"siblings"`
+}
+
+// Proved is what a [BalanceProof] shows.
+type Proved struct {
+	Account  uint64
+	Balances []*api.Balance // those that are not zero
+	Batch    uint64
+	Root     string
+	AsOf     uint64    // the last ledger block that the root covers
+	Signed   time.Time // when the validators signed that it was the newest final root
+}
+
+// ProveBalance returns a checked proof of an account's balances at the last final root.
+func (c *Client) ProveBalance(ctx context.Context, account uint64) (*BalanceProof, error) {
+	root, err := c.ledger.FinalRoot(ctx)
+	for wait := (backoff{}); err != nil; root, err = c.ledger.FinalRoot(ctx) {
+		if stopped := wait.sleep(ctx); stopped != nil {
+			return nil, errors.Join(stopped, err)
+		}
+	}
+	request := &api.ProveBalanceRequest{Account: account, AtLeast: &api.Position{Height: root.Height}}
+	// A verifier whose proof fails is passed over like one that is down.
+	return ask(ctx, &c.verifiers, func(ctx context.Context, v verifier) (*BalanceProof, bool, error) {
+		told, err := v.ProveBalance(ctx, request)
+		if err != nil {
+			return nil, false, err
+		}
+		root := root
+		if told.Batch != root.Batch { // another became final meanwhile
+			if root, err = c.ledger.FinalRoot(ctx); err != nil {
+				return nil, false, err
+			}
+		}
+		proof := &BalanceProof{
+			Version: proofVersion, ChainID: c.chain.String(), Account: account,
+			SignedHeader: hex.EncodeToString(root.Header), FinalRoot: root.FinalProof,
+		}
+		for _, cell := range told.Cells {
+			proved := ProvedCell{Index: cell.Index, Cell: cell.Cell, Siblings: make([]merkle.Hash, len(cell.Siblings))}
+			for i, sibling := range cell.Siblings {
+				_ = proved.Siblings[i].UnmarshalText([]byte(sibling)) // a bad one fails the check
+			}
+			proof.Cells = append(proof.Cells, proved)
+		}
+		if _, err := proof.Check(c.genesis); err != nil {
+			return nil, false, err
+		}
+		return proof, false, nil
+	})
+}
+
+// Check returns what the proof shows, trusting only the validators that g names. It does no I/O.
+func (p *BalanceProof) Check(g *Genesis) (*Proved, error) {
+	if p.Version > proofVersion {
+		return nil, fmt.Errorf("the proof has version %d, and this release reads version %d", p.Version, proofVersion)
+	} else if id := g.ID().String(); p.Version != proofVersion || p.ChainID != id {
+		return nil, fmt.Errorf("%w: it is for chain %.40q, and the genesis is that of %s", ErrBadProof, p.ChainID, id)
+	}
+	if p.Account >= rules.MaxAccounts { // its cell's index would be that of something else
+		return nil, fmt.Errorf("%w: no account has the number %d", ErrBadProof, p.Account)
+	}
+	header, err := hex.DecodeString(p.SignedHeader)
+	if err != nil {
+		return nil, fmt.Errorf("%w: its header: %w", ErrBadProof, err)
+	}
+	root, err := uplink.CheckFinalRoot(signed.NewValidators(g), p.FinalRoot, header)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
+	}
+	var cells []rules.ProvedCell
+	for _, cell := range p.Cells {
+		content, err := hex.DecodeString(cell.Cell)
+		if err != nil || len(content) != state.CellBytes {
+			return nil, fmt.Errorf("%w: a cell is %d bytes in hex", ErrBadProof, state.CellBytes)
+		}
+		cells = append(cells, rules.ProvedCell{Index: state.Index(cell.Index), Cell: state.Cell(content), Siblings: cell.Siblings})
+	}
+	account, exists, err := rules.VerifyAccount(root.Root, p.Account, cells)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
+	} else if !exists {
+		return nil, fmt.Errorf("%w: account %d does not exist at that root", ErrBadProof, p.Account)
+	}
+	proved := &Proved{Account: p.Account, Batch: root.Batch, Root: root.Root.String(), AsOf: root.SealedAt, Signed: root.Time.UTC()}
+	for _, b := range account.Balances {
+		proved.Balances = append(proved.Balances, &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held})
+	}
+	return proved, nil
+}

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/genesis"
+)
+
+type marketsCmd struct{ clusterFlags }
+
+func (marketsCmd) Help() string { return "Example:\n\n  quayside markets" }
+
+func (m marketsCmd) Run(ctx context.Context, out *Output) error {
+	return m.with(ctx, func(_ context.Context, c *client.Client) error {
+		g := c.Genesis()
+		lines := []string{"Assets:"}
+		for i, asset := range g.Assets {
+			lines = append(lines, fmt.Sprintf("  %-12s in steps of %s", asset.Symbol, c.FormatAmount(uint8(i), 1)))
+		}
+		lines = append(lines, "Markets:")
+		for i, market := range g.Markets {
+			lines = append(lines, fmt.Sprintf("  %-12s lots of %s, prices in steps of %s", market.Name, c.FormatLots(uint8(i), 1), c.FormatPrice(uint8(i), 1)))
+		}
+		fee := func(units uint64) string { return c.FormatAmount(genesis.BondAsset, units) }
+		lines = append(lines, "Fees:",
+			fmt.Sprintf("  in the exchange: %s to withdraw, %s to add a key, %s to open an account; transfers and trades are free",
+				fee(g.Fees.Withdrawal), fee(g.Fees.AddKey), fee(g.Fees.OpenAccount)),
+			fmt.Sprintf("  on the ledger: %s to send, %s to deposit or to force a transaction", fee(g.Fees.Ledger), fee(g.Fees.Ledger+g.Fees.InboxItem)))
+		return out.Result(map[string]any{"chain_id": g.ID(), "assets": g.Assets, "markets": g.Markets, "fees": g.Fees}, "%s", strings.Join(lines, "\n"))
+	})
+}
+
+type bookCmd struct {
+	clusterFlags
+	Market string `arg:"" help:"The market's name."`
+	Depth  uint32 `default:"10" help:"Prices to show on each side."`
+}
+
+func (bookCmd) Help() string { return "Example:\n\n  quayside book LAX-USD" }
+
+func (b bookCmd) Run(ctx context.Context, out *Output) error {
+	return b.with(ctx, func(ctx context.Context, c *client.Client) error {
+		market, err := c.Market(b.Market)
+		if err != nil {
+			return usage(err)
+		}
+		book, err := c.Book(ctx, market, b.Depth)
+		if err != nil {
+			return err
+		}
+		warnIfStale(out, book.Freshness)
+		lines := []string{fmt.Sprintf("%s, as of block %d:", c.Genesis().Markets[market].Name, book.Position.Height)}
+		add := func(side string, level *api.Level) {
+			lines = append(lines, fmt.Sprintf("  %-4s %16s at %s", side, c.FormatLots(market, level.Lots), c.FormatPrice(market, level.Price)))
+		}
+		for _, level := range slices.Backward(book.Asks) {
+			add("sell", level)
+		}
+		for _, level := range book.Bids {
+			add("buy", level)
+		}
+		return out.Result(book, "%s", orNothing(lines))
+	})
+}
+
+type tradesCmd struct {
+	clusterFlags
+	Market string  `arg:"" help:"The market's name."`
+	Follow bool    `help:"Print trades as they are posted, until Ctrl-C. With --json, one object a line."`
+	From   *uint64 `help:"Follow from the transaction with this number."`
+}
+
+func (tradesCmd) Help() string { return "Example:\n\n  quayside trades LAX-USD --follow" }
+
+func (t tradesCmd) Run(unhurried context.Context, out *Output) error {
+	const latest = 20
+	return t.with(unhurried, func(ctx context.Context, c *client.Client) error {
+		market, err := c.Market(t.Market)
+		if err != nil {
+			return usage(err)
+		}
+		list, err := c.Trades(ctx, market, latest)
+		if err != nil {
+			return err
+		}
+		warnIfStale(out, list.Freshness)
+		if t.From != nil {
+			return followTrades(unhurried, out, c, market, *t.From)
+		} else if t.Follow {
+			return followTrades(unhurried, out, c, market, list.Position.Transactions)
+		}
+		heading := fmt.Sprintf("The latest trades, as of block %d:", list.Position.Height)
+		return out.Result(list, "%s", orNothing(append([]string{heading}, describeTrades(c, list.Trades)...)))
+	})
+}
+
+func followTrades(ctx context.Context, out *Output, c *client.Client, market uint8, next uint64) error {
+	for update, err := range c.WatchTrades(ctx, next, client.Filter{Market: new(uint32(market))}) {
+		if ctx.Err() != nil {
+			out.Progress("Go on from here with --from %d.", next)
+			break
+		}
+		if err == nil && len(update.Trades) > 0 {
+			err = out.Result(update, "%s", strings.Join(describeTrades(c, update.Trades), "\n"))
+		}
+		if err != nil {
+			return err
+		}
+		next = update.Next
+	}
+	return nil
+}
+
+func describeTrades(c *client.Client, trades []*api.Trade) (lines []string) {
+	for _, t := range trades {
+		verb := "bought"
+		if t.TakerSide == api.OrderSide_ORDER_SIDE_SELL {
+			verb = "sold"
+		}
+		lines = append(lines, fmt.Sprintf("  block %d: account %d %s %s at %s, against account %d",
+			t.Height, t.Taker, verb, c.FormatLots(uint8(t.Market), t.Lots), c.FormatPrice(uint8(t.Market), t.Price), t.Maker))
+	}
+	return lines
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/amount"
+	"github.com/tidewell/quayside/internal/durable"
+	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/sheet"
+)
+
+type proofCmd struct {
+	Get   proofGetCmd   `cmd:"" help:"Save a proof of an account's balances at the last final root."`
+	Check proofCheckCmd `cmd:"" help:"Check a saved proof against the validators' signatures, with no network."`
+}
+
+type proofGetCmd struct {
+	accountFlags
+	Out string `short:"o" required:"" placeholder:"JSON" help:"Where to save it."`
+}
+
+func (proofGetCmd) Help() string {
+	return "Example:\n\n  quayside proof get --account 42 --out proof.json"
+}
+
+func (p proofGetCmd) Run(ctx context.Context, out *Output) error {
+	if err := distinctFiles(p.Key, p.Out); err != nil {
+		return err
+	}
+	return p.with(ctx, func(ctx context.Context, c *client.Client) error {
+		account, err := p.account(ctx, c)
+		if err != nil {
+			return err
+		}
+		proof, err := c.ProveBalance(ctx, account)
+		if err != nil {
+			return err
+		}
+		text, err := json.MarshalIndent(proof, "", " ")
+		if err == nil {
+			err = durable.ReplaceBytes(p.Out, 0o644, append(text, '\n'))
+		}
+		if err != nil {
+			return err
+		}
+		return showProof(out, proof, c.Genesis())
+	})
+}
+
+type proofCheckCmd struct {
+	File    string `arg:"" help:"The proof."`
+	Genesis string `default:"${devnet}/genesis.json" help:"The chain's genesis.json, which names the validators. It is all that you trust."`
+}
+
+func (proofCheckCmd) Help() string {
+	return "Example:\n\n  quayside proof check proof.json --genesis genesis.json"
+}
+
+func (p proofCheckCmd) Run(out *Output) error {
+	g, err := genesis.Load(p.Genesis)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(p.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := json.NewDecoder(sheet.Text(file))
+	decoder.DisallowUnknownFields() // or a "balance" added by hand would seem to be proved
+	var proof client.BalanceProof
+	if err := decoder.Decode(&proof); err != nil {
+		return exitError{fmt.Errorf("%s is not a proof that this release can read: %w", p.File, err), exitBadProof}
+	}
+	return showProof(out, &proof, g)
+}
+
+func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis) error {
+	proved, err := proof.Check(g)
+	if errors.Is(err, client.ErrBadProof) {
+		return exitError{err, exitBadProof}
+	} else if err != nil {
+		return err
+	}
+	assets, balances := amount.Of(g.Assets), []map[string]string{}
+	lines := []string{fmt.Sprintf("Proved: after block %d, account %d had", proved.AsOf, proved.Account)}
+	for _, balance := range proved.Balances {
+		asset := uint8(balance.Asset)
+		lines = append(lines, describeBalance(assets, balance))
+		balances = append(balances, map[string]string{
+			"asset": assets.Symbol(asset), "available": assets.Unit(asset).Plain(balance.Available), "held": assets.Unit(asset).Plain(balance.Held),
+		})
+	}
+	return out.Result(map[string]any{
+		"chain_id": proof.ChainID, "account": proved.Account, "balances": balances,
+		"batch": proved.Batch, "root": proved.Root, "as_of_height": proved.AsOf, "signed": proved.Signed,
+	}, "%s\nThe validators of chain %s signed at %s that batch %d's root, %.16s, was the newest final one.",
+		orNothing(lines), proof.ChainID, proved.Signed.Format(time.RFC3339), proved.Batch, proved.Root)
+}

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+)
+
+// keyFlags say who signs.
+type keyFlags struct {
+	clusterFlags
+	Key     string  `required:"" env:"QUAYSIDE_KEY" type:"path" help:"Your key file."`
+	Account *uint64 `env:"QUAYSIDE_ACCOUNT" help:"The account to act for, if the key was added to it. By default, the one that the key opened."`
+}
+
+// signerFlags say who signs a transaction, and how it travels.
+type signerFlags struct {
+	keyFlags
+	Force bool `help:"Go through the ledger's inbox, which needs no sequencer. The key's ledger address pays a fee."`
+}
+
+// heldKey is a key that no other command on this machine is signing with. Two
+// equal payments signed at once would get one number, and so be one payment.
+type heldKey struct {
+	private ed25519.PrivateKey
+	entry   *api.Key
+	lock    *flock.Flock
+}
+
+func (k *heldKey) release() { _ = k.lock.Close() } // the lock also ends with the process
+
+func holdKey(ctx context.Context, out *Output, path string) (*heldKey, error) {
+	private, err := client.ReadKey(path)
+	if err != nil {
+		return nil, err
+	}
+	key := &heldKey{private: private, lock: flock.New(path, flock.SetFlag(os.O_RDONLY))}
+	notice := time.AfterFunc(time.Second, func() { out.Progress("Waiting for another command that is using %s ...", path) })
+	defer notice.Stop()
+	if _, err := key.lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+		return nil, fmt.Errorf("%w: waiting to use %s: %w", client.ErrNotTaken, path, err)
+	}
+	return key, nil
+}
+
+// hold takes the key, and finds its entry in the key table.
+func (f keyFlags) hold(ctx context.Context, out *Output, c *client.Client) (*heldKey, error) {
+	key, err := holdKey(ctx, out, f.Key)
+	if err != nil {
+		return nil, err
+	}
+	if public := client.AddressOf(key.private); f.Account != nil {
+		key.entry, err = c.KeyIn(ctx, public, *f.Account)
+	} else {
+		key.entry, err = c.OwnKey(ctx, public)
+	}
+	if err != nil {
+		key.release()
+		return nil, err
+	}
+	return key, nil
+}
+
+// do posts one transaction and returns its record, or an error unless all of it was "ok".
+func (f signerFlags) do(ctx context.Context, out *Output, c *client.Client, ops ...client.Op) (*api.Transaction, error) {
+	for {
+		key, err := f.hold(ctx, out, c)
+		if err != nil {
+			return nil, err
+		}
+		post := sequence
+		if f.Force {
+			post = force
+		}
+		tx, err := post(ctx, out, c, key, ops)
+		if key.release(); err == nil {
+			return tx, explain(tx, client.Failure(tx))
+		} else if !errors.Is(err, client.ErrOvertaken) {
+			return nil, err
+		}
+		out.Progress("Another program took the key's next number; signing again.")
+	}
+}
+
+func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops []client.Op) (*api.Transaction, error) {
+	sent, err := c.Force(ctx, key.private, key.private, key.entry, ops...)
+	if err != nil {
+		return nil, err
+	}
+	out.Progress("The ledger has %s, and will post it within %v.", sent.ID, blocksTime(c, c.Genesis().Limits.InboxBlocks))
+	return sent.Outcome(ctx)
+}
+
+func sequence(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops []client.Op) (*api.Transaction, error) {
+	notice := time.AfterFunc(5*time.Second, func() { out.Progress("No sequencer has answered yet. With --force, none is needed.") })
+	signer, err := c.SignerFor(ctx, key.private, key.entry)
+	if notice.Stop(); err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	}
+	defer signer.Close()
+	sent, err := signer.Send(ctx, ops...)
+	if err != nil {
+		return nil, err
+	}
+	if err := sent.Accepted(ctx); err != nil {
+		return nil, err
+	}
+	key.release()
+	out.Progress("Accepted as %s; waiting for a ledger block.", sent.ID)
+	return sent.Outcome(ctx)
+}
+
+var remedies = map[string]string{
+	"insufficient_funds": "the available balance does not cover it and any fee; see `quayside balance` and `quayside markets`",
+	"no_such_account":    "check the account's number",
+	"no_such_order":      "it has been filled or cancelled, or was never placed",
+	"duplicate_order":    "an open order has that --id",
+	"would_cross":        "a post-only order may not trade at once",
+	"unfilled":           "nothing was on offer at that price",
+	"cut_short":          "it traded in part, and the rest was dropped; see `quayside tx`",
+	"not_allowed":        "this key can only trade",
+	"own_key":            "a key cannot revoke itself",
+}
+
+func explain(tx *api.Transaction, err error) error {
+	if failed, ok := errors.AsType[*client.OutcomeError](err); ok && remedies[failed.Outcome] != "" {
+		return fmt.Errorf("%w: %s (transaction %s)", err, remedies[failed.Outcome], tx.Id)
+	}
+	return err
+}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/merkle"
+)
+
+type txCmd struct {
+	clusterFlags
+	ID string `arg:"" help:"Its id, or its number in the posted order, as a statement gives them."`
+}
+
+func (txCmd) Help() string { return "Example:\n\n  quayside tx 1042" }
+
+func (t txCmd) find(ctx context.Context, c *client.Client) (*api.GetTransactionResponse, error) {
+	var id merkle.Hash
+	if id.UnmarshalText([]byte(t.ID)) == nil {
+		return c.Transaction(ctx, id.String())
+	}
+	number, err := strconv.ParseUint(t.ID, 10, 64)
+	if err != nil {
+		return nil, usage(fmt.Errorf("%q is neither an id, which has 64 hex digits, nor a number", t.ID))
+	}
+	return c.TransactionNumbered(ctx, number)
+}
+
+func (t txCmd) Run(ctx context.Context, out *Output) error {
+	return t.with(ctx, func(ctx context.Context, c *client.Client) error {
+		found, err := t.find(ctx, c)
+		if err != nil {
+			return err
+		}
+		warnIfStale(out, found.Freshness)
+		tx := found.Transaction
+		lines := []string{
+			fmt.Sprintf("Transaction %d, in block %d, is %s.", tx.Number, tx.Height, describeState(c, found.State, found.BlocksToFinal)),
+		}
+		if tx.Id != "" {
+			lines = append(lines, fmt.Sprintf("  id %s, %s, signed by key %d of account %d", tx.Id, word(tx.Route, "ROUTE_"), tx.Key, tx.Account))
+		}
+		if tx.Effect != api.Effect_EFFECT_APPLIED {
+			lines = append(lines, "  it changed nothing: "+word(tx.Effect, "EFFECT_"))
+		}
+		for _, op := range tx.Operations {
+			lines = append(lines, fmt.Sprintf("  %s: %s", describeOperation(c, tx, op), op.Outcome))
+			for _, trade := range describeTrades(c, op.Trades) {
+				lines = append(lines, "  "+trade)
+			}
+		}
+		return out.Result(found, "%s", strings.Join(lines, "\n"))
+	})
+}
+
+func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation) string {
+	// Anyone can post an operation for an asset or a market that does not exist.
+	g := c.Genesis()
+	if int(op.Asset) >= len(g.Assets) {
+		return fmt.Sprintf("%s of asset %d", op.Kind, op.Asset)
+	}
+	amount, known := c.FormatAmount(uint8(op.Asset), op.Amount), int(op.Market) < len(g.Markets)
+	switch {
+	case op.Kind == "transfer":
+		return fmt.Sprintf("transfer of %s to account %d", amount, op.To)
+	case op.Kind == "deposit":
+		return fmt.Sprintf("deposit of %s into account %d", amount, tx.Account)
+	case op.Kind == "withdraw" && op.Withdrawal != nil:
+		return fmt.Sprintf("withdrawal %d, of %s to %s", op.Withdrawal.Number, amount, op.PublicKey)
+	case op.Kind == "withdraw":
+		return fmt.Sprintf("withdrawal of %s to %s", amount, op.PublicKey)
+	case op.Kind == "place_order" && known:
+		return fmt.Sprintf("order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), op.TimeInForce)
+	case op.Kind == "cancel" && known:
+		return fmt.Sprintf("cancel order %d in %s", op.OrderId, g.Markets[op.Market].Name)
+	case op.Kind == "cancel_all" && known:
+		return "cancel all in " + g.Markets[op.Market].Name
+	case op.Kind == "revoke_key":
+		return fmt.Sprintf("revoke key %d", op.Key)
+	}
+	return strings.TrimSpace(strings.ReplaceAll(op.Kind, "_", " ") + " " + op.PublicKey)
+}
