@@ -60,6 +60,9 @@ type DisputeResult struct {
 
 	VerifierRSSMB    int64   `json:"verifier_peak_rss_mb"`
 	VerifierRestartS float64 `json:"verifier_restart_s,omitempty"` // from the kill until it was ready
+	// By the verifier's own histogram, its slowest move took longer than this to work
+	// out. The buckets double, and the last begins at 20.48 s.
+	MoveWorkOverS float64 `json:"verifier_move_work_over_s"`
 	// LedgerHeapMB is one ledger node's least heap before the attack, its most, and its least afterwards.
 	LedgerHeapMB   [3]float64   `json:"ledger_heap_mb"`
 	HonestReturned uint64       `json:"honest_stake_returned,omitempty"`

@@ -98,6 +98,7 @@ type referee struct {
 	funds     map[game.Key]uint64   // by player: what it has won, less what it has lost, modulo 2^64
 	roomy     uint64                // the last block in which an honest move would have found room
 	finalAt   uint64
+	deepest   int // of the honest splits
 
 	began, last time.Time // the times of the dispute's first and latest blocks
 	blocks, txs int
@@ -214,8 +215,8 @@ func (r *referee) measure(v *ledgerView, censored bool) {
 	r.DuelsMax, r.HonestDuelsMax = max(r.DuelsMax, counts.Duels), max(r.HonestDuelsMax, honest)
 	const reportBlocks = 25
 	if r.blocks%reportBlocks == 1 {
-		r.attack.Progress("Block %d: %d false roots so far; %d duels, %d of them honest; out by proof %d and by clock %d; slowest honest move %d blocks.",
-			v.effects.Height, r.FalseRootsAdmitted, counts.Duels, honest, r.OutByProof, r.OutByClock, r.HonestWaitMaxBlocks)
+		r.attack.Progress("Block %d: %d roots from liars so far; %d duels, %d of them honest; out by proof %d and by clock %d; slowest honest move %d blocks, at least %d of them its own.",
+			v.effects.Height, r.FalseRootsAdmitted, counts.Duels, honest, r.OutByProof, r.OutByClock, r.HonestWaitMaxBlocks, r.HonestAnswerMaxBlocks)
 	}
 }
 
@@ -236,7 +237,9 @@ func (r *referee) duelEvent(event game.Event, now uint64) {
 			}
 		}
 	case game.Split:
-		moved(e.Duel.Splitter(), e.Waited, e.Duel.Splitter().Used)
+		if moved(e.Duel.Splitter(), e.Waited, e.Duel.Splitter().Used); e.Duel.Splitter().Owner != r.liarKey {
+			r.deepest = max(r.deepest, e.Duel.Depth)
+		}
 	case game.Stepped:
 		r.StepProofs++
 		moved(e.Duel.Mover(), e.Waited, e.Duel.Mover().Used+e.Waited)

@@ -3,13 +3,7 @@ package bench
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
-	"io"
-	"math"
-	"net/http"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"sync"
 	"time"
 
@@ -22,7 +16,6 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/player"
-	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/uplink"
 )
 
@@ -69,7 +62,7 @@ type stagehand struct {
 	killedAt    uint64 // the sequencers
 	paidAt      uint64 // the last block that sealed a batch, decided one or paid a withdrawal
 
-	mu sync.Mutex // guards result.LedgerHeapMB
+	mu sync.Mutex // guards what sampling writes to the result
 }
 
 func newStagehand(ctx context.Context, tasks *errgroup.Group, c *DisputeConfig, cluster *devnet.Cluster, result *DisputeResult) (s *stagehand, err error) {
@@ -93,8 +86,8 @@ func (s *stagehand) block(r *referee, v *ledgerView) {
 	if s.FullBlocks && s.decidedAt == 0 {
 		s.fill(v)
 	}
-	// The second of an honest side's moves is the first inside a frame.
-	if s.Restart && !s.restarted && r.HonestMoves > r.HonestDuelsMax {
+	// The duels are then inside their frames, so the verifier must rebuild every witness.
+	if s.Restart && !s.restarted && r.deepest >= v.Game().Params().Splits-1 {
 		s.restarted = true
 		s.Progress("Block %d: killing the verifier, %d moves into %d duels.", now, r.HonestMoves, r.HonestDuelsMax)
 		s.tasks.Go(func() error {
@@ -105,6 +98,7 @@ func (s *stagehand) block(r *referee, v *ledgerView) {
 		})
 	}
 	s.sampleHeap(r.FalseRootsAdmitted == 0, s.decidedAt != 0)
+	s.sampleMoveWork()
 	if !closed(s.done) && (!s.Settle || s.settled(r, v)) && s.decidedAt != 0 && now >= s.decidedAt+afterBlocks {
 		close(s.done)
 	}
@@ -166,45 +160,4 @@ func (s *stagehand) settled(r *referee, v *ledgerView) bool {
 		r.broke("no withdrawal was paid")
 	}
 	return true
-}
-
-var heapMetric = regexp.MustCompile(`(?m)^go_memstats_heap_alloc_bytes (\S+)$`)
-
-// sampleHeap reads the last ledger node's heap. The least of many samples is close to what is live.
-func (s *stagehand) sampleHeap(before, after bool) {
-	s.tasks.Go(func() error {
-		mb, err := heapMB(s.ctx, s.cluster.Ledger[len(s.cluster.Ledger)-1])
-		if err != nil {
-			return fmt.Errorf("reading a ledger node's metrics: %w", err)
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		heap := &s.result.LedgerHeapMB
-		if heap[1] = max(heap[1], mb); before && (heap[0] == 0 || mb < heap[0]) {
-			heap[0] = mb
-		}
-		if after && (heap[2] == 0 || mb < heap[2]) {
-			heap[2] = mb
-		}
-		return nil
-	})
-}
-
-func heapMB(ctx context.Context, address string) (float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, serve.URL(address)+"/metrics", nil)
-	if err != nil {
-		return 0, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	found := heapMetric.FindSubmatch(text)
-	if found == nil {
-		return 0, fmt.Errorf("no heap size in %d bytes: %w", len(text), err)
-	}
-	size, err := strconv.ParseFloat(string(found[1]), 64)
-	return math.Round(size / (1 << 20)), err
 }
