@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -37,6 +38,7 @@ func (f networkFlag) load() (*network.Network, error) {
 type statusCmd struct {
 	networkFlag
 	Wait time.Duration `help:"Keep asking for this long, until the cluster is healthy."`
+	Node string        `help:"Wait for this node alone to be ok, and exit with 0 if it is."`
 }
 
 func (statusCmd) Help() string {
@@ -51,7 +53,10 @@ func (c statusCmd) Run(ctx context.Context, out *Output) error {
 	}
 	deadline := time.Now().Add(c.Wait)
 	report := health.Take(ctx, n).Diagnose()
-	for report.Condition != health.Healthy && time.Now().Before(deadline) && ctx.Err() == nil {
+	if c.Node != "" && !slices.ContainsFunc(report.Nodes, func(row health.Row) bool { return row.Name == c.Node }) {
+		return exitError{fmt.Errorf("the cluster has no node %q; its names are like ledger0", c.Node), exitUsage}
+	}
+	for !c.satisfied(report) && time.Now().Before(deadline) && ctx.Err() == nil {
 		time.Sleep(statusPoll)
 		report = health.Take(ctx, n).Diagnose()
 	}
@@ -61,14 +66,19 @@ func (c statusCmd) Run(ctx context.Context, out *Output) error {
 	if err := out.Result(report, "%s", statusScreen(report)); err != nil {
 		return err
 	}
-	switch report.Condition {
-	case health.Stuck:
-		return exitError{errors.New("the cluster is stuck"), exitStuck}
-	case health.Degraded:
-		return exitError{errors.New("the cluster works, but needs attention"), exitDegraded}
-	default:
+	switch {
+	case c.satisfied(report):
 		return nil
+	case report.Condition == health.Stuck:
+		return exitError{errors.New("the cluster is stuck"), exitStuck}
+	default:
+		return exitError{errors.New("the cluster works, but needs attention"), exitDegraded}
 	}
+}
+
+func (c statusCmd) satisfied(r health.Report) bool {
+	return r.Condition == health.Healthy ||
+		slices.ContainsFunc(r.Nodes, func(row health.Row) bool { return row.Name == c.Node && row.State == "ok" })
 }
 
 func statusScreen(r health.Report) string {

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"sync"
@@ -117,8 +118,8 @@ func readVersion(ctx context.Context, client *http.Client, base string, into *re
 
 // brief drops the request's URL, which says nothing new.
 func brief(err error) error {
-	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("no answer in %v", patience)
+	if late, ok := errors.AsType[net.Error](err); ok && late.Timeout() {
+		return errors.New("no answer in time: it is frozen, overloaded or cut off")
 	} else if failed, ok := errors.AsType[*url.Error](err); ok {
 		return failed.Err
 	}
