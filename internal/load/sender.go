@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"time"
 
@@ -54,6 +55,9 @@ func (r *run) newSenders(t *tally) ([]*sender, error) {
 		s.generate = generator.Next
 		s.schedule = schedule{next: int64(n), stride: int64(r.Connections), total: t.requests, perSecond: r.Rate / float64(r.OpsPerTx)}
 		client := serve.NewClient()
+		if r.Single { // HTTP/1.1, as curl and most simple clients speak it
+			client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
+		}
 		for _, address := range r.Sequencers {
 			s.clients = append(s.clients, apiconnect.NewSequencerServiceClient(client, serve.URL(address)))
 		}

@@ -89,6 +89,9 @@ func Open(options Options) (*Member, error) {
 	if m.store, err = openStore(m.Dir, int(m.KeptEntries)*segmentBytesPerEntry, m.logger, m.Stop); err != nil {
 		return nil, err
 	}
+	if len(m.Network.Others()) > 0 {
+		m.store.leading = func() bool { return m.raft.Load() != nil && m.raft.Load().State() == raft.Leader }
+	}
 	m.doubt.Store(new("this node is comparing logs with its peers"))
 	m.streams = &streams{network: m.Network, incoming: make(chan net.Conn)}
 	m.streams.open, m.streams.close = context.WithCancel(context.Background())
@@ -132,6 +135,7 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 	defer helpers.Wait()
 	helpers.Go(func() { link.screen(ctx) })
 	helpers.Go(func() { m.catchUp(ctx) })
+	helpers.Go(func() { m.store.keepSynced(ctx) })
 	for tick := time.Tick(electionTimeout); ctx.Err() == nil; changed() {
 		select {
 		case <-news:
@@ -219,7 +223,7 @@ func (m *Member) Doubt() string {
 }
 
 // Metrics returns the member's measurements of its disk.
-func (m *Member) Metrics() prometheus.Collector { return m.store.appendTime }
+func (m *Member) Metrics() prometheus.Collector { return m.store.syncTime }
 
-// Stall returns how long the disk has been busy with one append.
+// Stall returns how long the disk has been busy with one sync.
 func (m *Member) Stall() time.Duration { return m.store.stalledFor() }

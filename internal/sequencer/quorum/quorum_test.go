@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
@@ -87,6 +88,31 @@ func TestFullDiskStopsTheNode(t *testing.T) {
 	if err := <-stopped; err != nil {
 		t.Error(err)
 	}
+}
+
+// A follower's acknowledgement commits an entry, so Raft may not see it while the leader's own copy is unsynced.
+func TestAcknowledgementWaitsForTheLeadersDisk(t *testing.T) {
+	s := filled(t, t.TempDir(), nil, 1, 1)
+	s.leading = func() bool { return true }
+	entries := []*raft.Log{{Index: 2, Term: 1}}
+	check(s.StoreLogs(entries))
+	follower := must(raft.NewTCPTransportWithLogger("127.0.0.1:0", nil, 1, time.Minute, quiet))
+	defer follower.Close()
+	link := &transport{NetworkTransport: must(raft.NewTCPTransportWithLogger("127.0.0.1:0", nil, 1, time.Minute, quiet)),
+		member: &Member{store: s, streams: &streams{open: t.Context()}}}
+	defer link.Close()
+	returned := make(chan error, 1)
+	go func() {
+		returned <- link.AppendEntries("f", follower.LocalAddr(), &raft.AppendEntriesRequest{Term: 1, Entries: entries}, new(raft.AppendEntriesResponse))
+	}()
+	rpc := <-follower.Consumer()
+	rpc.Respond(&raft.AppendEntriesResponse{Term: 1, Success: true}, nil)
+	select {
+	case err := <-returned:
+		t.Fatalf("it returned %v before the sync", err)
+	case <-time.After(200 * time.Millisecond):
+	}
+	check(errors.Join(s.sync(), <-returned))
 }
 
 // This pins the keys that abstainThrough writes to those that Raft reads.

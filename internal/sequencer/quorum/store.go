@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewell/quayside/internal/durable"
+	"github.com/tidewell/quayside/internal/sequencer/wake"
 	"github.com/tidewell/quayside/internal/sequencer/wal"
 )
 
@@ -26,9 +28,11 @@ type store struct {
 	snapshots *raft.FileSnapshotStore
 	dir       string
 	stop      func(error)
+	leading   func() bool // this node leads, and needs a follower to commit
 
-	writingSince atomic.Pointer[time.Time] // nil between appends
-	appendTime   prometheus.Histogram
+	syncingSince     atomic.Pointer[time.Time] // nil between syncs
+	appended, synced wake.Signal
+	syncTime         prometheus.Histogram
 }
 
 func openStore(dir string, segmentBytes int, log hclog.Logger, stop func(error)) (*store, error) {
@@ -42,9 +46,9 @@ func openStore(dir string, segmentBytes int, log hclog.Logger, stop func(error))
 			return nil, err
 		}
 	}
-	s := &store{dir: dir, stop: stop, ballot: ballot{path: filepath.Join(dir, "ballot")}}
-	s.appendTime = prometheus.NewHistogram(prometheus.HistogramOpts{Name: "sync_seconds",
-		Help: "Time to write and sync entries of the log.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13)})
+	s := &store{dir: dir, stop: stop, leading: func() bool { return false }, ballot: ballot{path: filepath.Join(dir, "ballot")}}
+	s.syncTime = prometheus.NewHistogram(prometheus.HistogramOpts{Name: "sync_seconds",
+		Help: "Time to sync the log.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13)})
 	if err := s.load(); err != nil {
 		return nil, s.damaged(err)
 	}
@@ -149,14 +153,55 @@ func (s *store) GetLog(index uint64, entry *raft.Log) error {
 
 func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
+// StoreLogs returns before a leader's entries are on disk, so that its sync and
+// its followers' overlap. Raft then counts them too early, so the transport holds
+// back every acknowledgement, given or received, until they are.
 func (s *store) StoreLogs(entries []*raft.Log) error {
+	if err := s.written(s.Append(entries)); err != nil {
+		return err
+	}
+	if !s.leading() {
+		return s.sync()
+	}
+	s.appended.Notify()
+	return nil
+}
+
+func (s *store) sync() error {
 	began := time.Now()
-	s.writingSince.Store(&began)
-	defer func() {
-		s.writingSince.Store(nil)
-		s.appendTime.Observe(time.Since(began).Seconds())
-	}()
-	return s.written(s.Log.StoreLogs(entries))
+	s.syncingSince.Store(&began)
+	err := s.written(s.Sync())
+	s.syncingSince.CompareAndSwap(&began, nil)
+	s.syncTime.Observe(time.Since(began).Seconds())
+	s.synced.Notify()
+	return err
+}
+
+// keepSynced syncs a leader's entries until ctx ends.
+func (s *store) keepSynced(ctx context.Context) {
+	for ctx.Err() == nil {
+		appended := s.appended.Next()
+		if last, _ := s.LastIndex(); !s.Synced(last) {
+			_ = s.sync() // it does not return from a failure
+		}
+		s.synced.Notify()
+		select {
+		case <-appended:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// awaitSynced returns once the entries through index are on disk.
+func (s *store) awaitSynced(ctx context.Context, index uint64) error {
+	for synced := s.synced.Next(); !s.Synced(index); synced = s.synced.Next() {
+		select {
+		case <-synced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func (s *store) DeleteRange(first, last uint64) error {
@@ -171,9 +216,9 @@ func (s *store) SetUint64(key []byte, value uint64) error {
 	return s.written(s.update(func() { s.stored.Numbers[string(key)] = value }))
 }
 
-// stalledFor returns how long the append in progress has taken so far.
+// stalledFor returns how long the sync in progress has taken so far.
 func (s *store) stalledFor() time.Duration {
-	if since := s.writingSince.Load(); since != nil {
+	if since := s.syncingSince.Load(); since != nil {
 		return time.Since(*since)
 	}
 	return 0

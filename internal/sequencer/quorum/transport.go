@@ -108,6 +108,10 @@ func (t *transport) screen(ctx context.Context) {
 				rpc.Respond(nil, errBelowFloor)
 				continue
 			}
+			// A leader that has just been deposed may be asked to confirm its own last entries.
+			if last, _ := t.member.store.LastIndex(); t.member.store.awaitSynced(ctx, last) != nil {
+				return
+			}
 			select {
 			case t.rpcs <- rpc:
 			case <-ctx.Done():
@@ -178,6 +182,9 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, reque
 	}
 	for {
 		err := t.NetworkTransport.AppendEntries(id, to, request, response)
+		if count := len(request.Entries); err == nil && count > 0 {
+			return t.member.store.awaitSynced(t.member.streams.open, request.Entries[count-1].Index)
+		}
 		if err == nil || heartbeat || !t.member.Leads(request.Term) {
 			return err
 		}

@@ -14,9 +14,9 @@ import (
 // A segment is a file named after its first entry:
 //
 //	"quayside-wal" ‖ u32 version ‖ records
-//	record = u32 CRC-32C of the rest ‖ u32 size of data ‖ u64 index ‖ u64 term ‖ u32 batch ‖ u8 type ‖ data
+//	record = u32 CRC-32C of the rest ‖ u32 size of data ‖ u64 index ‖ u64 term ‖ u32 synced ‖ u8 type ‖ data
 //
-// Batch is the offset at which the write that held the record began.
+// Synced is how much of the file was on disk when the record was written.
 const (
 	magic       = "quayside-wal"
 	version     = 1
@@ -30,9 +30,10 @@ var (
 )
 
 type segment struct {
-	file  *os.File
-	first uint64
-	ends  []int // the offset after each record
+	file   *os.File
+	first  uint64
+	ends   []int // the offset after each record
+	synced int   // bytes known to be on disk
 }
 
 func (s *segment) next() uint64 { return s.first + uint64(len(s.ends)) }
@@ -45,17 +46,17 @@ func (s *segment) offset(index uint64) int {
 	return s.ends[index-s.first-1]
 }
 
-func appendRecord(dst []byte, entry *raft.Log, batch int) []byte {
+func appendRecord(dst []byte, entry *raft.Log, synced int) []byte {
 	start := len(dst)
 	dst = le.AppendUint32(le.AppendUint32(dst, 0), uint32(len(entry.Data)))
-	dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, entry.Index), entry.Term), uint32(batch))
+	dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, entry.Index), entry.Term), uint32(synced))
 	dst = append(append(dst, byte(entry.Type)), entry.Data...)
 	le.PutUint32(dst[start:], crc32.Checksum(dst[start+4:], castagnoli))
 	return dst
 }
 
 // decodeRecord reads the record at the front of data, and returns its size, or 0 if it is not sound.
-func decodeRecord(data []byte, entry *raft.Log) (size, batch int) {
+func decodeRecord(data []byte, entry *raft.Log) (size, synced int) {
 	if len(data) < recordHead {
 		return 0, 0
 	}
@@ -96,15 +97,15 @@ func (s *segment) scan(content []byte, newest bool) error {
 	return nil
 }
 
-// writtenAfter reports whether a write began after the flaw. Each waits for the
-// one before to be synced, so then the flaw is damage and not a torn write.
+// writtenAfter reports whether a record was written after the flaw had been
+// synced. Then the flaw is damage, and not a torn write.
 func (s *segment) writtenAfter(content []byte, flaw int) bool {
 	var entry raft.Log
 	for at := flaw + 1; at+recordHead <= len(content); at++ {
 		if le.Uint64(content[at+8:])-s.next() > uint64((at-flaw)/recordHead) {
 			continue
 		}
-		if size, batch := decodeRecord(content[at:], &entry); size > 0 && batch > flaw {
+		if size, synced := decodeRecord(content[at:], &entry); size > 0 && synced > flaw {
 			return true
 		}
 	}
@@ -114,7 +115,7 @@ func (s *segment) writtenAfter(content []byte, flaw int) bool {
 // cut removes the entries from index on.
 func (s *segment) cut(index uint64) error {
 	size := s.offset(index)
-	s.ends = s.ends[:index-s.first]
+	s.ends, s.synced = s.ends[:index-s.first], size
 	if err := s.file.Truncate(int64(size)); err != nil {
 		return err
 	}

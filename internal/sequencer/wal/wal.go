@@ -1,6 +1,6 @@
 // Package wal keeps Raft's log in append-only files.
 //
-// An append is one write and one sync. The files are the only record of what the
+// An append is one write, and several may share a sync. The files are the only record of what the
 // log holds, so a crash cannot leave it at odds with an index. Every entry has a
 // checksum, which is checked when the log is opened and at each read.
 package wal
@@ -26,6 +26,8 @@ type Log struct {
 
 	writing sync.Mutex // held by whoever changes the end of the log
 	buffer  []byte
+	syncing sync.Mutex
+	failure error // of a sync
 
 	mu       sync.RWMutex
 	segments []*segment // none is empty
@@ -138,52 +140,95 @@ func (l *Log) GetLog(index uint64, entry *raft.Log) error {
 func (l *Log) StoreLog(entry *raft.Log) error { return l.StoreLogs([]*raft.Log{entry}) }
 
 // StoreLogs appends entries, and returns once they are on disk.
-func (l *Log) StoreLogs(entries []*raft.Log) (err error) {
+func (l *Log) StoreLogs(entries []*raft.Log) error {
+	if err := l.Append(entries); err != nil {
+		return err
+	}
+	return l.Sync()
+}
+
+// newest returns a copy of the last segment, and the segment itself or nil.
+func (l *Log) newest() (segment, *segment) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if len(l.segments) == 0 {
+		return segment{}, nil
+	}
+	s := l.segments[len(l.segments)-1]
+	return *s, s
+}
+
+// Append adds entries, which can be read at once and are on disk after the next Sync.
+func (l *Log) Append(entries []*raft.Log) (err error) {
 	if len(entries) == 0 {
 		return nil
 	}
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	var s *segment
-	l.mu.RLock()
-	if len(l.segments) > 0 {
-		s = l.segments[len(l.segments)-1]
-	}
-	l.mu.RUnlock()
+	tail, s := l.newest()
 	first := entries[0].Index
-	if s != nil && first != s.next() {
-		return fmt.Errorf("entry %d does not follow entry %d", first, s.next()-1)
+	if s != nil && first != tail.next() {
+		return fmt.Errorf("entry %d does not follow entry %d", first, tail.next()-1)
 	}
 	at, data := 0, l.buffer[:0]
-	if s != nil && s.offset(first) < l.segmentBytes {
-		at = s.offset(first)
+	if s != nil && tail.offset(first) < l.segmentBytes {
+		at = tail.offset(first)
 	} else {
-		s, data = &segment{first: first}, le.AppendUint32(append(data, magic...), version)
-		if s.file, err = os.OpenFile(filepath.Join(l.dir, fmt.Sprintf("%020d.wal", first)), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		if s, err = l.create(first); err != nil {
 			return err
 		}
+		tail, data = *s, le.AppendUint32(append(data, magic...), version)
 	}
-	ends := s.ends
 	for _, entry := range entries {
-		data = appendRecord(data, entry, at)
-		ends = append(ends, at+len(data))
+		data = appendRecord(data, entry, tail.synced)
+		tail.ends = append(tail.ends, at+len(data))
 	}
 	l.buffer = data
-	if _, err = s.file.WriteAt(data, int64(at)); err == nil {
-		err = s.file.Sync()
-	}
-	if err == nil && at == 0 {
-		err = durable.SyncDir(l.dir) // fault R2
-	}
-	if err != nil {
+	if _, err := s.file.WriteAt(data, int64(at)); err != nil {
 		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s.ends = ends; at == 0 {
+	if s.ends = tail.ends; at == 0 {
 		l.segments = append(l.segments, s)
 	}
 	return nil
+}
+
+// create makes an empty file, once the one before is whole on disk (fault R2).
+func (l *Log) create(first uint64) (*segment, error) {
+	if err := l.Sync(); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(l.dir, fmt.Sprintf("%020d.wal", first)), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &segment{file: file, first: first}, durable.SyncDir(l.dir)
+}
+
+// Sync returns once all that was appended before the call is on disk. Appends may go on meanwhile.
+func (l *Log) Sync() error {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	tail, s := l.newest()
+	if s == nil || l.failure != nil || tail.synced == tail.offset(tail.next()) {
+		return l.failure
+	}
+	// A second sync can succeed though the first lost data.
+	if l.failure = s.file.Sync(); l.failure != nil {
+		return l.failure
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.synced = tail.offset(tail.next())
+	return nil
+}
+
+// Synced reports whether the entries that the log holds through index are on disk.
+func (l *Log) Synced(index uint64) bool {
+	tail, s := l.newest()
+	return s == nil || index < tail.first || tail.synced >= tail.offset(min(index, tail.next()-1)+1)
 }
 
 // DeleteRange removes the start or the end of the log. Of the start it removes
@@ -210,6 +255,8 @@ func (l *Log) DeleteRange(from, through uint64) error {
 func (l *Log) deleteFrom(index uint64) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range slices.Backward(l.segments) {

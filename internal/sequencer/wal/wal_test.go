@@ -106,6 +106,26 @@ func TestPowerLossKeepsWhatWasSynced(t *testing.T) {
 	}
 }
 
+func TestUnsyncedAppendsMayBeLostInAnyOrder(t *testing.T) {
+	dir := t.TempDir()
+	l := must(Open(dir, 1<<20))
+	check(errors.Join(l.StoreLogs(entries(1, 2, 1)), l.Append(entries(3, 1, 1)), l.Append(entries(4, 1, 1))))
+	if !l.Synced(2) || l.Synced(3) || l.Synced(9) {
+		t.Error("appended entries count as synced")
+	}
+	content := must(os.ReadFile(files(dir)[0]))
+	if check(l.Sync()); !l.Synced(9) {
+		t.Error("synced entries do not count")
+	}
+	clear(content[l.segments[0].offset(3):l.segments[0].offset(4)])
+	check(errors.Join(l.Close(), os.WriteFile(files(dir)[0], content, 0o600)))
+	l = must(Open(dir, 1<<20))
+	if _, last := l.bounds(); last != 2 {
+		t.Errorf("the log ends at %d, want 2", last)
+	}
+	check(l.Close())
+}
+
 func TestDamageIsNamed(t *testing.T) {
 	dir := t.TempDir()
 	l := must(Open(dir, smallSegment))
