@@ -8,8 +8,8 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/job"
+	"github.com/tidewell/quayside/internal/sequencer/posted"
 	"github.com/tidewell/quayside/internal/sequencer/preview"
-	"github.com/tidewell/quayside/internal/sig"
 )
 
 const (
@@ -19,23 +19,31 @@ const (
 	minCutInterval = 10 * time.Millisecond
 )
 
-// builder turns accepted transactions into frames, chunks and entries.
+// batch is what one turn of the session decided.
+type batch struct {
+	posted []posted.Taken
+	inbox  uint64 // the last item that has joined it, or 0
+	drafts []draft
+	jobs   []*job.Job // which rest on these drafts and earlier ones
+}
+
+// flight is an entry that has not committed yet, and the jobs that wait for it.
+type flight struct {
+	result <-chan error
+	jobs   []*job.Job
+}
+
+// builder runs drafts to learn their work, and writes them as frames, chunks and entries.
 type builder struct {
-	writer *writer
-	pen    *preview.Pen
-	launch func(result <-chan error)
-	entry  backlog.Entry
-
-	tickets uint64 // the last one given
+	framer
+	writer  *writer
+	pen     *preview.Pen
+	replica *backlog.Replica
+	flights chan<- flight
+	margins margins
+	entry   backlog.Entry
+	tickets uint64 // the last one framed
 	inbox   uint64 // the last marker
-
-	// The transactions that have tickets and no frame yet.
-	txs        [][]byte
-	challenges []sig.Challenge
-	scalars    [][frame.ScalarSize]byte
-	bytes      int
-	draft      []byte
-	margins    margins
 
 	// The chunk in progress.
 	open     bool
@@ -46,74 +54,92 @@ type builder struct {
 	interval time.Duration
 }
 
-func newBuilder(g *genesis.Genesis, log *backlog.Log, w *writer, pen *preview.Pen, launch func(<-chan error)) *builder {
+func newBuilder(g *genesis.Genesis, replica *backlog.Replica, w *writer, pen *preview.Pen, flights chan<- flight) *builder {
 	// Two thirds of the slots leave room for a block that is late, and for markers.
-	slots := g.Limits.DataLane.Slots
+	slots, log := g.Limits.DataLane.Slots, replica.Log()
 	perBlock := max(1, slots*2/3)
-	return &builder{writer: w, pen: pen, launch: launch, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
+	return &builder{
+		writer: w, pen: pen, replica: replica, flights: flights, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
 		margins: margins{blockTime: g.BlockTime(), blockWork: float64(g.Limits.BlockWork)},
-		limit:   backlog.ChunkSize(g.Limits, perBlock), slots: slots, interval: max(minCutInterval, g.BlockTime()/time.Duration(perBlock))}
+		limit:   backlog.ChunkSize(g.Limits, perBlock), slots: slots, interval: max(minCutInterval, g.BlockTime()/time.Duration(perBlock)),
+	}
 }
 
-// add gives a transaction its place, and returns its ticket.
-func (b *builder) add(tx *job.Tx) uint64 {
-	size := frame.PostedSize(tx.Bytes)
-	if len(b.txs) == frame.MaxSignatures || frame.Overhead+b.bytes+size > frame.MaxFrameSize {
-		if b.frameWaiting(); len(b.entry) >= entryBytes {
-			b.send()
+// run builds until batches is closed, and then closes flights.
+func (b *builder) run(batches <-chan batch) {
+	defer close(b.flights)
+	for timer := time.NewTimer(0); ; {
+		select {
+		case next, more := <-batches:
+			if !more {
+				return
+			}
+			b.build(next)
+		case <-ringAt(timer, b.cutDue()):
+			b.build(batch{})
 		}
 	}
-	b.txs, b.challenges = append(b.txs, tx.Bytes), append(b.challenges, tx.Challenge)
-	b.scalars = append(b.scalars, [frame.ScalarSize]byte(tx.Bytes[size:]))
-	b.bytes, b.tickets = b.bytes+size, b.tickets+1
-	return b.tickets
 }
 
-// frameWaiting runs the waiting transactions and frames them: in one frame,
-// unless their work is too much. Running them together overlaps their cache misses.
-func (b *builder) frameWaiting() {
-	if len(b.txs) == 0 {
-		return
+func (b *builder) build(next batch) {
+	b.pen.Begin()
+	defer b.pen.End()
+	for _, taken := range next.posted {
+		b.entry.Posted(taken.Link, taken.Height)
 	}
-	b.draft = frame.AppendFrame(b.draft[:0], b.txs, new([frame.ScalarSize]byte), 0)
-	b.pen.Expect(b.draft)
+	if next.inbox > b.inbox {
+		b.entry.Inbox(next.inbox)
+		b.pen.Marker(backlog.Step{Inbox: next.inbox, Ticket: b.tickets + 1})
+		b.inbox, b.open, b.size = next.inbox, true, backlog.Size{}
+	}
+	for _, d := range next.drafts {
+		if len(b.entry) >= entryBytes {
+			b.send(nil)
+		}
+		b.measure(d)
+	}
+	if now := time.Now(); b.open && !now.Before(b.cutDue()) {
+		b.cut(now)
+	}
+	if len(next.jobs) > 0 || !b.entry.Empty() {
+		b.send(next.jobs)
+	}
+}
+
+// measure runs a draft and writes it: as it is, unless its work is too much for one frame.
+func (b *builder) measure(d draft) {
+	b.pen.Expect(d.data)
 	first, work := 0, uint32(0)
-	for i, data := range b.txs {
+	for i, accepted := range d.txs {
 		if work+frame.TxWork+maxMargin > frame.MaxFrameWork {
-			b.frame(first, i, work)
+			b.write(b.frame(d.txs[first:i]), work)
 			first, work = i, 0
 		}
-		tx, err := frame.ParseTx(data)
+		tx, err := frame.ParseTx(accepted.Bytes)
 		if err != nil {
 			panic(fmt.Sprintf("leader: the gate passed a transaction that does not parse: %v", err))
 		}
 		work += b.pen.Try(&tx)
 	}
-	b.frame(first, len(b.txs), work)
-	clear(b.txs)
-	b.txs, b.challenges, b.scalars, b.bytes = b.txs[:0], b.challenges[:0], b.scalars[:0], 0
+	if first > 0 {
+		d.data = b.frame(d.txs[first:])
+	}
+	b.write(d.data, work)
 }
 
-// frame writes the waiting transactions from first to end, which were seen to use work.
-func (b *builder) frame(first, end int, work uint32) {
-	s, now := sig.Aggregate(b.challenges[first:end], b.scalars[first:end]), time.Now()
-	data := frame.AppendFrame(make([]byte, 0, frame.Overhead+b.bytes), b.txs[first:end], &s, work+b.margins.grant(work, now))
+// write declares the work of the frame that has just been run, and adds it to the entry.
+func (b *builder) write(data []byte, work uint32) {
+	now := time.Now()
+	header, _ := frame.ReadHeader(data)
+	header.Work = work + b.margins.grant(work, now)
+	header.Append(data[:0])
 	size := backlog.SizeOf(data)
 	if b.size.Frames > 0 && b.size.Plus(size).Per(b.limit) > 1 {
 		b.cut(now)
 	}
 	b.entry.Frame(data)
-	b.pen.Frame(backlog.Step{Frame: data, Ticket: b.tickets + 1 - uint64(len(b.txs)-first)})
-	b.open, b.size = true, b.size.Plus(size)
-}
-
-// mark asks the ledger for the inbox's items through this one. No transaction may be waiting.
-func (b *builder) mark(item uint64) {
-	if item > b.inbox {
-		b.entry.Inbox(item)
-		b.pen.Marker(backlog.Step{Inbox: item, Ticket: b.tickets + 1})
-		b.inbox, b.open, b.size = item, true, backlog.Size{}
-	}
+	b.pen.Frame(backlog.Step{Frame: data, Ticket: b.tickets + 1})
+	b.open, b.size, b.tickets = true, b.size.Plus(size), b.tickets+uint64(header.Signatures)
 }
 
 func (b *builder) cut(now time.Time) {
@@ -124,8 +150,8 @@ func (b *builder) cut(now time.Time) {
 // cutDue returns when to cut the open chunk though it is not full, or zero.
 // A lone transaction is cut at once. When a block is late, cuts grow rarer, so
 // that what has gathered still fits the slots of one block.
-func (b *builder) cutDue(log *backlog.Log) time.Time {
-	switch unposted := len(log.Chunks); {
+func (b *builder) cutDue() time.Time {
+	switch unposted := len(b.replica.Log().Chunks); {
 	case !b.open:
 		return time.Time{}
 	case unposted >= 2*b.slots:
@@ -137,18 +163,7 @@ func (b *builder) cutDue(log *backlog.Log) time.Time {
 	}
 }
 
-// finish ends a batch. It sends an entry if there is anything in it, or if answers wait for one.
-func (b *builder) finish(log *backlog.Log, now time.Time, awaited bool) {
-	b.frameWaiting()
-	if b.open && !now.Before(b.cutDue(log)) {
-		b.cut(now)
-	}
-	if awaited || !b.entry.Empty() {
-		b.send()
-	}
-}
-
-func (b *builder) send() {
-	b.launch(b.writer.send(b.entry))
+func (b *builder) send(jobs []*job.Job) {
+	b.flights <- flight{b.writer.send(b.entry), jobs}
 	b.entry = b.writer.begin()
 }

@@ -2,10 +2,14 @@
 // transaction its ticket, builds frames, cuts chunks, and writes down what the
 // ledger has taken.
 //
-// One goroutine does all that, a batch of jobs at a time, and never waits for
-// the disk. Each batch becomes an entry of the Raft log, and its jobs are
-// answered when that commits. That holds for answers that add nothing, such as
-// "used", too, so a deposed leader cannot give any (fault S5).
+// Batches of jobs pass through three goroutines, and only the last waits for a disk:
+//
+//	session  checks sequence numbers, gives tickets and aggregates signatures
+//	builder  runs the frames to learn their work, and writes an entry of the Raft log
+//	answer   answers the jobs when that commits
+//
+// Answers that add nothing, such as "used", wait for an entry too, so a deposed
+// leader cannot give any (fault S5).
 //
 // What the leader knows beyond the committed log belongs to a session. At the
 // first entry that fails, the session is thrown away whole, and the next is
@@ -57,9 +61,9 @@ func Lead(ctx context.Context, options Options) error {
 		return err
 	}
 	defer pen.Resign()
-	s := newSession(options, w, pen)
+	s := newSession(options)
 	options.Ready(ctx, s)
-	s.run(ctx, end)
+	s.run(ctx, end, w, pen)
 	return context.Cause(ctx)
 }
 
@@ -79,7 +83,11 @@ func (o *Options) takeOver(ctx context.Context, w *writer) (*preview.Pen, error)
 		moved := o.Preview.Moved.Next()
 		if o.View.Synced() {
 			log, head, entry := o.Replica.Log(), o.View.Head(), w.begin()
-			if !recordPosted(&entry, log, head, 0) {
+			lasts, own := newlyPosted(log, head, 0)
+			for _, taken := range lasts {
+				entry.Posted(taken.Link, taken.Height)
+			}
+			if !own {
 				o.Log.Warn("the ledger's last chunk is not in this log: the log was lost, or someone else has the posting key; "+
 					"going on from that chunk", "chunk", head.Chunk.Number, "unposted_chunks", len(log.Chunks))
 				entry.Adopt(head.Chunk, randomID())
@@ -104,28 +112,23 @@ func (o *Options) takeOver(ctx context.Context, w *writer) (*preview.Pen, error)
 	}
 }
 
-// recordPosted adds a record for each block that took chunks of log above the
-// number after. It reports whether the ledger has taken none but the log's.
-func recordPosted(entry *backlog.Entry, log *backlog.Log, head *posted.Head, after uint64) bool {
-	var last *posted.Taken
-	for i := range head.Taken {
-		taken := &head.Taken[i]
+// newlyPosted returns each block's last chunk of log, above the number after.
+// It also reports whether the ledger has taken none but the log's.
+func newlyPosted(log *backlog.Log, head *posted.Head, after uint64) (lasts []posted.Taken, own bool) {
+	for _, taken := range head.Taken {
 		if taken.Number <= max(after, log.Head.Number) {
 			continue
 		}
 		if _, own := log.After(taken.Link); !own {
 			break
 		}
-		if last != nil && last.Height != taken.Height {
-			entry.Posted(last.Link, last.Height)
+		if n := len(lasts); n > 0 && lasts[n-1].Height == taken.Height {
+			lasts = lasts[:n-1]
 		}
-		last = taken
+		lasts = append(lasts, taken)
 	}
-	if last != nil {
-		entry.Posted(last.Link, last.Height)
-	}
-	_, own := log.After(head.Chunk)
-	return own || head.Chunk.Number < log.Head.Number
+	_, own = log.After(head.Chunk)
+	return lasts, own || head.Chunk.Number < log.Head.Number
 }
 
 // writer numbers a session's entries and hands them to Raft.
@@ -162,17 +165,11 @@ func await(ctx context.Context, result <-chan error) error {
 	}
 }
 
-// sleepUntil is a timer's channel for the earliest of the times that are not zero.
-func sleepUntil(timer *time.Timer, times ...time.Time) <-chan time.Time {
-	var first time.Time
-	for _, t := range times {
-		if !t.IsZero() && (first.IsZero() || t.Before(first)) {
-			first = t
-		}
-	}
-	if first.IsZero() {
+// ringAt returns a channel that is ready at a time, or never if that is zero.
+func ringAt(timer *time.Timer, at time.Time) <-chan time.Time {
+	if at.IsZero() {
 		return nil
 	}
-	timer.Reset(time.Until(first))
+	timer.Reset(time.Until(at))
 	return timer.C
 }

@@ -110,7 +110,7 @@ func (s *session) decide(tx *job.Tx) job.Answer {
 	case tx.Sequence > next:
 		return job.Answer{Verdict: job.Gap, Number: next}
 	}
-	ticket := s.builder.add(tx)
+	ticket := s.drafter.add(tx)
 	s.sequences.accept(tx, ticket)
 	return job.Answer{Verdict: job.Accepted, Number: ticket}
 }

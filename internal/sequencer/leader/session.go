@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/rules"
-	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/job"
 	"github.com/tidewell/quayside/internal/sequencer/posted"
 	"github.com/tidewell/quayside/internal/sequencer/preview"
@@ -19,7 +18,8 @@ const (
 	batchTxs      = 1024
 	// maxQueued transactions may wait to be ordered: over a second of them.
 	maxQueued = 1 << 18
-	// maxInFlight entries may wait to commit.
+	// maxDrafted batches may wait to be run, and maxInFlight entries to commit.
+	maxDrafted  = 2
 	maxInFlight = 96
 )
 
@@ -27,13 +27,12 @@ const (
 type session struct {
 	Options
 	logID     uint64
-	builder   *builder
+	drafter   drafter
 	sequences *sequences
 	parking   parking
 	head      *posted.Head // the last that was acted on
 	refusal   job.Verdict  // for this batch's new transactions
-	decided   []*job.Job   // to be answered once the entry in progress commits
-	flights   chan flight
+	decided   []*job.Job   // in this turn
 
 	mu      sync.Mutex
 	queue   []*job.Job
@@ -42,18 +41,10 @@ type session struct {
 	arrived chan struct{}
 }
 
-// flight is an entry that has not committed yet, and the jobs that wait for it.
-type flight struct {
-	result <-chan error
-	jobs   []*job.Job
-}
-
-func newSession(options Options, w *writer, pen *preview.Pen) *session {
+func newSession(options Options) *session {
 	log := options.Replica.Log()
-	s := &session{Options: options, logID: log.ID, sequences: newSequences(log),
-		flights: make(chan flight, maxInFlight), arrived: make(chan struct{}, 1)}
-	s.builder = newBuilder(options.Genesis, log, w, pen, s.launch)
-	return s
+	return &session{Options: options, logID: log.ID, drafter: drafter{tickets: log.Tickets},
+		sequences: newSequences(log), arrived: make(chan struct{}, 1)}
 }
 
 // Order implements [job.Orderer].
@@ -81,43 +72,46 @@ func (s *session) nudge() {
 }
 
 // take removes a batch from the queue, and reports whether it is a full one.
-func (s *session) take() (batch []*job.Job, full bool) {
+func (s *session) take() (jobs []*job.Job, full bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	count, txs := 0, 0
 	for ; count < len(s.queue) && txs < batchTxs; count++ {
 		txs += len(s.queue[count].Txs)
 	}
-	batch, s.queue, s.queued = s.queue[:count:count], s.queue[count:], s.queued-txs
+	jobs, s.queue, s.queued = s.queue[:count:count], s.queue[count:], s.queued-txs
 	if len(s.queue) > 0 {
 		s.nudge()
 	}
-	return batch, txs >= batchTxs
+	return jobs, txs >= batchTxs
 }
 
-func (s *session) run(ctx context.Context, end context.CancelCauseFunc) {
-	var answering sync.WaitGroup
-	answering.Go(func() { s.answer(ctx, end) })
-	timer := time.NewTimer(0)
-	for ctx.Err() == nil {
+func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *writer, pen *preview.Pen) {
+	batches, flights := make(chan batch, maxDrafted), make(chan flight, maxInFlight)
+	var stages sync.WaitGroup
+	stages.Go(func() { newBuilder(s.Genesis, s.Replica, w, pen, flights).run(batches) })
+	stages.Go(func() { s.answer(ctx, end, flights) })
+	for timer := time.NewTimer(0); ctx.Err() == nil; {
 		began, block := time.Now(), s.View.Advanced.Next()
-		batch, full := s.take()
-		if err := s.turn(batch, began); err != nil {
-			end(err)
+		var next batch
+		if !s.follow(&next) {
+			end(errForeign)
+			break
 		}
-		clear(batch)
+		full := s.turn(&next, began)
+		batches <- next
 		select {
 		case <-s.arrived:
 		case <-block:
-		case <-sleepUntil(timer, s.parking.deadline(), s.builder.cutDue(s.Replica.Log())):
+		case <-ringAt(timer, s.parking.deadline()):
 		case <-ctx.Done():
 		}
 		if !full {
 			time.Sleep(batchInterval - time.Since(began))
 		}
 	}
-	close(s.flights)
-	answering.Wait()
+	close(batches)
+	stages.Wait()
 
 	s.mu.Lock()
 	s.over = true
@@ -127,55 +121,45 @@ func (s *session) run(ctx context.Context, end context.CancelCauseFunc) {
 	}
 }
 
-// turn writes one batch, with whatever else is due.
-func (s *session) turn(batch []*job.Job, now time.Time) error {
-	log := s.Replica.Log()
-	if s.sequences.lacks(batch) {
-		s.View.Read(func(keys rules.View) { s.sequences.learn(batch, keys) })
+// turn decides the jobs that have come and those that have waited long enough.
+// It reports whether they were as many as a batch takes.
+func (s *session) turn(next *batch, now time.Time) (full bool) {
+	jobs, full := s.take()
+	if s.sequences.lacks(jobs) {
+		s.View.Read(func(keys rules.View) { s.sequences.learn(jobs, keys) })
 	}
-	s.builder.pen.Begin()
-	defer s.builder.pen.End()
-	err := s.follow(log)
 	s.refusal = s.Closed()
-	for _, j := range batch {
+	for _, j := range jobs {
 		s.order(j, now)
 	}
+	clear(jobs)
 	s.expire(now)
-	s.builder.finish(log, now, len(s.decided) > 0)
-	return err
+	next.drafts, next.jobs, s.decided = s.drafter.take(), s.decided, nil
+	return full
 }
 
-// follow acts on a new ledger block.
-func (s *session) follow(log *backlog.Log) error {
-	head := s.View.Head()
+// follow acts on a new ledger block. It returns false if that holds a stranger's chunk.
+func (s *session) follow(next *batch) (own bool) {
+	head, log := s.View.Head(), s.Replica.Log()
 	if head == s.head {
-		return nil
+		return true
 	}
 	var recorded uint64
 	if s.head != nil {
 		recorded = s.head.Chunk.Number
 	}
 	s.head = head
-	if !recordPosted(&s.builder.entry, log, head, recorded) {
-		return errForeign
-	}
 	if len(head.Inbox) > 0 && !head.Pausing {
-		s.builder.mark(head.Inbox[len(head.Inbox)-1].Number)
+		next.inbox = head.Inbox[len(head.Inbox)-1].Number
 	}
 	s.sequences.forget(log.Posted().Ticket)
-	return nil
+	next.posted, own = newlyPosted(log, head, recorded)
+	return own
 }
 
-// launch has the jobs decided so far answered once an entry commits. The
-// builder calls it only between frames, so they rest on no later entry.
-func (s *session) launch(result <-chan error) {
-	s.flights <- flight{result, s.decided}
-	s.decided = nil
-}
-
-func (s *session) answer(ctx context.Context, end context.CancelCauseFunc) {
+func (s *session) answer(ctx context.Context, end context.CancelCauseFunc, flights <-chan flight) {
 	var err error
-	for f := range s.flights {
+	for f := range flights {
 		if err == nil {
 			if err = await(ctx, f.result); err != nil {
 				end(err)
