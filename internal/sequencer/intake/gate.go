@@ -22,7 +22,7 @@ import (
 
 // Bytes that each lane may hold, from the gate until the answer.
 const (
-	provenBytes   = 48 << 20 // a second at 200,000 transactions, so that an election refuses none
+	provenBytes   = 32 << 20 // half is a second of a third of 200,000 transactions, so an election refuses none
 	newBytes      = 16 << 20
 	suspectBytes  = 2 << 20
 	questionBytes = 4 << 20
@@ -141,7 +141,7 @@ func (r *Request) parse(transactions [][]byte, ration *ration, full job.Verdict)
 	r.source.mu.Lock()
 	defer r.source.mu.Unlock()
 	holes := &r.source.holes
-	holes.age()
+	defer r.source.sweepLater()
 	for i, data := range transactions {
 		tx, err := frame.ParseTx(data)
 		switch {

@@ -98,9 +98,9 @@ func TestNumbersBehindARefusalAreRefusedToo(t *testing.T) {
 	numbered := func(sequence uint64) [][]byte {
 		return [][]byte{frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, sequence, []frame.Op{{Kind: frame.CancelAll}})}
 	}
+	g.sources.of("a").sweep = time.NewTimer(time.Hour) // holes do not age
 	count(g.Admit("a", numbered(5)), job.Overloaded)
 	n.pressure = 0
-	g.sources.of("a").holes.turned = time.Now().Add(time.Hour)
 	for _, step := range []struct {
 		address  string
 		sequence uint64

@@ -5,9 +5,9 @@ import "time"
 const (
 	// A hole is remembered for one to two holeLife. By then the client has heard
 	// of it, and may have filled it through another connection.
-	holeLife = 250 * time.Millisecond
+	holeLife = time.Second
 	// maxHoles bounds each generation of one connection's.
-	maxHoles = 1 << 12
+	maxHoles = 1 << 14
 )
 
 // holes is the first sequence number of each key that one connection has lately
@@ -15,19 +15,19 @@ const (
 // signature check and a wait at the leader, only to be refused as a gap.
 type holes struct {
 	recent, old map[uint64]uint64
-	turned      time.Time
 }
 
-func (h *holes) age() {
-	if len(h.recent)+len(h.old) == 0 {
+// sweepLater ages the source's holes until none is left. The caller holds mu.
+func (s *source) sweepLater() {
+	if s.sweep != nil || len(s.holes.recent)+len(s.holes.old) == 0 {
 		return
 	}
-	switch since := time.Since(h.turned); {
-	case since > 2*holeLife:
-		*h = holes{}
-	case since > holeLife:
-		*h = holes{old: h.recent, turned: time.Now()}
-	}
+	s.sweep = time.AfterFunc(holeLife, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.holes, s.sweep = holes{old: s.holes.recent}, nil
+		s.sweepLater()
+	})
 }
 
 // precede reports whether a hole comes before this number.
@@ -40,9 +40,6 @@ func (h *holes) precede(key, sequence uint64) bool {
 }
 
 func (h *holes) add(key, sequence uint64) {
-	if len(h.recent)+len(h.old) == 0 {
-		h.turned = time.Now()
-	}
 	if h.recent == nil {
 		h.recent = map[uint64]uint64{}
 	}

@@ -23,6 +23,7 @@ type source struct {
 
 	mu    sync.Mutex
 	holes holes
+	sweep *time.Timer // nil while there are no holes
 }
 
 func (s *source) proven() bool { return s.good.Load() >= proofSignatures }

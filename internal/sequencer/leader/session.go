@@ -16,8 +16,9 @@ const (
 	// Each ends a frame, so this bounds the frames in a block and their overhead.
 	batchInterval = time.Millisecond
 	batchTxs      = 1024
-	// maxQueued transactions may wait to be ordered: over a second of them.
-	maxQueued = 1 << 18
+	// maxQueued transactions may wait to be ordered. That is more than three gates
+	// admit, since they refuse fairly and this limit refuses whoever comes next.
+	maxQueued = 1 << 20
 	// maxDrafted batches may wait to be run, and maxInFlight entries to commit.
 	maxDrafted  = 2
 	maxInFlight = 96

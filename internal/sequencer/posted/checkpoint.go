@@ -128,7 +128,7 @@ func (v *View) load(ctx context.Context) error {
 
 // saveIfDue begins to write a checkpoint if enough has happened. The caller holds whole.
 func (v *View) saveIfDue() {
-	if v.effort-v.saved >= max(v.SaveEffort, rules.NewView(v.host.State).KeyCount()) {
+	if float64(v.effort-v.saved) >= v.stagger*float64(max(v.SaveEffort, rules.NewView(v.host.State).KeyCount())) {
 		v.save()
 	}
 }

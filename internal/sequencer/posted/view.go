@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,8 +94,9 @@ type View struct {
 	// whole is held while chain and host stand at different blocks.
 	whole   sync.Mutex
 	chain   *chain.State
-	effort  uint64 // see checkpointHead
-	saved   uint64 // effort at the last checkpoint
+	effort  uint64  // see checkpointHead
+	saved   uint64  // effort at the last checkpoint
+	stagger float64 // keeps the nodes from loading their disks at the same moment
 	saving  atomic.Bool
 	writers sync.WaitGroup
 
@@ -105,7 +107,7 @@ type View struct {
 
 // New returns a view that has nothing yet, and adds its protocol to the network.
 func New(options Options) *View {
-	v := &View{Options: options}
+	v := &View{Options: options, stagger: 0.75 + rand.Float64()/2}
 	v.recent.Store(new([]Block))
 	v.Network.Handle(checkpointProtocol, v.serveCheckpoint)
 	return v
