@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/internal/network"
 	"github.com/tidewell/quayside/internal/sequencer"
 	"github.com/tidewell/quayside/internal/verifier"
+	"github.com/tidewell/quayside/web"
 )
 
 // nodeGCPercent is well under Go's 100. A node's heap is mostly state and
@@ -79,5 +80,11 @@ func (verifierCmd) Help() string {
 }
 
 func (c verifierCmd) Run(ctx context.Context, out *Output) error {
-	return runNode(ctx, out, c.nodeFlags, verifier.Run)
+	return runNode(ctx, out, c.nodeFlags, runVerifier)
+}
+
+// runVerifier runs a verifier that also serves the explorer.
+func runVerifier(ctx context.Context, home string, config verifier.Config, log *slog.Logger) error {
+	config.Explorer = web.Explorer()
+	return verifier.Run(ctx, home, config, log)
 }

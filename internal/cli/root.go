@@ -22,6 +22,7 @@ type root struct {
 	Statement  statementCmd  `cmd:"" group:"Use" help:"Export an account's statement as CSV."`
 	Proof      proofCmd      `cmd:"" group:"Use" help:"Get or check a proof of an account's balances."`
 	Roots      rootsCmd      `cmd:"" group:"Use" help:"Show batches and the state of their roots."`
+	Dispute    disputeCmd    `cmd:"" group:"Use" help:"List the disputes, or tell the story of one."`
 
 	Devnet    devnetCmd    `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
 	Watch     watchCmd     `cmd:"" group:"Run" help:"Check every root yourself, and with a key fight the false ones."`

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/liar"
+	"github.com/tidewell/quayside/internal/tell"
 )
 
 // waitStep is how many blocks pass between two lines about the window.
@@ -104,20 +105,13 @@ func (s *story) lines(d *api.GetDisputeResponse) (lines []string) {
 	}
 	duel, game := d.Duels[0], s.Genesis().Game
 	add("\n4. The two duel on the ledger")
-	add("   They agree before the batch and disagree %d steps later. In turn, each cuts", game.Steps())
-	add("   the first stretch that it disputes into %d parts.", game.Parts)
-	for _, move := range duel.Moves {
-		if move.Steps > 1 {
-			add("   block %d: %s cuts the %d steps from step %d.", move.Height, who[move.Stake], move.Steps, move.Start)
-		}
+	money := func(units uint64) string { return s.FormatAmount(dollars, units) }
+	for _, line := range (tell.Teller{GetDisputeResponse: d, Game: game, Money: money, Names: who}).Duel(duel) {
+		add("   %s", line)
 	}
 	if duel.End == api.Defeat_DEFEAT_NONE {
 		return lines
 	}
-	if step := duel.Step; step != nil {
-		add("   block %d: one step is left, `%s`. The ledger runs it, from a proof of %d bytes.", duel.EndedHeight, step.Instruction, step.ProofBytes)
-	}
-	add("   block %d: %s loses, and forfeits %s.", duel.EndedHeight, who[duel.Loser], s.FormatAmount(dollars, d.Forfeited))
 	add("\n5. The %d-block window runs out, in case anyone else objects", game.Window)
 	for left := game.Window - waitStep; left > 0 && d.Position.Height+left >= d.Batch.WindowCloses; left -= waitStep {
 		add("   block %d: %d blocks to go.", d.Batch.WindowCloses-left, left)

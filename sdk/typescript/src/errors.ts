@@ -69,3 +69,8 @@ export class OutcomeError extends Error {
 export function isNotFound(error: unknown): boolean {
   return error instanceof ConnectError && error.code === Code.NotFound;
 }
+
+/** Whether a read or a feed failed because no node keeps that history any more. */
+export function isDropped(error: unknown): boolean {
+  return error instanceof ConnectError && error.code === Code.OutOfRange;
+}

@@ -1,4 +1,4 @@
-import type { Client } from "@connectrpc/connect";
+import { type Client, ConnectError } from "@connectrpc/connect";
 import { type Book, changed } from "./book.js";
 import { Catalog } from "./catalog.js";
 import { type CallOptions, Life, sleep } from "./deadline.js";
@@ -6,6 +6,7 @@ import { whole } from "./encoding.js";
 import { ClosedError, InputError } from "./errors.js";
 import {
   type Freshness,
+  FreshnessSchema,
   type GetChainResponse,
   type GetWithdrawalResponse,
   OrderSide,
@@ -281,10 +282,17 @@ export class Reader {
     return this.life.run(options, (signal) =>
       this.#verifiers.call(signal, async (node, call) => {
         tries++;
-        const answer = await ask(node, atLeast, call);
-        if (answer.freshness?.stale && tries < this.#verifiers.size) {
-          throw new Error(`its answer is stale: ${answer.freshness.reason}`);
-        }
+        const passOverIfStale = (freshness: Freshness | undefined) => {
+          if (freshness?.stale && tries < this.#verifiers.size) {
+            throw new Error(`its answer is stale: ${freshness.reason}`);
+          }
+        };
+        const answer = await ask(node, atLeast, call).catch((error: unknown) => {
+          // What a stale node has not found may well exist.
+          passOverIfStale(error instanceof ConnectError ? error.findDetails(FreshnessSchema)[0] : undefined);
+          throw error;
+        });
+        passOverIfStale(answer.freshness);
         return answer;
       }),
     );

@@ -2,7 +2,7 @@ import type { DescService } from "@bufbuild/protobuf";
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { onDeadline, sleep, toError } from "./deadline.js";
-import { DeadlineError, InputError } from "./errors.js";
+import { DeadlineError, InputError, isDropped } from "./errors.js";
 
 /** How long one node may take over a call, or be silent on a feed, before the next is asked. */
 const ATTEMPT_MS = 5000;
@@ -133,7 +133,7 @@ export class Ring<Service extends DescService> {
 
   /** Backs off, with jitter so that clients do not return together. It throws if trying again cannot help. */
   async #moveOn(turn: number, error: unknown, failures: Failures, signal: AbortSignal): Promise<void> {
-    if (error instanceof ConnectError && error.code === Code.OutOfRange) {
+    if (isDropped(error)) {
       failures.lackingHistory++; // another node may keep more
     }
     if (isFinal(error) || failures.lackingHistory >= this.size) {

@@ -182,3 +182,19 @@ test("a feed asks every node for old history before it gives up", async (t) => {
   await assert.rejects(client.watchTrades({ from: 0 }).next(), { code: Code.OutOfRange });
   assert.equal(asked, 2);
 });
+
+test("what a stale node has not found is looked for on another", async (t) => {
+  let asked = 0;
+  const stale = [{ desc: verifier.FreshnessSchema, value: { stale: true } }];
+  const { client } = await scripted(t, {
+    verifier: {
+      getAccount() {
+        if (asked++ === 0) {
+          throw new ConnectError("no such account", Code.NotFound, undefined, stale);
+        }
+        return { account: 3n };
+      },
+    },
+  });
+  assert.equal((await client.account(3)).account, 3n);
+});

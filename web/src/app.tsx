@@ -1,0 +1,169 @@
+import { Reader, type verifier } from "@tidewell/quayside";
+import { type ComponentChildren, render } from "preact";
+import { useEffect, useErrorBoundary } from "preact/hooks";
+import { Chain, ChainContext } from "./chain.js";
+import { Dispute } from "./dispute/page.js";
+import { number } from "./format.js";
+import { Account } from "./pages/account.js";
+import { Batches } from "./pages/batches.js";
+import { Market, Markets } from "./pages/markets.js";
+import { Overview } from "./pages/overview.js";
+import { Search } from "./pages/search.js";
+import { Transaction, Transactions } from "./pages/transactions.js";
+import { Loaded, Notice, Nothing } from "./parts/states.js";
+import { type Polled, usePoll } from "./poll.js";
+import { hash32, href, useRoute, wholeNumber } from "./route.js";
+import "./styles/index.css";
+
+type Status = verifier.GetVerifierStatusResponse;
+
+/** Longer than the 2 s for which a node waits to reach a position, so that its own reason comes through. */
+const READ_TIMEOUT_MS = 4000;
+const TABS = [
+  { label: "Overview", pages: [""] },
+  { label: "Batches", pages: ["batches", "batch"] },
+  { label: "Disputes", pages: ["disputes"] },
+  { label: "Transactions", pages: ["transactions", "tx"] },
+  { label: "Markets", pages: ["markets", "market"] },
+];
+
+function page([name, first = "", second]: string[], status: Status | undefined): ComponentChildren {
+  const n = wholeNumber(first);
+  const transaction = hash32(first) ?? n;
+  const pages: Record<string, ComponentChildren> = {
+    "": <Overview status={status} />,
+    batches: <Batches from={n} disputed={false} />,
+    disputes: <Batches from={n} disputed />,
+    batch: n !== undefined && <Dispute batch={n} stake={wholeNumber(second)} />,
+    transactions: <Transactions from={n} />,
+    tx: transaction !== undefined && <Transaction which={transaction} />,
+    account: n !== undefined && <Account account={n} />,
+    markets: <Markets />,
+    market: <Market name={first} />,
+    search: <Search query={first} />,
+  };
+  const found = new Map(Object.entries(pages)).get(name ?? "");
+  return found !== undefined && found !== false ? (
+    found
+  ) : (
+    <Nothing title="There is no such page">Try the search box.</Nothing>
+  );
+}
+
+function Header({ section, status }: { section: string; status: Polled<Status> }) {
+  const { data, error } = status;
+  const health = error ? "offline" : !data ? "connecting" : data.notReady || data.freshness?.stale ? "stale" : "live";
+  const search = (event: SubmitEvent) => {
+    event.preventDefault();
+    const query = new FormData(event.target as HTMLFormElement).get("query");
+    if (typeof query === "string" && query.trim()) {
+      location.hash = href("search", query.trim());
+    }
+  };
+  return (
+    <header class="top">
+      <a class="brand" href={href()}>
+        <img src="icon.svg" alt="" width="26" height="26" /> Quayside
+      </a>
+      <nav>
+        {TABS.map(({ label, pages }) => (
+          <a href={href(pages[0] ?? "")} aria-current={pages.includes(section) ? "page" : undefined}>
+            {label}
+          </a>
+        ))}
+      </nav>
+      <form role="search" onSubmit={search}>
+        <input
+          name="query"
+          type="search"
+          aria-label="Search"
+          placeholder="Account, transaction, batch, key or market"
+          maxLength={200}
+          autoComplete="off"
+          spellcheck={false}
+        />
+      </form>
+      <span class={`health ${health}`}>
+        {health} {data?.position && <span>block {number(data.position.height)}</span>}
+      </span>
+    </header>
+  );
+}
+
+function Health({ status: { data, error } }: { status: Polled<Status> }) {
+  if (error) {
+    return (
+      <Notice tone="bad" title="This verifier is not answering.">
+        What you see is the last that it said. The page keeps trying.
+      </Notice>
+    );
+  }
+  if (data?.freshness?.stale) {
+    return (
+      <Notice tone="warn" title="This may be out of date:">
+        {data.freshness.reason}
+      </Notice>
+    );
+  }
+  return data?.notReady ? (
+    <Notice tone="warn" title="This verifier is not ready:">
+      {data.notReady}
+    </Notice>
+  ) : null;
+}
+
+/** Keeps one page's failure from taking the header and the search box with it. */
+function Guard({ children }: { children: ComponentChildren }) {
+  const [error] = useErrorBoundary() as [unknown, () => void];
+  useEffect(() => scrollTo(0, 0), []);
+  return error instanceof Error ? (
+    <Nothing title="This page could not be drawn">{error.message}</Nothing>
+  ) : (
+    <>{children}</>
+  );
+}
+
+function Connected({ chain }: { chain: Chain }) {
+  const route = useRoute();
+  const status = usePoll((call) => chain.reader.status(call), []);
+  const served = status.data?.chainId;
+  useEffect(() => {
+    if (served && served !== chain.params.chainId) {
+      location.reload(); // a new chain has taken the node's address
+    }
+  }, [served]);
+  return (
+    <ChainContext.Provider value={chain}>
+      <Header section={route[0] ?? ""} status={status} />
+      <main>
+        <Health status={status} />
+        <Guard key={route.slice(0, 2).join("/")}>{page(route, status.data)}</Guard>
+      </main>
+      <footer>
+        {chain.genesis.devnet ? "Devnet" : "Chain"} <code>{chain.params.chainId}</code>, as this verifier has replayed
+        it from the ledger. <a href="licences.txt">Licences</a>
+      </footer>
+    </ChainContext.Provider>
+  );
+}
+
+function App() {
+  const verifiers = [new URL(".", location.href).href];
+  const connecting = usePoll(
+    async () => new Chain(await Reader.connect({ verifiers, timeoutMs: READ_TIMEOUT_MS })),
+    [],
+    (chain) => (chain ? Infinity : 0),
+  );
+  return connecting.data ? (
+    <Connected chain={connecting.data} />
+  ) : (
+    <>
+      <Header section="" status={{ error: connecting.error }} />
+      <main>
+        <Loaded from={connecting}>{() => null}</Loaded>
+      </main>
+    </>
+  );
+}
+
+render(<App />, document.body);

@@ -1,0 +1,206 @@
+import type { verifier } from "@tidewell/quayside";
+import { type Chain, useChain } from "../chain.js";
+import { bare, compact, number } from "../format.js";
+import { Card, percent, Stat, Table, Title } from "../parts/layout.js";
+import { Plot } from "../parts/plot.js";
+import { Loaded, Nothing } from "../parts/states.js";
+import { AccountLink, Side, TransactionLink } from "../parts/terms.js";
+import { usePoll } from "../poll.js";
+import { href } from "../route.js";
+
+const CHARTED_LEVELS = 100;
+const LISTED_LEVELS = 12;
+/** The list asks twice about each market, so it waits longer when there are many. */
+const PAUSE_MS_PER_MARKET = 200;
+
+function priceText({ catalog }: Chain, market: number, ticks: bigint | undefined): string {
+  return ticks === undefined ? "–" : catalog.formatPrice(market, ticks);
+}
+
+function spread({ bids: [bid], asks: [ask] }: verifier.GetBookResponse): bigint | undefined {
+  return bid && ask && ask.price - bid.price;
+}
+
+export function Markets() {
+  const chain = useChain();
+  const { reader, params } = chain;
+  const polled = usePoll(
+    (call) =>
+      Promise.all(
+        params.markets.map(async ({ id, name }) => {
+          const book = await reader.book(id, { ...call, depth: 1 });
+          const { trades } = await reader.trades(id, { ...call, limit: 1 });
+          return { id, name, book, last: trades[0] };
+        }),
+      ),
+    [],
+    () => PAUSE_MS_PER_MARKET * params.markets.length,
+  );
+  return (
+    <>
+      <Title text="Markets" />
+      <Loaded from={polled}>
+        {(rows) => (
+          <Card title="Best prices" note="for one whole unit">
+            <Table
+              rows={rows}
+              empty="This chain has no markets"
+              columns={[
+                { head: "Market", cell: ({ name }) => <a href={href("market", name)}>{name}</a> },
+                {
+                  head: "Bid",
+                  kind: "number",
+                  cell: ({ id, book }) => <span class="ink good">{priceText(chain, id, book.bids[0]?.price)}</span>,
+                },
+                {
+                  head: "Ask",
+                  kind: "number",
+                  cell: ({ id, book }) => <span class="ink bad">{priceText(chain, id, book.asks[0]?.price)}</span>,
+                },
+                { head: "Spread", kind: "number extra", cell: ({ id, book }) => priceText(chain, id, spread(book)) },
+                { head: "Last trade", kind: "number extra", cell: ({ last }) => (last ? chain.deal(last) : "–") },
+              ]}
+            />
+          </Card>
+        )}
+      </Loaded>
+    </>
+  );
+}
+
+export function Market({ name }: { name: string }) {
+  const market = useChain().params.markets.find((known) => known.name.toUpperCase() === name.toUpperCase());
+  return market ? <OneMarket market={market} /> : <Nothing title="Not found">There is no market “{name}”.</Nothing>;
+}
+
+function OneMarket({ market: { id, name } }: { market: verifier.Market }) {
+  const chain = useChain();
+  const { reader, catalog } = chain;
+  const polled = usePoll(
+    (call) =>
+      Promise.all([
+        reader.book(id, { ...call, depth: CHARTED_LEVELS }),
+        reader.trades(id, { ...call, limit: LISTED_LEVELS }),
+      ]),
+    [],
+    () => chain.blockMs,
+  );
+  return (
+    <>
+      <Title text={name} />
+      <Loaded from={polled}>
+        {([book, { trades }]) => (
+          <>
+            <div class="stats">
+              <Stat label="Last trade" value={priceText(chain, id, trades.at(-1)?.price)} />
+              <Stat label="Best bid" tone="good" value={priceText(chain, id, book.bids[0]?.price)} />
+              <Stat label="Best ask" tone="bad" value={priceText(chain, id, book.asks[0]?.price)} />
+              <Stat label="Spread" value={priceText(chain, id, spread(book))} />
+            </div>
+            <Card
+              title="Depth"
+              note={`${book.more ? `the best ${CHARTED_LEVELS} prices on each side, ` : ""}at block ${number(book.position?.height ?? 0)}`}
+            >
+              {book.bids.length + book.asks.length > 0 ? (
+                <Depth market={id} book={book} />
+              ) : (
+                <Nothing title="The book is empty" />
+              )}
+            </Card>
+            <div class="columns">
+              <Card title="Book">
+                <div class="book">
+                  <Levels market={id} levels={book.bids} head="Bid" tone="good" />
+                  <Levels market={id} levels={book.asks} head="Ask" tone="bad" />
+                </div>
+              </Card>
+              <Card title="Trades" note="newest first">
+                <Table
+                  rows={trades.toReversed()}
+                  empty="No trades yet"
+                  columns={[
+                    { head: "Transaction", cell: (trade) => <TransactionLink to={trade.transaction} /> },
+                    { head: "Taker", kind: "extra", cell: (trade) => <AccountLink to={trade.taker} /> },
+                    { head: "Side", cell: (trade) => <Side side={trade.takerSide} /> },
+                    { head: "Size", kind: "number", cell: (trade) => bare(catalog.formatLots(id, trade.lots)) },
+                    { head: "Price", kind: "number", cell: (trade) => bare(catalog.formatPrice(id, trade.price)) },
+                  ]}
+                />
+              </Card>
+            </div>
+          </>
+        )}
+      </Loaded>
+    </>
+  );
+}
+
+/** All that is on offer at each price or better. */
+function Depth({ market, book }: { market: number; book: verifier.GetBookResponse }) {
+  const { catalog } = useChain();
+  const { base, lot } = catalog.market(market);
+  const { decimals, symbol } = catalog.asset(base);
+  const totals = (levels: verifier.Level[]) => {
+    let lots = 0;
+    return levels.map((level) => ((lots += Number(level.lots)) * Number(lot)) / 10 ** decimals);
+  };
+  // The worst level has no neighbour, so it is given a tick's width.
+  const [lowest, highest] = [book.bids.at(-1), book.asks.at(-1)];
+  const prices = (levels: verifier.Level[]) => levels.map(({ price }) => Number(price));
+  const bidX = [...prices(book.bids), ...(lowest ? [Number(lowest.price) - 1] : [])].reverse();
+  const askX = [...prices(book.asks), ...(highest ? [Number(highest.price) + 1] : [])];
+  const widened = (sums: number[]) => [...sums, ...sums.slice(-1)];
+  const gap = (xs: number[]) => xs.map(() => null);
+  return (
+    <Plot
+      x={[...bidX, ...askX]}
+      wholeX
+      height={260}
+      top={1}
+      formatY={compact}
+      formatX={(ticks) => bare(catalog.formatPrice(market, Math.round(ticks)))}
+      resting={({ values }) => Math.max(0, ...values.map(Number))}
+      series={[
+        {
+          label: `${symbol} bid for`,
+          colour: "good",
+          step: -1,
+          values: [...widened(totals(book.bids)).reverse(), ...gap(askX)],
+        },
+        { label: `${symbol} offered`, colour: "bad", step: 1, values: [...gap(bidX), ...widened(totals(book.asks))] },
+      ]}
+    />
+  );
+}
+
+function Levels({
+  market,
+  levels,
+  head,
+  tone,
+}: {
+  market: number;
+  levels: verifier.Level[];
+  head: string;
+  tone: string;
+}) {
+  const { catalog } = useChain();
+  const rows = levels.slice(0, LISTED_LEVELS);
+  const most = Math.max(...rows.map(({ lots }) => Number(lots)));
+  const size = ({ lots }: verifier.Level) => (
+    <span class={`size ${tone}`}>
+      <i style={{ width: percent(Number(lots) / most) }} />
+      {bare(catalog.formatLots(market, lots))}
+    </span>
+  );
+  return (
+    <Table
+      rows={rows}
+      empty={`No ${head.toLowerCase()}s`}
+      columns={[
+        { head, cell: ({ price }) => <span class={`ink ${tone}`}>{bare(catalog.formatPrice(market, price))}</span> },
+        { head: "Size", kind: "number", cell: size },
+      ]}
+    />
+  );
+}

@@ -1,0 +1,219 @@
+import { type Reader, verifier } from "@tidewell/quayside";
+import { useChain } from "../chain.js";
+import { counted, number, spaced } from "../format.js";
+import { Card, Facts, Hash, Table, Title } from "../parts/layout.js";
+import { hasAccount, OperationText, TransactionText } from "../parts/operation.js";
+import { Loaded, Notice } from "../parts/states.js";
+import { AccountLink, BatchLink, Outcome, StateBadge, TransactionLink } from "../parts/terms.js";
+import { usePoll } from "../poll.js";
+import { href } from "../route.js";
+
+const { Effect, PostedState, Route } = verifier;
+const PAGE = 25n;
+const PAGE_TIMEOUT_MS = 8000;
+
+/** Takes one page from the feed, within the history that the node keeps. By default, the latest. */
+async function page(reader: Reader, from: bigint | undefined, signal: AbortSignal) {
+  const status = await reader.status({ signal });
+  const [oldest, end] = [status.historyFrom?.transactions ?? 0n, status.historyTo?.transactions ?? 0n];
+  const wanted = from ?? end - PAGE;
+  const first = wanted > oldest ? wanted : oldest;
+  const last = first + PAGE < end ? first + PAGE : end;
+  const rows: verifier.Transaction[] = [];
+  if (first >= last) {
+    return { rows, first, oldest };
+  }
+  const bounded = AbortSignal.any([signal, AbortSignal.timeout(PAGE_TIMEOUT_MS)]);
+  for await (const { transactions, next } of reader.watchTransactions({ from: first, signal: bounded })) {
+    rows.push(...transactions.filter((tx) => tx.number < last));
+    if (next >= last) {
+      return { rows: rows.reverse(), first, oldest };
+    }
+  }
+  throw new Error("the node did not send its transactions in time");
+}
+
+function worstOutcome({ operations, effect }: verifier.Transaction): string {
+  return effect === Effect.APPLIED ? (operations.find((op) => op.outcome !== "ok")?.outcome ?? "ok") : Effect[effect];
+}
+
+export function Transactions({ from }: { from: bigint | undefined }) {
+  const chain = useChain();
+  const polled = usePoll(
+    ({ signal }) => page(chain.reader, from, signal),
+    [],
+    () => 2 * chain.blockMs,
+  );
+  const { first = 0n, oldest = 0n } = polled.data ?? {};
+  return (
+    <>
+      <Title text="Transactions">
+        {first > oldest && (
+          <a class="button" href={href("transactions", first > PAGE ? first - PAGE : 0)}>
+            Older
+          </a>
+        )}
+        {from !== undefined && (
+          <a class="button" href={href("transactions", first + PAGE)}>
+            Newer
+          </a>
+        )}
+        {from !== undefined && (
+          <a class="button" href={href("transactions")}>
+            Latest
+          </a>
+        )}
+      </Title>
+      <Loaded from={polled}>
+        {({ rows }) => (
+          <Card
+            title="In the posted order"
+            note={
+              from !== undefined && from < oldest ? `this node keeps none before #${number(oldest)}` : "newest first"
+            }
+          >
+            <Table
+              rows={rows}
+              empty="No transaction has been posted here yet"
+              columns={[
+                { head: "Number", cell: (tx) => <TransactionLink to={tx.number} /> },
+                { head: "Block", kind: "extra", cell: (tx) => number(tx.height) },
+                {
+                  head: "Account",
+                  kind: "extra",
+                  cell: (tx) => hasAccount(tx) && <AccountLink to={tx.account} />,
+                },
+                { head: "What", kind: "prose", cell: (tx) => <TransactionText tx={tx} /> },
+                { head: "Outcome", cell: (tx) => <Outcome outcome={worstOutcome(tx)} /> },
+              ]}
+            />
+          </Card>
+        )}
+      </Loaded>
+    </>
+  );
+}
+
+export function Transaction({ which }: { which: string | bigint }) {
+  const chain = useChain();
+  const polled = usePoll(
+    (call) => chain.reader.transaction(which, call),
+    [],
+    (found) => (found?.state === PostedState.FINAL ? Infinity : chain.blockMs),
+  );
+  const found = polled.data;
+  return (
+    <>
+      <Title
+        text={found?.transaction ? `Transaction #${number(found.transaction.number)}` : "Transaction"}
+        badge={found && <StateBadge state={found.state} />}
+      />
+      <Loaded from={polled}>
+        {(answer) => answer.transaction && <Record tx={answer.transaction} answer={answer} />}
+      </Loaded>
+    </>
+  );
+}
+
+function Record({
+  tx,
+  answer: { state, blocksToFinal },
+}: {
+  tx: verifier.Transaction;
+  answer: verifier.GetTransactionResponse;
+}) {
+  const chain = useChain();
+  const known = hasAccount(tx);
+  const steps = [
+    { reached: true, name: "posted", text: `In ledger block ${number(tx.height)}. Its outcome is fixed.` },
+    { reached: state >= PostedState.CLAIMED, name: "claimed", text: "A root that this node has checked covers it." },
+    {
+      reached: state === PostedState.FINAL,
+      name: "final",
+      text: state === PostedState.FINAL ? "That root is final." : `In ${chain.time(blocksToFinal)} at the soonest.`,
+    },
+  ];
+  return (
+    <>
+      <ol class="steps">
+        {steps.map(({ reached, name, text }) => (
+          <li class={reached ? "reached" : undefined}>
+            <b>{name}</b>
+            {text}
+          </li>
+        ))}
+      </ol>
+      <Card title="Record">
+        <Facts
+          of={{
+            Id: tx.id && <Hash of={tx.id} whole />,
+            Account: known && <AccountLink to={tx.account} />,
+            "Signed by": known && tx.route !== Route.DEPOSIT && `key ${tx.key}, at sequence number ${tx.sequence}`,
+            Route: spaced(Route[tx.route]),
+            Batch: <BatchLink to={tx.batch} />,
+          }}
+        />
+      </Card>
+      {tx.effect === Effect.APPLIED && known ? (
+        <Card title="Operations" note={counted(tx.operations.length, "operation")}>
+          <Table
+            rows={tx.operations}
+            empty="No operations"
+            columns={[
+              {
+                head: "What",
+                kind: "prose",
+                cell: (op) => (
+                  <>
+                    <OperationText op={op} />
+                    <Effects op={op} />
+                  </>
+                ),
+              },
+              { head: "Outcome", kind: "number", cell: (op) => <Outcome outcome={op.outcome} /> },
+            ]}
+          />
+        </Card>
+      ) : (
+        <Notice tone="warn" title="It moved no money:">
+          <TransactionText tx={tx} />
+        </Notice>
+      )}
+    </>
+  );
+}
+
+function Effects({ op }: { op: verifier.Operation }) {
+  const chain = useChain();
+  return (
+    <ul class="effects">
+      {op.trades.map((trade) => (
+        <li>
+          traded {chain.deal(trade)} with <AccountLink to={trade.maker} />
+        </li>
+      ))}
+      {op.newAccount !== undefined && (
+        <li>
+          opened <AccountLink to={op.newAccount} />
+        </li>
+      )}
+      {op.newKey !== undefined && <li>made key {op.newKey}</li>}
+      {op.withdrawal && <Withdrawal which={op.withdrawal.number} />}
+    </ul>
+  );
+}
+
+function Withdrawal({ which }: { which: bigint }) {
+  const chain = useChain();
+  const { data } = usePoll(
+    (call) => chain.reader.withdrawal(which, call),
+    [which],
+    (state) => (state?.paid ? Infinity : 5 * chain.blockMs),
+  );
+  return (
+    <li>
+      withdrawal {which}
+      {data && (data.paid ? ", which the ledger has paid" : ", which is paid once it is final")}
+    </li>
+  );
+}

@@ -1,0 +1,83 @@
+import { ALL_MARKETS, verifier } from "@tidewell/quayside";
+import { useChain } from "../chain.js";
+import { counted, spaced } from "../format.js";
+import { Hash } from "./layout.js";
+import { AccountLink, Side } from "./terms.js";
+
+/** What an operation asked for, in a few words. */
+export function OperationText({ op }: { op: verifier.Operation }) {
+  const chain = useChain();
+  const amount = () => chain.amount(op.asset, op.amount);
+  switch (op.kind) {
+    case "transfer":
+      return (
+        <>
+          pay {amount()} to <AccountLink to={op.to} />
+        </>
+      );
+    case "place_order":
+      return (
+        <>
+          <Side side={op.side} /> {chain.deal(op)}
+          {op.timeInForce !== "gtc" && `, ${spaced(op.timeInForce)}`}
+        </>
+      );
+    case "cancel":
+      return (
+        <>
+          cancel order {op.orderId} in {chain.market(op.market)}
+        </>
+      );
+    case "cancel_all":
+      return <>cancel all orders{op.market !== ALL_MARKETS && ` in ${chain.market(op.market)}`}</>;
+    case "withdraw":
+      return (
+        <>
+          withdraw {amount()} to <Hash of={op.publicKey} />
+        </>
+      );
+    case "deposit":
+      return <>deposit {amount()}</>;
+    case "open_account":
+      return (
+        <>
+          open an account for key <Hash of={op.publicKey} />
+        </>
+      );
+    case "add_key":
+      return (
+        <>
+          add {op.tradeOnly && "trading "}key <Hash of={op.publicKey} />
+        </>
+      );
+    case "revoke_key":
+      return <>revoke key {op.key}</>;
+    default:
+      return <>{spaced(op.kind)}</>;
+  }
+}
+
+/** Whether the record names an account. A skipped transaction's does not, nor an upgrade's mark. */
+export function hasAccount({ effect, route }: verifier.Transaction): boolean {
+  return effect !== verifier.Effect.SKIPPED && route !== verifier.Route.UPGRADE;
+}
+
+/** A transaction on one line: its first operation, or why it has none. */
+export function TransactionText({ tx }: { tx: verifier.Transaction }) {
+  const [first, ...rest] = tx.operations;
+  if (tx.route === verifier.Route.UPGRADE) {
+    return <span class="quiet">the ledger’s mark where an upgrade’s rules begin</span>;
+  }
+  if (tx.effect === verifier.Effect.SKIPPED) {
+    return <span class="quiet">skipped: its frame was malformed or wrongly signed</span>;
+  }
+  if (tx.effect === verifier.Effect.WRONG_SEQUENCE || !first) {
+    return <span class="quiet">no effect: its sequence number was not its key’s next</span>;
+  }
+  return (
+    <>
+      <OperationText op={first} />
+      {rest.length > 0 && <span class="quiet"> and {counted(rest.length, "more operation")}</span>}
+    </>
+  );
+}

@@ -1,0 +1,232 @@
+/** The explorer as a verifier serves it, on a real devnet and in real Chromium. SCREENSHOTS names a folder for pictures. */
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { placeOrder, transfer, verifier } from "@tidewell/quayside";
+import { createKeyFile, openNetwork } from "@tidewell/quayside/node";
+import { launchChromium } from "../../sdk/typescript/test/chromium.js";
+import { Devnet, eventually } from "../../sdk/typescript/test/devnet.js";
+
+const RIVALS = 200;
+const [WIDE, PHONE] = [1360, 360];
+
+const devnet = await Devnet.start("250ms");
+const client = await openNetwork(devnet.network);
+const browser = await launchChromium();
+after(async () => {
+  client.close();
+  await browser.close();
+  await devnet.close();
+});
+const origin = `http://${devnet.addresses.verifiers[0] ?? ""}`;
+const page = await browser.newPage({ viewport: { width: WIDE, height: 900 } });
+page.setDefaultTimeout(120_000);
+const troubles: string[] = [];
+page.on("pageerror", (error) => troubles.push(error.message));
+page.on("dialog", (dialog) => troubles.push(`a dialog: ${dialog.message()}`));
+page.on("request", (request) => !request.url().startsWith(origin) && troubles.push(`a request to ${request.url()}`));
+page.on("console", (line) => line.text().includes("Content Security Policy") && troubles.push(line.text()));
+
+const open = (fragment: string) => page.goto(`${origin}/#/${fragment}`);
+const card = (name: string | RegExp) => page.getByRole("region", { name });
+
+async function see(...texts: (string | RegExp)[]): Promise<void> {
+  for (const text of texts) {
+    await page.getByText(text).first().waitFor();
+  }
+}
+
+async function search(query: string): Promise<void> {
+  await page.getByRole("searchbox").fill(query);
+  await page.keyboard.press("Enter");
+}
+
+/** Checks that the page fits a desk and a phone, and that nothing has gone wrong so far. */
+async function look(name: string): Promise<void> {
+  for (const width of [PHONE, WIDE]) {
+    await page.setViewportSize({ width, height: 900 });
+    await sleep(100);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, `${name} is too wide`);
+    if (process.env.SCREENSHOTS) {
+      await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}-${width}.png`), fullPage: true });
+    }
+  }
+  assert.doesNotMatch(await page.locator("body").innerText(), /undefined|NaN|\[object|could not be drawn/);
+  assert.deepEqual(troubles, []);
+}
+
+async function trader(name: string, deposit: string) {
+  const file = join(devnet.folder, `${name}.key`);
+  const key = await createKeyFile(file);
+  await devnet.deposit(file, deposit);
+  return { key, signer: await eventually(() => client.signer(key).catch(() => undefined)) };
+}
+
+test("a new chain shows that it is loading, and then that it is empty", async () => {
+  await page.route("**/ListBlocks", (route) => sleep(1500).then(() => route.continue()), { times: 1 });
+  await open("");
+  await page.getByRole("progressbar").waitFor();
+  await look("loading");
+  await see("No batch yet", "Blocks of safety left", "equals deposits less payouts");
+  await look("empty");
+  for (const [fragment, text] of Object.entries({
+    disputes: "knows of no false root",
+    transactions: "No transaction has been posted",
+    "market/lax-usd": "The book is empty",
+    "account/99": "Not found",
+    "batch/99": "no batch 99",
+    "batch/x": "no such page",
+    constructor: "no such page",
+  })) {
+    await open(fragment);
+    await see(text);
+  }
+  await assert.rejects(devnet.quayside("dispute", "show"), /knows of no false root/);
+});
+
+test("accounts, transactions and markets are found by the search box, and show what was done", async () => {
+  const [shipper, carrier] = [await trader("shipper", "50,000 USD"), await trader("carrier", "900 LAX")];
+  const ladder = (side: "buy" | "sell", best: number) =>
+    Array.from({ length: 20 }, (_, i) =>
+      placeOrder({ market: 0, orderId: i, side, price: best + (side === "buy" ? -5 : 5) * i, lots: 10 + i }),
+    );
+  await carrier.signer.execute(ladder("sell", 2550));
+  await shipper.signer.execute(ladder("buy", 2540));
+  const sent = await shipper.signer.send([
+    placeOrder({ market: 0, orderId: 99, side: "buy", price: 2550, lots: 4, timeInForce: "ioc" }),
+    transfer(carrier.signer.account, { asset: 77, units: 5 }),
+    placeOrder({ market: 200, orderId: 1, side: "buy", price: 1, lots: 1 }),
+  ]);
+  const tx = await sent.outcome();
+
+  await open(`tx/${tx.id}`);
+  await see(
+    `traded 4 LAX at 25.50 USD with account ${carrier.signer.account}`,
+    "5 units of asset 77",
+    "no such market",
+  );
+  await look("transaction");
+  await open("transactions");
+  await see("and 19 more operations", "deposit 900 LAX");
+  await look("transactions");
+  await search(` ${tx.id.toUpperCase()} `);
+  await see(`Transaction #${tx.number}`);
+
+  await search(carrier.key.publicKey);
+  await card("Statement").getByText("+102.00 USD").waitFor();
+  assert.match(await card("Balances").innerText(), /USD\s+102.00\s+0.00\s+LAX\s+510\s+386/);
+  await look("account");
+
+  await search("lax/usd");
+  await see("LAX bid for 390", "LAX offered 386", "0.10 USD");
+  await card("Depth").locator("canvas").waitFor();
+  await look("market");
+  await open("markets");
+  await see("4 LAX at 25.50 USD");
+  await search("1");
+  await see("Account 1", "Transaction #1");
+  await search("account 2");
+  await card("Keys").waitFor();
+});
+
+test("what a user types stays text", async () => {
+  for (const text of ['<img src=x onerror="alert(1)">', "</script><b>100%", "javascript:alert(1)"]) {
+    await search(text);
+    await see(`Nothing matches “${text}”`);
+    await open(`market/${encodeURIComponent(text)}`);
+    await see(`There is no market “${text}”`);
+    assert.equal(await page.locator("main img, main b, main a").count(), 0);
+  }
+  await open("search/%E0%A4%A");
+  await see("Nothing matches “%E0%A4%A”");
+  await look("search");
+});
+
+test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page and in a terminal`, async () => {
+  const { signer } = await trader("payer", "100 USD");
+  devnet.background("liar", "mixed", "--count", String(RIVALS), "--style", "prompt,prompt,silent", "--seed", "7");
+  const batch = await eventually(async () => {
+    await signer.execute(transfer(0, { asset: 0, units: 1 }));
+    return (await client.batches({ disputed: true })).batches[0]?.number;
+  });
+  await open("");
+  await page.getByRole("link", { name: "Watch the dispute" }).click();
+  await see(`${RIVALS} stakes on false roots`);
+  const squares = card("Rival roots").getByRole("link");
+  assert.equal(await squares.count(), RIVALS);
+  await squares.nth(2).click();
+  await see("to move", /It is stake \d+’s move/, /waiting for stake \d+/);
+  await look("duel-open");
+
+  await open("disputes");
+  await page.getByRole("link", { name: `batch ${batch}` }).click();
+  await see(`The valid root is final. The ledger threw out ${RIVALS} false roots.`);
+  const record = await eventually(async () => {
+    const now = await client.dispute(batch, { limit: 4096 });
+    return now.batch?.finalHeight ? now : undefined;
+  });
+  assert.equal(
+    await card("Rival roots").getByRole("link", { name: "lost to a step proof" }).count(),
+    record.outByProof,
+  );
+  assert.equal(await card("Rival roots").getByRole("link", { name: "ran out of time" }).count(), record.outByClock);
+  await look("dispute");
+  const [title] = /Duel \d+/.exec(await card(/^Duel/).innerText()) ?? [];
+  assert.ok((await devnet.quayside("dispute", "show")).includes(`${title ?? "a duel"}, one of`));
+
+  const duel = record.duels.findLast(
+    ({ end, step }) => end === verifier.Defeat.PROOF && step?.transaction !== undefined,
+  );
+  assert.ok(duel?.step);
+  await card("Rival roots")
+    .getByRole("link", { name: `Stake ${duel.loser},` })
+    .click();
+  const shown = card(`Duel ${duel.number}`);
+  await shown.getByText(duel.step.instruction, { exact: true }).waitFor();
+  const text = await shown.innerText();
+  assert.match(text, /4,398,046,511,104 steps[^]*\n64 steps[^]*\n1 step\n/);
+  assert.ok(text.includes(`#${duel.step.transaction ?? ""}`));
+  assert.ok(text.includes(`Stake ${duel.loser} lost, and forfeited 1,000.00 USD.`));
+  await page.getByRole("button", { name: "Show all" }).click();
+  await eventually(async () => (await card("Stakes").locator("tbody tr").count()) === record.rivalCount);
+
+  const told = await devnet.quayside("dispute", "show", String(batch), "--stake", String(duel.loser));
+  for (const words of [
+    `threw out ${RIVALS} false roots`,
+    `\`${duel.step.instruction}\``,
+    `stake ${duel.loser} loses, and forfeits 1,000.00 USD`,
+  ]) {
+    assert.ok(told.includes(words), `${words} is missing from:\n${told}`);
+  }
+  assert.match(
+    await devnet.quayside("dispute", "list"),
+    new RegExp(`batch ${batch}: ${RIVALS} of ${RIVALS + 1} roots false`),
+  );
+  await search(record.batch?.trueRoot ?? "");
+  await card("Rival roots").waitFor();
+  await open("");
+  await card("Rate").waitFor();
+  await look("overview");
+});
+
+test("it says when its node is stale or gone, keeps what it had, and recovers by itself", async () => {
+  await open("account/0");
+  await card("Balances").waitFor();
+  [0, 1].forEach((index) => devnet.signal("ledger", index, "SIGSTOP"));
+  await see("This may be out of date");
+  await look("stale");
+  [0, 1].forEach((index) => devnet.signal("ledger", index, "SIGCONT"));
+  await page.locator(".health.live").waitFor();
+
+  await devnet.kill("verifier", 0);
+  await see("This verifier is not answering");
+  assert.ok(await card("Balances").isVisible());
+  await look("offline");
+  await page.getByRole("link", { name: "Markets" }).click();
+  await see("This could not be loaded");
+  await look("error");
+  await devnet.restart("verifier", 0);
+  await see("RTM-USD");
+  await page.locator(".health.live").waitFor();
+});
