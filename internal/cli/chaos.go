@@ -22,6 +22,7 @@ type chaosCmd struct {
 	Rate      float64       `default:"1000" help:"Operations a second. The ledger's capacity is set to three times that."`
 	Ledger    int           `default:"5" help:"Ledger nodes."`
 	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks."`
+	Window    uint64        `help:"Blocks in the challenge window, if not 300. The duel's clock shrinks with it."`
 	Keep      string        `type:"path" help:"Put the logs and the record in this new folder. Otherwise they are kept only if the run fails."`
 
 	Attach   string        `type:"path" help:"Start and strike nothing: load, attack and audit the running devnet that 'load --found' made in this folder."`
@@ -35,7 +36,7 @@ func (chaosCmd) Help() string {
 
 func (c *chaosCmd) Run(ctx context.Context, out *Output) (err error) {
 	config := chaos.Config{
-		Seed: uint64(rand.Uint32()), Accounts: c.Accounts, Rate: c.Rate, Ledgers: c.Ledger, BlockTime: c.BlockTime,
+		Seed: uint64(rand.Uint32()), Accounts: c.Accounts, Rate: c.Rate, Ledgers: c.Ledger, BlockTime: c.BlockTime, Window: c.Window,
 		Rounds: c.Rounds, Faults: c.Faults, Hold: c.Hold, Leave: c.Leave, Attach: c.Attach, Duration: c.Duration,
 		Dir: c.Keep, Progress: out.Progress,
 	}
