@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/uplink"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 	// intakeBytes bounds the bodies of all requests in progress. Each request's
 	// first freeBytes do not count, so a flood of large ones cannot keep out a move.
 	intakeBytes = 256 << 20
-	freeBytes   = 128 << 10
+	freeBytes   = uplink.SureBytes
 	// A client has readTimeout to send a request, and writeTimeout to take a block.
 	readTimeout  = pollWait + 5*time.Second // in HTTP/1.1 it also ends a request that waits
 	writeTimeout = 30 * time.Second
@@ -33,7 +34,9 @@ var errBusy = errors.New("this node is taking in too much at once; send again sh
 
 func (n *node) mount(server *serve.Server) {
 	s := &service{node: n, headerLoads: make(chan struct{}, maxHeaderLoads)}
-	path, handler := apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes)))
+	// Intake counts bytes as they arrive, so a request must not grow afterwards.
+	noGzip := connect.WithCompression("gzip", nil, nil)
+	path, handler := apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes)), noGzip)
 	server.Service(path, &intake{next: handler})
 	server.Mux.HandleFunc("GET /v1/blocks/{height}", n.serveBlock)
 	server.Mux.HandleFunc("GET /v1/checkpoint", n.serveCheckpoint)

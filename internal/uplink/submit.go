@@ -9,12 +9,19 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/chain"
 )
+
+// SureBytes is the size of a request that a node lets in however busy it is.
+const SureBytes = 128 << 10
 
 const (
 	// A request stays well within what a node takes: 1,024 transactions and 8 MiB.
 	requestTxs   = 1024
 	requestBytes = 4 << 20
+	// playBytes of the game's transactions make a request of at most SureBytes.
+	// In a larger one, a stranger's uploads could keep every move out.
+	playBytes = SureBytes - 4*requestTxs
 	// outboxBytes and outboxParcels bound what waits for one node: about two
 	// full blocks. A node that is further behind than that misses transactions.
 	outboxBytes   = 64 << 20
@@ -84,14 +91,19 @@ type parcel struct {
 	first    int // the place of txs[0] in the call
 	txs      [][]byte
 	bytes    int
+	plays    bool // they are all the game's; otherwise none is
 	receipts chan<- receipt
 }
 
 func cut(txs [][]byte) []parcel {
 	var parcels []parcel
 	for i, tx := range txs {
-		if n := len(parcels); n == 0 || len(parcels[n-1].txs) == requestTxs || parcels[n-1].bytes+len(tx) > requestBytes {
-			parcels = append(parcels, parcel{first: i})
+		plays, room := len(tx) > 0 && chain.Kind(tx[0]) == chain.KindPlay, requestBytes
+		if plays {
+			room = playBytes
+		}
+		if n := len(parcels) - 1; n < 0 || parcels[n].plays != plays || len(parcels[n].txs) == requestTxs || parcels[n].bytes+len(tx) > room {
+			parcels = append(parcels, parcel{first: i, plays: plays})
 		}
 		last := &parcels[len(parcels)-1]
 		last.txs, last.bytes = append(last.txs, tx), last.bytes+len(tx)
@@ -127,13 +139,17 @@ func (c *Client) post(n *node, p parcel) {
 		o.sending = true
 		go func() {
 			for parcels := o.take(); len(parcels) > 0; parcels = o.take() {
-				c.send(n, parcels)
+				var calls sync.WaitGroup
+				for _, request := range requests(parcels) {
+					calls.Go(func() { c.send(n, request) })
+				}
+				calls.Wait()
 			}
 		}()
 	}
 }
 
-// take removes as many parcels as fit in one request.
+// take removes as many parcels as would fit in one request.
 func (o *outbox) take() []parcel {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -147,6 +163,27 @@ func (o *outbox) take() []parcel {
 	taken := slices.Clone(o.parcels[:count])
 	o.parcels, o.bytes, o.sending = slices.Delete(o.parcels, 0, count), o.bytes-bytes, count > 0
 	return taken
+}
+
+// requests puts the game's parcels in small requests of their own. They can go
+// side by side, since none of its transactions waits for another.
+func requests(parcels []parcel) (groups [][]parcel) {
+	var others []parcel
+	room := 0
+	for _, p := range parcels {
+		if !p.plays {
+			others = append(others, p)
+			continue
+		}
+		if p.bytes > room {
+			groups, room = append(groups, nil), playBytes
+		}
+		groups[len(groups)-1], room = append(groups[len(groups)-1], p), room-p.bytes
+	}
+	if len(others) > 0 {
+		groups = append(groups, others)
+	}
+	return groups
 }
 
 func (c *Client) send(n *node, parcels []parcel) {
