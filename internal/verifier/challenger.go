@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,7 +78,7 @@ func (c *challenger) act(ctx context.Context, ledger *chain.State, effects *chai
 		c.actedAt = time.Now()
 		truth := c.head.get().truth
 		txs := c.answer(ctx, g.Params(), due, truth, tip)
-		txs = append(txs, c.back(ledger, truth)...)
+		txs = append(txs, c.back(ledger, truth, tip)...)
 		for _, release := range player.Releases(g, c.owner) {
 			txs = append(txs, c.sign(release))
 		}
@@ -174,7 +175,7 @@ func (c *challenger) funds(ledger *chain.State) uint64 {
 }
 
 // back returns the backing that is due, if one is.
-func (c *challenger) back(ledger *chain.State, truth chronicle.Truth) [][]byte {
+func (c *challenger) back(ledger *chain.State, truth chronicle.Truth, tip uint64) [][]byte {
 	if c.refuted {
 		c.trouble = "a step proof beat this node, so its replay and the ledger's machine disagree; it will lock no more stakes until it is restarted"
 		return nil
@@ -184,6 +185,14 @@ func (c *challenger) back(ledger *chain.State, truth chronicle.Truth) [][]byte {
 		c.trouble = "this node cannot back the true roots: " + err.Error()
 	}
 	if backing == nil {
+		return nil
+	}
+	// One entry that is too late voids them all, and a node that stays behind always has one.
+	backing.Entries = slices.DeleteFunc(backing.Entries, func(e game.Entry) bool {
+		fork, _ := ledger.Game().Fork(e.Batch, e.Parent)
+		return fork.LiveRoots > 0 && fork.Opened+c.genesis.Game.Window <= tip+1
+	})
+	if len(backing.Entries) == 0 {
 		return nil
 	}
 	return [][]byte{c.sign(backing)}

@@ -1,0 +1,41 @@
+package verifier
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/ledger/ledgertest"
+)
+
+// In the blocks that such a node has read, some window is always open that the
+// ledger has closed. One entry for it would void the whole backing.
+func TestANodeThatStaysBehindStillBacks(t *testing.T) {
+	t.Parallel()
+	const lag = 25
+	w := newWorld(t, setup{genesis: shortWindow})
+	// Someone else backs each batch as it is sealed, which opens its window.
+	other := w.watcher()
+	check(t, keyfile.Write(filepath.Join(other.home, "node.key"), ledgertest.Key("rich")))
+	other.start()
+	for start := w.tip(); w.tip() < start+w.g.Game.Window+2*lag; {
+		w.trade(1)
+	}
+
+	late := w.challenger()
+	late.adjust = func(n *node) {
+		n.hold = func(stage string, height uint64) {
+			for deadline := time.Now().Add(2 * time.Second); stage == "follow" && n.up.Tip().Height < height+lag && time.Now().Before(deadline); {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}
+	late.launch()
+	late.until("it has replayed a batch", func(s *status) bool { return s.SealedBatch > 1 })
+	for start := w.tip(); w.balance("honest") == honestFunds; w.trade(1) {
+		if w.tip() > start+5*w.g.Game.Window {
+			t.Fatalf("%d blocks behind, it has backed nothing in five windows", lag)
+		}
+	}
+}
