@@ -15,6 +15,7 @@ type Send struct {
 	To       Address
 	Asset    uint8
 	Amount   uint64
+	Tip      uint64 // added to the fee, for an earlier place in the pools
 }
 
 // Kind implements [Body].
@@ -22,11 +23,11 @@ func (*Send) Kind() Kind { return KindSend }
 
 func (b *Send) appendTo(dst []byte) []byte {
 	dst = append(appendU64(dst, b.Sequence), b.To[:]...)
-	return appendU64(append(dst, b.Asset), b.Amount)
+	return appendTip(appendU64(append(dst, b.Asset), b.Amount), b.Tip)
 }
 
 func decodeSend(r *reader, g *genesis.Genesis) (Body, error) {
-	b := &Send{Sequence: r.u64(), To: r.address(), Asset: r.u8(), Amount: r.u64()}
+	b := &Send{Sequence: r.u64(), To: r.address(), Asset: r.u8(), Amount: r.u64(), Tip: r.tip()}
 	if err := r.done(); err != nil {
 		return nil, err
 	}
@@ -139,6 +140,7 @@ func charge(body Body, fees genesis.Fees) (sequence, fee uint64, total bill) {
 			total.add(deposit.Asset, deposit.Amount)
 		}
 	}
+	fee = addCapped(fee, tipOf(body))
 	total.add(genesis.BondAsset, fee)
 	return sequence, fee, total
 }
@@ -168,6 +170,15 @@ func (sp spending) pay(tx *Tx) error {
 	}
 	sp.used[tx.Signer]++
 	return nil
+}
+
+// refund takes back what pay added. It must be given all of a signer's later transactions too.
+func (sp spending) refund(tx *Tx) {
+	_, _, total := charge(tx.Body, sp.s.genesis.Fees)
+	for asset, amount := range total {
+		sp.spent[holding{tx.Signer, asset}] -= amount
+	}
+	sp.used[tx.Signer]--
 }
 
 func (sp spending) take(owner Address, total bill) error {

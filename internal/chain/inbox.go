@@ -15,6 +15,7 @@ type Inbox struct {
 	Sequence uint64 // the signer's next, from 0
 	Deposits []Deposit
 	Forced   [][]byte // each is body ‖ R ‖ s, signed in frame.DomainForced
+	Tip      uint64   // added to the fee, for an earlier place in the pools
 }
 
 // Deposit moves the signer's money into the exchange. If it cannot be credited
@@ -41,7 +42,7 @@ func (b *Inbox) appendTo(dst []byte) []byte {
 	for _, forced := range b.Forced {
 		dst = appendBytes(dst, forced)
 	}
-	return dst
+	return appendTip(dst, b.Tip)
 }
 
 func decodeInbox(r *reader, g *genesis.Genesis) (Body, error) {
@@ -52,6 +53,7 @@ func decodeInbox(r *reader, g *genesis.Genesis) (Body, error) {
 	for range r.count(frame.SignatureSize) {
 		b.Forced = append(b.Forced, r.bytes())
 	}
+	b.Tip = r.tip()
 	if err := r.done(); err != nil {
 		return nil, err
 	}

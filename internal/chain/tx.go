@@ -90,6 +90,7 @@ type Tx struct {
 	Body   Body
 
 	chunk *chunkDigest // set for a chunk
+	price float64      // set for a send or an inbox transaction
 }
 
 // Sign returns the ledger transaction in which key asks for body.
@@ -137,6 +138,9 @@ func (s *State) Decode(raw []byte) (*Tx, error) {
 		return nil, fmt.Errorf("%w: this is chain %s", ErrSignature, s.id)
 	}
 	tx.ID = sha256.Sum256(m)
+	if kind := body.Kind(); kind == KindSend || kind == KindInbox {
+		tx.price = priceOf(tx, s.genesis)
+	}
 	return tx, nil
 }
 
