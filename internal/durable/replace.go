@@ -17,7 +17,7 @@ func Replace(path string, mode os.FileMode, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
+	if err = write(&steadyWriter{file: file}); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
@@ -28,6 +28,23 @@ func Replace(path string, mode os.FileMode, write func(io.Writer) error) error {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
+}
+
+// syncEvery bounds the unsynced bytes of a large file. One sync of hundreds of
+// megabytes holds up every other on the disk, such as that of a sequencer's log.
+const syncEvery = 8 << 20
+
+type steadyWriter struct {
+	file     *os.File
+	unsynced int
+}
+
+func (w *steadyWriter) Write(p []byte) (int, error) {
+	n, err := w.file.Write(p)
+	if w.unsynced += n; err == nil && w.unsynced >= syncEvery {
+		w.unsynced, err = 0, w.file.Sync()
+	}
+	return n, err
 }
 
 // ReplaceBytes is [Replace] for content that is already in memory.
