@@ -26,6 +26,9 @@ func (c *Client) LedgerAccount(ctx context.Context, address Address) (*api.Ledge
 
 // LedgerSend pays an address on the base ledger, and waits until that is in a block.
 func (c *Client) LedgerSend(ctx context.Context, from ed25519.PrivateKey, to Address, asset uint8, amount uint64) error {
+	if err := c.checkOwner(to); err != nil {
+		return err
+	}
 	return c.include(ctx, from, func(sequence uint64) chain.Body {
 		return &chain.Send{Sequence: sequence, To: to, Asset: asset, Amount: amount}
 	})
@@ -48,8 +51,8 @@ func (c *Client) DepositTo(ctx context.Context, payer ed25519.PrivateKey, owner 
 	} else if !errors.Is(err, ErrNoAccount) {
 		return 0, err
 	}
-	if !owner.Usable() {
-		return 0, fmt.Errorf("%s is not a public key that can own an account", owner)
+	if err := c.checkOwner(owner); err != nil {
+		return 0, err
 	}
 	if err := c.deposit(ctx, payer, chain.Deposit{Account: frame.NewAccount, PublicKey: owner, Asset: asset, Amount: amount}); err != nil {
 		return 0, err
@@ -103,10 +106,10 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	if next, ok := c.nextForced.Load(entry.Index); ok {
 		sequence = max(sequence, next.(uint64))
 	}
-	tx := frame.Sign(key, c.chain, frame.DomainForced, entry.Index, sequence, ops)
-	if _, err := frame.ParseTx(tx); err != nil {
+	if err := c.checkOps(ops); err != nil {
 		return nil, err
 	}
+	tx := frame.Sign(key, c.chain, frame.DomainForced, entry.Index, sequence, ops)
 	sent := c.newSent(frame.ID(c.chain, frame.DomainForced, bodyOf(tx)), entry.Index, sequence)
 	err = c.include(ctx, payer, func(sequence uint64) chain.Body { return &chain.Inbox{Sequence: sequence, Forced: [][]byte{tx}} })
 	if err != nil {

@@ -1,6 +1,11 @@
 package client
 
-import "github.com/tidewell/quayside/internal/frame"
+import (
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/devkeys"
+	"github.com/tidewell/quayside/internal/frame"
+)
 
 type (
 	// Op is one operation of a transaction. Make one with the functions below.
@@ -69,3 +74,26 @@ func AddKey(public Address, tradeOnly bool) Op {
 
 // RevokeKey ends the rights of the account's key at this index of the key table.
 func RevokeKey(index uint64) Op { return Op{Kind: frame.RevokeKey, Key: index} }
+
+// checkOps refuses what is not a transaction, or would put money where anyone or no one can take it.
+func (c *Client) checkOps(ops []Op) error {
+	if len(ops) < 1 || len(ops) > MaxOps {
+		return fmt.Errorf("%w: it has %d operations, and must have 1 to %d", frame.ErrMalformed, len(ops), MaxOps)
+	}
+	for i := range ops {
+		if kind := ops[i].Kind; kind == frame.Withdraw || kind == frame.OpenAccount || kind == frame.AddKey {
+			if err := c.checkOwner(ops[i].PublicKey); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := frame.ParseBody(frame.AppendBody(nil, 0, 0, ops))
+	return err
+}
+
+func (c *Client) checkOwner(public Address) error {
+	if !public.Usable() {
+		return fmt.Errorf("%s is not a public key that can own money", public)
+	}
+	return devkeys.Check(c.genesis, public)
+}

@@ -114,9 +114,7 @@ func (s *Signer) SendRecorded(ctx context.Context, txs [][]Op, record func([]*Se
 		return nil, fmt.Errorf("%d transactions at once, and the limit is %d", len(txs), MaxRecorded)
 	}
 	for _, ops := range txs {
-		if len(ops) < 1 || len(ops) > MaxOps {
-			return nil, fmt.Errorf("%w: it has %d operations, and must have 1 to %d", frame.ErrMalformed, len(ops), MaxOps)
-		} else if _, err := frame.ParseBody(frame.AppendBody(nil, s.Key, 0, ops)); err != nil {
+		if err := s.client.checkOps(ops); err != nil {
 			return nil, err
 		}
 	}

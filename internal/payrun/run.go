@@ -111,7 +111,8 @@ func (r *Run) settle(ctx context.Context) error {
 			return err
 		} else if key.Key.TradeOnly {
 			return refused(errors.New("the key can only trade"))
-		} else if key.Key.NextSequence >= next {
+		}
+		if key.Key.NextSequence >= next {
 			break
 		}
 		time.Sleep(min(r.Client.Genesis().BlockTime()/4, 100*time.Millisecond))

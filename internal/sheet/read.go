@@ -89,7 +89,8 @@ func decode(file io.Reader) (*bufio.Reader, string) {
 type header struct {
 	line, end int
 	separator rune
-	width     int   // up to the last heading
+	cells     int
+	width     int   // cells up to the last heading
 	places    []int // of each wanted column, or -1
 }
 
@@ -125,7 +126,7 @@ func findHeader(head string, columns []Column) (header, error) {
 
 // match reports whether cells has every needed heading, and notes where.
 func (h *header) match(cells []string, columns []Column) (found bool, twice error) {
-	h.places = slices.Repeat([]int{-1}, len(columns))
+	h.cells, h.places = len(cells), slices.Repeat([]int{-1}, len(columns))
 	for i, column := range columns {
 		for at, cell := range cells {
 			if strings.TrimSpace(cell) != "" {
@@ -157,7 +158,7 @@ func fold(heading string) string {
 
 func (h *header) rows(text io.Reader, take func(Row) error, problems *RowsError) error {
 	reader := newReader(text, h.separator)
-	row, usual := Row{Cells: make([]string, len(h.places))}, 0
+	row := Row{Cells: make([]string, len(h.places))}
 	for {
 		cells, err := reader.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -179,12 +180,13 @@ func (h *header) rows(text io.Reader, take func(Row) error, problems *RowsError)
 		}
 		line, _ := reader.FieldPos(0)
 		row.Number = h.line + line
-		if usual == 0 && filled <= h.width && len(cells) >= h.width {
-			usual = len(cells)
-		}
 		// A bare 1,250.50 is two cells. Only the row's length gives that away.
-		if filled > h.width || len(cells) != usual {
-			problems.Add(row.Number, fmt.Errorf("it has %d cells, not %d; a cell with %q in it needs quotes around it", len(cells), max(usual, h.width), h.separator))
+		if filled > h.width || len(cells) != h.cells {
+			want := h.cells
+			if len(cells) == want {
+				want = h.width
+			}
+			problems.Add(row.Number, fmt.Errorf("it has %d cells, not %d as the header has; a cell with %q in it needs quotes around it", len(cells), want, h.separator))
 			continue
 		}
 		for i, at := range h.places {

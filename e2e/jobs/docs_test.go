@@ -1,0 +1,56 @@
+package jobs
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
+
+func blocks(t *testing.T, page string) (scripts []string) {
+	text := must(os.ReadFile(filepath.Join("../../docs", page)))(t)
+	for _, match := range shellBlock.FindAllSubmatch(text, -1) {
+		scripts = append(scripts, string(match[1]))
+	}
+	return scripts
+}
+
+// TestTutorial is also the carrier's job from end to end, since it waits out a withdrawal.
+func TestTutorial(t *testing.T) {
+	if *full {
+		t.Skip("the tutorial has one size")
+	}
+	dir := t.TempDir()
+	shell := func(script string) *exec.Cmd {
+		cmd := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script)
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+programs+string(os.PathListSeparator)+os.Getenv("PATH"))
+		return cmd
+	}
+	var transcript string
+	for _, script := range append(blocks(t, "tutorial.md"), strings.Join(blocks(t, "api.md"), "")) {
+		if strings.HasPrefix(script, "quayside devnet") {
+			t.Cleanup(startDevnet(t, shell("exec "+script)))
+			continue
+		}
+		output, err := shell(script).CombinedOutput()
+		if transcript += string(output); err != nil {
+			t.Fatalf("%s\n%s%v", script, output, err)
+		}
+	}
+	t.Logf("%.7000s", transcript)
+	for _, want := range []string{
+		"Deposited 10.00 USD into account 3.", "traded 30 LAX at 25.50 USD", "sell 10 LAX at 25.00 USD in LAX-USD",
+		"all orders are cancelled", "paid 12.50 USD", "2 of 2 rows are paid, 2 of them before",
+		"transfer of 1,250.50 USD to account 3: ok", "closing balance,,USD,,,2038.00",
+		"left until it is final", "The ledger has paid 1,000.00 USD", "\n  1,000.00 USD\n", "account 3 had\n  1,037.90 USD\n  10 LAX\n",
+		"Sent 20.00 USD", `"available":"103280"`,
+	} {
+		if !strings.Contains(transcript, want) {
+			t.Errorf("the tutorial never printed %q", want)
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/serve"
+)
+
+const heading = "account,amount,asset,reference\n"
+
+func payees() int { return sized(5_000, 500_000) }
+
+// payroll returns a row for each payee, of base cents and a few more, and what each is owed.
+func payroll(base int) (rows []string, owed map[uint64]uint64) {
+	owed = map[uint64]uint64{}
+	for i := range payees() {
+		account, cents := firstPayee+i, base+i%97
+		rows = append(rows, fmt.Sprintf("%d,%d.%02d,USD,=invoice %d\n", account, cents/100, cents%100, i))
+		owed[uint64(account)] = uint64(cents)
+	}
+	return rows, owed
+}
+
+// wantPaidOnce compares what the house has paid to payees since a transaction with what was owed.
+func (w *world) wantPaidOnce(t *testing.T, since uint64, owed map[uint64]uint64) {
+	t.Helper()
+	w.sync(t)
+	paid := map[uint64]uint64{}
+	for page, err := range w.Statement(w.ctx, house, &since) {
+		check(t, err)
+		for _, line := range page.Lines {
+			if line.GetCounterparty() >= firstPayee {
+				paid[line.GetCounterparty()] += line.Debit
+			}
+		}
+	}
+	for account, cents := range owed {
+		if paid[account] != cents {
+			t.Fatalf("account %d was paid %d cents, and was owed %d", account, paid[account], cents)
+		}
+	}
+	if len(paid) != len(owed) {
+		t.Errorf("%d accounts were paid, want %d", len(paid), len(owed))
+	}
+}
+
+func (w *world) now(t *testing.T) uint64 {
+	w.sync(t)
+	return must(w.Position(w.ctx))(t).Transactions
+}
+
+func (w *world) clearingHouse(t *testing.T) {
+	since := w.now(t)
+	rows, owed := payroll(1000)
+	w.write(t, "march.csv", heading+strings.Join(rows, ""))
+	w.run(t, 0, "pay --key 3.key march.csv --check", "is good")
+	done := timed(t, fmt.Sprintf("pay %d rows", len(rows)))
+	w.run(t, 0, "pay --key 3.key march.csv")
+	done()
+	done = timed(t, "pay the same file again")
+	if result := w.json(t, "pay --key 3.key march.csv"); result["paid_before"] != float64(len(rows)) {
+		t.Errorf("the second run says %v", result)
+	}
+	done()
+	w.wantPaidOnce(t, since, owed)
+	w.wantBalance(t, firstPayee, opening+1000)
+	results := w.read(t, "march.results.csv")
+	if strings.Count(results, ",paid,") != len(rows) || !strings.Contains(results, "\n2,5,USD,10.00,'=invoice 0,paid,,") {
+		t.Errorf("the results begin\n%.400s", results)
+	}
+}
+
+func (w *world) badFiles(t *testing.T) {
+	since := w.now(t)
+	const good = "10,1.11,USD,a\n11,2.22,USD,b\n"
+	pay := func(code int, name, rows string, wants ...string) {
+		t.Helper()
+		w.write(t, name, heading+rows)
+		w.run(t, code, "pay --key 3.key "+name, wants...)
+	}
+	pay(2, "bad.csv", good+"12,1.250,USD,c\n12,1,250.50,USD,c\n", "row 4", "ambiguous", "row 5", "quotes")
+	pay(2, "bad.csv", good+"99999999,1,USD,c\n", "row 4: there is no account 99999999")
+	pay(2, "bad.csv", good+"12,9000000000,USD,c\n", "available")
+	pay(2, "bad.csv", good+good, "repeats row 2")
+	w.run(t, 2, "pay --key 3.key bad.csv --results bad.csv", "overwritten")
+
+	pay(0, "april.csv", good)
+	pay(2, "april.csv", "10,1.12,USD,a\n11,2.22,USD,b\n", "row 2: this run has paid account 10 1.11 USD")
+	pay(0, "april.csv", "12,3.33,USD,c\n11,2.22,USD,b\n10,1.11,USD,a\n10,0.01,USD,a\n", "4 of 4 rows are paid, 2 of them before")
+	pay(2, "renamed.csv", good, "--again")
+	w.run(t, 0, "pay --key 3.key renamed.csv --journal april.journal", "2 of them before")
+	w.run(t, 2, "pay --key 2.key april.csv", "journal of account 3")
+	w.wantPaidOnce(t, since, map[uint64]uint64{10: 112, 11: 222, 12: 333})
+}
+
+// interruptedPayments kills the command just after it has written its journal, and
+// at other times. Between runs the file is shuffled, its key is used, and a sequencer dies.
+func (w *world) interruptedPayments(t *testing.T) {
+	since, random := w.now(t), rand.New(rand.NewPCG(1, 2))
+	rows, owed := payroll(2000)
+	const rounds = 6
+	sequencers := w.cluster.Of(deploy.Sequencer)
+	for round := range rounds {
+		some := slices.Clone(rows[:len(rows)*(round+1)/rounds])
+		random.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+		w.write(t, "may.csv", heading+strings.Join(some, ""))
+		journal := func() (size int64) {
+			if info, err := os.Stat(filepath.Join(w.dir, "may.journal")); err == nil {
+				size = info.Size()
+			}
+			return size
+		}
+		before, cmd := journal(), w.command("pay --key 3.key may.csv")
+		check(t, cmd.Start())
+		ended := make(chan error, 1)
+		go func() { ended <- cmd.Wait() }()
+		for journal() < before+int64(len(rows)/rounds) && len(ended) == 0 {
+			time.Sleep(50 * time.Microsecond)
+		}
+		time.Sleep(time.Duration(round*round) * time.Millisecond)
+		_ = cmd.Process.Kill()
+		if err := <-ended; cmd.ProcessState.ExitCode() > 0 {
+			t.Fatalf("round %d: %v", round, err)
+		}
+		if round%2 == 0 {
+			must(w.signer(t, house).Do(w.ctx, client.Transfer(carrier, usd, 1)))(t)
+		} else {
+			node := sequencers[round/2]
+			node.Kill()
+			check(t, node.Start())
+			check(t, w.cluster.WaitReady(w.ctx))
+		}
+	}
+	// The last run also races another program for the key's numbers.
+	rival, ended := w.signer(t, house), make(chan string)
+	go func() { ended <- w.run(t, 0, "pay --key 3.key may.csv") }()
+	for range 5 {
+		must(rival.Do(w.ctx, client.Transfer(carrier, usd, 2)))(t)
+	}
+	t.Log(<-ended)
+	w.wantPaidOnce(t, since, owed)
+}
+
+// slowLink stands for a sequencer, and keeps what is submitted to it.
+type slowLink struct {
+	apiconnect.UnimplementedSequencerServiceHandler
+	sequencer apiconnect.SequencerServiceClient
+	held      chan *api.SubmitRequest
+}
+
+func (l slowLink) NextSequence(ctx context.Context, r *api.NextSequenceRequest) (*api.NextSequenceResponse, error) {
+	return l.sequencer.NextSequence(ctx, r)
+}
+
+func (l slowLink) Submit(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
+	select {
+	case l.held <- r:
+	case <-ctx.Done():
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// latePayments kills a run whose transaction is still on the wire, and delivers that after the next run.
+func (w *world) latePayments(t *testing.T) {
+	since := w.now(t)
+	link := slowLink{held: make(chan *api.SubmitRequest), sequencer: apiconnect.NewSequencerServiceClient(serve.NewClient(), serve.URL(w.cluster.Sequencers[0]))}
+	_, handler := apiconnect.NewSequencerServiceHandler(link)
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	detour, dir := *w.cluster.Network, t.TempDir()
+	detour.Sequencers = []string{server.URL}
+	check(t, detour.Save(dir))
+
+	w.write(t, "june.csv", heading+"10,6.01,USD,a\n11,6.02,USD,b\n12,6.03,USD,c\n")
+	cmd := w.command("pay --key 3.key june.csv --network " + dir)
+	check(t, cmd.Start())
+	var late *api.SubmitRequest
+	select {
+	case late = <-link.held:
+	case <-w.ctx.Done():
+	}
+	_ = cmd.Process.Kill()
+	_ = cmd.Wait()
+
+	w.write(t, "june.csv", heading+"10,6.01,USD,a\n11,7.02,USD,b\n")
+	w.run(t, 0, "pay --key 3.key june.csv", "2 of 2 rows are paid.")
+	if receipt := must(link.sequencer.Submit(w.ctx, late))(t).Receipts[0]; receipt.Status != api.Receipt_USED {
+		t.Errorf("the late transaction was answered %v", receipt)
+	}
+	w.wantPaidOnce(t, since, map[uint64]uint64{10: 601, 11: 702})
+}

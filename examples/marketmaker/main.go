@@ -1,0 +1,140 @@
+// Marketmaker quotes both sides of every market around its last trade, from a
+// key that can only trade. It prints its fills, first provisional and then
+// posted, and cancels everything when it stops.
+//
+//	marketmaker -key trader.key -account 1 -for 10s
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell/quayside/client"
+)
+
+var (
+	network  = flag.String("network", ".quayside", "the cluster's network.toml, or its folder")
+	keyFile  = flag.String("key", "trader.key", "the trading key")
+	account  = flag.Uint64("account", 0, "the account that the key was added to")
+	start    = flag.Uint64("price", 2500, "the price to start from, in ticks")
+	levels   = flag.Uint64("levels", 5, "quotes on each side")
+	every    = flag.Duration("every", 200*time.Millisecond, "how often to replace the quotes")
+	duration = flag.Duration("for", time.Hour, "how long to run")
+)
+
+type maker struct {
+	*client.Client
+	signer *client.Signer
+	last   []atomic.Uint64 // each market's last price
+}
+
+func main() {
+	flag.Parse()
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	c, err := client.Open(*network)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	key, err := client.ReadKey(*keyFile)
+	if err != nil {
+		return err
+	}
+	entry, err := c.KeyIn(ctx, client.AddressOf(key), *account)
+	if err != nil {
+		return err
+	}
+	m := &maker{Client: c, last: make([]atomic.Uint64, len(c.Genesis().Markets))}
+	if m.signer, err = c.SignerFor(ctx, key, entry); err != nil {
+		return err
+	}
+	now, err := c.Position(ctx)
+	if err != nil {
+		return err
+	}
+
+	time.AfterFunc(*duration, stop)
+	group, trading := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.quote(trading) })
+	group.Go(func() error { return m.watchProvisional(trading) })
+	group.Go(func() error { return m.watchPosted(trading, now.Transactions) })
+	if err = group.Wait(); ctx.Err() != nil {
+		err = nil
+	}
+
+	leaving, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if err := errors.Join(err, m.signer.CancelEverything(leaving, client.AllMarkets)); err != nil {
+		return err
+	}
+	fmt.Println("all orders are cancelled")
+	return nil
+}
+
+func (m *maker) quote(ctx context.Context) error {
+	for tick := time.Tick(*every); ctx.Err() == nil; <-tick {
+		for market := range m.last {
+			m.last[market].CompareAndSwap(0, *start)
+			middle := m.last[market].Load()
+			var quotes []client.Order
+			for away := uint64(1); away <= min(*levels, middle-1); away++ {
+				quotes = append(quotes,
+					client.Order{Side: client.Buy, Price: middle - away, Lots: 1, TimeInForce: client.PostOnly},
+					client.Order{Side: client.Sell, Price: middle + away, Lots: 1, TimeInForce: client.PostOnly})
+			}
+			if _, err := m.signer.ReplaceQuotes(ctx, uint8(market), quotes...); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// watchProvisional moves the quotes on the first news of a fill, which may yet be withdrawn.
+func (m *maker) watchProvisional(ctx context.Context) error {
+	for update, err := range m.WatchProvisional(ctx, []uint64{*account}, nil) {
+		if err != nil {
+			return err
+		}
+		for _, tx := range update.Transactions {
+			for _, fill := range tx.Fills {
+				m.last[fill.Market].Store(fill.Price)
+				m.print("provisional", fill.Market, fill.Lots, fill.Price)
+			}
+		}
+	}
+	return nil
+}
+
+// watchPosted is the feed to keep books by: it has each fill once, whichever nodes fail.
+func (m *maker) watchPosted(ctx context.Context, from uint64) error {
+	for update, err := range m.WatchTrades(ctx, from, client.Filter{Account: account}) {
+		if err != nil {
+			return err
+		}
+		for _, trade := range update.Trades {
+			m.print("posted", trade.Market, trade.Lots, trade.Price)
+		}
+	}
+	return nil
+}
+
+func (m *maker) print(state string, market uint32, lots, price uint64) {
+	fmt.Printf("%-11s fill of %s at %s\n", state, m.FormatLots(uint8(market), lots), m.FormatPrice(uint8(market), price))
+}
