@@ -55,7 +55,9 @@ function Header({ section, status }: { section: string; status: Polled<Status> }
   const health = error ? "offline" : !data ? "connecting" : data.notReady || data.freshness?.stale ? "stale" : "live";
   const search = (event: SubmitEvent) => {
     event.preventDefault();
-    const query = new FormData(event.target as HTMLFormElement).get("query");
+    const form = event.target as HTMLFormElement;
+    const query = new FormData(form).get("query");
+    form.reset();
     if (typeof query === "string" && query.trim()) {
       location.hash = href("search", query.trim());
     }
@@ -77,7 +79,7 @@ function Header({ section, status }: { section: string; status: Polled<Status> }
           name="query"
           type="search"
           aria-label="Search"
-          placeholder="Account, transaction, batch, key or market"
+          placeholder="Account, transaction, batch, market"
           maxLength={200}
           autoComplete="off"
           spellcheck={false}
@@ -135,7 +137,7 @@ function Connected({ chain }: { chain: Chain }) {
   return (
     <ChainContext.Provider value={chain}>
       <Header section={route[0] ?? ""} status={status} />
-      <main>
+      <main class={status.error && "offline"}>
         <Health status={status} />
         <Guard key={route.slice(0, 2).join("/")}>{page(route, status.data)}</Guard>
       </main>

@@ -1,7 +1,7 @@
 import type { Reader, verifier } from "@tidewell/quayside";
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
-import { duration } from "./format.js";
+import { counted, duration } from "./format.js";
 
 /** The parts of the genesis file that GetChain does not spell out. */
 interface Genesis {
@@ -48,7 +48,7 @@ export class Chain {
   deal({ market, lots, price }: { market: number; lots: bigint; price: bigint }): string {
     return this.params.markets[market]
       ? `${this.catalog.formatLots(market, lots)} at ${this.catalog.formatPrice(market, price)}`
-      : `${lots} lots at ${price} ticks in market ${market}`;
+      : `${counted(lots, "lot")} at ${counted(price, "tick")} in market ${market}`;
   }
 }
 

@@ -18,6 +18,20 @@ export function expired(timeoutMs: number): DeadlineError {
   return new DeadlineError(`gave up after ${timeoutMs} ms`);
 }
 
+const watchersBySignal = new WeakMap<AbortSignal, Set<() => void>>();
+
+/** Thousands of calls may share one signal. Its own list of listeners is slow at that size, and Node warns past ten. */
+function watchersOf(signal: AbortSignal): Set<() => void> {
+  const known = watchersBySignal.get(signal);
+  if (known) {
+    return known;
+  }
+  const watchers = new Set<() => void>();
+  watchersBySignal.set(signal, watchers);
+  signal.addEventListener("abort", () => watchers.forEach((aborted) => aborted()));
+  return watchers;
+}
+
 /** Calls end with the cause if the time runs out or the signal fires first. The result stops the watch. */
 export function onDeadline(timeoutMs: number, signal: AbortSignal | undefined, end: (cause: Error) => void) {
   const timer = timeoutMs <= LONGEST_TIMER_MS ? setTimeout(() => end(expired(timeoutMs)), timeoutMs) : undefined;
@@ -25,10 +39,10 @@ export function onDeadline(timeoutMs: number, signal: AbortSignal | undefined, e
   if (signal?.aborted) {
     aborted();
   }
-  signal?.addEventListener("abort", aborted);
+  const watchers = signal && watchersOf(signal).add(aborted);
   return () => {
     clearTimeout(timer);
-    signal?.removeEventListener("abort", aborted);
+    watchers?.delete(aborted);
   };
 }
 

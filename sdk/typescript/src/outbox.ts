@@ -80,6 +80,7 @@ export class Outbox {
 
   add(sent: Tracker, signing: Promise<Uint8Array>, unwanted: Flight["unwanted"]): void {
     const flight: Flight = { sent, unwanted, doubtful: false, ticket: 0n, log: 0n, due: 0 };
+    sent.lastCall = () => this.#giveUpIfUnwanted(flight);
     this.#waiting.push(flight);
     this.#fill(flight, signing);
     if (!this.#running) {
@@ -178,16 +179,14 @@ export class Outbox {
   }
 
   /**
-   * Swaps each refused transaction whose time is up for one that does nothing. Later transactions keep their
+   * Swaps a refused transaction whose time is up for one that does nothing. Later transactions keep their
    * numbers: signing them again under lower ones would let a dishonest sequencer post both copies.
    */
-  #giveUpUnwanted(): void {
-    for (const flight of this.#waiting.slice(0, REQUEST_TRANSACTIONS)) {
-      const cause = flight.bytes && !flight.doubtful && !flight.sent.settled ? flight.unwanted() : undefined;
-      if (cause) {
-        flight.sent.settle(new NotTakenError(flight.refusal ? new RefusalError(flight.refusal) : cause));
-        this.#fill(flight, this.owner.signNothing(flight.sent.sequence));
-      }
+  #giveUpIfUnwanted(flight: Flight): void {
+    const cause = flight.bytes && !flight.doubtful && !flight.sent.settled ? flight.unwanted() : undefined;
+    if (cause) {
+      flight.sent.settle(new NotTakenError(flight.refusal ? new RefusalError(flight.refusal) : cause));
+      this.#fill(flight, this.owner.signNothing(flight.sent.sequence));
     }
   }
 
@@ -195,7 +194,7 @@ export class Outbox {
   async #submit(node: Client<typeof SequencerService>, call: Attempt): Promise<Aftermath> {
     call.signal.throwIfAborted();
     this.#requeueOverdue();
-    this.#giveUpUnwanted();
+    this.#waiting.slice(0, REQUEST_TRANSACTIONS).forEach((flight) => this.#giveUpIfUnwanted(flight));
     const { batch, transactions } = this.#nextBatch();
     if (batch.length === 0) {
       return { overtaken: false, pauseMs: 0 };

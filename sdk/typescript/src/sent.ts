@@ -23,6 +23,8 @@ export type Fate = "posted" | "used" | NotTakenError | UnknownFateError;
 
 /** The caller's side of a transaction. The signer reports to it with accept and settle. */
 export class Tracker implements Sent {
+  /** Lets the signer give the transaction up, if it can, just before a wait would end with no answer. */
+  lastCall: (() => void) | undefined;
   #accepted = false;
   #fate: Fate | undefined;
   #waiters: Set<() => void> | undefined;
@@ -51,6 +53,7 @@ export class Tracker implements Sent {
 
   settle(fate: Fate): void {
     this.#fate ??= fate;
+    this.lastCall = undefined;
     this.#waiters?.forEach((check) => check());
   }
 
@@ -85,8 +88,11 @@ export class Tracker implements Sent {
             resolve();
           }
         };
-        const stop = onDeadline(timeoutMs, signal, (cause) => reject(new UnknownFateError(this.id, cause)));
         waiters.add(check);
+        const stop = onDeadline(timeoutMs, signal, (cause) => {
+          this.lastCall?.();
+          reject(new UnknownFateError(this.id, cause));
+        });
         leave = () => {
           stop();
           waiters.delete(check);

@@ -101,7 +101,7 @@ export class Signer {
 
   /** Sends a transaction and waits until it is posted. It fails with an `OutcomeError` unless all of it was `ok`. */
   async execute(operations: Operation | readonly Operation[], options?: CallOptions): Promise<Transaction> {
-    // With no limit of its own, the wait ends when the call does, and then says that the fate is unknown.
+    // Sending and waiting share the one deadline.
     const posted = await this.#parts.clientLife.run(options, async (signal) => {
       const call = { signal, timeoutMs: Infinity };
       return (await this.send(operations, call)).outcome(call);

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { appendFile, copyFile, cp, mkdir, readFile, writeFile } from "node:fs/promises";
+import { appendFile, copyFile, cp, mkdir, readFile, symlink, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -293,4 +293,12 @@ test("the packed package installs outside the checkout, and its example compiles
   const { stdout } = await run("node", ["trade.js", devnet.network, "carrier.key"], { cwd, timeout: 120_000 });
   assert.match(stdout, /^provisional: 10 SHA at 25.50 USD\nposted: +10 SHA at 25.50 USD/m);
   assert.match(stdout, /^the buyer has 245.00 USD and 10 SHA$/m);
+
+  // The manual's first program never closes its client, and must still end.
+  const manual = await readFile(join(repository, "docs/typescript-client.md"), "utf8");
+  await writeFile(join(cwd, "first.js"), /```ts\n([^]*?)```/.exec(manual)?.[1] ?? "");
+  await symlink(devnet.network, join(cwd, ".quayside"));
+  const first = await run("node", ["first.js"], { cwd, timeout: 120_000 });
+  assert.match(first.stdout, /^[\da-f]{64} /);
+  assert.equal(first.stderr, "");
 });

@@ -98,6 +98,17 @@ test("a transaction refused until its deadline is swapped for nothing, and later
   await assert.rejects(first.accepted(), { name: "NotTakenError" });
 });
 
+test("execute says not taken if its time ends between two refusals", async (t) => {
+  const stop = new AbortController();
+  const { signer } = await scripted(t, {
+    receipt: () => ({ status: Status.REFUSED, refusal: { code: Refused.OVERLOADED, retryAfterMs: 4000 } }),
+  });
+  const ending = signer.execute(pay(1), { signal: stop.signal });
+  await sleep(1500);
+  stop.abort();
+  await assert.rejects(ending, { name: "NotTakenError", message: /OVERLOADED/ });
+});
+
 test("a mark of another log covers nothing, so what is overdue is sent again", async (t) => {
   const { signer, requests } = await scripted(t, {
     receipt: (_, request) => (request === 1 ? { status: Status.ACCEPTED, ticket: 1n } : posted),

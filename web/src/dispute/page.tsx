@@ -88,7 +88,7 @@ function Totals({ story: { batch, dispute, standing }, contested }: { story: Sto
   return (
     <div class="stats">
       <Stat
-        label={decided ? "Decided in block" : "Final, at the soonest, in"}
+        label={decided ? "Decided in block" : "Can be final in"}
         value={decided ? number(batch.finalHeight) : chain.time(batch.blocksToFinal)}
       >
         <Meter share={progressOf(batch, chain)} tone={stageOf(batch).tone} />

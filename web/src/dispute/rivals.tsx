@@ -111,7 +111,7 @@ export function Stakes({ story: { dispute, batch } }: { story: Story }) {
       note={
         rivals.length < dispute.rivalCount
           ? `the first ${number(rivals.length)} of ${number(dispute.rivalCount)}`
-          : "the valid root’s first"
+          : "the valid root’s backers first"
       }
     >
       <Table

@@ -100,7 +100,7 @@ function Headlines({ status, blocks }: { status: Status; blocks: Block[] }) {
         {number(status.sealedBatch)} sealed, {number(status.checkedBatch)} checked by this node
       </Stat>
       <Stat
-        label="False roots still standing"
+        label="False roots standing"
         value={number(status.invalidRoots)}
         tone={status.invalidRoots > 0 ? "bad" : "plain"}
       >

@@ -126,7 +126,14 @@ function Record({
   const known = hasAccount(tx);
   const steps = [
     { reached: true, name: "posted", text: `In ledger block ${number(tx.height)}. Its outcome is fixed.` },
-    { reached: state >= PostedState.CLAIMED, name: "claimed", text: "A root that this node has checked covers it." },
+    {
+      reached: state >= PostedState.CLAIMED,
+      name: "claimed",
+      text:
+        state >= PostedState.CLAIMED
+          ? "A root that this node has checked covers it."
+          : "Once its batch is sealed and has a valid root.",
+    },
     {
       reached: state === PostedState.FINAL,
       name: "final",

@@ -25,6 +25,9 @@ export function Nothing({ title, children }: { title: string; children?: Compone
 /** The node's own words, without the code that the API puts first. */
 function explain(error: Error): string {
   const { message } = error instanceof DeadlineError && error.cause instanceof Error ? error.cause : error;
+  if (error instanceof DeadlineError && /^\[(unknown|canceled)\]/.test(message)) {
+    return "The verifier did not answer."; // the rest is the browser's jargon
+  }
   const text = message.replace(/^\[\w+\] /, "");
   return `${text.charAt(0).toUpperCase()}${text.slice(1).replace(/\.$/, "")}.`;
 }
