@@ -30,8 +30,10 @@ type exchange struct {
 func publicKey(n uint64) [32]byte { return [32]byte(workload.PrivateKey(1, n)[32:]) }
 
 // newExchange opens an account for each key. All have plenty of every asset.
-func newExchange(keys [][32]byte) *exchange {
-	setup := rules.Setup{Assets: testAssets, Fees: rules.Fees{OpenAccount: 3, AddKey: 2, Withdrawal: 1}, Markets: []rules.Market{
+func newExchange(keys [][32]byte) *exchange { return newExchangeIn(rules.DefaultRoom(), keys) }
+
+func newExchangeIn(room rules.Room, keys [][32]byte) *exchange {
+	setup := rules.Setup{Assets: testAssets, Room: room, Fees: rules.Fees{OpenAccount: 3, AddKey: 2, Withdrawal: 1}, Markets: []rules.Market{
 		{Base: 6, Quote: 3, Lot: 1, Tick: 1}, // neither fits in an account's own cell
 		{Base: 1, Quote: 0, Lot: 100, Tick: 7},
 	}}

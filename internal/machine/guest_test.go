@@ -28,14 +28,16 @@ type traffic struct {
 	paid  uint64
 }
 
-func newTraffic(seed uint64) *traffic {
+func newTraffic(seed uint64) *traffic { return newTrafficIn(rules.DefaultRoom(), seed) }
+
+func newTrafficIn(room rules.Room, seed uint64) *traffic {
 	g := &traffic{rng: rand.New(rand.NewPCG(seed, 0)), owner: map[[32]byte]uint64{}}
 	var keys [][32]byte
 	for n := range uint64(testKeys) {
 		keys = append(keys, publicKey(n))
 		g.owner[keys[n]] = n
 	}
-	g.exchange = newExchange(keys)
+	g.exchange = newExchangeIn(room, keys)
 	return g
 }
 
@@ -159,6 +161,17 @@ func (g *traffic) authentic(p frame.Placed) bool {
 	}
 	checker.EndAggregate(frame.S(p.Bytes))
 	return checker.Check()[0]
+}
+
+func TestNativeAndEmulatedAgreeWhenRoomRunsOut(t *testing.T) { // fault V7
+	g := newTrafficIn(rules.Room{NewKeys: 2, Orders: 24, CrowdFee: 5, Outbox: 3}, 1)
+	for range 300 {
+		p := g.frame()
+		g.add(p, g.authentic(p))
+	}
+	_, recorder := g.replay(t)
+	require.Contains(t, recorder.Outcomes, rules.StateFull)
+	require.True(t, slices.ContainsFunc(recorder.Events, func(e rules.Event) bool { return e.Reason == rules.ByFee && e.Amount == 5 }), "no crowd fee was paid")
 }
 
 func TestNativeAndEmulatedAgree(t *testing.T) { // faults V4, V6
