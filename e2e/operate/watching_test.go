@@ -111,7 +111,8 @@ func TestWatchersAndAlerts(t *testing.T) {
 	s.refuses("the liars got away with it", "liar", "first-step")
 	p.expect("SafetyLow", "FalseRootFinal")
 	s.hear(watcher, "is invalid, and final")
-	t.Log(watcher.output())
+	warning := regexp.MustCompile(`(?s)could be final in [1-9]\d* blocks" alert=low_safety.*a false root is final`)
+	require.Regexp(t, warning, watcher.output())
 }
 
 func TestStatusNamesWhatIsStuck(t *testing.T) {

@@ -41,6 +41,8 @@ type saved struct {
 	Stakes  map[game.StakeID]*stake
 	// OpenCounts is batch.Counts for the frames since the last seal.
 	OpenCounts []uint16
+	// Height and Clock are the last block observed, and each side's time in a duel.
+	Height, Clock uint64
 }
 
 type batch struct {
@@ -59,6 +61,9 @@ type Outline struct {
 	First  uint64 // the number of its first transaction
 	Claims []Claim
 	Final  game.Final // zero until it is decided
+	// Falls has, for each claim whose live backers are all in duels, the first
+	// height at which they could all have run out of time.
+	Falls map[int]uint64
 }
 
 // Claim is a root that someone has backed.
@@ -186,6 +191,7 @@ func (b *batch) edit() []Claim {
 // batches that the block decided, and an outline of all that are recorded.
 // Neither changes afterwards.
 func (c *Chronicle) Observe(e *chain.Effects, g *game.State) (decided []*Story, outlines []Outline) {
+	c.Height = e.Height
 	for _, placed := range e.Frames {
 		c.OpenCounts = append(c.OpenCounts, uint16(history.Count(placed)))
 	}
@@ -213,7 +219,41 @@ func (c *Chronicle) Outlines() []Outline {
 	for i, b := range c.Batches {
 		outlines[i], b.shared = b.Outline, true
 	}
+	c.noteFalls(outlines)
 	return outlines
+}
+
+// noteFalls looks only at the stakes that are in duels, of which there are few.
+func (c *Chronicle) noteFalls(outlines []Outline) {
+	outAt := map[game.StakeID]uint64{}
+	for _, d := range c.duels {
+		for side, id := range d.Stakes {
+			runsFrom := c.Height // its rival may move at once
+			if side == d.mover() {
+				runsFrom = d.Since
+			}
+			if at := runsFrom + c.Clock - d.Used[side]; outAt[id] == 0 || at < outAt[id] {
+				outAt[id] = at
+			}
+		}
+	}
+	type tally struct{ backers, last uint64 }
+	dueling := map[place]tally{}
+	for id, at := range outAt {
+		if s := c.Stakes[id]; s != nil && s.Out == game.NotOut {
+			for _, claim := range s.Backed {
+				dueling[claim] = tally{dueling[claim].backers + 1, max(dueling[claim].last, at)}
+			}
+		}
+	}
+	for claim, t := range dueling {
+		if o := &outlines[claim.Batch-c.Floor-1]; t.backers == uint64(o.Claims[claim.Claim].Live) {
+			if o.Falls == nil {
+				o.Falls = map[int]uint64{}
+			}
+			o.Falls[claim.Claim] = t.last
+		}
+	}
 }
 
 func (c *Chronicle) observe(event game.Event, block *chain.Effects, g *game.State) {
@@ -245,6 +285,7 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 	if b == nil {
 		return
 	}
+	c.Clock = g.Params().Clock
 	i, known := c.claims[e.Entry]
 	if !known {
 		i, b.Claims = len(b.Claims), append(b.edit(), Claim{Parent: e.Parent, Root: e.Root, First: e.At})

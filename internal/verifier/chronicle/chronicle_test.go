@@ -69,9 +69,10 @@ func TestSafetyCountsDownToTheFirstBlockAtRisk(t *testing.T) {
 	expect("a root on a false parent, which cannot be decided", s.block(60, game.Backed{Backing: onLie}), checked, 70, 370, 1, 0)
 
 	contested := s.block(300, game.Backed{Backing: backing1(2, lie, 300)})
-	expect("a late rival, whose duel the ledger waits for", contested, checked, 305, 562, 2, 0)
+	expect("a late rival, whose duel the ledger waits for", contested, checked, 305, 305+params.Clock, 2, 0)
+	expect("but no longer than its grace", contested, checked, 500, 562, 2, 0)
 	expect("a rival with nobody against it", s.block(306, game.Out{Stake: game.Stake{ID: 1, Out: game.ByClock}}), checked, 306, 310, 2, 0)
-	expect("an outline that was handed out earlier", contested, checked, 305, 562, 2, 0)
+	expect("an outline that was handed out earlier", contested, checked, 305, 305+params.Clock, 2, 0)
 
 	final := s.block(310, game.Finalized{Entry: backing1(2, lie, 0).Entry}, game.Removed{Backing: backing1(1, first, 0)})
 	expect("a false root that is final", final, checked, 320, 310, 1, 0)
@@ -80,6 +81,24 @@ func TestSafetyCountsDownToTheFirstBlockAtRisk(t *testing.T) {
 			t.Errorf("the batch under it is %v", state)
 		}
 	}
+}
+
+func TestSafetyCountsDownWithTheDefendersClock(t *testing.T) {
+	s := newScript(t)
+	expect := func(what string, height, until uint64, events ...game.Event) {
+		t.Helper()
+		if got := (Judge{Params: params, Truth: checked, Height: height}).Safety(s.block(height, events...)); got.Until != until {
+			t.Errorf("%s: safe until %d, want %d", what, got.Until, until)
+		}
+	}
+	duel := game.Duel{ID: 7, Batch: 1, Parent: opening, Since: 300, Sides: [2]game.Side{{Stake: 1, Root: first}, {Stake: 2, Root: lie}}}
+	s.block(10, game.Backed{Backing: backing1(1, first, 10)})
+	expect("the defender is to move", 300, 430, game.Backed{Backing: backing1(2, lie, 300)}, game.DuelStarted{Duel: duel})
+	expect("and does not", 320, 430)
+	duel.Span, duel.Cuts = 1<<36, make([]merkle.Hash, 65)
+	expect("it has moved", 330, 430, game.Split{Duel: duel, Waited: 30})
+	expect("the liar's time is not its own", 350, 450)
+	expect("a second defender has a whole clock", 351, 481, game.Backed{Backing: backing1(3, first, 351)})
 }
 
 func TestStorySurvivesARestartAtEveryBlock(t *testing.T) {

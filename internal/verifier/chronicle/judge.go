@@ -65,7 +65,7 @@ func (j Judge) falseParent(batch uint64, parent merkle.Hash) bool {
 // fork sums up the claims of a batch that do not build on a false parent.
 type fork struct {
 	valid      bool   // the true root has been backed
-	defended   bool   // and has a backer that is not out
+	defended   uint64 // and has a backer that cannot be out before this height, or 0
 	closes     uint64 // when the first window with a live root closes, or 0
 	last       uint64 // the last backing
 	contenders int    // live roots not known to be valid
@@ -85,7 +85,9 @@ func (j Judge) fork(o *Outline) (f fork) {
 		if closes := c.Opened + j.Params.Window; f.closes == 0 || closes < f.closes {
 			f.closes = closes
 		}
-		if f.defended = f.defended || valid; !valid {
+		if valid {
+			f.defended = cmp.Or(o.Falls[i], j.Height+j.Params.Clock)
+		} else {
 			f.contenders++
 		}
 	}
@@ -151,11 +153,8 @@ func (j Judge) Safety(outlines []Outline) Safety {
 		if o.Number <= j.Truth.Last() {
 			s.Contested = append(s.Contested, o.Number)
 		}
-		if f.defended {
-			// The ledger waits for the duels while the true root has a backer.
-			f.closes = max(f.closes, f.last+j.Params.Grace())
-		}
-		s.Until = min(s.Until, f.closes)
+		// The ledger waits for the duels, but only while the true root has a backer.
+		s.Until = min(s.Until, max(f.closes, min(f.last+j.Params.Grace(), f.defended)))
 	}
 	return s
 }
