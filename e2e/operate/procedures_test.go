@@ -72,6 +72,9 @@ func (s *site) moveMachines() {
 		s.run("configure", "cluster", "--move", name+"="+hosts(s.t, 1))
 		s.shell("rm -r machines/%[1]s; cp -a cluster/%[1]s machines", name)
 		s.start(moved)
+		if moved.Role == deploy.Ledger {
+			s.run("status", "--wait", "3m", "--node", name)
+		}
 		for _, n := range s.Nodes {
 			if n != moved {
 				s.shell("cp cluster/%[1]s/node.toml cluster/%[1]s/tls.* machines/%[1]s", n.Name)

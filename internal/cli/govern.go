@@ -173,7 +173,7 @@ func (c decreeVoteCmd) Run(out *Output) error {
 	if err := m.Write(c.File); err != nil {
 		return err
 	}
-	return out.Result(m, "Voted to %v.\nThis copy has %d of the %d votes needed.", m.Order, len(m.Votes), g.Quorum())
+	return out.Result(m, "Voted to %v.\nVotes in this copy: %d. Needed: %d.", m.Order, len(m.Votes), g.Quorum())
 }
 
 type decreeSendCmd struct {

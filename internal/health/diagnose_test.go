@@ -1,0 +1,75 @@
+package health
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/genesis"
+)
+
+// Where each role starts in a sound survey's nodes.
+const sequencer0, verifier0 = 5, 8
+
+func sound() Survey {
+	s := Survey{Genesis: genesis.Default()}
+	s.Genesis.Validators = make([]genesis.Address, sequencer0)
+	for i := range sequencer0 {
+		s.Nodes = append(s.Nodes, &Answer{Name: deploy.Ledger.Name(i), Role: deploy.Ledger, Ledger: &api.LedgerGetStatusResponse{
+			Condition: api.LedgerCondition_LEDGER_CONDITION_CURRENT, Height: 9, Voting: true, ValidatorsHeard: sequencer0,
+		}})
+	}
+	for i := range verifier0 - sequencer0 {
+		s.Nodes = append(s.Nodes, &Answer{Name: deploy.Sequencer.Name(i), Role: deploy.Sequencer, Sequencer: &api.SequencerStatus{Ready: true}})
+	}
+	for i := range 2 {
+		s.Nodes = append(s.Nodes, &Answer{Name: deploy.Verifier.Name(i), Role: deploy.Verifier, Verifier: &api.GetVerifierStatusResponse{
+			SafetyBlocks: 300, Challenger: &api.Challenger{Staked: 1},
+		}})
+	}
+	return s
+}
+
+func TestDiagnosisNamesTheFirstCause(t *testing.T) {
+	for _, tc := range []struct {
+		name     string
+		from, to int
+		strike   func(*Answer)
+		want     Condition
+		says     string
+	}{
+		{"nothing", 0, 0, nil, Healthy, ""},
+		{"no way to the cluster", 0, 10, func(a *Answer) { a.Err = errors.New("refused") }, Stuck, "cannot reach it"},
+		{"no way to most validators, which go on", 1, 5, func(a *Answer) { a.Err = errors.New("refused") }, Degraded, "ledger4: refused"},
+		{"validators cut off from each other", 0, 5, func(a *Answer) {
+			a.Ledger.Condition, a.Ledger.ValidatorsHeard, a.Ledger.Problem = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 2, "no quorum"
+		}, Stuck, "too few hear each other"},
+		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
+		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
+		{"only watchers", verifier0, 10, func(a *Answer) { a.Verifier.Challenger = nil }, Stuck, "no verifier with a key"},
+		{"one verifier short of safety", verifier0, 9, lowOnSafety, Degraded, "verifier0: could be final"},
+		{"all of them", verifier0, 10, lowOnSafety, Stuck, "could soon be final"},
+		{"a false final root", verifier0, 10, func(a *Answer) {
+			a.Verifier.NotReady, a.Verifier.SafetyBlocks = "the ledger has made a root final that this node did not compute", -1
+		}, Stuck, "did not compute"},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			s := sound()
+			for _, a := range s.Nodes[tc.from:tc.to] {
+				tc.strike(a)
+			}
+			r := s.Diagnose()
+			require.Equal(t, tc.want, r.Condition)
+			require.LessOrEqual(t, len(r.Stuck), 1)
+			require.Contains(t, strings.Join(append(r.Stuck, r.Warnings...), "\n"), tc.says)
+		})
+	}
+}
+
+func lowOnSafety(a *Answer) {
+	a.Verifier.SafetyBlocks, a.Verifier.Alerts = 10, []string{"could be final in 10 blocks"}
+}
