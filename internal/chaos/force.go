@@ -29,8 +29,8 @@ func (r *run) force(ctx context.Context, stop <-chan struct{}) error {
 			return nil
 		default:
 		}
-		user := r.newSigner(random.Uint64N(users))
-		user.random = random
+		user := &signer{run: r, random: random, key: random.Uint64N(users)}
+		user.private = r.population.PrivateKey(user.key)
 		call, cancel := context.WithTimeout(ctx, submitTimeout)
 		account, _ := r.client.Account(call, user.key)
 		if wallet, err := up.Account(call, keyfile.Public(payer)); err == nil && account != nil {

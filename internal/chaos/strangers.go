@@ -51,7 +51,7 @@ func (r *run) forge(ctx context.Context, random *rand.Rand, count int) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, strangerTimeout)
 	defer cancel()
-	call, node := r.sequencer(random)
+	call, node := r.sequencer(r.http, random)
 	call.Forged = true
 	_, _ = audit.Ask(ctx, r.record, call, node.Submit, request) // the audit judges it
 }

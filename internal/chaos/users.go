@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"github.com/tidewell/quayside/api"
@@ -38,10 +39,14 @@ type signer struct {
 	key     uint64
 	next    uint64
 	waiting [][]byte
+	// A sequencer judges each connection by what it has sent, so each signer has its own.
+	http *http.Client
 }
 
 func (r *run) newSigner(account uint64) *signer {
-	return &signer{run: r, random: rand.New(rand.NewPCG(r.Seed, account)), private: r.population.PrivateKey(account), key: account}
+	client := serve.NewClient()
+	context.AfterFunc(r.ctx, client.CloseIdleConnections)
+	return &signer{run: r, http: client, random: rand.New(rand.NewPCG(r.Seed, account)), private: r.population.PrivateKey(account), key: account}
 }
 
 func (s *signer) sign(ops ...frame.Op) {
@@ -49,16 +54,16 @@ func (s *signer) sign(ops ...frame.Op) {
 	s.next++
 }
 
-func (r *run) sequencer(random *rand.Rand) (audit.Call, apiconnect.SequencerServiceClient) {
+func (r *run) sequencer(client *http.Client, random *rand.Rand) (audit.Call, apiconnect.SequencerServiceClient) {
 	address := r.cluster.Sequencers[random.IntN(len(r.cluster.Sequencers))]
-	return audit.Call{Node: address}, apiconnect.NewSequencerServiceClient(r.http, serve.URL(address))
+	return audit.Call{Node: address}, apiconnect.NewSequencerServiceClient(client, serve.URL(address))
 }
 
 // offer sends transactions to any node, and returns how many at their front are settled.
 func (s *signer) offer(ctx context.Context, txs [][]byte, waitForPosted bool) (settled int) {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
-	call, node := s.sequencer(s.random)
+	call, node := s.sequencer(s.http, s.random)
 	response, _ := audit.Ask(ctx, s.record, call, node.Submit, &api.SubmitRequest{ChainId: s.chain[:], Transactions: txs, WaitForPosted: waitForPosted})
 	for _, receipt := range response.GetReceipts() {
 		if status := receipt.GetStatus(); status == api.Receipt_UNKNOWN || status == api.Receipt_REFUSED {
@@ -100,7 +105,7 @@ func (s *signer) trade(ctx context.Context, stop <-chan struct{}) {
 		case 1:
 			s.offer(ctx, [][]byte{frame.Sign(s.private, s.chain, frame.DomainSequenced, s.key, s.random.Uint64N(s.next), s.oddOps())}, false)
 		case 2, 3:
-			call, node := s.sequencer(s.random)
+			call, node := s.sequencer(s.http, s.random)
 			asking, cancel := context.WithTimeout(ctx, submitTimeout)
 			_, _ = audit.Ask(asking, s.record, call, node.NextSequence, &api.NextSequenceRequest{Keys: []uint64{s.key}})
 			cancel()
