@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/tidewell/quayside/api"
 )
 
 // MaxQuotes is the most orders that [Signer.ReplaceQuotes] places in one market.
@@ -25,18 +27,25 @@ func (s *Signer) ReplaceQuotes(ctx context.Context, market uint8, quotes ...Orde
 }
 
 // CancelEverything cancels all of the account's orders in a market, or in
-// [AllMarkets], however many there are, and waits until that is posted.
-func (s *Signer) CancelEverything(ctx context.Context, market uint8) error {
-	// One transaction removes 1,023 orders and takes a block, so after the first they go many at a time.
-	const mostAtOnce = 64
-	for ahead := 0; ; ahead = min(8*(ahead+1), mostAtOnce) {
-		for range ahead {
+// [AllMarkets], however many there are. It waits until that is posted, and returns the last transaction.
+func (s *Signer) CancelEverything(ctx context.Context, market uint8) (*api.Transaction, error) {
+	const perTransaction = 1023 // orders that its work covers
+	for {
+		// The first need not wait for the count. The rest follow in the same block.
+		if _, err := s.Send(ctx, CancelAll(market)); err != nil {
+			return nil, err
+		}
+		account, err := s.client.Account(ctx, s.Account)
+		if err != nil {
+			return nil, fmt.Errorf("%w: some orders may remain: %w", ErrUnknown, err)
+		}
+		for range account.OpenOrders / perTransaction {
 			if _, err := s.Send(ctx, CancelAll(market)); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		if _, err := s.Do(ctx, CancelAll(market)); !Unfinished(err) {
-			return err
+		if tx, err := s.Do(ctx, CancelAll(market)); !Unfinished(err) {
+			return tx, err
 		}
 	}
 }

@@ -80,8 +80,8 @@ func run() error {
 
 	leaving, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	if err := errors.Join(err, m.signer.CancelEverything(leaving, client.AllMarkets)); err != nil {
-		return err
+	if _, failed := m.signer.CancelEverything(leaving, client.AllMarkets); failed != nil || err != nil {
+		return errors.Join(err, failed)
 	}
 	fmt.Println("all orders are cancelled")
 	return nil

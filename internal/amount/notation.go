@@ -81,7 +81,7 @@ func (n *Notation) whyNot(text string) error {
 	switch {
 	case text == "":
 		return errors.New("the number is missing")
-	case strings.ContainsAny(text, "-−(") && strings.Trim(text, "-−()0123456789., ") == "":
+	case strings.ContainsAny(text, "-−(") && strings.ContainsAny(text, "0123456789") && strings.Trim(text, "-−()0123456789., ") == "":
 		return fmt.Errorf("%q is negative", text)
 	case scientific.MatchString(text):
 		return fmt.Errorf("%q is in scientific notation, which may have lost digits; write it in full", text)

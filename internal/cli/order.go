@@ -111,15 +111,7 @@ func (o orderCancelAllCmd) Run(ctx context.Context, out *Output) error {
 				return usage(err)
 			}
 		}
-		tx, err := o.do(ctx, out, c, client.CancelAll(market))
-		for ; client.Unfinished(err); tx, err = o.do(ctx, out, c, client.CancelAll(market)) {
-			out.Progress("More orders remain; going on.")
-			if !o.Force {
-				if err := o.cancelEverything(ctx, out, c, market); err != nil {
-					return err
-				}
-			}
-		}
+		tx, err := o.cancel(ctx, out, c, market)
 		if err != nil {
 			return err
 		}
@@ -127,17 +119,22 @@ func (o orderCancelAllCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-func (o orderCancelAllCmd) cancelEverything(ctx context.Context, out *Output, c *client.Client, market uint8) error {
+func (o orderCancelAllCmd) cancel(ctx context.Context, out *Output, c *client.Client, market uint8) (*api.Transaction, error) {
+	for o.Force {
+		if tx, err := o.do(ctx, out, c, client.CancelAll(market)); !client.Unfinished(err) {
+			return tx, err
+		}
+		out.Progress("More orders remain; going on.")
+	}
 	key, err := o.hold(ctx, out, c)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer key.release()
-	signer, err := c.SignerFor(ctx, key.private, key.entry)
+	signer, err := key.signer(ctx, out, c)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer signer.Close()
 	return signer.CancelEverything(ctx, market)
 }
 

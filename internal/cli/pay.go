@@ -50,7 +50,7 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		defer key.release()
-		signer, err := c.SignerFor(ctx, key.private, key.entry)
+		signer, err := key.signer(ctx, out, c)
 		if err != nil {
 			return err
 		}

@@ -99,11 +99,20 @@ func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops
 	return sent.Outcome(ctx)
 }
 
-func sequence(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops []client.Op) (*api.Transaction, error) {
-	notice := time.AfterFunc(5*time.Second, func() { out.Progress("No sequencer has answered yet. With --force, none is needed.") })
-	signer, err := c.SignerFor(ctx, key.private, key.entry)
-	if notice.Stop(); err != nil {
+func (k *heldKey) signer(ctx context.Context, out *Output, c *client.Client) (*client.Signer, error) {
+	notice := time.AfterFunc(5*time.Second, func() { out.Progress("No sequencer has answered yet. A command with --force needs none.") })
+	defer notice.Stop()
+	signer, err := c.SignerFor(ctx, k.private, k.entry)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	}
+	return signer, nil
+}
+
+func sequence(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops []client.Op) (*api.Transaction, error) {
+	signer, err := key.signer(ctx, out, c)
+	if err != nil {
+		return nil, err
 	}
 	defer signer.Close()
 	sent, err := signer.Send(ctx, ops...)
