@@ -59,6 +59,7 @@ func (c *Client) WatchBook(ctx context.Context, from uint64, market uint8) iter.
 func (c *Client) WatchProvisional(ctx context.Context, accounts []uint64, markets []uint32) iter.Seq2[*api.ProvisionalUpdate, error] {
 	request := &api.WatchProvisionalRequest{Accounts: accounts, Markets: markets}
 	return func(yield func(*api.ProvisionalUpdate, error) bool) {
+		c.preferLeader(ctx)
 		err := c.sequencers.try(ctx, func(node sequencer) error {
 			return receive(ctx, node, sequencer.WatchProvisional, request, func(update *api.ProvisionalUpdate) (bool, error) {
 				return yield(update, nil), nil
@@ -68,6 +69,14 @@ func (c *Client) WatchProvisional(ctx context.Context, accounts []uint64, market
 			yield(nil, err)
 		}
 	}
+}
+
+// preferLeader moves to the leading sequencer, which knows of a commit before the others.
+func (c *Client) preferLeader(ctx context.Context) {
+	_, _ = ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (_ struct{}, stale bool, _ error) {
+		status, err := node.Status(ctx, &api.SequencerStatusRequest{})
+		return struct{}{}, status.GetRole() != "leader", err
+	}) // any node will do if none leads
 }
 
 type feedMessage[T any] interface {

@@ -14,7 +14,6 @@ package founding
 import (
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/tidewell/quayside/internal/amount"
@@ -50,7 +49,7 @@ func ReadCatalog(path string, mark amount.Mark, g *genesis.Genesis) error {
 	err := sheet.Read(path, catalogColumns, func(row sheet.Row) error {
 		c := row.Cells
 		r := catalogRow{row.Number, strings.ToUpper(c[0]), c[1], c[2], c[3], c[4], c[5], c[6]}
-		if first, twice := named[r.name]; twice {
+		if first, twice := named[r.name]; twice && r.name != "" {
 			return fmt.Errorf("%q is also in row %d", r.name, first)
 		}
 		named[r.name] = r.number
@@ -59,7 +58,7 @@ func ReadCatalog(path string, mark amount.Mark, g *genesis.Genesis) error {
 			return errors.New("fill in decimals and supply for an asset, or else base, quote, lot and tick for a market")
 		case isMarket:
 			later = append(later, r)
-			return nil
+			return genesis.CheckMarketName(r.name)
 		case len(assets) == genesis.MaxAssets:
 			return fmt.Errorf("there may be at most %d assets", genesis.MaxAssets)
 		}
@@ -88,7 +87,10 @@ func ReadCatalog(path string, mark amount.Mark, g *genesis.Genesis) error {
 
 func (r catalogRow) asset(notation *amount.Notation) (genesis.Asset, error) {
 	asset := genesis.Asset{Symbol: r.name}
-	decimals, err := strconv.ParseUint(r.decimals, 10, 8)
+	if err := genesis.CheckSymbol(r.name); err != nil {
+		return asset, err
+	}
+	decimals, err := notation.Parse(r.decimals, amount.Unit(0))
 	if err != nil || decimals > genesis.MaxDecimals {
 		return asset, fmt.Errorf("decimals is %q, and must be 0 to %d", r.decimals, genesis.MaxDecimals)
 	}

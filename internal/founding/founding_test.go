@@ -41,7 +41,7 @@ func TestCatalogCountsInUnits(t *testing.T) {
 	const top = "name,decimals,supply,base,quote,lot,tick\nUSD,2,9,,,,\nLAX,1,9,,,,\n"
 	for row, cause := range map[string]string{
 		"usd,2,9,,,,": "also in row 2", "M,,,LAX,EUR,1,1": "quote: there is no asset", "M,,,LAX,USD,0.1,0.01": "not a multiple of 0.1",
-		"M,2,,LAX,USD,1,1": "fill in", "EUR,2,0,,,,": "supply may not be 0",
+		"U$,2,9,,,,": "capital letter", "M,2,,LAX,USD,1,1": "fill in", "EUR,2,0,,,,": "supply may not be 0",
 	} {
 		if err := ReadCatalog(file(t, top+row), 0, g); err == nil || !strings.Contains(err.Error(), cause) || !strings.Contains(err.Error(), "row 4") {
 			t.Errorf("%s: got %v, want %q", row, err, cause)

@@ -73,6 +73,28 @@ func (p *problems) need(ok bool, format string, args ...any) {
 	}
 }
 
+func (p *problems) add(err error) {
+	if err != nil {
+		*p = append(*p, err)
+	}
+}
+
+// CheckSymbol says why an asset cannot have this symbol, if it cannot.
+func CheckSymbol(symbol string) error {
+	if !symbolPattern.MatchString(symbol) {
+		return fmt.Errorf("asset symbol %q must be a capital letter and up to 15 more capitals, digits or hyphens", symbol)
+	}
+	return nil
+}
+
+// CheckMarketName says why a market cannot have this name, if it cannot.
+func CheckMarketName(name string) error {
+	if !marketPattern.MatchString(name) {
+		return fmt.Errorf("market name %q must be a letter and up to 39 more letters, digits or any of / _ -", name)
+	}
+	return nil
+}
+
 // Usable reports whether a can own money: it is a point of the curve, and not
 // one of small order, for which anyone can sign.
 func (a Address) Usable() bool { return sig.UsableKey((*[32]byte)(&a)) }
@@ -141,8 +163,7 @@ func (g *Genesis) checkAssets(p *problems) {
 	p.need(len(g.Assets) >= 1 && len(g.Assets) <= MaxAssets, "there are %d assets, and must be 1 to %d", len(g.Assets), MaxAssets)
 	seen := make(map[string]bool)
 	for _, asset := range g.Assets {
-		p.need(symbolPattern.MatchString(asset.Symbol),
-			"asset symbol %q must be a capital letter and up to 15 more capitals, digits or hyphens", asset.Symbol)
+		p.add(CheckSymbol(asset.Symbol))
 		p.need(!seen[asset.Symbol], "asset %q is listed twice", asset.Symbol)
 		seen[asset.Symbol] = true
 		p.need(asset.Decimals <= MaxDecimals, "asset %q has %d decimals, and may have at most %d", asset.Symbol, asset.Decimals, MaxDecimals)
@@ -153,8 +174,7 @@ func (g *Genesis) checkAssets(p *problems) {
 func (g *Genesis) checkMarkets(p *problems) {
 	seen := make(map[string]bool)
 	for _, market := range g.Markets {
-		p.need(marketPattern.MatchString(market.Name),
-			"market name %q must be a letter and up to 39 more letters, digits or any of / _ -", market.Name)
+		p.add(CheckMarketName(market.Name))
 		folded := strings.ToUpper(market.Name)
 		p.need(!seen[folded], "market %q is listed twice", market.Name)
 		seen[folded] = true

@@ -89,12 +89,14 @@ func (p *page) trade(v *event) *api.Trade {
 }
 
 // line describes a Credited or Debited event.
-func (p *page) line(chain frame.ChainID, v *event) *api.StatementLine {
+func (p *page) line(chain frame.ChainID, v *event, before []*api.StatementLine) *api.StatementLine {
 	line := &api.StatementLine{
 		Transaction: p.number(v), Operation: uint32(v.Op), Height: p.height, TimeMs: p.timeMs,
 		Reason: v.Reason.String(), Asset: uint32(v.Asset), Balance: v.After,
 	}
-	if tx := &p.txs[v.tx]; tx.signed() {
+	if n := len(before); n > 0 && before[n-1].Transaction == line.Transaction { // spares hashing 256 payments 256 times
+		line.TransactionId = before[n-1].TransactionId
+	} else if tx := &p.txs[v.tx]; tx.signed() {
 		line.TransactionId = tx.id(chain).String()
 	}
 	if v.Kind == rules.Credited {

@@ -26,7 +26,7 @@ func (v View) Statement(h Holdings, from uint64, limit int) (*api.GetStatementRe
 			out.Next, out.More = p.number(e), true
 			return false
 		}
-		out.Lines = append(out.Lines, p.line(v.chain, e))
+		out.Lines = append(out.Lines, p.line(v.chain, e, out.Lines))
 		return true
 	})
 	if err == nil {

@@ -31,21 +31,26 @@ func (w *Writer) Flush() error {
 	return w.csv.Error()
 }
 
-const (
-	formulaStarts = "=+-@＝＋－＠"
-	// A spreadsheet set for another country splits cells at these, even inside our quotes.
-	cellBreaks = ";,\t\r\n"
-)
+// A spreadsheet set for another country splits cells at these, even inside our quotes.
+const cellBreaks = ";,\t\r\n"
+
+func startsFormula(r rune) bool {
+	switch r {
+	case '=', '+', '-', '@', '＝', '＋', '－', '＠':
+		return true
+	}
+	return false
+}
 
 // inert puts an apostrophe wherever a spreadsheet could see the start of a formula.
 func inert(cell string) string {
-	if !strings.ContainsAny(cell, formulaStarts) {
+	if !strings.ContainsFunc(cell, startsFormula) {
 		return cell
 	}
 	var out strings.Builder
 	atStart := true
 	for _, r := range cell {
-		if atStart && strings.ContainsRune(formulaStarts, r) {
+		if atStart && startsFormula(r) {
 			out.WriteByte('\'')
 		}
 		out.WriteRune(r)
