@@ -23,6 +23,9 @@ const (
 	Stuck    Condition = "stuck"    // a job is not being done, or a false root may become final
 )
 
+// pauseLead covers the few blocks by which sequencers close before an upgrade's pause.
+const pauseLead = 8
+
 // Report is a diagnosis.
 type Report struct {
 	Condition Condition `json:"condition"`
@@ -72,7 +75,7 @@ func (s Survey) Diagnose() Report {
 	if halted != "" {
 		r.Stuck = append(r.Stuck, halted)
 	} else {
-		r.Stuck = slices.DeleteFunc([]string{s.closed(r), s.unguarded(), s.endangered()}, func(why string) bool { return why == "" })
+		r.Stuck = slices.DeleteFunc([]string{s.closed(r), cmp.Or(s.diverged(), s.unguarded(), s.endangered())}, func(why string) bool { return why == "" })
 	}
 	for _, a := range s.Nodes {
 		for _, problem := range a.problems(r.UpgradeImage) {
@@ -195,8 +198,8 @@ func (s Survey) closed(r Report) string {
 	lost := s.names(deploy.Sequencer, down)
 	all := s.names(deploy.Sequencer, func(*Answer) bool { return true })
 	switch {
-	case r.UpgradeHeight != 0 && r.Height >= r.UpgradeHeight:
-		return fmt.Sprintf(what+"data is paused for the upgrade, until batch %d is final. It resumes by itself.", r.SealedBatch)
+	case r.UpgradeHeight != 0 && r.Height+pauseLead >= r.UpgradeHeight:
+		return what + "data is paused for the upgrade, until every earlier batch is final. It resumes by itself."
 	case len(lost) > 0:
 		return fmt.Sprintf(what+"%d of %d sequencers are up, and none is ready. Start %s.", len(all)-len(lost), len(all), strings.Join(lost, ", "))
 	}
@@ -205,18 +208,33 @@ func (s Survey) closed(r Report) string {
 
 // unguarded returns why nobody here backs the true roots, if nobody does.
 func (s Survey) unguarded() string {
-	able := func(a *Answer) bool { return a.working() && a.Verifier.Challenger != nil }
+	able := func(a *Answer) bool {
+		// With no stake and no alert, it has had nothing to back yet.
+		return a.working() && a.Verifier.Challenger != nil && (a.Verifier.Challenger.Staked > 0 || len(a.Verifier.Alerts) == 0)
+	}
 	if len(s.names(deploy.Verifier, able)) > 0 {
 		return ""
 	}
-	why := "no verifier with a key is ready"
+	why := "no verifier is ready with a stake"
 	if lost := s.names(deploy.Verifier, down); len(lost) > 0 {
 		why += ". Start " + strings.Join(lost, ", ")
 	}
 	return "Nobody here backs true roots or fights false ones: " + why + "."
 }
 
-// endangered returns why a false root is final or close to it, if every ready verifier thinks so.
+// diverged names the verifiers that are in step with the ledger, and disagree with a final root.
+func (s Survey) diverged() string {
+	names := s.names(deploy.Verifier, func(a *Answer) bool {
+		v := a.Verifier
+		return a.Err == nil && v.NotReady != "" && v.Position != nil && !v.Freshness.GetStale() && v.SafetyBlocks <= 0
+	})
+	if len(names) == 0 {
+		return ""
+	}
+	return "A final root is false by the replay of " + strings.Join(names, ", ") + ". Either fraud has succeeded, or they run wrong rules."
+}
+
+// endangered returns why a false root is close to being final, if every ready verifier thinks so.
 func (s Survey) endangered() string {
 	ready := s.names(deploy.Verifier, (*Answer).working)
 	low := s.names(deploy.Verifier, func(a *Answer) bool { return a.working() && lowSafety(s.Genesis, a.Verifier) })

@@ -28,7 +28,7 @@ func sound() Survey {
 	}
 	for i := range 2 {
 		s.Nodes = append(s.Nodes, &Answer{Name: deploy.Verifier.Name(i), Role: deploy.Verifier, Verifier: &api.GetVerifierStatusResponse{
-			SafetyBlocks: 300, Challenger: &api.Challenger{Staked: 1},
+			Position: &api.Position{Height: 9}, SafetyBlocks: 300, Challenger: &api.Challenger{Staked: 1},
 		}})
 	}
 	return s
@@ -50,12 +50,13 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		}, Stuck, "too few hear each other"},
 		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
 		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
-		{"only watchers", verifier0, 10, func(a *Answer) { a.Verifier.Challenger = nil }, Stuck, "no verifier with a key"},
+		{"only watchers", verifier0, 10, func(a *Answer) { a.Verifier.Challenger = nil }, Stuck, "ready with a stake"},
+		{"no funds", verifier0, 10, func(a *Answer) { a.Verifier.Challenger.Staked, a.Verifier.Alerts = 0, []string{"cannot back"} }, Stuck, "ready with a stake"},
 		{"one verifier short of safety", verifier0, 9, lowOnSafety, Degraded, "verifier0: could be final"},
 		{"all of them", verifier0, 10, lowOnSafety, Stuck, "could soon be final"},
 		{"a false final root", verifier0, 10, func(a *Answer) {
 			a.Verifier.NotReady, a.Verifier.SafetyBlocks = "the ledger has made a root final that this node did not compute", -1
-		}, Stuck, "did not compute"},
+		}, Stuck, "false by the replay of verifier0, verifier1"},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			s := sound()
