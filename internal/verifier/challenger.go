@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -43,6 +44,8 @@ type challenger struct {
 	warmed  map[uint64]bool // contested batches
 	actedAt time.Time
 	trouble string
+	// funded is set once someone has sent it money to stake. Winnings do not count.
+	funded bool
 	// refuted is set once a step proof has beaten this node, which a sound one never suffers.
 	refuted   bool
 	complaint rate.Sometimes
@@ -79,8 +82,10 @@ func (c *challenger) act(ctx context.Context, ledger *chain.State, effects *chai
 		truth := c.head.get().truth
 		txs := c.answer(ctx, g.Params(), due, truth, tip)
 		txs = append(txs, c.back(ledger, truth, tip)...)
-		for _, release := range player.Releases(g, c.owner) {
-			txs = append(txs, c.sign(release))
+		for _, release := range player.Retire(g, c.owner) {
+			if own, _ := c.stake(g); release.Stake != own.ID {
+				txs = append(txs, c.sign(release))
+			}
 		}
 		if len(txs) > 0 {
 			c.tasks.Go(func() { c.submit(ctx, txs...) })
@@ -105,6 +110,11 @@ func (c *challenger) submit(ctx context.Context, txs ...[]byte) {
 
 // notice reports what happened to the node's own stakes and duels.
 func (c *challenger) notice(effects *chain.Effects) {
+	for _, tx := range effects.Txs {
+		if send, ok := tx.Body.(*chain.Send); ok && send.To == genesis.Address(c.owner) && send.Asset == genesis.BondAsset {
+			c.funded = true
+		}
+	}
 	for _, event := range effects.Game {
 		switch e := event.(type) {
 		case game.Locked:
@@ -174,6 +184,31 @@ func (c *challenger) funds(ledger *chain.State) uint64 {
 	return balance
 }
 
+// stake returns the one that it backs with: its highest that is not out.
+func (c *challenger) stake(g *game.State) (game.Stake, bool) {
+	for _, own := range g.StakesOf(c.owner) {
+		if own.Out == game.NotOut {
+			return own, true
+		}
+	}
+	return game.Stake{}, false
+}
+
+// raise returns the backing that locks a larger stake, if one is due. Otherwise
+// a stranger could fix a new node's rank for good, by sending it the minimum
+// bond first. Both stakes duel for a window, so it waits for twice the amount.
+func (c *challenger) raise(ledger *chain.State, truth chronicle.Truth) *game.Back {
+	g, back := ledger.Game(), &game.Back{Amount: c.funds(ledger)}
+	if own, ok := c.stake(g); !ok || own.Chartered || back.Amount/2 < own.Amount || !c.funded && c.cfg.Stake == 0 {
+		return nil
+	}
+	for _, own := range g.StakesOf(c.owner) {
+		back.Tag = max(back.Tag, own.Tag+1)
+	}
+	back.Entries = player.Entries(g, c.owner, back.Tag, truth.Root)
+	return back
+}
+
 // back returns the backing that is due, if one is.
 func (c *challenger) back(ledger *chain.State, truth chronicle.Truth, tip uint64) [][]byte {
 	if c.refuted {
@@ -183,6 +218,8 @@ func (c *challenger) back(ledger *chain.State, truth chronicle.Truth, tip uint64
 	backing, err := player.Backing(ledger.Game(), c.owner, c.funds(ledger), truth.Root)
 	if c.trouble = ""; err != nil {
 		c.trouble = "this node cannot back the true roots: " + err.Error()
+	} else {
+		backing = cmp.Or(c.raise(ledger, truth), backing)
 	}
 	if backing == nil {
 		return nil
@@ -220,11 +257,8 @@ func (c *challenger) status(ledger *chain.State, due []game.Duel) *api.Challenge
 		stake.Chartered = stake.Chartered || game.Key(charter) == c.owner
 	}
 	status := &api.Challenger{Address: c.owner.String(), MovesDue: uint32(len(due))}
-	for _, own := range g.StakesOf(c.owner) {
-		if own.Out == game.NotOut {
-			stake, status.Staked = own, own.Amount
-			break
-		}
+	if own, ok := c.stake(g); ok {
+		stake, status.Staked = own, own.Amount
 	}
 	above := g.Above(stake)
 	status.Chartered, status.OutrankedBy, status.CoverLeft = stake.Chartered, uint32(above), int32(params.Cover-above)

@@ -2,9 +2,12 @@ package verifier
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/ledger/ledgertest"
 )
@@ -38,4 +41,25 @@ func TestANodeThatStaysBehindStillBacks(t *testing.T) {
 			t.Fatalf("%d blocks behind, it has backed nothing in five windows", lag)
 		}
 	}
+}
+
+// Anyone can send a new verifier the minimum bond before its owner funds it.
+func TestASmallFirstStakeIsReplacedOnceFundsArrive(t *testing.T) {
+	t.Parallel()
+	honest := keyfile.Public(ledgertest.Key("honest"))
+	w := newWorld(t, setup{genesis: func(g *genesis.Genesis) {
+		shortWindow(g)
+		g.Balances[slices.IndexFunc(g.Balances, func(b genesis.Balance) bool { return b.Address == honest })].Amount = g.Game.MinBond
+	}})
+	p, bond := w.challenger().start(), w.g.Game.MinBond
+	w.trade(1)
+	p.until("it has staked", func(s *status) bool { return s.Challenger.GetStaked() == bond })
+
+	w.land(chain.Sign(ledgertest.Key("rich"), w.g.ID(), &chain.Send{To: honest, Amount: 1000 * bond}))
+	at := w.trade(10)
+	p.settle(at)
+	if staked := p.status().Challenger.Staked; staked != 1000*bond {
+		t.Fatalf("with %d to stake, its stake is %d", 1000*bond, staked)
+	}
+	w.until("the first stake is back", func() bool { return w.balance("honest") == bond })
 }
