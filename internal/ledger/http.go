@@ -34,9 +34,7 @@ var errBusy = errors.New("this node is taking in too much at once; send again sh
 
 func (n *node) mount(server *serve.Server) {
 	s := &service{node: n, headerLoads: make(chan struct{}, maxHeaderLoads)}
-	// Intake counts bytes as they arrive, so a request must not grow afterwards.
-	noGzip := connect.WithCompression("gzip", nil, nil)
-	path, handler := apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes)), noGzip)
+	path, handler := apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes)))
 	server.Service(path, &intake{next: handler})
 	server.Mux.HandleFunc("GET /v1/blocks/{height}", n.serveBlock)
 	server.Mux.HandleFunc("GET /v1/checkpoint", n.serveCheckpoint)

@@ -9,7 +9,6 @@ package serve
 import (
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -82,10 +81,11 @@ func (s *Server) Service(path string, handler http.Handler) {
 	s.Mux.Handle(path, handler)
 }
 
-// HandlerOptions refuses requests over maxRequestBytes. It also leaves answers
-// uncompressed: they are mostly hashes and signatures, which do not shrink.
+// HandlerOptions refuses requests over maxRequestBytes. It also turns compression
+// off. Messages are mostly hashes and signatures, which do not shrink, and a
+// request that grew after it arrived would pass a node's count of its memory.
 func HandlerOptions(maxRequestBytes int) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt))
+	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
 }
 
 // Run serves until ctx ends, which also ends every request, and then returns nil.
