@@ -1463,8 +1463,10 @@ type Key struct {
 	NextSequence uint64 `protobuf:"varint,6,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	// The same for transactions forced through the ledger's inbox.
 	NextForcedSequence uint64 `protobuf:"varint,7,opt,name=next_forced_sequence,json=nextForcedSequence,proto3" json:"next_forced_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The account was opened with this key. Any other was added, perhaps without its owner's consent.
+	OpenedAccount bool `protobuf:"varint,8,opt,name=opened_account,json=openedAccount,proto3" json:"opened_account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Key) Reset() {
@@ -1544,6 +1546,13 @@ func (x *Key) GetNextForcedSequence() uint64 {
 		return x.NextForcedSequence
 	}
 	return 0
+}
+
+func (x *Key) GetOpenedAccount() bool {
+	if x != nil {
+		return x.OpenedAccount
+	}
+	return false
 }
 
 type GetKeyRequest struct {
@@ -6231,7 +6240,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\aBalance\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\x04R\tavailable\x12\x12\n" +
-	"\x04held\x18\x03 \x01(\x04R\x04held\"\xe4\x01\n" +
+	"\x04held\x18\x03 \x01(\x04R\x04held\"\x8b\x02\n" +
 	"\x03Key\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -6241,7 +6250,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"trade_only\x18\x04 \x01(\bR\ttradeOnly\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12#\n" +
 	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence\x120\n" +
-	"\x14next_forced_sequence\x18\a \x01(\x04R\x12nextForcedSequence\"W\n" +
+	"\x14next_forced_sequence\x18\a \x01(\x04R\x12nextForcedSequence\x12%\n" +
+	"\x0eopened_account\x18\b \x01(\bR\ropenedAccount\"W\n" +
 	"\rGetKeyRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\x9d\x01\n" +

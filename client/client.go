@@ -48,6 +48,10 @@ var ErrClosed = errors.New("the client is closed")
 
 // Client talks to one chain. It is safe for concurrent use.
 type Client struct {
+	// Tip is paid on top of the fee of each ledger transaction, in units of asset 0,
+	// to go ahead of others when blocks are full. Set it before the client is used.
+	Tip uint64
+
 	genesis    *Genesis
 	assets     amount.Assets
 	chain      frame.ChainID

@@ -17,13 +17,7 @@ var ErrNoAccount = errors.New("no account")
 // It ignores accounts to which the key was only added. Anyone can add your public
 // key to their own account, and money sent there would be theirs to take.
 func (c *Client) OwnKey(ctx context.Context, public Address) (*api.Key, error) {
-	key, err := c.findKey(ctx, public, func(key *api.Key) (bool, error) {
-		account, err := c.Account(ctx, key.Account)
-		if err != nil {
-			return false, err
-		}
-		return !account.MoreKeys && len(account.Keys) > 0 && account.Keys[0].Index == key.Index, nil
-	})
+	key, err := c.findKey(ctx, public, (*api.Key).GetOpenedAccount)
 	if key == nil && err == nil {
 		err = fmt.Errorf("%w was opened with key %s; open one with a deposit, or name the account that the key was added to", ErrNoAccount, public.Short())
 	}
@@ -32,26 +26,21 @@ func (c *Client) OwnKey(ctx context.Context, public Address) (*api.Key, error) {
 
 // KeyIn returns the key-table entry with which a public key signs for an account.
 func (c *Client) KeyIn(ctx context.Context, public Address, account uint64) (*api.Key, error) {
-	key, err := c.findKey(ctx, public, func(key *api.Key) (bool, error) { return key.Account == account, nil })
+	key, err := c.findKey(ctx, public, func(key *api.Key) bool { return key.Account == account })
 	if key == nil && err == nil {
 		err = fmt.Errorf("%w numbered %d has key %s, or the key was revoked", ErrNoAccount, account, public.Short())
 	}
 	return key, err
 }
 
-func (c *Client) findKey(ctx context.Context, public Address, wanted func(*api.Key) (bool, error)) (*api.Key, error) {
+func (c *Client) findKey(ctx context.Context, public Address, wanted func(*api.Key) bool) (*api.Key, error) {
 	for from, more := uint64(0), true; more; {
 		page, err := read(ctx, c, verifier.FindKeys, &api.FindKeysRequest{PublicKey: public.String(), FromIndex: from, AtLeast: c.atLeast()})
 		if err != nil {
 			return nil, err
 		}
 		for _, key := range page.Keys {
-			if from = key.Index + 1; key.Revoked {
-				continue
-			}
-			if found, err := wanted(key); err != nil {
-				return nil, err
-			} else if found {
+			if from = key.Index + 1; !key.Revoked && wanted(key) {
 				return key, nil
 			}
 		}

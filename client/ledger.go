@@ -30,7 +30,7 @@ func (c *Client) LedgerSend(ctx context.Context, from ed25519.PrivateKey, to Add
 		return err
 	}
 	return c.include(ctx, from, func(sequence uint64) chain.Body {
-		return &chain.Send{Sequence: sequence, To: to, Asset: asset, Amount: amount}
+		return &chain.Send{Sequence: sequence, Tip: c.Tip, To: to, Asset: asset, Amount: amount}
 	})
 }
 
@@ -65,7 +65,7 @@ func (c *Client) DepositTo(ctx context.Context, payer ed25519.PrivateKey, owner 
 
 func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d chain.Deposit) error {
 	err := c.include(ctx, payer, func(sequence uint64) chain.Body {
-		return &chain.Inbox{Sequence: sequence, Deposits: []chain.Deposit{d}}
+		return &chain.Inbox{Sequence: sequence, Tip: c.Tip, Deposits: []chain.Deposit{d}}
 	})
 	if err != nil {
 		return err
@@ -111,7 +111,7 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	}
 	tx := frame.Sign(key, c.chain, frame.DomainForced, entry.Index, sequence, ops)
 	sent := c.newSent(frame.ID(c.chain, frame.DomainForced, bodyOf(tx)), entry.Index, sequence)
-	err = c.include(ctx, payer, func(sequence uint64) chain.Body { return &chain.Inbox{Sequence: sequence, Forced: [][]byte{tx}} })
+	err = c.include(ctx, payer, func(sequence uint64) chain.Body { return &chain.Inbox{Sequence: sequence, Tip: c.Tip, Forced: [][]byte{tx}} })
 	if err != nil {
 		return nil, fmt.Errorf("forcing %s: %w", sent.ID, err)
 	}

@@ -86,5 +86,6 @@ func (w *world) noSequencers(t *testing.T) {
 	}
 	w.run(t, 3, "withdraw --key 2.key 7 USD --timeout 3s", "not taken")
 	defer timed(t, "withdraw --force")()
-	w.run(t, 0, "withdraw --key 2.key 7 USD --force", "of 7.00 USD, is posted")
+	w.run(t, 0, "withdraw --key 2.key 7 USD --force --tip 0.25", "of 7.00 USD, is posted")
+	w.run(t, 0, "balance --key 2.key --ledger", " 0.55 USD") // less the tip and two fees of 0.10
 }

@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"math/big"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/tidewell/quayside/client"
 )
 
 func (w *world) carrier(t *testing.T) {
@@ -93,4 +96,19 @@ func (w *world) auditor(t *testing.T) {
 		offline.run(t, 9, "proof check forged.json --genesis genesis.json")
 	}
 	check(t, os.Remove(filepath.Join(w.dir, "proof.json")))
+}
+
+// manyKeys checks that a key finds the account that it opened, and no other, after years of adding keys.
+func (w *world) manyKeys(t *testing.T) {
+	var ops []client.Op
+	for i := range 100 {
+		ops = append(ops, client.AddKey(client.AddressOf(keyOf(-1-i)), true))
+	}
+	must(w.signer(t, maker).Do(w.ctx, ops...))(t)
+	if own := must(w.OwnKey(w.ctx, client.AddressOf(keyOf(maker))))(t); own.Account != maker {
+		t.Errorf("the maker's key opened account %d", own.Account)
+	}
+	if own, err := w.OwnKey(w.ctx, client.AddressOf(keyOf(-1))); !errors.Is(err, client.ErrNoAccount) {
+		t.Errorf("an added key gave %v, %v", own, err)
+	}
 }

@@ -87,6 +87,7 @@ func TestJobs(t *testing.T) {
 	t.Run("bad and edited files", w.badFiles)
 	t.Run("interrupted payments", w.interruptedPayments)
 	t.Run("payments delivered late", w.latePayments)
+	t.Run("many keys", w.manyKeys)
 	t.Run("one key, many users", w.sharedKey)
 	t.Run("frozen nodes", w.frozenNodes)
 	t.Run("no sequencers", w.noSequencers)

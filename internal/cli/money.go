@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/genesis"
 )
 
 // amountArg is an amount and its asset, typed as one argument or as two.
@@ -22,11 +23,22 @@ func (a amountArg) parse(c *client.Client) (asset uint8, units uint64, err error
 	return asset, units, usage(err)
 }
 
+// tipFlag lets a ledger transaction outbid others.
+type tipFlag struct {
+	Tip string `default:"0" help:"Pay the ledger this much more than its fee, in the fee's asset, to go first when blocks are full."`
+}
+
+func (f tipFlag) offer(c *client.Client) (err error) {
+	_, c.Tip, err = c.ParseAmount(f.Tip + " " + c.Genesis().Assets[genesis.BondAsset].Symbol)
+	return usage(err)
+}
+
 // depositBlocks is the usual wait: one to enter the inbox, and one or two to be placed.
 const depositBlocks = 3
 
 type depositCmd struct {
 	clusterFlags
+	tipFlag
 	amountArg
 	Key     string  `required:"" env:"QUAYSIDE_KEY" type:"path" help:"Your key file."`
 	From    string  `type:"path" help:"The key file whose ledger address pays. By default, your own."`
@@ -41,6 +53,9 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 	return d.with(ctx, func(ctx context.Context, c *client.Client) error {
 		asset, units, err := d.parse(c)
 		if err != nil {
+			return err
+		}
+		if err := d.offer(c); err != nil {
 			return err
 		}
 		key, err := client.ReadKey(d.Key)
@@ -93,6 +108,7 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 
 type sendCmd struct {
 	clusterFlags
+	tipFlag
 	amountArg
 	Key string `required:"" env:"QUAYSIDE_KEY" type:"path" help:"The key file whose ledger address pays."`
 	To  string `required:"" help:"The ledger address to pay, as from 'quayside key show'."`
@@ -106,6 +122,9 @@ func (s sendCmd) Run(ctx context.Context, out *Output) error {
 	return s.with(ctx, func(ctx context.Context, c *client.Client) error {
 		asset, units, err := s.parse(c)
 		if err != nil {
+			return err
+		}
+		if err := s.offer(c); err != nil {
 			return err
 		}
 		to, err := parseAddress(s.To)

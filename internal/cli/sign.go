@@ -25,6 +25,7 @@ type keyFlags struct {
 type signerFlags struct {
 	keyFlags
 	Force bool `help:"Go through the ledger's inbox, which needs no sequencer. The key's ledger address pays a fee."`
+	tipFlag
 }
 
 // heldKey is a key that no other command on this machine is signing with. Two
@@ -71,6 +72,9 @@ func (f keyFlags) hold(ctx context.Context, out *Output, c *client.Client) (*hel
 
 // do posts one transaction and returns its record, or an error unless all of it was "ok".
 func (f signerFlags) do(ctx context.Context, out *Output, c *client.Client, ops ...client.Op) (*api.Transaction, error) {
+	if err := f.offer(c); err != nil {
+		return nil, err
+	}
 	for {
 		key, err := f.hold(ctx, out, c)
 		if err != nil {

@@ -75,12 +75,13 @@ type Key struct {
 	NextForced   uint64 // the next sequence number for a forced transaction
 	TradeOnly    bool
 	Revoked      bool
+	First        bool // the account was opened with it
 }
 
 func (k *keyCell) view(index uint64) Key {
 	return Key{
 		Index: index, PublicKey: k.public, Account: uint64(k.account),
-		NextSequence: k.sequence, NextForced: k.forced, TradeOnly: k.tradeOnly, Revoked: k.revoked,
+		NextSequence: k.sequence, NextForced: k.forced, TradeOnly: k.tradeOnly, Revoked: k.revoked, First: k.older == 0,
 	}
 }
 

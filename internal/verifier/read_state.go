@@ -37,7 +37,7 @@ func (s *service) noAccount(number uint64, at history.Position) error {
 func describeKey(k rules.Key) *api.Key {
 	return &api.Key{
 		Index: k.Index, PublicKey: hex.EncodeToString(k.PublicKey[:]), Account: k.Account,
-		TradeOnly: k.TradeOnly, Revoked: k.Revoked, NextSequence: k.NextSequence, NextForcedSequence: k.NextForced,
+		OpenedAccount: k.First, TradeOnly: k.TradeOnly, Revoked: k.Revoked, NextSequence: k.NextSequence, NextForcedSequence: k.NextForced,
 	}
 }
 
