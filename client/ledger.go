@@ -111,7 +111,9 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	}
 	tx := frame.Sign(key, c.chain, frame.DomainForced, entry.Index, sequence, ops)
 	sent := c.newSent(frame.ID(c.chain, frame.DomainForced, bodyOf(tx)), entry.Index, sequence)
-	err = c.include(ctx, payer, func(sequence uint64) chain.Body { return &chain.Inbox{Sequence: sequence, Tip: c.Tip, Forced: [][]byte{tx}} })
+	err = c.include(ctx, payer, func(sequence uint64) chain.Body {
+		return &chain.Inbox{Sequence: sequence, Tip: c.Tip, Forced: [][]byte{tx}}
+	})
 	if err != nil {
 		return nil, fmt.Errorf("forcing %s: %w", sent.ID, err)
 	}
