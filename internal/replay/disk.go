@@ -21,6 +21,7 @@ import (
 //
 //	N-K.part   part K of batch N
 //	N.batch    batch N's checkpoint, written after its parts
+//	N.roots    batch N's survey, if it has had one
 //	snapshot   every cell at the end of some batch, written after its checkpoint
 //
 // So whatever a file refers to is already on disk, and without a snapshot the
@@ -29,6 +30,7 @@ import (
 var (
 	partFormat     = durable.Format{Name: "replay-part", Version: 1}
 	batchFormat    = durable.Format{Name: "replay-batch", Version: 1}
+	rootsFormat    = durable.Format{Name: "replay-roots", Version: 1}
 	snapshotFormat = durable.Format{Name: "replay-state", Version: 1}
 )
 
@@ -56,6 +58,10 @@ func (d disk) snapshotPath() string { return filepath.Join(d.Dir, snapshotName) 
 
 func (d disk) batchPath(batch uint64) string {
 	return filepath.Join(d.Dir, fmt.Sprintf("%010d.batch", batch))
+}
+
+func (d disk) rootsPath(batch uint64) string {
+	return filepath.Join(d.Dir, fmt.Sprintf("%010d.roots", batch))
 }
 
 func (d disk) partPath(batch uint64, number int) string {
@@ -150,6 +156,30 @@ func (d disk) readCheckpoint(number uint64) (Checkpoint, error) {
 	return b.Checkpoint, err
 }
 
+func (d disk) writeSurvey(b *batch) error {
+	return rootsFormat.Write(d.rootsPath(b.Batch), func(w io.Writer) error {
+		return put(w, label{Chain: d.Chain, Batch: b.Batch}, b.roots, b.leaves)
+	})
+}
+
+// readSurvey leaves a batch as it is if it has none.
+func (d disk) readSurvey(b *batch) error {
+	if _, err := os.Stat(d.rootsPath(b.Batch)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return d.read(rootsFormat, d.rootsPath(b.Batch), b.Batch, 0, func(r io.Reader) error {
+		b.roots, b.leaves = make([]merkle.Hash, b.frames()+1), make([]merkle.Hash, b.frames())
+		if err := errors.Join(get(r, b.roots), get(r, b.leaves)); err != nil {
+			return err
+		}
+		if b.roots[b.frames()] != b.Root {
+			return fmt.Errorf("%w: it does not end with the batch's root", durable.ErrDamaged)
+		}
+		b.tree = merkle.NewTree(b.leaves)
+		return nil
+	})
+}
+
 func (d disk) writeSnapshot(s *snapshot) error {
 	return snapshotFormat.Write(d.snapshotPath(), func(w io.Writer) error {
 		if err := put(w, label{Chain: d.Chain, Batch: s.batch}); err != nil {
@@ -171,7 +201,7 @@ func (d disk) readSnapshot() (batch uint64, store *state.Store, err error) {
 	return batch, store, err
 }
 
-// files returns the batch of each part and checkpoint, whole or half written, by name.
+// files returns the batch of each file but the snapshot, whole or half written, by name.
 func (d disk) files() (map[string]uint64, error) {
 	entries, err := os.ReadDir(d.Dir)
 	batches := make(map[string]uint64, len(entries))

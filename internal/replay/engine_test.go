@@ -246,11 +246,13 @@ func TestFrameRootsAreReadyBeforeTheyAreNeeded(t *testing.T) {
 	e := s.create(t, small(t.TempDir()))
 	s.play(t, e, 1, 3, true)
 	eventually(t, "the frame roots", func() bool { return e.isSurveyed(e.batch(3)) })
-	for _, name := range must(filepath.Glob(filepath.Join(e.disk.Dir, "*.part"))) {
-		check(t, os.Remove(name))
-	}
+	check(t, e.Close())
+	cfg := Config(e.disk)
+	cfg.Watcher = true // so only what was saved can be ready
+	e = must(Open(cfg))
+	defer e.Close()
 	for batch := uint64(1); batch <= 3; batch++ {
-		if roots, err := e.FrameRoots(batch); err != nil || !slices.Equal(roots, s.batches[batch].roots) {
+		if roots, err := e.FrameRoots(batch); err != nil || !e.isSurveyed(e.batch(3)) || !slices.Equal(roots, s.batches[batch].roots) {
 			t.Errorf("batch %d has the wrong frame roots, or gave %v", batch, err)
 		}
 	}
@@ -391,6 +393,7 @@ func TestDamageIsNamed(t *testing.T) {
 	e := s.create(t, small(dir))
 	s.play(t, e, 1, 4, true)
 	settle(t, e)
+	eventually(t, "the surveys", func() bool { return e.isSurveyed(e.batch(4)) })
 	check(t, e.Close())
 	sound := readDirectory(dir)
 	for name, content := range sound {
@@ -398,8 +401,8 @@ func TestDamageIsNamed(t *testing.T) {
 		flipped[len(flipped)/2] ^= 1
 		other := sound[fmt.Sprintf("%010d-0.part", 1+int(name[len(name)/2+1])%2)]
 		for how, damaged := range map[string][]byte{"flipped": flipped, "cut": content[:len(content)-9], "swapped": other, "missing": nil} {
-			if bytes.Equal(damaged, content) || how == "missing" && (name == snapshotName || name == "0000000004.batch") {
-				continue // those are an empty directory and an older one
+			if bytes.Equal(damaged, content) || how == "missing" && (name == snapshotName || name == "0000000004.batch" || filepath.Ext(name) == ".roots") {
+				continue // those are an empty directory, an older one, and work to do again
 			}
 			files := maps.Clone(sound)
 			if files[name] = damaged; damaged == nil {

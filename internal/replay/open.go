@@ -97,6 +97,11 @@ func (d disk) recover(onDisk uint64) (map[uint64]*batch, Checkpoint, error) {
 			return nil, Checkpoint{}, err
 		}
 	}
+	for n := last.final + 1; n <= last.Batch; n++ {
+		if err := d.readSurvey(batches[n]); err != nil {
+			return nil, Checkpoint{}, err
+		}
+	}
 	at := last.Checkpoint
 	at.Blob = blob
 	// A kill may have come between a rename and its sync, and deleting relies on both.

@@ -68,6 +68,7 @@ func BenchmarkFullWindow(b *testing.B) {
 		b.ReportMetric(time.Since(start).Seconds(), unit)
 	}
 
+	timed("s/survey-left", func() { inEveryBatch(func(n uint64) { must(c.FrameRoots(n)) }) })
 	must(0, c.Close())
 	timed("s/restart", func() { c.Engine, c.slowest = must(Open(cfg)), 0 })
 	defer c.Close()
@@ -84,7 +85,7 @@ func BenchmarkFullWindow(b *testing.B) {
 		}
 	})
 	var roots [fullBatches + 1][]merkle.Hash
-	timed("s/survey-after-restart", func() { inEveryBatch(func(n uint64) { roots[n] = must(c.FrameRoots(n)) }) })
+	timed("s/all-frame-roots", func() { inEveryBatch(func(n uint64) { roots[n] = must(c.FrameRoots(n)) }) })
 	timed("s/all-witnesses", func() { inEveryBatch(func(n uint64) { checkWitnesses(b, c.Engine, n, roots[n]) }) })
 	timed("s/one-witness", func() { must(c.Witnesses(fullBatches/2, []uint32{1})) })
 	close(disputed)

@@ -58,6 +58,9 @@ func (a *archivist) survey(b *batch, parts int) error {
 	if err := a.moveToEnd(&a.cursor, b.Batch); err != nil {
 		return err
 	}
+	if err := a.disk.writeSurvey(b); err != nil {
+		return err
+	}
 	tree := merkle.NewTree(b.leaves)
 	a.mu.Lock()
 	defer a.mu.Unlock()
