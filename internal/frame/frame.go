@@ -34,7 +34,7 @@ const (
 	MaxTxSize = MaxFrameSize - HeaderSize
 )
 
-// Work is the rules' measure of effort; a transfer costs one unit.
+// Work is the rules' measure of effort; a transfer costs two units.
 const (
 	// TxWork is the most that one transaction may use, and what a forced frame is charged.
 	TxWork = 4096

@@ -6,7 +6,8 @@ import "github.com/tidewell/quayside/internal/frame"
 // the same whatever its outcome and however deep the trees are. So a frame that
 // declares the work that it was seen to use gets the same outcomes again.
 const (
-	BaseWork     = 1 // a transfer, a revocation, or the start of a cancel-all
+	BaseWork     = 1 // a revocation, or the start of a cancel-all
+	TransferWork = 2
 	OrderWork    = 4 // and FillWork for each resting order that it meets
 	FillWork     = 8
 	CancelWork   = 4 // also for each order of a cancel-all
@@ -183,6 +184,8 @@ func (x *exchange) operation(key *keyCell, op *frame.Op) Outcome {
 // WorkOf returns what an operation costs before any fill or, for a cancel-all, any order.
 func WorkOf(kind frame.OpKind) uint32 {
 	switch kind {
+	case frame.Transfer:
+		return TransferWork
 	case frame.PlaceOrder:
 		return OrderWork
 	case frame.Cancel:

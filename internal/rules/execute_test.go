@@ -49,7 +49,7 @@ func TestAForcedTransactionCannotVoidAnAcceptedOne(t *testing.T) {
 func TestAFrameGetsNoMoreWorkThanItDeclares(t *testing.T) {
 	x := open(t)
 	x.expect(rules.OK, 1, sell(1, 5, 1), sell(2, 5, 1))
-	outcomes := x.apply(sequenced(rules.OrderWork+rules.FillWork+1,
+	outcomes := x.apply(sequenced(rules.OrderWork+rules.FillWork+rules.TransferWork,
 		x.next(2, buy(1, 5, 2), pay(0, usd, 1)), x.next(3, pay(0, usd, 1)), x.next(0, pay(1, usd, 1))))
 	require.Equal(t, []rules.Outcome{rules.CutShort, rules.OutOfWork, rules.OK, rules.OutOfWork}, outcomes)
 	key, _ := x.Key(0)

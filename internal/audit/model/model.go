@@ -21,7 +21,7 @@ const (
 	outcomeFunds = "insufficient_funds"
 )
 
-var opWork = [...]uint64{transfer: 1, placeOrder: 4, cancel: 4, cancelAll: 1, withdraw: 2, openAccount: 16, addKey: 16, revokeKey: 1}
+var opWork = [...]uint64{transfer: 2, placeOrder: 4, cancel: 4, cancelAll: 1, withdraw: 2, openAccount: 16, addKey: 16, revokeKey: 1}
 
 // Terms is what genesis fixes.
 type Terms struct {
