@@ -1,7 +1,8 @@
 # What the Go client does when nodes or other programs get in its way
 
 The first client tried one node at a time, for 5 s each. Reading it against paused and cut-off nodes, and against two users
-of one key, found these. All were found by reading, and then covered by `client/fakes_test.go` or `e2e/jobs`.
+of one key, found these. All were found by reading, and `client/fakes_test.go` and `e2e/jobs` test their cases, though
+neither can force the timing of the two equal ledger payments.
 
 | fault | result | now |
 | --- | --- | --- |
@@ -11,6 +12,7 @@ of one key, found these. All were found by reading, and then covered by `client/
 | The caller cancels once `Send` returns | The transaction could be dropped untried. | It gets one attempt. |
 | Two equal ledger payments in a row | The second could read an old sequence number, sign the same bytes, and report the first's block as its own. | It first learns the signed tip. |
 | Another program takes the number | The call failed. | Once a verifier or a signed block shows that, it signs again. |
+| An account with over 64 keys | Its first key was not listed, so its owner seemed to have no account, and a deposit opened a second. | The API marks the key that opened an account. |
 | Two equal commands at once | Both sign the same bytes, and one payment is reported twice. | Commands lock the key file until accepted. |
 
 The last is not closed across machines. A "seen before" flag on the receipt was considered: a node that retries after a
@@ -18,7 +20,7 @@ change of leader would set it on a client's own transaction, turning a clean fai
 posted bytes on every transaction. Keys are cheap, so each program gets its own.
 
 **Cancelling everything.** One transaction removes 1,023 orders. Sending one, then eight more if any remained, took 8.0 s
-from the command line for 3,048 orders on 2 s blocks. The client now reads the count of open orders and sends enough at once.
+from the command line for 3,048 orders on 2 s blocks. The client now reads the count of open orders and sends enough at once: 2.0 s.
 
 **Provisional fills** came 21 ms after the taker's `Send` at the median when read from whichever sequencer the client drew.
-Followers learn of a commit 10 to 20 ms late, so the feed now starts at the leader.
+Followers learn of a commit 10 to 20 ms late, so the feed now starts at the leader: 4.5 ms.

@@ -26,4 +26,6 @@ A bare `1,250.50` in a comma file shifts the cells, which is why every row must 
 
 **Measured** with `go test ./e2e/jobs -full -v`, on 3 million accounts with 2 s blocks, on a shared 32-core machine at a
 load of 60 to 85: 500,000 rows took 5.9 s from start to exit at the first try. Off the network, a third of the time was
-map misses and a seventh was looking for formulas with `strings.ContainsAny`, which was replaced.
+map misses and a seventh was looking for formulas with `strings.ContainsAny`, which was replaced. Two later runs, at a load
+near 200, took 22.0 s and 7.3 s; the slow one was not profiled. Beside 15,000 other operations a second, on 600,000 accounts,
+it took 7.4 s. A second file there was interrupted with 159,232 rows taken; the rerun paid the rest, and the payer's balance was right to the cent.

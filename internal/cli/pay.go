@@ -104,6 +104,9 @@ func (p payCmd) report(out *Output, c *client.Client, run *payrun.Run, failure e
 	if run.PaidBefore > 0 {
 		text += fmt.Sprintf(", %s of them before this attempt", amount.Count(run.PaidBefore))
 	}
+	if unknown > 0 {
+		text += fmt.Sprintf("; %s more were sent and may be", amount.Count(unknown))
+	}
 	switch {
 	case failure != nil:
 	case unknown > 0:
