@@ -47,7 +47,11 @@ counts before it. `TestOverloadRefusesTheHeaviest` refused 8 of 19 senders who h
 senders, each at a count of 0 or 1, no allowance short of zero held the rate down. Counts now have eight fractional bits,
 and a request's own transactions count as it is read.
 
-Then at 200,000 a second the load generator saw 773,000 `SEQUENCE_GAP` for 320,000 `OVERLOADED`. Each refusal left a hole,
+A fault run with blocks of 512 signatures then found one burst of nine blocks taken whole at no pressure, and everyone
+refused while it drained. Pressure now counts unanswered transactions and rises within a request, and the leader's limit
+counts uncommitted ones.
+
+At 200,000 a second the load generator saw 773,000 `SEQUENCE_GAP` for 320,000 `OVERLOADED`. Each refusal left a hole,
 and the numbers behind it were checked, sent to the leader and parked for 250 ms, holding up their streams. The gate now
 remembers holes for each connection, and the leader does not wait twice for one number. Holes are per connection because
 they are noted before any signature is checked, so a shared table would let a stranger block a key.

@@ -41,7 +41,8 @@ The rest came from reading its source, and are in `quorum/transport.go` and `quo
 
 - Its fast path for heartbeats sets the term and the role beside the main loop. Ours only answers the current leader.
 - Its back-off for an absent follower grows to 10 s, during which a follower that is back cannot help to commit.
-- A leader whose disk hangs goes on sending heartbeats. Ours stops after 2 s.
+- A leader whose disk hangs or crawls goes on sending heartbeats. A fault run at 20 operations a second showed
+  acceptance crawling with it. Ours falls silent after a second of that, if its peers' disks are faster.
 - A crash between saving a peer's snapshot and dropping the old log leaves a log that takes no more entries.
 - An `Apply` can fail and a later one succeed, in one term, around a leadership transfer. The leader builds each entry on
   the ones before, so entries carry a session and a serial number, and the state machine ignores any after a hole.

@@ -41,13 +41,14 @@ func ChunkSize(l genesis.Limits, perBlock int) Size {
 }
 
 // Refusals begin at pressureFrom blocks of backlog, so that a block that is
-// late by one round causes none, and take in everyone at pressureFull.
+// late by one round causes none, and take in everyone PressureBlocks later.
 const (
-	pressureFrom = 2
-	pressureFull = 4
+	pressureFrom   = 2
+	PressureBlocks = 2
+	// MaxBlocks is the most that is accepted and unposted.
+	MaxBlocks = pressureFrom + PressureBlocks
 )
 
-// Pressure returns how full a backlog of this size is, from 0 to 1.
-func (s Size) Pressure(block Size) float64 {
-	return min(1, max(0, (s.Per(block)-pressureFrom)/(pressureFull-pressureFrom)))
-}
+// Pressure returns how full a backlog of this size is: 0 where refusals begin,
+// less before that, and 1 where everyone is refused.
+func (s Size) Pressure(block Size) float64 { return (s.Per(block) - pressureFrom) / PressureBlocks }

@@ -41,7 +41,7 @@ type Signer struct {
 type Node interface {
 	// Closed returns why every transaction is refused now, or job.Unknown.
 	Closed() job.Verdict
-	// Pressure is how full the backlog is, from 0 where refusals begin to 1.
+	// Pressure is how full the backlog is, as in [backlog.Size.Pressure].
 	Pressure() float64
 	// Signers looks up the key of each of txs.
 	Signers(txs []job.Tx, signers []Signer)
@@ -62,6 +62,7 @@ type Request struct {
 	source  *source
 	lane    *lane
 	weight  int64
+	count   int64 // of the transactions that entered the lane
 }
 
 // Gate admits requests.
@@ -71,6 +72,7 @@ type Gate struct {
 	shares                 *shares
 	proven, fresh, suspect *lane
 	checked                atomic.Uint64
+	unanswered             atomic.Int64 // transactions in all lanes
 	asked                  atomic.Int64 // the weight of the unanswered questions
 }
 
@@ -97,10 +99,10 @@ func (g *Gate) Run(ctx context.Context) {
 }
 
 // Pressure is how close the node is to refusing everyone, from 0 to 1.
-func (g *Gate) Pressure() float64 { return g.pressure(g.proven) }
+func (g *Gate) Pressure() float64 { return min(1, max(0, g.pressure(g.proven))) }
 
 func (g *Gate) pressure(l *lane) float64 {
-	return min(1, max(0, g.node.Pressure(), 2*float64(l.held.Load())/float64(l.limit)-1))
+	return max(g.node.Pressure()+g.shares.pressureOf(g.unanswered.Load()), 2*float64(l.held.Load())/float64(l.limit)-1)
 }
 
 // Checked returns how many signatures the gate has checked.
@@ -123,11 +125,13 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 	if refusal != job.Unknown {
 		return r.refuse(refusal)
 	}
-	r.parse(transactions, g.shares.ration(g.pressure(r.lane)), full)
+	r.parse(transactions, g.shares.ration(g.pressure(r.lane), len(transactions)), full)
 	r.signers = make([]Signer, len(r.job.Txs))
 	g.node.Signers(r.job.Txs, r.signers)
 	r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
+	r.count = int64(len(r.job.Txs))
 	r.lane.held.Add(r.weight)
+	g.unanswered.Add(r.count)
 	if len(r.job.Txs) == 0 || !r.lane.enqueue(r) {
 		r.sift(func(int) job.Verdict { return full })
 		r.finish(true)
@@ -201,6 +205,7 @@ func (r *Request) finish(bool) {
 	}
 	r.LogID, r.job, r.places, r.signers = r.job.LogID, job.Job{}, nil, nil
 	r.lane.held.Add(-r.weight)
+	r.lane.gate.unanswered.Add(-r.count)
 	close(r.Done)
 }
 

@@ -92,6 +92,14 @@ func TestHeaviestSenderIsRefusedFirst(t *testing.T) {
 	}
 }
 
+func TestBurstIsNotTakenWhole(t *testing.T) {
+	g := New(&node{pressure: -1}, frame.ChainID{}, 500) // an empty backlog, and small blocks
+	go g.fresh.work(t.Context())
+	if got := count(g.Admit("a", signed(1, 4000)), job.Accepted); got < 2*500 || got > 3*500 {
+		t.Errorf("one key got %d transactions in, want two to three blocks of 500", got)
+	}
+}
+
 func TestNumbersBehindARefusalAreRefusedToo(t *testing.T) {
 	n := &node{pressure: 1}
 	g := start(t, n)
@@ -113,7 +121,7 @@ func TestNumbersBehindARefusalAreRefusedToo(t *testing.T) {
 }
 
 func TestStalledLaneFillsAndThenRefusesAtOnce(t *testing.T) {
-	g := New(new(node), frame.ChainID{}, 10000) // and nothing checks signatures
+	g := New(&node{pressure: -1}, frame.ChainID{}, 1<<20) // and nothing checks signatures
 	txs := signed(1, 100)
 	for range newBytes / requestWeight {
 		if r := g.Admit("a", txs); r.lane.held.Load() > newBytes+job.MaxBytes {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/job"
 )
 
@@ -41,9 +42,6 @@ func newShares(capacity int) *shares {
 // rises until enough is refused, so every sender gets all that it asks or the
 // same as the heaviest.
 func (s *shares) allowance(pressure float64) uint64 {
-	if pressure >= 1 {
-		return 0
-	}
 	return uint64(math.Ceil(math.Pow(s.capacity, 1-pressure)))
 }
 
@@ -65,19 +63,25 @@ func (s *shares) charge(tx *job.Tx) {
 	b.Add(cost(tx.Bytes))
 }
 
-// ration is the shares as one request sees them, which counts its own transactions too.
+// ration is the shares as one request sees them. Each transaction granted counts
+// against its key and adds to the pressure, so no burst is taken whole.
 type ration struct {
-	shares    *shares
-	allowance uint64
-	used      map[uint64]uint64
+	shares   *shares
+	pressure float64
+	used     map[uint64]uint64
 }
 
-// ration returns nil, which grants everything, if there is no pressure.
-func (s *shares) ration(pressure float64) *ration {
-	if pressure == 0 {
+// ration returns nil, which grants everything, if count more transactions would cause no pressure.
+func (s *shares) ration(pressure float64, count int) *ration {
+	if pressure+s.pressureOf(int64(count)) <= 0 {
 		return nil
 	}
-	return &ration{s, s.allowance(pressure), map[uint64]uint64{}}
+	return &ration{s, pressure, map[uint64]uint64{}}
+}
+
+// pressureOf returns what count transactions will add once they are in the backlog.
+func (s *shares) pressureOf(count int64) float64 {
+	return float64(count) * unit / (backlog.PressureBlocks * s.capacity)
 }
 
 // grants never refuses a key and then grants it, which could only leave a gap.
@@ -85,7 +89,7 @@ func (r *ration) grants(key uint64, tx []byte) bool {
 	if r == nil {
 		return true
 	}
-	if r.allowance == 0 {
+	if r.pressure >= 1 {
 		return false
 	}
 	used, seen := r.used[key]
@@ -93,7 +97,11 @@ func (r *ration) grants(key uint64, tx []byte) bool {
 		used = r.shares.used(key)
 	}
 	r.used[key] = used + cost(tx)
-	return used < r.allowance
+	if r.pressure > 0 && used >= r.shares.allowance(r.pressure) {
+		return false
+	}
+	r.pressure += r.shares.pressureOf(1)
+	return true
 }
 
 // fade halves every count each halfLife, until ctx ends.

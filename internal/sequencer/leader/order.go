@@ -107,6 +107,8 @@ func (s *session) decide(tx *job.Tx) job.Answer {
 		return job.Answer{Verdict: job.Used}
 	case s.refusal != job.Unknown:
 		return job.Answer{Verdict: s.refusal}
+	case s.drafter.tickets >= s.lastTicket:
+		return job.Answer{Verdict: job.Overloaded}
 	case tx.Sequence > next:
 		return job.Answer{Verdict: job.Gap, Number: next}
 	}

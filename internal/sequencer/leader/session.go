@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/job"
 	"github.com/tidewell/quayside/internal/sequencer/posted"
 	"github.com/tidewell/quayside/internal/sequencer/preview"
@@ -27,13 +28,14 @@ const (
 // session is the leader's state beyond the committed log.
 type session struct {
 	Options
-	logID     uint64
-	drafter   drafter
-	sequences *sequences
-	parking   parking
-	head      *posted.Head // the last that was acted on
-	refusal   job.Verdict  // for this batch's new transactions
-	decided   []*job.Job   // in this turn
+	logID      uint64
+	drafter    drafter
+	sequences  *sequences
+	parking    parking
+	head       *posted.Head // the last that was acted on
+	refusal    job.Verdict  // for this batch's new transactions
+	lastTicket uint64       // that it may give, which bounds the backlog with the entries in flight
+	decided    []*job.Job   // in this turn
 
 	mu      sync.Mutex
 	queue   []*job.Job
@@ -130,6 +132,7 @@ func (s *session) turn(next *batch, now time.Time) (full bool) {
 		s.View.Read(func(keys rules.View) { s.sequences.learn(jobs, keys) })
 	}
 	s.refusal = s.Closed()
+	s.lastTicket = s.Replica.Log().Posted().Ticket + uint64(backlog.MaxBlocks*backlog.BlockSize(s.Genesis.Limits).Signatures)
 	for _, j := range jobs {
 		s.order(j, now)
 	}

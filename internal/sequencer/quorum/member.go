@@ -80,6 +80,7 @@ type Member struct {
 	raft    atomic.Pointer[raft.Raft] // nil until the peers have been heard
 	floor   atomic.Pointer[Position]
 	doubt   atomic.Pointer[string]
+	aside   atomic.Bool // the node neither leads nor stands, for its slow disk
 }
 
 // Open opens the member's disk and adds its protocols to the network.
@@ -135,6 +136,7 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 	defer helpers.Wait()
 	helpers.Go(func() { link.screen(ctx) })
 	helpers.Go(func() { m.catchUp(ctx) })
+	helpers.Go(func() { m.watchDisk(ctx) })
 	helpers.Go(func() { m.store.keepSynced(ctx) })
 	for tick := time.Tick(electionTimeout); ctx.Err() == nil; changed() {
 		select {

@@ -41,7 +41,8 @@ type Report struct {
 	Name    string
 	Term    uint64
 	End     Position
-	Fitness uint64 // see [Options]
+	Fitness uint64        // see [Options]
+	Sync    time.Duration // how long one takes
 }
 
 func (m *Member) serveReport(_ context.Context, conn net.Conn) {
@@ -50,7 +51,7 @@ func (m *Member) serveReport(_ context.Context, conn net.Conn) {
 		return // the log changed under the read, and the peer will ask again
 	}
 	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
-	_ = json.NewEncoder(conn).Encode(Report{Name: m.Network.Self(), Term: term, End: end, Fitness: m.Fitness()})
+	_ = json.NewEncoder(conn).Encode(Report{Name: m.Network.Self(), Term: term, End: end, Fitness: m.Fitness(), Sync: m.store.slowness()})
 }
 
 func (m *Member) ask(ctx context.Context, name string) (report Report, err error) {

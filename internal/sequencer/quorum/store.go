@@ -31,6 +31,7 @@ type store struct {
 	leading   func() bool // this node leads, and needs a follower to commit
 
 	syncingSince     atomic.Pointer[time.Time] // nil between syncs
+	lastSync         atomic.Int64              // how long it took
 	appended, synced wake.Signal
 	syncTime         prometheus.Histogram
 }
@@ -172,6 +173,7 @@ func (s *store) sync() error {
 	s.syncingSince.Store(&began)
 	err := s.written(s.Sync())
 	s.syncingSince.CompareAndSwap(&began, nil)
+	s.lastSync.Store(int64(time.Since(began)))
 	s.syncTime.Observe(time.Since(began).Seconds())
 	s.synced.Notify()
 	return err
@@ -214,6 +216,11 @@ func (s *store) Set(key, value []byte) error {
 
 func (s *store) SetUint64(key []byte, value uint64) error {
 	return s.written(s.update(func() { s.stored.Numbers[string(key)] = value }))
+}
+
+// slowness returns how long a sync takes at present.
+func (s *store) slowness() time.Duration {
+	return max(s.stalledFor(), time.Duration(s.lastSync.Load()))
 }
 
 // stalledFor returns how long the sync in progress has taken so far.

@@ -18,8 +18,6 @@ const (
 	// idleConnections to each peer are kept. All go stale when it restarts.
 	idleConnections = 2
 	appendRetry     = 50 * time.Millisecond
-	// maxStall is how long a leader's disk may hang before it lets another lead.
-	maxStall = 2 * time.Second
 	// queuedRPCs may wait for Raft's main loop.
 	queuedRPCs = 16
 )
@@ -166,6 +164,9 @@ func (t *transport) canvass(request any, send func() error) error {
 	if !t.admits(request) {
 		return errBelowFloor
 	}
+	if t.member.aside.Load() {
+		return errStalled
+	}
 	err := send()
 	for try := 0; err != nil && try < idleConnections; try++ {
 		err = send()
@@ -177,7 +178,7 @@ func (t *transport) canvass(request any, send func() error) error {
 // back-off grows to 10 s, for which a follower that is back would be no help.
 func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
 	heartbeat := request.PrevLogEntry == 0 && len(request.Entries) == 0
-	if heartbeat && t.member.store.stalledFor() > maxStall {
+	if t.member.aside.Load() {
 		return errStalled
 	}
 	for {

@@ -1,0 +1,44 @@
+package quorum
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// A leader stands aside once slowChecks in a row have found its syncs taking
+	// slowSync, if every peer's are fasterBy times faster.
+	slowSync   = 200 * time.Millisecond
+	slowChecks = 4
+	diskCheck  = 250 * time.Millisecond
+	fasterBy   = 4
+	// asideFor is time enough for the others to elect one of them.
+	asideFor = 6 * electionTimeout
+)
+
+// watchDisk ends the lead of a node whose disk holds up every commit. It falls
+// silent, since Raft's own handover would wait for that disk and time out.
+func (m *Member) watchDisk(ctx context.Context) {
+	for slow, pause := 0, diskCheck; ; {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+		m.aside.Store(false)
+		own := m.store.slowness()
+		if slow, pause = slow+1, diskCheck; own < slowSync || !m.store.leading() {
+			slow = 0
+		}
+		if slow < slowChecks {
+			continue
+		}
+		reports, silent := m.Survey(ctx)
+		if len(silent) == 0 && !slices.ContainsFunc(reports, func(r Report) bool { return r.Sync*fasterBy > own }) {
+			m.Log.Warn("giving up the lead, since this node's disk is slow", "sync", own.String())
+			m.aside.Store(true)
+			pause = asideFor
+		}
+	}
+}
