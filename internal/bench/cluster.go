@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"time"
 
@@ -81,6 +82,7 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 	}
 
 	options := devnet.Options{Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers, Genesis: load.Genesis(c.BlockTime)}
+	options.Command = lowerVerifiers
 	attack, err := c.planAttack(&options)
 	if err != nil {
 		return nil, err
@@ -100,6 +102,15 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 	}
 	result.describeNodes(cluster)
 	return result, errors.Join(err, result.Err())
+}
+
+// lowerVerifiers runs them at a low priority. Each takes every core when a block
+// arrives, and on a machine of its own that would delay no sequencer.
+func lowerVerifiers(node *devnet.Node, cmd *exec.Cmd) {
+	if node.Role == deploy.Verifier {
+		cmd.Args = append([]string{"nice", "-n", "15"}, cmd.Args...)
+		cmd.Path, cmd.Err = exec.LookPath("nice")
+	}
 }
 
 // planAttack funds the liars, if there are to be any.

@@ -111,11 +111,16 @@ type run struct {
 }
 
 // maxQueuedEvents lets the senders go on for seconds while the tally reads a large block.
-const maxQueuedEvents = 1 << 14
+const maxQueuedEvents = 1 << 17
 
 func (r *run) now() time.Duration { return time.Since(r.start) }
 
 func (r *run) emit(ctx context.Context, e Event) {
+	select {
+	case r.events <- e: // takes one lock, where the select below takes two
+		return
+	default:
+	}
 	select {
 	case r.events <- e:
 	case <-ctx.Done():
@@ -197,13 +202,19 @@ func (r *run) drive(ctx context.Context, senders []*sender, t *tally, verifiers 
 		})
 	}
 
+	take := func(e Event) {
+		if t.take(e); r.Record != nil {
+			r.Record(e)
+		}
+	}
 	progress := time.NewTicker(progressEvery)
 	defer progress.Stop()
 	for sending := len(senders); sending > 0 || len(r.events) > 0 || len(t.open) > 0; {
 		select {
 		case e := <-r.events:
-			if t.take(e); r.Record != nil {
-				r.Record(e)
+			take(e)
+			for range len(r.events) { // a select for each could not keep up with single requests
+				take(<-r.events)
 			}
 		case <-finished:
 			sending--

@@ -68,6 +68,8 @@ func (r *run) newSenders(t *tally) ([]*sender, error) {
 
 // send returns when every arrival has been taken or given up, or ctx ends.
 func (s *sender) send(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx) // thousands of senders would contend for the locks of a shared one
+	defer cancel()
 	attempt := s.stream
 	if s.Single {
 		attempt = s.singly
