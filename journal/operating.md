@@ -25,3 +25,13 @@ second or two, and no backup command is needed. The signing record is left out o
 
 `peak_rss_mb` came from the ended child's `ru_maxrss`. With 512 MB held by the parent, an idle ledger node read 544 MB, since Linux carries the
 parent's peak through exec. It now comes from `VmHWM`, read just before the node is signalled. Earlier figures were upper bounds.
+
+## Rehearsing the guide
+
+The guide's own shell blocks were run against eleven network namespaces, under 3,000 operations a second, with stand-ins for `ssh` and
+`systemctl`. That found two things that loopback had hidden.
+
+- When a sequencer's machine vanished, and sent no reset, the load stopped for 15 s although it gives up on a node after 5. A dump showed every
+  sender blocked in a socket write, which cancelling a call does not end. Client connections now have a write timeout. In the same rehearsal the
+  p99 wait for `accepted` fell from 13.9 s to 3.0 s (with a timeout of 4 s, since lowered to 3).
+- Moving a ledger node and at once restarting the others left three of five in touch for a moment. The procedure now waits for the moved node.

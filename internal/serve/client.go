@@ -7,7 +7,12 @@ import (
 	"time"
 )
 
-const dialTimeout = 2 * time.Second
+const (
+	dialTimeout = 2 * time.Second
+	// writeTimeout drops a connection that takes no byte for this long, as when
+	// its machine has vanished. Cancelling a call does not end a blocked write.
+	writeTimeout = 3 * time.Second
+)
 
 // NewClient returns an HTTP/2 client for nodes' client ports, with its own
 // connections. It pings a silent node, so a call to a frozen one ends. Over TLS
@@ -23,7 +28,9 @@ func NewClient() *http.Client {
 		TLSHandshakeTimeout: dialTimeout,
 		IdleConnTimeout:     idleTimeout / 2,
 		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReadFrameSize: 1 << 20},
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: writeTimeout, MaxReadFrameSize: 1 << 20,
+		},
 	}}
 }
 
