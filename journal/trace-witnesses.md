@@ -14,7 +14,8 @@ Other work shared the machine (load 13 to 47 on 32 cores), so the profile's CPU 
 | witness in flat arrays, a quarter of the cores left free | 14 s | 26 s | state hashing 12.4 s → 4.2 s; the passes 9.3 s → 7.5 s |
 
 The wall time now follows the engine's passes, which run on one goroutine and took 7.5 s of CPU: most of it in building
-witnesses, the rest in applying journals. That is where to look next.
+witnesses, the rest in applying journals. Filling witnesses and applying journals on all cores then gave 9.0 s on a quiet Zen 3 machine,
+and 10.7 s on the loaded one. Emulation is now most of it: 25 CPU-seconds on six cores, two fifths of them curve arithmetic.
 
 ## Options
 

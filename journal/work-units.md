@@ -44,3 +44,5 @@ A fill's maker is not known until the order runs, so its misses still wait for o
 2 s block can safely hold about 2 million units, before hashing. The exchange mix uses 4.9 units an operation, so
 that is about 200,000 operations a second. Going higher needs a look ahead along the book for a frame's takers, or
 a price for a fill that ordinary traffic would also pay.
+
+The caps were then set from whole hostile blocks, and a transfer raised to 2 units: see [hostile-operator.md](hostile-operator.md).
