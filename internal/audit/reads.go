@@ -89,7 +89,7 @@ func (j *judge) key(index uint64) *api.Key {
 	}
 	k := j.exchange.Keys[index]
 	return &api.Key{
-		Index: index, PublicKey: hex.EncodeToString(k.Public[:]), Account: k.Account,
+		Index: index, PublicKey: hex.EncodeToString(k.Public[:]), Account: k.Account, OpenedAccount: k.First,
 		TradeOnly: k.TradeOnly, Revoked: k.Revoked, NextSequence: k.Next, NextForcedSequence: k.NextForced,
 	}
 }

@@ -4,8 +4,8 @@
 // nothing of this module. It uses plain maps and lists, and has no state root.
 // Where it and a verifier disagree, the rules or their documentation are wrong.
 //
-// It leaves out the limits behind `state_full`, which take hundreds of millions
-// of accounts to reach. It cannot follow a cancel_all that answers `more`, since
+// It leaves out the limits behind `state_full`, and the fee for a crowded book,
+// which by default take millions of new keys or open orders to reach. It cannot follow a cancel_all that answers `more`, since
 // the documents do not say which orders go first: see [Exchange.Lost].
 package model
 
@@ -55,6 +55,7 @@ type Key struct {
 	Public             [32]byte
 	Account            uint64
 	TradeOnly, Revoked bool
+	First              bool // it opened its account
 	Next, NextForced   uint64
 }
 
@@ -98,7 +99,7 @@ func New(terms Terms) *Exchange {
 // Open adds an account with its first key, and returns its number.
 func (x *Exchange) Open(key [32]byte) uint64 {
 	number := uint64(len(x.Accounts))
-	x.Accounts, x.Keys = append(x.Accounts, Account{}), append(x.Keys, Key{Public: key, Account: number})
+	x.Accounts, x.Keys = append(x.Accounts, Account{}), append(x.Keys, Key{Public: key, Account: number, First: true})
 	return number
 }
 
