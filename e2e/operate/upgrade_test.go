@@ -65,7 +65,10 @@ func TestRulesUpgrade(t *testing.T) {
 	t.Log("it wins a dispute under the old image")
 	before := s.beatLiar(s.client)
 
-	t.Log("schedule the upgrade")
+	t.Log("schedule the upgrade, and think better of it")
+	s.scheduleAndCancel()
+
+	t.Log("schedule it for good")
 	s.refuses("too soon", "decree", "upgrade", "upgrade.json", "--at", fmt.Sprint(s.settle().Height+s.Genesis.Game.Window))
 	s.run("decree", "upgrade", "upgrade.json")
 	s.binary = old
@@ -115,4 +118,14 @@ func (s *site) transaction(verifier string, number uint64) *api.Transaction {
 	found, err := node.GetTransaction(s.ctx, &api.GetTransactionRequest{By: &api.GetTransactionRequest_Number{Number: number}})
 	require.NoError(s.t, err)
 	return found.Transaction
+}
+
+func (s *site) scheduleAndCancel() {
+	s.run("decree", "upgrade", "distant.json", "--at", "1000000")
+	s.decree("distant.json")
+	s.shell("mkdir votes; cp ledger?.json votes")
+	s.run("decree", "cancel", "cancel.json")
+	s.decree("cancel.json")
+	s.refuses("has lapsed", "decree", "send", "votes/ledger0.json", "votes/ledger1.json", "votes/ledger2.json", "votes/ledger3.json")
+	require.Zero(s.t, s.settle().UpgradeHeight)
 }
