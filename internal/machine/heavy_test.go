@@ -175,15 +175,33 @@ var heavyFrames = map[string]func(*exchange) [][]frame.Op{
 // heavy replays a frame with all the work that it may declare, and from the same state with none.
 func heavy(t testing.TB, name string) (full, idle replayed) {
 	x := withOneKey(heavyAccounts)
-	data := oneKeyFrame(0, heavyFrames[name](x))
+	full, idle, _ = x.weigh(t, heavyFrames[name](x), 0)
+	return full, idle
+}
+
+// weigh also returns what the frame did when it had the work. Paid is the ledger's payout cursor.
+func (x *exchange) weigh(t testing.TB, txs [][]frame.Op, paid uint64) (full, idle replayed, did *rules.Recorder) {
+	data := oneKeyFrame(0, txs)
 	x.reopen()
-	run := func(work uint32) replayed {
-		x.frames = []frame.Placed{{First: true, Bytes: withWork(data, work)}}
-		frames, _ := x.replay(t)
+	run := func(work uint32) (replayed, *rules.Recorder) {
+		x.frames = []frame.Placed{{First: true, Paid: paid, Bytes: withWork(data, work)}}
+		frames, recorder := x.replay(t)
 		require.Equal(t, rules.Applied, frames[0].verdict)
-		return frames[0]
+		return frames[0], recorder
 	}
-	return run(frame.MaxFrameWork), run(0)
+	full, did = run(frame.MaxFrameWork)
+	idle, _ = run(0)
+	return full, idle, did
+}
+
+func requireFits(t *testing.T, full, idle replayed) {
+	t.Helper()
+	perUnit := (full.end.Steps - idle.end.Steps) / full.work
+	t.Logf("%d instructions: %d of overhead, and %d units of %d; %d cells",
+		full.end.Steps, idle.end.Steps, full.work, perUnit, full.run.frame.State.Len())
+	require.LessOrEqual(t, perUnit, uint32(rules.UnitInstructions))
+	require.LessOrEqual(t, idle.end.Steps, uint32(maxOverhead))
+	agree(t, full.run, full.end.Steps-1)
 }
 
 func TestHeaviestFramesFitTheStepLimit(t *testing.T) { // faults V7, X3
@@ -191,12 +209,7 @@ func TestHeaviestFramesFitTheStepLimit(t *testing.T) { // faults V7, X3
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			full, idle := heavy(t, name)
-			perUnit := (full.end.Steps - idle.end.Steps) / full.work
-			t.Logf("%d instructions: %d of overhead, and %d units of %d; %d cells",
-				full.end.Steps, idle.end.Steps, full.work, perUnit, full.run.frame.State.Len())
-			require.LessOrEqual(t, perUnit, uint32(rules.UnitInstructions))
-			require.LessOrEqual(t, idle.end.Steps, uint32(maxOverhead))
-			agree(t, full.run, full.end.Steps-1)
+			requireFits(t, full, idle)
 		})
 	}
 }

@@ -1,0 +1,114 @@
+package machine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/state"
+)
+
+const testCrowdFee = 5
+
+// A squeeze gives the room in which a state, whose books use that much, takes another path.
+type squeeze func(used uint32) rules.Room
+
+func crowded(used uint32) rules.Room {
+	return rules.Room{Orders: 2*used - 1, CrowdFee: testCrowdFee, Outbox: 1}
+}
+
+func filled(used uint32) rules.Room {
+	return rules.Room{Orders: max(used, 1), CrowdFee: testCrowdFee, Outbox: 1}
+}
+
+// squeezed prepares a state twice: once to learn how much room it takes, and then in the room given.
+func squeezed(room squeeze, prepare func(*exchange) [][]frame.Op) (*exchange, [][]frame.Op) {
+	x := withOneKey(heavyAccounts)
+	prepare(x)
+	_, books, _ := rules.NewView(x.host.State).Room()
+	x = newExchangeIn(room(uint32(books.Used)), slices.Repeat([][32]byte{publicKey(0)}, heavyAccounts))
+	return x, prepare(x)
+}
+
+// loneOrders each rest at the bottom of a tree, at a price whose whole path in
+// the trie is new, in cells that must be taken from the free lists.
+func loneOrders(x *exchange) [][]frame.Op {
+	const count = 16 // a trie node has this many branches
+	for account := range uint64(frame.MaxSignatures) {
+		x.bury(account)
+	}
+	txs := fill(1, func(n int) frame.Op { return sell(0, uint64(n)<<28|1) })[:count-1]
+	for n, ops := range txs {
+		x.forced(uint64(n), ops)
+	}
+	for n := range txs {
+		x.forced(uint64(n), []frame.Op{{Kind: frame.Cancel}})
+	}
+	return txs
+}
+
+func TestHeaviestFramesInCrowdedBooksFitTheStepLimit(t *testing.T) { // faults V7, X3
+	for name, prepare := range map[string]func(*exchange) [][]frame.Op{
+		"resting orders at the bottom of a tree": heavyFrames["resting orders at the bottom of a tree"],
+		"single fills that then rest":            heavyFrames["single fills that then rest"],
+		"lone orders in freed cells":             loneOrders,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			x, txs := squeezed(crowded, prepare)
+			full, idle, did := x.weigh(t, txs, 0)
+			fees := slices.DeleteFunc(did.Events, func(e rules.Event) bool {
+				return e.Kind != rules.Debited || e.Reason != rules.ByFee || e.Amount != testCrowdFee
+			})
+			require.Len(t, fees, len(txs), "each order pays the crowd fee")
+			requireFits(t, full, idle)
+		})
+	}
+}
+
+func TestHeaviestFramesInAFullStateFitTheStepLimit(t *testing.T) { // faults V7, X3
+	for _, name := range []string{"resting orders at the bottom of a tree", "withdrawals", "new accounts", "new keys"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			x, txs := squeezed(filled, heavyFrames[name])
+			full, idle, did := x.weigh(t, txs, 0)
+			require.Contains(t, did.Outcomes, rules.StateFull)
+			requireFits(t, full, idle)
+		})
+	}
+}
+
+func TestHeaviestWithdrawalsWhileTheOutboxDrainsFitTheStepLimit(t *testing.T) { // faults V7, X3
+	const waiting = 1000
+	room := rules.DefaultRoom()
+	room.Outbox = waiting
+	x := newExchangeIn(room, slices.Repeat([][32]byte{publicKey(0)}, frame.MaxSignatures))
+	txs := heavyFrames["withdrawals"](x)
+	x.forced(0, slices.Repeat(txs[0][:1], waiting))
+	full, idle, did := x.weigh(t, txs, waiting)
+	require.Equal(t, []rules.Outcome{rules.OK}, slices.Compact(did.Outcomes), "each clears two paid cells, and so finds room")
+	requireFits(t, full, idle)
+}
+
+func TestHeaviestTransfersToNewWalletsFitTheStepLimit(t *testing.T) { // faults V7, X3
+	const senders = 16
+	store, key := state.New(), publicKey(0)
+	must(rules.Open(store, rules.Setup{Assets: testAssets}, func(yield func(rules.OpeningAccount) bool) {
+		for n := range heavyAccounts {
+			holdings := []rules.Holding{{Asset: 1, Amount: 1}, {Asset: 2, Amount: 1}}
+			if n < senders {
+				holdings = append(holdings, rules.Holding{Asset: 7, Amount: frame.MaxOps})
+			}
+			yield(rules.OpeningAccount{PublicKey: key, Holdings: holdings})
+		}
+	}))
+	x := &exchange{host: rules.NewHost(store)}
+	full, idle, did := x.weigh(t, fill(frame.MaxOps, func(n int) frame.Op {
+		return frame.Op{Kind: frame.Transfer, Asset: 7, Account: uint64(senders + n), Amount: 1}
+	}), 0)
+	require.Equal(t, []rules.Outcome{rules.OK}, slices.Compact(did.Outcomes))
+	requireFits(t, full, idle)
+}
