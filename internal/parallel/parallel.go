@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 )
 
+// Cores returns how many goroutines should compute at once.
+func Cores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
+
 // For runs task(0) to task(n-1), started in that order, and returns when all
 // are done. The caller's goroutine takes part, so a single task costs nothing.
 func For(n int, task func(i int)) {
@@ -17,7 +20,7 @@ func For(n int, task func(i int)) {
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(n, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(n, Cores()) - 1 {
 		helpers.Go(work)
 	}
 	work()

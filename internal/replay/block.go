@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"runtime"
 	"sync"
 
 	"github.com/tidewell/quayside/internal/frame"
@@ -60,7 +59,7 @@ func (t keyTable) at(index uint64) *[32]byte {
 // any from one ledger block, and store is the state before that block.
 func Authenticate(chain frame.ChainID, store *state.Store, frames []frame.Placed) []bool {
 	view, b := rules.NewView(store), &Block{Frames: frames, verdicts: make([]verdict, len(frames))}
-	keys, runs := view.KeyCount(), b.runs(runtime.GOMAXPROCS(0))
+	keys, runs := view.KeyCount(), b.runs(parallel.Cores())
 	parallel.For(len(runs), func(i int) {
 		b.check(chain, runs[i], func(index uint64) *[32]byte {
 			if index < keys {
@@ -86,7 +85,7 @@ func newVerifier(chain frame.ChainID) *verifier {
 
 // start begins checking the block's unchecked frames, and returns at once.
 func (v *verifier) start(b *Block) {
-	runs := b.runs(runtime.GOMAXPROCS(0))
+	runs := b.runs(parallel.Cores())
 	if len(runs) == 0 {
 		return
 	}

@@ -1,8 +1,9 @@
 package replay
 
 import (
-	"runtime"
 	"sync"
+
+	"github.com/tidewell/quayside/internal/parallel"
 )
 
 // cores shares the processors between signature checks, which can wait, and
@@ -15,7 +16,7 @@ type cores struct {
 }
 
 func newCores() *cores {
-	c := &cores{free: runtime.GOMAXPROCS(0)}
+	c := &cores{free: parallel.Cores()}
 	c.freed.L = &c.mu
 	return c
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -68,7 +67,7 @@ func (s *Store) split(journals []Journal) (shares []*share, done func(), err err
 	for _, j := range journals {
 		bytes += len(j)
 	}
-	tasks := min(1+bytes/minSplitBytes, runtime.GOMAXPROCS(0), len(journals))
+	tasks := min(1+bytes/minSplitBytes, parallel.Cores(), len(journals))
 	workers, errs := make([]*splitter, tasks), make([]error, tasks)
 	parallel.For(tasks, func(task int) {
 		workers[task] = splitters.Get().(*splitter)

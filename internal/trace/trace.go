@@ -13,7 +13,6 @@ package trace
 
 import (
 	"fmt"
-	"runtime"
 	"strconv"
 	"sync"
 
@@ -23,6 +22,7 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/machine"
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/replay"
 )
 
@@ -59,7 +59,7 @@ type Trace struct {
 func New(source Source, chain frame.ChainID) *Trace {
 	roots, _ := lru.New[uint64, []merkle.Hash](maxBatches) // fails only for a size below 1
 	return &Trace{
-		source: source, chain: chain, cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
+		source: source, chain: chain, cores: make(chan struct{}, max(1, parallel.Cores()*3/4)),
 		roots: roots, runs: newRunCache(maxCachedBytes), waiting: map[uint64][]*request{},
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/durable"
 	"github.com/tidewell/quayside/internal/history"
+	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/serve"
 )
 
@@ -44,7 +44,7 @@ type service struct {
 func (n *node) serve(ctx context.Context) error {
 	s := &service{
 		node:         n,
-		readers:      semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerReader))),
+		readers:      semaphore.NewWeighted(int64(max(1, parallel.Cores()/coresPerReader))),
 		waitingReads: semaphore.NewWeighted(maxWaitingReads), snapshotReaders: semaphore.NewWeighted(maxSnapshotReaders),
 	}
 	var err error
