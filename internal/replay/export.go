@@ -10,11 +10,12 @@ import (
 	"github.com/tidewell/quayside/internal/durable"
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
 )
 
-// An export is a header, the checkpoint's blob, a CRC-32 of both, and the
-// cells. The cells' checksum is the root.
+// An export is a header, the checkpoint's blob, a CRC-32 of both, a proof of
+// the state's size, and the cells. The checksum of the last two is the root.
 type exportHeader struct {
 	Name                     [12]byte
 	Version                  uint32
@@ -23,10 +24,17 @@ type exportHeader struct {
 	Root                     merkle.Hash
 }
 
+// sizeProof ties the state's counters to its root. The root of the cells is known
+// only once all are in memory, so without it a false export could take any amount.
+type sizeProof struct {
+	Counters state.Cell
+	Siblings [state.Depth]merkle.Hash
+}
+
 const (
-	exportVersion = 1
-	// maxBlobBytes keeps a false length from taking all memory.
-	maxBlobBytes      = 1 << 30
+	exportVersion = 2
+	// maxBlobBytes keeps a false length from taking all memory. It is a ledger's state with 6 million balances.
+	maxBlobBytes      = 256 << 20
 	exportBufferBytes = 256 << 10
 )
 
@@ -46,7 +54,8 @@ func (e *Engine) Export(w io.Writer) error {
 	if err := put(io.MultiWriter(buffered, sum), header, at.Blob); err != nil {
 		return err
 	}
-	if err := put(buffered, sum.Sum32()); err != nil {
+	size := sizeProof{*store.Get(rules.CountersCell), [state.Depth]merkle.Hash(store.Prove(rules.CountersCell))}
+	if err := put(buffered, sum.Sum32(), size); err != nil {
 		return err
 	}
 	if err := store.WriteSnapshot(buffered); err != nil {
@@ -59,6 +68,7 @@ func (e *Engine) Export(w io.Writer) error {
 // export. It first calls trust, which must return an error unless the ledger
 // vouches for all of the checkpoint: that its root is final, and its height and
 // blob are right. The cells must then have that root. If not, nothing is written.
+// False cells are given no more memory than the true ones need.
 func Import(cfg Config, r io.Reader, trust func(Checkpoint) error) (*Engine, error) {
 	buffered := bufio.NewReaderSize(r, exportBufferBytes)
 	at, err := readExportHeader(buffered, cfg.Chain)
@@ -68,7 +78,14 @@ func Import(cfg Config, r io.Reader, trust func(Checkpoint) error) (*Engine, err
 	if err := trust(at); err != nil {
 		return nil, err
 	}
-	store, err := state.ReadSnapshot(buffered)
+	var size sizeProof
+	if err := get(buffered, &size); err != nil {
+		return nil, fmt.Errorf("reading the snapshot: %w", err)
+	}
+	if !state.VerifyCell(at.Root, rules.CountersCell, &size.Counters, size.Siblings[:]) {
+		return nil, fmt.Errorf("%w: the snapshot's proof of its size does not lead to %v", ErrWrongRoot, at.Root)
+	}
+	store, err := state.ReadSnapshotWithin(buffered, rules.Extents(size.Counters))
 	if err != nil {
 		return nil, err
 	}
@@ -86,8 +103,10 @@ func readExportHeader(r io.Reader, chain frame.ChainID) (at Checkpoint, err erro
 		return at, fmt.Errorf("%w: it is version %d, and this release reads version %d", durable.ErrVersion, header.Version, exportVersion)
 	case header.Chain != chain:
 		return at, fmt.Errorf("it belongs to chain %x, and this is chain %x", header.Chain[:], chain[:])
+	case header.BlobBytes > maxBlobBytes:
+		return at, fmt.Errorf("%w: its ledger state has %d bytes, and the limit is %d", durable.ErrDamaged, header.BlobBytes, maxBlobBytes)
 	}
-	blob, err := io.ReadAll(io.LimitReader(summed, int64(min(header.BlobBytes, maxBlobBytes))))
+	blob, err := io.ReadAll(io.LimitReader(summed, int64(header.BlobBytes)))
 	if err != nil {
 		return at, err
 	}

@@ -112,9 +112,16 @@ func (p *page) pack(out []byte) (size int) {
 	return size
 }
 
+// Extent is the run of cells from First up to, and not including, End.
+type Extent struct{ First, End Index }
+
 // ReadSnapshot reads what [Store.WriteSnapshot] wrote, and no further. The
 // result deserves no trust until its Root has been compared with a known one.
-func ReadSnapshot(r io.Reader) (*Store, error) {
+func ReadSnapshot(r io.Reader) (*Store, error) { return ReadSnapshotWithin(r, []Extent{{0, Cells}}) }
+
+// ReadSnapshotWithin is [ReadSnapshot] for a stranger's bytes, of which a few
+// hundred can take a whole page of memory. It stops at a page that meets no extent.
+func ReadSnapshotWithin(r io.Reader, extents []Extent) (*Store, error) {
 	s := New()
 	buffer := make([]byte, maxPageBytes)
 	for next, pages := Index(0), 0; ; pages++ {
@@ -127,6 +134,9 @@ func ReadSnapshot(r io.Reader) (*Store, error) {
 		}
 		if first < next || first > Cells || first%pageCells != 0 {
 			return nil, fmt.Errorf("%w: page %d starts at cell %#x", ErrSnapshot, pages, uint64(first))
+		}
+		if !slices.ContainsFunc(extents, func(e Extent) bool { return max(first, e.First) < min(first+pageCells, e.End) }) {
+			return nil, fmt.Errorf("%w: page %d starts at cell %#x, where the state has nothing", ErrSnapshot, pages, uint64(first))
 		}
 		if err := s.readPage(r, first, buffer[8:]); err != nil {
 			return nil, fmt.Errorf("%w: page %d: %w", ErrSnapshot, pages, err)

@@ -27,7 +27,7 @@ const (
 	snapshotPieceBytes = 1 << 20
 	// maxSnapshotReaders may download at once. Each can keep a whole old state in memory.
 	maxSnapshotReaders = 2
-	// snapshotSilence is how long a source may send nothing, and the ledger take over a block.
+	// snapshotSilence is how long a source may take over snapshotPieceBytes, and the ledger take over a block.
 	snapshotSilence = 30 * time.Second
 )
 
@@ -75,7 +75,9 @@ func (w snapshotWriter) Write(data []byte) (int, error) {
 type snapshotReader struct {
 	stream *connect.ServerStreamForClient[api.DownloadSnapshotResponse]
 	rest   []byte
-	heard  func()
+	// heard is called for each snapshotPieceBytes, so that a trickle cannot hold the node for ever.
+	heard   func()
+	unheard int
 }
 
 func (r *snapshotReader) Read(dst []byte) (int, error) {
@@ -88,8 +90,11 @@ func (r *snapshotReader) Read(dst []byte) (int, error) {
 		}
 		r.rest = r.stream.Msg().Data
 	}
-	r.heard()
 	n := copy(dst, r.rest)
+	if r.unheard += n; r.unheard >= snapshotPieceBytes {
+		r.unheard = 0
+		r.heard()
+	}
 	r.rest = r.rest[n:]
 	return n, nil
 }
