@@ -32,8 +32,11 @@ It waits up to 2 s to hear from every validator, and not just a quorum.
 
 **The assumption:** it is not the case, all at once, that the disk is old, the ledger has no quorum without the node, and its last votes reached
 only validators that are now away. Such a node may also have forgotten its lock, so it counts as one faulty validator for that height.
-Two quorums of 5 or of 7 share three members, so a fork takes three such nodes at one height. A quorum of empty disks that hears
-no other node founds the chain anew; that is what genesis looks like.
+Two quorums of 5 or of 7 share three members, so a fork takes three such nodes at one height.
+
+At first, a quorum of empty disks that heard no other node founded the chain anew, since that is what genesis looks like. A mark outside
+`data/` would be lost with the machine, and needing every validator always would stop a devnet with one node down. The genesis's date is in every
+home, so it tells the two apart: after ten minutes, block 1 needs word from all.
 
 ## What broke
 

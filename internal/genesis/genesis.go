@@ -37,7 +37,7 @@ type Genesis struct {
 	Nonce merkle.Hash `json:"nonce"`
 	// Devnet marks a chain whose keys may be derived from a public seed.
 	Devnet bool `json:"devnet"`
-	// Created is the time of the first block. The protocol never reads a clock.
+	// Created is the time of the first block. No rule of the chain reads a clock.
 	Created time.Time `json:"created"`
 
 	// Validators are the ledger nodes' public keys. Each has one vote.

@@ -6,6 +6,10 @@ import "time"
 // for the other validators. Dials are repeated many times within it.
 const rollCallGrace = 2 * time.Second
 
+// foundingPeriod is how long after the genesis's date a bare quorum may make the
+// first block. With the default window, no root can be final that soon.
+const foundingPeriod = 10 * time.Minute
+
 // guard decides when a node that has started may sign again.
 //
 // No node can tell a plain restart from an old copy of its disk, or a first
@@ -21,9 +25,13 @@ const rollCallGrace = 2 * time.Second
 // only at the tip, and only after the last vote that its disk or any peer
 // remembers. It can then contradict itself only if its disk is old and its last
 // votes reached none but validators that are now away.
+//
+// A quorum of lost disks looks like a new chain, and would sign a second block 1.
+// So once the founding period is over, that block needs word from every validator.
 type guard struct {
 	peers, quorum int
 	overdue       time.Duration
+	foundBy       time.Time // the end of the founding period
 
 	quorumSince time.Time
 	settled     bool
@@ -49,7 +57,15 @@ const (
 	needed                    // sign at the tip as well
 )
 
+// mayBeLost reports whether a validator that has not answered may hold blocks, where nobody else does.
+func (g *guard) mayBeLost(s survey) bool {
+	return !g.settled && s.tip == 0 && s.answered < g.peers && s.now.After(g.foundBy)
+}
+
 func (g *guard) decide(s survey) verdict {
+	if g.mayBeLost(s) {
+		return holdAll
+	}
 	if s.answered+1 < g.quorum {
 		if !g.settled {
 			g.quorumSince = time.Time{}

@@ -27,17 +27,20 @@ func TestGuard(t *testing.T) {
 		steps []step
 		fence int64
 	}{
-		"no quorum, however long":    {[]step{{0, 9, 9, 0, 3, 0, holdAll}, {99 * s, 9, 9, 99 * s, 3, 0, holdAll}}, 0},
-		"a ledger that moves":        {[]step{{0, 9, 50, 0, 6, 6, aboveFence}, {s, 51, 51, 0, 6, 6, aboveFence}}, 52},
-		"all restart at once":        {[]step{{0, 9, 9, 0, 6, 0, needed}}, 11},
-		"genesis with two missing":   {[]step{{0, 0, 0, 0, 4, 0, holdAll}, {s, 0, 0, s, 4, 0, holdAll}, {2 * s, 0, 0, 2 * s, 4, 0, needed}}, 2},
-		"needed, but behind":         {[]step{{0, 9, 50, 9 * s, 6, 4, aboveFence}, {s, 50, 50, 0, 6, 4, needed}}, 52},
-		"a late peer has the ledger": {[]step{{0, 0, 0, 0, 5, 0, holdAll}, {s, 0, 50, s, 6, 0, aboveFence}}, 52},
-		"voters that make no block":  {[]step{{0, 9, 9, 9 * s, 6, 6, aboveFence}, {6 * s, 9, 9, 15 * s, 6, 6, needed}}, 11},
-		"the quorum is lost again":   {[]step{{0, 9, 9, 0, 6, 6, aboveFence}, {9 * s, 9, 9, 9 * s, 3, 3, aboveFence}}, 11},
-		"the grace starts over":      {[]step{{0, 9, 9, 0, 4, 0, holdAll}, {s, 9, 9, 0, 3, 0, holdAll}, {2 * s, 9, 9, 0, 4, 0, holdAll}}, 0},
+		"no quorum, however long":     {[]step{{0, 9, 9, 0, 3, 0, holdAll}, {99 * s, 9, 9, 99 * s, 3, 0, holdAll}}, 0},
+		"a ledger that moves":         {[]step{{0, 9, 50, 0, 6, 6, aboveFence}, {s, 51, 51, 0, 6, 6, aboveFence}}, 52},
+		"all restart at once":         {[]step{{0, 9, 9, 0, 6, 0, needed}}, 11},
+		"genesis with two missing":    {[]step{{0, 0, 0, 0, 4, 0, holdAll}, {s, 0, 0, s, 4, 0, holdAll}, {2 * s, 0, 0, 2 * s, 4, 0, needed}}, 2},
+		"a late genesis needs all":    {[]step{{time.Hour, 0, 0, 0, 5, 0, holdAll}, {2 * time.Hour, 0, 0, 0, 5, 0, holdAll}, {3 * time.Hour, 0, 0, 0, 6, 0, needed}}, 2},
+		"an old chain needs a quorum": {[]step{{time.Hour, 0, 9, 0, 4, 4, holdAll}, {time.Hour + 2*s, 9, 9, 0, 4, 4, needed}}, 11},
+		"needed, but behind":          {[]step{{0, 9, 50, 9 * s, 6, 4, aboveFence}, {s, 50, 50, 0, 6, 4, needed}}, 52},
+		"a late peer has the ledger":  {[]step{{0, 0, 0, 0, 5, 0, holdAll}, {s, 0, 50, s, 6, 0, aboveFence}}, 52},
+		"voters that make no block":   {[]step{{0, 9, 9, 9 * s, 6, 6, aboveFence}, {6 * s, 9, 9, 15 * s, 6, 6, needed}}, 11},
+		"the quorum is lost again":    {[]step{{0, 9, 9, 0, 6, 6, aboveFence}, {9 * s, 9, 9, 9 * s, 3, 3, aboveFence}}, 11},
+		"the grace starts over":       {[]step{{0, 9, 9, 0, 4, 0, holdAll}, {s, 9, 9, 0, 3, 0, holdAll}, {2 * s, 9, 9, 0, 4, 0, holdAll}}, 0},
 	} {
-		g, start := guard{peers: 6, quorum: 5, overdue: 6 * s}, time.Now()
+		start := time.Now()
+		g := guard{peers: 6, quorum: 5, overdue: 6 * s, foundBy: start.Add(foundingPeriod)}
 		for i, x := range c.steps {
 			if got := g.decide(survey{start.Add(x.at), x.height, x.tip, x.idle, x.answered, x.voting}); got != x.want {
 				t.Errorf("%s, step %d: verdict %d, want %d", name, i, got, x.want)

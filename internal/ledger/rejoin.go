@@ -12,7 +12,7 @@ import (
 
 // rejoin sees a node that has started through the heights at which its key may have signed before.
 func (n *node) rejoin(ctx context.Context) error {
-	g := &guard{peers: len(n.genesis.Validators) - 1, quorum: n.genesis.Quorum(), overdue: n.timing.overdue}
+	g := &guard{peers: len(n.genesis.Validators) - 1, quorum: n.genesis.Quorum(), overdue: n.timing.overdue, foundBy: n.foundBy()}
 	for !n.engine.signer.signsAt(n.app.progress.Load().height + 1) {
 		if err := n.askGuard(g); err != nil || sleep(ctx, watchInterval) != nil {
 			return err
@@ -34,6 +34,8 @@ func (n *node) rejoin(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (s *setup) foundBy() time.Time { return s.genesis.Created.Add(foundingPeriod) }
 
 func (n *node) askGuard(g *guard) error {
 	e, p := n.engine, n.app.progress.Load()

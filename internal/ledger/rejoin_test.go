@@ -77,6 +77,25 @@ func TestGenesisNeedsOnlyAQuorum(t *testing.T) {
 	w.agree(0, 1, 2, 3)
 }
 
+func TestAQuorumOfEmptyDisksDoesNotFoundTheChainAgain(t *testing.T) {
+	w := newWorld(t, 4, func(g *genesis.Genesis) { g.Created = g.Created.Add(-time.Hour) })
+	w.StartAll()
+	w.advance(5)
+	w.StopAll()
+	for i := range 3 {
+		w.Wipe(i)
+		w.Restart(i)
+	}
+	w.eventually("the empty nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 3 })
+	time.Sleep(4 * time.Second) // twice what a quorum waits for the rest
+	if s := w.status(0); s.Height != 0 || s.Voting || !strings.Contains(s.Problem, "start all 4") {
+		t.Fatalf("with three empty disks of four, status = %v", s)
+	}
+	w.Restart(3)
+	w.advance(5)
+	w.agree(0, 1, 2, 3)
+}
+
 func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
 	w := newWorld(t, 4)
 	w.watchKey(0)

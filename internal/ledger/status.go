@@ -29,6 +29,10 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
 		s.Problem = fmt.Sprintf("no quorum: this node hears %d of %d validators, itself included, and a block needs %d",
 			s.ValidatorsHeard, len(n.genesis.Validators), s.Quorum)
+	case tip == 0 && !s.Voting && int(s.ValidatorsHeard) < len(n.genesis.Validators) && time.Now().After(n.foundBy()):
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
+		s.Problem = fmt.Sprintf("no quorum: none of the %d validators heard has a block, and the others may; start all %d",
+			s.ValidatorsHeard, len(n.genesis.Validators))
 	case idle > n.timing.overdue:
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_STALLED
 		s.Problem = fmt.Sprintf("stalled: no block for %v, though %d validators are heard", idle.Round(time.Second), s.ValidatorsHeard)
