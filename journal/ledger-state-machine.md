@@ -78,3 +78,16 @@ the inbox refuses items that would fall due in it. The notice of two windows lea
 
 Changing each byte of a saved state showed four bytes that its hash did not cover: a 32-bit count written in 64 bits.
 It was harmless, but a stranger's snapshot is trusted on that hash alone.
+
+## Ledger accounts have a price
+
+A payout to a new address adds an account to every node's memory and checkpoint, for good. The withdrawal's fee went to account 0, so
+the operator paid nothing, and could add an outbox of them, a million, in each window.
+
+| option | verdict |
+| --- | --- |
+| Cap the accounts | A payout past the cap must be void, or block all later ones. Either loses honest money. |
+| Limit new accounts in a block | Slows the growth, and lets the operator's dust hold up every exit. |
+| Charge the payout's signer | Drains the honest challengers, who send the payouts. |
+| A least amount for each asset | Strands small balances, and needs a price for every asset. |
+| Burn the withdrawal's fee in the exchange | Chosen. A million accounts cost 100,000 dollars at the default fees, whoever adds them. |

@@ -78,11 +78,20 @@ func (x *exchange) withdraw(op *frame.Op) Outcome {
 		return InsufficientFunds
 	}
 	x.mayPassOutbox = false
-	x.payFee(x.params.fees.Withdrawal)
+	x.burn(x.params.fees.Withdrawal)
 	x.debit(x.account, NoAccount, op.Asset, op.Amount, ByWithdrawal)
 	x.takeFromTotal(op.Asset, op.Amount)
 	x.appendWithdrawal(&op.PublicKey, op.Asset, op.Amount)
 	return OK
+}
+
+// burn takes a fee that the signer affords, and gives it to nobody. A payout can
+// add an account to the ledger for good. If its fee went to [FeeAccount], the
+// operator could fill every ledger node's memory at no cost.
+func (x *exchange) burn(fee uint64) {
+	if fee > 0 {
+		x.debit(x.account, NoAccount, FeeAsset, fee, ByFee)
+	}
 }
 
 // clearPaid empties cells that the ledger has paid, so the outbox does not grow

@@ -61,6 +61,14 @@ func TestAWithdrawalPaysItsFeeOrDoesNothing(t *testing.T) {
 	x.audit()
 }
 
+func TestTheOperatorPaysForItsWithdrawalsToo(t *testing.T) {
+	x := open(t)
+	x.expect(rules.OK, rules.FeeAccount, many(100, func(uint32) frame.Op { return withdraw(credit, 1) })...)
+	x.expect(rules.OK, 1, withdraw(credit, 1))
+	require.EqualValues(t, funds-100*testFees.Withdrawal, x.Balance(rules.FeeAccount, usd).Available)
+	x.audit()
+}
+
 func TestTheOutboxForgetsOnlyWhatWasPaid(t *testing.T) {
 	x := open(t)
 	holds := func(wantFirst, wantCount uint64) {

@@ -33,10 +33,11 @@ var (
 // exchange drives the rules with unsigned frames that it declares authentic.
 type exchange struct {
 	rules.View
-	t    require.TestingT
-	host *rules.Host
-	log  rules.Recorder // of the last frame
-	paid uint64
+	t      require.TestingT
+	host   *rules.Host
+	log    rules.Recorder // of the last frame
+	paid   uint64
+	burned uint64 // a fee for each withdrawal that was made
 }
 
 func openWith(t require.TestingT, setup rules.Setup, holdings ...[]rules.Holding) *exchange {
@@ -70,6 +71,9 @@ func (x *exchange) apply(p frame.Placed) []rules.Outcome {
 	x.log.Reset()
 	p.Paid = x.paid
 	x.host.Apply(p, true)
+	if p.Kind != frame.Deposit {
+		x.burned += uint64(len(x.log.Withdrawals)) * x.Setup().Fees.Withdrawal
+	}
 	return slices.Clone(x.log.Outcomes)
 }
 
@@ -99,7 +103,7 @@ func (x *exchange) events(kind rules.EventKind) []rules.Event {
 	return slices.DeleteFunc(slices.Clone(x.log.Events), func(e rules.Event) bool { return e.Kind != kind })
 }
 
-// audit checks that balances add up to the totals, and that holds and books match the open orders.
+// audit checks that balances and burned fees add up to the totals, and that holds and books match the open orders.
 func (x *exchange) audit() {
 	setup := x.Setup()
 	sums := make([]uint64, setup.Assets)
@@ -124,6 +128,7 @@ func (x *exchange) audit() {
 			sums[asset] += b.Total()
 		}
 	}
+	sums[rules.FeeAsset] += x.burned
 	require.Equal(x.t, x.Totals(), sums)
 	for market := range uint8(len(setup.Markets)) {
 		bids, asks := x.Depth(market, frame.Buy, 1<<30), x.Depth(market, frame.Sell, 1<<30)

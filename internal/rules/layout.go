@@ -18,7 +18,7 @@ const (
 	// MaxPrice is in ticks.
 	MaxPrice = math.MaxUint32
 
-	// FeeAccount receives the fees, which are paid in FeeAsset.
+	// FeeAccount receives the fees, but for a withdrawal's. All are paid in FeeAsset.
 	FeeAccount = 0
 	FeeAsset   = 0
 )
@@ -90,7 +90,7 @@ type Fees struct {
 	Withdrawal  uint64
 }
 
-// totals holds, for eight assets, all that the accounts own.
+// totals holds, for eight assets, all that the accounts own and the fees burned.
 type totals [8]uint64
 
 type keyCell struct {

@@ -57,7 +57,7 @@ func (v View) Room() (keys, books, outbox Usage) {
 		Usage{c.withdrawals - c.cleared, uint64(room.Outbox)}
 }
 
-// Totals returns, for each asset, all that the accounts own, held or not.
+// Totals returns, for each asset, all that the accounts own, held or not, and the fees burned.
 func (v View) Totals() []uint64 {
 	sums := make([]uint64, read[params](v, paramsIndex).assets)
 	for asset := range sums {

@@ -243,10 +243,11 @@ func (x *Exchange) withdraw(from uint64, o *op) string {
 		return outcomeFunds
 	}
 	x.balance(from, o.asset).Available -= o.amount
-	if !x.move(from, feeAccount, feeAsset, x.terms.WithdrawalFee) {
+	if x.balance(from, feeAsset).Available < x.terms.WithdrawalFee {
 		x.balance(from, o.asset).Available += o.amount
 		return outcomeFunds
 	}
+	x.balance(from, feeAsset).Available -= x.terms.WithdrawalFee // burned
 	x.totals[o.asset] -= o.amount
 	x.Withdrawals = append(x.Withdrawals, Withdrawal{o.key, o.asset, o.amount})
 	return outcomeOK
