@@ -218,7 +218,8 @@ func TestReaderThatStopsReadingIsDropped(t *testing.T) {
 	l := c.steadyLoad()
 	c.await("the feed is dropped", func() bool {
 		l.advance(100)
-		response := must(http.Get(serve.URL(c.members[0].cfg.Listen) + "/metrics"))
+		response, err := http.Get(serve.URL(c.members[0].cfg.Listen) + "/metrics")
+		check(err)
 		defer response.Body.Close()
 		return bytes.Contains(must(io.ReadAll(response.Body)), []byte(metricPrefix+"streams 0\n"))
 	})

@@ -55,15 +55,17 @@ type builder struct {
 }
 
 func newBuilder(g *genesis.Genesis, replica *backlog.Replica, w *writer, pen *preview.Pen, flights chan<- flight) *builder {
-	// Two thirds of the slots leave room for a block that is late, and for markers.
 	slots, log := g.Limits.DataLane.Slots, replica.Log()
-	perBlock := max(1, slots*2/3)
+	perBlock := chunksPerBlock(g.Limits)
 	return &builder{
 		writer: w, pen: pen, replica: replica, flights: flights, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
 		margins: margins{blockTime: g.BlockTime(), blockWork: float64(g.Limits.BlockWork)},
 		limit:   backlog.ChunkSize(g.Limits, perBlock), slots: slots, interval: max(minCutInterval, g.BlockTime()/time.Duration(perBlock)),
 	}
 }
+
+// chunksPerBlock is two thirds of the slots, which leaves room for a block that is late, and for markers.
+func chunksPerBlock(l genesis.Limits) int { return max(1, l.DataLane.Slots*2/3) }
 
 // run builds until batches is closed, and then closes flights.
 func (b *builder) run(batches <-chan batch) {

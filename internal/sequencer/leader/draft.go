@@ -19,12 +19,13 @@ type drafter struct {
 	waiting []*job.Tx
 	bytes   int
 	drafts  []draft
+	most    int // transactions in a frame
 }
 
 // add returns the transaction's ticket.
 func (d *drafter) add(tx *job.Tx) uint64 {
 	size := frame.PostedSize(tx.Bytes)
-	if len(d.waiting) == frame.MaxSignatures || frame.Overhead+d.bytes+size > frame.MaxFrameSize {
+	if len(d.waiting) == d.most || frame.Overhead+d.bytes+size > frame.MaxFrameSize {
 		d.close()
 	}
 	d.waiting, d.bytes, d.tickets = append(d.waiting, tx), d.bytes+size, d.tickets+1

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/job"
@@ -46,7 +47,10 @@ type session struct {
 
 func newSession(options Options) *session {
 	log := options.Replica.Log()
-	return &session{Options: options, logID: log.ID, drafter: drafter{tickets: log.Tickets},
+	// A frame larger than a chunk would leave much of a small block empty.
+	limits := options.Genesis.Limits
+	most := min(frame.MaxSignatures, backlog.ChunkSize(limits, chunksPerBlock(limits)).Signatures)
+	return &session{Options: options, logID: log.ID, drafter: drafter{tickets: log.Tickets, most: most},
 		sequences: newSequences(log), arrived: make(chan struct{}, 1)}
 }
 
