@@ -1,7 +1,8 @@
 # Following the cluster's bottleneck
 
 All runs are `quayside bench cluster --accounts 3000000` with 13 nodes and the load on one otherwise idle 32-core AMD EPYC
-machine with one virtual disk, for 20 to 22 s unless noted. Runs that short include the warm-up. Profiles came from a busier
+machine with one virtual disk, for 20 to 22 s unless noted. Runs that short include the warm-up. Where we checked, the
+machine had no AVX-512 IFMA, so signatures took the library path. Profiles came from a busier
 machine, so only their proportions count.
 
 ## 1. The leader waited for memory
@@ -24,14 +25,16 @@ no slower than the rest of the group.
 ## 3. The cap on work
 
 A frame's margin counts against the block's cap. At 16 fills and 1/16 it took an eighth of the cap, so it now shrinks as blocks
-fill. With the cap at 2^21, 250,000 operations a second at 16 to a signature got 243,000, and the rest were refused.
+fill. With the cap at 2^21, 250,000 operations a second at 16 to a signature got 243,000, and the rest were refused. The cap
+was then measured again and set to 2.8 million, and all 250,000 were posted (p99 2.2 s). That mix costs 4.9 units an operation,
+so 500,000 is out of reach until a hostile operator's blocks replay faster. 500,000 transfers at 16 to a signature were all posted (p99 2.3 s).
 
-## 4. The slowest requests are the shared disk
+## 4. The slowest requests: first the shared disk
 
 At 40,000 a second p50 to `accepted` was 6 to 7 ms and p99 was 51, 54, 57 and 58 ms, with one run at 970 that we did not
-explain. The log's own timer (`sync_seconds`) showed most syncs under 1 ms, and 80 to 180 in each run between 8 and 64 ms. Seven
+explain. The log's own timer (`sync_seconds`) showed most syncs under 1 ms, and 80 to 180 in each run between 4 and 32 ms. Seven
 ledger nodes write each block to the same disk at the same instant, and a flush waits for all of it. At 500,000 transfers a
-second a few syncs took up to 256 ms, which fits the three sequencers writing checkpoints together. Those are now staggered.
+second a few syncs took up to 128 ms, which fits the three sequencers writing checkpoints together. Those are now staggered.
 
 Two cures failed in a small test beside seven such writers. Overwriting a preallocated file with `fdatasync` had the same
 tail as appending (p99 34.6 against 34.8 ms). Having the big writers sync every 256 KiB was no better (20 against 10 ms, within
@@ -40,7 +43,37 @@ the noise) and doubled their time.
 What we could remove is paying twice. hashicorp/raft sends nothing until the leader's own sync returns. Our store now returns
 at once on the leader, and the transport holds back each follower's acknowledgement until that sync is done.
 
-## 5. Single requests
+## 5. And then the shared cores
 
-Over HTTP/2, 4,000 connections with one call at a time reached 36,000 a second. The load generator took 6.5 cores and each
-sequencer 3 to 4, mostly in HTTP/2's goroutines and system calls. `--single` now speaks HTTP/1.1, as simple clients do.
+Blaming the disk was half wrong. With the whole cluster on tmpfs p99 was still 36 ms, and on disk it was 74 on a run with a
+noisy host. About 5% of requests were slow, which is 100 ms of each block: the time in which three verifiers each take all 32
+cores. `bench cluster` now runs verifiers under `nice`. That changes the benchmark and not the product, and stands in for giving
+them machines of their own. We did not measure the overlapped sync apart from this.
+
+| commit 3631fdf, a second | run | p50, p99, p99.9 to `accepted` | p99 to `posted` |
+| --- | --- | --- | --- |
+| 40,000 | 22 s | 5.7, 22, 34 ms | 2.28 s |
+| 40,000, on tmpfs | 22 s | 4.4, 13, 21 ms | 2.13 s |
+| 120,000 | 30 s | 9.2, 53, 178 ms | 2.31 s |
+| 200,000 | 22 s | 19, 107, 206 ms | 2.53 s |
+| 200,000 | 50 s | 26, 159, 350 ms | 2.97 s |
+| 40,000 single requests over 4,000 connections | 22 s | 6.2, 549, 1,005 ms | 2.26 s |
+
+Nothing was refused in these. Before `nice`, a 50 s run at 200,000 on a host that took away 23% of the CPU posted 192,000 and
+refused the rest. So there is little slack: at 200,000 the machine is 77 to 85% busy, half of that in verifiers.
+
+The worst 0.1% at 40,000 are the log's syncs of 8 to 32 ms, 10 to 18 a node in a run, which vanish on tmpfs. At 200,000, syncs
+reach 64 to 128 ms. We have not explained the waits of 200 to 450 ms from 120,000 up; checkpoints are our guess.
+
+## 6. Single requests
+
+Over HTTP/2, 4,000 connections with one call at a time reached 36,000 a second. We blamed HTTP/2 and changed to HTTP/1.1, and got
+23,000. The load generator was the limit: its senders queued for the lock of the tally's channel. With that mended all 40,000 are
+served. The sequencers answered all within 128 ms in the first 19 s, so the rest of the tail above is before a request reaches them, probably
+the opening of 4,000 connections.
+
+## 7. Overload
+
+Offered 1,000,000 a second (commit 07ca05f), the cluster posted 233,000 a second and refused the rest, all as `OVERLOADED`, with
+sequencers at 2.1 GB. The generator could not keep that schedule, so the true offer was nearer 400,000. Before the gates were
+made the first limit, two refusals in three were sequence gaps.
