@@ -1,7 +1,8 @@
 /** A real devnet for tests, with each node a process that the test can kill, pause and start again. */
 import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { createSocket, type Socket } from "node:dgram";
 import { once } from "node:events";
-import { openSync, readFileSync } from "node:fs";
+import { openSync, readdirSync, readFileSync } from "node:fs";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -36,6 +37,7 @@ export async function eventually<T>(check: () => Promise<T | undefined | false> 
 export class Devnet {
   readonly #nodes = new Map<string, ChildProcess>();
   readonly #commands: ChildProcess[] = [];
+  readonly #claims: Socket[] = [];
 
   private constructor(
     /** A scratch folder, which holds the devnet as .quayside. */
@@ -56,6 +58,7 @@ export class Devnet {
     if (!("verifiers" in devnet.addresses)) {
       throw new Error(line);
     }
+    devnet.#claimPorts();
     const all = (["ledger", "sequencer", "verifier"] as const).flatMap((role) =>
       devnet.#addressesOf(role).map((_, i) => devnet.restart(role, i)),
     );
@@ -124,7 +127,17 @@ export class Devnet {
 
   async close(): Promise<void> {
     await Promise.all([...this.#nodes.values(), ...this.#commands].map(end));
+    this.#claims.forEach((claim) => claim.close());
     await rm(this.folder, { recursive: true, force: true });
+  }
+
+  /** As in serve.FreeAddress, a UDP socket tells other devnets that a TCP port is taken while its node is down. */
+  #claimPorts(): void {
+    const configs = readdirSync(this.network).filter((name) => /^(ledger|sequencer|verifier)\d+$/.test(name));
+    const text = configs.map((name) => readFileSync(join(this.network, name, "node.toml"), "utf8")).join();
+    for (const port of new Set(text.match(/(?<=127\.0\.0\.1:)\d+/g))) {
+      this.#claims.push(createSocket("udp4").bind(Number(port), "127.0.0.1").unref());
+    }
   }
 
   #addressesOf(role: Role): string[] {
