@@ -16,3 +16,10 @@ the two parts that it can measure, and its page in the manual says what is left 
 
 The terminal's story is written in Go, and so repeats the page's headline and its choice of duel. The browser test checks that both pick
 the same duel of a real dispute. Having the verifier send prose would have removed the repeat, and put wording into the API.
+
+## A timed test by mistake
+
+The browser test first gave a dispute of 200 liars 120 s to reach a final root. On two cores of an overloaded machine it failed twice.
+A probe showed the whole cluster getting under one core, blocks taking up to 2.5 s in place of 0.25 s, every liar beaten, and the batch
+final about 20 s too late for the test. The ledger's promise is in blocks, so the test now waits in blocks, and fails past the bound of 562.
+The page then has 30 s to show the decision.

@@ -63,6 +63,25 @@ async function trader(name: string, deposit: string) {
   return { key, signer: await eventually(() => client.signer(key).catch(() => undefined)) };
 }
 
+/** Waits for a batch's decision. The ledger promises that in blocks, so a slow machine gets no fewer of them. */
+async function decided(number: bigint) {
+  const { windowBlocks, clockBlocks } = client.chain;
+  for (let height = 0n; ;) {
+    const seen = height;
+    const now = await eventually(async () => {
+      const list = await client.batches({ from: number, limit: 1 });
+      return (list.position?.height ?? 0n) > seen && list;
+    });
+    height = now.position?.height ?? 0n;
+    const { finalHeight = 0n, roots = [] } = now.batches[0] ?? {};
+    const bound = (roots[0]?.claimedHeight ?? 0n) + windowBlocks + 2n * clockBlocks + 2n;
+    assert.ok((finalHeight || height) <= bound, `batch ${number} was not decided by block ${bound}`);
+    if (finalHeight > 0n) {
+      return client.dispute(number, { limit: 4096 });
+    }
+  }
+}
+
 test("a new chain shows that it is loading, and then that it is empty", async () => {
   await page.route("**/ListBlocks", (route) => sleep(1500).then(() => route.continue()), { times: 1 });
   await open("");
@@ -161,11 +180,10 @@ test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page 
 
   await open("disputes");
   await page.getByRole("link", { name: `batch ${batch}` }).click();
-  await see(`The valid root is final. The ledger threw out ${RIVALS} false roots.`);
-  const record = await eventually(async () => {
-    const now = await client.dispute(batch, { limit: 4096 });
-    return now.batch?.finalHeight ? now : undefined;
-  });
+  const record = await decided(batch);
+  await page
+    .getByText(`The valid root is final. The ledger threw out ${RIVALS} false roots.`)
+    .waitFor({ timeout: 30_000 });
   assert.equal(
     await card("Rival roots").getByRole("link", { name: "lost to a step proof" }).count(),
     record.outByProof,
