@@ -27,6 +27,7 @@ type ClusterConfig struct {
 	Mix         workload.Mix
 	Connections int
 	Single      bool
+	Lifetime    time.Duration
 	Seed        uint64
 
 	Faults     bool
@@ -150,6 +151,7 @@ func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Popu
 			Genesis: cluster.Genesis, Population: population,
 			Ledger: cluster.Ledger, Sequencers: cluster.Sequencers, Verifiers: cluster.Verifiers,
 			Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
+			Lifetime:  c.Lifetime,
 			Depositor: cluster.Faucet, Record: c.Record, Started: started, Progress: c.Progress,
 		})
 		if err == nil {

@@ -41,3 +41,18 @@ func TestAClusterUnderFaultsAccountsForEveryRequest(t *testing.T) {
 		t.Errorf("some part of the load or its checks did not run: %+v", r.Result)
 	}
 }
+
+func TestShortLivedConnectionsLoseNoRequest(t *testing.T) {
+	const connections = 50
+	r, err := Cluster(t.Context(), ClusterConfig{
+		Accounts: 5000, Rate: 200, Duration: 4 * time.Second, OpsPerTx: 1, Mix: workload.Exchange, Seed: 1,
+		Connections: connections, Single: true, Lifetime: 500 * time.Millisecond,
+		Ledgers: 1, Verifiers: 1, BlockTime: 2 * devnettest.BlockTime, Binary: devnettest.Binary(t), Progress: t.Logf,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Requests != 800 || r.GivenUp != 0 || r.Reconnections < connections {
+		t.Errorf("%d requests, %d given up and %d reconnections; want 800, none, and at least %d", r.Requests, r.GivenUp, r.Reconnections, connections)
+	}
+}

@@ -34,7 +34,8 @@ func (c *benchClusterCmd) Run(ctx context.Context, out *Output) error {
 	}
 	r, err := bench.Cluster(ctx, bench.ClusterConfig{
 		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
-		Seed: seed, Faults: c.Faults, FalseRoots: c.FalseRoots,
+		Lifetime: c.Lifetime,
+		Seed:     seed, Faults: c.Faults, FalseRoots: c.FalseRoots,
 		Ledgers: c.Ledger, Verifiers: c.Verifiers, BlockTime: c.BlockTime, Keep: c.Keep, Progress: out.Progress,
 	})
 	if r == nil {

@@ -24,6 +24,7 @@ type trafficFlags struct {
 	Mix         workload.Mix  `default:"exchange" enum:"transfers,exchange" help:"The traffic: ${enum}."`
 	Connections int           `default:"6" help:"Streams to the sequencers, each with its own keys."`
 	Single      bool          `help:"Send one transaction to a request, and wait for its answer. Use thousands of --connections."`
+	Lifetime    time.Duration `help:"With --single, close each connection this often, and make a new one."`
 }
 
 type loadCmd struct {
@@ -67,7 +68,7 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 	config := load.Config{
 		Genesis: n.Genesis, Ledger: n.Ledger, Sequencers: n.Sequencers, Verifiers: n.Verifiers,
 		Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
-		Shard: c.Shard, Shards: c.Shards, Progress: out.Progress,
+		Lifetime: c.Lifetime, Shard: c.Shard, Shards: c.Shards, Progress: out.Progress,
 		Started: func() { out.Progress("Offering %.0f operations a second for %v.", c.Rate, c.Duration) },
 	}
 	if c.Depositor != "" {

@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell/quayside/internal/frame"
@@ -56,6 +57,8 @@ type Config struct {
 	Connections int
 	// Single makes each connection send one transaction to a call, instead of a stream.
 	Single bool
+	// Lifetime, with Single, is how often each connection is closed and made anew.
+	Lifetime time.Duration
 	// This process is shard Shard of Shards. All need the same Connections.
 	Shard, Shards int
 	// Reserved accounts, those numbered below it, never send.
@@ -80,6 +83,8 @@ func (c *Config) complete() error {
 	switch {
 	case len(c.Ledger) == 0 || len(c.Sequencers) == 0 || len(c.Verifiers) == 0:
 		return errors.New("a load needs the address of at least one ledger node, sequencer and verifier")
+	case c.Lifetime < 0 || c.Lifetime > 0 && !c.Single:
+		return fmt.Errorf("a connection's lifetime of %v must be positive, and needs single requests", c.Lifetime)
 	case c.Connections < 1 || c.Shard < 0 || c.Shard >= c.Shards:
 		return fmt.Errorf("there is no shard %d of %d with %d connections: shards count from 0", c.Shard, c.Shards, c.Connections)
 	}
@@ -108,6 +113,8 @@ type run struct {
 	start  time.Time
 	events chan Event
 	fail   context.CancelCauseFunc // ends the run, when going on could measure nothing
+
+	hangUps atomic.Int64 // at the end of a Lifetime
 }
 
 // maxQueuedEvents lets the senders go on for seconds while the tally reads a large block.
@@ -173,6 +180,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 
 	result := tally.result()
+	result.Reconnections = r.hangUps.Load()
 	verifiers.reportLag(result)
 	r.Progress("Checking the verifiers' roots and balances.")
 	books.check(ctx, verifiers, result)

@@ -32,6 +32,8 @@ type Result struct {
 	Unaccounted int64 `json:"unaccounted"`
 	Trades      int64 `json:"trades"`
 	Deposits    int64 `json:"deposits"`
+	// Reconnections counts connections that were closed at the end of their lifetime.
+	Reconnections int64 `json:"reconnections,omitempty"`
 
 	VerifierLagMaxBlocks uint64   `json:"verifier_lag_max_blocks"`
 	VerifierLags         []uint64 `json:"verifier_lags"` // the worst of each

@@ -33,8 +33,11 @@ type sender struct {
 	*run
 	backlog
 	tally   *tally
+	http    *http.Client
 	clients []apiconnect.SequencerServiceClient
 	node    int
+
+	hangUpAt time.Duration // when the connection's Lifetime ends
 
 	out    []Sent // unanswered, oldest first
 	txsOut int
@@ -54,12 +57,12 @@ func (r *run) newSenders(t *tally) ([]*sender, error) {
 		s := &sender{run: r, tally: t, node: n % len(r.Sequencers)}
 		s.generate = generator.Next
 		s.schedule = schedule{next: int64(n), stride: int64(r.Connections), total: t.requests, perSecond: r.Rate / float64(r.OpsPerTx)}
-		client := serve.NewClient()
-		if r.Single { // HTTP/1.1, as curl and most simple clients speak it
-			client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
+		if s.http = serve.NewClient(); r.Single {
+			s.http = serve.NewSimpleClient()
 		}
+		s.hangUpAt = r.Lifetime * time.Duration(n+1) / time.Duration(r.Connections) // so that they take turns
 		for _, address := range r.Sequencers {
-			s.clients = append(s.clients, apiconnect.NewSequencerServiceClient(client, serve.URL(address)))
+			s.clients = append(s.clients, apiconnect.NewSequencerServiceClient(s.http, serve.URL(address)))
 		}
 		senders = append(senders, s)
 	}
@@ -74,6 +77,7 @@ func (s *sender) send(ctx context.Context) {
 	if s.Single {
 		attempt = s.singly
 	}
+	defer s.http.CloseIdleConnections()
 	for {
 		err := attempt(ctx)
 		if err == nil {
@@ -143,6 +147,11 @@ func (s *sender) singly(ctx context.Context) error {
 				return ctx.Err()
 			}
 			continue
+		}
+		if s.Lifetime > 0 && s.now() >= s.hangUpAt {
+			s.http.CloseIdleConnections()
+			s.hangUpAt += (s.now() - s.hangUpAt).Truncate(s.Lifetime) + s.Lifetime
+			s.hangUps.Add(1)
 		}
 		sent := Sent{At: s.now(), Node: s.node, Requests: []Request{r}}
 		s.emit(ctx, sent)

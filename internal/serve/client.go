@@ -34,6 +34,12 @@ func NewClient() *http.Client {
 	}}
 }
 
+// NewSimpleClient is [NewClient] for HTTP/1.1, as curl and most simple clients
+// speak it. Each new connection makes a full TLS handshake.
+func NewSimpleClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS(), DisableCompression: true}}
+}
+
 // URL turns a node's address, "host:port" or a URL, into a base URL.
 func URL(address string) string {
 	if !strings.Contains(address, "://") {
