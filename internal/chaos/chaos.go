@@ -256,6 +256,9 @@ func (r *run) serve(random *rand.Rand, rounds []round) error {
 			Genesis: c.Genesis, Population: r.population, Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers,
 			Rate: r.Rate, Duration: r.Duration, Reserved: reserved, Depositor: c.Faucet, Record: r.record.Load, Started: started,
 		})
+		if err == nil {
+			r.Progress("%4.0f s: the load has ended: %v", r.record.Now().Seconds(), r.result.Load)
+		}
 		return err
 	})
 	return group.Wait()
