@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,9 +26,11 @@ type app struct {
 	log        *slog.Logger
 	fail       func(error)
 	censor     func(*chain.Tx) bool // may be nil
+	self       []byte               // this validator, as headers name a proposer
 	// These run on the consensus goroutine: before a proposal, and after each block.
 	round     func() int32
 	committed func(*progress) error
+	room      *dataRoom // for that goroutine alone
 
 	mu    sync.RWMutex
 	state *chain.State
@@ -51,7 +54,7 @@ type progress struct {
 }
 
 func (a *app) begin(c uplink.Checkpoint) {
-	a.state, a.pool = c.State, chain.NewPool(c.State)
+	a.state, a.pool, a.room = c.State, chain.NewPool(c.State), newDataRoom(c.State.Genesis(), a.timing)
 	a.checkpoints = make(chan savedState, 1)
 	a.progress.Store(&progress{height: int64(c.State.Height()), hash: c.State.Hash(), at: time.Now(), nextStart: c.NextStart})
 }
@@ -76,14 +79,19 @@ func (a *app) apply(txs [][]byte, headerTime time.Time) (*chain.Effects, error) 
 	a.progress.Store(now)
 
 	a.unsaved.blocks++
-	for _, tx := range txs {
-		a.unsaved.bytes += len(tx)
-	}
+	a.unsaved.bytes += size(txs)
 	if (a.unsaved.blocks >= checkpointBlocks || a.unsaved.bytes >= checkpointBytes) && len(a.checkpoints) == 0 {
 		a.unsaved.blocks, a.unsaved.bytes = 0, 0
 		a.checkpoints <- savedState{keepFrom(a.state, a.keepBlocks), uplink.Checkpoint{State: a.state, NextStart: now.nextStart}.Encode()}
 	}
 	return effects, nil
+}
+
+func size(txs [][]byte) (total int) {
+	for _, tx := range txs {
+		total += len(tx)
+	}
+	return total
 }
 
 // submit offers transactions to the pool, and returns a result for each.
@@ -106,7 +114,8 @@ func (a *app) submit(raw [][]byte) (results []error, height uint64) {
 func (a *app) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	room := dataRoom(a.state.Genesis(), a.round())
+	room := a.room.next(a.round())
+	a.metrics.room.Set(float64(room))
 	a.pool.Skip = func(tx *chain.Tx) bool {
 		if a.censor != nil && a.censor(tx) {
 			return true
@@ -117,7 +126,9 @@ func (a *app) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*a
 		room -= len(tx.Raw)
 		return room < 0
 	}
-	return &abci.ResponsePrepareProposal{Txs: a.pool.Build()}, nil
+	txs := a.pool.Build()
+	a.room.proposed(size(txs), time.Now())
+	return &abci.ResponsePrepareProposal{Txs: txs}, nil
 }
 
 func (a *app) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
@@ -135,6 +146,7 @@ func (a *app) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal)
 }
 
 func (a *app) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	a.room.decided(bytes.Equal(r.ProposerAddress, a.self), time.Now())
 	before := a.progress.Load()
 	effects, err := a.apply(r.Txs, r.Time)
 	if err != nil {

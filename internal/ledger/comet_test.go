@@ -108,7 +108,7 @@ func TestTheScheduleAbsorbsSlowBlocksAndForgetsStalls(t *testing.T) {
 		now = now.Add(time.Duration(took[i]) * time.Millisecond)
 		due, header = pace.nextStart(due, header), now
 		cfg := pace.consensusConfig("")
-		pace.plan(cfg, due.Sub(now), true)
+		pace.plan(cfg, due.Sub(now), 0)
 		now = cfg.Commit(now)
 	}
 }

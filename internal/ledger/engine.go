@@ -40,6 +40,7 @@ func (n *node) startEngine(ctx context.Context) (*engine, error) {
 	}
 	log := cometLog{life: ctx, log: n.log, fail: n.fail}
 	e := &engine{config: n.timing.consensusConfig(n.disk.wal()), signer: signer, trimmer: walTrimmer{path: n.disk.wal()}}
+	n.app.self = n.key.PubKey().Address()
 	n.app.round = func() int32 { return e.consensus.Round } // its lock is held
 	n.app.committed = func(p *progress) error { return n.planNext(e, p) }
 
@@ -92,9 +93,20 @@ func (n *node) planNext(e *engine, p *progress) error {
 	if err != nil {
 		return err
 	}
-	proposer := p2p.PubKeyToID(validatorsAt(n.validators, p.height+1).GetProposer().PubKey)
-	n.timing.plan(e.config, p.nextStart.Sub(decided), proposer == e.links.self || e.rollCall.mayPropose(proposer, p.height+1))
+	n.timing.plan(e.config, p.nextStart.Sub(decided), n.proposersAway(e, p.height+1))
 	return e.trimmer.blockEnded()
+}
+
+// proposersAway counts the first rounds of a height whose proposers are not heard.
+// It stops at as many as the ledger can do without.
+func (n *node) proposersAway(e *engine, height int64) (away int) {
+	for ; away < max(len(n.genesis.Validators)-n.genesis.Quorum(), 1); away++ {
+		proposer := p2p.PubKeyToID(validatorsAt(n.validators, height+int64(away)).GetProposer().PubKey)
+		if proposer == e.links.self || e.rollCall.mayPropose(proposer, height) {
+			break
+		}
+	}
+	return away
 }
 
 func (n *node) signedTwice(a, b *types.Vote) {

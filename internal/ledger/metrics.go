@@ -16,6 +16,7 @@ type metrics struct {
 	interval                         prometheus.Histogram
 	txs, bytes, submitted            *prometheus.CounterVec
 	waiting                          *prometheus.GaugeVec
+	room                             prometheus.Gauge
 	extraRounds, served, doubleSigns prometheus.Counter
 }
 
@@ -38,6 +39,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		waiting: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "pool_transactions", Help: "Transactions left in the pool after the last block.",
 		}, []string{"lane"}),
+		room:        factory.NewGauge(prometheus.GaugeOpts{Name: "data_room_bytes", Help: "The most bytes of chunks that this node allowed its last proposal."}),
 		extraRounds: counter("extra_rounds_total", "Rounds of consensus that decided no block."),
 		served:      counter("served_bytes_total", "Bytes of blocks and checkpoints sent to readers."),
 		doubleSigns: counter("double_signs_total", "Pairs of contradicting votes seen from other validators."),

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/config"
-
-	"github.com/tidewell/quayside/internal/genesis"
 )
 
 // timing holds every delay of a node, as a function of the block time. The
@@ -27,12 +25,12 @@ type timing struct {
 }
 
 func newTiming(block time.Duration) timing {
-	propose := max(block/2, 200*time.Millisecond)
+	propose := max(block, 200*time.Millisecond)
 	return timing{
 		block:   block,
 		propose: propose,
 		vote:    max(block/10, 20*time.Millisecond),
-		relay:   propose * 3 / 5,
+		relay:   max(block*3/10, 120*time.Millisecond),
 		beat:    min(max(block/8, 100*time.Millisecond), 250*time.Millisecond),
 		fresh:   min(max(block*3/2, 2*time.Second), 4*time.Second),
 		overdue: max(3*block, 3*time.Second),
@@ -46,20 +44,20 @@ func (t timing) consensusConfig(walPath string) *config.ConsensusConfig {
 	c.PeerQueryMaj23SleepDuration = max(t.block/2, 200*time.Millisecond)
 	c.TimeoutPrevote, c.TimeoutPrevoteDelta = t.vote, t.vote/2
 	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = t.vote, t.vote/2
-	t.plan(c, 0, true)
+	t.plan(c, 0, 0)
 	return c
 }
 
 // plan sets when the next height starts, and how long it waits for a proposal.
-// A proposer that is known to be away is hardly waited for.
+// The proposers of its first away rounds are not heard, and are hardly waited for.
 //
 // CometBFT has one fixed pause after a block, which drifts with load. But it
 // reads these fields afresh, on the goroutine that has just called Commit.
-func (t timing) plan(c *config.ConsensusConfig, pause time.Duration, proposerHeard bool) {
+func (t timing) plan(c *config.ConsensusConfig, pause time.Duration, away int) {
 	c.TimeoutCommit = min(max(pause, 0), t.block)
 	c.TimeoutPropose, c.TimeoutProposeDelta = t.propose, t.propose/2
-	if !proposerHeard {
-		c.TimeoutPropose, c.TimeoutProposeDelta = t.propose/10, t.propose
+	if away > 0 { // a timeout below zero ends at once
+		c.TimeoutPropose, c.TimeoutProposeDelta = t.propose/20-time.Duration(away-1)*t.propose, t.propose
 	}
 }
 
@@ -71,15 +69,4 @@ func (t timing) plan(c *config.ConsensusConfig, pause time.Duration, proposerHea
 // forgotten, so that no burst of blocks eats a dispute's window afterwards.
 func (t timing) nextStart(start, header time.Time) time.Time {
 	return header.Add(min(max(start.Sub(header), 0), t.block) + t.block)
-}
-
-// dataRoom returns how many bytes of chunks a proposal may hold in a round.
-//
-// Dead proposers explain as many failed rounds as there may be faulty validators.
-// Beyond that, the block is probably too large for the links just now. Waiting for
-// the timeouts to outgrow it would halt the ledger for minutes, and dispute moves
-// with it. So each further round offers a quarter as much, down to one chunk.
-func dataRoom(g *genesis.Genesis, round int32) int {
-	excess := max(int(round)-(len(g.Validators)-g.Quorum()), 0)
-	return max(g.Limits.BlockBytes>>(2*excess), g.Limits.TxBytes)
 }
