@@ -271,8 +271,10 @@ func (r *copyOfRecord) idle() {
 
 func TestEachPromiseCanBeFoundBroken(t *testing.T) {
 	dir := t.TempDir()
+	// The overload is measured against the ledger's cap, so on two busy cores the
+	// blocks must be slow enough for that cap, and not the processor, to be the limit.
 	result, err := chaos.Run(t.Context(), chaos.Config{
-		Seed: 1, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 120, Rounds: 1, Hold: 5 * time.Second,
+		Seed: 1, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 800 * time.Millisecond, Window: 90, Rounds: 1, Hold: 5 * time.Second,
 		Faults: []string{"kill:leader+cut:verifier+kill:ledger", "overload"}, Leave: true,
 		Dir: dir, Binary: devnettest.Binary(t), Progress: t.Logf,
 	})

@@ -67,7 +67,7 @@ func (r *Result) notePauses() {
 	}
 }
 
-// Err says why the run does not pass, if it does not. Any run must exercise the brief's five promises.
+// Err says why the run does not pass, if it does not. Any run must exercise the five main promises.
 func (r *Result) Err() error {
 	var all []error
 	for _, problem := range r.Problems {
