@@ -19,7 +19,7 @@ wait for its signature. But it must return the id, and WebCrypto's SHA-256 is as
 event loop its turn.
 
 `npm run bench -w sdk/typescript` is bound by the client's one thread, at 109 to 144 µs of CPU a transaction over all its threads.
-On the shared machine the rate followed the load average: 16,716 a second at 69; 6,672, 7,559 and 8,036 at 89 to 134; and 3,083 at 215,
+On the shared machine the rate followed the load average: 16,716 a second at 69; 6,672, 7,559, 8,036 and 9,009 at 89 to 134; and 3,083 at 215,
 with the event loop 99.7% busy and mostly waiting for a core.
 
 ## Transport

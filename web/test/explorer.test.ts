@@ -84,10 +84,14 @@ async function decided(number: bigint) {
 
 test("a new chain shows that it is loading, and then that it is empty", async () => {
   await page.route("**/ListBlocks", (route) => sleep(1500).then(() => route.continue()), { times: 1 });
+  // The page notes the placeholder itself, since on a busy machine it can be gone before the test looks.
+  await page.addInitScript(`new MutationObserver(() => {
+    window.sawLoading ||= document.querySelector(".title ~ [role=progressbar]") !== null;
+  }).observe(document, { childList: true, subtree: true })`);
   await open("");
-  await page.getByRole("progressbar").waitFor();
   await look("loading");
   await see("No batch yet", "Blocks of safety left", "equals deposits less payouts");
+  assert.equal(await page.evaluate("window.sawLoading"), true);
   await look("empty");
   for (const [fragment, text] of Object.entries({
     disputes: "knows of no false root",

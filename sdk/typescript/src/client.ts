@@ -54,17 +54,12 @@ export class Client extends Reader {
 
   async #entryOf(publicKey: string, account: Whole | undefined, options: CallOptions): Promise<Key> {
     hex("publicKey", publicKey);
-    const wanted = async (key: Key) => {
-      if (account !== undefined) {
-        return key.account === whole("account", account);
-      }
-      const { keys, moreKeys } = await this.account(key.account, options);
-      return !moreKeys && keys[0]?.index === key.index;
-    };
+    const wanted = (key: Key) =>
+      account === undefined ? key.openedAccount : key.account === whole("account", account);
     for (let from = 0n, more = true; more;) {
       const page = await this.findKeys(publicKey, { ...options, from });
       for (const key of page.keys) {
-        if (!key.revoked && (await wanted(key))) {
+        if (!key.revoked && wanted(key)) {
           return key;
         }
         from = key.index + 1n;

@@ -62,6 +62,11 @@ test("every operation works on the real rules, and outcomes and errors come back
   const both = [cancelAll(), withdraw(quoter.publicKey, amount("1 USD"))];
   await assert.rejects(quoting.execute(both), { name: "OutcomeError", operation: 1, outcome: "not_allowed" });
 
+  // An account lists only its newest 64 keys, and the one that opened it must still find it.
+  await shipper.signer.execute(transfer(signer.account, amount("100 USD")));
+  await signer.execute(Array.from({ length: 70 }, () => addKey(quoter.publicKey, { tradeOnly: true })));
+  assert.equal((await client.signer(owner)).account, signer.account);
+
   const left = await signer.execute([revokeKey(quoting.key), withdraw(owner.publicKey, amount("10 USD"))]);
   const number = left.operations[1]?.withdrawal?.number ?? -1n;
   assert.equal((await client.withdrawal(number)).withdrawal?.amount, 10_00n);
