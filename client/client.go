@@ -90,7 +90,6 @@ func New(n *Network) (*Client, error) {
 	c.life, c.close = context.WithCancelCause(context.Background())
 	c.sequencers.fill("sequencer", c.http, n.Sequencers, apiconnect.NewSequencerServiceClient)
 	c.verifiers.fill("verifier", c.http, n.Verifiers, apiconnect.NewVerifierServiceClient)
-	c.posted.changed = make(chan struct{})
 	return c, nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // fakeSequencer takes one key's transactions in order, and answers as its script says.
@@ -95,7 +96,7 @@ func (f fakeVerifier) WatchTrades(ctx context.Context, r *api.WatchTradesRequest
 			next++
 		}
 		m.Next, m.Height = next, min(next, f.height)
-		if err := errors.Join(stream.Send(m), sleep(ctx, 10*time.Millisecond)); err != nil {
+		if err := stream.Send(m); err != nil || !wake.Sleep(ctx, 10*time.Millisecond) {
 			return err
 		}
 	}
@@ -123,7 +124,6 @@ func among(t *testing.T, nodes ...http.Handler) *Client {
 	c.verifiers.fill("verifier", c.http, addresses, apiconnect.NewVerifierServiceClient)
 	c.sequencers.turn.Store(0)
 	c.verifiers.turn.Store(0)
-	c.posted.changed = make(chan struct{})
 	return c
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // LedgerAccount returns an address's money on the base ledger, by asset.
@@ -81,8 +82,8 @@ func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d chain.
 				return nil
 			}
 		}
-		if err := sleep(ctx, c.genesis.BlockTime()/4); err != nil {
-			return fmt.Errorf("%w: the ledger has the deposit and will post it, so do not send it again; the wait ended: %w", ErrUnknown, err)
+		if !wake.Sleep(ctx, c.genesis.BlockTime()/4) {
+			return fmt.Errorf("%w: the ledger has the deposit and will post it, so do not send it again; the wait ended: %w", ErrUnknown, context.Cause(ctx))
 		}
 	}
 }

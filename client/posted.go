@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 type sequencer = apiconnect.SequencerServiceClient
@@ -14,7 +15,7 @@ type postedWatch struct {
 	start   sync.Once
 	mu      sync.Mutex
 	mark    *api.PostedMark
-	changed chan struct{} // closed and replaced with each mark
+	changed wake.Signal
 }
 
 // postedMark returns the newest mark, or nil, and a channel that closes at the next.
@@ -24,13 +25,13 @@ func (c *Client) postedMark() (*api.PostedMark, <-chan struct{}) {
 		go func() {
 			for c.life.Err() == nil {
 				_ = c.sequencers.try(c.life, c.watchPosted) // signers also resend when no mark comes
-				_ = sleep(c.life, longestBackoff)
+				wake.Sleep(c.life, longestBackoff)
 			}
 		}()
 	})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.mark, w.changed
+	return w.mark, w.changed.Next()
 }
 
 // watchPosted follows one node, until it falls silent or signers move to another.
@@ -40,8 +41,8 @@ func (c *Client) watchPosted(node sequencer) error {
 		w := &c.posted
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		close(w.changed)
-		w.mark, w.changed = mark, make(chan struct{})
+		w.mark = mark
+		w.changed.Notify()
 		return c.sequencers.turn.Load() == turn, errStreamEnded
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 type verifier = apiconnect.VerifierServiceClient
@@ -139,8 +140,8 @@ func (c *Client) WaitPaid(ctx context.Context, number uint64, progress func(*api
 		if progress != nil {
 			progress(state)
 		}
-		if err := sleep(ctx, c.genesis.BlockTime()); err != nil {
-			return err
+		if !wake.Sleep(ctx, c.genesis.BlockTime()) {
+			return context.Cause(ctx)
 		}
 	}
 }

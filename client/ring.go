@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -166,14 +167,8 @@ type backoff struct{ last time.Duration }
 
 func (b *backoff) sleep(ctx context.Context) error {
 	b.last = min(max(2*b.last, firstBackoff), longestBackoff)
-	return sleep(ctx, b.last/2+rand.N(b.last/2))
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
+	if !wake.Sleep(ctx, b.last/2+rand.N(b.last/2)) {
 		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
 	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -71,7 +72,7 @@ func (s *sender) run() {
 			overdue = time.After(time.Until(s.accepted[0].due))
 		}
 		select {
-		case <-s.wake:
+		case <-s.queued:
 		case <-changed:
 		case <-overdue:
 		case <-s.life.Done():
@@ -207,7 +208,7 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 		again = nil
 	}
 	if pause > 0 {
-		_ = sleep(s.life, pause) // the loop notices if the signer was closed
+		wake.Sleep(s.life, pause) // the loop notices if the signer was closed
 	}
 	return again
 }

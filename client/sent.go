@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 var (
@@ -140,11 +141,10 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 			return found.Transaction, nil
 		case err == nil:
 			return nil, fmt.Errorf("%w, and sequence number %d went to transaction %s", ErrOvertaken, s.Sequence, found.Transaction.Id)
-		case IsNotFound(err):
-			err = sleep(ctx, max(s.client.genesis.BlockTime()/8, 20*time.Millisecond))
-		}
-		if err != nil {
+		case !IsNotFound(err):
 			return nil, s.unknown(err)
+		case !wake.Sleep(ctx, max(s.client.genesis.BlockTime()/8, 20*time.Millisecond)):
+			return nil, s.unknown(context.Cause(ctx))
 		}
 	}
 }

@@ -35,7 +35,7 @@ type Signer struct {
 	life    context.Context
 	stop    context.CancelCauseFunc
 	room    *semaphore.Weighted // one unit for each transaction in flight
-	wake    chan struct{}
+	queued  chan struct{}
 
 	mu    sync.Mutex
 	next  uint64    // the next sequence number
@@ -62,7 +62,7 @@ func (c *Client) SignerFor(ctx context.Context, key ed25519.PrivateKey, entry *a
 	}
 	s := &Signer{
 		Account: entry.Account, Key: entry.Index, client: c, private: key, next: next,
-		room: semaphore.NewWeighted(maxInFlight), wake: make(chan struct{}, 1),
+		room: semaphore.NewWeighted(maxInFlight), queued: make(chan struct{}, 1),
 	}
 	s.life, s.stop = context.WithCancelCause(c.life)
 	go (&sender{Signer: s, patience: leastPatience}).run()
@@ -146,7 +146,7 @@ func (s *Signer) SendRecorded(ctx context.Context, txs [][]Op, record func([]*Se
 	}
 	s.fresh, s.next = fresh, s.next+uint64(len(txs))
 	select {
-	case s.wake <- struct{}{}:
+	case s.queued <- struct{}{}:
 	default:
 	}
 	return sent, nil

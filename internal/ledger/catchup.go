@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/ledger/signed"
 	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const catchUpRetry = 200 * time.Millisecond
@@ -40,7 +41,7 @@ func (n *node) catchUp(ctx context.Context) error {
 		return err
 	}
 	defer peers.Close()
-	for inStep := time.Now(); sleep(ctx, watchInterval) == nil; {
+	for inStep := time.Now(); wake.Sleep(ctx, watchInterval); {
 		height, tip := n.store.Height(), n.engine.rollCall.knownTip()
 		if tip <= height {
 			inStep = time.Now()
@@ -59,7 +60,7 @@ func (n *node) catchUp(ctx context.Context) error {
 		if !errors.Is(err, errEnough) && ctx.Err() == nil {
 			n.log.Warn("could not catch up; trying again", "cause", err)
 			peers.Rotate()
-			_ = sleep(ctx, catchUpRetry)
+			wake.Sleep(ctx, catchUpRetry)
 		}
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/version"
 
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -111,7 +112,7 @@ func (l *links) dial(ctx context.Context, peer Peer) {
 	if id < l.self {
 		pause *= 5
 	}
-	for wait := pause - redial; sleep(ctx, wait) == nil; wait = pause + rand.N(pause/2) {
+	for wait := pause - redial; wake.Sleep(ctx, wait); wait = pause + rand.N(pause/2) {
 		if l.Peers().Has(id) {
 			continue
 		}
@@ -143,13 +144,4 @@ func (l *links) start() (err error) {
 func (l *links) close() {
 	_ = l.transport.Close() // nothing is left to do about an error
 	_ = l.Stop()
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

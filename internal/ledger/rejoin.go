@@ -8,20 +8,22 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // rejoin sees a node that has started through the heights at which its key may have signed before.
 func (n *node) rejoin(ctx context.Context) error {
 	g := &guard{peers: len(n.genesis.Validators) - 1, quorum: n.genesis.Quorum(), overdue: n.timing.overdue, foundBy: n.foundBy()}
 	for !n.engine.signer.signsAt(n.app.progress.Load().height + 1) {
-		if err := n.askGuard(g); err != nil || sleep(ctx, watchInterval) != nil {
+		if err := n.askGuard(g); err != nil || !wake.Sleep(ctx, watchInterval) {
 			return err
 		}
 	}
 	n.log.Info("voting", "height", n.store.Height()+1)
 
 	var before *position
-	for n.store.Height() < g.fence && sleep(ctx, n.timing.propose) == nil {
+	for n.store.Height() < g.fence && wake.Sleep(ctx, n.timing.propose) {
 		stuck := n.engine.stuckAt()
 		if stuck != nil && before != nil && *stuck == *before {
 			n.log.Info("this node's prevote is from before it started; giving up the round", "height", stuck.Height, "round", stuck.Round)

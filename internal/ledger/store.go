@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/durable"
 	"github.com/tidewell/quayside/internal/ledger/signed"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -47,7 +48,7 @@ type blockStore struct {
 	mu     sync.RWMutex
 	oldest int64
 	recent []*storedBlock // consecutive, and empty only before block 1
-	grew   chan struct{}
+	grew   wake.Signal
 }
 
 type storedBlock struct {
@@ -58,7 +59,7 @@ type storedBlock struct {
 }
 
 func newBlockStore(dir string, oldest int64) *blockStore {
-	return &blockStore{dir: dir, oldest: oldest, grew: make(chan struct{})}
+	return &blockStore{dir: dir, oldest: oldest}
 }
 
 func (s *blockStore) path(height int64) string {
@@ -159,16 +160,13 @@ func (s *blockStore) publish(block *types.Block, parts *types.PartSet, commit *t
 		size -= len(s.recent[0].record)
 		s.recent = slices.Delete(s.recent, 0, 1)
 	}
-	close(s.grew)
-	s.grew = make(chan struct{})
+	s.grew.Notify()
 }
 
 // await returns once the store has reached height.
 func (s *blockStore) await(ctx context.Context, height int64) error {
 	for {
-		s.mu.RLock()
-		grew := s.grew
-		s.mu.RUnlock()
+		grew := s.grew.Next()
 		if s.Height() >= height {
 			return nil
 		}

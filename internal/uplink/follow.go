@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/ledger/signed"
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -110,8 +111,8 @@ func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
 		if errors.Is(err, ErrPruned) {
 			return Block{}, err
 		}
-		if err := sleep(ctx, retryPause); err != nil {
-			return Block{}, err
+		if !wake.Sleep(ctx, retryPause) {
+			return Block{}, ctx.Err()
 		}
 	}
 }
@@ -139,8 +140,8 @@ func (c *Client) tryBlock(ctx context.Context, height uint64) (*signed.Record, e
 		due := make(chan struct{})
 		go func() {
 			defer close(due)
-			if c.tip.await(ctx, height) == nil && sleep(ctx, max(blockTime/8, minPatience)) == nil {
-				_ = sleep(ctx, time.Duration(arriving.Load())*blockTime*5/8)
+			if c.tip.await(ctx, height) == nil && wake.Sleep(ctx, max(blockTime/8, minPatience)) {
+				wake.Sleep(ctx, time.Duration(arriving.Load())*blockTime*5/8)
 			}
 		}()
 		return due

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // NodeStatus is what one node says of itself, or why it said nothing.
@@ -70,7 +71,7 @@ func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Co
 	answers := make(chan answer)
 	for _, n := range c.nodes {
 		go func() {
-			for again := true; again; again = sleep(limited, retryPause) == nil {
+			for again := true; again; again = wake.Sleep(limited, retryPause) {
 				value, err := ask(limited, n)
 				select {
 				case answers <- answer{n, value, err}:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/ledger/signed"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // minTipInterval keeps the watch on the tip cheap when blocks are short.
@@ -25,7 +26,7 @@ type Tip struct {
 type tipTracker struct {
 	mu   sync.Mutex
 	tip  Tip
-	rose chan struct{}
+	rose wake.Signal
 }
 
 // Tip returns the highest signed block seen so far. While [Client.Follow] runs
@@ -38,10 +39,7 @@ func (c *Client) Tip() Tip {
 func (t *tipTracker) read() (Tip, <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.rose == nil {
-		t.rose = make(chan struct{})
-	}
-	return t.tip, t.rose
+	return t.tip, t.rose.Next()
 }
 
 func (t *tipTracker) raise(height uint64) {
@@ -51,10 +49,7 @@ func (t *tipTracker) raise(height uint64) {
 		return
 	}
 	t.tip = Tip{Height: height, Advanced: time.Now()}
-	if t.rose != nil {
-		close(t.rose)
-		t.rose = nil
-	}
+	t.rose.Notify()
 }
 
 // await returns once the block at height is known to exist.
@@ -89,7 +84,7 @@ func (c *Client) watchTip(ctx context.Context) {
 	for i := range c.nodes {
 		ask(i)
 	}
-	for turn := 0; sleep(ctx, max(c.genesis.BlockTime()/4, minTipInterval)) == nil; turn++ {
+	for turn := 0; wake.Sleep(ctx, max(c.genesis.BlockTime()/4, minTipInterval)); turn++ {
 		ask(turn % len(c.nodes))
 	}
 }

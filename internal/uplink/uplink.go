@@ -150,12 +150,3 @@ func every(interval time.Duration) func(context.Context) <-chan struct{} {
 		return due
 	}
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
