@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Replace puts what write produces at path, with no header, and returns once
@@ -59,26 +60,7 @@ func writing(content []byte) func(io.Writer) error {
 	}
 }
 
-// SyncDir makes the creations, renames and removals in dir survive a power loss.
-func SyncDir(dir string) error {
-	file, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-// MkdirAll creates dir and its missing parents so that they survive a power loss.
-func MkdirAll(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(dir))
-	if err := MkdirAll(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	return SyncDir(parent)
+// DiskFull reports whether a write failed for want of room: on the disk, in a quota or under a limit on file size.
+func DiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }

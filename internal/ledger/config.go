@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/serve"
 )
 
@@ -44,7 +45,7 @@ const minKeepWindows = 1
 
 func (c Config) validate(g *genesis.Genesis, self genesis.Address) error {
 	if !slices.Contains(g.Validators, self) {
-		return fmt.Errorf("the key in %s, %s, is not a validator of this genesis", keyFile, self)
+		return fmt.Errorf("the key in %s, %s, is not a validator of this genesis", nodehome.KeyFile, self)
 	}
 	if _, _, err := net.SplitHostPort(c.PeerListen); err != nil {
 		return fmt.Errorf("peer_listen must be host:port: %w", err)

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/durable"
@@ -33,22 +32,6 @@ func (d disk) blocks() string     { return filepath.Join(string(d), "blocks") }
 func (d disk) checkpoint() string { return filepath.Join(string(d), "checkpoint") }
 func (d disk) wal() string        { return filepath.Join(string(d), "consensus", "wal") }
 func (d disk) signed() string     { return filepath.Join(string(d), "consensus", "signed") }
-
-// lock creates the directory, and keeps a second node out of it until the file is closed.
-func (d disk) lock() (*os.File, error) {
-	if err := durable.MkdirAll(filepath.Dir(d.wal())); err != nil {
-		return nil, err
-	}
-	dir, err := os.Open(string(d))
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		_ = dir.Close() // it was only read
-		return nil, fmt.Errorf("%s is in use by another node: %w", d, err)
-	}
-	return dir, nil
-}
 
 // savedState is what the checkpoint file holds.
 type savedState struct {
@@ -145,7 +128,7 @@ func diskFailed(err error) bool {
 // explain adds what to do about an error that has stopped the node.
 func (d disk) explain(err error) error {
 	switch {
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
+	case durable.DiskFull(err):
 		return fmt.Errorf("the disk is full: %w; nothing is lost, so make room in %s and start the node again", err, d)
 	case errors.Is(err, durable.ErrDamaged), errors.Is(err, chain.ErrDamaged), errors.Is(err, uplink.ErrStateMismatch):
 		return fmt.Errorf("%w; move %s away and start the node again, and it will fetch the ledger from its peers", err, d)

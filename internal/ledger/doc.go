@@ -14,10 +14,3 @@
 //
 // Anything that goes wrong with the disk ends [Run] with an error that says so.
 package ledger
-
-// The files in a node's home.
-const (
-	keyFile     = "node.key"
-	openingFile = "opening.bin"
-	dataDir     = "data"
-)

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/uplink"
 )
@@ -39,7 +40,7 @@ func (n *node) mount(server *serve.Server) {
 	server.Mux.HandleFunc("GET /v1/blocks/{height}", n.serveBlock)
 	server.Mux.HandleFunc("GET /v1/checkpoint", n.serveCheckpoint)
 	server.Mux.HandleFunc("GET /v1/genesis", func(w http.ResponseWriter, r *http.Request) {
-		http.ServeContent(w, r, "genesis.json", time.Time{}, bytes.NewReader(n.genesisText))
+		http.ServeContent(w, r, genesis.FileName, time.Time{}, bytes.NewReader(n.genesisText))
 	})
 	server.Mux.HandleFunc("GET /v1/opening", func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, n.opening) })
 	server.Metrics.MustRegister(statusCollector{n})

@@ -14,10 +14,12 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 
 	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/durable"
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/ledger/signed"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/uplink"
 )
@@ -34,11 +36,14 @@ func RunWithHooks(ctx context.Context, home string, cfg Config, hooks Hooks, log
 	if err != nil {
 		return err
 	}
-	lock, err := s.disk.lock()
+	unlock, err := durable.LockDir(string(s.disk))
 	if err != nil {
 		return s.disk.explain(err)
 	}
-	defer lock.Close()
+	defer unlock()
+	if err := durable.MkdirAll(filepath.Dir(s.disk.wal())); err != nil {
+		return s.disk.explain(err)
+	}
 	for ctx.Err() == nil {
 		err := (&node{setup: s}).run(ctx)
 		if leap, ok := errors.AsType[*leapError](err); ok {
@@ -72,7 +77,7 @@ func loadSetup(home string, cfg Config, hooks Hooks, log *slog.Logger) (*setup, 
 	if err != nil {
 		return nil, err
 	}
-	key, err := keyfile.Read(filepath.Join(home, keyFile))
+	key, err := keyfile.Read(filepath.Join(home, nodehome.KeyFile))
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +88,7 @@ func loadSetup(home string, cfg Config, hooks Hooks, log *slog.Logger) (*setup, 
 		cfg: cfg, hooks: hooks, log: log, genesis: g, id: g.ID(),
 		validators: signed.NewValidators(g), timing: newTiming(g.BlockTime()),
 		key: ed25519.PrivKey(key), self: keyfile.Public(key),
-		opening: filepath.Join(home, openingFile), disk: disk(filepath.Join(home, dataDir)),
+		opening: filepath.Join(home, nodehome.OpeningFile), disk: disk(filepath.Join(home, nodehome.DataDir)),
 	}
 	if s.genesisText, err = g.Marshal(); err != nil {
 		return nil, err

@@ -26,6 +26,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledger"
 	"github.com/tidewell/quayside/internal/machine"
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/uplink"
 )
@@ -106,8 +107,8 @@ func New(t testing.TB, g *genesis.Genesis, validators []ed25519.PrivateKey, open
 		peer := ledger.Peer{Key: keyfile.Public(key), Address: c.freeAddress(), API: c.freeAddress()}
 		n := &Node{Home: t.TempDir(), Config: ledger.Config{Config: serve.Config{Listen: peer.API}, PeerListen: peer.Address}}
 		c.must(os.WriteFile(filepath.Join(n.Home, genesis.FileName), text, 0o600))
-		c.must(os.WriteFile(filepath.Join(n.Home, "opening.bin"), opening, 0o600))
-		c.must(keyfile.Write(filepath.Join(n.Home, "node.key"), key))
+		c.must(os.WriteFile(filepath.Join(n.Home, nodehome.OpeningFile), opening, 0o600))
+		c.must(keyfile.Write(filepath.Join(n.Home, nodehome.KeyFile), key))
 		peers, c.Nodes, c.Addresses = append(peers, peer), append(c.Nodes, n), append(c.Addresses, peer.API)
 	}
 	for i, n := range c.Nodes {
@@ -211,7 +212,7 @@ func (c *Cluster) AwaitExit(i int) error {
 }
 
 // Data returns the directory of all that node i writes.
-func (c *Cluster) Data(i int) string { return filepath.Join(c.Nodes[i].Home, "data") }
+func (c *Cluster) Data(i int) string { return filepath.Join(c.Nodes[i].Home, nodehome.DataDir) }
 
 // Wipe stops node i, and gives it an empty disk.
 func (c *Cluster) Wipe(i int) {
