@@ -14,13 +14,8 @@ import (
 	"github.com/tidewell/quayside/internal/uplink"
 )
 
-const (
-	// refusedBlocks is how long the ledger may refuse a transaction before the client
-	// believes it. A node a block behind can refuse what the others would take.
-	refusedBlocks = 3
-	// tipPatience is how long a silent ledger node can delay a transaction.
-	tipPatience = 300 * time.Millisecond
-)
+// tipPatience is how long a silent ledger node can delay a transaction.
+const tipPatience = 300 * time.Millisecond
 
 var errIncluded = errors.New("included")
 
@@ -87,7 +82,7 @@ func (p *inclusion) after(ctx context.Context, block uplink.Block) error {
 			}
 		case p.refusedAt == 0:
 			p.refusedAt = max(block.Height, c.ledger.Tip().Height)
-		case block.Height >= p.refusedAt+refusedBlocks:
+		case block.Height >= p.refusedAt+uplink.RefusedBlocks:
 			return fmt.Errorf("%w by the ledger: %s", ErrNotTaken, refusal.Message)
 		}
 	}

@@ -8,32 +8,6 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 )
 
-// appendTip leaves out a tip of 0, and so each transaction has one encoding.
-func appendTip(dst []byte, tip uint64) []byte {
-	if tip == 0 {
-		return dst
-	}
-	return appendU64(dst, tip)
-}
-
-// tip leaves a tip of 0 unread, so that done refuses it.
-func (r *reader) tip() uint64 {
-	if len(r.rest) != 8 || le.Uint64(r.rest) == 0 {
-		return 0
-	}
-	return r.u64()
-}
-
-func tipOf(body Body) uint64 {
-	switch b := body.(type) {
-	case *Send:
-		return b.Tip
-	case *Inbox:
-		return b.Tip
-	}
-	return 0
-}
-
 // priceOf returns what a block full of such transactions would pay: the fee,
 // over the largest share that it takes of anything a block can run out of. To
 // keep a transaction out, others must pay that much for every block. Only pools

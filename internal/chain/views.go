@@ -61,9 +61,6 @@ func (s *State) OpenFrames() int { return s.open.Count }
 // Sealed returns the number of the last sealed batch.
 func (s *State) Sealed() uint64 { return s.finalBatch.Number + uint64(len(s.sealed)) }
 
-// Undecided returns the batches that are sealed and not yet final, in order.
-func (s *State) Undecided() []Batch { return slices.Clone(s.sealed) }
-
 // Batch returns a batch that is undecided, or is the last final one.
 func (s *State) Batch(number uint64) (Batch, bool) {
 	switch final := s.finalBatch.Number; {

@@ -42,7 +42,7 @@ var (
 // To CometBFT it shows only the blocks in memory, so gossip never waits for the
 // disk. A peer that is further behind fetches over the client port.
 type blockStore struct {
-	sm.BlockStore // nil: CometBFT calls nothing but the methods below, with vote extensions off
+	sm.BlockStore // nil: CometBFT calls nothing but the methods in cometstore.go, with vote extensions off
 
 	dir    string
 	mu     sync.RWMutex
@@ -228,51 +228,3 @@ func (s *blockStore) last() *storedBlock {
 	}
 	return s.recent[len(s.recent)-1]
 }
-
-// SaveBlock has no way to fail but to panic, which stops the node.
-func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
-	record := signed.EncodeRecord(commit, parts)
-	if err := s.write(block.Height, record); err != nil {
-		panic(fmt.Errorf("save block %d: %w", block.Height, err))
-	}
-	s.publish(block, parts, commit, record)
-}
-
-func (s *blockStore) Base() int64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if len(s.recent) == 0 {
-		return 0
-	}
-	return s.recent[0].commit.Height
-}
-
-func (s *blockStore) Height() int64 {
-	if b := s.last(); b != nil {
-		return b.commit.Height
-	}
-	return 0
-}
-
-func (s *blockStore) LoadBlockMeta(height int64) *types.BlockMeta {
-	if b := s.cached(height); b != nil {
-		return b.meta
-	}
-	return nil
-}
-
-func (s *blockStore) LoadBlockPart(height int64, index int) *types.Part {
-	if b := s.cached(height); b != nil && index < int(b.parts.Total()) {
-		return b.parts.GetPart(index)
-	}
-	return nil
-}
-
-func (s *blockStore) LoadSeenCommit(height int64) *types.Commit {
-	if b := s.cached(height); b != nil {
-		return b.commit.Clone()
-	}
-	return nil
-}
-
-func (s *blockStore) LoadBlockCommit(height int64) *types.Commit { return s.LoadSeenCommit(height) }
