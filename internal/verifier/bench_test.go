@@ -3,8 +3,15 @@ package verifier
 import (
 	"context"
 	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,7 +25,6 @@ import (
 	"github.com/tidewell/quayside/internal/ledger/ledgertest"
 	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/serve"
-	"github.com/tidewell/quayside/internal/state"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
@@ -28,18 +34,26 @@ var (
 	benchReads    = flag.Int("reads", 20_000, "account reads a second")
 	benchFeeds    = flag.Int("feeds", 100, "open feeds")
 	benchBlocks   = flag.Int("blocks", 20, "blocks of 2 s to post")
+	benchCPUs     = flag.String("cpus", "", "CPUs for the verifier, as taskset lists them; all if empty")
 )
+
+const slowRead = 20 * time.Millisecond
 
 // samples collects waits from many goroutines.
 type samples struct {
 	mu    sync.Mutex
 	waits []time.Duration
+	// slow counts the waits over slowRead, by the tenth of a second in which they began.
+	slow map[time.Time]int
 }
 
 func (s *samples) add(wait time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.waits = append(s.waits, wait)
+	if wait > slowRead && s.slow != nil {
+		s.slow[time.Now().Add(-wait).Truncate(100*time.Millisecond)]++
+	}
 }
 
 func (s *samples) ms(quantile float64) float64 {
@@ -51,21 +65,20 @@ func (s *samples) ms(quantile float64) float64 {
 
 // BenchmarkServing reads from one verifier while it replays real 2 s blocks.
 // Run it with -benchtime 1x. A read's wait runs from when it was due, and a
-// feed's from when its block was committed. The ledger and the readers share
-// the verifier's process, and so its garbage collector.
+// feed's from when its block was committed. The verifier has a process of its
+// own, or the readers' garbage and goroutines would be counted against it.
 func BenchmarkServing(b *testing.B) {
 	w := newWorld(b, setup{accounts: *benchAccounts, genesis: func(g *genesis.Genesis) {
 		g.BlockMillis = 2000
 		g.Limits.BlockWork *= 8 // a generator's frames declare far more work than they use
 	}})
 	blocks := w.signBlocks(*benchBlocks, 2**benchRate)
-	p, running := w.challenger(), new(node)
-	p.adjust = func(n *node) { running = n }
-	p.start()
+	p := w.challenger()
+	p.startApart()
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
 
-	var reads, feeds, locks samples
+	reads, feeds := samples{slow: map[time.Time]int{}}, samples{}
 	var committed sync.Map // height to time
 	var readers, followers sync.WaitGroup
 	total := uint64(*benchBlocks * 2 * *benchRate)
@@ -84,16 +97,6 @@ func BenchmarkServing(b *testing.B) {
 			}
 		})
 	}
-	// This is the part of a read's wait that is due to replay, and not to HTTP or a busy machine.
-	readers.Go(func() {
-		for due := time.Now(); ctx.Err() == nil; due = due.Add(time.Millisecond) {
-			time.Sleep(time.Until(due))
-			readers.Go(func() {
-				began := time.Now()
-				running.engine.Read(func(uint64, *state.Store) { locks.add(time.Since(began)) })
-			})
-		}
-	})
 	const connections = 64
 	for range connections * min(*benchReads, 1) {
 		readers.Go(func() { benchRead(ctx, b, p.config.Listen, time.Second*connections/time.Duration(*benchReads), &reads) })
@@ -109,9 +112,14 @@ func BenchmarkServing(b *testing.B) {
 	elapsed := time.Since(began).Seconds()
 	cancel()
 	readers.Wait()
+	var slow []string
+	for _, at := range slices.SortedFunc(maps.Keys(reads.slow), time.Time.Compare) {
+		slow = append(slow, fmt.Sprintf("%.1f:%d", at.Sub(began).Seconds(), reads.slow[at]))
+	}
+	b.Logf("from block %d, seconds and reads over %v: %v", height-uint64(len(blocks)), slowRead, slow)
 	p.stop()
 	began = time.Now()
-	p.start()
+	p.startApart()
 
 	b.ReportMetric(time.Since(began).Seconds(), "restart-s")
 	b.ReportMetric(float64(total)/elapsed, "tx/s")
@@ -119,10 +127,43 @@ func BenchmarkServing(b *testing.B) {
 	b.ReportMetric(reads.ms(0.5), "read-p50-ms")
 	b.ReportMetric(reads.ms(0.99), "read-p99-ms")
 	b.ReportMetric(reads.ms(0.999), "read-p99.9-ms")
-	b.ReportMetric(locks.ms(0.99), "lock-p99-ms")
-	b.ReportMetric(locks.ms(1), "lock-max-ms")
 	b.ReportMetric(feeds.ms(0.5), "feed-p50-ms")
 	b.ReportMetric(feeds.ms(1), "feed-max-ms")
+}
+
+// apartVariable makes the test binary a verifier. It holds a home, a listen address and the ledger's addresses, a line each.
+const apartVariable = "QUAYSIDE_TEST_VERIFIER"
+
+func TestMain(m *testing.M) {
+	args := strings.Split(os.Getenv(apartVariable), "\n")
+	if len(args) < 3 {
+		m.Run()
+		return
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // it ends with the parent
+		stop()
+	}()
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	if err := Run(ctx, args[0], Config{Config: serve.Config{Listen: args[1]}, Ledger: args[2:]}, log); err != nil {
+		panic(err)
+	}
+}
+
+// startApart starts the verifier in a process of its own, which collects garbage as a node does.
+func (p *peer) startApart() {
+	cmd := exec.Command(must(os.Executable()))
+	if *benchCPUs != "" {
+		cmd = exec.Command("taskset", "-c", *benchCPUs, cmd.Path)
+	}
+	args := append([]string{p.home, p.config.Listen}, p.config.Ledger...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), "GOGC=40", apartVariable+"="+strings.Join(args, "\n")), os.Stderr
+	stdin, exited := must(cmd.StdinPipe()), make(chan error, 1)
+	check(p.w.t, cmd.Start())
+	p.cancel, p.exited = func() { _ = stdin.Close() }, exited
+	go func() { exited <- cmd.Wait() }()
+	p.until("it is ready", func(s *api.GetVerifierStatusResponse) bool { return s.NotReady == "" })
 }
 
 // signBlocks returns the chunks of that many blocks.
