@@ -63,7 +63,7 @@ func (a *archivist) run() error {
 		if q := a.nextInquiry(); q != nil {
 			err, pause = a.serve(q), time.After(duelPause)
 		} else if b := a.nextToSurvey(); b != nil && pause == nil {
-			err = a.survey(b, 1)
+			err = a.survey(b, 1, a.coresToSurvey(b))
 		} else {
 			select {
 			case <-a.wake:

@@ -12,20 +12,35 @@ import (
 type cores struct {
 	mu    sync.Mutex
 	freed sync.Cond
+	all   int
 	free  int
+	kept  int // of the free ones, how many checks must leave
 }
 
 func newCores() *cores {
-	c := &cores{free: parallel.Cores()}
+	c := &cores{all: parallel.Cores(), free: parallel.Cores()}
 	c.freed.L = &c.mu
 	return c
+}
+
+// yieldingCores is what each kind of work takes while the engine yields.
+func yieldingCores() int { return (parallel.Cores() + 3) / 4 }
+
+// yield confines the checks to yieldingCores, or frees them.
+func (c *cores) yield(on bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.kept = 0; on {
+		c.kept = max(0, c.all-yieldingCores()-1) // execution has one too
+	}
+	c.freed.Broadcast()
 }
 
 // await takes a core once one is free.
 func (c *cores) await() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.free <= 0 {
+	for c.free <= c.kept {
 		c.freed.Wait()
 	}
 	c.free--

@@ -37,6 +37,11 @@ var climbers = sync.Pool{New: func() any { return new(climber) }}
 
 // PatchRoots is [Store.Patch] that also returns the root after each journal.
 func (s *Store) PatchRoots(journals []Journal) ([]merkle.Hash, error) {
+	return s.PatchRootsOn(parallel.Cores(), journals)
+}
+
+// PatchRootsOn is [Store.PatchRoots], hashing on at most that many cores.
+func (s *Store) PatchRootsOn(cores int, journals []Journal) ([]merkle.Hash, error) {
 	root := s.Root()
 	shares, done, err := s.split(journals)
 	defer done()
@@ -44,7 +49,7 @@ func (s *Store) PatchRoots(journals []Journal) ([]merkle.Hash, error) {
 		return nil, err
 	}
 	tops := make([]history, len(shares))
-	parallel.For(len(shares), func(i int) { tops[i] = shares[i].patchAndHash() })
+	parallel.ForOn(cores, len(shares), func(i int) { tops[i] = shares[i].patchAndHash() })
 	row := make(map[node]history, len(shares))
 	for i, share := range shares {
 		row[nodeAbove(share.chunk.first, chunkLevel)] = tops[i]

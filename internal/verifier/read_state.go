@@ -23,6 +23,7 @@ const (
 
 // readHead calls read with the head state, and returns its position. Read must be quick.
 func (s *service) readHead(read func(rules.View)) (h *head) {
+	s.stateReads.Add(1)
 	s.engine.Read(func(_ uint64, store *state.Store) {
 		h = s.head.get()
 		read(rules.NewView(store))

@@ -25,6 +25,9 @@ func (h *head) diverged() bool { return h.agreed < h.final.Batch }
 // spareRecorders saves growing a block's worth of events afresh for each block.
 var spareRecorders = sync.Pool{New: func() any { return new(rules.Recorder) }}
 
+// busyReads of the state between two blocks make replay leave cores to readers, as long as it keeps pace.
+const busyReads = 1000
+
 // replay is the second stage. It checks signatures up to two blocks ahead of execution.
 func (n *node) replay(ctx context.Context) error {
 	prepared, allowance := make(chan *block, 1), historyAllowance(n.genesis)
@@ -32,6 +35,7 @@ func (n *node) replay(ctx context.Context) error {
 	tasks.Go(func() error {
 		return each(ctx, n.toReplay, func(b *block) error {
 			n.pause("replay", b.Height)
+			n.engine.Yield(n.stateReads.Swap(0) >= busyReads)
 			b.prepared = n.engine.Prepare(b.Height, b.Frames)
 			return send(ctx, prepared, b)
 		})

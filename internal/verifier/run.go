@@ -54,6 +54,8 @@ type node struct {
 	chronicle   *chronicle.Chronicle
 	// storedBatch is the last final batch that the chronicle need not keep.
 	storedBatch atomic.Uint64
+	// stateReads counts reads of the head since the last block came to replay.
+	stateReads atomic.Uint64
 
 	toReplay    chan *block
 	toRecord    chan *block
