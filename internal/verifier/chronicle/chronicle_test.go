@@ -101,6 +101,36 @@ func TestSafetyCountsDownWithTheDefendersClock(t *testing.T) {
 	expect("a second defender has a whole clock", 351, 481, game.Backed{Backing: backing1(3, first, 351)})
 }
 
+func TestARootFallsWithItsLastBackersFirstClock(t *testing.T) {
+	s := newScript(t)
+	duel := func(id game.DuelID, defender, liar game.StakeID, since uint64) game.Event {
+		return game.DuelStarted{Duel: game.Duel{ID: id, Batch: 1, Parent: opening, Since: since, Sides: [2]game.Side{{Stake: defender, Root: first}, {Stake: liar, Root: lie}}}}
+	}
+	until := func(height uint64, events ...game.Event) uint64 {
+		return Judge{Params: params, Truth: checked, Height: height}.Safety(s.block(height, events...)).Until
+	}
+	s.block(10, game.Backed{Backing: backing1(1, first, 10)})
+	s.block(280, game.Backed{Backing: backing1(2, lie, 280)}, duel(1, 1, 2, 280))
+	if got := until(290, game.Backed{Backing: backing1(3, lie, 290)}, duel(2, 1, 3, 290)); got != 280+params.Clock {
+		t.Errorf("one defender in two duels is safe until %d, and not until its older turn runs out", got)
+	}
+	s.block(300, game.Backed{Backing: backing1(4, first, 300)}, duel(3, 4, 2, 300))
+	if got := until(305); got != 300+params.Clock {
+		t.Errorf("two defenders are safe until %d, and not until the later one runs out", got)
+	}
+}
+
+// A script restarts before each block, so only this test shares memory between blocks.
+func TestALaterBlockLeavesAnOutlineAlone(t *testing.T) {
+	s := newScript(t)
+	before := s.block(10, game.Backed{Backing: backing1(1, first, 10)})
+	out := game.Out{Stake: game.Stake{ID: 1, Out: game.ByClock}}
+	_, after := s.Observe(&chain.Effects{Height: 11, Game: []game.Event{out}}, nil)
+	if was, is := before[0].Claims[0].Live, after[0].Claims[0].Live; was != 1 || is != 0 {
+		t.Errorf("the earlier outline has %d live backers and the later %d, want 1 and 0", was, is)
+	}
+}
+
 func TestStorySurvivesARestartAtEveryBlock(t *testing.T) {
 	s := newScript(t)
 	liar := game.Stake{ID: 2, Owner: game.Key{2}, Amount: 500, Out: game.ByClock}
