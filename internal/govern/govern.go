@@ -13,7 +13,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/chain"
@@ -21,11 +20,8 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
 )
-
-// refusedBlocks is how long the ledger may refuse a transaction before that is
-// believed. A node a block behind can refuse what the others would take.
-const refusedBlocks = 3
 
 // Ledger is a chain and the way to it.
 type Ledger struct {
@@ -94,13 +90,10 @@ func (l Ledger) include(ctx context.Context, tx []byte, past func(*api.LedgerGet
 			return at, nil
 		case refusal == nil:
 			refusedAt = at.Height
-		case at.Height >= refusedAt+refusedBlocks:
+		case at.Height >= refusedAt+uplink.RefusedBlocks:
 			return nil, fmt.Errorf("the ledger refuses it: %s", refusal.Message)
 		}
 		refusal, _ = errors.AsType[*uplink.RefusedError](l.Uplink.Submit(ctx, tx))
-		select {
-		case <-time.After(l.Genesis.BlockTime()):
-		case <-ctx.Done():
-		}
+		wake.Sleep(ctx, l.Genesis.BlockTime())
 	}
 }

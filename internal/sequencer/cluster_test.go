@@ -19,6 +19,7 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/ledger/ledgertest"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/workload"
@@ -95,8 +96,8 @@ func startCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
 		m.cfg = Config{Config: serve.Config{Listen: must(serve.FreeAddress())}, Name: fmt.Sprint("s", i),
 			PeerListen: must(serve.FreeAddress()), Ledger: []string{m.toLedger.address}, keptEntries: 256, saveEffort: 40_000}
 		m.SequencerServiceClient = c.dial(m)
-		check(os.WriteFile(filepath.Join(m.home, genesisFile), must(g.Marshal()), 0o600))
-		check(keyfile.Write(filepath.Join(m.home, nodeKeyFile), ledgertest.Key(m.cfg.Name)))
+		check(os.WriteFile(filepath.Join(m.home, genesis.FileName), must(g.Marshal()), 0o600))
+		check(keyfile.Write(filepath.Join(m.home, nodehome.KeyFile), ledgertest.Key(m.cfg.Name)))
 		check(keyfile.Write(filepath.Join(m.home, OperatorKeyFile), ledgertest.Key("operator")))
 		c.members = append(c.members, m)
 	}

@@ -5,13 +5,12 @@ import (
 	"fmt"
 
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/serve"
 )
 
-// Files in a sequencer's home. All that the node writes is under data/.
+// Files that only a sequencer's home has.
 const (
-	genesisFile = "genesis.json"
-	nodeKeyFile = "node.key"
 	// OperatorKeyFile holds the key that signs chunks, the same on every node.
 	OperatorKeyFile = "operator.key"
 	// NextOperatorKeyFile may hold the key that will replace it. The node signs
@@ -50,7 +49,7 @@ func (c *Config) validate(nodeKey [32]byte) error {
 		case names[peer.Name] || keys[peer.Key]:
 			return fmt.Errorf("peer %q repeats another peer's name or key", peer.Name)
 		case peer.Name == c.Name && peer.Key != nodeKey:
-			return fmt.Errorf("%s holds key %x, but peer %q is listed with %s", nodeKeyFile, nodeKey, peer.Name, peer.Key)
+			return fmt.Errorf("%s holds key %x, but peer %q is listed with %s", nodehome.KeyFile, nodeKey, peer.Name, peer.Key)
 		}
 		names[peer.Name], keys[peer.Key] = true, true
 	}

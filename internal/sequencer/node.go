@@ -31,6 +31,7 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/intake"
 	"github.com/tidewell/quayside/internal/sequencer/job"
@@ -40,9 +41,9 @@ import (
 	"github.com/tidewell/quayside/internal/sequencer/preview"
 	"github.com/tidewell/quayside/internal/sequencer/quorum"
 	"github.com/tidewell/quayside/internal/sequencer/relay"
-	"github.com/tidewell/quayside/internal/sequencer/wake"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // dataFormat versions the layout of data/, and names the chain that it belongs to.
@@ -113,11 +114,11 @@ func Run(ctx context.Context, home string, cfg Config, log *slog.Logger) error {
 }
 
 func open(home string, cfg Config, log *slog.Logger, stop func(error)) (*node, error) {
-	g, err := genesis.Load(filepath.Join(home, genesisFile))
+	g, err := genesis.Load(filepath.Join(home, genesis.FileName))
 	if err != nil {
 		return nil, err
 	}
-	key, err := keyfile.Read(filepath.Join(home, nodeKeyFile))
+	key, err := keyfile.Read(filepath.Join(home, nodehome.KeyFile))
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +127,7 @@ func open(home string, cfg Config, log *slog.Logger, stop func(error)) (*node, e
 	}
 	n := &node{cfg: cfg, genesis: g, chain: g.ID(), block: backlog.BlockSize(g.Limits), log: log,
 		replica: backlog.NewReplica(stop), router: relay.NewRouter()}
-	data := filepath.Join(home, "data")
+	data := filepath.Join(home, nodehome.DataDir)
 	if err := claim(data, n.chain); err != nil {
 		return nil, err
 	}
@@ -168,7 +169,7 @@ func claim(data string, chain frame.ChainID) error {
 		}
 		return dataFormat.WriteBytes(path, chain[:])
 	case err == nil && !bytes.Equal(stored, chain[:]):
-		return fmt.Errorf("%s holds the data of chain %x, but %s describes chain %s", data, stored, genesisFile, chain)
+		return fmt.Errorf("%s holds the data of chain %x, but %s describes chain %s", data, stored, genesis.FileName, chain)
 	}
 	return err
 }

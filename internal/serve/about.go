@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/release"
 )
 
@@ -32,7 +33,7 @@ func (s *Server) describe(ready func() error) {
 	})
 	s.gauge("quayside_disk_free_bytes", "Room left on the disk of the node's data.", func() float64 {
 		var disk syscall.Statfs_t
-		if syscall.Statfs("data", &disk) != nil { // a node runs in its home
+		if syscall.Statfs(nodehome.DataDir, &disk) != nil { // a node runs in its home
 			return math.NaN()
 		}
 		return float64(disk.Bavail) * float64(disk.Bsize)

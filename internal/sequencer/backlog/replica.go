@@ -6,7 +6,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/tidewell/quayside/internal/sequencer/wake"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // Replica is one node's copy of the log, as Raft's state machine. It holds only

@@ -26,9 +26,9 @@ import (
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/peer"
-	"github.com/tidewell/quayside/internal/sequencer/wake"
 	"github.com/tidewell/quayside/internal/state"
 	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (

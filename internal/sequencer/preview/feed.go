@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/tidewell/quayside/internal/rules"
-	"github.com/tidewell/quayside/internal/sequencer/wake"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (

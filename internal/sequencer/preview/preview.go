@@ -22,7 +22,7 @@ import (
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sequencer/posted"
-	"github.com/tidewell/quayside/internal/sequencer/wake"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // syncPoll is how often the preview looks whether the view has caught up.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/sequencer/peer"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -113,9 +114,7 @@ func (m *Member) recall(ctx context.Context) (term uint64, floor Position, err e
 		}
 		m.doubt.Store(new("this node cannot know that its disk is current, so it waits to compare logs with " +
 			strings.Join(silent, " and ") + "; start that node, with an empty disk if its own is lost"))
-		select {
-		case <-time.After(surveyRetry):
-		case <-ctx.Done():
+		if !wake.Sleep(ctx, surveyRetry) {
 			return 0, floor, ctx.Err()
 		}
 	}

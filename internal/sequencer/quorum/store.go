@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewell/quayside/internal/durable"
-	"github.com/tidewell/quayside/internal/sequencer/wake"
 	"github.com/tidewell/quayside/internal/sequencer/wal"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // store is Raft's disk. It stops the node at the first error, where Raft would
