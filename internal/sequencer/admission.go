@@ -27,7 +27,7 @@ func (n *node) ledgerSilent() bool {
 
 func (n *node) backlogPressure() float64 { return n.replica.Log().Size.Pressure(n.block) }
 
-// closed returns why a leader must accept nothing more, or job.Unknown.
+// closed returns why a leader must accept nothing more, or job.NoRefusal.
 func (n *node) closed() job.Verdict {
 	switch {
 	case !n.view.Synced():
@@ -39,7 +39,7 @@ func (n *node) closed() job.Verdict {
 	case n.backlogPressure() >= 1:
 		return job.Overloaded
 	}
-	return job.Unknown
+	return job.NoRefusal
 }
 
 // admission is the node as its gate sees it.
@@ -54,7 +54,7 @@ func (a admission) Closed() job.Verdict {
 	case a.router.Hopeless():
 		return job.NoLeader
 	}
-	return job.Unknown
+	return job.NoRefusal
 }
 
 func (a admission) Pressure() float64 { return a.backlogPressure() }

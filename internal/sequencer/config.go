@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/serve"
 )
@@ -32,16 +32,16 @@ type Config struct {
 
 // Peer is one member of the sequencers' group.
 type Peer struct {
-	Name    string      `toml:"name"`
-	Address string      `toml:"address" comment:"Where this node dials the peer's peer_listen."`
-	Key     merkle.Hash `toml:"key" comment:"The public half of the peer's node.key."`
+	Name    string          `toml:"name"`
+	Address string          `toml:"address" comment:"Where this node dials the peer's peer_listen."`
+	Key     genesis.Address `toml:"key" comment:"The public half of the peer's node.key."`
 }
 
 func (c *Config) validate(nodeKey [32]byte) error {
 	if c.Listen == "" || c.PeerListen == "" || len(c.Ledger) == 0 {
 		return errors.New("listen, peer_listen and ledger must all be set")
 	}
-	names, keys := map[string]bool{}, map[merkle.Hash]bool{}
+	names, keys := map[string]bool{}, map[genesis.Address]bool{}
 	for _, peer := range c.Peers {
 		switch {
 		case peer.Name == "" || peer.Name != c.Name && peer.Address == "":

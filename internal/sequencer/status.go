@@ -53,7 +53,7 @@ func (n *node) problems() (problems []string, ready bool) {
 		note("overloaded, with %.1f blocks of data unposted: the heaviest senders are refused", n.replica.Log().Size.Per(n.block))
 	}
 	closed := n.closed()
-	return problems, doubt == "" && connected && (closed == job.Unknown || closed == job.Overloaded)
+	return problems, doubt == "" && connected && (closed == job.NoRefusal || closed == job.Overloaded)
 }
 
 // ready backs /readyz. A node that is overloaded is still ready, since the others are too.

@@ -34,12 +34,12 @@ const (
 // Signer is what the posted state says of a key.
 type Signer struct {
 	Key     [32]byte
-	Refusal job.Verdict // job.Unknown if the key may sign
+	Refusal job.Verdict // job.NoRefusal if the key may sign
 }
 
 // Node is the rest of the sequencer, as the gate needs it.
 type Node interface {
-	// Closed returns why every transaction is refused now, or job.Unknown.
+	// Closed returns why every transaction is refused now, or job.NoRefusal.
 	Closed() job.Verdict
 	// Pressure is how full the backlog is, as in [backlog.Size.Pressure].
 	Pressure() float64
@@ -122,7 +122,7 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 		r.lane = g.proven
 	}
 	refusal := g.node.Closed()
-	if refusal != job.Unknown {
+	if refusal != job.NoRefusal {
 		return r.refuse(refusal)
 	}
 	r.parse(transactions, g.shares.ration(g.pressure(r.lane), len(transactions)), full)
@@ -174,7 +174,7 @@ func (r *Request) parse(transactions [][]byte, ration *ration, full job.Verdict)
 func (r *Request) sift(refusal func(i int) job.Verdict) {
 	kept := 0
 	for i := range r.job.Txs {
-		if verdict := refusal(i); verdict != job.Unknown {
+		if verdict := refusal(i); verdict != job.NoRefusal {
 			r.Answers[r.places[i]].Verdict = verdict
 			continue
 		}

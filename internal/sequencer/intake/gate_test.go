@@ -17,7 +17,7 @@ type node struct {
 	pressure float64
 }
 
-func (*node) Closed() job.Verdict { return job.Unknown }
+func (*node) Closed() job.Verdict { return job.NoRefusal }
 func (n *node) Pressure() float64 { return n.pressure }
 
 func (*node) Signers(_ []job.Tx, signers []Signer) {

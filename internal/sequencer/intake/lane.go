@@ -121,7 +121,7 @@ func (l *lane) check(checker *sig.Checker, batch []*Request) {
 				return job.BadSignature
 			}
 			r.job.Txs[i].Challenge = checker.Challenge(first + i)
-			return job.Unknown
+			return job.NoRefusal
 		})
 		r.source.record(len(r.job.Txs), count-len(r.job.Txs))
 		first += count

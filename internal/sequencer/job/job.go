@@ -49,6 +49,9 @@ const (
 	Verdicts
 )
 
+// NoRefusal is what a check returns when it has nothing against a transaction, whose fate is then still unknown.
+const NoRefusal = Unknown
+
 // Refused reports whether v says that the attempt was not taken.
 func (v Verdict) Refused() bool { return v >= Gap }
 

@@ -44,7 +44,7 @@ type Options struct {
 	Replica *backlog.Replica
 	View    *posted.View
 	Preview *preview.Preview
-	// Closed returns why new transactions are refused now, or job.Unknown.
+	// Closed returns why new transactions are refused now, or job.NoRefusal.
 	Closed func() job.Verdict
 	// Ready is called once the session takes jobs. It ends when session does.
 	Ready func(session context.Context, orderer job.Orderer)

@@ -105,7 +105,7 @@ func (s *session) decide(tx *job.Tx) job.Answer {
 			return job.Answer{Verdict: job.Accepted, Number: ticket}
 		}
 		return job.Answer{Verdict: job.Used}
-	case s.refusal != job.Unknown:
+	case s.refusal != job.NoRefusal:
 		return job.Answer{Verdict: s.refusal}
 	case s.drafter.tickets >= s.lastTicket:
 		return job.Answer{Verdict: job.Overloaded}
