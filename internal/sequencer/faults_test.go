@@ -22,6 +22,7 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/ledger/ledgertest"
+	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/workload"
 )
@@ -340,6 +341,32 @@ func TestStrangersChunk(t *testing.T) {
 	}
 	if c.accept(1, c.pay(1, 3)).LogId == first.LogId {
 		t.Error("the log kept its id")
+	}
+}
+
+// The audit rightly fails an accepted transaction that has no effect, so this one is kept out of its record.
+func TestAThiefSpendsAnAcceptedNumber(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.post(0, c.pay(1, 0))
+	c.ledgerLinks(severed)
+	overtaken := c.pay(1, 1)
+	c.await("it is accepted", func() bool {
+		return taken(newRecord(c.record.chain).submit(c.members[0], false, overtaken).Receipts[0])
+	})
+	c.accept(0, c.pay(1, 2))
+
+	script := workload.Script{Population: c.population, Chain: c.record.chain}
+	script.Tx(1, frame.Op{Kind: frame.CancelAll}) // number 0
+	rival := script.Frame(100, script.Tx(1, frame.Op{Kind: frame.CancelAll})).Bytes
+	cursors := must(c.ledger.Uplink().Cursors(t.Context()))
+	c.sendToLedger("operator", &chain.Chunk{Number: cursors.NextChunk, Prev: [32]byte(cursors.LastChunkHash), Frames: [][]byte{rival}})
+	c.await("the thief's chunk is in", func() bool { return must(c.ledger.Uplink().Cursors(t.Context())).NextChunk > cursors.NextChunk })
+	c.ledgerLinks(passing)
+
+	c.post(0, c.pay(1, 2)) // which the audit requires to take effect
+	if at := c.readLedger()[body(overtaken)]; len(at) != 1 || at[0].status != rules.SequenceUsed {
+		t.Errorf("the overtaken transaction is on the ledger as %+v", at)
 	}
 }
 
