@@ -60,7 +60,7 @@ func (s Step) Plain(n uint64) string {
 func (s Step) Format(n uint64) string { return grouped(s.Plain(n)) }
 
 // Count writes a whole number with commas between thousands.
-func Count[N int | uint64](n N) string { return grouped(fmt.Sprint(n)) }
+func Count[N int | uint32 | uint64](n N) string { return grouped(fmt.Sprint(n)) }
 
 func grouped(text string) string {
 	whole, _, _ := strings.Cut(text, ".")

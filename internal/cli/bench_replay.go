@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/tidewell/quayside/internal/avx512"
@@ -24,10 +23,7 @@ type benchReplayCmd struct {
 }
 
 func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
-	seed := uint64(rand.Uint32())
-	if c.Seed != nil {
-		seed = *c.Seed
-	}
+	seed := seedOrDraw(c.Seed)
 	avx512.Enabled = avx512.Enabled && c.Vector
 	r, err := bench.Replay(ctx, bench.ReplayConfig{
 		Accounts: c.Accounts, Txs: c.Txs, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Seed: seed, Profile: c.Profile, Progress: out.Progress,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/tidewell/quayside/client"
@@ -20,18 +19,20 @@ const (
 	exitBadProof = 9
 )
 
-// clusterFlags say which cluster a command uses.
+// clusterFlags say which cluster a command uses, and for how long it tries.
 type clusterFlags struct {
-	Network string        `env:"QUAYSIDE_NETWORK" default:"${devnet}" help:"The cluster's network.toml, or its folder."`
+	networkFlag
 	Timeout time.Duration `default:"2m" help:"How long to keep trying."`
 }
 
 // with runs use on a client, and gives its error an exit code.
 func (f clusterFlags) with(ctx context.Context, use func(context.Context, *client.Client) error) error {
-	c, err := client.Open(f.Network)
-	if errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%w; start a cluster with `quayside devnet`, or name one with --network", err)
-	} else if err != nil {
+	n, err := f.load()
+	if err != nil {
+		return err
+	}
+	c, err := client.New(n)
+	if err != nil {
 		return err
 	}
 	defer c.Close()

@@ -1,21 +1,19 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"math/rand/v2"
 
 	"github.com/tidewell/quayside/internal/demo"
 )
 
 type demoCmd struct {
-	Seed uint64 `help:"Seed of the operator's lie. By default, a fresh one."`
+	Seed *uint64 `help:"Seed of the operator's lie. By default, a fresh one."`
 }
 
 func (demoCmd) Help() string { return "It takes about a minute.\n\nExample:\n\n  quayside demo" }
 
 func (c demoCmd) Run(ctx context.Context, out *Output) error {
-	report, err := demo.Run(ctx, demo.Options{Seed: cmp.Or(c.Seed, uint64(rand.Uint32())), Say: out.Say})
+	report, err := demo.Run(ctx, demo.Options{Seed: seedOrDraw(c.Seed), Say: out.Say})
 	if err != nil {
 		return err
 	}

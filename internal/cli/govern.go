@@ -16,13 +16,8 @@ import (
 	"github.com/tidewell/quayside/internal/uplink"
 )
 
-// ledgerFlags are for commands that talk to the ledger alone.
-type ledgerFlags struct {
-	networkFlag
-	Timeout time.Duration `default:"2m" help:"How long to keep trying."`
-}
-
-func (f ledgerFlags) with(ctx context.Context, use func(context.Context, govern.Ledger) error) error {
+// govern runs use on the ledger alone.
+func (f clusterFlags) govern(ctx context.Context, use func(context.Context, govern.Ledger) error) error {
 	n, err := f.load()
 	if err != nil {
 		return err
@@ -38,7 +33,7 @@ func (f ledgerFlags) with(ctx context.Context, use func(context.Context, govern.
 }
 
 type rotateCmd struct {
-	ledgerFlags
+	clusterFlags
 	From string `required:"" type:"path" help:"The posting key's file."`
 	To   string `required:"" type:"path" help:"The new key's file. Put it on each sequencer first, as operator.next.key."`
 }
@@ -56,7 +51,7 @@ func (c rotateCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	return c.with(ctx, func(ctx context.Context, ledger govern.Ledger) error {
+	return c.govern(ctx, func(ctx context.Context, ledger govern.Ledger) error {
 		next := genesis.Address(keyfile.Public(to))
 		if err := ledger.Rotate(ctx, from, next); err != nil {
 			return err
@@ -80,7 +75,7 @@ func (decreeCmd) Help() string {
 
 type draftFlags struct {
 	File string `arg:"" type:"path" help:"A new file for the draft."`
-	ledgerFlags
+	clusterFlags
 }
 
 // draft writes the motion for an order. An upgrade with no height gets three
@@ -89,7 +84,7 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order) 
 	if _, err := os.Lstat(f.File); err == nil {
 		return fmt.Errorf("%s exists; choose another name for the draft", f.File)
 	}
-	return f.with(ctx, func(ctx context.Context, ledger govern.Ledger) error {
+	return f.govern(ctx, func(ctx context.Context, ledger govern.Ledger) error {
 		at, err := ledger.Cursors(ctx)
 		if err != nil {
 			return err
@@ -178,7 +173,7 @@ func (c decreeVoteCmd) Run(out *Output) error {
 
 type decreeSendCmd struct {
 	Files []string `arg:"" type:"path" help:"The decree, or several copies of it with different votes."`
-	ledgerFlags
+	clusterFlags
 }
 
 func (decreeSendCmd) Help() string {
@@ -190,7 +185,7 @@ func (c decreeSendCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	return c.with(ctx, func(ctx context.Context, ledger govern.Ledger) error {
+	return c.govern(ctx, func(ctx context.Context, ledger govern.Ledger) error {
 		if err := ledger.Enact(ctx, m); err != nil {
 			return err
 		}

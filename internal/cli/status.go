@@ -11,7 +11,6 @@ import (
 	"unicode"
 
 	"github.com/tidewell/quayside/internal/health"
-	"github.com/tidewell/quayside/internal/network"
 )
 
 // Exit codes of status.
@@ -23,18 +22,6 @@ const (
 const statusPoll = 250 * time.Millisecond
 
 // networkFlag names a cluster, for commands that need no exchange client.
-type networkFlag struct {
-	Network string `env:"QUAYSIDE_NETWORK" default:"${devnet}" help:"The cluster's network.toml, or its folder."`
-}
-
-func (f networkFlag) load() (*network.Network, error) {
-	n, err := network.Load(f.Network)
-	if err != nil {
-		return nil, fmt.Errorf("%w; name the cluster with --network", err)
-	}
-	return n, nil
-}
-
 type statusCmd struct {
 	networkFlag
 	Wait time.Duration `help:"Keep asking for this long, until the cluster is healthy."`

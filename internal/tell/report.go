@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/amount"
 )
 
 var (
@@ -26,7 +27,7 @@ var (
 func (t Teller) Report(blockTime time.Duration, limit int) []string {
 	var l lines
 	batch := t.Batch
-	l.add("Batch %d, as of block %d: %s transactions, sealed in block %d.", batch.Number, t.GetPosition().GetHeight(), grouped(batch.Transactions), batch.SealedHeight)
+	l.add("Batch %d, as of block %d: %s transactions, sealed in block %d.", batch.Number, t.GetPosition().GetHeight(), amount.Count(batch.Transactions), batch.SealedHeight)
 	l.add("%s", t.headline())
 	if batch.FinalHeight == 0 {
 		l.add("It can be final in %v at the soonest.", (time.Duration(batch.BlocksToFinal) * blockTime).Round(time.Second))
@@ -36,7 +37,7 @@ func (t Teller) Report(blockTime time.Duration, limit int) []string {
 		l = append(l, indented(t.stakes(limit))...)
 	}
 	if duel := t.BestDuel(); duel != nil {
-		l.add("\nDuel %d, one of %s: %s against %s", duel.Number, grouped(t.DuelCount), t.side(duel.Higher), t.side(duel.Lower))
+		l.add("\nDuel %d, one of %s: %s against %s", duel.Number, amount.Count(t.DuelCount), t.side(duel.Higher), t.side(duel.Lower))
 		l = append(l, indented(slices.Concat(t.Duel(duel), t.details(duel)))...)
 	}
 	return l
@@ -89,7 +90,7 @@ func (t Teller) stakes(limit int) []string {
 	l := lines(strings.FieldsFunc(text.String(), func(r rune) bool { return r == '\n' }))
 	if more := t.RivalCount - uint32(len(listed)); more > 0 {
 		l.add("and %s more. In all, %s lost to a step proof, %s ran out of time, %s lost by rank and %s built on a false root.",
-			grouped(more), grouped(t.OutByProof), grouped(t.OutByClock), grouped(t.OutByRank), grouped(t.OutByParent))
+			amount.Count(more), amount.Count(t.OutByProof), amount.Count(t.OutByClock), amount.Count(t.OutByRank), amount.Count(t.OutByParent))
 	}
 	return l
 }
@@ -148,7 +149,7 @@ func (t Teller) details(duel *api.Duel) []string {
 	if step == nil {
 		return l
 	}
-	where := fmt.Sprintf("That was step %s of frame %s", grouped(step.Step), grouped(step.Frame))
+	where := fmt.Sprintf("That was step %s of frame %s", amount.Count(step.Step), amount.Count(step.Frame))
 	if step.Function != "" {
 		where += ", in " + step.Function
 	}

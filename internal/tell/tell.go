@@ -6,9 +6,9 @@ package tell
 
 import (
 	"fmt"
-	"strconv"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/amount"
 	"github.com/tidewell/quayside/internal/game"
 )
 
@@ -46,15 +46,15 @@ func (t Teller) rival(stake uint64) *api.Rival {
 // Duel returns what has happened in a duel. A later answer only adds lines to the end.
 func (t Teller) Duel(duel *api.Duel) []string {
 	var l lines
-	l.add("They agree before the batch and disagree %s steps later. In turn, each cuts", grouped(t.Game.Steps()))
+	l.add("They agree before the batch and disagree %s steps later. In turn, each cuts", amount.Count(t.Game.Steps()))
 	l.add("the first stretch that it disputes into %d parts.", t.Game.Parts)
 	for _, move := range duel.Moves {
 		if move.Steps > 1 {
-			l.add("block %d: %s cuts the %s steps from step %s.", move.Height, t.name(move.Stake), grouped(move.Steps), grouped(move.Start))
+			l.add("block %d: %s cuts the %s steps from step %s.", move.Height, t.name(move.Stake), amount.Count(move.Steps), amount.Count(move.Start))
 		}
 	}
 	if step := duel.Step; step != nil {
-		l.add("block %d: one step is left, `%s`. The ledger runs it, from a proof of %s bytes.", duel.EndedHeight, step.Instruction, grouped(step.ProofBytes))
+		l.add("block %d: one step is left, `%s`. The ledger runs it, from a proof of %s bytes.", duel.EndedHeight, step.Instruction, amount.Count(step.ProofBytes))
 	}
 	switch loser := t.name(duel.Loser); duel.End {
 	case api.Defeat_DEFEAT_PROOF:
@@ -74,17 +74,9 @@ func (t Teller) stakeOf(stake uint64) string {
 	return "its stake"
 }
 
-func grouped[N uint32 | uint64](n N) string {
-	text := strconv.FormatUint(uint64(n), 10)
-	for at := len(text) - 3; at > 0; at -= 3 {
-		text = text[:at] + "," + text[at:]
-	}
-	return text
-}
-
 func counted(n uint32, thing string) string {
 	if n == 1 {
 		return "1 " + thing
 	}
-	return grouped(n) + " " + thing + "s"
+	return amount.Count(n) + " " + thing + "s"
 }
