@@ -1,0 +1,73 @@
+# What broke under faults
+
+No run lost, reordered or repeated a transaction, gave a wrong read, or let a wrong root stand. What broke was service, and our own tests.
+Machines were virtual, on tunnels, and their processors differ by up to a factor of two.
+
+## In the system
+
+### One burst shut everyone out
+
+Under five times the capacity on two cores, modest users waited up to 10 s and the ledger ran at 88 to 94%. On eight cores it passed,
+at 92 to 98% with waits near 1 s, which hid it. The record showed 4,576 transactions accepted in half a second, at a cap of 512 a
+block, and then seconds of refusing everyone. With no pressure a request was taken whole, and pressure ignored requests on their way.
+A second cause was packing: a frame of 256 signatures could leave half of such a block empty.
+
+| build; two runs share two cores, 400 ms blocks | runs | share of the cap served | longest wait | runs that missed |
+| --- | --- | --- | --- | --- |
+| before | 16 | 88 to 94% | 9.7 s | 8 |
+| a cap on each request, and frames no larger than a chunk | 16 | 89 to 101% | 4.9 s | 2 |
+| each transaction adds to the pressure as it is granted | 12 | 83 to 95% | 4.8 s | 8 |
+| that, and frames no larger than a chunk (kept) | 12 | 90 to 99% | 5.1 s | 2 |
+
+The share can pass 100%, since chunks may use the room kept for the inbox.
+
+### A leader with a slow disk kept the lead
+
+At 40,000 a second, a leader held to 20 IOPS and 2 MiB/s crawled for the whole 15 s, with gaps of up to 2.1 s one after another.
+It still sent heartbeats, so nobody stood against it. A slow follower cost nothing. The leader now gives up the lead when its syncs are slow.
+With the same fault for 20 s, the longest wait for acceptance was 2.3 s, and nothing was refused.
+
+### Devnets lost their ports
+
+12 of 51 starts failed on machines whose outgoing ports begin at 16,384. Ports are now drawn from below that.
+
+## In the tests
+
+| failure | cause | change |
+| --- | --- | --- |
+| Seed 46: a first attempt was answered `used`. | A follower passed it on again after a change of leader, and it had been posted. The API allows that. | The load and the audit accept it. The load still needs that very id posted. |
+| Users were never served again. | The test's own forced transactions revoked their keys. | It revokes only other keys. A refusal for a revoked key says nothing of an earlier `unknown`, which the promise now says. |
+| The flood was mild. | It shared a connection with the forger, so it all went in the slow lane. | A connection for each signer. |
+| The overload still missed in 2 runs of 12. | 22 processes on two cores could not hold 400 ms blocks, so the cap was not the capacity. | The short test uses 800 ms blocks, with the same limits. With the second build above, 24 of 24 runs then served 104%, with waits under 2.6 s. With the kept build, the test passed 6 times of 6. |
+| `overload+pause:follower` served 79 to 89% in 12 runs of 14. | Probably the test: each flooder waits 1 s on the frozen node, so five times is not offered. | None, and not confirmed. No seed draws that pair. |
+
+## Left as it is
+
+- A sequencer cannot restart while a peer is down, by design: see [its journal](sequencer-old-disk.md).
+- A clock that steps an hour forward raises a verifier's `low_safety` and `stale` alerts for a second.
+- A ledger node with a very slow disk drops its peers as silent every 6 s, and catches up afterwards.
+
+## On one machine
+
+Seeds 1 to 51 all pass: 711 faults of all 59 kinds, 6.0 million transactions, 750 false roots and 37,235 payouts, with every
+promise exercised. With one node of each role at fault, the longest pause was 2.7 s, and every node was ready within 10 s of healing.
+Earlier builds also passed with 4 and 7 validators, faults of 45 s, 15,000 a second, and three minutes with no quorum.
+
+## On separate machines
+
+Seven ledger nodes, three sequencers and three verifiers, with TLS, 3 million accounts and 40,000 transactions a second.
+The audited run had 11.9 million transactions and a window of 100 blocks. It met two total power losses, two-way and one-way partitions,
+a wiped node of each role, slow disks and clocks stepped by an hour. Every promise held but PAY-4, which it did not exercise.
+Its record was judged again once the model knew `opened_account`. Two earlier runs, of 20 million each, failed POST-5 on the keys of
+the test's own users. In the first those could not connect. The second had the build that revoked their keys, and we did not trace it.
+
+| fault | goal | measured |
+| --- | --- | --- |
+| the leader is killed, frozen, wiped or out of disk | acceptance stops for under 2 s | 0.5 to 1.1 s |
+| one ledger node is down | p99 to `posted` within 6 s | 2.5 s |
+| every node loses power, and its unsynced writes | posting within 30 s of the restart | 5 to 12 s, in four trials |
+| a verifier loses power | replaying within 20 s | 1.1 to 2.6 s |
+| a disk is really full, for each role | it stops and says so | it did, and rejoined |
+| 1,000,000 a second are offered to 4-core sequencers for 40 s | 90% of capacity | 222,000 a second accepted once the backlog was full, 85% of the ledger's cap; no request unaccounted; 2.1 GB a sequencer |
+
+The last row does not show the goal met: what those machines serve without overload was not measured.
