@@ -61,10 +61,13 @@ func (a *archivist) run() error {
 		}
 		var err error
 		if q := a.nextInquiry(); q != nil {
+			a.pace.urgent.Store(true)
 			err, pause = a.serve(q), time.After(duelPause)
 		} else if b := a.nextToSurvey(); b != nil && pause == nil {
-			err = a.survey(b, 1, a.coresToSurvey(b))
+			a.pace.urgent.Store(a.batch(b.Batch+1) != nil)
+			err = a.survey(b, 1)
 		} else {
+			a.pace.urgent.Store(pause != nil)
 			select {
 			case <-a.wake:
 			case <-a.Done():

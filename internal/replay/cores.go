@@ -23,16 +23,11 @@ func newCores() *cores {
 	return c
 }
 
-// yieldingCores is what each kind of work takes while the engine yields.
-func yieldingCores() int { return (parallel.Cores() + 3) / 4 }
-
-// yield confines the checks to yieldingCores, or frees them.
-func (c *cores) yield(on bool) {
+// confine lets that many checks run at once, beside execution.
+func (c *cores) confine(checks int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.kept = 0; on {
-		c.kept = max(0, c.all-yieldingCores()-1) // execution has one too
-	}
+	c.kept = max(0, c.all-checks-1)
 	c.freed.Broadcast()
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/merkle"
-	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
 )
@@ -42,7 +41,7 @@ func (e *Engine) undecided(number uint64) (*batch, error) {
 func (e *Engine) FrameRoots(number uint64) ([]merkle.Hash, error) {
 	b, err := e.undecided(number)
 	if err == nil && !e.isSurveyed(b) {
-		err = e.inquire(b, func(a *archivist) error { return a.survey(b, len(b.parts), parallel.Cores()) })
+		err = e.inquire(b, func(a *archivist) error { return a.survey(b, len(b.parts)) })
 	}
 	if err != nil {
 		return nil, err
@@ -75,7 +74,7 @@ func (a *archivist) witnesses(b *batch, frames []uint32, witnesses []Witness) er
 		order[i] = i
 	}
 	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(frames[i], frames[j]) })
-	if err := a.survey(b, len(b.parts), parallel.Cores()); err != nil {
+	if err := a.survey(b, len(b.parts)); err != nil {
 		return err
 	}
 	if err := a.goTo(startOf(b.Batch)); err != nil {

@@ -68,7 +68,7 @@ type Engine struct {
 	resumed Checkpoint
 	// unapplied is the latest block given to Prepare, until it is applied. While it is nil, replay is idle.
 	unapplied atomic.Pointer[Block]
-	yielding  atomic.Bool // see [Engine.Yield]
+	pace      pace
 
 	// These belong to the goroutine that calls Apply and Seal.
 	open          *batch
@@ -101,18 +101,13 @@ type Engine struct {
 // to apply is the one after its Height.
 func (e *Engine) Resumed() Checkpoint { return e.resumed }
 
-// Yield says whether to leave most cores to the process's other work, which
-// would otherwise wait out 10 ms turns of the scheduler at every step. The engine
-// does so only while it keeps pace: it takes all cores once a second block waits.
-func (e *Engine) Yield(on bool) { e.yielding.Store(on) }
-
 // Prepare starts checking the signatures of one ledger block's frames, and
 // returns at once. A caller that is behind should prepare a block or two ahead
 // of the one that it applies. The frames must not change afterwards.
 func (e *Engine) Prepare(height uint64, frames []frame.Placed) *Block {
 	b := &Block{Height: height, Frames: frames, verdicts: make([]verdict, len(frames))}
-	behind := e.unapplied.Swap(b) != nil
-	e.head.verifier.cores.yield(e.yielding.Load() && !behind)
+	e.pace.behind.Store(e.unapplied.Swap(b) != nil)
+	e.head.verifier.cores.confine(e.pace.cores())
 	e.head.verifier.start(b)
 	return b
 }

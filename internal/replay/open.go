@@ -44,6 +44,7 @@ func Create(cfg Config, store *state.Store, at Checkpoint) (*Engine, error) {
 		return nil, err
 	}
 	e := newEngine(d, map[uint64]*batch{at.Batch: first}, at, at.Batch, s.cells.Len())
+	store.Throttle(e.pace.cores)
 	e.final.store, e.final.at = store.Copy(), at
 	close(e.final.ready)
 	e.start(store, cursor{})
@@ -73,6 +74,7 @@ func Open(cfg Config) (*Engine, error) {
 			e.sinceSnapshot += int(p.Bytes)
 		}
 	}
+	store.Throttle(e.pace.cores)
 	head := cursor{store: store, at: startOf(onDisk + 1)}
 	if err := e.moveToEnd(&head, last.Batch); err != nil {
 		return nil, err
@@ -129,6 +131,7 @@ func (e *Engine) start(head *state.Store, spare cursor) {
 	e.head = newExecutor(e.disk.Chain, head)
 	e.mirror.store, e.mirror.height = head.Copy(), e.resumed.Height
 	e.mirror.store.DropHashes()
+	e.mirror.store.Throttle(nil) // readers wait while it is patched
 	head.Record(&e.part.journal)
 	serve(e, e.writes, func(write func() error) error { return write() })
 	serve(e, e.snapshots, e.writeSnapshot)

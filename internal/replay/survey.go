@@ -25,14 +25,6 @@ func (a *archivist) nextToSurvey() *batch {
 	return nil
 }
 
-// coresToSurvey is how many a survey ahead of need may take. Readers come first only while no other batch waits.
-func (e *Engine) coresToSurvey(b *batch) int {
-	if e.yielding.Load() && e.batch(b.Batch+1) == nil {
-		return yieldingCores()
-	}
-	return parallel.Cores()
-}
-
 func (e *Engine) isSurveyed(b *batch) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -41,7 +33,7 @@ func (e *Engine) isSurveyed(b *batch) bool {
 
 // survey goes on with a batch for up to that many parts. At the batch's end it
 // checks the root, which vouches for all those before it.
-func (a *archivist) survey(b *batch, parts, cores int) error {
+func (a *archivist) survey(b *batch, parts int) error {
 	if b.tree != nil {
 		return nil
 	}
@@ -55,8 +47,8 @@ func (a *archivist) survey(b *batch, parts, cores int) error {
 	spans := a.spans(a.cursor.at, startOf(b.Batch+1))
 	err := a.visit(spans[:min(parts, len(spans))], func(s span, p *part) error {
 		b.leaves = b.leaves[:s.offset+s.end]
-		parallel.ForOn(cores, s.end, func(i int) { b.leaves[s.offset+i] = p.frames[i].Leaf() })
-		roots, err := a.cursor.store.PatchRootsOn(cores, p.changes(0, s.end))
+		parallel.ForOn(a.pace.cores(), s.end, func(i int) { b.leaves[s.offset+i] = p.frames[i].Leaf() })
+		roots, err := a.cursor.store.PatchRoots(p.changes(0, s.end))
 		b.roots, a.cursor.at.frame = append(b.roots, roots...), len(b.leaves)
 		return err
 	})

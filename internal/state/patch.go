@@ -19,7 +19,7 @@ const minSplitBytes = 256 << 10
 func (s *Store) Patch(journals ...Journal) error {
 	shares, done, err := s.split(journals)
 	defer done()
-	parallel.For(len(shares), func(n int) {
+	s.spread(len(shares), func(n int) {
 		c := shares[n].chunk
 		for _, run := range shares[n].runs {
 			for i := range run {
@@ -69,7 +69,7 @@ func (s *Store) split(journals []Journal) (shares []*share, done func(), err err
 	}
 	tasks := min(1+bytes/minSplitBytes, parallel.Cores(), len(journals))
 	workers, errs := make([]*splitter, tasks), make([]error, tasks)
-	parallel.For(tasks, func(task int) {
+	s.spread(tasks, func(task int) {
 		workers[task] = splitters.Get().(*splitter)
 		for n := task * len(journals) / tasks; n < (task+1)*len(journals)/tasks && errs[task] == nil; n++ {
 			errs[task] = workers[task].add(journals[n], uint32(n))

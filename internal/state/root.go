@@ -6,7 +6,6 @@ import (
 	"unsafe"
 
 	"github.com/tidewell/quayside/internal/merkle"
-	"github.com/tidewell/quayside/internal/parallel"
 )
 
 // Root returns the state's root. It hashes what changed since the last call,
@@ -20,7 +19,7 @@ func (s *Store) Root() merkle.Hash {
 			changed = append(changed, c)
 		}
 	}
-	parallel.For(len(changed), func(i int) { changed[i].rehash() })
+	s.spread(len(changed), func(i int) { changed[i].rehash() })
 
 	nodes := make([]node, len(changed))
 	for i, c := range changed {

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/tidewell/quayside/internal/merkle"
-	"github.com/tidewell/quayside/internal/parallel"
 )
 
 // history lists the values that the nodes of one level take as journals are
@@ -37,11 +36,6 @@ var climbers = sync.Pool{New: func() any { return new(climber) }}
 
 // PatchRoots is [Store.Patch] that also returns the root after each journal.
 func (s *Store) PatchRoots(journals []Journal) ([]merkle.Hash, error) {
-	return s.PatchRootsOn(parallel.Cores(), journals)
-}
-
-// PatchRootsOn is [Store.PatchRoots], hashing on at most that many cores.
-func (s *Store) PatchRootsOn(cores int, journals []Journal) ([]merkle.Hash, error) {
 	root := s.Root()
 	shares, done, err := s.split(journals)
 	defer done()
@@ -49,7 +43,7 @@ func (s *Store) PatchRootsOn(cores int, journals []Journal) ([]merkle.Hash, erro
 		return nil, err
 	}
 	tops := make([]history, len(shares))
-	parallel.ForOn(cores, len(shares), func(i int) { tops[i] = shares[i].patchAndHash() })
+	s.spread(len(shares), func(i int) { tops[i] = shares[i].patchAndHash() })
 	row := make(map[node]history, len(shares))
 	for i, share := range shares {
 		row[nodeAbove(share.chunk.first, chunkLevel)] = tops[i]
@@ -77,7 +71,7 @@ func (s *Store) climbUpper(row map[node]history) map[node]history {
 	}
 	parents = slices.Compact(parents)
 	results := make([]history, len(parents))
-	parallel.For(len(parents), func(i int) {
+	s.spread(len(parents), func(i int) {
 		c := climbers.Get().(*climber)
 		defer climbers.Put(c)
 		left, right := row[2*parents[i]], row[2*parents[i]+1]

@@ -9,8 +9,6 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
-
-	"github.com/tidewell/quayside/internal/parallel"
 )
 
 // A snapshot lists the pages that hold anything, in order, and then endOfPages:
@@ -49,7 +47,7 @@ var packBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (s *Store) Pack() Packed {
 	chunks := s.sortedChunks()
 	packed := make(Packed, len(chunks))
-	parallel.For(len(chunks), func(i int) {
+	s.spread(len(chunks), func(i int) {
 		buffer := packBuffers.Get().(*[]byte)
 		defer packBuffers.Put(buffer)
 		*buffer = chunks[i].appendPages((*buffer)[:0])

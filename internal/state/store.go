@@ -63,6 +63,7 @@ type Store struct {
 	regions [Regions][]*chunk
 	journal *Journal
 	watch   func(Index)
+	cores   func() int // nil for all
 
 	// hashing guards what reads may change: marks, sharers and hashes.
 	hashing sync.Mutex
@@ -119,6 +120,19 @@ func (s *Store) Watch(f func(Index)) { s.watch = f }
 
 // Record makes every Set write its change to j, until Record(nil).
 func (s *Store) Record(j *Journal) { s.journal = j }
+
+// Throttle makes s, and its later clones, ask how many cores each step of
+// hashing, patching or copying may take. Nil gives them all again.
+func (s *Store) Throttle(cores func() int) { s.cores = cores }
+
+// spread is [parallel.For] within the throttle.
+func (s *Store) spread(n int, task func(i int)) {
+	if s.cores == nil {
+		parallel.For(n, task)
+	} else {
+		parallel.ForOn(s.cores(), n, task)
+	}
+}
 
 func (s *Store) addChunk(i Index) *chunk {
 	c := &chunk{first: i >> chunkLevel << chunkLevel}
@@ -206,7 +220,7 @@ func duplicate[T any](original *T) *T {
 func (s *Store) Clone() *Store {
 	s.hashing.Lock()
 	defer s.hashing.Unlock()
-	twin := &Store{upper: maps.Clone(s.upper)}
+	twin := &Store{upper: maps.Clone(s.upper), cores: s.cores}
 	for _, c := range s.chunks {
 		for p, cells := range &c.pages {
 			if cells == &zeroPage {
@@ -230,7 +244,7 @@ func (s *Store) Clone() *Store {
 // every page now, on all cores, so that neither writer has to.
 func (s *Store) Copy() *Store {
 	twin := s.Clone()
-	parallel.For(len(twin.chunks), func(i int) {
+	s.spread(len(twin.chunks), func(i int) {
 		c := twin.chunks[i]
 		var slab *[chunkPages]page
 		if c.full() {
