@@ -29,6 +29,8 @@ and [the manual](../README.md#documentation) has the current ones. "The design" 
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |
 | | [operating](operating.md) | How is a cluster founded, and its certificates trusted? |
+| testing | [audit-design](audit-design.md) | How is a run judged from outside, against each promise? |
+| | [what-broke](what-broke.md) | What broke under faults? |
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
 | | [cluster-speed](cluster-speed.md) | Where was the cluster's bottleneck, after each fix? |
 | | [load-generator](load-generator.md) | How does a load keep its schedule and account for every request? |
