@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, what was tried, with its numbers, and why one option won. Figures are those of their day,
-and [the manual](../README.md#documentation) has the current ones. "The design" and "the study" are the plan and the throwaway prototypes that came before this code.
+and [the manual](../README.md#documentation) has the current ones.
 
 | area | entry | question |
 | --- | --- | --- |

@@ -39,7 +39,7 @@ verifier that stakes 10 bonds in ranked duels is beaten by a little over 640, an
 tournament cannot do is finish: 200 liars hold it for six windows. The shared tree does better here than we had guessed on paper, and holds to
 10,000 liars, but it asks for a bond in each disputed frame, so the defender must be nearly as rich as the attacker.
 
-The design guessed that an attacker would need "hundreds of stakes, or to set its own against each other". The second is cheap:
+The first plan guessed that an attacker would need "hundreds of stakes, or to set its own against each other". The second is cheap:
 exactly 64 richer stakes on 64 different roots use up the 2,016 duels, and win. The cover has no margin, and the docs say so.
 
 ## Can 100 stakes be covered, with more slack?

@@ -3,11 +3,11 @@
 A first model of ranks, clocks and slots, with no hashes or money, had won 3,000 random attacks using at most 77 of its 130 blocks.
 The real game had to do the same with money, a pool, a state hash in every block, and 20,000 stakes at a few blocks a second.
 
-## Changes to the design
+## Changes to the first plan
 
 Each came from asking what a faulty proposer could do with transactions that others had signed. None was found by a failing run.
 
-- **A repeated entry does not void a backing.** The design refused a transaction unless all its entries were valid. A verifier sends
+- **A repeated entry does not void a backing.** The first plan refused a transaction unless all its entries were valid. A verifier sends
   {5}, finishes a batch, and sends {5, 6}. A proposer that lands the first would void the second in every pool. Exact repeats are now
   passed over, and a pool swaps a stake's transaction only for one with more new entries.
 - **A forfeited stake is remembered until its last batch is decided.** Game transactions have no sequence number, so if it were forgotten at

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The ledger must hold 2 s blocks of up to 24 MB, feed 50 verifiers, and run at 100 ms for demos. A study of
+The ledger must hold 2 s blocks of up to 24 MB, feed 50 verifiers, and run at 100 ms for demos. A prototype of
 CometBFT v0.40.1's stock node, with 7 validators as processes on one 32-core machine, showed what that takes:
 
 | set-up | MB a block | mean interval | time to agree | cores a node | bytes written per byte |
@@ -17,17 +17,17 @@ JSON-RPC served blocks at 13 MB/s, and raw bytes at 270 to 300 MB/s. The `app` m
 
 ## Choice
 
-By then the study had replaced the pool, the dialer, the block store's insides and the way blocks are read. Reading the
+By then the prototype had replaced the pool, the dialer, the block store's insides and the way blocks are read. Reading the
 rest showed more to undo: block sync runs only at a start, the log keeps 1 GB, and a panic in consensus is logged
 and survived. So we build from `consensus.State`, its reactor and the p2p switch, and drop `node.Node`.
-We did not build the product on `node.Node` as well; the study stands for that option.
+We did not build the product on `node.Node` as well; the prototype stands for that option.
 
 - **No database.** Validators and parameters never change, so CometBFT's state follows from the last block and our hash.
   A test compares the derived state with the computed one, byte for byte. A crash leaves nothing to reconcile.
 - **One file a block,** holding the bytes that readers are sent.
 - **Catching up is reading.** A node that is behind follows its peers with the same client as a verifier, and hands
   each block to `IngestVerifiedBlock`. That works at any time, so a paused node needs no restart.
-- **One schedule, on the validators' median clock.** The study compared it with the local clock. We compare it with the
+- **One schedule, on the validators' median clock.** The prototype compared it with the local clock. We compare it with the
   commit's own timestamps, so a node's clock does not matter.
 - **A proposer that is not heard is not waited for.**
 

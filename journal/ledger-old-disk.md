@@ -13,7 +13,7 @@ to the two that are now down? Nothing that it can reach knows. If it waits, the 
 
 | option | verdict |
 | --- | --- |
-| A flag for a lost disk, then sit out three blocks. The study did this, and signed again after 5 to 6 s. | Misses an old disk, and an operator who forgets. Stalls a ledger that needs the vote. |
+| A flag for a lost disk, then sit out three blocks. The prototype did this, and signed again after 5 to 6 s. | Misses an old disk, and an operator who forgets. Stalls a ledger that needs the vote. |
 | CometBFT's `double_sign_check_height` | Looks at the node's own blocks, which are what is old. |
 | Always sit out, with no flag | After a power loss everyone sits out for ever. |
 | Have a quorum record each vote on disk before it goes out | Needs no assumption. But it adds a round trip and a sync on every peer to each step, inside the consensus goroutine. Not built. |

@@ -1,6 +1,6 @@
 # The ledger's state machine
 
-Decisions in `internal/chain` that the design left open, or that differ from it.
+Decisions in `internal/chain` that the first plan left open, or that differ from it.
 
 ## Posted data is hashed once
 
@@ -58,7 +58,7 @@ most about 195,000 of those a second. Raise it only with a faster worst case.
 
 ## Chunks and payouts are free
 
-The design has every transaction outside the game pay a fee. Only the operator can post a chunk, so a fee deters
+The first plan has every transaction outside the game pay a fee. Only the operator can post a chunk, so a fee deters
 nobody, and an operator out of funds would strand transactions that were promised as accepted. A sequence number would
 also make three sequencers contend for it. A payout is valid only if it moves the cursor, and each withdrawal has paid
 a fee; and a verifier that has staked all its money must still be able to send one.

@@ -20,7 +20,7 @@ Journalling costs execution about 0.2 µs of 1.0 for an exchange operation.
 
 ## Frame roots
 
-The study (1.2 million transactions, 3 writes each, 8 cores) found 0.06 s for one root, 10.6 s for 18,750 frame roots one at a
+The prototype (1.2 million transactions, 3 writes each, 8 cores) found 0.06 s for one root, 10.6 s for 18,750 frame roots one at a
 time, and 0.36 s for them level by level (0.23 s with a 16-lane kernel; 0.50 s with an account's cells scattered). A 4-ary tree
 saved little and a 16-ary one cost more. From that we guessed that frame roots could wait for a dispute.
 
@@ -67,7 +67,7 @@ and a fifth prefetching. Going much past a million a second needs markets to run
 
 ## Against go-ethereum
 
-Version 1.17.10, with its prefetcher, Pebble and `GOGC=400`. The study tried an in-memory database, access lists and 32 cores, and none
+Version 1.17.10, with its prefetcher, Pebble and `GOGC=400`. The prototype tried an in-memory database, access lists and 32 cores, and none
 moved it from 18,000 to 25,000 a second. It runs a general machine, and we fixed rules. In turn, on the same 8 cores of the Zen 5 machine, at load 32 to 50 and over:
 
 | run | go-ethereum | transfers | ratio | exchange |

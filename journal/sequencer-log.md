@@ -17,7 +17,7 @@ acceptance while up to four blocks ran again; we did not build it.
 
 ## The store
 
-The study, with one entry every 2 ms and 120 bytes a transaction, timed from arrival to commit:
+The prototype, with one entry every 2 ms and 120 bytes a transaction, timed from arrival to commit:
 
 | store | a second | p50 | p99 |
 | --- | --- | --- | --- |

@@ -10,9 +10,9 @@ night's copy of its disk from its own. Two things then go wrong with three nodes
 
 | option | why not |
 | --- | --- |
-| A flag, or rejoining as a non-voter. The study did this, and it took 0.3 s. | It needs someone to know that the disk is old. |
+| A flag, or rejoining as a non-voter. The prototype did this, and it took 0.3 s. | It needs someone to know that the disk is old. |
 | Spotting a copy by inode or change time. | A restored volume snapshot keeps both. |
-| Staying out of elections until caught up from a leader. The design's first suggestion. | It misses case 2: the leader that it catches up from may be the deposed one. |
+| Staying out of elections until caught up from a leader. The first plan. | It misses case 2: the leader that it catches up from may be the deposed one. |
 | Asking the ledger. | It knows what is posted, and the entries at risk are those that are not. |
 | Asking both peers at every start. | Chosen. |
 

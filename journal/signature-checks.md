@@ -2,7 +2,7 @@
 
 ## The problem
 
-Signatures were 88% of replay's CPU on the library path, and admission pays for them again. The study, on Zen 5 with skewed senders:
+Signatures were 88% of replay's CPU on the library path, and admission pays for them again. The prototype, on Zen 5 with skewed senders:
 
 | way | checked together | µs each |
 | --- | --- | --- |
@@ -29,7 +29,7 @@ We keep no decoded keys: that is 384 MB for a fifth of the library path and unde
 | 1,024 | 11 | 2.1 to 3.6 |
 | 8,192, in frames of 256 | 13 | 2.4 to 3.5 |
 
-The vector sum has a fixed cost of about 200 µs, so sums of under 20 terms go to the library. Windows of 11 bits, the study's best at
+The vector sum has a fixed cost of about 200 µs, so sums of under 20 terms go to the library. Windows of 11 bits, the prototype's best at
 65,536 signatures, lost to 8 or 9 at our sizes (1,047 against 680 ns a term at 8,192 terms). Larger runs would delay a block's first frame.
 Weights have 63 bits and not 64, so that a 191-bit scalar never carries into a window where one bucket would hold half the points.
 
