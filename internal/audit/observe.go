@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // The error codes that say something about a promise.
@@ -97,10 +98,7 @@ func repeat(ctx context.Context, every, timeout time.Duration, do func(context.C
 		call, cancel := context.WithTimeout(ctx, timeout)
 		do(call)
 		cancel()
-		select {
-		case <-time.After(every):
-		case <-ctx.Done():
-		}
+		wake.Sleep(ctx, every)
 	}
 }
 

@@ -39,6 +39,7 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/load"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/wake"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
@@ -267,13 +268,13 @@ func (r *run) serve(random *rand.Rand, rounds []round) error {
 func (r *run) strikeAll(ctx context.Context, random *rand.Rand, rounds []round) error {
 	r.Progress("%4.0f s: the load begins.", r.record.Now().Seconds())
 	if r.attack(random); r.Attach != "" {
-		sleep(ctx, r.Duration)
+		wake.Sleep(ctx, r.Duration)
 	}
 	for number, faults := range rounds {
 		if number%2 == 1 {
 			r.attack(random)
 		}
-		sleep(ctx, calm)
+		wake.Sleep(ctx, calm)
 		if err := r.strikeRound(ctx, random, faults); err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell/quayside/internal/devnet"
 	"github.com/tidewell/quayside/internal/liar/cast"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -61,7 +62,7 @@ func Leader(ctx context.Context, c *devnet.Cluster) (leader *devnet.Node, err er
 func await(ctx context.Context, limit time.Duration, what string, done func(context.Context) bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("waited %v for %s", limit, what))
 	defer cancel()
-	for sleep(ctx, poll) {
+	for wake.Sleep(ctx, poll) {
 		call, cancel := context.WithTimeout(ctx, statusTimeout)
 		finished := done(call)
 		if cancel(); finished {
@@ -97,7 +98,7 @@ func Crash(ctx context.Context, down time.Duration, nodes ...*devnet.Node) (err 
 	for _, node := range nodes {
 		node.Kill()
 	}
-	if !sleep(ctx, down) {
+	if !wake.Sleep(ctx, down) {
 		return context.Cause(ctx)
 	}
 	for _, node := range nodes {
@@ -128,7 +129,7 @@ func (s *strike) kill() error { return Crash(s.ctx, s.hold, s.node) }
 func (s *strike) crashLoop() (err error) {
 	for end := time.Now().Add(s.hold); err == nil && time.Now().Before(end); {
 		err = Crash(s.ctx, 0, s.node)
-		sleep(s.ctx, s.between(10*time.Millisecond, 50*time.Millisecond<<s.random.IntN(7)))
+		wake.Sleep(s.ctx, s.between(10*time.Millisecond, 50*time.Millisecond<<s.random.IntN(7)))
 	}
 	return err
 }
@@ -136,16 +137,16 @@ func (s *strike) crashLoop() (err error) {
 // pause is faults S3, V1 and C1.
 func (s *strike) pause() error {
 	s.node.Pause()
-	sleep(s.ctx, s.hold)
+	wake.Sleep(s.ctx, s.hold)
 	s.node.Resume()
 	return nil
 }
 
 // stutter stalls a node again and again, as a slow disk or a starved machine would.
 func (s *strike) stutter() error {
-	for end := time.Now().Add(s.hold); time.Now().Before(end) && sleep(s.ctx, s.between(5*time.Millisecond, 100*time.Millisecond)); {
+	for end := time.Now().Add(s.hold); time.Now().Before(end) && wake.Sleep(s.ctx, s.between(5*time.Millisecond, 100*time.Millisecond)); {
 		s.node.Pause()
-		sleep(s.ctx, s.between(50*time.Millisecond, 600*time.Millisecond))
+		wake.Sleep(s.ctx, s.between(50*time.Millisecond, 600*time.Millisecond))
 		s.node.Resume()
 	}
 	return nil
@@ -160,7 +161,7 @@ func onLinks(h harm, in, out bool) func(*strike) error {
 
 func (s *strike) harm(h harm, match func(from, to string) bool) error {
 	defer s.links.impose(h, match)()
-	sleep(s.ctx, s.hold)
+	wake.Sleep(s.ctx, s.hold)
 	return nil
 }
 
@@ -231,7 +232,7 @@ func (s *strike) oldDisk() error {
 	time.Sleep(2 * poll) // a write that has begun ends first
 	err := os.CopyFS(old, os.DirFS(s.node.DataDir()))
 	s.node.Resume()
-	sleep(s.ctx, s.hold)
+	wake.Sleep(s.ctx, s.hold)
 	return errors.Join(err, s.node.Wipe(), os.Rename(old, s.node.DataDir()), s.node.Start())
 }
 
@@ -243,7 +244,7 @@ func (s *strike) fullDisk() error {
 	if err := limitFiles(pid, limit); err != nil {
 		return err
 	}
-	for limit > 0 && sleep(s.ctx, poll*time.Duration(1+s.random.IntN(6))) && s.node.PID() == pid {
+	for limit > 0 && wake.Sleep(s.ctx, poll*time.Duration(1+s.random.IntN(6))) && s.node.PID() == pid {
 		limit /= 2
 		_ = limitFiles(pid, limit) // it fails only if the node has just stopped
 	}

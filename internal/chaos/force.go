@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // forceEvery is the blocks between two inbox transactions.
@@ -23,7 +24,7 @@ func (r *run) force(ctx context.Context, stop <-chan struct{}) error {
 	}
 	defer up.Close()
 	random := rand.New(rand.NewPCG(r.Seed, reserved))
-	for sleep(ctx, forceEvery*g.BlockTime()) {
+	for wake.Sleep(ctx, forceEvery*g.BlockTime()) {
 		select {
 		case <-stop:
 			return nil

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -137,7 +139,7 @@ func (l *links) carry(ctx context.Context, hangUp func(), source, sink net.Conn,
 			return
 		}
 		h := l.harm(from, to)
-		for h.cut && sleep(ctx, linkPoll) {
+		for h.cut && wake.Sleep(ctx, linkPoll) {
 			h = l.harm(from, to)
 		}
 		if luck := rand.Float64(); h.lossy && luck < dropShare {
@@ -146,19 +148,10 @@ func (l *links) carry(ctx context.Context, hangUp func(), source, sink net.Conn,
 			h.delay += retransmit
 		}
 		if wait := h.delay - time.Since(p.sent); wait > 0 {
-			sleep(ctx, wait)
+			wake.Sleep(ctx, wait)
 		}
 		if _, err := sink.Write(p.data); err != nil || p.data == nil {
 			return
 		}
 	}
-}
-
-// sleep waits, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell/quayside/internal/liar"
 	"github.com/tidewell/quayside/internal/liar/cast"
 	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -72,7 +73,7 @@ func (r *run) leave(ctx context.Context) error {
 	user := r.newSigner(leaver)
 	user.sign(client.Place(client.Order{ID: leaverOrder, Side: client.Buy, Price: leaverPrice, Lots: 1000}))
 	for ctx.Err() == nil && user.offer(ctx, user.waiting, true) == 0 {
-		sleep(ctx, poll)
+		wake.Sleep(ctx, poll)
 	}
 	if _, err := r.drained(ctx); err != nil {
 		return err

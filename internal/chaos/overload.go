@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -53,7 +54,7 @@ func (s *strike) overload() error {
 		all.Go(func() { flooder.flood(s.ctx, flood.Done(), share) })
 	}
 	all.Go(func() {
-		for random := rand.New(rand.NewPCG(s.Seed, 0)); sleep(flood, floodPace); {
+		for random := rand.New(rand.NewPCG(s.Seed, 0)); wake.Sleep(flood, floodPace); {
 			s.forge(flood, random, perTick/10+1)
 		}
 	})
@@ -109,7 +110,7 @@ func (s *strike) measure(up *uplink.Client) (float64, error) {
 func (s *signer) flood(ctx context.Context, stop <-chan struct{}, count int) {
 	const mostInRequest = 4096
 	began, offered := time.Now(), 0
-	for sleep(ctx, floodPace) {
+	for wake.Sleep(ctx, floodPace) {
 		select {
 		case <-stop:
 			ctx, cancel := context.WithTimeout(ctx, recoveryLimit) // the audit reports what stays unknown

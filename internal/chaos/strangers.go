@@ -19,6 +19,7 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/sequencer"
 	"github.com/tidewell/quayside/internal/sequencer/peer"
 	"github.com/tidewell/quayside/internal/serve"
@@ -104,10 +105,10 @@ func (r *run) serves(ctx context.Context, address, path string) bool {
 func (r *run) joinRaft(ctx context.Context, stranger ed25519.PrivateKey) error {
 	home := r.cluster.Of(deploy.Sequencer)[0].Home
 	var config sequencer.Config
-	if err := network.ReadTOML(filepath.Join(home, deploy.ConfigFile), &config); err != nil {
+	if err := network.ReadTOML(filepath.Join(home, nodehome.ConfigFile), &config); err != nil {
 		return err
 	}
-	member, err := keyfile.Read(filepath.Join(home, deploy.KeyFile))
+	member, err := keyfile.Read(filepath.Join(home, nodehome.KeyFile))
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/wake"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
@@ -78,7 +79,7 @@ func (s *signer) offer(ctx context.Context, txs [][]byte, waitForPosted bool) (s
 func (s *signer) deliver(ctx context.Context) {
 	for len(s.waiting) > 0 && ctx.Err() == nil {
 		if s.waiting = s.waiting[s.offer(ctx, s.waiting, false):]; len(s.waiting) > 0 {
-			sleep(ctx, poll)
+			wake.Sleep(ctx, poll)
 		}
 	}
 }
@@ -86,7 +87,7 @@ func (s *signer) deliver(ctx context.Context) {
 // trade is a modest, careless user. Its operations often fail, it sends things
 // twice, and it signs two transactions under one number.
 func (s *signer) trade(ctx context.Context, stop <-chan struct{}) {
-	for sleep(ctx, userPace) {
+	for wake.Sleep(ctx, userPace) {
 		select {
 		case <-stop:
 			return

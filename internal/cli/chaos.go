@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"strings"
 	"time"
@@ -36,14 +35,9 @@ func (chaosCmd) Help() string {
 
 func (c *chaosCmd) Run(ctx context.Context, out *Output) (err error) {
 	config := chaos.Config{
-		Seed: uint64(rand.Uint32()), Accounts: c.Accounts, Rate: c.Rate, Ledgers: c.Ledger, BlockTime: c.BlockTime, Window: c.Window,
+		Seed: seedOrDraw(c.Seed), Accounts: c.Accounts, Rate: c.Rate, Ledgers: c.Ledger, BlockTime: c.BlockTime, Window: c.Window,
 		Rounds: c.Rounds, Faults: c.Faults, Hold: c.Hold, Leave: c.Leave, Attach: c.Attach, Duration: c.Duration,
 		Dir: c.Keep, Progress: out.Progress,
-	}
-	if c.Seed != nil {
-		config.Seed = *c.Seed
-	} else if c.Attach != "" {
-		return errors.New("--attach needs the --seed and --accounts with which the chain was founded")
 	}
 	if c.Keep == "" {
 		if config.Dir, err = os.MkdirTemp("", "quayside-chaos-"); err != nil {

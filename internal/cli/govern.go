@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tidewell/quayside/internal/deploy"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/govern"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/machine"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/uplink"
 )
 
@@ -158,7 +158,7 @@ func (c decreeVoteCmd) Run(out *Output) error {
 	if err != nil {
 		return err
 	}
-	key, err := keyfile.Read(filepath.Join(c.Home, deploy.KeyFile))
+	key, err := keyfile.Read(filepath.Join(c.Home, nodehome.KeyFile))
 	if err != nil {
 		return err
 	}

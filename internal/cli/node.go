@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"runtime/debug"
 
-	"github.com/tidewell/quayside/internal/deploy"
 	"github.com/tidewell/quayside/internal/ledger"
 	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/sequencer"
 	"github.com/tidewell/quayside/internal/verifier"
 	"github.com/tidewell/quayside/web"
@@ -29,7 +29,7 @@ type nodeFlags struct {
 
 func runNode[Config any](ctx context.Context, out *Output, flags nodeFlags, run func(context.Context, string, Config, *slog.Logger) error) error {
 	var config Config
-	if err := network.ReadTOML(filepath.Join(flags.Home, deploy.ConfigFile), &config); err != nil {
+	if err := network.ReadTOML(filepath.Join(flags.Home, nodehome.ConfigFile), &config); err != nil {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {

@@ -10,12 +10,12 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/tidewell/quayside/internal/deploy"
 	"github.com/tidewell/quayside/internal/devkeys"
 	"github.com/tidewell/quayside/internal/durable"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/verifier"
 )
@@ -101,7 +101,7 @@ func (c *watchCmd) writeHome(g *genesis.Genesis) (err error) {
 	if c.Dir, err = filepath.Abs(c.Dir); err != nil {
 		return err
 	}
-	mark, link := filepath.Join(c.Dir, watchMark), filepath.Join(c.Dir, deploy.KeyFile)
+	mark, link := filepath.Join(c.Dir, watchMark), filepath.Join(c.Dir, nodehome.KeyFile)
 	entries, _ := os.ReadDir(c.Dir)
 	if chain, _ := os.ReadFile(mark); len(entries) > 0 && string(chain) != g.ID().String() {
 		return fmt.Errorf("%s is not empty, and is not where this chain was watched before; choose another --dir", c.Dir)
@@ -118,5 +118,5 @@ func (c *watchCmd) writeHome(g *genesis.Genesis) (err error) {
 		err = os.Symlink(c.Key, link)
 	}
 	config := verifier.Config{Config: serve.Config{Listen: c.Listen}, Ledger: c.Ledger, Stake: c.Stake, Snapshot: c.Snapshot}
-	return errors.Join(err, network.SaveGenesis(c.Dir, g), network.WriteTOML(filepath.Join(c.Dir, deploy.ConfigFile), config))
+	return errors.Join(err, network.SaveGenesis(c.Dir, g), network.WriteTOML(filepath.Join(c.Dir, nodehome.ConfigFile), config))
 }

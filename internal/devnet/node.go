@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/serve"
 )
 
@@ -157,7 +158,7 @@ func (n *Node) PeakRSS() int64 {
 }
 
 // DataDir returns the folder of all that the node writes.
-func (n *Node) DataDir() string { return filepath.Join(n.Home, deploy.DataDir) }
+func (n *Node) DataDir() string { return filepath.Join(n.Home, nodehome.DataDir) }
 
 // LogFile returns the file that collects the node's output over all its starts.
 func (n *Node) LogFile() string { return filepath.Join(n.Home, "node.log") }
