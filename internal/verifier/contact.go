@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -64,8 +65,8 @@ func (c *contact) keep(ctx context.Context) error {
 				patience = min(2*patience, lastRollCall)
 			}
 		}
-		if err := sleep(ctx, contactInterval); err != nil {
-			return err
+		if !wake.Sleep(ctx, contactInterval) {
+			return ctx.Err()
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
 	"github.com/tidewell/quayside/internal/verifier/chronicle"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // openingRetry is the pause between tries for the opening file.
@@ -99,8 +100,8 @@ func (n *node) openingState(ctx context.Context) (*state.Store, error) {
 		if tries%40 == 4 {
 			n.log.Warn("waiting for a ledger node to serve the opening balances", "error", err)
 		}
-		if err := sleep(ctx, openingRetry); err != nil {
-			return nil, err
+		if !wake.Sleep(ctx, openingRetry) {
+			return nil, ctx.Err()
 		}
 		opening, err = n.up.Opening(ctx)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/replay"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -226,8 +227,8 @@ func (s *service) atFinal(ctx context.Context, atLeast *api.Position, read func(
 		})
 		if done || err != nil {
 			return h, err
-		} else if err := sleep(ctx, pause); err != nil {
-			return nil, err
+		} else if !wake.Sleep(ctx, pause) {
+			return nil, ctx.Err()
 		}
 	}
 	return nil, refuse(connect.CodeUnavailable, "this node is still bringing its state up to the final root; retry, or ask another verifier")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/rules"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -39,8 +40,8 @@ func (n *node) handToHistory(ctx context.Context, b *block, allowance *rate.Limi
 			b.shed, b.historyBytes, b.Frames, b.Results, b.Decided = true, 0, nil, nil, nil
 			break
 		}
-		if err := sleep(ctx, historyPatience); err != nil {
-			return err
+		if !wake.Sleep(ctx, historyPatience) {
+			return ctx.Err()
 		}
 	}
 	return send(ctx, n.toRecord, b)

@@ -307,8 +307,8 @@ func TestRefusesToStart(t *testing.T) {
 	}
 	run("the genesis is false")
 
-	unlock := must(lockDir(filepath.Join(p.home, "data")))
-	run("in use by another verifier")
+	unlock := must(durable.LockDir(filepath.Join(p.home, "data")))
+	run("in use by another node")
 	unlock()
 
 	other := *w.g

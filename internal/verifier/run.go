@@ -11,8 +11,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/history"
 	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/replay"
 	"github.com/tidewell/quayside/internal/uplink"
 	"github.com/tidewell/quayside/internal/verifier/chronicle"
@@ -91,7 +90,7 @@ func newNode(home string, cfg Config, log *slog.Logger) (*node, error) {
 	if _, err := chain.New(g); err != nil {
 		return nil, err
 	}
-	key, err := keyfile.Read(filepath.Join(home, "node.key"))
+	key, err := keyfile.Read(filepath.Join(home, nodehome.KeyFile))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
@@ -100,7 +99,7 @@ func newNode(home string, cfg Config, log *slog.Logger) (*node, error) {
 		return nil, err
 	}
 	return &node{
-		cfg: cfg, data: filepath.Join(home, "data"), log: log, genesis: g, id: g.ID(), key: key,
+		cfg: cfg, data: filepath.Join(home, nodehome.DataDir), log: log, genesis: g, id: g.ID(), key: key,
 		up: up, contact: newContact(g, up), metrics: newMetrics(),
 		ledger: newLatest[ledgerView](), head: newLatest[head](), recorded: newLatest[history.View](),
 		toReplay: make(chan *block, maxQueuedBlocks), toRecord: make(chan *block, maxQueuedBlocks),
@@ -112,7 +111,7 @@ func newNode(home string, cfg Config, log *slog.Logger) (*node, error) {
 
 func (n *node) run(parent context.Context) error {
 	defer n.up.Close()
-	unlock, err := lockDir(n.data)
+	unlock, err := durable.LockDir(n.data)
 	if err != nil {
 		return err
 	}
@@ -167,7 +166,7 @@ func (n *node) watchEngine(ctx context.Context) error {
 // advise adds what the operator can do about the error that stopped the node.
 func (n *node) advise(err error) error {
 	switch {
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case durable.DiskFull(err):
 		return fmt.Errorf("the disk is full: %w; free some space or lower history_mib, and start again; nothing is lost", err)
 	case errors.Is(err, durable.ErrDamaged) && strings.Contains(err.Error(), n.historyDir()):
 		return fmt.Errorf("%w; delete %s and start again: only the history until now is lost", err, n.historyDir())
@@ -177,21 +176,6 @@ func (n *node) advise(err error) error {
 		return fmt.Errorf("%w; list a ledger node that keeps it, or delete %s and list another verifier under `snapshot`", err, n.data)
 	}
 	return err
-}
-
-// lockDir makes dir, and keeps a second process out of it.
-func lockDir(dir string) (unlock func(), _ error) {
-	if err := durable.MkdirAll(dir); err != nil {
-		return nil, err
-	}
-	file, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s is in use by another verifier: %w", dir, err), file.Close())
-	}
-	return func() { _ = file.Close() }, nil
 }
 
 func (n *node) pause(stage string, height uint64) {
@@ -221,13 +205,4 @@ func each[T any](ctx context.Context, queue <-chan T, work func(T) error) error 
 		}
 	}
 	return ctx.Err()
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/verifier/chronicle"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const alertInterval = time.Second
@@ -114,7 +115,7 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 // reportAlerts logs each alert when it starts and when it ends.
 func (n *node) reportAlerts(ctx context.Context) error {
 	var raised []alert
-	for sleep(ctx, alertInterval) == nil {
+	for wake.Sleep(ctx, alertInterval) {
 		now := n.alerts(n.assess())
 		for _, a := range now {
 			if !slices.ContainsFunc(raised, func(b alert) bool { return a.name == b.name }) {
