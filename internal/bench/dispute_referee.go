@@ -147,12 +147,15 @@ func (r *referee) follow(ctx context.Context, ledgers []string) error {
 		if r.block(view); r.attack.eachStep != nil {
 			r.attack.eachStep(r, view)
 		}
-		if len(r.Broken) > 0 || closed(r.liarDone) && r.decided(state.Game()) && (r.attack.settle == nil || closed(r.attack.settle)) {
+		if len(r.Broken) > 0 {
+			return fmt.Errorf("stopped at block %d, since a promise is broken", b.Height)
+		}
+		if closed(r.liarDone) && r.decided(state.Game()) && (r.attack.settle == nil || closed(r.attack.settle)) {
 			return errJudged
 		}
 		return nil
 	})
-	if errors.Is(err, errJudged) && len(r.Broken) == 0 {
+	if errors.Is(err, errJudged) {
 		return nil
 	}
 	return err
