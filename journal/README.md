@@ -7,6 +7,7 @@ and [the manual](../README.md#documentation) has the current ones.
 | --- | --- | --- |
 | disputes | [dispute-designs](dispute-designs.md) | Which of four games keeps a fixed bound in 200 slots a block? |
 | | [dispute-game](dispute-game.md) | What changed when the game got money and a pool, and can its simulator be trusted? |
+| | [dispute-cluster](dispute-cluster.md) | How did attacks go on a real cluster, and why did one win? |
 | | [machine-and-image](machine-and-image.md) | How does one Go source run both natively and one step at a time? |
 | | [trace-witnesses](trace-witnesses.md) | How does a verifier answer 511 duels at once? |
 | | [safety-left](safety-left.md) | How many blocks of safety are left during a duel? |
