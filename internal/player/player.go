@@ -42,22 +42,35 @@ var (
 	ErrUnfunded = errors.New("no stake, and too little to lock one")
 )
 
+// Current returns the stake that the key backs with: its highest that is not out.
+func Current(s *game.State, key game.Key) (game.Stake, bool) {
+	for _, own := range s.StakesOf(key) {
+		if own.Out == game.NotOut {
+			return own, true
+		}
+	}
+	return game.Stake{}, false
+}
+
+func nextTag(s *game.State, key game.Key) (tag uint32) {
+	for _, own := range s.StakesOf(key) {
+		tag = max(tag, own.Tag+1)
+	}
+	return tag
+}
+
 // Backing returns the transaction that backs every root that the key can back
-// and has not, or nil if there is none. It uses the key's highest stake that is
-// not out, and otherwise locks all of funds as a new one: it all comes back, and
+// and has not, or nil if there is none. It uses the key's [Current] stake,
+// and otherwise locks all of funds as a new one: it all comes back, and
 // there may be no time to add more.
 func Backing(s *game.State, key game.Key, funds uint64, roots Roots) (*game.Back, error) {
 	final := s.Final()
 	if own, ok := roots(final.Batch); ok && own != final.Root {
 		return nil, fmt.Errorf("%w: batch %d is final at %s, and replays to %s", ErrDiverged, final.Batch, final.Root, own)
 	}
-	back := &game.Back{Amount: funds}
-	for _, stake := range s.StakesOf(key) {
-		if stake.Out == game.NotOut {
-			back.Tag, back.Amount = stake.Tag, stake.Amount
-			break
-		}
-		back.Tag = max(back.Tag, stake.Tag+1)
+	back := &game.Back{Tag: nextTag(s, key), Amount: funds}
+	if own, ok := Current(s, key); ok {
+		back.Tag, back.Amount = own.Tag, own.Amount
 	}
 	if back.Entries = Entries(s, key, back.Tag, roots); len(back.Entries) == 0 {
 		return nil, nil
@@ -66,6 +79,27 @@ func Backing(s *game.State, key game.Key, funds uint64, roots Roots) (*game.Back
 		return nil, fmt.Errorf("%w: %d, and the minimum bond is %d", ErrUnfunded, back.Amount, bond)
 	}
 	return back, nil
+}
+
+// Raise returns the backing that locks funds as a larger stake, or nil. Without
+// it a stranger could fix a new player's rank for good, by sending it the minimum
+// bond first. Both stakes duel for a window, so it waits for twice the amount.
+// The backing has no entries if every root is too late for the new stake.
+func Raise(s *game.State, key game.Key, funds uint64, roots Roots) *game.Back {
+	if own, ok := Current(s, key); !ok || own.Chartered || funds/2 < own.Amount {
+		return nil
+	}
+	tag := nextTag(s, key)
+	return &game.Back{Tag: tag, Amount: funds, Entries: Entries(s, key, tag, roots)}
+}
+
+// InTime drops the entries whose windows have closed on a ledger that is at tip. One
+// such entry voids a whole backing, and a player that stays behind always has one.
+func InTime(s *game.State, entries []game.Entry, tip uint64) []game.Entry {
+	return slices.DeleteFunc(entries, func(e game.Entry) bool {
+		fork, _ := s.Fork(e.Batch, e.Parent)
+		return fork.LiveRoots > 0 && fork.Opened+s.Params().Window <= tip+1
+	})
 }
 
 // Entries returns those of roots that the key's stake tag could back in the
@@ -103,13 +137,11 @@ func Due(s *game.State, key game.Key) []game.Duel {
 	return due
 }
 
-// Releases returns the transactions that take back the key's stakes that lost
-// on time and whose roots became final all the same.
+// Releases returns the transactions that take back the key's free stakes, but for
+// the [Current] one: those that it has replaced, or that lost on time with true roots.
 func Releases(s *game.State, key game.Key) []*game.Release {
-	return slices.DeleteFunc(Retire(s, key), func(r *game.Release) bool {
-		stake, _ := s.Stake(r.Stake)
-		return stake.Out == game.NotOut
-	})
+	own, _ := Current(s, key)
+	return slices.DeleteFunc(Retire(s, key), func(r *game.Release) bool { return r.Stake == own.ID })
 }
 
 // Retire is Releases for a player that has stopped backing: it takes back every

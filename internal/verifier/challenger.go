@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,10 +81,8 @@ func (c *challenger) act(ctx context.Context, ledger *chain.State, effects *chai
 		truth := c.head.get().truth
 		txs := c.answer(ctx, g.Params(), due, truth, tip)
 		txs = append(txs, c.back(ledger, truth, tip)...)
-		for _, release := range player.Retire(g, c.owner) {
-			if own, _ := c.stake(g); release.Stake != own.ID {
-				txs = append(txs, c.sign(release))
-			}
+		for _, release := range player.Releases(g, c.owner) {
+			txs = append(txs, c.sign(release))
 		}
 		if len(txs) > 0 {
 			c.tasks.Go(func() { c.submit(ctx, txs...) })
@@ -184,52 +181,23 @@ func (c *challenger) funds(ledger *chain.State) uint64 {
 	return balance
 }
 
-// stake returns the one that it backs with: its highest that is not out.
-func (c *challenger) stake(g *game.State) (game.Stake, bool) {
-	for _, own := range g.StakesOf(c.owner) {
-		if own.Out == game.NotOut {
-			return own, true
-		}
-	}
-	return game.Stake{}, false
-}
-
-// raise returns the backing that locks a larger stake, if one is due. Otherwise
-// a stranger could fix a new node's rank for good, by sending it the minimum
-// bond first. Both stakes duel for a window, so it waits for twice the amount.
-func (c *challenger) raise(ledger *chain.State, truth chronicle.Truth) *game.Back {
-	g, back := ledger.Game(), &game.Back{Amount: c.funds(ledger)}
-	if own, ok := c.stake(g); !ok || own.Chartered || back.Amount/2 < own.Amount || !c.funded && c.cfg.Stake == 0 {
-		return nil
-	}
-	for _, own := range g.StakesOf(c.owner) {
-		back.Tag = max(back.Tag, own.Tag+1)
-	}
-	back.Entries = player.Entries(g, c.owner, back.Tag, truth.Root)
-	return back
-}
-
 // back returns the backing that is due, if one is.
 func (c *challenger) back(ledger *chain.State, truth chronicle.Truth, tip uint64) [][]byte {
 	if c.refuted {
 		c.trouble = "a step proof beat this node, so its replay and the ledger's machine disagree; it will lock no more stakes until it is restarted"
 		return nil
 	}
-	backing, err := player.Backing(ledger.Game(), c.owner, c.funds(ledger), truth.Root)
+	g, funds := ledger.Game(), c.funds(ledger)
+	backing, err := player.Backing(g, c.owner, funds, truth.Root)
 	if c.trouble = ""; err != nil {
 		c.trouble = "this node cannot back the true roots: " + err.Error()
-	} else {
-		backing = cmp.Or(c.raise(ledger, truth), backing)
+	} else if c.funded || c.cfg.Stake != 0 {
+		backing = cmp.Or(player.Raise(g, c.owner, funds, truth.Root), backing)
 	}
 	if backing == nil {
 		return nil
 	}
-	// One entry that is too late voids them all, and a node that stays behind always has one.
-	backing.Entries = slices.DeleteFunc(backing.Entries, func(e game.Entry) bool {
-		fork, _ := ledger.Game().Fork(e.Batch, e.Parent)
-		return fork.LiveRoots > 0 && fork.Opened+c.genesis.Game.Window <= tip+1
-	})
-	if len(backing.Entries) == 0 {
+	if backing.Entries = player.InTime(g, backing.Entries, tip); len(backing.Entries) == 0 {
 		return nil
 	}
 	return [][]byte{c.sign(backing)}
@@ -257,7 +225,7 @@ func (c *challenger) status(ledger *chain.State, due []game.Duel) *api.Challenge
 		stake.Chartered = stake.Chartered || game.Key(charter) == c.owner
 	}
 	status := &api.Challenger{Address: c.owner.String(), MovesDue: uint32(len(due))}
-	if own, ok := c.stake(g); ok {
+	if own, ok := player.Current(g, c.owner); ok {
 		stake, status.Staked = own, own.Amount
 	}
 	above := g.Above(stake)
