@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell/quayside/internal/liar/cast"
 	"github.com/tidewell/quayside/internal/load"
 	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/verifier"
 	"github.com/tidewell/quayside/internal/workload"
 )
@@ -160,7 +161,7 @@ func (c *DisputeConfig) found(ctx context.Context, o devnet.Options) error {
 		return err
 	}
 	defer cluster.Close()
-	path := filepath.Join(cluster.Of(deploy.Verifier)[0].Home, deploy.ConfigFile)
+	path := filepath.Join(cluster.Of(deploy.Verifier)[0].Home, nodehome.ConfigFile)
 	var config verifier.Config
 	if err := network.ReadTOML(path, &config); err != nil {
 		return err

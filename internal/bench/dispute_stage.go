@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell/quayside/internal/game"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/player"
 	"github.com/tidewell/quayside/internal/uplink"
 )
@@ -70,7 +71,7 @@ func newStagehand(ctx context.Context, tasks *errgroup.Group, c *DisputeConfig, 
 		DisputeConfig: c, ctx: ctx, tasks: tasks, cluster: cluster, result: result,
 		trafficDone: make(chan struct{}), done: make(chan struct{}),
 	}
-	if s.honest, err = keyfile.Read(filepath.Join(cluster.Of(deploy.Verifier)[0].Home, deploy.KeyFile)); err != nil {
+	if s.honest, err = keyfile.Read(filepath.Join(cluster.Of(deploy.Verifier)[0].Home, nodehome.KeyFile)); err != nil {
 		return nil, err
 	}
 	s.up, err = uplink.New(cluster.Genesis, cluster.Ledger)

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tidewell/quayside/internal/bench"
@@ -45,10 +44,7 @@ func (benchDisputeCmd) Help() string {
 }
 
 func (c *benchDisputeCmd) Run(ctx context.Context, out *Output) error {
-	seed := uint64(rand.Uint32())
-	if c.Seed != nil {
-		seed = *c.Seed
-	}
+	seed := seedOrDraw(c.Seed)
 	r, err := bench.Dispute(ctx, bench.DisputeConfig{
 		FalseRoots: c.FalseRoots, Richer: c.Richer, Lie: c.Lie, Styles: c.Style, Arrival: c.Arrival,
 		Batches: c.Batches, Chained: c.Chained, Spread: c.Spread, Together: c.Together,

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"strings"
 
@@ -17,9 +16,9 @@ import (
 )
 
 type liarCmd struct {
-	Lie     liar.Lie `arg:"" optional:"" default:"invented-withdrawal" help:"What to get wrong."`
-	Network string   `env:"QUAYSIDE_NETWORK" default:"${devnet}" help:"The devnet's network.toml, or its folder."`
-	Key     string   `type:"path" help:"The key whose ledger balance is staked, and lost. By default, the devnet's faucet."`
+	Lie liar.Lie `arg:"" optional:"" default:"invented-withdrawal" help:"What to get wrong."`
+	networkFlag
+	Key string `type:"path" help:"The key whose ledger balance is staked, and lost. By default, the devnet's faucet."`
 
 	Count     int          `default:"1" help:"Liars, each with a stake."`
 	Stake     uint64       `help:"Each one's stake, in the bond asset's smallest unit. By default, the minimum bond."`
@@ -43,18 +42,15 @@ func (liarCmd) Help() string {
 }
 
 func (c *liarCmd) Run(ctx context.Context, out *Output) error {
-	n, err := network.Load(c.Network)
+	n, err := c.load()
 	if err != nil {
-		return fmt.Errorf("%w; start a cluster with `quayside devnet`, or name one with --network", err)
+		return err
 	}
 	key, err := keyfile.Read(cmp.Or(c.Key, filepath.Join(strings.TrimSuffix(c.Network, network.FileName), devnet.FaucetFile)))
 	if err != nil {
 		return err
 	}
-	seed := uint64(rand.Uint32())
-	if c.Seed != nil {
-		seed = *c.Seed
-	}
+	seed := seedOrDraw(c.Seed)
 	out.Progress("Seed %d. Replaying the chain, and waiting for a batch to lie about.", seed)
 	r, err := liar.Run(ctx, liar.Config{
 		Genesis: n.Genesis, Ledgers: n.Ledger, Key: key, Lie: c.Lie, Chained: c.Chained, Seed: seed, Log: out.Log(),
