@@ -32,6 +32,7 @@ and [the manual](../README.md#documentation) has the current ones.
 | | [operating](operating.md) | How is a cluster founded, and its certificates trusted? |
 | testing | [audit-design](audit-design.md) | How is a run judged from outside, against each promise? |
 | | [what-broke](what-broke.md) | What broke under faults? |
+| code | [design-review](design-review.md) | Which warnings hid a fault, and what was written twice? |
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
 | | [cluster-speed](cluster-speed.md) | Where was the cluster's bottleneck, after each fix? |
 | | [load-generator](load-generator.md) | How does a load keep its schedule and account for every request? |
