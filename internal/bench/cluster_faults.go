@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/chaos"
 	"github.com/tidewell/quayside/internal/deploy"
 	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 // A run has at least one fault of each kind, and a long one has one a minute.
@@ -63,10 +64,6 @@ func killAndRestart(ctx context.Context, node *devnet.Node, down time.Duration) 
 }
 
 func waitUntil(ctx context.Context, when time.Time) error {
-	select {
-	case <-time.After(time.Until(when)):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	wake.Sleep(ctx, time.Until(when))
+	return context.Cause(ctx)
 }

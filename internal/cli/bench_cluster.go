@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tidewell/quayside/internal/bench"
@@ -28,10 +27,7 @@ func (benchClusterCmd) Help() string {
 }
 
 func (c *benchClusterCmd) Run(ctx context.Context, out *Output) error {
-	seed := uint64(rand.Uint32())
-	if c.Seed != nil {
-		seed = *c.Seed
-	}
+	seed := seedOrDraw(c.Seed)
 	r, err := bench.Cluster(ctx, bench.ClusterConfig{
 		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
 		Lifetime: c.Lifetime,

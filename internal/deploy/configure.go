@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/nodehome"
 )
 
 // Configure writes the addresses and certificates in a cluster's folder afresh,
@@ -45,7 +46,7 @@ func Configure(dir string, moves map[string]string) ([]*Node, error) {
 	}
 	for _, node := range plan.Nodes {
 		if node.Role != Verifier {
-			if node.key, err = keyfile.Read(filepath.Join(dir, node.Name, KeyFile)); err != nil {
+			if node.key, err = keyfile.Read(filepath.Join(dir, node.Name, nodehome.KeyFile)); err != nil {
 				return nil, err
 			}
 		}

@@ -24,16 +24,13 @@ import (
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/machine"
 	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
 )
 
-// Names in a node's home.
+// The certificate of a node's client port, in its home.
 const (
-	ConfigFile  = "node.toml"
-	KeyFile     = "node.key"
-	OpeningFile = "opening.bin"
-	DataDir     = "data"
 	CertFile    = "tls.pem"
 	CertKeyFile = "tls.key"
 )
@@ -106,7 +103,7 @@ func Found(dir string, plan Plan) (*network.Network, error) {
 	for _, node := range plan.Nodes {
 		enrol(g, node)
 	}
-	opening := filepath.Join(dir, OpeningFile)
+	opening := filepath.Join(dir, nodehome.OpeningFile)
 	if err := writeOpening(opening, g, plan.Accounts); err != nil {
 		return nil, err
 	}

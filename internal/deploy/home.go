@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/ledger"
 	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/sequencer"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/verifier"
@@ -22,11 +23,11 @@ func (p Plan) furnish(home string, node *Node, operator ed25519.PrivateKey, open
 	}
 	err := network.SaveGenesis(home, p.Genesis)
 	if node.key != nil {
-		err = errors.Join(err, keyfile.Write(filepath.Join(home, KeyFile), node.key))
+		err = errors.Join(err, keyfile.Write(filepath.Join(home, nodehome.KeyFile), node.key))
 	}
 	switch node.Role {
 	case Ledger:
-		return errors.Join(err, os.Link(opening, filepath.Join(home, OpeningFile)))
+		return errors.Join(err, os.Link(opening, filepath.Join(home, nodehome.OpeningFile)))
 	case Sequencer:
 		return errors.Join(err, keyfile.Write(filepath.Join(home, sequencer.OperatorKeyFile), operator))
 	default:
@@ -69,7 +70,7 @@ func (p Plan) configure(dir string, ca *authority) (*network.Network, error) {
 // amend changes a node.toml, or makes it, and keeps the settings that change leaves alone.
 func amend[Config any](home string, node *Node, change func(*Node, *Config)) error {
 	var config Config
-	path := filepath.Join(home, ConfigFile)
+	path := filepath.Join(home, nodehome.ConfigFile)
 	if err := network.ReadTOML(path, &config); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}

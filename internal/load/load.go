@@ -29,6 +29,7 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
@@ -234,21 +235,12 @@ func (r *run) drive(ctx context.Context, senders []*sender, t *tally, verifiers 
 	}
 }
 
-// sleep waits, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // insist tries until try succeeds or patience runs out, and returns its last error.
 func insist(ctx context.Context, patience time.Duration, try func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	err := try(ctx)
-	for err != nil && sleep(ctx, pollEvery) {
+	for err != nil && wake.Sleep(ctx, pollEvery) {
 		if next := try(ctx); next == nil || ctx.Err() == nil {
 			err = next
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/wake"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
@@ -143,7 +144,7 @@ func (s *sender) singly(ctx context.Context) error {
 	for !s.done() {
 		r, ok := s.next(s.now(), s.tally.hasRoom())
 		if !ok {
-			if !sleep(ctx, max(s.schedule.due()-s.now(), sendEvery)) {
+			if !wake.Sleep(ctx, max(s.schedule.due()-s.now(), sendEvery)) {
 				return ctx.Err()
 			}
 			continue
@@ -275,5 +276,5 @@ func (s *sender) resume(ctx context.Context) bool {
 	if givenUp := s.rewind(); len(givenUp) > 0 {
 		s.emit(ctx, GaveUp{At: s.now(), Requests: givenUp})
 	}
-	return sleep(ctx, pause)
+	return wake.Sleep(ctx, pause)
 }

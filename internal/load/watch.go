@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // watchMarks passes on one sequencer's posted marks, until ctx ends.
 func (r *run) watchMarks(ctx context.Context, node int) {
 	client := apiconnect.NewSequencerServiceClient(serve.NewClient(), serve.URL(r.Sequencers[node]))
-	for last := uint64(0); ctx.Err() == nil; sleep(ctx, pollEvery) {
+	for last := uint64(0); ctx.Err() == nil; wake.Sleep(ctx, pollEvery) {
 		stream, err := client.WatchPosted(ctx, &api.WatchPostedRequest{AfterTicket: last})
 		if err != nil {
 			continue
@@ -82,7 +83,7 @@ func (v *verifiers) ready(ctx context.Context) (from uint64, err error) {
 func (v *verifiers) watchOutcomes(ctx context.Context, from uint64) {
 	for node := 0; ctx.Err() == nil; node = (node + 1) % len(v.clients) {
 		from = v.readFeed(ctx, node, from)
-		sleep(ctx, pollEvery)
+		wake.Sleep(ctx, pollEvery)
 	}
 }
 
@@ -110,7 +111,7 @@ func (v *verifiers) readFeed(ctx context.Context, node int, from uint64) (next u
 // watchLag measures a verifier against blocks that the load itself has seen. One
 // that does not answer stays where it last was.
 func (v *verifiers) watchLag(ctx context.Context, node int) {
-	for height := v.ledger.Tip().Height; sleep(ctx, lagEvery); {
+	for height := v.ledger.Tip().Height; wake.Sleep(ctx, lagEvery); {
 		tip := v.ledger.Tip().Height
 		call, cancel := context.WithTimeout(ctx, feedSilence)
 		status, _ := v.clients[node].GetVerifierStatus(call, &api.GetVerifierStatusRequest{})
