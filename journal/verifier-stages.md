@@ -43,7 +43,26 @@ height would then no longer name one state, and clients and the audit both lean 
 
 End to end, the runs with the mirror served 16,400 to 20,000 reads a second, with a median from 1 ms to 4 s and a p99 from
 380 ms to 7 s. Those say little about the node: with almost no transactions flowing, the same machine gave a p99 of 57 ms.
-The goal of 20 ms is not shown yet, and needs a quiet machine.
+
+### On a quiet machine
+
+On 32 idle AMD EPYC cores the lock was no longer the cause: its p99 was a microsecond or two. Each row is one run of 40 s, and all served 20,000 reads a second.
+
+| | cores | read p99 | feed median |
+| --- | --- | --- | --- |
+| readers in the verifier's process | 32, 16, 8 | 99, 89, 350 ms | 0.4, 0.6, 1.0 s |
+| and three scheduler slots for each core | 16, 8 | 141, 385 ms | 0.7, 1.3 s |
+| readers in another process | 8 | 56 ms | 1.0 s |
+| and signature checks and surveys on a quarter of the cores | 8 | 62 ms | 1.2 s |
+| and hashing and copying too. **Chosen.** | 8 | 38 ms | 1.1 s |
+
+Go's scheduler has no priorities, and a read passes through several goroutines, each of which waits for a turn when every core computes. We
+first hoped that the kernel would favour them if there were more threads than cores, and it was worse. Leaving cores idle removed the burst of
+slow reads at every block. The third and fourth rows ran side by side, with their host taking 34 s of CPU time from them.
+
+The goal of 20 ms is missed. In the last row 1.7% of reads took longer. Over half of those came in the first 2 s, and most of the rest in the 4 s
+after the first seal. We suspect the first use of fresh memory in both, and have not shown it. Four more runs, whose host withheld 110 to 800 s of CPU time, gave
+193 ms to 2.2 s: the tail needs cores that are really there.
 
 The first version of the benchmark opened a call for every read that was due. When the machine fell behind, its
 connections used up the process's file descriptors, and the ledger in the same process stopped on its next write. Any node
