@@ -30,9 +30,6 @@ func (v View) AccountCount() uint64 { return uint64(v.counters().accounts) }
 // KeyCount returns how many keys exist. The next block may name them all.
 func (v View) KeyCount() uint64 { return uint64(v.counters().keys) }
 
-// UsableAccounts returns how many accounts the block in progress may name.
-func (v View) UsableAccounts() uint64 { return uint64(v.counters().usableAccounts) }
-
 // UsableKeys returns how many keys the block in progress may name.
 func (v View) UsableKeys() uint64 { return uint64(v.counters().usableKeys) }
 
