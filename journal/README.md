@@ -15,6 +15,7 @@ and [the manual](../README.md#documentation) has the current ones.
 | exchange | [exchange-cells](exchange-cells.md) | How are accounts and books laid out in 64-byte cells? |
 | | [work-units](work-units.md) | How is an operation's cost counted? |
 | | [hostile-operator](hostile-operator.md) | Which caps stop an operator from outrunning a verifier? |
+| | [state-limits](state-limits.md) | What can still be made to grow for nothing, and how far? |
 | | [rules-upgrades](rules-upgrades.md) | How does one release replay a chain through a change of rules? |
 | ledger | [ledger-engine](ledger-engine.md) | Why CometBFT's consensus, without its node? |
 | | [ledger-state-machine](ledger-state-machine.md) | How are blocks, chunks and the inbox kept cheap and bounded? |
