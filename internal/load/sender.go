@@ -42,7 +42,6 @@ type sender struct {
 
 	out    []Sent // unanswered, oldest first
 	txsOut int
-	served bool // something of its was accepted
 }
 
 func (r *run) newSenders(t *tally) ([]*sender, error) {
@@ -247,11 +246,7 @@ func (s *sender) checkResponse(response *api.SubmitResponse) error {
 	}
 	for i, receipt := range response.GetReceipts() {
 		r := &s.out[0].Requests[i]
-		// Later on, a sequencer may itself send a request twice, across a change of
-		// leader. The tally then holds that this very transaction was posted.
-		status := receipt.GetStatus()
-		s.served = s.served || status == api.Receipt_ACCEPTED
-		if status == api.Receipt_USED && !r.doubted && !s.served {
+		if receipt.GetStatus() == api.Receipt_USED && !r.doubted {
 			return fmt.Errorf("key %d has used sequence number %d, with no attempt in doubt: a load needs a chain that has had none", r.Key, r.Sequence)
 		}
 		switch refusal := receipt.GetRefusal(); refusal.GetCode() {

@@ -74,7 +74,9 @@ func (a admission) Signers(txs []job.Tx, signers []intake.Signer) {
 			switch key, ok := posted.Key(txs[i].Key); {
 			case !ok:
 				signers[i].Refusal = missing
-			case key.Revoked:
+			// A spent number still goes to the leader, so this refusal always means
+			// that the transaction has had no effect, and settles an unknown.
+			case key.Revoked && txs[i].Sequence >= key.NextSequence:
 				signers[i].Refusal = job.RevokedKey
 			default:
 				signers[i].Key = key.PublicKey

@@ -159,6 +159,9 @@ func TestKeysWorkOncePostedAndUntilRevoked(t *testing.T) {
 	if got := c.record.submit(c.members[0], false, signed(accounts+1, 1)).Receipts[0]; got.Refusal.GetCode() != api.Refusal_REVOKED_KEY {
 		t.Errorf("a revoked key got %v", got)
 	}
+	if got := c.record.submit(c.members[0], false, signed(accounts+1, 0)).Receipts[0]; got.Status != api.Receipt_POSTED && got.Status != api.Receipt_USED {
+		t.Errorf("what ran before its key was revoked, sent again, got %v", got)
+	}
 }
 
 // feed follows a provisional feed as a client would.

@@ -15,7 +15,7 @@ var refusals = [job.Verdicts]*api.Refusal{
 	job.UnknownKey: {Code: api.Refusal_UNKNOWN_KEY, RetryAfterMs: 250,
 		Message: "no posted block has made this key; a new key works once it is posted"},
 	job.RevokedKey: {Code: api.Refusal_REVOKED_KEY,
-		Message: "the key has been revoked; use another of the account's"},
+		Message: "the key has been revoked, and this transaction has no effect; use another of the account's"},
 	job.Overloaded: {Code: api.Refusal_OVERLOADED, RetryAfterMs: 250,
 		Message: "the sequencers are full; retry later"},
 	job.Throttled: {Code: api.Refusal_OVERLOADED, RetryAfterMs: 1000,

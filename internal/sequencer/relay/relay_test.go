@@ -46,6 +46,24 @@ func TestLostJobsGoToTheNextLeaderInOrder(t *testing.T) {
 	}
 }
 
+func TestAJobSentTwiceIsNotCalledUsed(t *testing.T) {
+	for losses, want := range []job.Verdict{job.Used, job.Unknown} {
+		r, leader := NewRouter(), new(stub)
+		r.Attach(leader)
+		j := &job.Job{Txs: []job.Tx{{Bytes: []byte{1}}}, Answers: make([]job.Answer, 1), Done: func(bool) {}}
+		r.Route(j)
+		for i := range losses {
+			leader.jobs[i].Done(false)
+			r.retry()
+		}
+		leader.jobs[losses].Fill(job.Used)
+		leader.jobs[losses].Done(true)
+		if got := j.Answers[0].Verdict; got != want {
+			t.Errorf("after %d lost attempts: %v, want %v", losses, got, want)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(appendJob(nil, []job.Tx{{Bytes: []byte("tx"), Key: 1, Sequence: 2}, {Key: 3}}))
 	f.Add(appendReply(nil, &job.Job{LogID: 1, Answers: []job.Answer{{Verdict: job.Gap, Number: 4}}}))

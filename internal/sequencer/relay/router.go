@@ -87,8 +87,9 @@ func (r *Router) Route(j *job.Job) {
 
 func (e *errand) finish() {
 	for i, answer := range e.job.Answers {
-		// A refusal speaks for the last attempt only.
-		if e.doubtful && answer.Verdict.Refused() && len(e.job.Txs[i].Bytes) > 0 {
+		// A refusal speaks for the last attempt only, and an earlier one may be what used
+		// the number. A client that has sent it once must not take that for a rival.
+		if e.doubtful && (answer.Verdict.Refused() || answer.Verdict == job.Used) && len(e.job.Txs[i].Bytes) > 0 {
 			e.job.Answers[i] = job.Answer{Verdict: job.Unknown}
 		}
 	}
