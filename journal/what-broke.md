@@ -31,15 +31,38 @@ With the same fault for 20 s, the longest wait for acceptance was 2.3 s, and not
 
 12 of 51 starts failed on machines whose outgoing ports begin at 16,384. Ports are now drawn from below that.
 
+### A first attempt was answered `used`
+
+In seed 46 a follower passed a request on again after a change of leader. The first copy had been posted, so the client heard `used` for
+something that it had sent once, which reads as "a rival took your number". The first response was to let the load and the audit accept
+that. It also blinded POST-4, since `used` then excused a transaction that was refused and posted. Now the follower answers `unknown`,
+the load's check is back, and the audit has one of its own.
+
+### A revoked key left an `unknown` open for ever
+
+The gate refused everything from a revoked key, also a resend of what had run before the revocation. So the answer said nothing of an
+earlier `unknown`. The first response was to stop revoking the users' keys, and to put an exception in POST-5. Now a spent number goes on
+to the leader, so `REVOKED_KEY` always means "no effect". The inbox revokes first keys again, users move to another key, and the audit
+checks each such refusal against the model.
+
+That is what failed POST-5 in one long run on separate machines, and in seed 129 with faults of 90 s. The records were gone, but the inbox's
+draws depend only on the seed, so we replayed them:
+
+| run | the audit's example | the seed's draws |
+| --- | --- | --- |
+| seed 5, 2 s blocks | key 7, stuck at number 302 | the first to revoke a first key is the 12th, near 72 s, and names key 7 |
+| seed 129, 200 ms blocks | key 3, stuck at number 1,052; `unknown` at 310.591 s | the 164th and 171st, near 100 s, name key 3; the run gave up at 310.590 s |
+
+A revoked user retried for ever, and any one attempt that got no answer was an `unknown` that nothing could settle.
+The other long run that failed POST-5 has no outcome that only users cause: they never connected.
+
 ## In the tests
 
 | failure | cause | change |
 | --- | --- | --- |
-| Seed 46: a first attempt was answered `used`. | A follower passed it on again after a change of leader, and it had been posted. The API allows that. | The load and the audit accept it. The load still needs that very id posted. |
-| Users were never served again. | The test's own forced transactions revoked their keys. | It revokes only other keys. A refusal for a revoked key says nothing of an earlier `unknown`, which the promise now says. |
-| The flood was mild. | It shared a connection with the forger, so it all went in the slow lane. | A connection for each signer. |
-| The overload still missed in 2 runs of 12. | 22 processes on two cores could not hold 400 ms blocks, so the cap was not the capacity. | The short test uses 800 ms blocks, with the same limits. With the second build above, 24 of 24 runs then served 104%, with waits under 2.6 s. With the kept build, the test passed 6 times of 6. |
-| `overload+pause:follower` served 79 to 89% in 12 runs of 14. | Probably the test: each flooder waits 1 s on the frozen node, so five times is not offered. | None, and not confirmed. No seed draws that pair. |
+| The flood was mild. | It shared a connection with the forger, so it all went in the slow lane. | A connection for each signer, which makes the flood harder. No run now puts an honest user behind a forger's connection. |
+| The overload missed in 2 runs of 12. | Two runs, 22 processes, shared two cores. Not traced further. | Blocks of 800 ms halved the flood, so that was undone. |
+| `overload+pause:follower` served 79 to 89% in 12 runs of 14. | The test. In a record, flooders spent 83% of their calls' time waiting on the frozen node, and in about 3 blocks of 10 none reached a live one. The backlog holds 0.8 s, and they waited 1 s. | A slow call stays open while the flooder goes on with the other nodes, and no signer goes straight back to a silent node. Two seeds went from 90.2 and 82.2% to 95.5 and 95.4%, with the same limits. |
 
 ## Left as it is
 
@@ -58,8 +81,7 @@ Earlier builds also passed with 4 and 7 validators, faults of 45 s, 15,000 a sec
 Seven ledger nodes, three sequencers and three verifiers, with TLS, 3 million accounts and 40,000 transactions a second.
 The audited run had 11.9 million transactions and a window of 100 blocks. It met two total power losses, two-way and one-way partitions,
 a wiped node of each role, slow disks and clocks stepped by an hour. Every promise held but PAY-4, which it did not exercise.
-Its record was judged again once the model knew `opened_account`. Two earlier runs, of 20 million each, failed POST-5 on the keys of
-the test's own users. In the first those could not connect. The second had the build that revoked their keys, and we did not trace it.
+Its record was judged again once the model knew `opened_account`. Two earlier runs, of 20 million each, failed POST-5, as traced above.
 
 | fault | goal | measured |
 | --- | --- | --- |

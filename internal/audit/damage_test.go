@@ -146,6 +146,21 @@ var damagedReceipts = []damage{
 	{audit.UnknownSettles, "an unused number is called used", func(r *copyOfRecord) {
 		receipt(r, api.Receipt_USED, func(request *api.SubmitRequest, _ *api.Receipt) { request.Transactions[0] = unsent })
 	}},
+	{audit.UnknownSettles, "first attempts are called used", func(r *copyOfRecord) {
+		for i, c := range r.calls {
+			if m, ok := c.Response.(*api.SubmitResponse); ok {
+				r.calls[i].Response = &api.SubmitResponse{Receipts: slices.Repeat([]*api.Receipt{{Status: api.Receipt_REFUSED}}, len(m.Receipts))}
+				if m.Receipts[0].Status == api.Receipt_ACCEPTED {
+					r.calls[i].Response.(*api.SubmitResponse).Receipts[0] = &api.Receipt{Status: api.Receipt_USED}
+				}
+			}
+		}
+	}},
+	{audit.UnknownSettles, "what ran is refused for a revoked key", func(r *copyOfRecord) {
+		receipt(r, api.Receipt_ACCEPTED, func(_ *api.SubmitRequest, receipt *api.Receipt) {
+			receipt.Status, receipt.Refusal = api.Receipt_REFUSED, &api.Refusal{Code: api.Refusal_REVOKED_KEY}
+		})
+	}},
 	{audit.NextIsCurrent, "a next number is one short", func(r *copyOfRecord) {
 		answer(r, func(_ *audit.Call, m *api.NextSequenceResponse) bool { m.Sequences[0]--; return true })
 	}},
@@ -271,10 +286,8 @@ func (r *copyOfRecord) idle() {
 
 func TestEachPromiseCanBeFoundBroken(t *testing.T) {
 	dir := t.TempDir()
-	// The overload is measured against the ledger's cap, so on two busy cores the
-	// blocks must be slow enough for that cap, and not the processor, to be the limit.
 	result, err := chaos.Run(t.Context(), chaos.Config{
-		Seed: 1, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 800 * time.Millisecond, Window: 90, Rounds: 1, Hold: 5 * time.Second,
+		Seed: 1, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 120, Rounds: 1, Hold: 5 * time.Second,
 		Faults: []string{"kill:leader+cut:verifier+kill:ledger", "overload"}, Leave: true,
 		Dir: dir, Binary: devnettest.Binary(t), Progress: t.Logf,
 	})

@@ -18,7 +18,7 @@ type books struct {
 	paid               uint64   // withdrawals
 	inbox              []waiting
 	forced             map[uint64]uint64 // the block of each unpaid, forced withdrawal
-	lastChunk          uint64            // the last block with a chunk
+	overdue            map[uint64]bool   // the blocks that placed a forced transaction at its deadline
 	operator           genesis.Address
 	state              merkle.Hash
 }
@@ -31,7 +31,7 @@ type waiting struct {
 }
 
 func newBooks(g *genesis.Genesis) books {
-	return books{deposited: slices.Clone(g.Opening.Totals), paidOut: make([]uint64, len(g.Assets)), forced: map[uint64]uint64{}, operator: g.Operator}
+	return books{deposited: slices.Clone(g.Opening.Totals), paidOut: make([]uint64, len(g.Assets)), forced: map[uint64]uint64{}, overdue: map[uint64]bool{}, operator: g.Operator}
 }
 
 func (j *judge) checkBlock(b Block) {
@@ -40,7 +40,7 @@ func (j *judge) checkBlock(b Block) {
 		size += len(tx.Raw)
 		switch body := tx.Body.(type) {
 		case *chain.Chunk:
-			if j.money.lastChunk = b.Height; tx.Signer != operator {
+			if tx.Signer != operator {
 				j.violate(NoForgery, "block %d has chunk %d from %s, who is not the operator", b.Height, body.Number, tx.Signer.Short())
 			}
 		case *chain.Rotate:
@@ -104,6 +104,9 @@ func (j *judge) checkInbox(b Block) {
 			j.violate(InboxOnTime, "block %d places the %v item %x, which is not the next in the inbox", b.Height, placed.Kind, placed.Bytes)
 			continue
 		}
+		if placed.Kind == frame.Forced && b.Height >= m.inbox[0].since+j.genesis.Limits.InboxBlocks {
+			m.overdue[b.Height] = true
+		}
 		m.inbox = m.inbox[1:]
 	}
 	if len(m.inbox) > 0 && b.Height >= m.inbox[0].since+j.genesis.Limits.InboxBlocks {
@@ -140,7 +143,7 @@ func (j *judge) checkPayouts(b Block) {
 		if m.paidOut[p.Asset] += p.Amount; m.paidOut[p.Asset] > m.deposited[p.Asset] {
 			j.violate(PaidWithinEscrow, "by block %d, %d of asset %d is paid out, and %d deposited", b.Height, m.paidOut[p.Asset], p.Asset, m.deposited[p.Asset])
 		}
-		if made, forced := m.forced[p.Number]; forced && m.lastChunk+j.genesis.Limits.InboxBlocks <= made {
+		if made, forced := m.forced[p.Number]; forced && m.overdue[made] {
 			j.exercise(ExitAlone, 1)
 		}
 		delete(m.forced, p.Number)

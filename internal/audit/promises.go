@@ -61,7 +61,7 @@ func Promises() []Promise {
 		{PaidWhenFinal, "a withdrawal is paid once, in order, and only under a final root", "payouts"},
 		{PaidWithinEscrow, "payouts never exceed deposits", "payouts"},
 		{InboxOnTime, "an inbox item is placed once, in order, within its bound of blocks", "inbox items"},
-		{ExitAlone, "a forced withdrawal is paid with no sequencer", "withdrawals paid with no chunk since"},
+		{ExitAlone, "a forced withdrawal is paid with no help from a sequencer", "withdrawals paid that no marker placed"},
 		{OneLedger, "ledger nodes have one chain, and none signs twice", "states reported"},
 		{BlocksCapped, "a block keeps to its caps", "blocks"},
 		{NoForgery, "nothing forged, or signed for another chain, is taken", "forgeries refused"},
@@ -93,6 +93,8 @@ type Report struct {
 	Blocks       uint64     `json:"blocks"`
 	Transactions int        `json:"transactions"`
 	Calls        int64      `json:"calls"`
+	// RevokedRefusals counts the answers that settled a transaction by its key's revocation.
+	RevokedRefusals int64 `json:"revoked_refusals"`
 	// Outcomes counts the posted operations by the model's outcome.
 	Outcomes map[string]int64 `json:"outcomes"`
 	// Pauses are the spells in which clients were sending and nothing new was accepted or posted.

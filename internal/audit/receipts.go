@@ -16,6 +16,7 @@ const (
 	wasRefused attempts = 1 << iota
 	wasUnknown
 	wasTaken
+	wasUsed
 )
 
 // stray is a transaction that was sent, and is not on the ledger.
@@ -25,6 +26,7 @@ type stray struct{ key, sequence, id uint64 }
 type receipts struct {
 	log     uint64
 	doubted map[stray]Call    // strays with an unknown answer, and no `used`
+	void    map[stray]bool    // refused for a revoked key
 	marks   map[uint64]mark   // by ticket, with the lowest height given
 	lost    map[uint64]string // accepted strays, by ticket
 	asked   map[uint64]rising // for keys whose next number was asked: it, by the acceptances so far
@@ -36,7 +38,7 @@ type mark struct {
 }
 
 func newReceipts() receipts {
-	return receipts{doubted: map[stray]Call{}, marks: map[uint64]mark{}, lost: map[uint64]string{}, asked: map[uint64]rising{}}
+	return receipts{doubted: map[stray]Call{}, void: map[stray]bool{}, marks: map[uint64]mark{}, lost: map[uint64]string{}, asked: map[uint64]rising{}}
 }
 
 // sameLog holds that tickets stay comparable, as they must while only these sequencers post.
@@ -91,14 +93,16 @@ func (j *judge) checkReceipt(c Call, tx stray, receipt *api.Receipt) {
 		if p.attempts |= wasRefused; receipt.GetRefusal().GetCode() == api.Refusal_OVERLOADED {
 			j.exercise(RefusedIsNot, 1)
 		}
+		if receipt.GetRefusal().GetCode() == api.Refusal_REVOKED_KEY {
+			j.checkRevoked(c, tx, found && !p.revoked)
+		}
 	case api.Receipt_UNKNOWN:
 		j.exercise(UnknownSettles, 1)
 		if p.attempts |= wasUnknown; !used {
 			j.talk.doubted[tx] = Call{Node: c.Node, Ended: c.Ended}
 		}
 	case api.Receipt_USED:
-		// A node may have passed it on twice, so this very attempt may be what used the number.
-		if p.attempts |= wasUnknown; !used {
+		if p.attempts |= wasUsed; !used {
 			j.violate(UnknownSettles, "%v answered %v as used, and that number never was", c, tx)
 		}
 	case api.Receipt_POSTED:
@@ -110,6 +114,17 @@ func (j *judge) checkReceipt(c Call, tx stray, receipt *api.Receipt) {
 	case api.Receipt_ACCEPTED:
 		j.exercise(AcceptedIsPosted, 1)
 		j.checkAcceptance(c, tx, receipt.GetTicket(), p, found)
+	}
+}
+
+// checkRevoked holds that this refusal settles a transaction: it never has an effect.
+func (j *judge) checkRevoked(c Call, tx stray, ran bool) {
+	j.talk.void[tx] = true
+	j.RevokedRefusals++
+	if keys := j.exchange.Keys; tx.key >= uint64(len(keys)) || !keys[tx.key].Revoked {
+		j.violate(UnknownSettles, "%v refused %v for a revoked key, and that key never was", c, tx)
+	} else if ran {
+		j.violate(UnknownSettles, "%v refused %v for a revoked key, and it ran before the key was revoked", c, tx)
 	}
 }
 
@@ -165,6 +180,9 @@ func (j *judge) endOfReceipts() {
 		if p.attempts&wasRefused != 0 && p.attempts&(wasUnknown|wasTaken) == 0 {
 			j.violate(RefusedIsNot, "transaction %016x… was only ever refused, and is in block %d", p.id, j.order.heightOf(number))
 		}
+		if p.attempts&wasUsed != 0 && p.attempts&(wasUnknown|wasTaken) == 0 {
+			j.violate(UnknownSettles, "transaction %016x… was called used with no attempt in doubt, and is itself in block %d", p.id, j.order.heightOf(number))
+		}
 		if p.ticket == 0 {
 			continue
 		}
@@ -191,6 +209,8 @@ func (j *judge) endOfReceipts() {
 		}
 	}
 	for tx, c := range j.talk.doubted {
-		j.violate(UnknownSettles, "%v left %v unknown, and nothing ever used its number", c, tx)
+		if !j.talk.void[tx] {
+			j.violate(UnknownSettles, "%v left %v unknown, and nothing ever used its number", c, tx)
+		}
 	}
 }

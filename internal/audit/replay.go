@@ -22,6 +22,7 @@ type posted struct {
 	route    uint8
 	effect   uint8
 	attempts attempts
+	revoked  bool // its key was, by then
 }
 
 // postedOrder is the posted order, as the model ran it.
@@ -192,7 +193,7 @@ func (j *judge) runFrame(b Block, f model.Frame, forced bool) {
 		o.byKey = append(o.byKey, make([][]uint32, len(j.exchange.Keys)-len(o.byKey))...)
 	}
 	j.exchange.Run(f, forced, func(tx *model.Tx, result model.Result) {
-		p := posted{id: j.idOf(domain, tx.Body), outcomes: digestOutcomes(result.Outcomes), route: routeOf(forced)}
+		p := posted{id: j.idOf(domain, tx.Body), outcomes: digestOutcomes(result.Outcomes), route: routeOf(forced), revoked: j.exchange.Keys[tx.Key].Revoked}
 		for _, outcome := range result.Outcomes {
 			j.Outcomes[outcome]++
 		}

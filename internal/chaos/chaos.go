@@ -70,6 +70,8 @@ type Config struct {
 	Hold   time.Duration // the longest that a drawn fault lasts, and how long a named one does
 	// Leave ends the run with every sequencer gone for good. A third of the seeds do so anyway.
 	Leave bool
+	// Censor ends it likewise, but the operator goes on filling blocks, and places no inbox item. Another third do.
+	Censor bool
 
 	// Attach is the folder of a devnet that is already running, with the seed's
 	// accounts. The run then strikes nothing, and lasts for Duration.
@@ -119,6 +121,7 @@ func (c *Config) plan(random *rand.Rand) ([]round, error) {
 	rounds, err := named(c.Faults)
 	if len(c.Faults) == 0 {
 		rounds, c.Leave = draw(random, c.Rounds), c.Leave || c.Seed%3 == 0
+		c.Censor = c.Censor || !c.Leave && c.Seed%3 == 1
 	}
 	c.Duration = time.Duration(len(rounds)) * (c.Hold + calm)
 	return rounds, errors.Join(err, load.CheckSchedule(c.Rate, c.Duration, 1))
@@ -219,7 +222,7 @@ func (r *run) play(random *rand.Rand, rounds []round) error {
 		return err
 	}
 	r.Progress("%4.0f s: waiting until block %d is final.", r.record.Now().Seconds(), height)
-	if r.Leave {
+	if r.Leave || r.Censor {
 		if err := r.leave(r.ctx); err != nil {
 			return fmt.Errorf("leaving with no sequencer: %w", err)
 		}

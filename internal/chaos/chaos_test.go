@@ -25,7 +25,7 @@ func TestThePromisesHoldThroughFaults(t *testing.T) {
 			"damage:follower+slow:ledger+stutter:verifier",
 			"kill-all",
 		},
-		Dir: t.TempDir(), Binary: devnettest.Binary(t), Progress: t.Logf,
+		Censor: true, Dir: t.TempDir(), Binary: devnettest.Binary(t), Progress: t.Logf,
 	})
 	if err != nil {
 		t.Fatal(err)

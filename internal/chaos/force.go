@@ -41,16 +41,10 @@ func (r *run) force(ctx context.Context, stop <-chan struct{}) error {
 			if deposit.Account == frame.NewAccount {
 				deposit.PublicKey = user.oddOp().PublicKey
 			}
-			ops := user.oddOps()
-			for i := range ops {
-				if ops[i].Key == user.key { // with that key revoked, the user could never be served again
-					ops[i].Key = key.Index
-				}
-			}
 			// Whether it lands does not matter: the audit follows the blocks.
 			_ = up.Submit(call, chain.Sign(payer, r.chain, &chain.Inbox{
 				Sequence: wallet.NextSequence, Deposits: []chain.Deposit{deposit},
-				Forced: [][]byte{frame.Sign(user.private, r.chain, domain, key.Index, user.edge(key.NextForcedSequence), ops)},
+				Forced: [][]byte{frame.Sign(user.private, r.chain, domain, key.Index, user.edge(key.NextForcedSequence), user.oddOps())},
 			}))
 		}
 		cancel()

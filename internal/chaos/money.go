@@ -94,6 +94,13 @@ func (r *run) leave(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var operator *censor
+	if r.Censor {
+		if operator, err = r.startCensor(ctx); err != nil {
+			return err
+		}
+		defer operator.stop()
+	}
 	// The amount is more than is available, so it needs the cancel.
 	amount := account.Balances[0].Available + account.Balances[0].Held - r.cluster.Genesis.Fees.Withdrawal
 	sent, err := r.client.Force(ctx, r.cluster.Faucet, user.private, entry, client.Cancel(0, leaverOrder), client.Withdraw(address, 0, amount))
@@ -112,6 +119,9 @@ func (r *run) leave(ctx context.Context) error {
 	paid, err := r.client.LedgerAccount(ctx, address)
 	if err == nil && paid.Balances[0] != amount {
 		err = fmt.Errorf("the user withdrew %d and has %d on the ledger", amount, paid.Balances[0])
+	}
+	if err == nil && operator != nil {
+		err = operator.check()
 	}
 	return err
 }

@@ -27,6 +27,7 @@ const (
 	// The backlog takes these blocks to fill, and they are not measured.
 	warmBlocks, measuredBlocks = 10, 60
 	floodPace                  = 20 * time.Millisecond
+	floodPatience              = 100 * time.Millisecond
 	stalledReaders             = 8
 )
 
@@ -106,13 +107,30 @@ func (s *strike) measure(up *uplink.Client) (float64, error) {
 	return float64(posted) / float64(measuredBlocks*capacity(s.cluster.Genesis)), nil
 }
 
-// flood offers count transactions at each tick, and heeds no request to wait.
+// flood offers count transactions at each tick, and heeds no request to wait. A call
+// that is slow stays open while it goes on with the other nodes: otherwise one frozen
+// node would stop the flood.
 func (s *signer) flood(ctx context.Context, stop <-chan struct{}, count int) {
 	const mostInRequest = 4096
 	began, offered := time.Now(), 0
+	type answer struct {
+		node int
+		next uint64 // the first number not settled
+	}
+	answers, open := make(chan answer, len(s.cluster.Sequencers)), map[int]bool{}
+	take := func(a answer) {
+		delete(open, a.node)
+		s.waiting = s.waiting[len(s.waiting)-min(int(s.next-a.next), len(s.waiting)):]
+	}
 	for wake.Sleep(ctx, floodPace) {
+		for len(answers) > 0 || len(open) == cap(answers) {
+			take(<-answers)
+		}
 		select {
 		case <-stop:
+			for len(open) > 0 {
+				take(<-answers)
+			}
 			ctx, cancel := context.WithTimeout(ctx, recoveryLimit) // the audit reports what stays unknown
 			s.deliver(ctx)
 			cancel()
@@ -123,8 +141,20 @@ func (s *signer) flood(ctx context.Context, stop <-chan struct{}, count int) {
 		for len(s.waiting) < due {
 			s.sign(frame.Op{Kind: frame.Transfer, Account: s.random.Uint64N(reserved), Amount: 1})
 		}
-		s.waiting = s.waiting[s.offer(ctx, s.waiting[:due], false):]
-		offered += due
+		node, txs, first := s.pick(), s.waiting[:due], s.next-uint64(len(s.waiting))
+		for open[node] {
+			node = s.pick()
+		}
+		open[node], offered = true, offered+due
+		go func() {
+			settled, _ := s.offerTo(ctx, node, txs, false)
+			answers <- answer{node, first + uint64(settled)}
+		}()
+		select {
+		case a := <-answers:
+			take(a)
+		case <-time.After(floodPatience):
+		}
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell/quayside/api"
@@ -40,6 +42,9 @@ type signer struct {
 	key     uint64
 	next    uint64
 	waiting [][]byte
+	former  []uint64            // its earlier keys
+	silent  atomic.Pointer[int] // the node that last gave no answer
+	revoked bool                // a sequencer has said so of key
 	// A sequencer judges each connection by what it has sent, so each signer has its own.
 	http *http.Client
 }
@@ -62,17 +67,54 @@ func (r *run) sequencer(client *http.Client, random *rand.Rand) (audit.Call, api
 
 // offer sends transactions to any node, and returns how many at their front are settled.
 func (s *signer) offer(ctx context.Context, txs [][]byte, waitForPosted bool) (settled int) {
+	settled, revoked := s.offerTo(ctx, s.pick(), txs, waitForPosted)
+	s.revoked = s.revoked || revoked
+	return settled
+}
+
+// pick draws a node. Like the real clients, it does not go straight back to one that gave no answer.
+func (s *signer) pick() int {
+	count := len(s.cluster.Sequencers)
+	if silent := s.silent.Swap(nil); silent != nil && count > 1 {
+		return (*silent + 1 + s.random.IntN(count-1)) % count
+	}
+	return s.random.IntN(count)
+}
+
+// offerTo is safe for concurrent use.
+func (s *signer) offerTo(ctx context.Context, node int, txs [][]byte, waitForPosted bool) (settled int, revoked bool) {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
-	call, node := s.sequencer(s.http, s.random)
-	response, _ := audit.Ask(ctx, s.record, call, node.Submit, &api.SubmitRequest{ChainId: s.chain[:], Transactions: txs, WaitForPosted: waitForPosted})
+	address := s.cluster.Sequencers[node]
+	response, err := audit.Ask(ctx, s.record, audit.Call{Node: address}, apiconnect.NewSequencerServiceClient(s.http, serve.URL(address)).Submit,
+		&api.SubmitRequest{ChainId: s.chain[:], Transactions: txs, WaitForPosted: waitForPosted})
+	if err != nil && !waitForPosted {
+		s.silent.Store(&node)
+	}
 	for _, receipt := range response.GetReceipts() {
-		if status := receipt.GetStatus(); status == api.Receipt_UNKNOWN || status == api.Receipt_REFUSED {
+		if receipt.GetRefusal().GetCode() == api.Refusal_REVOKED_KEY {
+			revoked = true
+		} else if status := receipt.GetStatus(); status == api.Receipt_UNKNOWN || status == api.Receipt_REFUSED {
 			break
 		}
 		settled++
 	}
-	return settled
+	return settled, revoked
+}
+
+// changeKey goes on with another of the account's keys, which all have the same secret.
+// A key that it has used is revoked, so the new one has sent nothing.
+func (s *signer) changeKey(ctx context.Context, account uint64) {
+	for s.revoked && wake.Sleep(ctx, poll) {
+		call, cancel := context.WithTimeout(ctx, submitTimeout)
+		listed, _ := s.client.Account(call, account)
+		cancel()
+		for _, key := range listed.GetKeys() {
+			if !key.Revoked && !slices.Contains(s.former, key.Index) && key.Index != s.key && s.revoked {
+				s.former, s.key, s.next, s.revoked = append(s.former, s.key), key.Index, 0, false
+			}
+		}
+	}
 }
 
 // deliver sends what waits until it is all settled.
@@ -87,19 +129,22 @@ func (s *signer) deliver(ctx context.Context) {
 // trade is a modest, careless user. Its operations often fail, it sends things
 // twice, and it signs two transactions under one number.
 func (s *signer) trade(ctx context.Context, stop <-chan struct{}) {
-	for wake.Sleep(ctx, userPace) {
+	for account := s.key; wake.Sleep(ctx, userPace); {
 		select {
 		case <-stop:
 			return
 		default:
 		}
+		s.changeKey(ctx, account)
 		for range 1 + s.random.IntN(3) {
 			s.sign(s.oddOps()...)
 		}
 		sent, began := s.waiting, s.record.Now()
 		s.waiting = s.waiting[s.offer(ctx, s.waiting, s.random.IntN(4) == 0):]
 		s.deliver(ctx)
-		s.served(began)
+		if s.served(began); s.revoked {
+			continue // its last numbers may never be used
+		}
 		switch s.random.IntN(6) {
 		case 0:
 			s.offer(ctx, sent, s.random.IntN(2) == 0)

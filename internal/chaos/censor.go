@@ -1,0 +1,96 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewell/quayside/internal/chain"
+	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/wake"
+	"github.com/tidewell/quayside/internal/workload"
+)
+
+const (
+	// chunksAhead wait at the ledger, so that no block lacks one.
+	chunksAhead  = 3
+	censorsFrame = 128 // transactions
+	transferWork = 2
+)
+
+// censor is an operator who posts valid chunks, and never an inbox marker. While
+// an item waits it fills the blocks, to leave the item no room.
+type censor struct {
+	*run
+	stop func()
+	// The chunks that the ledger took while an item waited, and since.
+	during, after atomic.Uint64
+}
+
+// startCensor needs the real sequencers to be gone.
+func (r *run) startCensor(ctx context.Context) (*censor, error) {
+	key, err := r.cluster.Operator()
+	if err != nil {
+		return nil, err
+	}
+	up, err := uplink.New(r.cluster.Genesis, r.cluster.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	last, err := up.Cursors(ctx)
+	if err != nil {
+		up.Close()
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var posting sync.WaitGroup
+	c := &censor{run: r, stop: func() { cancel(); posting.Wait(); up.Close() }}
+	posting.Go(func() {
+		var unposted [][]byte
+		for number, prev := last.NextChunk, merkle.Hash(last.LastChunkHash); wake.Sleep(ctx, r.cluster.Genesis.BlockTime()); {
+			now, err := up.Cursors(ctx)
+			if err != nil || now.NextChunk < last.NextChunk {
+				continue
+			}
+			taken, size := now.NextChunk-last.NextChunk, 1
+			if now.InboxPlaced < now.InboxAdded {
+				c.during.Add(taken)
+				size = capacity(r.cluster.Genesis)
+			} else if c.during.Load() > 0 {
+				c.after.Add(taken)
+			}
+			for last, unposted = now, unposted[taken:]; len(unposted) < chunksAhead; number++ {
+				chunk := &chain.Chunk{Number: number, Prev: prev, Frames: c.frames(size)}
+				unposted, prev = append(unposted, chain.Sign(key, r.chain, chunk)), chunk.Hash()
+			}
+			_ = up.Submit(ctx, unposted...) // check shows whether they landed
+		}
+	})
+	return c, nil
+}
+
+// frames signs count payments by a friend of the operator's.
+func (c *censor) frames(count int) (frames [][]byte) {
+	friend, script := c.flooders[0], workload.Script{Population: c.population, Chain: c.chain}
+	for ; count > 0; count -= censorsFrame {
+		for range min(count, censorsFrame) {
+			friend.sign(frame.Op{Kind: frame.Transfer, Amount: 1})
+		}
+		frames = append(frames, script.Frame(uint32(transferWork*len(friend.waiting)), friend.waiting...).Bytes)
+		friend.waiting = nil
+	}
+	return frames
+}
+
+// check fails if the operator was not really posting while the user got out.
+func (c *censor) check() error {
+	during, after := c.during.Load(), c.after.Load()
+	c.Progress("%4.0f s: the user is paid. The censor posted %d chunks while the inbox waited, and %d since.", c.record.Now().Seconds(), during, after)
+	if least := c.cluster.Genesis.Limits.InboxBlocks / 2; during < least || after < least {
+		return fmt.Errorf("the censor posted only %d chunks while the inbox waited, and %d since", during, after)
+	}
+	return nil
+}
