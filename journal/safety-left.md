@@ -19,3 +19,9 @@ time, and if the window has closed by then, the false root is final at once. A d
 | For each true root, the last of its backers' earliest losses. **Chosen.** | Exact. It looks only at stakes that are in duels, 512 at most. |
 
 So during an attack the figure is now the honest side's clock, or the rest of the window if that is longer. The test checks the order of the two log lines.
+
+## An attack that no alert saw
+
+On a crowded machine `TestWatchersAndAlerts` waited for ever for `InvalidRoot`. Prometheus's samples showed why: five false roots had come and been
+beaten between two scrapes, 2 s apart, and the rules read gauges. Slower blocks would have hidden that, but a watcher scraped once a minute would miss a real
+duel in the same way. The verifier now counts each alert as it begins, looking once a block, and the three rules about duels also fire when a count rises.

@@ -99,6 +99,9 @@ func TestWatchersAndAlerts(t *testing.T) {
 	s.hear(watcher, "is invalid, and removed")
 	p.expect("InvalidRoot", "CoverLow", "NodeDown", "RoleDown")
 	require.NotContains(t, p.fired(), "FalseRootFinal")
+	for _, name := range []string{"invalid_root", "low_cover"} {
+		require.Contains(t, p.query("instance", `quayside_verifier_alerts_raised_total{name="`+name+`"} > 0`), challengerAt, name)
+	}
 	s.start(s.node("verifier0"))
 	s.settle()
 	traffic.finish()
@@ -113,6 +116,14 @@ func TestWatchersAndAlerts(t *testing.T) {
 	s.hear(watcher, "is invalid, and final")
 	warning := regexp.MustCompile(`(?s)could be final in [1-9]\d* blocks" alert=low_safety.*a false root is final`)
 	require.Regexp(t, warning, watcher.output())
+}
+
+func TestADuelBetweenTwoScrapesStillAlerts(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("CI") == "" {
+		t.Skip("promtool is not installed, so the alert rules are not tested")
+	}
+	out, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/brief-duel.yml").CombinedOutput()
+	require.NoError(t, err, "%s", out)
 }
 
 func TestStatusNamesWhatIsStuck(t *testing.T) {

@@ -9,8 +9,8 @@ groups:
         annotations:
           summary: "A root that {{ $labels.instance }} did not compute is final."
       - alert: InvalidRoot
-        # A duel can be over between two evaluations.
-        expr: max_over_time(quayside_verifier_invalid_roots[1m]) > 0
+        # A duel can begin and end between two scrapes, so its alerts also go by a counter.
+        expr: quayside_verifier_alert{name="invalid_root"} == 1 or increase(quayside_verifier_alerts_raised_total{name="invalid_root"}[1m]) > 0
         labels: {severity: page}
         annotations:
           summary: "Someone has backed a root that {{ $labels.instance }} finds invalid."
@@ -26,12 +26,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value }} blocks behind the ledger."
       - alert: CoverLow
-        expr: quayside_verifier_alert{name="low_cover"} == 1
+        expr: quayside_verifier_alert{name="low_cover"} == 1 or increase(quayside_verifier_alerts_raised_total{name="low_cover"}[1m]) > 0
         labels: {severity: page}
         annotations:
           summary: "Larger stakes are halfway to uncovering the stake of {{ $labels.instance }}."
       - alert: ClockLow
-        expr: quayside_verifier_alert{name="low_clock"} == 1
+        expr: quayside_verifier_alert{name="low_clock"} == 1 or increase(quayside_verifier_alerts_raised_total{name="low_clock"}[1m]) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is running out of time in a duel."

@@ -16,6 +16,7 @@ type metrics struct {
 	rootsRemoved, shedBlocks         prometheus.Counter
 	droppedReaders                   prometheus.Counter
 	moveWait, moveSeconds            prometheus.Histogram
+	alertsRaised                     *prometheus.CounterVec
 	feeds                            atomic.Int64
 
 	all []prometheus.Collector
@@ -41,6 +42,13 @@ func newMetrics() *metrics {
 	m.droppedReaders = counter("feed_readers_dropped_total", "Feeds ended because their readers stopped reading.")
 	m.moveWait = histogram("move_wait_blocks", "Blocks from the start of this node's turn until its move was in a block.", []float64{1, 2, 3, 5, 10, 20, 40, 80})
 	m.moveSeconds = histogram("move_work_seconds", "Time to work out a move.", prometheus.ExponentialBuckets(0.005, 2, 13))
+	m.alertsRaised = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: metricPrefix + "alerts_raised_total", Help: "Times that the named alert has begun, also between two scrapes.",
+	}, []string{"name"})
+	for _, name := range alertNames {
+		m.alertsRaised.WithLabelValues(name) // a rise shows only after a scraped zero
+	}
+	m.all = append(m.all, m.alertsRaised)
 	return m
 }
 

@@ -112,14 +112,16 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 	return alerts
 }
 
-// reportAlerts logs each alert when it starts and when it ends.
+// reportAlerts logs and counts each alert when it starts, and logs when it ends.
+// It looks at least once a block, since a whole duel can take just eight.
 func (n *node) reportAlerts(ctx context.Context) error {
 	var raised []alert
-	for wake.Sleep(ctx, alertInterval) {
+	for wake.Sleep(ctx, min(alertInterval, n.genesis.BlockTime())) {
 		now := n.alerts(n.assess())
 		for _, a := range now {
 			if !slices.ContainsFunc(raised, func(b alert) bool { return a.name == b.name }) {
 				n.log.Warn(a.text, "alert", a.name)
+				n.metrics.alertsRaised.WithLabelValues(a.name).Inc()
 			}
 		}
 		for _, a := range raised {
