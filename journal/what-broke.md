@@ -61,7 +61,7 @@ The other long run that failed POST-5 has no outcome that only users cause: they
 | failure | cause | change |
 | --- | --- | --- |
 | The flood was mild. | It shared a connection with the forger, so it all went in the slow lane. | A connection for each signer, which makes the flood harder. No run now puts an honest user behind a forger's connection. |
-| The overload missed in 2 runs of 12. | Two runs, 22 processes, shared two cores. Not traced further. | Blocks of 800 ms halved the flood, so that was undone. |
+| The overload missed in 2 runs of 12, with two runs on two cores. | One run takes 1.7 cores, 0.4 of them the test's own, so two lack the processors. The backlog stays full while chunks reach the ledger late. | Blocks of 800 ms passed, but halved the flood, so they are 400 ms again. With one run on two cores of a busy machine, 3 of 3 served 105%. With two, 4 of 7 missed, at 75 to 90%. Posting four blocks ahead, not two, did not help: 77 to 81%. |
 | `overload+pause:follower` served 79 to 89% in 12 runs of 14. | The test. In a record, flooders spent 83% of their calls' time waiting on the frozen node, and in about 3 blocks of 10 none reached a live one. The backlog holds 0.8 s, and they waited 1 s. | A slow call stays open while the flooder goes on with the other nodes, and no signer goes straight back to a silent node. Two seeds went from 90.2 and 82.2% to 95.5 and 95.4%, with the same limits. |
 
 ## Left as it is
