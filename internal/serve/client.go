@@ -37,7 +37,13 @@ func NewClient() *http.Client {
 // NewSimpleClient is [NewClient] for HTTP/1.1, as curl and most simple clients
 // speak it. Each new connection makes a full TLS handshake.
 func NewSimpleClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS(), DisableCompression: true}}
+	return &http.Client{Transport: &http.Transport{
+		// A dial outlives its call, so with no limit they would pile up behind a slow node.
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     clientTLS(),
+		TLSHandshakeTimeout: dialTimeout,
+		DisableCompression:  true,
+	}}
 }
 
 // URL turns a node's address, "host:port" or a URL, into a base URL.
