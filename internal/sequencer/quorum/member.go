@@ -38,8 +38,6 @@ import (
 )
 
 const (
-	// A follower notices a dead leader after one to three times electionTimeout.
-	electionTimeout = 350 * time.Millisecond
 	// writesPerElection scales the timeout to a slow disk: a vote takes three
 	// synced writes at each end.
 	writesPerElection = 8
@@ -77,6 +75,7 @@ type Member struct {
 	store   *store
 	streams *streams
 	logger  hclog.Logger
+	timeout time.Duration             // see [timeoutFor]; set before Raft starts
 	raft    atomic.Pointer[raft.Raft] // nil until the peers have been heard
 	floor   atomic.Pointer[Position]
 	doubt   atomic.Pointer[string]
@@ -116,6 +115,7 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 		return err
 	}
 	m.floor.Store(&floor)
+	m.timeout = timeoutFor(m.roundTrip(ctx))
 	link := &transport{member: m, rpcs: make(chan raft.RPC, queuedRPCs)}
 	link.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream: m.streams, MaxPool: idleConnections, Timeout: rpcTimeout, Logger: m.logger,
@@ -138,7 +138,7 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 	helpers.Go(func() { m.catchUp(ctx) })
 	helpers.Go(func() { m.watchDisk(ctx) })
 	helpers.Go(func() { m.store.keepSynced(ctx) })
-	for tick := time.Tick(electionTimeout); ctx.Err() == nil; changed() {
+	for tick := time.Tick(nearTimeout); ctx.Err() == nil; changed() {
 		select {
 		case <-news:
 		case <-tick:
@@ -154,7 +154,7 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 func (m *Member) start(link *transport, peersTerm uint64) (*raft.Raft, error) {
 	config := raft.DefaultConfig()
 	config.LocalID, config.Logger, config.NoLegacyTelemetry = raft.ServerID(m.Network.Self()), m.logger, true
-	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = m.timeout, m.timeout, m.timeout
 	config.CommitTimeout, config.MaxAppendEntries, config.BatchApplyCh = commitNotice, entriesPerAppend, true
 	config.SnapshotInterval, config.SnapshotThreshold, config.TrailingLogs = snapshotInterval, m.KeptEntries, m.KeptEntries
 
@@ -194,7 +194,7 @@ func (m *Member) start(link *transport, peersTerm uint64) (*raft.Raft, error) {
 // allowForDisk keeps elections from timing out while the votes are being written.
 func (m *Member) allowForDisk(r *raft.Raft) {
 	config := r.ReloadableConfig()
-	config.ElectionTimeout = max(electionTimeout, writesPerElection*m.store.writeTime())
+	config.ElectionTimeout = max(m.timeout, writesPerElection*m.store.writeTime())
 	_ = r.ReloadConfig(config) // valid, as it is no less than the heartbeat timeout
 }
 

@@ -44,6 +44,8 @@ type Report struct {
 	End     Position
 	Fitness uint64        // see [Options]
 	Sync    time.Duration // how long one takes
+
+	roundTrip time.Duration // how long the asker waited for it, once connected
 }
 
 func (m *Member) serveReport(_ context.Context, conn net.Conn) {
@@ -61,8 +63,10 @@ func (m *Member) ask(ctx context.Context, name string) (report Report, err error
 		return report, err
 	}
 	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
+	connected := time.Now()
+	_ = conn.SetDeadline(connected.Add(reportTimeout))
 	err = json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&report)
+	report.roundTrip = time.Since(connected)
 	return report, err
 }
 

@@ -13,8 +13,8 @@ const (
 	slowChecks = 4
 	diskCheck  = 250 * time.Millisecond
 	fasterBy   = 4
-	// asideFor is time enough for the others to elect one of them.
-	asideFor = 6 * electionTimeout
+	// asideTimeouts are time enough for the others to elect one of them.
+	asideTimeouts = 6
 )
 
 // watchDisk ends the lead of a node whose disk holds up every commit. It falls
@@ -38,7 +38,7 @@ func (m *Member) watchDisk(ctx context.Context) {
 		if len(silent) == 0 && !slices.ContainsFunc(reports, func(r Report) bool { return r.Sync*fasterBy > own }) {
 			m.Log.Warn("giving up the lead, since this node's disk is slow", "sync", own.String())
 			m.aside.Store(true)
-			pause = asideFor
+			pause = asideTimeouts * m.timeout
 		}
 	}
 }
