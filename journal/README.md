@@ -36,5 +36,6 @@ and [the manual](../README.md#documentation) has the current ones.
 | code | [design-review](design-review.md) | Which warnings hid a fault, and what was written twice? |
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
 | | [cluster-speed](cluster-speed.md) | Where was the cluster's bottleneck, after each fix? |
+| | [separate-machines](separate-machines.md) | What gave way over distance, on thin links and with 50 verifiers? |
 | | [load-generator](load-generator.md) | How does a load keep its schedule and account for every request? |
 | | [load-traffic](load-traffic.md) | How is traffic made that succeeds, and signed cheaply? |
