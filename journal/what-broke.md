@@ -75,8 +75,12 @@ The other long run that failed POST-5 has no outcome that only users cause: they
 At commit `1434bc1`, with the stricter audit, the fresh seeds 1001 to 1040 all passed at their first run, ten at a time on 32 saturated cores.
 They had 582 faults of all 59 kinds, 4.7 million transactions, 571 false roots, 23,738 payouts and 198 refusals for a revoked key.
 Every promise was exercised: PAY-4 in 26 runs, 13 of them under a censor, and the rest in all 40. With one node of each role at fault,
-the longest pause was 3.9 s in acceptance and 5.0 s in posting. That is 40 seeds of the 50 that we aim for, and the runs on separate
-machines were not repeated on that build.
+the longest pause was 3.9 s in acceptance and 5.0 s in posting. Seeds 1041 to 1051 then passed on the same code, also at
+their first run, which makes 51. The runs on separate machines were not repeated on that build.
+
+A second reading of the stricter audit found three soft spots. Modest users skipped a node that had just been silent, which eased the check of
+their wait; only flooders do now, and those 51 seeds ran before that change. Two remain: a `REVOKED_KEY` refusal is checked against the key's
+final state and not its state at the time, and PAY-4 counts as exercised for every forced withdrawal in a block that placed any item at its deadline.
 
 On an earlier build, seeds 1 to 51 all passed: 711 faults of all 59 kinds, 6.0 million transactions, 750 false roots and 37,235 payouts, with every
 promise exercised. With one node of each role at fault, the longest pause was 2.7 s, and every node was ready within 10 s of healing.

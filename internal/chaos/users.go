@@ -67,12 +67,13 @@ func (r *run) sequencer(client *http.Client, random *rand.Rand) (audit.Call, api
 
 // offer sends transactions to any node, and returns how many at their front are settled.
 func (s *signer) offer(ctx context.Context, txs [][]byte, waitForPosted bool) (settled int) {
-	settled, revoked := s.offerTo(ctx, s.pick(), txs, waitForPosted)
+	settled, revoked := s.offerTo(ctx, s.random.IntN(len(s.cluster.Sequencers)), txs, waitForPosted)
 	s.revoked = s.revoked || revoked
 	return settled
 }
 
-// pick draws a node. Like the real clients, it does not go straight back to one that gave no answer.
+// pick draws a node for a flood, which does not go straight back to one that gave no answer.
+// Modest users get no such help, so that the check of their wait stays strict.
 func (s *signer) pick() int {
 	count := len(s.cluster.Sequencers)
 	if silent := s.silent.Swap(nil); silent != nil && count > 1 {
