@@ -178,6 +178,7 @@ func (s Survey) halted() string {
 	lost, quorum := s.names(deploy.Ledger, down), s.Genesis.Quorum()
 	up := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) })
 	hearing := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && int(a.Ledger.ValidatorsHeard) >= quorum })
+	begun := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && a.Ledger.Height > 0 })
 	switch {
 	case len(up) == 0:
 		return "No ledger node answers: the cluster is down, or this machine cannot reach it."
@@ -185,6 +186,8 @@ func (s Survey) halted() string {
 		return fmt.Sprintf(what+"%d validators are up, and a block needs %d. Start %s.", len(up), quorum, strings.Join(lost, ", "))
 	case len(hearing) < quorum:
 		return fmt.Sprintf(what+"%d validators are up, but too few hear each other. Check the network between their peer ports.", len(up))
+	case len(begun) == 0 && len(lost) > 0:
+		return fmt.Sprintf(what+"no validator that is up has a block, and the first one waits for the rest. Start %s.", strings.Join(lost, ", "))
 	}
 	return what + "a quorum is in touch, but has decided no block lately. If this lasts, look for a slow disk or link in their logs."
 }

@@ -48,6 +48,12 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		{"validators cut off from each other", 0, 5, func(a *Answer) {
 			a.Ledger.Condition, a.Ledger.ValidatorsHeard, a.Ledger.Problem = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 2, "no quorum"
 		}, Stuck, "too few hear each other"},
+		{"a new chain with a validator missing", 0, 5, func(a *Answer) {
+			a.Ledger.Condition, a.Ledger.Height, a.Ledger.ValidatorsHeard = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 0, 4
+			if a.Name == "ledger2" {
+				a.Err = errors.New("refused")
+			}
+		}, Stuck, "waits for the rest. Start ledger2."},
 		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
 		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
 		{"only watchers", verifier0, 10, func(a *Answer) { a.Verifier.Challenger = nil }, Stuck, "ready with a stake"},
