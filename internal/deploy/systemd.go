@@ -8,10 +8,11 @@ import (
 )
 
 // A node that stops says why and is safe to start again, so systemd never gives up on it.
+// Its sockets ask for BBR, whose module it has no right to load itself.
 const unitText = `[Unit]
 Description=Quayside %[1]s
-Wants=network-online.target
-After=network-online.target
+Wants=network-online.target modprobe@tcp_bbr.service
+After=network-online.target modprobe@tcp_bbr.service
 StartLimitIntervalSec=0
 
 [Service]

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"reflect"
 	"time"
 
 	"github.com/cometbft/cometbft/config"
@@ -15,6 +17,7 @@ import (
 	"github.com/cometbft/cometbft/version"
 
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/tcp"
 	"github.com/tidewell/quayside/internal/wake"
 )
 
@@ -67,6 +70,7 @@ func openLinks(g *genesis.Genesis, chainName string, key crypto.PrivKey, address
 	cfg.MaxPacketMsgPayloadSize, cfg.FlushThrottleTimeout = packetBytes, flushDelay
 	transport := p2p.NewMultiplexTransport(info, nodeKey, p2p.MConnConfig(cfg))
 	p2p.MultiplexTransportMaxIncomingConnections(maxInbound)(transport)
+	p2p.MultiplexTransportConnFilters(adopt)(transport)
 
 	sw := p2p.NewSwitch(cfg, transport, p2p.SwitchPeerFilters(onlyValidators(g)))
 	sw.SetLogger(log)
@@ -81,6 +85,16 @@ func openLinks(g *genesis.Genesis, chainName string, key crypto.PrivKey, address
 		return nil, fmt.Errorf("peer port %s: %w", address, err)
 	}
 	return &links{Switch: sw, transport: transport, self: nodeKey.ID()}, nil
+}
+
+// adopt sets up a socket that CometBFT has dialled or accepted. A filter is its
+// only hook, and an accepted connection comes wrapped in a type that is not exported.
+func adopt(_ p2p.ConnSet, conn net.Conn, _ []net.IP) error {
+	socket, ok := conn.(*net.TCPConn)
+	if !ok {
+		socket = reflect.ValueOf(conn).Elem().FieldByName("Conn").Interface().(*net.TCPConn)
+	}
+	return tcp.Adopt(socket)
 }
 
 // anyHost spells out the host in ":port", which CometBFT does not accept.

@@ -20,7 +20,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -42,6 +41,7 @@ import (
 	"github.com/tidewell/quayside/internal/sequencer/quorum"
 	"github.com/tidewell/quayside/internal/sequencer/relay"
 	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/tcp"
 	"github.com/tidewell/quayside/internal/uplink"
 	"github.com/tidewell/quayside/internal/wake"
 )
@@ -79,7 +79,7 @@ func Run(ctx context.Context, home string, cfg Config, log *slog.Logger) error {
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	// The port comes first: it keeps a second process away from the same disk.
-	listener, err := net.Listen("tcp", cfg.PeerListen)
+	listener, err := tcp.Listen(cfg.PeerListen)
 	if err != nil {
 		return fmt.Errorf("peer port: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/release"
+	"github.com/tidewell/quayside/internal/tcp"
 )
 
 // describe adds what every role says of itself in the same way.
@@ -30,6 +31,9 @@ func (s *Server) describe(ready func() error) {
 			return 0
 		}
 		return 1
+	})
+	s.gauge("quayside_tcp_bbr", "1 if new connections get TCP's BBR, which links between sites need.", func() float64 {
+		return map[bool]float64{true: 1}[tcp.Fit()]
 	})
 	s.gauge("quayside_disk_free_bytes", "Room left on the disk of the node's data.", func() float64 {
 		var disk syscall.Statfs_t

@@ -1,10 +1,11 @@
 package serve
 
 import (
-	"net"
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/tidewell/quayside/internal/tcp"
 )
 
 const (
@@ -23,7 +24,7 @@ func NewClient() *http.Client {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Client{Transport: &http.Transport{
 		Protocols:           &protocols,
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         tcp.Dialer(dialTimeout).DialContext,
 		TLSClientConfig:     clientTLS(),
 		TLSHandshakeTimeout: dialTimeout,
 		IdleConnTimeout:     idleTimeout / 2,
@@ -39,7 +40,7 @@ func NewClient() *http.Client {
 func NewSimpleClient() *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		// A dial outlives its call, so with no limit they would pile up behind a slow node.
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         tcp.Dialer(dialTimeout).DialContext,
 		TLSClientConfig:     clientTLS(),
 		TLSHandshakeTimeout: dialTimeout,
 		DisableCompression:  true,

@@ -24,6 +24,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/rs/cors"
 	"golang.org/x/net/netutil"
+
+	"github.com/tidewell/quayside/internal/tcp"
 )
 
 const (
@@ -133,7 +135,7 @@ func listen(address string) (net.Listener, error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := tcp.Listen(address)
 	if err != nil {
 		return nil, err
 	}

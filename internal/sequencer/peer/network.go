@@ -19,6 +19,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/tidewell/quayside/internal/tcp"
 )
 
 const (
@@ -112,7 +114,7 @@ func (n *Network) Dial(ctx context.Context, name string, protocol Protocol) (net
 	defer cancel()
 	for _, member := range n.members {
 		if member.Name == name {
-			dialer := tls.Dialer{Config: n.tlsConfig(func(m Member) bool { return m == member }, n.wireName(protocol))}
+			dialer := tls.Dialer{NetDialer: tcp.Dialer(0), Config: n.tlsConfig(func(m Member) bool { return m == member }, n.wireName(protocol))}
 			conn, err := dialer.DialContext(ctx, "tcp", member.Address)
 			if err != nil {
 				return nil, err

@@ -1,0 +1,7 @@
+package tcp
+
+import "syscall"
+
+func choose(fd int) error {
+	return syscall.SetsockoptString(fd, syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, algorithm)
+}
