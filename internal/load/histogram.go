@@ -12,9 +12,13 @@ type histogram struct {
 	buckets [2 * Grace / bucketWidth]uint32
 	count   int64
 	longest time.Duration
+	seconds timeline
 }
 
-func (h *histogram) add(wait time.Duration) {
+// add counts a request that was due at one time and served at another.
+func (h *histogram) add(due, served time.Duration) {
+	wait := served - due
+	h.seconds.add(due, wait)
 	if bucket := max(wait, 0) / bucketWidth; int(bucket) < len(h.buckets) {
 		h.buckets[bucket]++
 	}
@@ -36,5 +40,9 @@ func (h *histogram) millis(share float64, requests int64, never time.Duration) f
 			break
 		}
 	}
+	return milliseconds(wait)
+}
+
+func milliseconds(wait time.Duration) float64 {
 	return float64(wait.Round(bucketWidth)) / float64(time.Millisecond)
 }

@@ -162,12 +162,25 @@ func TestWaitsRunFromWhenARequestWasDue(t *testing.T) {
 func TestARequestNeverServedIsTheSlowest(t *testing.T) {
 	var h histogram
 	for range 99 {
-		h.add(time.Millisecond - 1)
+		h.add(0, time.Millisecond-1)
 	}
 	if got := h.millis(0.99, 100, time.Minute); got != 1 {
 		t.Errorf("with 1 of 100 unserved, p99 = %v ms, want 1", got)
 	}
 	if got := h.millis(0.99, 101, time.Minute); got != 60_000 {
 		t.Errorf("with 2 of 101 unserved, p99 = %v ms, want 60000", got)
+	}
+}
+
+func TestAStallIsPlacedWhenItsRequestsWereDue(t *testing.T) {
+	var h histogram
+	for second := range 30 {
+		due := time.Duration(second) * time.Second
+		h.add(due, due+time.Duration(30-second)*time.Millisecond)
+	}
+	h.add(20500*time.Millisecond, 23*time.Second)
+	got := h.seconds.slowest()
+	if len(got) != slowSeconds || got[0] != (SlowSecond{0, 30}) || got[slowSeconds-1] != (SlowSecond{20, 2500}) {
+		t.Errorf("the slowest seconds are %v, want the first nine and second 20", got)
 	}
 }

@@ -3,11 +3,13 @@ package load
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Result is what a load measured. A request is one transaction.
 type Result struct {
-	Requests int64 `json:"requests"` // on the schedule
+	Started  time.Time `json:"started"`  // when the schedule began
+	Requests int64     `json:"requests"` // on the schedule
 	// OpsPerS counts operations that a verifier replayed within [Grace]. It divides
 	// by the duration, or by the time of the last acceptance if that is later.
 	OpsPerS float64 `json:"ops_per_s"`
@@ -23,6 +25,9 @@ type Result struct {
 	PostedP99Ms    float64 `json:"posted_p99_ms"`
 	PostedMaxMs    float64 `json:"posted_max_ms"`
 	ReplayedP99Ms  float64 `json:"replayed_p99_ms"`
+	// The seconds in which the requests that were served waited longest.
+	AcceptedSlowest []SlowSecond `json:"accepted_slowest"`
+	PostedSlowest   []SlowSecond `json:"posted_slowest"`
 
 	Refused   int64            `json:"refused"` // attempts, of which a request may have several
 	RefusedBy map[string]int64 `json:"refused_by"`

@@ -115,7 +115,7 @@ func (t *tally) answered(e Answered) {
 			entry := t.open[n]
 			entry.taken, entry.ticket, entry.latest = true, receipt.GetTicket(), receipt.GetHeight()
 			if t.lastAccepted = max(t.lastAccepted, e.At); entry.due != Unscheduled {
-				t.accepted.add(e.At - entry.due)
+				t.accepted.add(entry.due, e.At)
 			}
 			t.update(n, entry)
 		case api.Receipt_REFUSED:
@@ -234,11 +234,11 @@ func (t *tally) match(n name, id uint64, outcomes []byte, height uint64, at time
 		return
 	}
 
-	t.replayed.add(at - e.due)
+	t.replayed.add(e.due, at)
 	if m, ok := t.markFor(e.ticket); ok {
-		t.posted.add(min(m.at, at) - e.due)
+		t.posted.add(e.due, min(m.at, at))
 	} else {
-		t.posted.add(at - e.due)
+		t.posted.add(e.due, at)
 	}
 	if at-e.due <= Grace {
 		t.ops += int64(len(outcomes))
@@ -284,6 +284,7 @@ func (t *tally) result() *Result {
 	r.AcceptedP999Ms, r.AcceptedMaxMs = at(&t.accepted, 0.999), at(&t.accepted, 1)
 	r.PostedP50Ms, r.PostedP99Ms, r.PostedMaxMs = at(&t.posted, 0.5), at(&t.posted, 0.99), at(&t.posted, 1)
 	r.ReplayedP99Ms = at(&t.replayed, 0.99)
+	r.Started, r.AcceptedSlowest, r.PostedSlowest = t.start.UTC(), t.accepted.seconds.slowest(), t.posted.seconds.slowest()
 	r.RefusedBy = map[string]int64{}
 	for code, count := range t.RefusedBy {
 		r.RefusedBy[strings.ToLower(code)] = count
