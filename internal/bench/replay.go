@@ -10,12 +10,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidewell/quayside/internal/avx512"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/merkle"
 	"github.com/tidewell/quayside/internal/replay"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
+	"github.com/tidewell/quayside/internal/vector"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
@@ -127,7 +127,7 @@ func (d *postedData) timeReplay(ctx context.Context, profile string) (result Rep
 		TxPerS: txs / seconds, CPUUsPerTx: float64((cpuAfter - cpuBefore).Microseconds()) / txs, PeakRSSMB: peakMB,
 		Txs: d.txs, OpsPerS: float64(tally.ops) / seconds, OKShare: float64(tally.ok) / float64(max(tally.ops, 1)),
 		BytesPerTx: float64(d.bytes) / txs, Seconds: seconds, DurableS: time.Since(start).Seconds(),
-		BlockS: tally.blockSeconds, Vector: avx512.Enabled, Cores: runtime.GOMAXPROCS(0), Root: tally.root,
+		BlockS: tally.blockSeconds, Vector: vector.Best != nil, Cores: runtime.GOMAXPROCS(0), Root: tally.root,
 	}, nil
 }
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tidewell/quayside/internal/avx512"
 	"github.com/tidewell/quayside/internal/bench"
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/vector"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
@@ -17,14 +17,16 @@ type benchReplayCmd struct {
 	OpsPerTx    int                `default:"1" help:"Operations under each signature."`
 	Attack      bench.ReplayAttack `default:"" enum:",signatures,transfers,keys,sweeps,cancels" help:"Replay a hostile operator's full blocks instead: signatures, transfers, keys, sweeps or cancels."`
 	ForgedEvery int                `default:"1" help:"In an attack, forge one frame in this many."`
-	Vector      bool               `default:"true" negatable:"" help:"Use AVX-512 IFMA if the processor has it."`
+	Vector      bool               `default:"true" negatable:"" help:"Use AVX-512 IFMA or AVX2 kernels if the processor can."`
 	Seed        *uint64            `help:"Seed of the keys and traffic. Without it, one is drawn."`
 	Profile     string             `type:"path" help:"Write a CPU profile of the timed part to this file."`
 }
 
 func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
 	seed := seedOrDraw(c.Seed)
-	avx512.Enabled = avx512.Enabled && c.Vector
+	if !c.Vector {
+		vector.Best = nil
+	}
 	r, err := bench.Replay(ctx, bench.ReplayConfig{
 		Accounts: c.Accounts, Txs: c.Txs, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Seed: seed, Profile: c.Profile, Progress: out.Progress,
 		Attack: c.Attack, ForgedEvery: c.ForgedEvery, Limits: genesis.DefaultLimits(),

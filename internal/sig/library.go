@@ -7,7 +7,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"github.com/tidewell/quayside/internal/avx512"
+	"github.com/tidewell/quayside/internal/vector"
 )
 
 // arithmetic is the costly part of a check. An implementation keeps a table of
@@ -22,7 +22,7 @@ type arithmetic interface {
 }
 
 // term is a multiple of a point in the table.
-type term = avx512.Term
+type term = vector.Term
 
 // library is the arithmetic of curve25519-voi, which runs on any processor.
 type library struct {

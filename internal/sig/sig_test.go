@@ -13,7 +13,7 @@ import (
 
 	ed "filippo.io/edwards25519"
 
-	"github.com/tidewell/quayside/internal/avx512"
+	"github.com/tidewell/quayside/internal/vector"
 )
 
 type signed struct {
@@ -147,10 +147,11 @@ func eachPath(t *testing.T, test func(*testing.T, *Checker)) {
 }
 
 func paths() map[string]arithmetic {
-	if !avx512.Enabled {
-		return map[string]arithmetic{"library": new(library)}
+	all := map[string]arithmetic{"library": new(library)}
+	for _, kernels := range vector.Available {
+		all[kernels.Name], all[kernels.Name+"-only"] = newVectored(kernels, minVectorTerms), newVectored(kernels, 0)
 	}
-	return map[string]arithmetic{"library": new(library), "vector": fastest(), "vector-only": &vector{curve: new(avx512.Curve)}}
+	return all
 }
 
 func TestEdgeCasesGetOneVerdictEverywhere(t *testing.T) { // fault E1

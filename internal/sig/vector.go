@@ -3,37 +3,50 @@ package sig
 import (
 	"filippo.io/edwards25519"
 
-	"github.com/tidewell/quayside/internal/avx512"
+	"github.com/tidewell/quayside/internal/vector"
 )
 
 // minVectorTerms is where the vector path's fixed cost for a sum starts to pay.
 const minVectorTerms = 20
 
 func fastest() arithmetic {
-	if avx512.Enabled {
-		return &vector{curve: new(avx512.Curve), minTerms: minVectorTerms}
+	if vector.Best == nil {
+		return new(library)
 	}
-	return new(library)
+	return newVectored(vector.Best, minVectorTerms)
 }
 
-// vector is the arithmetic of package avx512. It leaves small sums to the library.
-type vector struct {
-	hasher    avx512.SHA512
-	curve     *avx512.Curve
+// vectored is the arithmetic of package vector. It leaves small sums to the library.
+type vectored struct {
+	hasher    *vector.SHA512
+	curve     *vector.Curve
 	encodings [][32]byte
 
 	minTerms int
 	small    library
 }
 
-func (v *vector) hash(digests []Challenge, messages [][]byte) { v.hasher.Sum(digests, messages) }
-
-func (v *vector) decode(onCurve []bool, encodings [][32]byte) {
-	v.encodings = encodings
-	v.curve.Decode(onCurve, encodings)
+func newVectored(kernels *vector.Kernels, minTerms int) *vectored {
+	return &vectored{hasher: kernels.NewSHA512(), curve: kernels.NewCurve(), minTerms: minTerms}
 }
 
-func (v *vector) vanishes(terms []term) bool {
+func (v *vectored) hash(digests []Challenge, messages [][]byte) { v.hasher.Sum(digests, messages) }
+
+// few reports whether every sum will be small, so that the library holds the whole table.
+func (v *vectored) few() bool { return len(v.encodings) < v.minTerms }
+
+func (v *vectored) decode(onCurve []bool, encodings [][32]byte) {
+	if v.encodings = encodings; v.few() {
+		v.small.decode(onCurve, encodings)
+	} else {
+		v.curve.Decode(onCurve, encodings)
+	}
+}
+
+func (v *vectored) vanishes(terms []term) bool {
+	if v.few() {
+		return v.small.vanishes(terms)
+	}
 	if len(terms) >= v.minTerms {
 		sum := v.curve.Sum(terms)
 		return sum.MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1

@@ -5,16 +5,12 @@ package state
 import (
 	"github.com/prysmaticlabs/gohashtree"
 
-	"github.com/tidewell/quayside/internal/avx512"
+	"github.com/tidewell/quayside/internal/vector"
 )
 
 // hashPairs sets out[i] to the SHA-256 of in[2i] and in[2i+1].
 func hashPairs(out, in [][32]byte) {
-	if avx512.Enabled {
-		done := avx512.SHA256Pairs(out, in)
-		out, in = out[done:], in[2*done:]
-	}
-	if len(out) > 0 {
-		gohashtree.HashChunks(out, in)
+	if done := vector.Best.SHA256Pairs(out, in); done < len(out) {
+		gohashtree.HashChunks(out[done:], in[2*done:])
 	}
 }

@@ -1,4 +1,4 @@
-module github.com/tidewell/quayside/internal/avx512/gen
+module github.com/tidewell/quayside/internal/vector/gen
 
 go 1.26.8
 

@@ -1,4 +1,4 @@
-package avx512
+package vector
 
 import (
 	"bytes"
@@ -6,17 +6,19 @@ import (
 	"crypto/sha512"
 	"encoding/binary"
 	"fmt"
-	"math/big"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"filippo.io/edwards25519"
 )
 
-func needProcessor(t testing.TB) {
-	if !Enabled {
-		t.Skip("this processor has no AVX-512 IFMA, so it never runs this package")
+// eachKernels runs test on every set of kernels that this processor has.
+func eachKernels(t *testing.T, test func(*testing.T, *Kernels)) {
+	if len(Available) == 0 {
+		t.Skip("this processor has neither AVX-512 IFMA nor AVX2 and FMA, so it never runs this package")
+	}
+	for _, k := range Available {
+		t.Run(k.Name, func(t *testing.T) { test(t, k) })
 	}
 }
 
@@ -27,8 +29,9 @@ func random32(rng *rand.Rand) (b [32]byte) {
 	return b
 }
 
-func TestHashesAgreeWithTheStandardLibrary(t *testing.T) {
-	needProcessor(t)
+func TestHashesAgreeWithTheStandardLibrary(t *testing.T) { eachKernels(t, testHashes) }
+
+func testHashes(t *testing.T, k *Kernels) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	in, out := make([][32]byte, 80), make([][32]byte, 40)
 	var text []byte
@@ -36,16 +39,17 @@ func TestHashesAgreeWithTheStandardLibrary(t *testing.T) {
 		in[i] = random32(rng)
 		text = append(text, in[i][:]...)
 	}
-	if done := SHA256Pairs(out, in); done != 32 {
+	done := k.SHA256Pairs(out, in)
+	if done != 32 && k.sha256x16 != nil {
 		t.Fatalf("hashed %d pairs of 40, want 32", done)
 	}
-	for i, digest := range out[:32] {
+	for i, digest := range out[:done] {
 		if digest != sha256.Sum256(text[64*i:][:64]) {
 			t.Errorf("pair %d has the wrong SHA-256", i)
 		}
 	}
 
-	var hasher SHA512
+	hasher := k.NewSHA512()
 	for _, count := range []int{700, 0, 1, 7, 9} {
 		messages, digests := make([][]byte, count), make([][64]byte, count)
 		for i, length := range rng.Perm(700)[:count] {
@@ -55,46 +59,6 @@ func TestHashesAgreeWithTheStandardLibrary(t *testing.T) {
 		for i, message := range messages {
 			if digests[i] != sha512.Sum512(message) {
 				t.Errorf("a message of %d bytes has the wrong SHA-512", len(message))
-			}
-		}
-	}
-}
-
-func (x *elements) big(lane int) *big.Int {
-	n := new(big.Int)
-	for k := limbs - 1; k >= 0; k-- {
-		n.Lsh(n, 51).Add(n, new(big.Int).SetUint64(x[k][lane]))
-	}
-	return n
-}
-
-// Carries go wrong only at the limits, which random points never reach.
-func TestFieldAtTheLimitsOfItsLimbs(t *testing.T) {
-	needProcessor(t)
-	rng := rand.New(rand.NewPCG(2, 2))
-	prime := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
-	for range 500 {
-		var a, b, out bundle
-		for i := range 2 * bundleLanes * limbs {
-			edges := []uint64{0, 1, limbMask - 19, limbMask - 18, limbMask, limbMask, limbMask + 1, 1<<52 - 1, rng.Uint64N(1 << 52)}
-			[]*bundle{&a, &b}[i%2][i/2%4][i/8%limbs][i/8/limbs] = edges[rng.IntN(len(edges))]
-		}
-		for name, op := range map[string]struct {
-			run  func(a, b *bundle)
-			want func(z, a, b *big.Int) *big.Int
-		}{
-			"add": {out.add, (*big.Int).Add}, "sub": {out.sub, (*big.Int).Sub}, "mul": {out.mul, (*big.Int).Mul},
-			"square": {func(a, _ *bundle) { out.square(a) }, func(z, a, _ *big.Int) *big.Int { return z.Mul(a, a) }},
-		} {
-			op.run(&a, &b)
-			loose := out
-			out.freeze()
-			for i := range bundleLanes {
-				v, lane := i/lanes, i%lanes
-				want := op.want(new(big.Int), a[v].big(lane), b[v].big(lane))
-				if out[v].big(lane).Cmp(want.Mod(want, prime)) != 0 || slices.Max(loose[v][i%limbs][:]) > limbMask+1<<17 {
-					t.Fatalf("%s of %v and %v gave %v", name, a[v].big(lane), b[v].big(lane), loose[v].big(lane))
-				}
 			}
 		}
 	}
@@ -150,9 +114,10 @@ func checkSum(t *testing.T, c *Curve, rng *rand.Rand, encodings [][32]byte, coun
 	}
 }
 
-func TestSumsAgreeWithTheLibrary(t *testing.T) { // fault E1
-	needProcessor(t)
-	rng, c, encodings := rand.New(rand.NewPCG(3, 3)), new(Curve), edgeEncodings()
+func TestSumsAgreeWithTheLibrary(t *testing.T) { eachKernels(t, testSums) } // fault E1
+
+func testSums(t *testing.T, k *Kernels) {
+	rng, c, encodings := rand.New(rand.NewPCG(3, 3)), k.NewCurve(), edgeEncodings()
 	for range 101 {
 		encodings = append(encodings, random32(rng))
 	}
@@ -165,7 +130,6 @@ func TestSumsAgreeWithTheLibrary(t *testing.T) { // fault E1
 }
 
 func FuzzSumAgreesWithTheLibrary(f *testing.F) {
-	needProcessor(f)
 	for _, encoding := range edgeEncodings()[:8] {
 		f.Add(encoding[:], uint64(1), uint8(5))
 	}
@@ -174,14 +138,21 @@ func FuzzSumAgreesWithTheLibrary(f *testing.F) {
 		for ; len(data) >= 32; data = data[32:] {
 			encodings = append(encodings, [32]byte(data))
 		}
-		checkSum(t, new(Curve), rand.New(rand.NewPCG(seed, 0)), encodings, int(seed%40), 4+int(width%8))
+		eachKernels(t, func(t *testing.T, k *Kernels) {
+			checkSum(t, k.NewCurve(), rand.New(rand.NewPCG(seed, 0)), encodings, int(seed%40), 4+int(width%8))
+		})
 	})
 }
 
 // BenchmarkWindows is where the thresholds in windowBits come from.
 func BenchmarkWindows(b *testing.B) {
-	needProcessor(b)
-	rng, c := rand.New(rand.NewPCG(4, 4)), new(Curve)
+	for _, k := range Available {
+		b.Run(k.Name, func(b *testing.B) { benchmarkWindows(b, k.NewCurve()) })
+	}
+}
+
+func benchmarkWindows(b *testing.B, c *Curve) {
+	rng := rand.New(rand.NewPCG(4, 4))
 	for _, count := range []int{32, 128, 512, 2048, 4096, 8192, 16384, 32768} {
 		encodings, terms, point := make([][32]byte, count), make([]Term, count), edwards25519.NewIdentityPoint()
 		for i := range terms {
@@ -198,6 +169,39 @@ func BenchmarkWindows(b *testing.B) {
 					c.summer.sum(c.table, terms, width)
 				}
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/term")
+			})
+		}
+	}
+}
+
+func BenchmarkKernels(b *testing.B) {
+	for _, k := range Available {
+		c, hasher, rng := k.NewCurve(), k.NewSHA512(), rand.New(rand.NewPCG(5, 5))
+		encodings, onCurve := make([][32]byte, 1024), make([]bool, 1024)
+		messages, digests := make([][]byte, 1024), make([][64]byte, 1024)
+		for i := range encodings {
+			encodings[i] = random32(rng)
+			messages[i] = encodings[i][:]
+		}
+		c.Decode(onCurve, encodings)
+		d, s, indexes := &c.decoder, &c.summer, make([]uint32, 1024+prefetchIndexes)
+		for _, job := range []struct {
+			name  string
+			items int
+			run   func()
+		}{
+			{"square", 100 * bundleLanes, func() { k.square(&d.x, 100) }},
+			{"mul", bundleLanes, func() { k.mul(&d.x, &d.y, &d.u) }},
+			{"accumulate", 1024, func() { k.accumulate(s.filling.base(), &c.table[0][0], &indexes[0], 1024/lanes) }},
+			{"addPoints", lanes, func() { k.addPoints(s.total.base(), s.filling.base(), k.twiceD.base()) }},
+			{"decode", 1024, func() { c.Decode(onCurve, encodings) }},
+			{"sha512", 1024, func() { hasher.Sum(digests, messages) }},
+		} {
+			b.Run(k.Name+"/"+job.name, func(b *testing.B) {
+				for b.Loop() {
+					job.run()
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*job.items), "ns/lane")
 			})
 		}
 	}

@@ -1,4 +1,4 @@
-package avx512
+package vector
 
 import (
 	"math/bits"
@@ -23,7 +23,9 @@ type Term struct {
 // points is eight points in extended coordinates: X, Y, Z and T.
 type points [4]elements
 
-func (p *points) setIdentity() { *p = points{1: one[0], 2: one[0]} }
+func (p *points) base() *uint64 { return &p[0][0][0] }
+
+func (k *Kernels) setIdentity(p *points) { *p = points{1: k.one[0], 2: k.one[0]} }
 
 // summer is working memory for the bucket method. A scalar is cut into signed
 // digits of a few bits, its windows. For each window, the points are sorted
@@ -32,7 +34,8 @@ func (p *points) setIdentity() { *p = points{1: one[0], 2: one[0]} }
 // buckets by digit. Last, the windows are joined by doubling.
 type summer struct {
 	filling, running, total points
-	left, right             bundle
+	frozen                  integers
+	*Kernels
 
 	buckets []points // by digit − 1, with one window in each lane
 	digits  []int16  // of each term, in this window
@@ -166,9 +169,9 @@ func (s *summer) sortIntoRows(terms []Term) {
 func (s *summer) fillBuckets(table []niels, to int) {
 	indexes := s.indexes
 	for group := s.order; len(group) > 0; group = group[lanes:] {
-		s.filling.setIdentity()
+		s.setIdentity(&s.filling)
 		if rows := s.rows(group); rows > 0 {
-			accumulate(s.filling[0].base(), &table[0][0], &indexes[0], int(rows))
+			s.accumulate(s.filling.base(), &table[0][0], &indexes[0], int(rows))
 			indexes = indexes[lanes*rows:]
 		}
 		for lane, digit := range group[:lanes] {
@@ -182,43 +185,20 @@ func (s *summer) fillBuckets(table []niels, to int) {
 
 // weighBuckets sets each window to the sum of its buckets, each times its digit.
 func (s *summer) weighBuckets(windows []edwards25519.Point) {
-	s.running.setIdentity()
-	s.total.setIdentity()
+	s.setIdentity(&s.running)
+	s.setIdentity(&s.total)
 	for i := len(s.buckets) - 1; i >= 0; i-- {
-		s.add(&s.running, &s.buckets[i])
-		s.add(&s.total, &s.running)
+		s.addPoints(s.running.base(), s.buckets[i].base(), s.twiceD.base())
+		s.addPoints(s.total.base(), s.running.base(), s.twiceD.base())
 	}
-	(*bundle)(&s.total).freeze()
+	s.freeze(&s.frozen, (*bundle)(&s.total))
 	for lane := range windows {
 		var e [4]field.Element
 		for i := range e {
-			s.total[i].get(&e[i], lane)
+			s.frozen.get(&e[i], i*lanes+lane)
 		}
 		if _, err := windows[lane].SetExtendedCoordinates(&e[0], &e[1], &e[2], &e[3]); err != nil {
-			panic("avx512: a sum of points is not on the curve")
+			panic("vector: a sum of points is not on the curve")
 		}
 	}
-}
-
-// add sets p to p + q. The formula is complete: it also doubles, and takes the identity.
-func (s *summer) add(p, q *points) {
-	left, right := &s.left, &s.right
-	left[0].sub(&p[1], &p[0])
-	left[1].add(&p[1], &p[0])
-	left[2].add(&p[2], &p[2])
-	left[3].mul(&p[3], &twiceD[0])
-	right[0].sub(&q[1], &q[0])
-	right[1].add(&q[1], &q[0])
-	right[2], right[3] = q[2], q[3]
-	left.mul(left, right)
-
-	e, f, g, h := &right[0], &right[1], &right[2], &right[3]
-	e.sub(&left[1], &left[0])
-	f.sub(&left[2], &left[3])
-	g.add(&left[2], &left[3])
-	h.add(&left[1], &left[0])
-	p[0].mul(e, f)
-	p[1].mul(g, h)
-	p[2].mul(f, g)
-	p[3].mul(e, h)
 }

@@ -1,4 +1,4 @@
-package avx512
+package vector
 
 import "slices"
 
@@ -9,94 +9,104 @@ type niels [16]uint64
 const maxPoints = 1<<25 - 1
 
 // Curve is a table of points, and working memory for sums of their multiples.
-// Make one with new, which aligns it.
 type Curve struct {
 	decoder decoder
 	summer  summer
 	table   []niels // point i is at i+1, after the identity
 }
 
+// NewCurve returns a Curve with no points.
+func (k *Kernels) NewCurve() *Curve {
+	return &Curve{decoder: decoder{Kernels: k}, summer: summer{Kernels: k}}
+}
+
 // Decode replaces the table with the given points, read under ZIP-215's rules,
 // and says which are on the curve. A sum must not use the others.
 func (c *Curve) Decode(onCurve []bool, encodings [][32]byte) {
 	if len(encodings) > maxPoints {
-		panic("avx512: too many points for one table")
+		panic("vector: too many points for one table")
 	}
 	c.table = resize(c.table, 1+len(encodings))
-	c.table[0] = niels{0: 1, limbs: 1}
+	one := &c.decoder.one[0]
+	c.table[0].set(one, one, &c.decoder.zero[0], 0)
 	for i := 0; i < len(encodings); i += bundleLanes {
 		c.decoder.decode(c.table[1+i:], onCurve[i:], encodings[i:min(i+bundleLanes, len(encodings))])
 	}
 }
 
+func (n *niels) set(plus, minus, product *elements, lane int) {
+	for k := range limbs {
+		n[k], n[limbs+k], n[2*limbs+k] = plus[k][lane], minus[k][lane], product[k][lane]
+	}
+}
+
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
-type decoder struct{ x, y, u, v, w, a, b, c bundle }
+type decoder struct {
+	x, y, u, v, w, a, b, c bundle
+	m, n                   integers
+	*Kernels
+	_ [vectorBytes - 8]byte // what follows a decoder stays aligned
+}
 
 // decode handles one bundle. Lanes past the end of in keep old values, which do no harm.
 func (d *decoder) decode(out []niels, onCurve []bool, in [][32]byte) {
 	for i := range in {
-		d.y[i/lanes].setBytes(i%lanes, &in[i])
+		d.n.setBytes(i, &in[i])
 	}
+	d.thaw(&d.y, &d.n)
 	d.solve(onCurve[:len(in)])
+	d.freeze(&d.n, &d.x)
 
 	plus, minus, product, negated := &d.a, &d.b, &d.c, &d.w
-	plus.add(&d.y, &d.x)
-	minus.sub(&d.y, &d.x)
-	product.mul(&d.x, &d.y)
-	product.mul(product, twiceD)
-	negated.sub(zero, product)
+	d.add(plus, &d.y, &d.x)
+	d.sub(minus, &d.y, &d.x)
+	d.mul(product, &d.x, &d.y)
+	d.mul(product, product, d.twiceD)
+	d.sub(negated, d.zero, product)
 	for i := range in {
-		vector, lane := i/lanes, i%lanes
-		p, m, t := &plus[vector], &minus[vector], &product[vector]
-		if byte(d.x[vector][0][lane]&1) != in[i][31]>>7 { // the encoding names −x
-			p, m, t = m, p, &negated[vector]
-		}
-		point := &out[i]
-		for k := range limbs {
-			point[k], point[limbs+k], point[2*limbs+k] = p[k][lane], m[k][lane], t[k][lane]
+		if vector, lane := i/lanes, i%lanes; d.n.isOdd(i) == (in[i][31]>>7 != 0) {
+			out[i].set(&plus[vector], &minus[vector], &product[vector], lane)
+		} else { // the encoding names −x
+			out[i].set(&minus[vector], &plus[vector], &negated[vector], lane)
 		}
 	}
 }
 
-// solve sets x to a square root of u/v = (y² − 1)/(d·y² + 1), frozen, where there is one.
+// solve sets x to a square root of u/v = (y² − 1)/(d·y² + 1), where there is one.
 func (d *decoder) solve(exists []bool) {
-	d.a.square(&d.y)
-	d.u.sub(&d.a, one)
-	d.v.mul(&d.a, curveD)
-	d.v.add(&d.v, one)
-	d.w.mul(&d.u, &d.v)
+	d.mul(&d.a, &d.y, &d.y)
+	d.sub(&d.u, &d.a, d.one)
+	d.mul(&d.v, &d.a, d.d)
+	d.add(&d.v, &d.v, d.one)
+	d.mul(&d.w, &d.u, &d.v)
 	d.power()
-	d.x.mul(&d.a, &d.u)
+	d.mul(&d.x, &d.a, &d.u)
 
 	// If v·x² is u, then x is a root. If it is −u, then x·√−1 is.
-	difference, sum, rotated := &d.a, &d.b, &d.c
-	d.w.square(&d.x)
-	d.w.mul(&d.w, &d.v)
-	difference.sub(&d.w, &d.u)
-	difference.freeze()
-	sum.add(&d.w, &d.u)
-	sum.freeze()
-	rotated.mul(&d.x, sqrtMinusOne)
+	difference, sum, rotated := &d.m, &d.n, &d.c
+	d.mul(&d.w, &d.x, &d.x)
+	d.mul(&d.w, &d.w, &d.v)
+	d.sub(&d.a, &d.w, &d.u)
+	d.freeze(difference, &d.a)
+	d.add(&d.a, &d.w, &d.u)
+	d.freeze(sum, &d.a)
+	d.mul(rotated, &d.x, d.sqrtMinusOne)
 	for i := range exists {
-		vector, lane := i/lanes, i%lanes
-		if exists[i] = difference[vector].isZero(lane); !exists[i] {
-			exists[i] = sum[vector].isZero(lane)
-			d.x[vector].copyLane(lane, &rotated[vector], lane)
+		if exists[i] = difference.isZero(i); !exists[i] {
+			exists[i] = sum.isZero(i)
+			d.x[i/lanes].copyLane(i%lanes, &rotated[i/lanes], i%lanes)
 		}
 	}
-	d.x.freeze()
 }
 
 // power sets a to w^(2^252 − 3), and overwrites b, c and x.
 func (d *decoder) power() {
 	a, b, c, w := &d.a, &d.b, &d.c, &d.w
 	step := func(out, high, low *bundle, squarings int) {
-		d.x.square(high)
-		for range squarings - 1 {
-			d.x.square(&d.x)
-		}
-		out.mul(&d.x, low)
+		d.x = *high
+		d.square(&d.x, squarings)
+		d.mul(out, &d.x, low)
 	}
 	// A comment's k means that the result is w^(2^k − 1).
 	step(a, w, w, 1)   // 2

@@ -1,18 +1,23 @@
-package avx512
+package vector
 
 import "encoding/binary"
 
 const (
 	lanes       = 8
+	vectorBytes = 8 * lanes
 	sha256Lanes = 16
 	blockBytes  = 128 // of SHA-512
 )
 
 // SHA256Pairs sets out[i] to the SHA-256 of in[2i] and in[2i+1], for as many
-// as fill all sixteen lanes, and returns how many that was.
-func SHA256Pairs(out, in [][32]byte) (done int) {
+// as fill all sixteen lanes, and returns how many that was. That is none if
+// k is nil, or has nothing better than a library.
+func (k *Kernels) SHA256Pairs(out, in [][32]byte) (done int) {
+	if k == nil || k.sha256x16 == nil {
+		return 0
+	}
 	if done = len(out) / sha256Lanes * sha256Lanes; done > 0 {
-		sha256x16(&out[0][0], &in[:2*done][0][0], done/sha256Lanes)
+		k.sha256x16(&out[0][0], &in[:2*done][0][0], done/sha256Lanes)
 	}
 	return done
 }
@@ -47,24 +52,29 @@ func (l *lane) next() (block *[blockBytes]byte) {
 	return block
 }
 
-// SHA512 is working memory for hashing many messages. The zero value is ready.
+// SHA512 is working memory for hashing many messages.
 type SHA512 struct {
 	state   [8][lanes]uint64
 	digests [lanes][64]byte
 	blocks  [lanes]*[blockBytes]byte
+	fresh   [lanes]uint64
 	lanes   [lanes]lane
+	kernels *Kernels
 }
+
+// NewSHA512 returns a hasher.
+func (k *Kernels) NewSHA512() *SHA512 { return &SHA512{kernels: k} }
 
 // Sum sets digests[i] to the SHA-512 of messages[i]. They may differ in length:
 // a lane takes the next message as soon as it has finished one.
 func (h *SHA512) Sum(digests [][64]byte, messages [][]byte) {
 	for next, busy := 0, 0; next < len(messages) || busy > 0; {
-		var fresh uint64
+		clear(h.fresh[:])
 		for i := range h.lanes {
 			l := &h.lanes[i]
 			if l.digest == nil && next < len(messages) {
 				l.start(&digests[next], messages[next])
-				fresh |= 1 << i
+				h.fresh[i] = ^uint64(0)
 				next++
 				busy++
 			}
@@ -74,7 +84,7 @@ func (h *SHA512) Sum(digests [][64]byte, messages [][]byte) {
 				h.blocks[i] = l.next()
 			}
 		}
-		sha512x8(&h.state, &h.digests, &h.blocks, fresh)
+		h.kernels.sha512x8(&h.state, &h.digests, &h.blocks, &h.fresh)
 		for i := range h.lanes {
 			if l := &h.lanes[i]; l.digest != nil && len(l.padded) == 0 {
 				*l.digest, l.digest = h.digests[i], nil

@@ -1,3 +1,0 @@
-package avx512
-
-const built = true

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package vector
+
+func available() []*Kernels { return nil }
