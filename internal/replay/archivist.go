@@ -73,7 +73,7 @@ func (a *archivist) run() error {
 			case <-a.Done():
 			case <-pause:
 				if pause = nil; a.disk.Watcher {
-					a.cursor = cursor{}
+					a.cursor.release()
 				}
 			}
 		}
@@ -121,7 +121,8 @@ func (a *archivist) serve(q *inquiry) error {
 func (a *archivist) goTo(to position) error {
 	afterFinal := startOf(a.final.at.Batch + 1)
 	if a.cursor.store == nil || len(a.spans(afterFinal, to))+copyCostInParts < len(a.spans(a.cursor.at, to)) {
-		a.cursor = cursor{store: a.final.store.Copy(), at: afterFinal}
+		a.cursor.release()
+		a.cursor = cursor{store: a.final.store.Branch(), at: afterFinal}
 	}
 	return a.move(&a.cursor, to)
 }
@@ -136,7 +137,7 @@ func (a *archivist) prune() error {
 		return nil
 	}
 	if a.oldest = oldest; a.cursor.at.batch <= oldest {
-		a.cursor = cursor{}
+		a.cursor.release()
 	}
 	return a.disk.remove(func(n uint64) bool { return n < oldest })
 }

@@ -45,14 +45,28 @@ type verifier struct {
 	started chan struct{} // closed once the latest block's last run has begun
 }
 
-// keyTable holds the keys by index. It only grows, so a run can keep a copy of the slice.
-type keyTable [][32]byte
+// keyTable holds the keys by index, in pages so that growing copies none. It only
+// grows, so a run can keep a copy of this struct.
+type keyTable struct {
+	pages [][][32]byte
+	count uint64
+}
+
+const keysPerPage = 1 << 12
 
 func (t keyTable) at(index uint64) *[32]byte {
-	if index < uint64(len(t)) {
-		return &t[index]
+	if index < t.count {
+		return &t.pages[index/keysPerPage][index%keysPerPage]
 	}
 	return nil
+}
+
+func (t *keyTable) add(key *[32]byte) {
+	if t.count%keysPerPage == 0 {
+		t.pages = append(t.pages, make([][32]byte, keysPerPage))
+	}
+	t.count++
+	*t.at(t.count - 1) = *key
 }
 
 // Authenticate returns whether the signatures of each frame hold. The frames are

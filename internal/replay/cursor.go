@@ -29,6 +29,13 @@ type cursor struct {
 	at    position
 }
 
+func (c *cursor) release() {
+	if c.store != nil {
+		c.store.Release()
+	}
+	*c = cursor{}
+}
+
 // span is the frames from first up to end of one part, whose frame 0 is the batch's offset.
 type span struct {
 	batch              *batch

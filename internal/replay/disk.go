@@ -40,7 +40,7 @@ type disk Config
 
 type snapshot struct {
 	batch uint64
-	cells state.Packed
+	cells *state.Store
 }
 
 type label struct {
@@ -180,14 +180,22 @@ func (d disk) readSurvey(b *batch) error {
 	})
 }
 
-func (d disk) writeSnapshot(s *snapshot) error {
-	return snapshotFormat.Write(d.snapshotPath(), func(w io.Writer) error {
+// writeSnapshot returns the size of the file.
+func (d disk) writeSnapshot(s *snapshot) (int, error) {
+	err := snapshotFormat.Write(d.snapshotPath(), func(w io.Writer) error {
 		if err := put(w, label{Chain: d.Chain, Batch: s.batch}); err != nil {
 			return err
 		}
-		_, err := s.cells.WriteTo(w)
-		return err
+		return s.cells.WriteSnapshot(w)
 	})
+	if err != nil {
+		return 0, err
+	}
+	info, err := os.Stat(d.snapshotPath())
+	if err != nil {
+		return 0, err
+	}
+	return int(info.Size()), nil
 }
 
 func (d disk) readSnapshot() (batch uint64, store *state.Store, err error) {

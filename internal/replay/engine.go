@@ -26,6 +26,9 @@ const (
 	// restart's work, and keeps snapshots to a third of what is written.
 	minSnapshotGap     = 64 << 20
 	maxSnapshotBatches = 64
+
+	// maxKeptCells, about 80 MiB, is how many old cells the head may hold for the other states after a block.
+	maxKeptCells = 1 << 20
 )
 
 var (
@@ -74,7 +77,6 @@ type Engine struct {
 	open          *batch
 	part          *part
 	snapshotAt    uint64
-	snapshotBytes int
 	sinceSnapshot int // bytes of parts
 
 	writes    chan func() error
@@ -86,13 +88,14 @@ type Engine struct {
 
 	checkpointing sync.Mutex
 
-	mu        sync.Mutex
-	batches   map[uint64]*batch // the sealed ones still on disk
-	saved     *batch            // the latest checkpoint
-	decided   uint64            // the latest batch given to Finalize
-	onDisk    uint64            // the batch of the snapshot on disk
-	snapshot  *snapshot         // one that is packed and not yet written
-	inquiries []*inquiry
+	mu            sync.Mutex
+	batches       map[uint64]*batch // the sealed ones still on disk
+	saved         *batch            // the latest checkpoint
+	decided       uint64            // the latest batch given to Finalize
+	onDisk        uint64            // the batch of the snapshot on disk
+	snapshotBytes int               // its size
+	snapshot      *snapshot         // one that is taken and not yet written
+	inquiries     []*inquiry
 
 	final finalState
 }
@@ -130,6 +133,9 @@ func (e *Engine) Apply(b *Block, recorder *rules.Recorder, publish func()) error
 	e.mirror.advance(b.Height, changes, publish)
 	for _, p := range full {
 		e.queuePart(p)
+	}
+	if e.head.store.Kept() > maxKeptCells {
+		e.head.store.Rebase()
 	}
 	if e.unapplied.CompareAndSwap(b, nil) {
 		e.wakeArchivist()
@@ -177,7 +183,8 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 		e.wakeArchivist()
 		return nil
 	})
-	e.packSnapshotIfDue(b)
+	e.head.store.Rebase()
+	e.takeSnapshotIfDue(b)
 	e.open = newBatch(number + 1)
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -185,20 +192,15 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 	return b.Root, e.Err()
 }
 
-// packSnapshotIfDue copies the head on all cores. A clone would instead make
-// the next block copy nearly every page, on the one thread that executes.
-func (e *Engine) packSnapshotIfDue(b *batch) {
-	if e.sinceSnapshot < max(2*e.snapshotBytes, minSnapshotGap) && b.Batch-e.snapshotAt < cmp.Or(e.disk.snapshotBatches, maxSnapshotBatches) {
-		return
-	}
+func (e *Engine) takeSnapshotIfDue(b *batch) {
 	e.mu.Lock()
-	busy := e.snapshot != nil
+	busy, gap := e.snapshot != nil, max(2*e.snapshotBytes, minSnapshotGap)
 	e.mu.Unlock()
-	if busy {
+	if busy || e.sinceSnapshot < gap && b.Batch-e.snapshotAt < cmp.Or(e.disk.snapshotBatches, maxSnapshotBatches) {
 		return
 	}
-	s := &snapshot{batch: b.Batch, cells: e.head.store.Pack()}
-	e.snapshotAt, e.snapshotBytes, e.sinceSnapshot = b.Batch, s.cells.Len(), 0
+	s := &snapshot{batch: b.Batch, cells: e.head.store.BranchCells()}
+	e.snapshotAt, e.sinceSnapshot = b.Batch, 0
 	e.mu.Lock()
 	e.snapshot = s
 	e.mu.Unlock()
@@ -297,12 +299,13 @@ func serve[T any](e *Engine, queue <-chan T, work func(T) error) {
 }
 
 func (e *Engine) writeSnapshot(s *snapshot) error {
-	if err := e.disk.writeSnapshot(s); err != nil {
+	size, err := e.disk.writeSnapshot(s)
+	if s.cells.Release(); err != nil {
 		return err
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.onDisk, e.snapshot = s.batch, nil
+	e.onDisk, e.snapshotBytes, e.snapshot = s.batch, size, nil
 	e.wakeArchivist()
 	return nil
 }

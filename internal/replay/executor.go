@@ -68,7 +68,7 @@ func (x *executor) learnKeys() {
 	v := x.verifier
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for key := [32]byte{}; rules.SignerKey(x.host, true, uint64(len(v.keys)), &key); {
-		v.keys = append(v.keys, key)
+	for key := [32]byte{}; rules.SignerKey(x.host, true, v.keys.count, &key); {
+		v.keys.add(&key)
 	}
 }

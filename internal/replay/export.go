@@ -45,7 +45,12 @@ var exportName = [12]byte([]byte("qs-snapshot\x00"))
 func (e *Engine) Export(w io.Writer) error {
 	var at Checkpoint
 	var store *state.Store
-	if err := e.ReadFinal(func(c Checkpoint, s *state.Store) { at, store = c, s.Clone() }); err != nil {
+	var size sizeProof
+	err := e.ReadFinal(func(c Checkpoint, s *state.Store) {
+		at, store = c, s.BranchCells()
+		size = sizeProof{*s.Get(rules.CountersCell), [state.Depth]merkle.Hash(s.Prove(rules.CountersCell))}
+	})
+	if err != nil {
 		return err
 	}
 	defer store.Release()
@@ -54,7 +59,6 @@ func (e *Engine) Export(w io.Writer) error {
 	if err := put(io.MultiWriter(buffered, sum), header, at.Blob); err != nil {
 		return err
 	}
-	size := sizeProof{*store.Get(rules.CountersCell), [state.Depth]merkle.Hash(store.Prove(rules.CountersCell))}
 	if err := put(buffered, sum.Sum32(), size); err != nil {
 		return err
 	}

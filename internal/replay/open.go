@@ -39,13 +39,13 @@ func Create(cfg Config, store *state.Store, at Checkpoint) (*Engine, error) {
 	if err := d.writeBatch(first, at.Blob); err != nil {
 		return nil, err
 	}
-	s := &snapshot{batch: at.Batch, cells: store.Pack()}
-	if err := d.writeSnapshot(s); err != nil {
+	size, err := d.writeSnapshot(&snapshot{batch: at.Batch, cells: store})
+	if err != nil {
 		return nil, err
 	}
-	e := newEngine(d, map[uint64]*batch{at.Batch: first}, at, at.Batch, s.cells.Len())
+	e := newEngine(d, map[uint64]*batch{at.Batch: first}, at, at.Batch, size)
 	store.Throttle(e.pace.cores)
-	e.final.store, e.final.at = store.Copy(), at
+	e.final.store, e.final.at = store.Branch(), at
 	close(e.final.ready)
 	e.start(store, cursor{})
 	return e, nil
@@ -79,7 +79,7 @@ func Open(cfg Config) (*Engine, error) {
 	if err := e.moveToEnd(&head, last.Batch); err != nil {
 		return nil, err
 	}
-	e.start(store, cursor{store: store.Copy(), at: head.at})
+	e.start(store, cursor{store: store.Branch(), at: head.at})
 	return e, nil
 }
 
@@ -129,8 +129,7 @@ func newEngine(d disk, batches map[uint64]*batch, at Checkpoint, onDisk uint64, 
 // archivist makes it from spare.
 func (e *Engine) start(head *state.Store, spare cursor) {
 	e.head = newExecutor(e.disk.Chain, head)
-	e.mirror.store, e.mirror.height = head.Copy(), e.resumed.Height
-	e.mirror.store.DropHashes()
+	e.mirror.store, e.mirror.height = head.BranchCells(), e.resumed.Height
 	e.mirror.store.Throttle(nil) // readers wait while it is patched
 	head.Record(&e.part.journal)
 	serve(e, e.writes, func(write func() error) error { return write() })

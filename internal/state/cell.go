@@ -9,13 +9,14 @@
 //	level 36   16 regions           > a map of the few nodes in use
 //	level 16   chunks              /  one task when hashing in parallel
 //	level  8   pages                  the unit of allocation and of copy-on-write
-//	level  2   groups of four cells   the lowest level whose hashes are kept
+//	level  3   groups of eight cells  the lowest level whose hashes are kept
 //	level  0   cells
 //
 // A [Store] holds a whole state, and a [Partial] just enough of one to run a
 // frame. A store can write each change to a [Journal] as old XOR new. Applying
 // that twice cancels out, so one journal moves any copy of the state forward
 // or backward, and gives the root after each frame without running it again.
+// Such a copy can be a [Store.Branch], which holds only how it differs.
 package state
 
 import (

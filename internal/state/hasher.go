@@ -2,13 +2,14 @@ package state
 
 import (
 	"sync"
+	"unsafe"
 
 	"github.com/tidewell/quayside/internal/merkle"
 )
 
 // hasherPairs is how many nodes are hashed in one call: enough to fill the
 // vector lanes many times, and few enough to stay in the first-level cache.
-const hasherPairs = 128
+const hasherPairs = 256
 
 // hasher collects independent hashes and computes them together.
 type hasher struct {
@@ -30,32 +31,31 @@ func (h *hasher) pair(to, left, right *merkle.Hash) {
 
 func (h *hasher) flushPairs() {
 	hashPairs(h.out[:h.n], h.in[:2*h.n])
-	h.deliver()
+	for i, to := range h.to[:h.n] {
+		*to = h.out[i]
+	}
+	h.n = 0
 }
 
-// group sets *to to the hash of four cells, by the next flushGroups. Pairs
-// must not be waiting.
-func (h *hasher) group(to *merkle.Hash, cells *[groupCells]Cell) {
-	in := h.in[2*groupCells*h.n:][:2*groupCells]
-	for i := range cells {
-		in[2*i], in[2*i+1] = [32]byte(cells[i][:32]), [32]byte(cells[i][32:])
-	}
-	h.to[h.n] = to
-	if h.n++; h.n == hasherPairs/groupCells {
+// group returns a place for a group's cells, which the caller fills at once. It
+// sets *to to their hash by the next flushGroups. Pairs must not be waiting.
+func (h *hasher) group(to *merkle.Hash) *group {
+	if h.n == hasherPairs/groupCells {
 		h.flushGroups()
 	}
+	h.to[h.n] = to
+	h.n++
+	return (*group)(unsafe.Pointer(&h.in[2*groupCells*(h.n-1)]))
 }
 
 func (h *hasher) flushGroups() {
-	hashPairs(h.out[:4*h.n], h.in[:8*h.n])
-	hashPairs(h.in[:2*h.n], h.out[:4*h.n])
-	hashPairs(h.out[:h.n], h.in[:2*h.n])
-	h.deliver()
-}
-
-func (h *hasher) deliver() {
+	from, to := h.in[:], h.out[:]
+	for width := groupCells; width > 0; width /= 2 {
+		hashPairs(to[:width*h.n], from[:2*width*h.n])
+		from, to = to, from
+	}
 	for i, to := range h.to[:h.n] {
-		*to = h.out[i]
+		*to = from[i]
 	}
 	h.n = 0
 }

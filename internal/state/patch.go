@@ -20,15 +20,29 @@ func (s *Store) Patch(journals ...Journal) error {
 	shares, done, err := s.split(journals)
 	defer done()
 	s.spread(len(shares), func(n int) {
-		c := shares[n].chunk
+		var room keptRoom
 		for _, run := range shares[n].runs {
-			for i := range run {
-				run[i].applyTo(c.edit(Index(run[i].cell)))
-				c.reclaim(Index(run[i].cell))
-			}
+			shares[n].chunk.apply(run, &room)
 		}
 	})
 	return err
+}
+
+func (c *chunk) apply(changes []change, room *keptRoom) {
+	if c.deltas == nil {
+		for i := range changes {
+			changes[i].applyTo(c.edit(Index(changes[i].cell), room))
+			if i+1 == len(changes) || changes[i+1].cell != changes[i].cell {
+				c.reclaim(Index(changes[i].cell))
+			}
+		}
+		return
+	}
+	for i := range changes {
+		c.markStale(changes[i].cell)
+		c.changed = true
+	}
+	c.fork.apply(c.deltas, changes)
 }
 
 // change is one changed word. Unlike a journal's entries, changes are all of one

@@ -3,7 +3,6 @@ package state
 import (
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/tidewell/quayside/internal/merkle"
 )
@@ -71,11 +70,17 @@ func (s *Store) hashOf(n node) merkle.Hash {
 		return empty[level]
 	case level >= groupLevel:
 		return c.trees[p][n.within(pageLevel-level)]
-	case level > 0:
-		return merkle.Pair(s.hashOf(2*n), s.hashOf(2*n+1))
-	default:
-		return s.cell(first).Leaf()
 	}
+	var cells group
+	c.read(uint16(first), cells[:1<<level])
+	return hashCells(cells[:1<<level])
+}
+
+func hashCells(cells []Cell) merkle.Hash {
+	if len(cells) == 1 {
+		return cells[0].Leaf()
+	}
+	return merkle.Pair(hashCells(cells[:len(cells)/2]), hashCells(cells[len(cells)/2:]))
 }
 
 // fillEmpty makes heap the tree of an all-zero subtree of the given height.
@@ -108,16 +113,17 @@ func (c *chunk) rehash() {
 		marks [chunkPages]uint64
 		pages = make([]int, 0, chunkPages)
 	)
+	c.settle()
+	marks, c.stale, c.changed = c.stale, marks, false
 	for p := range marks {
-		if marks[p] = c.dirty[p] | c.stale[p]; marks[p] == 0 {
+		if marks[p] == 0 {
 			continue
 		}
-		c.dirty[p], c.stale[p] = 0, 0
 		c.ownTree(p)
 		pages = append(pages, p)
 		for m := marks[p]; m != 0; m &= m - 1 {
 			g := bits.TrailingZeros64(m)
-			h.group(&c.trees[p][pageGroups+g], c.pages[p].group(g))
+			c.read(uint16(p*pageCells+g*groupCells), h.group(&c.trees[p][pageGroups+g])[:])
 		}
 	}
 	h.flushGroups()
@@ -129,9 +135,7 @@ func (c *chunk) rehash() {
 	}
 	for i, p := range pages {
 		c.nodes[chunkPages+p], pages[i] = c.trees[p][1], chunkPages+p
-		if c.pages[p] == &zeroPage {
-			c.trees[p] = nil // it was reclaimed
-		}
+		c.dropTreeIfEmpty(p)
 	}
 	for pages[0] > 1 {
 		for i := range pages {
@@ -143,7 +147,12 @@ func (c *chunk) rehash() {
 		}
 		h.flushPairs()
 	}
-	c.changed = false
+}
+
+func (c *chunk) dropTreeIfEmpty(p int) {
+	if c.trees[p][1] == empty[pageLevel] {
+		c.trees[p] = nil
+	}
 }
 
 // rehashParents queues the parents of the marked nodes, which lie in the row
@@ -157,8 +166,4 @@ func rehashParents(h *hasher, tree *pageTree, width int, marks uint64) (parents 
 		h.pair(&tree[n], &tree[2*n], &tree[2*n+1])
 	}
 	return parents
-}
-
-func (p *page) group(g int) *[groupCells]Cell {
-	return (*[groupCells]Cell)(unsafe.Pointer(p.at(uint8(g * groupCells))))
 }

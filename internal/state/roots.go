@@ -28,8 +28,8 @@ func (s step) journal() uint32                 { return uint32(s) }
 type climber struct {
 	hasher
 	level, next history
-	sorted      []change
-	starts      [chunkPages*pageGroups + 1]uint32
+	sorted, net []change
+	starts      [chunkGroups + 1]uint32
 }
 
 var climbers = sync.Pool{New: func() any { return new(climber) }}
@@ -99,21 +99,17 @@ func (share *share) patchAndHash() history {
 	c.sortByGroup(share)
 
 	c.startLevel(len(c.sorted))
-	lastPage := -1
-	for i, change := range c.sorted {
-		p, group := int(change.cell)/pageCells, int(change.cell)/groupCells
-		if p != lastPage {
-			ch.own(uint8(p))
-			ch.ownTree(p)
-			lastPage = p
-		}
-		change.applyTo(ch.pages[p].at(uint8(change.cell)))
-		if i+1 == len(c.sorted) || c.sorted[i+1].journal != change.journal || int(c.sorted[i+1].cell)/groupCells != group {
-			c.group(c.add(stepOf(group, change.journal)), ch.pages[p].group(group%pageGroups))
-		}
+	c.net = c.net[:0]
+	for rest := c.sorted; len(rest) > 0; {
+		rest = c.hashGroup(ch, rest)
 	}
 	c.flushGroups()
 	c.endLevel()
+	for i, s := range c.level.steps {
+		if p := s.position() / pageGroups; i == 0 || c.level.steps[i-1].position()/pageGroups != p {
+			ch.ownTree(p)
+		}
+	}
 
 	for width := pageGroups; width > 1; width /= 2 {
 		c.climb(func(position int) []merkle.Hash { return ch.trees[position/width][width+position%width:] })
@@ -121,11 +117,41 @@ func (share *share) patchAndHash() history {
 	for i, s := range c.level.steps {
 		ch.trees[s.position()][1] = c.level.hashes[i]
 	}
+	for i, s := range c.level.steps {
+		if i == 0 || c.level.steps[i-1].position() != s.position() {
+			ch.dropTreeIfEmpty(s.position())
+		}
+	}
 	for width := chunkPages; width > 1; width /= 2 {
 		c.climb(func(position int) []merkle.Hash { return ch.nodes[width+position:] })
 	}
+	ch.apply(c.net, new(keptRoom))
+	ch.settle()
+	clear(ch.stale[:]) // the hashes are ahead of the cells
 	ch.nodes[1], ch.changed = c.level.hashes[len(c.level.hashes)-1], false
 	return c.level.clone()
+}
+
+// hashGroup takes the changes of the first group off some sorted ones. It adds the
+// group's history to the level, and what they come to in all to net.
+func (c *climber) hashGroup(ch *chunk, changes []change) (rest []change) {
+	var before group
+	number := changes[0].cell / groupCells
+	ch.read(number*groupCells, before[:])
+	cells, n := before, 0
+	for ; n < len(changes) && changes[n].cell/groupCells == number; n++ {
+		change := &changes[n]
+		change.applyTo(&cells[change.cell%groupCells])
+		if n+1 == len(changes) || changes[n+1].journal != change.journal || changes[n+1].cell/groupCells != number {
+			*c.group(c.add(stepOf(int(number), change.journal))) = cells
+		}
+	}
+	for i := range cells {
+		if cells[i] != before[i] {
+			c.net = appendChanges(c.net, number*groupCells+uint16(i), &before[i], &cells[i])
+		}
+	}
+	return changes[n:]
 }
 
 // sortByGroup is a counting sort, which keeps each group's changes in order.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/bits"
 	"slices"
-	"sync"
 )
 
 // A snapshot lists the pages that hold anything, in order, and then endOfPages:
@@ -24,7 +23,8 @@ const (
 var ErrSnapshot = errors.New("malformed state snapshot")
 
 // WriteSnapshot writes every cell to w. Equal states give equal bytes. The
-// caller adds a version and a checksum.
+// caller adds a version and a checksum. To go on writing to a store
+// meanwhile, take the snapshot from [Store.BranchCells].
 func (s *Store) WriteSnapshot(w io.Writer) error {
 	var buffer []byte
 	for _, c := range s.sortedChunks() {
@@ -33,46 +33,8 @@ func (s *Store) WriteSnapshot(w io.Writer) error {
 			return err
 		}
 	}
-	_, err := Packed(nil).WriteTo(w)
+	_, err := w.Write(binary.LittleEndian.AppendUint64(nil, endOfPages))
 	return err
-}
-
-// Packed is a snapshot in memory.
-type Packed [][]byte
-
-var packBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// Pack takes a snapshot on all cores, so that the store is soon free again
-// however slowly the snapshot is then written.
-func (s *Store) Pack() Packed {
-	chunks := s.sortedChunks()
-	packed := make(Packed, len(chunks))
-	s.spread(len(chunks), func(i int) {
-		buffer := packBuffers.Get().(*[]byte)
-		defer packBuffers.Put(buffer)
-		*buffer = chunks[i].appendPages((*buffer)[:0])
-		packed[i] = slices.Clone(*buffer)
-	})
-	return packed
-}
-
-// Len returns about how many bytes WriteTo writes.
-func (p Packed) Len() (n int) {
-	for _, pages := range p {
-		n += len(pages)
-	}
-	return n
-}
-
-// WriteTo writes what [Store.WriteSnapshot] would have.
-func (p Packed) WriteTo(w io.Writer) (total int64, err error) {
-	for _, piece := range append(slices.Clip(p), binary.LittleEndian.AppendUint64(nil, endOfPages)) {
-		n, err := w.Write(piece)
-		if total += int64(n); err != nil {
-			return total, err
-		}
-	}
-	return total, nil
 }
 
 func (s *Store) sortedChunks() []*chunk {
@@ -80,16 +42,22 @@ func (s *Store) sortedChunks() []*chunk {
 }
 
 func (c *chunk) appendPages(dst []byte) []byte {
+	var copied *page
+	if c.deltas != nil {
+		copied = new(page)
+	}
 	for p, cells := range &c.pages {
-		if cells == &zeroPage {
+		if copied != nil {
+			c.read(uint16(p*pageCells), copied[:])
+			cells = copied
+		}
+		if cells == &zeroPage || *cells == zeroPage {
 			continue
 		}
 		dst = slices.Grow(dst, maxPageBytes)
 		out := dst[len(dst):cap(dst)]
-		if size := cells.pack(out); size > pageHeaderBytes {
-			binary.LittleEndian.PutUint64(out, uint64(c.first)+uint64(p)<<pageLevel)
-			dst = dst[:len(dst)+size]
-		}
+		binary.LittleEndian.PutUint64(out, uint64(c.first)+uint64(p)<<pageLevel)
+		dst = dst[:len(dst)+cells.pack(out)]
 	}
 	return dst
 }
@@ -166,7 +134,7 @@ func (s *Store) readPage(r io.Reader, first Index, buffer []byte) error {
 		if mask == 0 {
 			continue
 		}
-		cell := c.edit(first + Index(i))
+		cell := c.edit(first+Index(i), nil)
 		for ; mask != 0; mask &= mask - 1 {
 			binary.LittleEndian.PutUint64(cell[8*bits.TrailingZeros8(mask):], binary.LittleEndian.Uint64(words))
 			words = words[8:]

@@ -85,26 +85,28 @@ func TestClonesAgreeWithTheModelAndNotWithEachOther(t *testing.T) {
 		rng, first, firstModel := filled(seed, 30)
 		stores, models := []*Store{first}, []model{firstModel}
 		for range 80 {
-			switch i := rng.IntN(len(stores)); rng.IntN(6) {
+			switch i := rng.IntN(len(stores)); rng.IntN(8) {
 			case 0:
-				twin := []func() *Store{stores[i].Clone, stores[i].Copy}[rng.IntN(2)]()
+				twin := []func() *Store{stores[i].Clone, stores[i].Copy, stores[i].Branch, stores[i].BranchCells}[rng.IntN(4)]()
 				stores, models = append(stores, twin), append(models, maps.Clone(models[i]))
 			case 1:
-				if rng.IntN(4) == 0 {
-					stores[i].DropHashes()
-				}
 				agree(t, stores[i], models[i])
 			case 2:
 				if len(stores) > 1 {
 					stores[i].Release()
 					stores, models = slices.Delete(stores, i, i+1), slices.Delete(models, i, i+1)
 				}
+			case 3:
+				stores[i].Rebase()
 			default:
 				scribble(rng, stores[i], models[i], rng.IntN(20))
 			}
 		}
 		for i := range stores {
 			agree(t, stores[i], models[i])
+			if read, err := ReadSnapshot(bytes.NewReader(snapshotOf(t, stores[i]))); err != nil || read.Root() != stores[i].Root() {
+				t.Errorf("seed %d: the snapshot of store %d has another root, or %v", seed, i, err)
+			}
 		}
 	}
 }
@@ -131,11 +133,16 @@ func TestJournalsMoveAStateBothWays(t *testing.T) {
 			s.Root()
 		}
 		before, follower, byLevel := maps.Clone(m), s.Clone(), s.Clone()
+		if seed%3 == 0 {
+			follower, byLevel = s.BranchCells(), s.Branch()
+		}
 		journals, want := make([]Journal, 40), make([]merkle.Hash, 40)
 		for i := range journals {
 			s.Record(&journals[i])
 			scribble(rng, s, m, rng.IntN(3)*rng.IntN(30))
-			want[i] = s.Root()
+			if want[i] = s.Root(); i%16 == 15 {
+				s.Rebase()
+			}
 		}
 		early, _ := byLevel.PatchRoots(journals[:25])
 		late, err := byLevel.PatchRoots(journals[25:])

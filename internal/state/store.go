@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,14 +13,18 @@ import (
 )
 
 const (
-	groupLevel = 2
+	groupLevel = 3
 	pageLevel  = 8
 	chunkLevel = 16
 
 	groupCells = 1 << groupLevel
 	pageCells  = 1 << pageLevel
-	pageGroups = pageCells / groupCells // 64, so a page's dirty groups fit a word
+	pageGroups = pageCells / groupCells // at most 64, so a page's stale groups fit a word
 	chunkPages = 1 << (chunkLevel - pageLevel)
+	chunkCells = 1 << chunkLevel
+
+	chunkGroups = chunkPages * pageGroups
+	allGroups   = 1<<pageGroups - 1
 
 	hugePageBytes = 2 << 20
 
@@ -27,7 +32,8 @@ const (
 )
 
 type (
-	page [pageCells]Cell
+	page  [pageCells]Cell
+	group [groupCells]Cell
 	// pageTree holds a page's nodes in heap order, down to its groups.
 	pageTree [2 * pageGroups]merkle.Hash
 )
@@ -43,27 +49,35 @@ var zeroPage page
 // so that the two that execution touches stay in cache.
 type chunk struct {
 	pages [chunkPages]*page
-	// dirty marks the groups written since the last Root or Clone. A page with
-	// a mark is this store's alone, so Set needs only one test.
-	dirty [chunkPages]uint64
-	// stale holds the marks that Clone took out of dirty.
+	// dirty marks the cells written since the last Root, Clone or Rebase. Such a cell is
+	// in a page of this store's alone, and is kept for any branches, so Set needs only one test.
+	dirty [chunkCells / 64]uint64
+	// stale marks the groups that must be hashed, beside those with a dirty cell.
 	stale   [chunkPages]uint64
 	trees   [chunkPages]*pageTree     // nil until the page is first hashed
 	sharers [chunkPages]*atomic.Int32 // stores that hold the page and its tree; nil for one
 	nodes   *[2 * chunkPages]merkle.Hash
 	first   Index
 	changed bool // some page is dirty or stale
+
+	fork   *fork   // nil unless the store has or is a branch
+	deltas *deltas // a branch has these, and no pages
 }
 
 // Store is a whole state in memory. The zero value is the empty state.
 //
 // Any number of goroutines may read a store at once. Set, Patch and Release
-// need it to themselves. Root, Clone and the proofs count as reads.
+// need it to themselves. Root, Clone and the proofs count as reads. Clones and
+// branches count as separate stores.
 type Store struct {
 	regions [Regions][]*chunk
 	journal *Journal
 	watch   func(Index)
 	cores   func() int // nil for all
+
+	family   *family
+	isBranch bool
+	room     keptRoom
 
 	// hashing guards what reads may change: marks, sharers and hashes.
 	hashing sync.Mutex
@@ -84,10 +98,27 @@ func (s *Store) Get(i Index) *Cell {
 }
 
 func (s *Store) cell(i Index) *Cell {
-	if c := s.chunkAt(i); c != nil {
-		return c.pages[uint8(i>>pageLevel)].at(uint8(i))
+	c := s.chunkAt(i)
+	switch {
+	case c == nil:
+		return &zeroPage[0]
+	case s.isBranch:
+		var copied [1]Cell
+		c.read(uint16(i), copied[:])
+		return &copied[0]
 	}
-	return &zeroPage[0]
+	return c.at(uint16(i))
+}
+
+func (c *chunk) at(cell uint16) *Cell { return c.pages[cell>>pageLevel].at(uint8(cell)) }
+
+// read copies out the cells from first on, which lie in one page.
+func (c *chunk) read(first uint16, cells []Cell) {
+	if c.deltas != nil {
+		c.fork.read(c.deltas, first, cells)
+	} else {
+		copy(cells, unsafe.Slice(c.at(first), len(cells)))
+	}
 }
 
 func (s *Store) chunkAt(i Index) *chunk {
@@ -107,12 +138,25 @@ func (s *Store) Set(i Index, value *Cell) {
 	if c == nil {
 		c = s.addChunk(i)
 	}
-	cell := c.edit(i)
+	if s.isBranch {
+		s.setInBranch(c, i, value)
+		return
+	}
+	cell := c.edit(i, &s.room)
 	if s.journal != nil {
 		s.journal.add(i, cell, value)
 	}
 	*cell = *value
 	c.reclaim(i)
+}
+
+func (s *Store) setInBranch(c *chunk, i Index, value *Cell) {
+	var old [1]Cell
+	c.read(uint16(i), old[:])
+	if s.journal != nil {
+		s.journal.add(i, &old[0], value)
+	}
+	c.apply(appendChanges(make([]change, 0, cellWords), uint16(i), &old[0], value), nil)
 }
 
 // Watch makes every Get and Set report its index to f, until Watch(nil).
@@ -139,13 +183,15 @@ func (s *Store) addChunk(i Index) *chunk {
 	for p := range c.pages {
 		c.pages[p] = &zeroPage
 	}
-	if c.first > 0 && s.chunkAt(c.first-1).full() { // a large region is growing
+	if !s.isBranch && c.first > 0 && s.chunkAt(c.first-1).full() { // a large region is growing
 		slab := newSlab()
 		for p := range slab {
 			c.pages[p] = &slab[p]
 		}
 	}
-	s.insert(c)
+	if s.insert(c); s.family != nil {
+		s.join(c)
+	}
 	return c
 }
 
@@ -168,13 +214,60 @@ func (s *Store) insert(c *chunk) {
 	s.chunks = append(s.chunks, c)
 }
 
-func (c *chunk) edit(i Index) *Cell {
-	p := uint8(i >> pageLevel)
-	if c.dirty[p] == 0 {
-		c.own(p)
+// edit returns a cell that is safe to write. The chunk is not a branch's.
+func (c *chunk) edit(i Index, room *keptRoom) *Cell {
+	if c.dirty[uint16(i)/64]>>(i%64)&1 == 0 {
+		c.soil(i, room)
 	}
-	c.dirty[p] |= 1 << (uint8(i) / groupCells)
-	return c.pages[p].at(uint8(i))
+	return c.at(uint16(i))
+}
+
+// soil makes a cell dirty.
+func (c *chunk) soil(i Index, room *keptRoom) {
+	if c.fork != nil {
+		c.fork.writing.Lock()
+		defer c.fork.writing.Unlock()
+		c.fork.keep(i, c.at(uint16(i)), room)
+	}
+	marks := &c.dirty[uint16(i)/64]
+	if *marks == 0 {
+		c.own(uint8(i >> pageLevel))
+	}
+	*marks |= 1 << (i % 64)
+}
+
+// settle turns the marks of dirty cells into marks of stale groups.
+func (c *chunk) settle() {
+	if !c.changed || c.deltas != nil {
+		return
+	}
+	for n, marks := range &c.dirty {
+		if marks == 0 {
+			continue
+		}
+		for c.dirty[n] = 0; marks != 0; marks &= marks - 1 {
+			c.markStale(uint16(64*n + bits.TrailingZeros64(marks)))
+		}
+	}
+}
+
+func (c *chunk) markStale(cell uint16) {
+	c.stale[cell/pageCells] |= 1 << (cell % pageCells / groupCells)
+}
+
+// markAll is for a chunk that has cells and no hashes.
+func (c *chunk) markAll() {
+	for p := range c.stale {
+		c.stale[p] = allGroups
+	}
+	c.changed = true
+}
+
+func (c *chunk) copyHashes(from *chunk) {
+	c.nodes = duplicate(from.nodes)
+	for p, tree := range &from.trees {
+		c.trees[p] = duplicate(tree)
+	}
 }
 
 // own makes page p safe to write.
@@ -185,7 +278,7 @@ func (c *chunk) own(p uint8) {
 		c.pages[p] = new(page)
 	case c.sharers[p] != nil && c.sharers[p].Load() > 1:
 		c.moveTo(new(page), p)
-	default:
+	case c.sharers[p] != nil:
 		c.sharers[p] = nil
 	}
 }
@@ -201,9 +294,21 @@ func (c *chunk) moveTo(copied *page, p uint8) {
 // reclaim frees the page of i, just written, if i is its last cell and all are
 // zero. So a queue such as the outbox, cleared in order, keeps only its live pages.
 func (c *chunk) reclaim(i Index) {
-	if p := uint8(i >> pageLevel); uint8(i) == pageCells-1 && *c.pages[p] == zeroPage {
-		c.pages[p], c.trees[p], c.dirty[p], c.stale[p] = &zeroPage, nil, 0, 1
+	if uint8(i) == pageCells-1 {
+		c.freeIfEmpty(uint8(i >> pageLevel))
 	}
+}
+
+func (c *chunk) freeIfEmpty(p uint8) {
+	if *c.pages[p] != zeroPage {
+		return
+	}
+	if c.fork != nil {
+		c.fork.writing.Lock()
+		defer c.fork.writing.Unlock()
+	}
+	c.pages[p], c.trees[p], c.stale[p] = &zeroPage, nil, 1
+	clear(c.dirty[int(p)*pageCells/64:][:pageCells/64])
 }
 
 func duplicate[T any](original *T) *T {
@@ -217,16 +322,20 @@ func duplicate[T any](original *T) *T {
 
 // Clone returns an independent copy, which shares pages with s until either
 // writes to them. It is cheapest to take the Root first, so both have the hashes.
+// The clone of a branch is a whole store, which shares nothing and has no hashes.
 func (s *Store) Clone() *Store {
+	if s.isBranch {
+		return s.flatten()
+	}
 	s.hashing.Lock()
 	defer s.hashing.Unlock()
 	twin := &Store{upper: maps.Clone(s.upper), cores: s.cores}
 	for _, c := range s.chunks {
+		c.settle()
 		for p, cells := range &c.pages {
 			if cells == &zeroPage {
 				continue
 			}
-			c.stale[p], c.dirty[p] = c.stale[p]|c.dirty[p], 0
 			if c.sharers[p] == nil {
 				c.sharers[p] = new(atomic.Int32)
 				c.sharers[p].Store(1)
@@ -234,9 +343,25 @@ func (s *Store) Clone() *Store {
 			c.sharers[p].Add(1)
 		}
 		copied := duplicate(c)
-		copied.nodes = duplicate(c.nodes)
+		copied.nodes, copied.fork = duplicate(c.nodes), nil
 		twin.insert(copied)
 	}
+	return twin
+}
+
+func (s *Store) flatten() *Store {
+	twin := &Store{cores: s.cores}
+	for _, c := range s.chunks {
+		twin.addChunk(c.first)
+	}
+	s.spread(len(s.chunks), func(i int) {
+		to, cells := twin.chunks[i], new(page)
+		for p := range to.pages {
+			if s.chunks[i].read(uint16(p*pageCells), cells[:]); *cells != zeroPage {
+				to.pages[p], to.stale[p], to.changed, cells = cells, allGroups, true, new(page)
+			}
+		}
+	})
 	return twin
 }
 
@@ -244,6 +369,9 @@ func (s *Store) Clone() *Store {
 // every page now, on all cores, so that neither writer has to.
 func (s *Store) Copy() *Store {
 	twin := s.Clone()
+	if s.isBranch {
+		return twin
+	}
 	s.spread(len(twin.chunks), func(i int) {
 		c := twin.chunks[i]
 		var slab *[chunkPages]page
@@ -261,27 +389,20 @@ func (s *Store) Copy() *Store {
 	return twin
 }
 
-// DropHashes frees the hashes of a store that is not expected to need a root.
-// If it does, they are all computed again.
-func (s *Store) DropHashes() {
-	for _, c := range s.chunks {
-		for p, tree := range &c.trees {
-			if tree != nil {
-				c.trees[p], c.stale[p], c.changed = nil, 1<<pageGroups-1, true
-			}
-		}
-	}
-}
-
 // Release empties the store, so that its clones can write to the pages that
-// they shared with it without copying them. Leaving it out only costs copies.
+// they shared with it without copying them. Leaving it out only costs copies,
+// except that a branch grows with its trunk's changes until it is released.
 func (s *Store) Release() {
-	for _, c := range s.chunks {
-		for _, sharers := range &c.sharers {
-			if sharers != nil {
-				sharers.Add(-1)
+	if s.isBranch {
+		s.family.leave(s)
+	} else if s.family == nil || !s.family.branched.Load() { // or else its branches still read the pages
+		for _, c := range s.chunks {
+			for _, sharers := range &c.sharers {
+				if sharers != nil {
+					sharers.Add(-1)
+				}
 			}
 		}
 	}
-	s.regions, s.chunks, s.upper = [Regions][]*chunk{}, nil, nil
+	s.regions, s.chunks, s.upper, s.family, s.isBranch = [Regions][]*chunk{}, nil, nil, nil, false
 }

@@ -46,18 +46,19 @@ type checkpointHead struct {
 	LedgerBytes uint64
 }
 
-// capture returns a function that writes the present state. The caller holds whole.
+// capture returns a function that writes the present state, and must be
+// called once. The caller holds whole.
 func (v *View) capture() func(io.Writer) error {
-	taken, ledger, cells := v.Ran().Taken, v.chain.Marshal(), v.host.State.Pack()
+	taken, ledger, cells := v.Ran().Taken, v.chain.Marshal(), v.host.State.BranchCells()
 	head := checkpointHead{v.effort, uint64(len(taken)), uint64(len(ledger))}
 	return func(w io.Writer) error {
+		defer cells.Release()
 		for _, part := range []any{head, taken, ledger} {
 			if err := binary.Write(w, le, part); err != nil {
 				return err
 			}
 		}
-		_, err := cells.WriteTo(w)
-		return err
+		return cells.WriteSnapshot(w)
 	}
 }
 
