@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/bench"
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/headroom"
 	"github.com/tidewell/quayside/internal/vector"
 	"github.com/tidewell/quayside/internal/workload"
 )
@@ -23,6 +24,7 @@ type benchReplayCmd struct {
 }
 
 func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
+	headroom.Keep(ctx) // as a verifier does
 	seed := seedOrDraw(c.Seed)
 	if !c.Vector {
 		vector.Best = nil

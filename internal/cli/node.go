@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 
+	"github.com/tidewell/quayside/internal/headroom"
 	"github.com/tidewell/quayside/internal/ledger"
 	"github.com/tidewell/quayside/internal/network"
 	"github.com/tidewell/quayside/internal/nodehome"
@@ -16,10 +16,6 @@ import (
 	"github.com/tidewell/quayside/internal/verifier"
 	"github.com/tidewell/quayside/web"
 )
-
-// nodeGCPercent is well under Go's 100. A node's heap is mostly state and
-// posted bytes, which hold no pointers, so collecting often costs little.
-const nodeGCPercent = 40
 
 // nodeFlags are common to the three roles.
 type nodeFlags struct {
@@ -32,9 +28,7 @@ func runNode[Config any](ctx context.Context, out *Output, flags nodeFlags, run 
 	if err := network.ReadTOML(filepath.Join(flags.Home, nodehome.ConfigFile), &config); err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(nodeGCPercent)
-	}
+	headroom.Keep(ctx)
 	// Paths in node.toml are relative to the home.
 	if err := errors.Join(os.Chdir(flags.Home), network.TrustCA(flags.Home)); err != nil {
 		return err

@@ -19,14 +19,16 @@ const (
 	openingBytesPerAccount, openingBytesPerAsset = 64, 16
 	maxErrorBytes                                = 256
 	// fileHedge is how long one node may take over a file before another is asked too.
-	fileHedge   = 10 * time.Second
-	fileTimeout = 30 * time.Minute
+	// Each download takes the whole file's memory, so a large one gets longer: about 10 MB a second.
+	fileHedge, hedgePerAccount = 10 * time.Second, 4 * time.Microsecond
+	fileTimeout                = 30 * time.Minute
 )
 
 // Opening returns the content of opening.bin, checked against the genesis's hash of it.
 func (c *Client) Opening(ctx context.Context) ([]byte, error) {
 	limit := maxAnswerBytes + int(c.genesis.Opening.Accounts)*(openingBytesPerAccount+openingBytesPerAsset*len(c.genesis.Assets))
-	return first(ctx, c, every(fileHedge), func(ctx context.Context, n *node) ([]byte, error) {
+	hedge := fileHedge + time.Duration(c.genesis.Opening.Accounts)*hedgePerAccount
+	return first(ctx, c, every(hedge), func(ctx context.Context, n *node) ([]byte, error) {
 		content, err := download(ctx, c.http, n.url+"/v1/opening", limit)
 		if err == nil && sha256.Sum256(content) != c.genesis.Opening.Hash {
 			return nil, errors.New("its opening file does not match the genesis")

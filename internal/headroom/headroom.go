@@ -1,0 +1,53 @@
+// Package headroom decides how much garbage a large process may gather between collections.
+//
+// Go lets garbage grow in proportion to all live memory, because that is what
+// a collection usually costs. Here most of it is cells, hashes and posted bytes,
+// which hold no pointers and cost nothing to mark. A verifier with 7 GB live, of
+// which 100 MB has pointers, gets 512 MiB of garbage, where Go would give it 7 GB.
+package headroom
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// maxPercent of live memory is the most garbage that is allowed.
+	maxPercent = 40
+	// Within that, it may always be enoughBytes, or perScanned times the memory that a collection must read.
+	enoughBytes = 512 << 20
+	perScanned  = 4
+
+	reviewEvery = time.Second
+)
+
+// Keep tunes the garbage collector until ctx ends, unless GOGC is set. It returns at once.
+func Keep(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	debug.SetGCPercent(maxPercent)
+	go func() {
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+		for tick, set := time.Tick(reviewEvery), maxPercent; ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-tick:
+			}
+			metrics.Read(samples)
+			// Each setting stops the world.
+			if p := percent(samples[0].Value.Uint64(), samples[1].Value.Uint64()); p != set {
+				set = p
+				debug.SetGCPercent(p)
+			}
+		}
+	}()
+}
+
+func percent(live, scanned uint64) int {
+	return int(min(maxPercent, 1+100*max(enoughBytes, perScanned*scanned)/max(live, 1)))
+}
