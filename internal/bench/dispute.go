@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -40,7 +39,12 @@ type DisputeConfig struct {
 	Censors       int  // validators that never hear the verifier
 	Restart       bool // kill the verifier in the middle of its duels
 	Settle        bool // afterwards kill the sequencers, see every withdrawal paid, and release the honest stake
+	Wipe          bool // with Restart: empty its disk too
 	VerifierCores int
+	// Lists of CPUs, as for taskset. The verifier has the first. With Restart, it
+	// has only the second from its new start until its duels are over.
+	VerifierCPUs, StarveCPUs string
+	VerifierBinary           string // by default, Binary
 
 	Accounts  int
 	Rate      float64
@@ -59,8 +63,10 @@ type DisputeResult struct {
 	*DisputeFigures
 	BlockTxsMax int `json:"block_txs_max"`
 
-	VerifierRSSMB    int64   `json:"verifier_peak_rss_mb"`
-	VerifierRestartS float64 `json:"verifier_restart_s,omitempty"` // from the kill until it was ready
+	Verifier          *VerifierFigures `json:"verifier"`
+	VerifierRestarted *VerifierFigures `json:"verifier_restarted,omitempty"`
+	VerifierRSSMB     int64            `json:"verifier_peak_rss_mb"`
+	VerifierRestartS  float64          `json:"verifier_restart_s,omitempty"` // from the kill until it was ready
 	// By the verifier's own histogram, its slowest move took longer than this to work
 	// out. The buckets double, and the last begins at 20.48 s.
 	MoveWorkOverS float64 `json:"verifier_move_work_over_s"`
@@ -68,6 +74,15 @@ type DisputeResult struct {
 	LedgerHeapMB   [3]float64   `json:"ledger_heap_mb"`
 	HonestReturned uint64       `json:"honest_stake_returned,omitempty"`
 	Traffic        *load.Result `json:"traffic"`
+}
+
+func (r *DisputeResult) String() string {
+	text := fmt.Sprintf("%v\nthe verifier %v", r.DisputeFigures, r.Verifier)
+	if r.VerifierRestarted != nil {
+		text += fmt.Sprintf("; after its restart it %v", r.VerifierRestarted)
+	}
+	return text + fmt.Sprintf("\nthe verifier's memory peaked at %d MB; a ledger node's heap was %.0f MB before the attack, at most %.0f, and %.0f after it",
+		r.VerifierRSSMB, r.LedgerHeapMB[0], r.LedgerHeapMB[1], r.LedgerHeapMB[2])
 }
 
 // Dispute starts a cluster with one honest verifier, attacks it under load, and
@@ -101,7 +116,7 @@ func Dispute(ctx context.Context, c DisputeConfig) (*DisputeResult, error) {
 		return nil, err
 	}
 	attack.censors = cluster.Genesis.Validators[:c.Censors]
-	result := &DisputeResult{Seed: c.Seed}
+	result := &DisputeResult{Seed: c.Seed, Verifier: new(VerifierFigures)}
 	err = c.drive(cluster, population, attack, result)
 	if cause := context.Cause(cluster.Context()); cause != nil {
 		err = cause // such as a node that crashed, which explains any other error
@@ -134,23 +149,21 @@ func (c *DisputeConfig) plan(o *devnet.Options) (*Attack, error) {
 		return nil, errors.New("a dispute needs at least one false root, account and ledger node")
 	case c.Censors < 0 || c.Censors > (c.Ledgers-1)/3:
 		return nil, fmt.Errorf("the game bears %d censors among %d validators, not %d", (c.Ledgers-1)/3, c.Ledgers, c.Censors)
+	case (c.Wipe || c.StarveCPUs != "") && !c.Restart:
+		return nil, errors.New("a verifier is wiped or starved at its restart, and no restart was asked for")
+	case c.StarveCPUs != "" && c.VerifierCPUs == "":
+		return nil, errors.New("a verifier that is starved needs CPUs of its own to get back")
 	case c.Duration < time.Duration((a.Batch+uint64(a.Batches))*g.Limits.BatchBlocks)*c.BlockTime:
 		return nil, fmt.Errorf("traffic for %v does not fill the batches to attack", c.Duration)
 	}
 	g.Devnet, a.Genesis = true, g
-	if err := errors.Join(a.Check(), load.CheckSchedule(c.Rate, c.Duration, 1)); err != nil {
+	if err := errors.Join(a.Check(), checkCPUs(c.VerifierCPUs), checkCPUs(c.StarveCPUs), load.CheckSchedule(c.Rate, c.Duration, 1)); err != nil {
 		return nil, err
 	}
 	if a.Fund(o); c.FullBlocks {
 		fundFillers(g, c.Seed)
 	}
 	return a, nil
-}
-
-func (c *DisputeConfig) limitVerifier(node *devnet.Node, cmd *exec.Cmd) {
-	if node.Role == deploy.Verifier && c.VerifierCores > 0 {
-		cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", c.VerifierCores))
-	}
 }
 
 // found writes the cluster's homes. Ledger nodes pass no transactions to one

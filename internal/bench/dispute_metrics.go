@@ -12,10 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/serve"
 )
 
-var (
-	heapMetric     = regexp.MustCompile(`(?m)^go_memstats_heap_alloc_bytes (\S+)$`)
-	moveWorkBucket = regexp.MustCompile(`(?m)^quayside_verifier_move_work_seconds_bucket\{le="(\S+)"\} (\S+)$`)
-)
+var heapMetric = regexp.MustCompile(`(?m)^go_memstats_heap_alloc_bytes (\S+)$`)
 
 // sampleHeap reads the last ledger node's heap. The least of many samples is close to what is live.
 func (s *stagehand) sampleHeap(before, after bool) {
@@ -37,47 +34,40 @@ func (s *stagehand) sampleHeap(before, after bool) {
 	})
 }
 
-// sampleMoveWork runs after every block, since a restart empties the histogram.
-func (s *stagehand) sampleMoveWork() {
-	s.tasks.Go(func() error {
-		buckets, _ := scrape(s.ctx, s.cluster.Verifiers[0], moveWorkBucket) // the verifier may have been killed
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for _, bucket := range buckets {
-			if limit, count := bucket[0], bucket[1]; count < buckets[len(buckets)-1][1] {
-				s.result.MoveWorkOverS = max(s.result.MoveWorkOverS, limit)
-			}
-		}
-		return nil
-	})
+// scrape returns the numbers that pattern captures in each line of a node's metrics that it matches.
+func scrape(ctx context.Context, address string, pattern *regexp.Regexp) ([][]float64, error) {
+	text, err := metricsOf(ctx, address)
+	rows := numbersIn(text, pattern)
+	if err == nil && rows == nil {
+		err = fmt.Errorf("no metric matches %s", pattern)
+	}
+	return rows, err
 }
 
-// scrape returns the numbers that pattern captures in each line of a node's metrics that it matches.
-func scrape(ctx context.Context, address string, pattern *regexp.Regexp) (rows [][]float64, err error) {
+func metricsOf(ctx context.Context, address string) (string, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, serve.URL(address)+"/metrics", nil)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
+	return string(text), nil
+}
+
+func numbersIn(metrics string, pattern *regexp.Regexp) (rows [][]float64) {
+	for _, match := range pattern.FindAllStringSubmatch(metrics, -1) {
 		row := make([]float64, len(match)-1)
 		for i := range row {
-			if row[i], err = strconv.ParseFloat(match[i+1], 64); err != nil {
-				return nil, err
-			}
+			row[i], _ = strconv.ParseFloat(match[i+1], 64) // the format has nothing else there
 		}
 		rows = append(rows, row)
 	}
-	if rows == nil {
-		return nil, fmt.Errorf("no metric matches %s", pattern)
-	}
-	return rows, nil
+	return rows
 }

@@ -150,18 +150,22 @@ func (r *referee) measure(v *ledgerView, censored bool) {
 	if r.GameSlotsMax = max(r.GameSlotsMax, v.effects.Lanes[chain.GameLane].Slots); censored {
 		r.CensoredBlocks++
 	}
-	honest, counts := 0, v.Game().Counts()
-	for d := range v.Game().Duels() {
-		if d.Sides[0].Owner != r.liarKey || d.Sides[1].Owner != r.liarKey {
-			honest++
-		}
-	}
+	honest, counts := r.honestDuels(v.Game()), v.Game().Counts()
 	r.DuelsMax, r.HonestDuelsMax = max(r.DuelsMax, counts.Duels), max(r.HonestDuelsMax, honest)
 	const reportBlocks = 25
 	if r.blocks%reportBlocks == 1 {
 		r.attack.Progress("Block %d: %d roots from liars so far; %d duels, %d of them honest; out by proof %d and by clock %d; slowest honest move %d blocks, at least %d of them its own.",
 			v.effects.Height, r.FalseRootsAdmitted, counts.Duels, honest, r.OutByProof, r.OutByClock, r.HonestWaitMaxBlocks, r.HonestAnswerMaxBlocks)
 	}
+}
+
+func (r *referee) honestDuels(s *game.State) (count int) {
+	for d := range s.Duels() {
+		if d.Sides[0].Owner != r.liarKey || d.Sides[1].Owner != r.liarKey {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *referee) duelEvent(event game.Event, now uint64) {

@@ -31,8 +31,6 @@ const (
 
 	// afterBlocks is how long the ledger's memory is watched once the attack is decided.
 	afterBlocks = 45
-	// downBlocks is how long a killed verifier stays down before it is started again.
-	downBlocks = 3
 )
 
 func fundFillers(g *genesis.Genesis, seed uint64) {
@@ -56,6 +54,7 @@ type stagehand struct {
 	honest  ed25519.PrivateKey
 
 	trafficDone chan struct{}
+	duelsOver   chan struct{} // the verifier's, after its restart
 	done        chan struct{}
 	filled      [fillers]uint64 // the sequence number up to which each has sent
 	restarted   bool
@@ -69,7 +68,7 @@ type stagehand struct {
 func newStagehand(ctx context.Context, tasks *errgroup.Group, c *DisputeConfig, cluster *devnet.Cluster, result *DisputeResult) (s *stagehand, err error) {
 	s = &stagehand{
 		DisputeConfig: c, ctx: ctx, tasks: tasks, cluster: cluster, result: result,
-		trafficDone: make(chan struct{}), done: make(chan struct{}),
+		trafficDone: make(chan struct{}), duelsOver: make(chan struct{}), done: make(chan struct{}),
 	}
 	if s.honest, err = keyfile.Read(filepath.Join(cluster.Of(deploy.Verifier)[0].Home, nodehome.KeyFile)); err != nil {
 		return nil, err
@@ -91,15 +90,14 @@ func (s *stagehand) block(r *referee, v *ledgerView) {
 	if s.Restart && !s.restarted && r.deepest >= v.Game().Params().Splits-1 {
 		s.restarted = true
 		s.Progress("Block %d: killing the verifier, %d moves into %d duels.", now, r.HonestMoves, r.HonestDuelsMax)
-		s.tasks.Go(func() error {
-			down := downBlocks * s.BlockTime
-			rejoin, err := killAndRestart(s.ctx, s.cluster.Of(deploy.Verifier)[0], down)
-			s.result.VerifierRestartS = (down + rejoin).Seconds()
-			return err
-		})
+		s.tasks.Go(s.restart)
+	}
+	if s.restarted && !closed(s.duelsOver) && r.honestDuels(v.Game()) == 0 {
+		s.Progress("Block %d: the verifier's duels are over.", now)
+		close(s.duelsOver)
 	}
 	s.sampleHeap(r.FalseRootsAdmitted == 0, s.decidedAt != 0)
-	s.sampleMoveWork()
+	s.sampleVerifier()
 	if !closed(s.done) && (!s.Settle || s.settled(r, v)) && s.decidedAt != 0 && now >= s.decidedAt+afterBlocks {
 		close(s.done)
 	}

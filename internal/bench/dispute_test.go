@@ -26,6 +26,11 @@ func TestOneVerifierBeatsAGangOnARealCluster(t *testing.T) {
 	if r.VerifierRestartS == 0 || r.CensoredBlocks == 0 || r.BlockTxsMax != 300 || len(r.RefusedAs) == 0 {
 		t.Errorf("some hardship never came: %+v; the restart took %v s", *r.DisputeFigures, r.VerifierRestartS)
 	}
+	for _, life := range []*VerifierFigures{r.Verifier, r.VerifierRestarted} {
+		if life.AnswerMaxBlocks == 0 || life.AnswerMaxBlocks > 2*int(r.HonestWaitMaxBlocks) {
+			t.Errorf("the verifier %v, and the longest wait was %d blocks", life, r.HonestWaitMaxBlocks)
+		}
+	}
 }
 
 func TestADisputeThatCannotBeStagedIsRefused(t *testing.T) {
@@ -33,6 +38,9 @@ func TestADisputeThatCannotBeStagedIsRefused(t *testing.T) {
 		"at least one false root": func(c *DisputeConfig) { c.FalseRoots = 0 },
 		"bears 2 censors":         func(c *DisputeConfig) { c.Censors = 3 },
 		"does not fill":           func(c *DisputeConfig) { c.Duration = time.Second },
+		"no restart was asked":    func(c *DisputeConfig) { c.Wipe = true },
+		"CPUs of its own":         func(c *DisputeConfig) { c.Restart, c.StarveCPUs = true, "0" },
+		"cannot hold a process":   func(c *DisputeConfig) { c.VerifierCPUs = "some" },
 		"unknown style":           func(c *DisputeConfig) { c.Styles = []cast.Style{"sly"} },
 	} {
 		c := DisputeConfig{FalseRoots: 1, Accounts: 10, Rate: 10, Ledgers: 7, BlockTime: time.Second}

@@ -25,11 +25,15 @@ type benchDisputeCmd struct {
 	Together bool         `group:"The attack" help:"Bring no root until the last of the batches is sealed."`
 	Spread   bool         `group:"The attack" help:"Give each liar one of the batches, and bring them together."`
 
-	Chartered     bool `group:"The verifier" help:"Give it a charter."`
-	Censors       int  `group:"The verifier" help:"Validators that leave its moves out."`
-	Restart       bool `group:"The verifier" help:"Kill it in the middle of its duels, and start it again."`
-	VerifierCores int  `group:"The verifier" help:"Limit it to this many cores."`
-	Settle        bool `group:"The verifier" help:"Afterwards kill the sequencers, wait until all is final and paid, and release its stake."`
+	Chartered      bool   `group:"The verifier" help:"Give it a charter."`
+	Censors        int    `group:"The verifier" help:"Validators that leave its moves out."`
+	Restart        bool   `group:"The verifier" help:"Kill it in the middle of its duels, and start it again."`
+	Wipe           bool   `group:"The verifier" help:"With --restart: empty its disk too."`
+	VerifierCPUs   string `group:"The verifier" name:"verifier-cpus" placeholder:"LIST" help:"Hold it to these CPUs, such as 0-7. Linux only."`
+	StarveCPUs     string `group:"The verifier" name:"starve-cpus" placeholder:"LIST" help:"With --restart and --verifier-cpus: leave it only these from its restart until its duels are over."`
+	VerifierBinary string `group:"The verifier" type:"existingfile" help:"Run it from another build of quayside, to compare the two."`
+	VerifierCores  int    `group:"The verifier" help:"Limit it to this many cores."`
+	Settle         bool   `group:"The verifier" help:"Afterwards kill the sequencers, wait until all is final and paid, and release its stake."`
 
 	Accounts int           `group:"The cluster" default:"10000" help:"Accounts in the opening state."`
 	Rate     float64       `group:"The cluster" default:"2000" help:"Operations a second that flow meanwhile."`
@@ -49,11 +53,12 @@ func (c *benchDisputeCmd) Run(ctx context.Context, out *Output) error {
 		FalseRoots: c.FalseRoots, Richer: c.Richer, Lie: c.Lie, Styles: c.Style, Arrival: c.Arrival,
 		Batches: c.Batches, Chained: c.Chained, Spread: c.Spread, Together: c.Together,
 		FullBlocks: c.FullBlocks, Chartered: c.Chartered, Censors: c.Censors, Restart: c.Restart, Settle: c.Settle, VerifierCores: c.VerifierCores,
+		Wipe: c.Wipe, VerifierCPUs: c.VerifierCPUs, StarveCPUs: c.StarveCPUs, VerifierBinary: c.VerifierBinary,
 		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, Ledgers: c.Ledger, BlockTime: c.BlockTime,
 		Seed: seed, Keep: c.Keep, Progress: out.Progress,
 	})
 	if r == nil {
 		return err
 	}
-	return errors.Join(out.Result(r, "%v", r.DisputeFigures), err)
+	return errors.Join(out.Result(r, "%v", r), err)
 }

@@ -124,7 +124,16 @@ func Entries(s *game.State, key game.Key, tag uint32, roots Roots) []game.Entry 
 	return entries
 }
 
-// Due returns the duels that wait for the key's move, the nearest deadline first.
+// LandBy returns the last block in which the move that is due can land, and
+// leave the mover time to work out its later moves in that duel.
+func LandBy(p game.Params, d game.Duel) uint64 {
+	deadline, later := d.Deadline(p), uint64(p.Splits-d.Depth)/2
+	return deadline - min(deadline, later*game.Reaction)
+}
+
+// Due returns the duels that wait for the key's move, by [LandBy]. Losing on time
+// to the lowest stake is as fatal as to the highest, so rank only breaks ties:
+// a rival that outranks the key comes first, since nothing but a duel removes it.
 func Due(s *game.State, key game.Key) []game.Duel {
 	var due []game.Duel
 	for duel := range s.Duels() {
@@ -133,7 +142,10 @@ func Due(s *game.State, key game.Key) []game.Duel {
 		}
 	}
 	p := s.Params()
-	slices.SortStableFunc(due, func(a, b game.Duel) int { return cmp.Compare(a.Deadline(p), b.Deadline(p)) })
+	slices.SortStableFunc(due, func(a, b game.Duel) int {
+		// The lower side moves at odd depths.
+		return cmp.Or(cmp.Compare(LandBy(p, a), LandBy(p, b)), cmp.Compare(b.Depth%2, a.Depth%2))
+	})
 	return due
 }
 

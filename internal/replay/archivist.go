@@ -9,7 +9,7 @@ import (
 
 const (
 	// duelPause is how long after an inquiry another is expected. Until then the
-	// cursor is not taken away to survey, and a watcher keeps its memory.
+	// engine does not yield, and a watcher keeps its memory.
 	duelPause = 30 * time.Second
 	// copyCostInParts is about how many parts the cursor can cross in the time of one copy of the state.
 	copyCostInParts = 16
@@ -63,9 +63,9 @@ func (a *archivist) run() error {
 		if q := a.nextInquiry(); q != nil {
 			a.pace.urgent.Store(true)
 			err, pause = a.serve(q), time.After(duelPause)
-		} else if b := a.nextToSurvey(); b != nil && pause == nil {
-			a.pace.urgent.Store(a.batch(b.Batch+1) != nil)
-			err = a.survey(b, 1)
+		} else if b := a.nextToSurvey(); b != nil {
+			a.pace.urgent.Store(pause != nil || a.batch(b.Batch+1) != nil)
+			err = a.surveyAhead(b)
 		} else {
 			a.pace.urgent.Store(pause != nil)
 			select {
@@ -83,19 +83,12 @@ func (a *archivist) run() error {
 	}
 }
 
-// nextInquiry takes the first one at or after the cursor, or else the earliest.
-// So inquiries about twenty batches cost one pass over them, in whatever order
-// they came, and none waits for more than one pass.
+// nextInquiry takes the oldest that can be answered. It is for the caller to
+// put them in a good order, since only it knows when each is due.
 func (a *archivist) nextInquiry() *inquiry {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	best, least := -1, uint64(0)
-	for i, q := range a.inquiries {
-		// For a batch behind the cursor, this wraps around to a large distance.
-		if distance := q.batch.Batch - a.cursor.at.batch; q.batch.isWritten() && (best < 0 || distance < least) {
-			best, least = i, distance
-		}
-	}
+	best := slices.IndexFunc(a.inquiries, func(q *inquiry) bool { return q.batch.isWritten() })
 	if best < 0 {
 		return nil
 	}

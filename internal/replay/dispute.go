@@ -37,7 +37,7 @@ func (e *Engine) undecided(number uint64) (*batch, error) {
 
 // FrameRoots returns the root before each frame of an undecided batch, and then
 // the batch's own, which the caller must not change. They are usually ready. If
-// not, calls for many batches are best made at the same time.
+// not, calls for many batches are best made in rising order.
 func (e *Engine) FrameRoots(number uint64) ([]merkle.Hash, error) {
 	b, err := e.undecided(number)
 	if err == nil && !e.isSurveyed(b) {

@@ -13,6 +13,7 @@ const yieldingShare = 4
 type pace struct {
 	asked  atomic.Bool // see [Engine.Yield]
 	behind atomic.Bool // the latest block came before the one before it had run
+	held   atomic.Bool // see [Engine.Hold]
 	urgent atomic.Bool // there is a dispute, or more than one batch to survey
 }
 

@@ -8,11 +8,26 @@ import (
 // To survey a batch is to work out the root after each of its frames, which the
 // first moves of any duel need. That costs about as much as checking the batch's
 // signatures, and an attacker can dispute a whole window of batches at once. So
-// it is done ahead of need, but only while no block is waiting to be replayed.
+// it is done ahead of need, but only while no block is waiting to be replayed and
+// no move to be worked out. It goes on between the moves of a dispute, or else a
+// trickle of them would leave every new batch unsurveyed for a larger attack.
+
+// Hold keeps the engine from surveying ahead of need, while its caller has better uses for the cores.
+func (e *Engine) Hold(on bool) {
+	if e.pace.held.Store(on); !on {
+		e.wakeArchivist()
+	}
+}
+
+// NeedsSurvey reports whether [Engine.FrameRoots] would have to work the roots out.
+func (e *Engine) NeedsSurvey(number uint64) bool {
+	b, err := e.undecided(number)
+	return err == nil && !e.isSurveyed(b)
+}
 
 // nextToSurvey returns the oldest undecided batch that is not surveyed, if there is time for it.
 func (a *archivist) nextToSurvey() *batch {
-	if a.disk.Watcher || a.unapplied.Load() != nil {
+	if a.disk.Watcher || a.unapplied.Load() != nil || a.pace.held.Load() {
 		return nil
 	}
 	a.mu.Lock()
@@ -23,6 +38,19 @@ func (a *archivist) nextToSurvey() *batch {
 		}
 	}
 	return nil
+}
+
+// surveyAhead does a small piece of a survey, so that an inquiry never waits
+// long for it. The cursor may first have to cross a window of batches, one at a
+// time. But inquiries could keep calling it back, so with a backlog it does all.
+func (a *archivist) surveyAhead(b *batch) error {
+	if a.batch(b.Batch+1) != nil {
+		return a.survey(b, len(b.parts))
+	}
+	if next := max(a.cursor.at.batch, a.final.at.Batch) + 1; next < b.Batch {
+		return a.goTo(startOf(next))
+	}
+	return a.survey(b, 1)
 }
 
 func (e *Engine) isSurveyed(b *batch) bool {

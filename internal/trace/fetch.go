@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,40 +11,84 @@ import (
 )
 
 const (
-	// gatherTime lets the moves that one block made due join the same pass.
+	// gatherTime lets the moves that one block made due join the same sweep.
 	gatherTime = 5 * time.Millisecond
 	// maxFetch bounds the witnesses of one pass. Outside the cache, two passes' are in memory at most.
 	maxFetch = 128
 )
 
-// request is a caller that waits for a frame's run.
+// request is a job that waits for a pass over a batch, and then for a core.
 type request struct {
-	index uint32
-	run   *machine.Run
-	done  chan error // nil means that run is set, and that the caller holds a core
+	job     *Job
+	key     runKey
+	survey  bool // it wants the batch's frame roots, and no run or core
+	run     *machine.Run
+	fetched bool       // its run came from a pass, and not from the cache
+	done    chan error // unless it is a survey, nil means that run is set and that the caller holds a core
 }
 
-// acquire returns a frame's run and takes one of t.cores, unless it fails.
-func (t *Trace) acquire(key runKey) (*machine.Run, error) {
+func byUrgency(a, b *request) int {
+	return cmp.Or(a.job.due.Compare(b.job.due), cmp.Compare(a.job.number, b.job.number))
+}
+
+// await queues a request and waits for its turn. If that succeeds, call finish.
+func (t *Trace) await(r *request) error {
+	r.done = make(chan error, 1)
 	t.mu.Lock()
-	if run := t.runs.get(key); run != nil {
-		t.mu.Unlock()
-		t.cores <- struct{}{}
-		return run, nil
+	if t.busy++; t.busy == 1 {
+		t.source.Hold(true)
 	}
-	r := &request{index: key.index, done: make(chan error, 1)}
-	t.waiting[key.batch] = append(t.waiting[key.batch], r)
-	if !t.fetching {
+	if r.run == nil && !r.survey {
+		r.run = t.runs.get(r.key)
+	}
+	if r.run != nil {
+		t.ready = append(t.ready, r)
+		t.dispatch()
+	} else if t.waiting = append(t.waiting, r); !t.fetching {
 		t.fetching = true
 		go t.fetch()
 	}
 	t.mu.Unlock()
 	err := <-r.done
-	return r.run, err
+	if err != nil {
+		t.finish(0)
+	}
+	return err
 }
 
-// fetch serves requests until there are none. It sweeps upwards through the
-// batches, since the engine pays for the distance between one and the next.
+// finish ends a request that held that many cores.
+func (t *Trace) finish(cores int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.freeCores += cores
+	t.dispatch()
+	if t.busy--; t.busy == 0 {
+		t.source.Hold(false)
+	}
+}
+
+// dispatch gives each free core to the most urgent request that has its run.
+func (t *Trace) dispatch() {
+	t.ready = dropAbandoned(t.ready)
+	for ; t.freeCores > 0 && len(t.ready) > 0; t.freeCores-- {
+		first := slices.MinFunc(t.ready, byUrgency)
+		t.ready = slices.DeleteFunc(t.ready, func(r *request) bool { return r == first })
+		first.done <- nil
+	}
+	t.dispatched.Signal()
+}
+
+func dropAbandoned(requests []*request) []*request {
+	return slices.DeleteFunc(requests, func(r *request) bool {
+		err := r.job.ctx.Err()
+		if err != nil {
+			r.done <- err
+		}
+		return err != nil
+	})
+}
+
+// fetch serves the waiting requests until there are none.
 func (t *Trace) fetch() {
 	time.Sleep(gatherTime)
 	for from := uint64(0); ; {
@@ -51,59 +96,91 @@ func (t *Trace) fetch() {
 		if requests == nil {
 			return
 		}
-		err := t.load(batch, requests)
-		// The next pass overlaps this one's emulation, and goes no further
-		// ahead, so witnesses cannot pile up faster than they are used.
-		t.handing.Lock()
-		go func() {
-			defer t.handing.Unlock()
-			t.handOut(requests, err)
-		}()
+		t.handOut(requests, t.load(batch, requests))
 		from = batch + 1
 	}
 }
 
-// handOut wakes each caller as a core comes free. Those without a run get err.
-func (t *Trace) handOut(requests []*request, err error) {
-	for _, r := range requests {
-		if r.run == nil {
-			r.done <- err
-			continue
-		}
-		t.cores <- struct{}{}
-		r.done <- nil
-	}
-}
-
-// next takes the oldest requests for the first batch at or after from, or else for the lowest.
+// next takes the requests for the next pass. That overlaps the last one's
+// emulation and goes no further ahead, so witnesses cannot pile up.
 func (t *Trace) next(from uint64) (batch uint64, requests []*request) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	batches := slices.Sorted(maps.Keys(t.waiting))
-	if len(batches) == 0 {
+	for t.unusedWitnesses() > maxFetch {
+		t.dispatched.Wait()
+	}
+	if t.waiting = dropAbandoned(t.waiting); len(t.waiting) == 0 {
 		t.fetching = false
 		return 0, nil
 	}
-	at, _ := slices.BinarySearch(batches, from)
-	batch = batches[at%len(batches)]
-	requests = t.waiting[batch]
-	if len(requests) > maxFetch {
-		requests, t.waiting[batch] = requests[:maxFetch], slices.Clone(requests[maxFetch:])
-	} else {
-		delete(t.waiting, batch)
-	}
-	for _, r := range requests { // an earlier pass may have fetched it since
-		r.run = t.runs.get(runKey{batch, r.index})
-	}
+	slices.SortFunc(t.waiting, byUrgency)
+	batch = nextBatch(t.waiting, from, time.Now())
+	t.waiting = slices.DeleteFunc(t.waiting, func(r *request) bool {
+		taken := r.key.batch == batch && len(requests) < maxFetch
+		if taken {
+			requests = append(requests, r)
+		}
+		if taken && !r.survey { // an earlier pass may have fetched it since
+			r.run = t.runs.get(r.key)
+		}
+		return taken
+	})
 	return batch, requests
 }
 
-// load gives each request its run, or returns why it could not.
+func (t *Trace) unusedWitnesses() (count int) {
+	for _, r := range t.ready {
+		if r.fetched {
+			count++
+		}
+	}
+	return count
+}
+
+// nextBatch chooses among requests that are sorted by urgency. The engine pays
+// for the distance between one batch and the next, so the cheapest order is a
+// sweep upwards, and the order of deadlines can cost several times as much. So
+// it sweeps, but stops only for requests with at most twice the time left that
+// the most urgent has. With time to spare that is all of them, and with none it is that one.
+func nextBatch(requests []*request, from uint64, now time.Time) uint64 {
+	first := requests[0]
+	batch, horizon := first.key.batch, first.job.due.Add(max(first.job.due.Sub(now), 0))
+	for _, r := range requests {
+		// For a batch before from, the subtraction wraps around to a large distance.
+		if !r.job.due.After(horizon) && r.key.batch-from < batch-from {
+			batch = r.key.batch
+		}
+	}
+	return batch
+}
+
+// handOut queues for a core each request that has its run. The others are over, with err.
+func (t *Trace) handOut(requests []*request, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range requests {
+		if r.run != nil {
+			t.ready = append(t.ready, r)
+		} else {
+			r.done <- err
+		}
+	}
+	t.dispatch()
+}
+
+// load gives each request what it wants, or returns why it could not.
 func (t *Trace) load(batch uint64, requests []*request) error {
+	roots, err := t.source.FrameRoots(batch)
+	if err != nil {
+		return err
+	}
 	wanted := map[uint32][]*request{}
 	for _, r := range requests {
-		if r.run == nil {
-			wanted[r.index] = append(wanted[r.index], r)
+		if r.run != nil || r.survey {
+			continue
+		}
+		if r.run = pastLastFrame(roots, r.key.index); r.run == nil {
+			wanted[r.key.index] = append(wanted[r.key.index], r)
 		}
 	}
 	if len(wanted) == 0 {
@@ -120,7 +197,7 @@ func (t *Trace) load(batch uint64, requests []*request) error {
 			return err
 		}
 		for _, r := range wanted[index] {
-			r.run = run
+			r.run, r.fetched = run, true
 		}
 		t.mu.Lock()
 		t.runs.add(runKey{batch, index}, run)

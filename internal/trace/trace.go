@@ -6,18 +6,21 @@
 // rest fall inside one frame, which is emulated from a witness of the state.
 //
 // Fetching a witness costs a pass over the batch, however many frames are
-// asked for. So callers should ask for all their duels at once, each from its
-// own goroutine: requests that wait together share a pass, and the package
+// asked for. So callers should ask for all their duels at once, each through a
+// [Job] of its own: requests that wait together share a pass, and the package
 // limits the cores and the memory that they use.
+//
+// One clock that runs out loses every duel, so when work queues up, the job
+// that is due first goes first. A job that needs only frame roots which are
+// known already never queues.
 package trace
 
 import (
+	"context"
 	"fmt"
-	"strconv"
 	"sync"
-
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/machine"
@@ -26,103 +29,115 @@ import (
 	"github.com/tidewell/quayside/internal/replay"
 )
 
-// maxBatches is how many batches' frame roots are kept: as many as can be
-// backed at once. A batch of 1.2 million transactions takes under 1 MB.
-const maxBatches = 64
-
 // Source is the part of [replay.Engine] that a trace needs.
 type Source interface {
+	NeedsSurvey(batch uint64) bool
 	FrameRoots(batch uint64) ([]merkle.Hash, error)
 	Witnesses(batch uint64, frames []uint32) ([]replay.Witness, error)
+	Hold(on bool)
 }
 
 // Trace is the true trace of every undecided batch. It is safe for concurrent use.
 type Trace struct {
 	source Source
 	chain  frame.ChainID
-	// cores holds a token for each emulation in progress. A quarter of the
-	// cores are left free, or replay and the engine's passes would queue behind them.
-	cores chan struct{}
+	jobs   atomic.Uint64
 
-	roots     *lru.Cache[uint64, []merkle.Hash]
-	rootsOnce singleflight.Group
-
-	handing sync.Mutex // held while a pass's callers wait for cores
-
-	mu       sync.Mutex
-	runs     *runCache
-	waiting  map[uint64][]*request // by batch; bounded by the callers, who block
-	fetching bool
+	mu   sync.Mutex
+	runs *runCache
+	// Requests wait for a pass, and are then ready for a core. Their callers block, which bounds them.
+	waiting, ready []*request
+	busy           int // requests that have not finished
+	fetching       bool
+	// freeCores counts the emulations that may still start. A quarter of the
+	// cores are left out, or replay and the engine's passes would queue behind them.
+	freeCores  int
+	dispatched sync.Cond
 }
 
 // New returns the trace of the batches that source holds.
 func New(source Source, chain frame.ChainID) *Trace {
-	roots, _ := lru.New[uint64, []merkle.Hash](maxBatches) // fails only for a size below 1
-	return &Trace{
-		source: source, chain: chain, cores: make(chan struct{}, max(1, parallel.Cores()*3/4)),
-		roots: roots, runs: newRunCache(maxCachedBytes), waiting: map[uint64][]*request{},
-	}
-}
-
-// FrameRoots returns the root before each frame of a batch, and then the
-// batch's own. The caller must not change them.
-func (t *Trace) FrameRoots(batch uint64) ([]merkle.Hash, error) {
-	roots, err, _ := t.rootsOnce.Do(strconv.FormatUint(batch, 10), func() (any, error) {
-		if roots, ok := t.roots.Get(batch); ok {
-			return roots, nil
-		}
-		roots, err := t.source.FrameRoots(batch)
-		if err != nil {
-			return nil, fmt.Errorf("frame roots of batch %d: %w", batch, err)
-		}
-		t.roots.Add(batch, roots)
-		return roots, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return roots.([]merkle.Hash), nil
-}
-
-// Warm computes a batch's frame roots, so that its first move need not wait for them.
-func (t *Trace) Warm(batch uint64) error {
-	_, err := t.FrameRoots(batch)
-	return err
+	t := &Trace{source: source, chain: chain, runs: newRunCache(maxCachedBytes), freeCores: max(1, parallel.Cores()*3/4)}
+	t.dispatched.L = &t.mu
+	return t
 }
 
 // Forget frees what is cached of every batch up to and including the given one.
 func (t *Trace) Forget(batch uint64) {
-	for _, cached := range t.roots.Keys() {
-		if cached <= batch {
-			t.roots.Remove(cached)
-		}
-	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.runs.forget(batch)
 }
 
+// A Job is the trace as one move sees it. It is for one goroutine.
+type Job struct {
+	trace  *Trace
+	ctx    context.Context
+	due    time.Time
+	number uint64
+
+	// The last run that it used, which a full cache must not take from it in mid-move.
+	key runKey
+	run *machine.Run
+}
+
+// By returns a job that should be done by a given time. That sets only its
+// place in line: behind those due sooner, and those due with it and made
+// before it. Once ctx has ended, it leaves the line with ctx's error.
+func (t *Trace) By(ctx context.Context, due time.Time) *Job {
+	return &Job{trace: t, ctx: ctx, due: due, number: t.jobs.Add(1)}
+}
+
+func (t *Trace) inTurn() *Job { return t.By(context.Background(), time.Time{}) }
+
+// Hashes is [Job.Hashes] for a caller with no deadlines.
+func (t *Trace) Hashes(batch uint64, positions []uint64) ([]merkle.Hash, error) {
+	return t.inTurn().Hashes(batch, positions)
+}
+
+// Prove is [Job.Prove] for a caller with no deadlines.
+func (t *Trace) Prove(batch, position uint64) ([]byte, error) {
+	return t.inTurn().Prove(batch, position)
+}
+
+// frameRoots returns the root before each frame of a batch, and then the batch's own.
+func (j *Job) frameRoots(batch uint64) (roots []merkle.Hash, err error) {
+	t := j.trace
+	if t.source.NeedsSurvey(batch) {
+		if err = t.await(&request{job: j, key: runKey{batch: batch}, survey: true}); err == nil {
+			t.finish(0)
+		}
+	}
+	if err == nil {
+		roots, err = t.source.FrameRoots(batch)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("frame roots of batch %d: %w", batch, err)
+	}
+	return roots, nil
+}
+
 // Hashes returns the machine's hash at each position, from 0 to
 // [machine.BatchSteps]. Neighbours in one frame share a run.
-func (t *Trace) Hashes(batch uint64, positions []uint64) ([]merkle.Hash, error) {
+func (j *Job) Hashes(batch uint64, positions []uint64) ([]merkle.Hash, error) {
 	for _, position := range positions {
 		if position > machine.BatchSteps {
 			return nil, pastEnd(position)
 		}
 	}
-	roots, err := t.FrameRoots(batch)
-	if err != nil {
-		return nil, err
-	}
 	hashes := make([]merkle.Hash, 0, len(positions))
 	for len(positions) > 0 {
 		index, step := machine.Split(positions[0])
 		if step == 0 {
+			roots, err := j.frameRoots(batch)
+			if err != nil {
+				return nil, err
+			}
 			hashes, positions = append(hashes, roots[min(int(index), len(roots)-1)]), positions[1:]
 			continue
 		}
 		steps := stepsIn(index, positions)
-		if err := t.withRun(batch, index, func(run *machine.Run) error {
+		if err := j.withRun(batch, index, func(run *machine.Run) error {
 			found, err := run.Hashes(steps)
 			hashes = append(hashes, found...)
 			return err
@@ -147,12 +162,12 @@ func stepsIn(index uint32, positions []uint64) (steps []uint32) {
 }
 
 // Prove returns the proof of the step from position to position+1.
-func (t *Trace) Prove(batch, position uint64) (proof []byte, err error) {
+func (j *Job) Prove(batch, position uint64) (proof []byte, err error) {
 	if position >= machine.BatchSteps {
 		return nil, pastEnd(position)
 	}
 	index, step := machine.Split(position)
-	err = t.withRun(batch, index, func(run *machine.Run) error {
+	err = j.withRun(batch, index, func(run *machine.Run) error {
 		proof, err = run.Prove(step)
 		return err
 	})
@@ -161,7 +176,7 @@ func (t *Trace) Prove(batch, position uint64) (proof []byte, err error) {
 
 // Run returns the trace of one frame, which may be past the batch's end.
 func (t *Trace) Run(batch uint64, index uint32) (run *machine.Run, err error) {
-	err = t.withRun(batch, index, func(found *machine.Run) error {
+	err = t.inTurn().withRun(batch, index, func(found *machine.Run) error {
 		run = found
 		return nil
 	})
@@ -173,21 +188,34 @@ func pastEnd(position uint64) error {
 }
 
 // withRun calls use with a frame's run, on one of the trace's cores.
-func (t *Trace) withRun(batch uint64, index uint32, use func(*machine.Run) error) error {
-	roots, err := t.FrameRoots(batch)
-	if err != nil {
-		return err
+func (j *Job) withRun(batch uint64, index uint32, use func(*machine.Run) error) (err error) {
+	t, r := j.trace, &request{job: j, key: runKey{batch, index}}
+	if !t.source.NeedsSurvey(batch) { // or else one pass gets both the roots and the run
+		roots, err := j.frameRoots(batch)
+		if err != nil {
+			return err
+		} else if run := pastLastFrame(roots, index); run != nil {
+			return use(run)
+		}
 	}
-	if last := len(roots) - 1; int(index) >= last {
-		return use(machine.PastEnd(roots[last]))
+	if j.key == r.key {
+		r.run = j.run
 	}
-	run, err := t.acquire(runKey{batch, index})
-	if err == nil {
-		err = use(run)
-		<-t.cores
+	if err = t.await(r); err == nil {
+		j.key, j.run = r.key, r.run
+		err = use(r.run)
+		t.finish(1)
 	}
 	if err != nil {
 		return fmt.Errorf("batch %d, frame %d: %w", batch, index, err)
+	}
+	return nil
+}
+
+// pastLastFrame returns the run of a frame that a batch with those roots lacks, or nil if it has it.
+func pastLastFrame(roots []merkle.Hash, index uint32) *machine.Run {
+	if last := len(roots) - 1; int(index) >= last {
+		return machine.PastEnd(roots[last])
 	}
 	return nil
 }

@@ -70,6 +70,13 @@ func newRollup(t testing.TB, accounts, batches, frames, txsPerFrame int) *rollup
 	return r
 }
 
+func (r *rollup) survey(t testing.TB) {
+	for batch := range uint64(len(r.batches)) {
+		_, err := r.FrameRoots(batch + 1)
+		require.NoError(t, err)
+	}
+}
+
 var errDisagree = errors.New("the ledger's step does not give the trace's hash")
 
 // step checks the trace against the ledger's step at one position.
@@ -125,26 +132,25 @@ func TestBadRequestsAreRefused(t *testing.T) {
 
 	// A failed pass is not remembered, and keeps no core.
 	r.gate = func() error { return replay.ErrClosed }
-	for range cap(trace.cores) + 1 {
+	cores := trace.freeCores
+	for range cores + 1 {
 		require.ErrorIs(t, r.step(trace, 1, 100), replay.ErrClosed)
 	}
 	r.gate = nil
 	require.NoError(t, r.step(trace, 1, 100))
-	require.Empty(t, trace.cores)
+	require.Equal(t, cores, trace.freeCores)
 }
 
-func (t *Trace) queued() (n int) {
+func (t *Trace) queued() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, requests := range t.waiting {
-		n += len(requests)
-	}
-	return n
+	return len(t.waiting) + len(t.ready)
 }
 
 func TestWaitingRequestsShareAPass(t *testing.T) {
 	const batches, frames = 3, maxFetch + 40
 	r := newRollup(t, 100, batches, frames, 1)
+	r.survey(t)
 	trace := New(r, testChain)
 	began, release := make(chan struct{}), make(chan struct{})
 	r.gate = sync.OnceValue(func() error {
@@ -167,7 +173,6 @@ func TestWaitingRequestsShareAPass(t *testing.T) {
 
 	trace.Forget(2)
 	require.Equal(t, frames, trace.runs.runs.Len())
-	require.Equal(t, []uint64{3}, trace.roots.Keys())
 	trace.Forget(3)
 	require.Zero(t, trace.runs.bytes)
 }
@@ -200,9 +205,7 @@ func BenchmarkDuels(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		trace := New(r, testChain)
-		for batch := range uint64(batches) {
-			require.NoError(b, trace.Warm(batch+1))
-		}
+		r.survey(b)
 		r.passes.Store(0)
 		before := liveHeap()
 		b.StartTimer()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,7 +16,6 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/player"
-	"github.com/tidewell/quayside/internal/replay"
 	"github.com/tidewell/quayside/internal/trace"
 	"github.com/tidewell/quayside/internal/uplink"
 	"github.com/tidewell/quayside/internal/verifier/chronicle"
@@ -38,9 +36,7 @@ type challenger struct {
 	trace *trace.Trace
 	tasks sync.WaitGroup
 
-	// moves holds those that are due, one for a duel at most.
-	moves   map[turn]*move
-	warmed  map[uint64]bool // contested batches
+	agenda  agenda
 	actedAt time.Time
 	trouble string
 	// funded is set once someone has sent it money to stake. Winnings do not count.
@@ -48,17 +44,6 @@ type challenger struct {
 	// refuted is set once a step proof has beaten this node, which a sound one never suffers.
 	refuted   bool
 	complaint rate.Sometimes
-}
-
-type turn struct {
-	duel  game.DuelID
-	depth int
-}
-
-// move is being worked out, until one of its fields is set.
-type move struct {
-	signed atomic.Pointer[[]byte]
-	failed atomic.Bool
 }
 
 func newChallenger(n *node) *challenger {
@@ -87,7 +72,6 @@ func (c *challenger) act(ctx context.Context, ledger *chain.State, effects *chai
 		if len(txs) > 0 {
 			c.tasks.Go(func() { c.submit(ctx, txs...) })
 		}
-		c.warm(truth, g.Final().Batch)
 	}
 	return c.status(ledger, due), c.trouble
 }
@@ -125,52 +109,16 @@ func (c *challenger) notice(effects *chain.Effects) {
 			}
 		case game.Split:
 			if e.Duel.Splitter().Owner == c.owner {
-				c.metrics.moveWait.Observe(float64(e.Waited))
+				c.landed(turn{e.Duel.ID, e.Duel.Depth - 1}, e.Waited, effects.Height)
 			}
 		case game.Stepped:
 			if e.Duel.Mover().Owner == c.owner {
-				c.metrics.moveWait.Observe(float64(e.Waited))
+				c.landed(turn{e.Duel.ID, e.Duel.Depth}, e.Waited, effects.Height)
 			}
 		case game.Finalized:
 			c.trace.Forget(e.Batch)
 		}
 	}
-}
-
-// answer starts on each move that is newly due, and returns those that are ready.
-func (c *challenger) answer(ctx context.Context, params game.Params, due []game.Duel, truth chronicle.Truth, tip uint64) (ready [][]byte) {
-	moves := make(map[turn]*move, len(due))
-	for _, duel := range due {
-		if duel.Batch > truth.Last() || duel.Deadline(params) <= tip {
-			continue // replay has not got back to it since a restart, or it is over
-		}
-		m := c.moves[turn{duel.ID, duel.Depth}]
-		if m == nil || m.failed.Load() {
-			m = new(move)
-			c.tasks.Go(func() { c.work(ctx, params, duel, m) })
-		} else if signed := m.signed.Load(); signed != nil {
-			ready = append(ready, *signed)
-		}
-		moves[turn{duel.ID, duel.Depth}] = m
-	}
-	c.moves = moves
-	return ready
-}
-
-// work finds a move, and sends it without waiting for the next block.
-func (c *challenger) work(ctx context.Context, params game.Params, duel game.Duel, m *move) {
-	began := time.Now()
-	answer, err := player.Answer(params, duel, c.trace)
-	if err != nil {
-		if m.failed.Store(true); ctx.Err() == nil && !errors.Is(err, replay.ErrNotHeld) {
-			c.complaint.Do(func() { c.log.Error("cannot work out a move", "error", err) })
-		}
-		return
-	}
-	c.metrics.moveSeconds.Observe(time.Since(began).Seconds())
-	signed := c.sign(answer)
-	m.signed.Store(&signed)
-	c.submit(ctx, signed)
 }
 
 func (c *challenger) funds(ledger *chain.State) uint64 {
@@ -203,19 +151,6 @@ func (c *challenger) back(ledger *chain.State, truth chronicle.Truth, tip uint64
 	return [][]byte{c.sign(backing)}
 }
 
-// warm computes the frame roots of each batch in which a rival has appeared.
-func (c *challenger) warm(truth chronicle.Truth, final uint64) {
-	view := c.ledger.get()
-	judge := chronicle.Judge{Params: c.genesis.Game, Truth: truth, Height: view.Height}
-	warmed := map[uint64]bool{}
-	for _, batch := range judge.Safety(view.outlines).Contested {
-		if warmed[batch] = true; !c.warmed[batch] && batch > final {
-			c.tasks.Go(func() { _ = c.trace.Warm(batch) }) // a move that needs them meets the same error
-		}
-	}
-	c.warmed = warmed
-}
-
 func (c *challenger) status(ledger *chain.State, due []game.Duel) *api.Challenger {
 	g := ledger.Game()
 	params := g.Params()
@@ -240,8 +175,8 @@ func (c *challenger) status(ledger *chain.State, due []game.Duel) *api.Challenge
 			}
 		}
 	}
-	if len(due) > 0 {
-		least = min(least, max(due[0].Deadline(params), ledger.Height())-ledger.Height())
+	for _, duel := range due {
+		least = min(least, max(duel.Deadline(params), ledger.Height())-ledger.Height())
 	}
 	if status.Duels > 0 {
 		status.ClockBlocksLeft = least

@@ -1,6 +1,8 @@
 package verifier
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/liar"
 	"github.com/tidewell/quayside/internal/liar/cast"
+	"github.com/tidewell/quayside/internal/nodehome"
 )
 
 type status = api.GetVerifierStatusResponse
@@ -176,6 +179,24 @@ func TestRestartsInMidDispute(t *testing.T) {
 	honest.settle(at)
 	d := honest.dispute(1)
 	if requireWon(t, d, 3); d.Rivals[0].Out != api.Defeat_DEFEAT_NONE || d.RivalCount != 4 {
+		t.Errorf("the rivals are %v", d.Rivals)
+	}
+}
+
+func TestAnEmptyDiskInMidDispute(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: slower})
+	honest := w.challenger().start()
+	report := w.attack(liar.Scattered, cast.Attack{Batch: 1, Count: 6, Richer: 3, RichStake: 2 * honestFunds, Styles: []cast.Style{cast.Slow}})
+	at := w.trade(20)
+	honest.until("it has moved", func(s *status) bool { return s.SealedBatch > 0 && honest.dispute(1).HonestMoves >= 6 })
+	honest.stop()
+	check(t, os.RemoveAll(filepath.Join(honest.home, nodehome.DataDir)))
+	honest.start()
+	report()
+	honest.settle(at)
+	d := honest.dispute(1)
+	if requireWon(t, d, 6); d.Rivals[0].Out != api.Defeat_DEFEAT_NONE || d.RivalCount != 7 {
 		t.Errorf("the rivals are %v", d.Rivals)
 	}
 }

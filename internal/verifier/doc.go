@@ -16,10 +16,10 @@
 //
 // The order is the order of urgency. A move in a duel needs only the game's
 // state and a batch that was replayed long before, so it is worked out from
-// the first stage, and waits for none of the others. Replay waits for history
-// only while nothing is at risk. Each stage publishes a value that never
-// changes, and reads take the latest, so no reader can hold a stage up for
-// longer than it takes to copy an answer.
+// the first stage, and waits for none of the others. When a move is late, replay
+// and reads wait for it. Replay waits for history only while nothing is at
+// risk. Each stage publishes a value that never changes, and reads take the
+// latest, so no reader can hold a stage up for longer than it takes to copy an answer.
 //
 // Nothing that the node has sent is on its disk. After a restart it replays
 // from the last checkpoint, and the game's state tells it what is due.

@@ -15,7 +15,8 @@ type metrics struct {
 	transactions, operations, trades prometheus.Counter
 	rootsRemoved, shedBlocks         prometheus.Counter
 	droppedReaders                   prometheus.Counter
-	moveWait, moveSeconds            prometheus.Histogram
+	moveWait, moveAnswer             prometheus.Histogram
+	moveSeconds                      prometheus.Histogram
 	alertsRaised                     *prometheus.CounterVec
 	feeds                            atomic.Int64
 
@@ -41,6 +42,8 @@ func newMetrics() *metrics {
 	m.shedBlocks = counter("history_shed_blocks_total", "Blocks left out of history because the disk was too slow.")
 	m.droppedReaders = counter("feed_readers_dropped_total", "Feeds ended because their readers stopped reading.")
 	m.moveWait = histogram("move_wait_blocks", "Blocks from the start of this node's turn until its move was in a block.", []float64{1, 2, 3, 5, 10, 20, 40, 80})
+	m.moveAnswer = histogram("move_answer_blocks", "Blocks from the start of this node's turn until the first block after it sent its move.",
+		[]float64{1, 2, 3, 4, 5, 6, 8, 10, 12, 15, 20, 25, 30, 40, 50, 60, 80, 100, 130})
 	m.moveSeconds = histogram("move_work_seconds", "Time to work out a move.", prometheus.ExponentialBuckets(0.005, 2, 13))
 	m.alertsRaised = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "alerts_raised_total", Help: "Times that the named alert has begun, also between two scrapes.",

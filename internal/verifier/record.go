@@ -48,11 +48,11 @@ func (n *node) handToHistory(ctx context.Context, b *block, allowance *rate.Limi
 }
 
 // atRisk reports whether a root that the node has not checked or beaten is in
-// the second half of its window, or the game is no longer being followed
-// promptly while it has a duel.
+// the second half of its window, or a move waits for replay, or the game is no
+// longer being followed promptly while it has a duel.
 func (n *node) atRisk() bool {
 	s := n.assess()
-	return s.blocksLeft < int64(n.genesis.Game.Window/2) ||
+	return s.blocksLeft < int64(n.genesis.Game.Window/2) || n.pressed().awaitsReplay ||
 		s.view.challenger.GetDuels() > 0 && s.view.Height+staleBlocks < n.up.Tip().Height
 }
 

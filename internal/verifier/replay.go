@@ -35,6 +35,7 @@ func (n *node) replay(ctx context.Context) error {
 	tasks.Go(func() error {
 		return each(ctx, n.toReplay, func(b *block) error {
 			n.pause("replay", b.Height)
+			n.replayAfterMoves(ctx, b.Height)
 			n.engine.Yield(n.stateReads.Swap(0) >= busyReads)
 			b.prepared = n.engine.Prepare(b.Height, b.Frames)
 			return send(ctx, prepared, b)

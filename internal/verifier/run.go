@@ -44,6 +44,7 @@ type node struct {
 	ledger   *latest[ledgerView]
 	head     *latest[head]
 	recorded *latest[history.View]
+	pressure *latest[pressure] // nil until the challenger has had a move to make
 
 	// These are set before anything is published.
 	engine  *replay.Engine
@@ -101,7 +102,7 @@ func newNode(home string, cfg Config, log *slog.Logger) (*node, error) {
 	return &node{
 		cfg: cfg, data: filepath.Join(home, nodehome.DataDir), log: log, genesis: g, id: g.ID(), key: key,
 		up: up, contact: newContact(g, up), metrics: newMetrics(),
-		ledger: newLatest[ledgerView](), head: newLatest[head](), recorded: newLatest[history.View](),
+		ledger: newLatest[ledgerView](), head: newLatest[head](), recorded: newLatest[history.View](), pressure: newLatest[pressure](),
 		toReplay: make(chan *block, maxQueuedBlocks), toRecord: make(chan *block, maxQueuedBlocks),
 		toSave:     make(chan *checkpoint, maxQueuedCheckpoints),
 		replayRoom: semaphore.NewWeighted(replayQueueBytes), historyRoom: semaphore.NewWeighted(historyQueueBytes),

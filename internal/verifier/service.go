@@ -54,7 +54,7 @@ func (n *node) serve(ctx context.Context) error {
 	server := serve.New(n.ready)
 	server.Metrics.MustRegister(append(n.metrics.all, gauges{n})...)
 	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes))
-	server.Service(path, withDeadline(handler))
+	server.Service(path, withDeadline(n.callsAfterMoves(handler)))
 	if n.cfg.Explorer != nil {
 		server.Mux.Handle("/", n.cfg.Explorer)
 	}
@@ -151,6 +151,7 @@ func (s *service) heavy(ctx context.Context, read func() error) error {
 		return err
 	}
 	defer s.readers.Release(1)
+	s.readAfterMoves(ctx) // with its turn held, so that few run however many come
 	err := read()
 	switch _, coded := errors.AsType[*connect.Error](err); {
 	case err == nil || coded:

@@ -120,8 +120,6 @@ type Safety struct {
 	// Until is the first height at which one can be.
 	Until              uint64
 	Invalid, Unchecked int // roots with a backer that is not out
-	// Contested lists the replayed batches in which an invalid root has the true parent.
-	Contested []uint64
 }
 
 // Safety weighs all the recorded batches.
@@ -149,9 +147,6 @@ func (j Judge) Safety(outlines []Outline) Safety {
 		f := j.fork(o)
 		if f.contenders == 0 {
 			continue
-		}
-		if o.Number <= j.Truth.Last() {
-			s.Contested = append(s.Contested, o.Number)
 		}
 		// The ledger waits for the duels, but only while the true root has a backer.
 		s.Until = min(s.Until, max(f.closes, min(f.last+j.Params.Grace(), f.defended)))

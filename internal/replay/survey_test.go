@@ -1,0 +1,26 @@
+package replay
+
+import "testing"
+
+// One move now and then must not leave a window of batches unsurveyed.
+func TestSurveysGoOnBetweenMovesAndNotDuringThem(t *testing.T) {
+	s := shared()
+	e := s.create(t, small(t.TempDir()))
+	e.Hold(true)
+	s.play(t, e, 1, 6, true)
+	check(t, s.dispute(e, 1))
+	check(t, s.dispute(e, 4))
+	for batch := uint64(1); batch <= 7; batch++ {
+		if want := batch != 1 && batch != 4 && batch != 7; e.NeedsSurvey(batch) != want {
+			t.Errorf("NeedsSurvey(%d) is not %v", batch, want)
+		}
+	}
+	e.Hold(false)
+	eventually(t, "the surveys", func() bool {
+		check(t, s.dispute(e, 1))
+		return !e.NeedsSurvey(5)
+	})
+	for batch := uint64(1); batch <= 6; batch++ {
+		check(t, s.dispute(e, batch))
+	}
+}
