@@ -69,6 +69,7 @@ type node struct {
 
 	roleChanged wake.Signal
 	session     atomic.Pointer[session] // nil unless this node leads and takes jobs
+	horizon     atomic.Uint64           // see [epochs.sound]; 0 until it is known
 	streams     atomic.Int64
 	feeds       atomic.Int64
 }
@@ -103,7 +104,7 @@ func Run(ctx context.Context, home string, cfg Config, log *slog.Logger) error {
 	parts.Go(func() { stop(n.view.Run(running)) })
 	parts.Go(func() { n.network.Serve(running, listener) })
 	parts.Go(func() { n.router.Run(running, n.network, n.member.Leader) })
-	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, n.logProblems} {
+	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, epochs{n}.sound, n.logProblems} {
 		parts.Go(func() { part(running) })
 	}
 	parts.Wait()
@@ -142,7 +143,7 @@ func open(home string, cfg Config, log *slog.Logger, stop func(error)) (*node, e
 		return nil, err
 	}
 	n.member, err = quorum.Open(quorum.Options{Dir: filepath.Join(data, "raft"), Network: n.network, Machine: n.replica,
-		KeptEntries: cmp.Or(cfg.keptEntries, quorum.DefaultKeptEntries), Fitness: n.fitness, Stop: stop, Log: log})
+		KeptEntries: cmp.Or(cfg.keptEntries, quorum.DefaultKeptEntries), Fitness: n.fitness, Epochs: epochs{n}, Stop: stop, Log: log})
 	if err != nil {
 		n.ledger.Close()
 		return nil, err

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -123,6 +124,12 @@ func (n *Network) Dial(ctx context.Context, name string, protocol Protocol) (net
 		}
 	}
 	return nil, fmt.Errorf("no peer is called %q", name)
+}
+
+// NameOf returns the member at the other end of a connection from Dial or to a handler.
+func (n *Network) NameOf(conn net.Conn) string {
+	shown := conn.(link).ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return n.members[slices.IndexFunc(n.members, func(m Member) bool { return m.Key == [32]byte(shown) })].Name
 }
 
 // link closes at once, where TLS would first try to write to a peer that may be frozen.

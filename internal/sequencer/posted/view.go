@@ -55,7 +55,8 @@ type Head struct {
 	Chunk       backlog.Link
 	Taken       []Taken // the last chunks, through Chunk
 	Operator    genesis.Address
-	Pausing     bool // an upgrade has stopped data, or is about to
+	Rotations   uint64 // of the operator's key
+	Pausing     bool   // an upgrade has stopped data, or is about to
 	Paid        uint64
 	InboxPlaced uint64
 	Inbox       []chain.InboxItem // waiting
@@ -202,7 +203,7 @@ func (v *View) apply(block uplink.Block) error {
 }
 
 func headOf(s *chain.State, taken []Taken) *Head {
-	head := &Head{Height: s.Height(), Seen: time.Now(), Taken: taken, Operator: s.Operator(),
+	head := &Head{Height: s.Height(), Seen: time.Now(), Taken: taken, Operator: s.Operator(), Rotations: s.Rotations(),
 		Paid: s.Paid(), InboxPlaced: s.InboxPlaced(), Inbox: s.InboxWaiting()}
 	head.Chunk.Number, head.Chunk.Hash = s.LastChunk()
 	upgrade, scheduled := s.Upgrade()

@@ -155,11 +155,19 @@ func (p *Poster) findKey(operator genesis.Address) error {
 	if p.key != nil && keyfile.Public(p.key) == operator {
 		return nil
 	}
+	key, err := p.Key(operator)
+	if err == nil {
+		p.key, p.sent = key, backlog.Link{}
+	}
+	return err
+}
+
+// Key reads the private key of operator from one of the node's files.
+func (p *Poster) Key(operator genesis.Address) (ed25519.PrivateKey, error) {
 	for _, path := range p.KeyFiles {
 		if key, err := keyfile.Read(path); err == nil && keyfile.Public(key) == operator {
-			p.key, p.sent = key, backlog.Link{}
-			return nil
+			return key, nil
 		}
 	}
-	return fmt.Errorf("the ledger takes chunks from key %s, and none of %q is a private file that holds it", operator, p.KeyFiles)
+	return nil, fmt.Errorf("the ledger takes chunks from key %s, and none of %q is a private file that holds it", operator, p.KeyFiles)
 }

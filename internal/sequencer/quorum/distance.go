@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -21,20 +22,21 @@ func timeoutFor(roundTrip time.Duration) time.Duration {
 	return min(nearTimeout+tripsPerTimeout*roundTrip, farTimeout)
 }
 
-// roundTrip measures the way to the farthest peer. The least of a few tries
-// leaves out a busy moment at either end.
-func (m *Member) roundTrip(ctx context.Context) (farthest time.Duration) {
-	least := map[string]time.Duration{}
-	for range tripSamples {
-		reports, _ := m.Survey(ctx)
-		for _, report := range reports {
-			if known, ok := least[report.Name]; !ok || report.roundTrip < known {
-				least[report.Name] = report.roundTrip
+// roundTrip measures the way to the farthest of the peers that are up. The least
+// of a few tries leaves out a busy moment at either end.
+func (m *Member) roundTrip(ctx context.Context, peers map[string]bool) (farthest time.Duration) {
+	for name := range peers {
+		var trips []time.Duration
+		for range tripSamples {
+			report, err := m.ask(ctx, name, nil)
+			if err != nil {
+				break
 			}
+			trips = append(trips, report.roundTrip)
 		}
-	}
-	for _, trip := range least {
-		farthest = max(farthest, trip)
+		if len(trips) > 0 {
+			farthest = max(farthest, slices.Min(trips))
+		}
 	}
 	return farthest
 }

@@ -15,6 +15,9 @@
 //     nor votes for a log below the floor. Any entry that it confirmed is also
 //     at a peer, so it votes at least as strictly as if it remembered.
 //
+// While one peer is absent, a node makes a [Pledge] to the other, and that peer's
+// report is then enough for step 1.
+//
 // This holds while one disk at a time goes back. The first start is no special
 // case: every empty node writes the same first entry, and follows the same steps.
 package quorum
@@ -44,8 +47,9 @@ const (
 	// commitNotice is how soon an idle follower learns of a commit.
 	commitNotice = 10 * time.Millisecond
 
-	entriesPerAppend = 128
-	cachedEntries    = 512
+	// One append is in flight at a time, so a far follower needs large ones to catch up.
+	entriesPerAppend = 1024
+	cachedEntries    = 1024
 	// segmentBytesPerEntry makes the kept entries of a busy log fill a few files.
 	segmentBytesPerEntry = 2 << 10
 	snapshotInterval     = 10 * time.Second
@@ -64,6 +68,7 @@ type Options struct {
 	KeptEntries uint64
 	// Fitness is passed to peers in a [Report], to help them choose a leader.
 	Fitness func() uint64
+	Epochs  Epochs
 	// Stop is called if the disk fails. The node must then end Run's context.
 	Stop func(error)
 	Log  *slog.Logger
@@ -80,11 +85,17 @@ type Member struct {
 	floor   atomic.Pointer[Position]
 	doubt   atomic.Pointer[string]
 	aside   atomic.Bool // the node neither leads nor stands, for its slow disk
+
+	contacts map[string]*contact    // by name
+	pledge   atomic.Pointer[Pledge] // nil while the node is free
 }
 
 // Open opens the member's disk and adds its protocols to the network.
 func Open(options Options) (*Member, error) {
-	m := &Member{Options: options, logger: raftLogger(options.Log)}
+	m := &Member{Options: options, logger: raftLogger(options.Log), contacts: map[string]*contact{}}
+	for _, name := range m.Network.Others() {
+		m.contacts[name] = new(contact)
+	}
 	var err error
 	if m.store, err = openStore(m.Dir, int(m.KeptEntries)*segmentBytesPerEntry, m.logger, m.Stop); err != nil {
 		return nil, err
@@ -93,7 +104,7 @@ func Open(options Options) (*Member, error) {
 		m.store.leading = func() bool { return m.raft.Load() != nil && m.raft.Load().State() == raft.Leader }
 	}
 	m.doubt.Store(new("this node is comparing logs with its peers"))
-	m.streams = &streams{network: m.Network, incoming: make(chan net.Conn)}
+	m.streams = &streams{network: m.Network, allows: m.speaksWith, incoming: make(chan net.Conn)}
 	m.streams.open, m.streams.close = context.WithCancel(context.Background())
 	m.Network.Handle(reportProtocol, m.serveReport)
 	m.Network.Handle(raftProtocol, func(ctx context.Context, conn net.Conn) {
@@ -110,12 +121,12 @@ func (m *Member) Close() error { return m.store.Close() }
 // Run takes part in the group until ctx ends. It calls changed whenever the
 // leader may have changed.
 func (m *Member) Run(ctx context.Context, changed func()) error {
-	term, floor, err := m.recall(ctx)
+	term, floor, heard, err := m.recall(ctx)
 	if err != nil {
 		return err
 	}
 	m.floor.Store(&floor)
-	m.timeout = timeoutFor(m.roundTrip(ctx))
+	m.timeout = timeoutFor(m.roundTrip(ctx, heard))
 	link := &transport{member: m, rpcs: make(chan raft.RPC, queuedRPCs)}
 	link.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream: m.streams, MaxPool: idleConnections, Timeout: rpcTimeout, Logger: m.logger,
@@ -138,6 +149,10 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 	helpers.Go(func() { m.catchUp(ctx) })
 	helpers.Go(func() { m.watchDisk(ctx) })
 	helpers.Go(func() { m.store.keepSynced(ctx) })
+	if others := m.Network.Others(); len(others) == 2 { // a larger group starts without one of its members as it is
+		helpers.Go(func() { m.keepPledge(ctx, others[0], others[1]) })
+		helpers.Go(func() { m.keepPledge(ctx, others[1], others[0]) })
+	}
 	for tick := time.Tick(nearTimeout); ctx.Err() == nil; changed() {
 		select {
 		case <-news:

@@ -141,3 +141,18 @@ func TestAbstainingBindsRaft(t *testing.T) {
 		}
 	}
 }
+
+// A pledge that was delayed cannot land after its maker has been told that none is held.
+func TestALatePledgeIsNotHeld(t *testing.T) {
+	var c contact
+	_, late := c.visit()
+	_, leave := c.visit()
+	late(&Pledge{To: "late"})
+	if c.holds != nil {
+		t.Fatal("it holds", c.holds)
+	}
+	leave(&Pledge{To: "prompt"})
+	if held, _ := c.visit(); held == nil || held.To != "prompt" {
+		t.Fatal("it holds", held)
+	}
+}

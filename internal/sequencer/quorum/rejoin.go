@@ -44,30 +44,47 @@ type Report struct {
 	End     Position
 	Fitness uint64        // see [Options]
 	Sync    time.Duration // how long one takes
+	Holds   *Pledge       // the one that the asker has made to this member
 
 	roundTrip time.Duration // how long the asker waited for it, once connected
 }
 
 func (m *Member) serveReport(_ context.Context, conn net.Conn) {
+	held, leave := m.contacts[m.Network.NameOf(conn)].visit()
 	term, end, err := m.store.standing()
 	if err != nil {
 		return // the log changed under the read, and the peer will ask again
 	}
 	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
-	_ = json.NewEncoder(conn).Encode(Report{Name: m.Network.Self(), Term: term, End: end, Fitness: m.Fitness(), Sync: m.store.slowness()})
+	_ = json.NewEncoder(conn).Encode(Report{Name: m.Network.Self(), Term: term, End: end, Fitness: m.Fitness(), Sync: m.store.slowness(), Holds: held})
+	var left entrustment
+	// A node that doubts its own log is no witness for another.
+	if json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&left) == nil && (left.Pledge == nil || m.Doubt() == "") {
+		leave(left.Pledge)
+	}
 }
 
-func (m *Member) ask(ctx context.Context, name string) (report Report, err error) {
+// ask gets a peer's report. If leave is not nil and not what the peer holds, it then sends that.
+func (m *Member) ask(ctx context.Context, name string, leave *entrustment) (report Report, err error) {
 	conn, err := m.Network.Dial(ctx, name, reportProtocol)
 	if err != nil {
 		return report, err
 	}
 	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	connected := time.Now()
 	_ = conn.SetDeadline(connected.Add(reportTimeout))
-	err = json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&report)
+	if err := json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&report); err != nil {
+		return report, err
+	}
 	report.roundTrip = time.Since(connected)
-	return report, err
+	m.contacts[name].heard.Add(1)
+	if leave != nil && !samePledge(report.Holds, leave.Pledge) {
+		// The peer hangs up when it has acted, and its next report tells how.
+		_ = json.NewEncoder(conn).Encode(leave)
+		_, _ = io.Copy(io.Discard, conn)
+	}
+	return report, nil
 }
 
 // Survey asks every peer for its report, and says why each of the rest gave none.
@@ -80,7 +97,7 @@ func (m *Member) Survey(ctx context.Context) (reports []Report, silent []string)
 	answers := make(chan answer)
 	for _, name := range others {
 		go func() {
-			report, err := m.ask(ctx, name)
+			report, err := m.ask(ctx, name, nil)
 			report.Name = name
 			answers <- answer{report, err}
 		}()
@@ -105,21 +122,36 @@ func (m *Member) witnesses() int {
 
 // recall learns bounds on all that this node may have forgotten: the highest
 // term that it can have voted in, and a log that holds whatever it confirmed.
-func (m *Member) recall(ctx context.Context) (term uint64, floor Position, err error) {
-	heard := map[string]bool{}
+// It also takes up the pledge that the node had made, and returns whom it heard.
+func (m *Member) recall(ctx context.Context) (term uint64, floor Position, heard map[string]bool, err error) {
+	heard = map[string]bool{}
+	var pledge *Pledge
 	for {
 		reports, silent := m.Survey(ctx)
 		for _, report := range reports {
 			heard[report.Name] = true
 			term, floor = max(term, report.Term), later(floor, report.End)
+			if report.Holds != nil && (pledge == nil || report.Holds.Epoch > pledge.Epoch) {
+				pledge = report.Holds
+			}
 		}
+		m.pledge.Store(pledge)
 		if len(heard) >= m.witnesses() {
-			return term, floor, nil
+			return term, floor, heard, nil
 		}
-		m.doubt.Store(new("this node cannot know that its disk is current, so it waits to compare logs with " +
-			strings.Join(silent, " and ") + "; start that node, with an empty disk if its own is lost"))
+		doubt := "this node cannot know that its disk is current, so it waits to compare logs with " +
+			strings.Join(silent, " and ") + "; start that node, with an empty disk if its own is lost"
+		switch epoch, current := m.Epochs.Epoch(); {
+		case pledge == nil || epoch > pledge.Epoch:
+		case current:
+			m.Log.Info("starting with one peer, which holds this node's pledge", "peer", pledge.To)
+			return max(term, pledge.Term), later(floor, pledge.End), heard, nil
+		default:
+			doubt = "this node can start with " + pledge.To + " alone, once it has heard a quorum of ledger nodes and seen their next block"
+		}
+		m.doubt.Store(&doubt)
 		if !wake.Sleep(ctx, surveyRetry) {
-			return 0, floor, ctx.Err()
+			return 0, floor, nil, ctx.Err()
 		}
 	}
 }

@@ -1,0 +1,175 @@
+package sequencer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+)
+
+const pledged = "can now restart without it"
+
+// awaitLogged returns a function that waits until the node has logged words once more than it has now.
+func (c *cluster) awaitLogged(node int, words string) func() {
+	before := strings.Count(c.members[node].log(), words)
+	return func() {
+		c.t.Helper()
+		c.await("the log says "+words, func() bool { return strings.Count(c.members[node].log(), words) > before })
+	}
+}
+
+// part takes one node away by fault, and waits until each of the others holds the other's pledge.
+func (c *cluster) part(node int, fault func()) {
+	c.t.Helper()
+	a, b := c.awaitLogged((node+1)%3, pledged), c.awaitLogged((node+2)%3, pledged)
+	fault()
+	a()
+	b()
+}
+
+// oldDisk returns a function that gives a stopped node the disk that it has now, or none.
+func (c *cluster) oldDisk(node int, disk string) (restore func()) {
+	c.stop(node)
+	restore = c.backUp(node)
+	c.start(node)
+	c.awaitReady(0, 1, 2)
+	switch disk {
+	case "empty":
+		return func() { c.wipe(node) }
+	case "own":
+		return func() {}
+	}
+	return restore
+}
+
+// One machine is dead, and each of the others restarts while it holds transactions that are not posted.
+func TestRestartWhileAPeerIsDown(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"own", "empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			restore := []func(){c.oldDisk(0, disk), c.oldDisk(1, disk)}
+			l := c.steadyLoad()
+			l.advance(300)
+			c.part(2, func() { c.stop(2) })
+			for node := range 2 {
+				l.advance(300)
+				c.ledger.Stop(0)
+				l.advance(100)
+				c.stop(node)
+				restore[node]()
+				renewed := c.awaitLogged(1-node, pledged)
+				c.start(node)
+				c.awaitProblem(node, "once it has heard a quorum of ledger nodes")
+				c.ledger.Restart(0)
+				c.awaitReady(0, 1)
+				renewed()
+			}
+			l.advance(300)
+			c.start(2)
+			c.awaitReady(0, 1, 2)
+			c.stop(0)
+			l.advance(300)
+			c.start(0)
+		})
+	}
+}
+
+// A pledge does not keep a majority apart, and its holder's word is worth nothing
+// once the ledger has ended it. The accepted transaction is then at the third node alone.
+func TestAPledgeThatWasEndedIsNoWitness(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			const forgetful, holder, third = 0, 1, 2
+			c := startCluster(t)
+			restore := c.oldDisk(forgetful, disk)
+			c.part(third, func() { c.isolate(third, severed) })
+			c.post(holder, c.pay(1, 0))
+
+			c.isolate(holder, severed)
+			c.members[holder].toLedger.set(severed)
+			c.link(forgetful, third, passing)
+			c.post(third, c.pay(1, 1))
+			c.ledgerLinks(severed)
+			ticket := c.accept(third, c.pay(1, 2)).Receipts[0].Ticket
+
+			c.isolate(third, severed)
+			c.stop(forgetful)
+			restore()
+			c.link(forgetful, holder, passing)
+			c.start(forgetful)
+			refuseAll := func() {
+				for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+					if r := c.record.submit(c.members[holder], false, c.pay(2, 0)).Receipts[0]; taken(r) || c.status(forgetful).Role == "follower" {
+						t.Fatalf("two nodes that lack ticket %d went on, and gave %v", ticket, r)
+					}
+				}
+			}
+			c.awaitProblem(forgetful, "once it has heard a quorum of ledger nodes")
+			refuseAll()
+			c.members[forgetful].toLedger.set(passing)
+			c.members[holder].toLedger.set(passing)
+			c.awaitProblem(forgetful, "waits to compare logs with "+c.members[third].cfg.Name)
+			refuseAll()
+
+			c.isolate(third, passing)
+			c.ledgerLinks(passing)
+			if got := c.post(holder, c.pay(1, 2))[0]; got.Ticket != ticket && got.Status != api.Receipt_USED {
+				t.Errorf("ticket %d became %v", ticket, got)
+			}
+		})
+	}
+}
+
+// With no ledger to end it, a pledge binds, also the node that has taken it up after a restart.
+func TestAPledgeBinds(t *testing.T) {
+	t.Parallel()
+	const bound, holder, third = 0, 1, 2
+	c := startCluster(t)
+	c.part(third, func() { c.isolate(third, severed) })
+	c.stop(bound)
+	c.wipe(bound)
+	c.start(bound)
+	c.awaitReady(bound)
+	c.post(bound, c.pay(1, 0))
+
+	c.members[bound].toLedger.set(severed)
+	c.isolate(holder, severed)
+	c.link(bound, third, passing)
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if leader := c.status(third).Leader; leader != "" {
+			t.Fatalf("the third node follows %s", leader)
+		}
+	}
+	c.ledgerLinks(passing)
+	c.post(third, c.pay(1, 1))
+	c.isolate(holder, passing)
+}
+
+// A pledge that was given back is no witness either.
+func TestAPledgeIsGivenBackBeforeThePeerRejoins(t *testing.T) {
+	t.Parallel()
+	const forgetful, holder, third = 0, 1, 2
+	c := startCluster(t)
+	c.part(third, func() { c.isolate(third, severed) })
+	back := c.awaitLogged(forgetful, "a peer is back")
+	c.isolate(third, passing)
+	back()
+	c.isolate(holder, severed)
+	c.post(third, c.pay(1, 0))
+	c.isolate(third, severed)
+	c.stop(forgetful)
+	c.wipe(forgetful)
+	c.link(forgetful, holder, passing)
+	c.start(forgetful)
+	c.await("it has caught up with the ledger", func() bool { return c.status(forgetful).LedgerHeight > 0 })
+	height := c.status(holder).LedgerHeight
+	c.await("blocks have gone by", func() bool { return c.status(forgetful).LedgerHeight > height+10 })
+	c.awaitProblem(forgetful, "waits to compare logs with "+c.members[third].cfg.Name)
+	c.isolate(third, passing)
+	c.post(holder, c.pay(1, 1))
+}
