@@ -46,9 +46,7 @@ func (m *machine) call() {
 			scalarMul(product, wide, factor)
 		}
 	case abi.PointMulAdd:
-		sum, factor, point := m.ram.edit(a, 32), m.ram.read(b, 32), m.ram.read(c, 32)
-		ok = sum != nil && factor != nil && point != nil
-		verdict = ok && m.points.mulAdd(sum, factor, point)
+		verdict, ok = m.ram.pointMulAdd(a, b, c)
 	case abi.CheckSignature:
 		sum, s := m.ram.read(a, 32), m.ram.read(b, 32)
 		ok = sum != nil && s != nil

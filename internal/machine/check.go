@@ -107,11 +107,11 @@ type proofWorld struct {
 func (w *proofWorld) memory(root merkle.Hash) *memory {
 	ram := new(memory)
 	ram.tree[1] = root
-	ram.open = func(page int) {
+	ram.onOpen(func(page int) {
 		if !ram.install(page, w.bytes(pageSize), w.hashes(ramDepth)) {
 			w.fail("page %d is not in the machine's RAM", page)
 		}
-	}
+	})
 	return ram
 }
 

@@ -3,12 +3,9 @@ package machine
 import (
 	"crypto/sha512"
 	"encoding"
-	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-
-	"github.com/tidewell/quayside/internal/frame"
 )
 
 // The arithmetic behind the host calls. Buffers have their right lengths and
@@ -33,48 +30,6 @@ func scalarMul(product, wide, factor []byte) {
 	s := must(scalar.NewFromBytesModOrderWide(wide))
 	s.Mul(s, must(scalar.NewFromBytesModOrder(factor)))
 	must(s, s.ToBytes(product))
-}
-
-func pointMulAdd(sum, factor, point []byte) bool {
-	total, term := decodePoint(sum), decodePoint(point)
-	if total == nil || term == nil {
-		return false
-	}
-	// Of the library's variable-time products, only this one skips a short scalar's leading zeros.
-	product := curve.NewEdwardsPoint().DoubleScalarMulBasepointVartime(must(scalar.NewFromBytesModOrder(factor)), term, scalar.New())
-	copy(sum, curve.NewCompressedEdwardsY().SetEdwardsPoint(total.Add(total, product))[:])
-	return true
-}
-
-// pointMemo remembers the results of pointMulAdd, which are half the cost of
-// an ordinary frame and the same on every pass through it.
-type pointMemo struct {
-	mu   sync.Mutex
-	sums map[[3][32]byte][32]byte
-}
-
-const (
-	maxMemo   = 2 * frame.MaxSignatures // all that one frame's signatures need
-	memoBytes = maxMemo * 2 * 128       // a map may be half empty
-)
-
-// mulAdd is pointMulAdd. A nil memo remembers nothing.
-func (m *pointMemo) mulAdd(sum, factor, point []byte) bool {
-	if m == nil {
-		return pointMulAdd(sum, factor, point)
-	}
-	key := [3][32]byte{[32]byte(sum), [32]byte(factor), [32]byte(point)}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if known, ok := m.sums[key]; ok {
-		copy(sum, known[:])
-		return true
-	}
-	ok := pointMulAdd(sum, factor, point)
-	if ok && len(m.sums) < maxMemo {
-		m.sums[key] = [32]byte(sum)
-	}
-	return ok
 }
 
 func checkSignature(sum, s []byte) bool {

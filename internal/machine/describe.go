@@ -77,7 +77,7 @@ func (image *Image) functionAt(pc uint64) (function string) {
 	return function
 }
 
-func detail(in riscv.Inst, x *[32]uint64) string {
+func detail(in riscv.Inst, x *[256]uint64) string {
 	if in.Op == riscv.ECALL {
 		return callDetail(abi.Call(x[riscv.A7]), x[riscv.A0])
 	}

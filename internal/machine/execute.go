@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 
@@ -10,166 +11,274 @@ import (
 
 // execute runs instructions until the machine has taken the given number of
 // steps, or has trapped or made a host call.
-//
-//nolint:funlen // the hot loop, with one flat case for each instruction
 func (m *machine) execute(to uint32) {
-	code, x, pc, step := m.image.code, &m.x, m.pc, m.step
-	for step < to {
-		step++
+	for m.step < to {
+		in := m.interpret(to)
+		switch {
+		case in == none:
+		case in == outside:
+			m.trap("jumped outside the image")
+			return
+		case in.op() == riscv.ECALL:
+			m.pc += 4
+			m.call()
+			return
+		case accessSize[in.op()] == 0:
+			m.trap("ran a breakpoint or an illegal instruction")
+			return
+		case !m.access(in):
+			return
+		}
+	}
+}
+
+// instruction is a [riscv.Inst] in one word, which the compiler keeps in a
+// register. What it would write to the zero register goes to discard.
+type instruction uint64
+
+// No instruction packs to these, since none has zero as its rd.
+const (
+	none    instruction = iota
+	outside             // stands for the instruction at a pc that has none
+)
+
+func pack(in riscv.Inst) instruction {
+	return instruction(in.Op) | instruction(cmp.Or(in.Rd, discard))<<8 | instruction(in.Rs1)<<16 | instruction(in.Rs2)<<24 | instruction(in.Imm)<<32
+}
+
+func (in instruction) op() riscv.Op { return riscv.Op(in) }
+func (in instruction) rd() uint8    { return uint8(in >> 8) }
+func (in instruction) rs1() uint8   { return uint8(in >> 16) }
+func (in instruction) rs2() uint8   { return uint8(in >> 24) }
+func (in instruction) imm() uint64  { return uint64(int64(in) >> 32) }
+
+// interpret runs plain instructions up to the given step. At any other it counts
+// the step and returns the instruction, for the caller to run. It calls no
+// function that is not inlined, so that its variables stay in registers.
+//
+//nolint:funlen,gocognit // the hot loop, with one flat case for each instruction
+func (m *machine) interpret(to uint32) (unusual instruction) {
+	code, x, ram, pc, left := m.image.packed, &m.x, m.ram, m.pc, to-m.step
+loop:
+	for left > 0 {
+		left--
 		// Rotating sends a misaligned pc out of range, so one comparison checks both.
 		at := bits.RotateLeft64(pc-abi.CodeBase, -2)
 		if at >= uint64(len(code)) {
-			m.step = step
-			m.trap("jumped outside the image")
-			return
+			unusual = outside
+			break
 		}
-		in := &code[at]
-		a, b, imm := x[in.Rs1&31], x[in.Rs2&31], uint64(in.Imm)
-		var result uint64
-		next := pc + 4
-		switch in.Op {
+		in := code[at]
+		a := x[in.rs1()]
+		switch in.op() {
 		case riscv.LUI:
-			result = imm
+			x[in.rd()] = in.imm()
 		case riscv.AUIPC:
-			result = pc + imm
+			x[in.rd()] = pc + in.imm()
 		case riscv.JAL:
-			result, next = next, pc+imm
+			x[in.rd()], pc = pc+4, pc+in.imm()
+			continue
 		case riscv.JALR:
-			result, next = next, (a+imm)&^1
+			x[in.rd()], pc = pc+4, (a+in.imm())&^1
+			continue
 		case riscv.BEQ:
-			if a == b {
-				next = pc + imm
+			if a == x[in.rs2()] {
+				pc += in.imm()
+				continue
 			}
 		case riscv.BNE:
-			if a != b {
-				next = pc + imm
+			if a != x[in.rs2()] {
+				pc += in.imm()
+				continue
 			}
 		case riscv.BLT:
-			if int64(a) < int64(b) {
-				next = pc + imm
+			if int64(a) < int64(x[in.rs2()]) {
+				pc += in.imm()
+				continue
 			}
 		case riscv.BGE:
-			if int64(a) >= int64(b) {
-				next = pc + imm
+			if int64(a) >= int64(x[in.rs2()]) {
+				pc += in.imm()
+				continue
 			}
 		case riscv.BLTU:
-			if a < b {
-				next = pc + imm
+			if a < x[in.rs2()] {
+				pc += in.imm()
+				continue
 			}
 		case riscv.BGEU:
-			if a >= b {
-				next = pc + imm
+			if a >= x[in.rs2()] {
+				pc += in.imm()
+				continue
 			}
-		case riscv.LB, riscv.LH, riscv.LW, riscv.LD, riscv.LBU, riscv.LHU, riscv.LWU:
-			var ok bool
-			if result, ok = m.load(in.Op, a+imm); !ok {
-				m.step = step
-				m.trap("loaded from outside memory")
-				return
+		case riscv.LB:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
 			}
-		case riscv.SB, riscv.SH, riscv.SW, riscv.SD:
-			if !m.store(in.Op, a+imm, b) {
-				m.step = step
-				m.trap("stored outside RAM")
-				return
+			x[in.rd()] = load(riscv.LB, ram.word(offset))
+		case riscv.LH:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
 			}
+			x[in.rd()] = load(riscv.LH, ram.word(offset))
+		case riscv.LW:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
+			}
+			x[in.rd()] = load(riscv.LW, ram.word(offset))
+		case riscv.LD:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
+			}
+			x[in.rd()] = load(riscv.LD, ram.word(offset))
+		case riscv.LBU:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
+			}
+			x[in.rd()] = load(riscv.LBU, ram.word(offset))
+		case riscv.LHU:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
+			}
+			x[in.rd()] = load(riscv.LHU, ram.word(offset))
+		case riscv.LWU:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
+			}
+			x[in.rd()] = load(riscv.LWU, ram.word(offset))
+		case riscv.SB:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
+			}
+			store(riscv.SB, ram.editWord(offset), x[in.rs2()])
+		case riscv.SH:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
+			}
+			store(riscv.SH, ram.editWord(offset), x[in.rs2()])
+		case riscv.SW:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
+			}
+			store(riscv.SW, ram.editWord(offset), x[in.rs2()])
+		case riscv.SD:
+			offset := a + in.imm() - abi.RAMBase
+			if !ram.isPlain(offset) {
+				unusual = in
+				break loop
+			}
+			store(riscv.SD, ram.editWord(offset), x[in.rs2()])
 		case riscv.ADDI:
-			result = a + imm
+			x[in.rd()] = a + in.imm()
 		case riscv.SLTI:
-			result = flag(int64(a) < int64(imm))
+			x[in.rd()] = flag(int64(a) < int64(in.imm()))
 		case riscv.SLTIU:
-			result = flag(a < imm)
+			x[in.rd()] = flag(a < in.imm())
 		case riscv.XORI:
-			result = a ^ imm
+			x[in.rd()] = a ^ in.imm()
 		case riscv.ORI:
-			result = a | imm
+			x[in.rd()] = a | in.imm()
 		case riscv.ANDI:
-			result = a & imm
+			x[in.rd()] = a & in.imm()
 		case riscv.SLLI:
-			result = a << (imm & 63)
+			x[in.rd()] = a << (in.imm() & 63)
 		case riscv.SRLI:
-			result = a >> (imm & 63)
+			x[in.rd()] = a >> (in.imm() & 63)
 		case riscv.SRAI:
-			result = uint64(int64(a) >> (imm & 63))
+			x[in.rd()] = uint64(int64(a) >> (in.imm() & 63))
 		case riscv.ADDIW:
-			result = extend(a + imm)
+			x[in.rd()] = extend(a + in.imm())
 		case riscv.SLLIW:
-			result = extend(a << (imm & 31))
+			x[in.rd()] = extend(a << (in.imm() & 31))
 		case riscv.SRLIW:
-			result = extend(uint64(uint32(a) >> (imm & 31)))
+			x[in.rd()] = extend(uint64(uint32(a) >> (in.imm() & 31)))
 		case riscv.SRAIW:
-			result = uint64(int32(a) >> (imm & 31))
+			x[in.rd()] = uint64(int32(a) >> (in.imm() & 31))
 		case riscv.ADD:
-			result = a + b
+			x[in.rd()] = a + x[in.rs2()]
 		case riscv.SUB:
-			result = a - b
+			x[in.rd()] = a - x[in.rs2()]
 		case riscv.SLL:
-			result = a << (b & 63)
+			x[in.rd()] = a << (x[in.rs2()] & 63)
 		case riscv.SLT:
-			result = flag(int64(a) < int64(b))
+			x[in.rd()] = flag(int64(a) < int64(x[in.rs2()]))
 		case riscv.SLTU:
-			result = flag(a < b)
+			x[in.rd()] = flag(a < x[in.rs2()])
 		case riscv.XOR:
-			result = a ^ b
+			x[in.rd()] = a ^ x[in.rs2()]
 		case riscv.SRL:
-			result = a >> (b & 63)
+			x[in.rd()] = a >> (x[in.rs2()] & 63)
 		case riscv.SRA:
-			result = uint64(int64(a) >> (b & 63))
+			x[in.rd()] = uint64(int64(a) >> (x[in.rs2()] & 63))
 		case riscv.OR:
-			result = a | b
+			x[in.rd()] = a | x[in.rs2()]
 		case riscv.AND:
-			result = a & b
+			x[in.rd()] = a & x[in.rs2()]
 		case riscv.ADDW:
-			result = extend(a + b)
+			x[in.rd()] = extend(a + x[in.rs2()])
 		case riscv.SUBW:
-			result = extend(a - b)
+			x[in.rd()] = extend(a - x[in.rs2()])
 		case riscv.SLLW:
-			result = extend(a << (b & 31))
+			x[in.rd()] = extend(a << (x[in.rs2()] & 31))
 		case riscv.SRLW:
-			result = extend(uint64(uint32(a) >> (b & 31)))
+			x[in.rd()] = extend(uint64(uint32(a) >> (x[in.rs2()] & 31)))
 		case riscv.SRAW:
-			result = uint64(int32(a) >> (b & 31))
+			x[in.rd()] = uint64(int32(a) >> (x[in.rs2()] & 31))
 		case riscv.MUL:
-			result = a * b
+			x[in.rd()] = a * x[in.rs2()]
 		case riscv.MULH:
-			result = mulHigh(a, b) - ifNegative(a, b) - ifNegative(b, a)
+			x[in.rd()] = mulHigh(a, x[in.rs2()]) - ifNegative(a, x[in.rs2()]) - ifNegative(x[in.rs2()], a)
 		case riscv.MULHSU:
-			result = mulHigh(a, b) - ifNegative(a, b)
+			x[in.rd()] = mulHigh(a, x[in.rs2()]) - ifNegative(a, x[in.rs2()])
 		case riscv.MULHU:
-			result = mulHigh(a, b)
+			x[in.rd()] = mulHigh(a, x[in.rs2()])
 		case riscv.MULW:
-			result = extend(a * b)
+			x[in.rd()] = extend(a * x[in.rs2()])
 		case riscv.DIV:
-			result = uint64(quotient(int64(a), int64(b)))
+			x[in.rd()] = uint64(quotient(int64(a), int64(x[in.rs2()])))
 		case riscv.DIVU:
-			result = quotient(a, b)
+			x[in.rd()] = quotient(a, x[in.rs2()])
 		case riscv.DIVW:
-			result = uint64(quotient(int32(a), int32(b)))
+			x[in.rd()] = uint64(quotient(int32(a), int32(x[in.rs2()])))
 		case riscv.DIVUW:
-			result = extend(uint64(quotient(uint32(a), uint32(b))))
+			x[in.rd()] = extend(uint64(quotient(uint32(a), uint32(x[in.rs2()]))))
 		case riscv.REM:
-			result = uint64(remainder(int64(a), int64(b)))
+			x[in.rd()] = uint64(remainder(int64(a), int64(x[in.rs2()])))
 		case riscv.REMU:
-			result = remainder(a, b)
+			x[in.rd()] = remainder(a, x[in.rs2()])
 		case riscv.REMW:
-			result = uint64(remainder(int32(a), int32(b)))
+			x[in.rd()] = uint64(remainder(int32(a), int32(x[in.rs2()])))
 		case riscv.REMUW:
-			result = extend(uint64(remainder(uint32(a), uint32(b))))
+			x[in.rd()] = extend(uint64(remainder(uint32(a), uint32(x[in.rs2()]))))
 		case riscv.FENCE:
-		case riscv.ECALL:
-			m.pc, m.step = next, step
-			m.call()
-			return
 		default:
-			m.step = step
-			m.trap("ran a breakpoint or an illegal instruction")
-			return
+			unusual = in
+			break loop
 		}
-		x[in.Rd&31] = result
-		x[riscv.Zero] = 0
-		pc = next
+		pc += 4
 	}
-	m.pc, m.step = pc, step
+	m.pc, m.step = pc, to-left
+	return unusual
 }
 
 var accessSize = [riscv.Ops]uint8{
@@ -179,50 +288,58 @@ var accessSize = [riscv.Ops]uint8{
 	riscv.LD: 8, riscv.SD: 8,
 }
 
-// load reads RAM or the image, at any alignment.
-func (m *machine) load(op riscv.Op, address uint64) (value uint64, ok bool) {
-	size := uint64(accessSize[op])
-	bytes := m.ram.read(address, size)
-	if bytes == nil {
-		offset := address - abi.CodeBase
-		if offset > abi.MaxImage || offset+size > uint64(len(m.image.bytes)) {
-			return 0, false
+// access runs any load or store, and reports whether it did so without a trap.
+func (m *machine) access(in instruction) bool {
+	address, size := m.x[in.rs1()]+in.imm(), uint64(accessSize[in.op()])
+	var word [8]byte
+	if in.op().Format() == riscv.Store {
+		store(in.op(), &word, m.x[in.rs2()])
+		if copy(m.ram.edit(address, size), word[:]) == 0 {
+			m.trap("stored outside RAM")
+			return false
 		}
-		bytes = m.image.bytes[offset:]
+	} else {
+		if copy(word[:], m.ram.read(address, size)) == 0 && copy(word[:], m.image.read(address, size)) == 0 {
+			m.trap("loaded from outside memory")
+			return false
+		}
+		m.x[in.rd()] = load(in.op(), &word)
 	}
+	m.pc += 4
+	return true
+}
+
+// load reads the start of a word. Given a constant op, it compiles to one instruction.
+func load(op riscv.Op, word *[8]byte) uint64 {
 	switch op {
 	case riscv.LB:
-		return uint64(int8(bytes[0])), true
+		return uint64(int8(word[0]))
 	case riscv.LBU:
-		return uint64(bytes[0]), true
+		return uint64(word[0])
 	case riscv.LH:
-		return uint64(int16(binary.LittleEndian.Uint16(bytes))), true
+		return uint64(int16(binary.LittleEndian.Uint16(word[:])))
 	case riscv.LHU:
-		return uint64(binary.LittleEndian.Uint16(bytes)), true
+		return uint64(binary.LittleEndian.Uint16(word[:]))
 	case riscv.LW:
-		return uint64(int32(binary.LittleEndian.Uint32(bytes))), true
+		return uint64(int32(binary.LittleEndian.Uint32(word[:])))
 	case riscv.LWU:
-		return uint64(binary.LittleEndian.Uint32(bytes)), true
+		return uint64(binary.LittleEndian.Uint32(word[:]))
 	default:
-		return binary.LittleEndian.Uint64(bytes), true
+		return binary.LittleEndian.Uint64(word[:])
 	}
 }
 
-func (m *machine) store(op riscv.Op, address, value uint64) bool {
-	bytes := m.ram.edit(address, uint64(accessSize[op]))
-	switch len(bytes) {
-	case 0:
-		return false
-	case 1:
-		bytes[0] = byte(value)
-	case 2:
-		binary.LittleEndian.PutUint16(bytes, uint16(value))
-	case 4:
-		binary.LittleEndian.PutUint32(bytes, uint32(value))
+func store(op riscv.Op, word *[8]byte, value uint64) {
+	switch op {
+	case riscv.SB:
+		word[0] = byte(value)
+	case riscv.SH:
+		binary.LittleEndian.PutUint16(word[:], uint16(value))
+	case riscv.SW:
+		binary.LittleEndian.PutUint32(word[:], uint32(value))
 	default:
-		binary.LittleEndian.PutUint64(bytes, value)
+		binary.LittleEndian.PutUint64(word[:], value)
 	}
-	return true
 }
 
 func flag(set bool) uint64 {

@@ -224,7 +224,7 @@ func BenchmarkSplit(b *testing.B) {
 		full, _ := heavy(b, name)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				must(full.run.Hashes(steps))
+				must(must(NewRun(full.run.frame)).Hashes(steps))
 			}
 			b.ReportMetric(float64(full.end.Steps), "instructions")
 		})

@@ -26,6 +26,7 @@ type Image struct {
 	bytes   []byte
 	code    []riscv.Inst
 	symbols string
+	packed  []instruction // code, for the interpreter
 }
 
 // Guest returns the exchange's rules, as this release was built with them.
@@ -66,8 +67,18 @@ func LoadImage(file []byte) (*Image, error) {
 	image := &Image{hash: sha256.Sum256(file), bytes: body, code: make([]riscv.Inst, len(body)/4)}
 	for i := range image.code {
 		image.code[i] = riscv.Decode(binary.LittleEndian.Uint32(body[4*i:]))
+		image.packed = append(image.packed, pack(image.code[i]))
 	}
 	return image, nil
+}
+
+// read returns size bytes at address, or nil if they are not all in the image.
+func (image *Image) read(address, size uint64) []byte {
+	offset := address - abi.CodeBase
+	if offset > abi.MaxImage || offset+size > uint64(len(image.bytes)) {
+		return nil
+	}
+	return image.bytes[offset : offset+size]
 }
 
 // Hash returns the SHA-256 of the image's file.

@@ -78,11 +78,17 @@ const (
 	halted
 )
 
+const (
+	registers = 32
+	// discard is a register that nothing reads.
+	discard = registers
+)
+
 // core is what a machine's hash covers, apart from the roots of RAM and of the state.
 type core struct {
 	phase phase
 	pc    uint64
-	x     [32]uint64
+	x     [256]uint64 // longer than registers, so that any byte is an index
 	label uint32
 	// result is the frame's result if it ended now: the root that it started
 	// from, until the guest halts.
@@ -99,7 +105,6 @@ type machine struct {
 
 	// These are for whoever runs the machine. No step depends on them.
 	end    End
-	points *pointMemo
 	onCall func(abi.Call) // sees each host call before it is made
 }
 
@@ -128,7 +133,10 @@ func (m *machine) boot() {
 		m.phase, m.end = halted, End{Steps: 1}
 		return
 	}
-	m.phase, m.pc, m.ram = running, abi.CodeBase, newMemory()
+	if m.ram == nil {
+		m.ram = new(memory)
+	}
+	m.phase, m.pc, *m.ram = running, abi.CodeBase, *zeroMemory()
 }
 
 // halt ends the frame with the state as it stands.
@@ -168,7 +176,7 @@ func (m *machine) appendTo(dst []byte) []byte {
 	}
 	dst = binary.LittleEndian.AppendUint64(dst, m.pc)
 	dst = binary.LittleEndian.AppendUint32(dst, m.label)
-	for _, value := range m.x[1:] {
+	for _, value := range m.x[1:registers] {
 		dst = binary.LittleEndian.AppendUint64(dst, value)
 	}
 	return appendHashes(dst, m.ram.root(), m.world.root())
@@ -188,7 +196,7 @@ func decode(r *reader) (c core, ramRoot, stateRoot merkle.Hash) {
 		r.fail("it starts with the unknown phase %d", c.phase)
 	}
 	c.pc, c.label = r.uint64(), r.uint32()
-	for i := 1; i < len(c.x); i++ {
+	for i := 1; i < registers; i++ {
 		c.x[i] = r.uint64()
 	}
 	return c, r.hash(), r.hash()

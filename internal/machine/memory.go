@@ -3,6 +3,7 @@ package machine
 import (
 	"crypto/sha256"
 	"sync"
+	"unsafe"
 
 	"github.com/tidewell/quayside/internal/machine/abi"
 	"github.com/tidewell/quayside/internal/merkle"
@@ -13,6 +14,8 @@ const (
 	pageSize = 256
 	ramDepth = 9
 	ramPages = 1 << ramDepth
+
+	wordSize = 8
 )
 
 // memory is RAM with its Merkle tree. A checker's holds only the pages that
@@ -25,6 +28,41 @@ type memory struct {
 	// open, if set, is called before each page's first use.
 	open   func(page int)
 	opened [ramPages]bool
+	// sum is the value of 32 bytes, if they are out of date.
+	sum pendingSum
+	// A word that starts in the guardSize bytes from guard may overlap the sum, or need a page opened.
+	guard, guardSize uint64
+}
+
+// onOpen sets open.
+func (m *memory) onOpen(open func(page int)) {
+	m.open = open
+	m.placeGuard()
+}
+
+func (m *memory) placeGuard() {
+	switch {
+	case m.open != nil:
+		m.guard, m.guardSize = 0, abi.RAMSize
+	case m.sum.isPending():
+		m.guard, m.guardSize = m.sum.offset-(wordSize-1), wordSize-1+pointSize
+	default:
+		m.guardSize = 0
+	}
+}
+
+// isPlain reports whether word and editWord may be used at an offset into RAM.
+func (m *memory) isPlain(offset uint64) bool {
+	return offset <= abi.RAMSize-wordSize && offset-m.guard >= m.guardSize
+}
+
+func (m *memory) word(offset uint64) *[wordSize]byte {
+	return (*[wordSize]byte)(unsafe.Add(unsafe.Pointer(&m.bytes), offset)) // isPlain has checked the bounds
+}
+
+func (m *memory) editWord(offset uint64) *[wordSize]byte {
+	m.dirty[ramPages+offset/pageSize%ramPages], m.dirty[ramPages+(offset+wordSize-1)/pageSize%ramPages] = true, true
+	return m.word(offset)
 }
 
 var zeroMemory = sync.OnceValue(func() *memory {
@@ -36,11 +74,6 @@ var zeroMemory = sync.OnceValue(func() *memory {
 	return m
 })
 
-func newMemory() *memory {
-	m := *zeroMemory()
-	return &m
-}
-
 // read returns size bytes at address, or nil if they are not all in RAM.
 func (m *memory) read(address, size uint64) []byte {
 	offset := address - abi.RAMBase
@@ -49,6 +82,9 @@ func (m *memory) read(address, size uint64) []byte {
 	}
 	if m.open != nil {
 		m.openPages(offset, size)
+	}
+	if m.sum.overlaps(offset, size) {
+		m.settle()
 	}
 	return m.bytes[offset : offset+size]
 }
@@ -78,6 +114,7 @@ func (m *memory) page(n int) []byte { return m.bytes[n*pageSize : (n+1)*pageSize
 
 // root brings the tree up to date.
 func (m *memory) root() merkle.Hash {
+	m.settle()
 	for n := len(m.tree) - 1; n >= 1; n-- {
 		if !m.dirty[n] {
 			continue

@@ -22,6 +22,7 @@ func (r *Run) Tampered(patches ...Patch) *Run {
 	tampered := *r
 	tampered.patches = slices.Concat(r.patches, patches)
 	slices.SortStableFunc(tampered.patches, func(a, b Patch) int { return cmp.Compare(a.step, b.step) })
+	tampered.bookmarks = new(bookmarks)
 	return &tampered
 }
 

@@ -13,14 +13,15 @@ import (
 	"github.com/tidewell/quayside/internal/state"
 )
 
-// Run is the trace of one frame. Each method runs the frame afresh, as far as
-// it needs to, so a Run holds little but its witness and is safe for concurrent use.
+// Run is the trace of one frame. Each method runs the frame from the nearest
+// bookmark that an earlier call left, as far as it needs to. It is safe for concurrent use.
 type Run struct {
 	image   *Image
 	frame   Frame
 	root    merkle.Hash // before the frame
 	patches []Patch     // by step
-	points  *pointMemo
+
+	bookmarks *bookmarks
 }
 
 // NewRun returns the trace of the exchange's rules on a frame, in the edition that is in force there.
@@ -42,43 +43,16 @@ func (image *Image) NewRun(f Frame) (*Run, error) {
 			return nil, fmt.Errorf("the frame is not number %d of batch %s", f.Index, f.Batch.Frames.Short())
 		}
 	}
-	return &Run{image: image, frame: f, root: f.State.Root(), points: &pointMemo{sums: map[[3][32]byte][32]byte{}}}, nil
+	return &Run{image: image, frame: f, root: f.State.Root(), bookmarks: new(bookmarks)}, nil
 }
 
 // PastEnd returns the trace of any frame past a batch's end, whose root is given.
 func PastEnd(root merkle.Hash) *Run {
-	return &Run{frame: Frame{State: state.New().Witness(nil)}, root: root}
+	return &Run{frame: Frame{State: state.New().Witness(nil)}, root: root, bookmarks: new(bookmarks)}
 }
 
 // Frame returns what the run was made from.
 func (r *Run) Frame() Frame { return r.frame }
-
-// pass is one run through a frame.
-type pass struct {
-	machine
-	witness witness
-	patches []Patch // those still to come
-}
-
-func (r *Run) start() *pass {
-	p := &pass{witness: witness{frame: &r.frame, state: r.frame.State.Clone()}, patches: r.patches}
-	p.image, p.world, p.pastEnd = r.image, &p.witness, r.frame.Index >= r.frame.Batch.Count
-	p.phase, p.result, p.points = atBoundary, r.root, r.points
-	return p
-}
-
-// seek moves forward to just before the given step.
-func (p *pass) seek(step uint32) error {
-	if step > FrameSteps {
-		return fmt.Errorf("step %d is past the end of a frame, %d", step, FrameSteps)
-	}
-	for ; len(p.patches) > 0 && p.patches[0].step < step; p.patches = p.patches[1:] {
-		p.advance(p.patches[0].step + 1)
-		p.patches[0].apply(&p.machine)
-	}
-	p.advance(step)
-	return p.witness.err()
-}
 
 // Hashes returns the machine's hash before each of steps, which may be in any
 // order. Step [FrameSteps] gives the frame's result.
@@ -88,8 +62,12 @@ func (r *Run) Hashes(steps []uint32) ([]merkle.Hash, error) {
 		order[i] = i
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(steps[a], steps[b]) })
-	p := r.start()
 	hashes := make([]merkle.Hash, len(steps))
+	if len(steps) == 0 {
+		return hashes, nil
+	}
+	p := r.startNear(steps[order[0]])
+	defer p.recycle()
 	for _, i := range order {
 		if err := p.seek(steps[i]); err != nil {
 			return nil, err
@@ -104,7 +82,8 @@ func (r *Run) Prove(step uint32) ([]byte, error) {
 	if step > lastStep {
 		return nil, fmt.Errorf("step %d is past a frame's last, %d", step, lastStep)
 	}
-	p := r.start()
+	p := r.startNear(step)
+	defer p.recycle()
 	if err := p.seek(step); err != nil {
 		return nil, err
 	}
@@ -128,7 +107,8 @@ type End struct {
 
 // Result runs the whole frame.
 func (r *Run) Result() (End, error) {
-	p := r.start()
+	p := r.startNear(FrameSteps)
+	defer p.recycle()
 	err := p.seek(FrameSteps)
 	p.end.Root = p.result
 	return p.end, err
@@ -147,6 +127,7 @@ type HostCall struct {
 func (r *Run) Calls() ([]HostCall, error) {
 	var calls []HostCall
 	p := r.start()
+	defer p.recycle()
 	p.onCall = func(call abi.Call) {
 		seen := HostCall{Step: p.step - 1, Call: call, Transaction: int(p.label) - 1}
 		if call == abi.LoadCell || call == abi.StoreCell {
@@ -161,5 +142,8 @@ func (r *Run) Calls() ([]HostCall, error) {
 	return calls, err
 }
 
-// Bytes estimates the memory that the run holds. It never changes.
-func (r *Run) Bytes() int { return len(r.frame.Placed.Bytes) + r.frame.State.Bytes() + memoBytes }
+// Bytes estimates the memory that the run holds once it has all its bookmarks. It never changes.
+func (r *Run) Bytes() int {
+	const bookmarkBytes, bookmarkBytesPerCell = 128 << 10, 128
+	return len(r.frame.Placed.Bytes) + r.frame.State.Bytes() + bookmarkBytes + bookmarkBytesPerCell*r.frame.State.Len()
+}

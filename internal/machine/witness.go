@@ -32,29 +32,32 @@ type witness struct {
 	frame   *Frame
 	state   *state.Partial
 	missing error
+	writes  []write // since the last bookmark
+}
+
+type write struct {
+	index state.Index
+	value state.Cell
 }
 
 func (w *witness) err() error        { return w.missing }
 func (w *witness) root() merkle.Hash { return w.state.Root() }
 
-func (w *witness) holds(i state.Index) bool {
-	if !w.state.Has(i) {
-		w.missing = &MissingCellError{i}
-	}
-	return w.missing == nil
-}
-
 func (w *witness) cell(i state.Index) state.Cell {
-	if !w.holds(i) {
-		return state.Cell{}
+	if cell := w.state.Get(i); cell != nil {
+		return *cell
 	}
-	return *w.state.Get(i)
+	w.missing = &MissingCellError{i}
+	return state.Cell{}
 }
 
 func (w *witness) setCell(i state.Index, value *state.Cell) {
-	if w.holds(i) {
-		w.state.Set(i, value)
+	if !w.state.Has(i) {
+		w.missing = &MissingCellError{i}
+		return
 	}
+	w.state.Set(i, value)
+	w.writes = append(w.writes, write{i, *value})
 }
 
 func (w *witness) frameInfo() abi.FrameInfo {
@@ -78,9 +81,9 @@ type recorder struct {
 }
 
 func (r *recorder) watch(ram *memory) {
-	ram.open = func(page int) {
+	ram.onOpen(func(page int) {
 		r.proof = appendHashes(append(r.proof, ram.page(page)...), ram.path(page)...)
-	}
+	})
 }
 
 func (r *recorder) cell(i state.Index) state.Cell {

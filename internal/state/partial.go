@@ -19,15 +19,16 @@ type Partial struct {
 	*outline
 	cells      []Cell
 	hashes     []merkle.Hash // by slot
+	written    []int32       // the cells that are dirty
 	dirtyCells []bool
-	dirtyPairs []bool
+	dirtyPairs []bool // all false, except during Root
 }
 
 // outline is the part of a witness that never changes, and that clones share.
 type outline struct {
-	numbers map[Index]int32 // each cell's place in cells
-	leaves  []int32         // each cell's slot
-	parents []int32         // the slot above each pair
+	numbers numbering // each cell's place in cells
+	leaves  []int32   // each cell's slot
+	parents []int32   // the slot above each pair
 }
 
 // Witness returns the part of the state that holds the given cells.
@@ -39,7 +40,7 @@ func (s *Store) Witness(indexes []Index) *Partial {
 		pairs += unshared(indexes, n)
 	}
 	p := &Partial{
-		outline: &outline{numbers: make(map[Index]int32, len(indexes)), leaves: make([]int32, len(indexes)), parents: make([]int32, 1, pairs)},
+		outline: &outline{numbers: newNumbering(len(indexes)), leaves: make([]int32, len(indexes)), parents: make([]int32, 1, pairs)},
 		cells:   make([]Cell, len(indexes)), dirtyCells: make([]bool, len(indexes)),
 		hashes: make([]merkle.Hash, 2*pairs), dirtyPairs: make([]bool, pairs),
 	}
@@ -55,7 +56,8 @@ func (s *Store) Witness(indexes []Index) *Partial {
 			p.parents = append(p.parents, path[level])
 			lefts = append(lefts, below&^1)
 		}
-		p.numbers[i], p.leaves[n], p.cells[n] = int32(n), path[0], *s.cell(i)
+		p.numbers.add(i)
+		p.leaves[n], p.cells[n] = path[0], *s.cell(i)
 	}
 	const pairsPerTask = 1024 // nearly every pair is a cache miss
 	parallel.For((pairs+pairsPerTask-1)/pairsPerTask, func(task int) {
@@ -76,7 +78,17 @@ func unshared(indexes []Index, n int) int {
 
 // Clone returns an independent copy.
 func (p *Partial) Clone() *Partial {
-	return &Partial{p.outline, slices.Clone(p.cells), slices.Clone(p.hashes), slices.Clone(p.dirtyCells), slices.Clone(p.dirtyPairs)}
+	twin := new(Partial)
+	twin.CopyFrom(p)
+	return twin
+}
+
+// CopyFrom makes p an independent copy of another, in the memory that it has.
+func (p *Partial) CopyFrom(from *Partial) {
+	*p = Partial{
+		from.outline, append(p.cells[:0], from.cells...), append(p.hashes[:0], from.hashes...),
+		append(p.written[:0], from.written...), append(p.dirtyCells[:0], from.dirtyCells...), append(p.dirtyPairs[:0], from.dirtyPairs...),
+	}
 }
 
 // Len returns the number of cells in the witness.
@@ -94,7 +106,7 @@ func (p *Partial) Has(i Index) bool { return p.Get(i) != nil }
 // Get returns the cell at i, which the caller must not change, or nil if the
 // witness does not hold it.
 func (p *Partial) Get(i Index) *Cell {
-	if n, ok := p.numbers[i]; ok {
+	if n, ok := p.numbers.find(i); ok {
 		return &p.cells[n]
 	}
 	return nil
@@ -103,7 +115,9 @@ func (p *Partial) Get(i Index) *Cell {
 // Set copies value into the cell at i, which the witness must hold.
 func (p *Partial) Set(i Index, value *Cell) {
 	n := p.require(i)
-	p.cells[n], p.dirtyCells[n] = *value, true
+	if p.cells[n] = *value; !p.dirtyCells[n] {
+		p.dirtyCells[n], p.written = true, append(p.written, n)
+	}
 }
 
 // Prove returns the [Depth] siblings of the cell at i, lowest first. The
@@ -117,29 +131,40 @@ func (p *Partial) Prove(i Index) []merkle.Hash {
 	return siblings
 }
 
-// Root returns the root of the whole state, with the witness's changes.
+// Root returns the root of the whole state, with the witness's changes. It
+// hashes a level at a time, so that the hasher has independent pairs.
 func (p *Partial) Root() merkle.Hash {
-	for n, dirty := range p.dirtyCells {
-		if dirty {
-			p.dirtyCells[n] = false
-			p.setHash(p.leaves[n], p.cells[n].Leaf())
-		}
+	if len(p.written) == 0 {
+		return p.hashes[1]
 	}
-	for pair := len(p.parents) - 1; pair > 0; pair-- {
-		if p.dirtyPairs[pair] {
-			p.dirtyPairs[pair] = false
-			p.setHash(p.parents[pair], merkle.Pair(p.hashes[2*pair], p.hashes[2*pair+1]))
-		}
+	h := hashers.Get().(*hasher)
+	defer hashers.Put(h)
+	slots := p.written // those of one level that have changed
+	for i, n := range p.written {
+		slots[i], p.dirtyCells[n] = p.leaves[n], false
+		h.pair(&p.hashes[slots[i]], (*merkle.Hash)(p.cells[n][:32]), (*merkle.Hash)(p.cells[n][32:]))
 	}
+	h.flushPairs()
+	for range Depth {
+		pairs := slots[:0]
+		for _, slot := range slots {
+			if k := slot / 2; !p.dirtyPairs[k] {
+				p.dirtyPairs[k], pairs = true, append(pairs, k)
+			}
+		}
+		slots = pairs
+		for i, k := range pairs {
+			slots[i], p.dirtyPairs[k] = p.parents[k], false
+			h.pair(&p.hashes[slots[i]], &p.hashes[2*k], &p.hashes[2*k+1])
+		}
+		h.flushPairs()
+	}
+	p.written = p.written[:0]
 	return p.hashes[1]
 }
 
-func (p *Partial) setHash(slot int32, hash merkle.Hash) {
-	p.hashes[slot], p.dirtyPairs[slot/2] = hash, true
-}
-
 func (p *Partial) require(i Index) int32 {
-	n, ok := p.numbers[i]
+	n, ok := p.numbers.find(i)
 	if !ok {
 		panic(fmt.Sprintf("state: cell %#x is not in the witness", uint64(i)))
 	}
