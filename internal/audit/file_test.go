@@ -43,6 +43,24 @@ func TestAnyDamageToAFileIsRefused(t *testing.T) {
 	}
 }
 
+// Release 0.1.0 wrote these bytes.
+func TestAFileOfVersion1Opens(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, callsFile), []byte("quaysiderec\x01Z\x00\x00\x00\x06\x12\xdd\x00 {\"node\":\"n\",\"began\":1,\"ended\":2}"+
+		"\x19quayside.v1.GetKeyRequest\x02\b\a\x1aquayside.v1.GetKeyResponse\x00\x00\x00\x00\x00\x00\x00\x00\x00"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	read := 0
+	for got, err := range Calls(dir) {
+		if read++; err != nil || got.Ended != sampleCall.Ended || !proto.Equal(got.Request, sampleCall.Request) {
+			t.Errorf("read back %#v, %v", got, err)
+		}
+	}
+	if read != 1 {
+		t.Errorf("read %d calls, want 1", read)
+	}
+}
+
 func FuzzDecodeCall(f *testing.F) {
 	f.Add(sampleCall.encode())
 	f.Fuzz(func(t *testing.T, piece []byte) {

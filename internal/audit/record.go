@@ -198,7 +198,7 @@ func Fetch(ctx context.Context, dir string) error {
 		return nil
 	})
 	if !errors.Is(err, errEnough) {
-		return errors.Join(err, blocks.file.Close())
+		return errors.Join(err, blocks.abandon())
 	}
 	return blocks.close()
 }
