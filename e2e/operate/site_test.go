@@ -49,11 +49,11 @@ type site struct {
 	installed sync.Map // by node, a binary that replaces the first
 }
 
-func found(t *testing.T, verifiers int) *site {
+func found(t *testing.T, verifiers int, more ...string) *site {
 	t.Helper()
 	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: devnettest.Binary(t)}
 	s.run("init", "cluster", "--ledger", hosts(t, 5), "--sequencers", hosts(t, 3), "--verifiers", hosts(t, verifiers), "--no-charters",
-		"--block-time", blockTime.String(), "--set", parameters, "--load-accounts", "100", "--seed", fmt.Sprint(loadSeed))
+		"--block-time", blockTime.String(), "--set", strings.Join(append(more, parameters), ","), "--load-accounts", "100", "--seed", fmt.Sprint(loadSeed))
 	s.shell("cp -a cluster machines")
 	s.Cluster = devnettest.Start(t, patience, devnet.Options{Dir: s.path("machines"), Binary: s.binary, Command: func(n *devnet.Node, cmd *exec.Cmd) {
 		if binary, ok := s.installed.Load(n.Name); ok {

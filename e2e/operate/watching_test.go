@@ -118,11 +118,12 @@ func TestWatchersAndAlerts(t *testing.T) {
 	require.Regexp(t, warning, watcher.output())
 }
 
-func TestADuelBetweenTwoScrapesStillAlerts(t *testing.T) {
+// These are the alerts that no short run of real nodes can raise, or miss by chance.
+func TestAlertsOnMadeUpSeries(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("promtool is not installed, so the alert rules are not tested")
 	}
-	out, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/brief-duel.yml").CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/brief-duel.yml", "testdata/slow-troubles.yml").CombinedOutput()
 	require.NoError(t, err, "%s", out)
 }
 
