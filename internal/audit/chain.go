@@ -62,6 +62,7 @@ func openModel(g *genesis.Genesis, opening []byte) (*model.Exchange, error) {
 	terms := model.Terms{
 		Assets: len(g.Assets), UsableKey: sig.UsableKey,
 		OpenAccountFee: g.Fees.OpenAccount, AddKeyFee: g.Fees.AddKey, WithdrawalFee: g.Fees.Withdrawal,
+		Room: model.Room{NewKeys: uint64(g.Room.NewKeys), Orders: uint64(g.Room.Orders), Outbox: uint64(g.Room.Outbox), CrowdFee: uint64(g.Room.CrowdFee)},
 	}
 	for _, m := range g.Markets {
 		terms.Markets = append(terms.Markets, model.Market{Base: m.Base, Quote: m.Quote, Lot: m.Lot, Tick: m.Tick})

@@ -1,7 +1,9 @@
 package audit_test
 
 import (
+	"encoding/binary"
 	"iter"
+	"math"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -161,6 +163,7 @@ var damagedReceipts = []damage{
 			receipt.Status, receipt.Refusal = api.Receipt_REFUSED, &api.Refusal{Code: api.Refusal_REVOKED_KEY}
 		})
 	}},
+	{audit.UnknownSettles, "a key is called revoked before it is", refuseEarly},
 	{audit.NextIsCurrent, "a next number is one short", func(r *copyOfRecord) {
 		answer(r, func(_ *audit.Call, m *api.NextSequenceResponse) bool { m.Sequences[0]--; return true })
 	}},
@@ -170,6 +173,24 @@ var damagedReceipts = []damage{
 			return c.Forged
 		})
 	}},
+}
+
+// refuseEarly adds a refusal that would be right at the end of the run, and dates it at the start.
+func refuseEarly(r *copyOfRecord) {
+	var revoked *api.Key
+	answer(r, func(_ *audit.Call, m *api.GetAccountResponse) bool {
+		for _, key := range m.Keys {
+			if key.Revoked {
+				revoked = key
+			}
+		}
+		return revoked != nil
+	})
+	first := r.calls[slices.IndexFunc(r.calls, func(c audit.Call) bool { _, ok := c.Response.(*api.LedgerGetStatusResponse); return ok })]
+	r.calls = append(r.calls, audit.Call{
+		Ended: first.Began, Request: &api.SubmitRequest{Transactions: [][]byte{append(binary.AppendUvarint(nil, revoked.Index), unsent[1:]...)}},
+		Response: &api.SubmitResponse{Receipts: []*api.Receipt{{Status: api.Receipt_REFUSED, Refusal: &api.Refusal{Code: api.Refusal_REVOKED_KEY}}}},
+	})
 }
 
 var damagedReads = []damage{
@@ -187,9 +208,9 @@ var damagedReads = []damage{
 		})
 	}},
 	{audit.FeedsWhole, "a feed skips a transaction", func(r *copyOfRecord) {
-		answer(r, func(_ *audit.Call, m *api.WatchTransactionsResponse) bool {
+		answer(r, func(c *audit.Call, m *api.WatchTransactionsResponse) bool {
 			m.Transactions = m.Transactions[min(1, len(m.Transactions)):]
-			return len(m.Transactions) > 0
+			return len(m.Transactions) > 0 && c.Request.(*api.WatchTransactionsRequest).Account == nil
 		})
 	}},
 	{audit.FeedsWhole, "a feed has a wrong outcome", func(r *copyOfRecord) {
@@ -201,9 +222,10 @@ var damagedReads = []damage{
 		})
 	}},
 	{audit.FeedsWhole, "a feed repeats a trade", func(r *copyOfRecord) {
-		answer(r, func(_ *audit.Call, m *api.WatchTradesResponse) bool {
+		answer(r, func(c *audit.Call, m *api.WatchTradesResponse) bool {
 			m.Trades = append(m.Trades, m.Trades[max(len(m.Trades)-1, 0):]...)
-			return len(m.Trades) > 0
+			request := c.Request.(*api.WatchTradesRequest)
+			return len(m.Trades) > 0 && request.Market == nil && request.Account == nil
 		})
 	}},
 	{audit.NeverBack, "a read ignores at_least", func(r *copyOfRecord) {
@@ -284,50 +306,88 @@ func (r *copyOfRecord) idle() {
 	}
 }
 
-func TestEachPromiseCanBeFoundBroken(t *testing.T) {
-	dir := t.TempDir()
-	result, err := chaos.Run(t.Context(), chaos.Config{
-		Seed: 1, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 120, Rounds: 1, Hold: 5 * time.Second,
-		Faults: []string{"kill:leader+cut:verifier+kill:ledger", "overload"}, Leave: true,
-		Dir: dir, Binary: devnettest.Binary(t), Progress: t.Logf,
-	})
-	if err != nil || result.Err() != nil {
-		t.Fatalf("the run to be damaged failed: %v\n%v", err, result.Err())
+// recorded is a good run.
+type recorded struct {
+	*audit.Report
+	record audit.Record
+	calls  []audit.Call
+	blocks []audit.Block
+}
+
+func run(t *testing.T, config chaos.Config) recorded {
+	config.Dir, config.Binary, config.Progress = t.TempDir(), devnettest.Binary(t), t.Logf
+	result, err := chaos.Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	} else if result.Err() != nil {
+		t.Fatalf("the run to be damaged failed: %v", result.Err())
 	}
-	damages := slices.Concat(damagedReceipts, damagedReads, damagedBlocks)
-	for _, f := range result.Audit.Findings {
-		if f.Verdict != audit.Held || !slices.ContainsFunc(damages, func(d damage) bool { return d.id == f.ID }) {
-			t.Errorf("%s must hold in the good record, where it is %s, and must be damaged below", f.ID, f.Verdict)
-		}
-	}
-	good, err := audit.Open(filepath.Join(dir, chaos.RecordDir))
+	good, err := audit.Open(filepath.Join(config.Dir, chaos.RecordDir))
 	if err != nil {
 		t.Fatal(err)
 	}
-	calls, blocks := collect(t, good.Calls), collect(t, good.Blocks)
-	judge := func(t *testing.T, change func(*copyOfRecord)) *audit.Report {
-		r, damaged := &copyOfRecord{t, slices.Clone(calls), slices.Clone(blocks)}, good
-		change(r)
-		damaged.Calls, damaged.Blocks = stream(r.calls), stream(r.blocks)
-		report, err := audit.Judge(t.Context(), damaged)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return report
+	return recorded{result.Audit, good, collect(t, good.Calls), collect(t, good.Blocks)}
+}
+
+func (good recorded) judge(t *testing.T, change func(*copyOfRecord)) *audit.Report {
+	r, damaged := &copyOfRecord{t, slices.Clone(good.calls), slices.Clone(good.blocks)}, good.record
+	change(r)
+	damaged.Calls, damaged.Blocks = stream(r.calls), stream(r.blocks)
+	report, err := audit.Judge(t.Context(), damaged)
+	if err != nil {
+		t.Fatal(err)
 	}
+	return report
+}
+
+func (good recorded) wantBroken(t *testing.T, damages []damage) {
 	for _, d := range damages {
 		t.Run(string(d.id)+" "+d.what, func(t *testing.T) {
-			f := judge(t, d.do).Of(d.id)
+			f := good.judge(t, d.do).Of(d.id)
 			if t.Log(f.Example); f.Verdict != audit.Broken {
 				t.Errorf("%s is %s", d.id, f.Verdict)
 			}
 		})
 	}
+}
+
+func TestEachPromiseCanBeFoundBroken(t *testing.T) {
+	good := run(t, chaos.Config{
+		Seed: 1, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 120, Rounds: 1, Hold: 5 * time.Second,
+		Faults: []string{"kill:leader+cut:verifier+kill:ledger", "overload"}, Leave: true,
+	})
+	damages := slices.Concat(damagedReceipts, damagedReads, damagedBlocks, damagedFeeds, damagedProofs, damagedPreviews)
+	for _, f := range good.Findings {
+		if f.Verdict != audit.Held || !slices.ContainsFunc(damages, func(d damage) bool { return d.id == f.ID }) {
+			t.Errorf("%s must hold in the good record, where it is %s, and must be damaged below", f.ID, f.Verdict)
+		}
+	}
+	good.wantBroken(t, damages)
 	t.Run("an empty record is no pass", func(t *testing.T) {
-		for _, f := range judge(t, func(r *copyOfRecord) { r.calls, r.blocks = nil, nil }).Findings {
+		for _, f := range good.judge(t, func(r *copyOfRecord) { r.calls, r.blocks = nil, nil }).Findings {
 			if f.Verdict != audit.NotExercised {
 				t.Errorf("%s is %s", f.ID, f.Verdict)
 			}
 		}
 	})
+	t.Run("an exit that a marker helped is no pass", func(t *testing.T) {
+		marker := &chain.Tx{Signer: good.record.Genesis.Operator, Body: &chain.Chunk{Inbox: math.MaxUint64}}
+		report := good.judge(t, func(r *copyOfRecord) {
+			r.without(func(e *chain.Effects) { e.Txs = append(slices.Clip(e.Txs), marker) })
+		})
+		if f := report.Of(audit.ExitAlone); f.Verdict != audit.NotExercised {
+			t.Errorf("%s is %s", f.ID, f.Verdict)
+		}
+	})
+}
+
+func TestACrowdedChainIsJudged(t *testing.T) {
+	good := run(t, chaos.Config{
+		Seed: 3, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 100, Rounds: 1, Hold: 20 * time.Second,
+		Faults: []string{"kill:follower"}, Crowded: true,
+	})
+	if c := good.Crowded; min(c.Keys, c.Books, c.Outbox, c.Fees) == 0 {
+		t.Errorf("the run met the limits of room only this often: %+v", c)
+	}
+	good.wantBroken(t, damagedRoom)
 }

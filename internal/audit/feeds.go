@@ -11,14 +11,16 @@ import (
 const idBytes = 32
 
 // span checks the range that a feed message covers, and reports whether its content can be checked.
-func (j *judge) span(c Call, from, next, height uint64) bool {
+func (j *judge) span(c Call, id ID, from, next, height uint64) bool {
 	switch {
 	case next < from || next > uint64(len(j.order.txs)) || height > j.Blocks:
-		j.violate(FeedsWhole, "%v went from transaction %d to %d and block %d; the ledger has %d in %d blocks", c, from, next, height, len(j.order.txs), j.Blocks)
+		j.violate(id, "%v went from transaction %d to %d and block %d; the ledger has %d in %d blocks", c, from, next, height, len(j.order.txs), j.Blocks)
 	case next < uint64(j.order.ends[height]):
-		j.violate(FeedsWhole, "%v claims to have covered block %d at transaction %d, and that block ends at %d", c, height, next, j.order.ends[height])
+		j.violate(id, "%v claims to have covered block %d at transaction %d, and that block ends at %d", c, height, next, j.order.ends[height])
 	default:
-		j.exercise(FeedsWhole, int(next-from))
+		if id == FeedsWhole {
+			j.exercise(id, int(next-from))
+		}
 		return true
 	}
 	return false
@@ -52,7 +54,7 @@ func (j *judge) checkOutcomesFeed(c Call, m *api.WatchOutcomesResponse) {
 		j.violate(FeedsWhole, "%v sent columns of different lengths", c)
 		return
 	}
-	if !j.span(c, from, m.GetNext(), m.GetHeight()) {
+	if !j.span(c, FeedsWhole, from, m.GetNext(), m.GetHeight()) {
 		return
 	}
 	codes := m.GetOutcomes()
@@ -99,10 +101,13 @@ func (j *judge) faultInFullTx(tx *api.Transaction) string {
 	return j.faultInTx(tx.GetNumber(), tx.GetHeight(), posted{id: shortID(id), route: uint8(tx.GetRoute()), effect: uint8(tx.GetEffect())}, outcomes)
 }
 
-// checkTransactionsFeed checks a feed that has no filter.
 func (j *judge) checkTransactionsFeed(c Call, m *api.WatchTransactionsResponse) {
 	next := as[*api.WatchTransactionsRequest](c.Request).GetFrom()
-	if !j.span(c, next, m.GetNext(), m.GetHeight()) {
+	if f, filtered := filterOf(c.Request); filtered {
+		j.checkFiltered(c, f, next, m.GetNext(), m.GetHeight(), j.matchesIn(c, m))
+		return
+	}
+	if !j.span(c, FeedsWhole, next, m.GetNext(), m.GetHeight()) {
 		return
 	}
 	for _, tx := range m.GetTransactions() {
@@ -119,10 +124,13 @@ func (j *judge) checkTransactionsFeed(c Call, m *api.WatchTransactionsResponse) 
 	}
 }
 
-// checkTradesFeed checks a feed that has no filter.
 func (j *judge) checkTradesFeed(c Call, m *api.WatchTradesResponse) {
 	from, trades := as[*api.WatchTradesRequest](c.Request).GetFrom(), m.GetTrades()
-	if !j.span(c, from, m.GetNext(), m.GetHeight()) {
+	if f, filtered := filterOf(c.Request); filtered {
+		j.checkFiltered(c, f, from, m.GetNext(), m.GetHeight(), tradesIn(m))
+		return
+	}
+	if !j.span(c, FeedsWhole, from, m.GetNext(), m.GetHeight()) {
 		return
 	}
 	for number := from; number < m.GetNext(); number++ {

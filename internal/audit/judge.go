@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/network"
 )
+
+const callsAhead, blocksAhead = 1024, 4
 
 // Record is all that an audit sees.
 type Record struct {
@@ -48,13 +51,17 @@ type judge struct {
 	exchange *model.Exchange
 	hasher   hasher
 
-	reads map[uint64][]Call // of state, by the height that they name
-	order postedOrder
-	game  disputes
-	money books
-	talk  receipts
-	clock timeline
-	names []string // of outcomes, by a feed's code
+	reads  map[uint64][]Call // of state, by the height that they name
+	order  postedOrder
+	game   disputes
+	money  books
+	talk   receipts
+	clock  timeline
+	books  bookFeeds
+	sieve  filters
+	hints  previews
+	proofs map[uint64][]Call // by the batch that they name
+	names  []string          // of outcomes, by a feed's code
 }
 
 // Judge audits a record. An error means that it could not be judged at all.
@@ -63,6 +70,7 @@ func Judge(ctx context.Context, record Record) (*Report, error) {
 	j := &judge{
 		Report: newReport(), genesis: g, chain: g.ID(), reads: map[uint64][]Call{},
 		order: postedOrder{ends: []int{0}}, game: newDisputes(g), money: newBooks(g), talk: newReceipts(), clock: newTimeline(),
+		books: bookFeeds{}, sieve: newFilters(), hints: previews{readers: map[string]*previewReader{}}, proofs: map[uint64][]Call{},
 	}
 	var modelErr, hasherErr error
 	j.exchange, modelErr = openModel(g, record.Opening)
@@ -70,35 +78,45 @@ func Judge(ctx context.Context, record Record) (*Report, error) {
 	if err := errors.Join(modelErr, hasherErr); err != nil {
 		return nil, err
 	}
-	if err := each(ctx, record.Calls, j.collect); err != nil {
+	if err := each(ctx, record.Calls, callsAhead, j.collect); err != nil {
 		return nil, err
 	}
+	j.exchange.Changed = j.sieve.changed
 	j.checkReadsAt(0)
-	if err := each(ctx, record.Blocks, j.block); err != nil {
+	j.checkProofsOf(0)
+	j.checkBookFeeds()
+	if err := each(ctx, record.Blocks, blocksAhead, j.block); err != nil {
 		return nil, err
 	}
 	if j.exchange.Lost {
 		return nil, errors.New("a cancel_all answered `more`, and the documents do not say which orders it removed")
 	}
 	j.endOfBlocks()
-	if err := each(ctx, record.Calls, j.call); err != nil {
+	if err := each(ctx, record.Calls, callsAhead, j.call); err != nil {
 		return nil, err
 	}
 	j.endOfReceipts()
+	j.endOfPreviews()
 	return j.Report, nil
 }
 
-func each[T any](ctx context.Context, all iter.Seq2[T, error], use func(T)) error {
-	for item, err := range all {
-		if err != nil {
-			return err
+// each decodes on another core, up to that many items ahead of their use.
+func each[T any](ctx context.Context, all iter.Seq2[T, error], ahead int, use func(T)) error {
+	items := make(chan T, ahead)
+	var failed error
+	go func() {
+		defer close(items)
+		for item, err := range all {
+			if failed = cmp.Or(err, context.Cause(ctx)); failed != nil {
+				return
+			}
+			items <- item
 		}
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
+	}()
+	for item := range items {
 		use(item)
 	}
-	return nil
+	return failed
 }
 
 // positioned is a verifier's answer to a read.
@@ -110,7 +128,12 @@ type positioned interface {
 // collect is the first pass.
 func (j *judge) collect(c Call) {
 	j.Calls++
+	j.sieve.collect(c.Request)
 	switch response := c.Response.(type) {
+	case *api.WatchBookResponse:
+		j.books.collect(c, response)
+	case *api.ProveBalanceResponse:
+		j.proofs[response.GetBatch()] = append(j.proofs[response.GetBatch()], c)
 	case *api.GetChainResponse:
 		j.names = response.GetOutcomeNames()
 	case *api.NextSequenceResponse:
@@ -120,6 +143,7 @@ func (j *judge) collect(c Call) {
 		}
 	case *api.LedgerGetStatusResponse:
 		j.reads[response.GetHeight()] = append(j.reads[response.GetHeight()], c)
+		j.clock.noteStatus(c, response)
 	case positioned:
 		height := response.GetPosition().GetHeight()
 		j.reads[height] = append(j.reads[height], c)
@@ -139,7 +163,7 @@ func (j *judge) block(b Block) {
 }
 
 func (j *judge) endOfBlocks() {
-	j.Transactions = len(j.order.txs)
+	j.Transactions, j.Crowded = len(j.order.txs), j.exchange.Crowded
 	for height, calls := range j.reads {
 		id := ReadsTrue
 		if _, ledger := calls[0].Response.(*api.LedgerGetStatusResponse); ledger {
@@ -170,6 +194,12 @@ func (j *judge) call(c Call) {
 		j.checkTransactionsFeed(c, response)
 	case *api.WatchTradesResponse:
 		j.checkTradesFeed(c, response)
+	case *api.WatchBookResponse:
+		j.span(c, BooksFollow, as[*api.WatchBookRequest](c.Request).GetFrom(), response.GetNext(), response.GetHeight())
+	case *api.ProvisionalUpdate:
+		j.checkPreview(c, response)
+	case *api.ProveBalanceResponse:
+		j.checkProofIsFinal(c, response)
 	case *api.ListBatchesResponse:
 		j.checkBatches(c, response)
 	case *api.LedgerGetStatusResponse:

@@ -17,10 +17,17 @@ type books struct {
 	deposited, paidOut []uint64 // by asset
 	paid               uint64   // withdrawals
 	inbox              []waiting
-	forced             map[uint64]uint64 // the block of each unpaid, forced withdrawal
-	overdue            map[uint64]bool   // the blocks that placed a forced transaction at its deadline
+	placed, marked     uint64          // inbox items that have left it, and that the operator has asked for
+	unmarked           map[int]bool    // the last block's frames that left it with no marker
+	forced             map[uint64]exit // the unpaid, forced withdrawals
 	operator           genesis.Address
 	state              merkle.Hash
+}
+
+// exit is a forced withdrawal.
+type exit struct {
+	height  uint64
+	unaided bool // no marker of the operator's placed its transaction
 }
 
 // waiting is an item in the inbox.
@@ -31,7 +38,7 @@ type waiting struct {
 }
 
 func newBooks(g *genesis.Genesis) books {
-	return books{deposited: slices.Clone(g.Opening.Totals), paidOut: make([]uint64, len(g.Assets)), forced: map[uint64]uint64{}, overdue: map[uint64]bool{}, operator: g.Operator}
+	return books{deposited: slices.Clone(g.Opening.Totals), paidOut: make([]uint64, len(g.Assets)), forced: map[uint64]exit{}, unmarked: map[int]bool{}, operator: g.Operator}
 }
 
 func (j *judge) checkBlock(b Block) {
@@ -82,7 +89,12 @@ func (j *judge) checkLedgerSubmit(c Call, request *api.LedgerSubmitRequest) {
 
 func (j *judge) checkInbox(b Block) {
 	m := &j.money
+	added := m.placed + uint64(len(m.inbox)) // a marker counts only for earlier blocks' items
+	clear(m.unmarked)
 	for _, tx := range b.Txs {
+		if chunk, ok := tx.Body.(*chain.Chunk); ok {
+			m.marked = max(m.marked, min(chunk.Inbox, added))
+		}
 		inbox, ok := tx.Body.(*chain.Inbox)
 		if !ok {
 			continue
@@ -95,7 +107,7 @@ func (j *judge) checkInbox(b Block) {
 			m.inbox = append(m.inbox, waiting{since: b.Height, forced: forced})
 		}
 	}
-	for _, placed := range b.Frames {
+	for i, placed := range b.Frames {
 		if placed.Kind != frame.Deposit && placed.Kind != frame.Forced {
 			continue
 		}
@@ -104,10 +116,8 @@ func (j *judge) checkInbox(b Block) {
 			j.violate(InboxOnTime, "block %d places the %v item %x, which is not the next in the inbox", b.Height, placed.Kind, placed.Bytes)
 			continue
 		}
-		if placed.Kind == frame.Forced && b.Height >= m.inbox[0].since+j.genesis.Limits.InboxBlocks {
-			m.overdue[b.Height] = true
-		}
-		m.inbox = m.inbox[1:]
+		m.unmarked[i] = m.placed >= m.marked
+		m.inbox, m.placed = m.inbox[1:], m.placed+1
 	}
 	if len(m.inbox) > 0 && b.Height >= m.inbox[0].since+j.genesis.Limits.InboxBlocks {
 		j.violate(InboxOnTime, "an item entered the inbox in block %d, and still waits after block %d", m.inbox[0].since, b.Height)
@@ -143,7 +153,7 @@ func (j *judge) checkPayouts(b Block) {
 		if m.paidOut[p.Asset] += p.Amount; m.paidOut[p.Asset] > m.deposited[p.Asset] {
 			j.violate(PaidWithinEscrow, "by block %d, %d of asset %d is paid out, and %d deposited", b.Height, m.paidOut[p.Asset], p.Asset, m.deposited[p.Asset])
 		}
-		if made, forced := m.forced[p.Number]; forced && m.overdue[made] {
+		if m.forced[p.Number].unaided {
 			j.exercise(ExitAlone, 1)
 		}
 		delete(m.forced, p.Number)
@@ -151,8 +161,8 @@ func (j *judge) checkPayouts(b Block) {
 	// A batch's length each to seal it, back it and send its payout, around the longest dispute.
 	limit := 3*j.genesis.Limits.BatchBlocks + disputeBound(j.genesis)
 	for number, made := range m.forced {
-		if b.Height > made+limit {
-			j.violate(ExitAlone, "withdrawal %d was forced in block %d, and is unpaid after block %d", number, made, b.Height)
+		if b.Height > made.height+limit {
+			j.violate(ExitAlone, "withdrawal %d was forced in block %d, and is unpaid after block %d", number, made.height, b.Height)
 			delete(m.forced, number)
 		}
 	}

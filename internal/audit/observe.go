@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -30,13 +29,9 @@ const (
 const (
 	readEvery   = 40 * time.Millisecond
 	statusEvery = 200 * time.Millisecond
+	proveEvery  = 500 * time.Millisecond
 	// readTimeout outlasts a pause, so that a node is caught answering just as it wakes.
 	readTimeout = 20 * time.Second
-	// feedStay is how long a reader stays with one node.
-	feedStay = 3 * time.Second
-	// feedStayTxs is the most whole transactions read in one stay, before skipping ahead.
-	// It keeps the record of a long, heavy run small.
-	feedStayTxs = 4000
 	// busyAccounts are read more often than the rest.
 	busyAccounts = 32
 )
@@ -87,9 +82,18 @@ func (r *Recorder) Observe(ctx context.Context, seed uint64) {
 			_, _ = Ask(ctx, r, Call{Node: address}, o.verifier(address).GetChain, &api.GetChainRequest{})
 			repeat(ctx, readEvery, readTimeout, func(ctx context.Context) { o.read(ctx, random, address) })
 		})
+		all.Go(func() {
+			random := rand.New(rand.NewPCG(^seed, uint64(i)))
+			repeat(ctx, proveEvery, readTimeout, func(ctx context.Context) { o.prove(ctx, random, address) })
+		})
 	}
-	all.Go(func() { o.roam(ctx, o.followTransactions) })
-	all.Go(func() { o.roam(ctx, o.followTrades) })
+	for _, follow := range o.feeds(seed) {
+		all.Go(func() { o.roam(ctx, follow) })
+	}
+	all.Go(func() { o.preview(ctx, feedStay, &api.WatchProvisionalRequest{}) })
+	all.Go(func() {
+		o.preview(ctx, previewStay, &api.WatchProvisionalRequest{Accounts: []uint64{0, 1, 2, 3, 4, 5, 6, 7}})
+	})
 	all.Wait()
 }
 
@@ -113,7 +117,7 @@ func (o *observer) read(ctx context.Context, random *rand.Rand, address string) 
 		atLeast = o.position.Load()
 	}
 	g, v, c, signer := o.network.Genesis, o.verifier(address), Call{Node: address}, o.signer.Load()
-	account := [...]uint64{signer.Key, random.Uint64N(g.Opening.Accounts), random.Uint64N(min(busyAccounts, g.Opening.Accounts))}[random.IntN(3)]
+	account := o.account(random)
 	var answer positioned
 	switch random.IntN(10) {
 	case 0:
@@ -142,49 +146,13 @@ func (o *observer) read(ctx context.Context, random *rand.Rand, address string) 
 	}
 }
 
-// roam follows a feed, and resumes it on the next node every few seconds.
-func (o *observer) roam(ctx context.Context, follow func(ctx context.Context, address string, next *uint64) error) {
-	var next uint64
-	turn := 0
-	repeat(ctx, statusEvery, feedStay, func(ctx context.Context) {
-		turn++
-		if seen := o.position.Load().GetTransactions(); errors.Is(follow(ctx, o.network.Verifiers[turn%len(o.network.Verifiers)], &next), errEnough) {
-			<-ctx.Done()
-			next = max(next, seen)
-		}
-	})
+// account draws a recent signer, any account, or a busy one.
+func (o *observer) account(random *rand.Rand) uint64 {
+	count := o.network.Genesis.Opening.Accounts
+	return [...]uint64{o.signer.Load().Key, random.Uint64N(count), random.Uint64N(min(busyAccounts, count))}[random.IntN(3)]
 }
 
-var errEnough = errors.New("that is enough")
-
-func (o *observer) followTransactions(ctx context.Context, address string, next *uint64) error {
-	stream, err := o.verifier(address).WatchTransactions(ctx, &api.WatchTransactionsRequest{From: new(*next)})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for first := *next; stream.Receive(); {
-		m := stream.Msg()
-		o.Add(Call{Node: address, Began: o.Now(), Request: &api.WatchTransactionsRequest{From: new(*next)}, Response: m})
-		if txs := m.GetTransactions(); len(txs) > 0 && txs[0].GetRoute() == api.Route_ROUTE_SEQUENCED {
-			o.signer.Store(&api.KeySequence{Key: txs[0].GetKey(), Sequence: txs[0].GetSequence()})
-		}
-		if *next = m.GetNext(); *next > first+feedStayTxs {
-			return errEnough
-		}
-	}
-	return stream.Err()
-}
-
-func (o *observer) followTrades(ctx context.Context, address string, next *uint64) error {
-	stream, err := o.verifier(address).WatchTrades(ctx, &api.WatchTradesRequest{From: new(*next)})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for stream.Receive() {
-		o.Add(Call{Node: address, Began: o.Now(), Request: &api.WatchTradesRequest{From: new(*next)}, Response: stream.Msg()})
-		*next = stream.Msg().GetNext()
-	}
-	return stream.Err()
+func (o *observer) prove(ctx context.Context, random *rand.Rand, address string) {
+	request := &api.ProveBalanceRequest{Account: o.account(random), Asset: random.Uint32N(2) * random.Uint32N(uint32(len(o.network.Genesis.Assets)))}
+	_, _ = Ask(ctx, o.Recorder, Call{Node: address}, o.verifier(address).ProveBalance, request)
 }

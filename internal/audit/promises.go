@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/tidewell/quayside/internal/audit/model"
 )
 
 // ID names a promise in docs/promises.md.
@@ -17,6 +19,7 @@ const (
 	RefusedIsNot     ID = "POST-4"
 	UnknownSettles   ID = "POST-5"
 	NextIsCurrent    ID = "POST-6"
+	PreviewsHold     ID = "POST-7"
 	NoFalseFinal     ID = "ROOT-1"
 	NoValidRemoved   ID = "ROOT-2"
 	DisputesEnd      ID = "ROOT-3"
@@ -25,6 +28,9 @@ const (
 	FeedsWhole       ID = "READ-2"
 	NeverBack        ID = "READ-3"
 	BehindSaysSo     ID = "READ-4"
+	BooksFollow      ID = "READ-5"
+	FiltersExact     ID = "READ-6"
+	ProofsHold       ID = "READ-7"
 	PaidWhenFinal    ID = "PAY-1"
 	PaidWithinEscrow ID = "PAY-2"
 	InboxOnTime      ID = "PAY-3"
@@ -50,6 +56,7 @@ func Promises() []Promise {
 		{RefusedIsNot, "overload is refused, and what was only refused is never posted", "refusals as overloaded"},
 		{UnknownSettles, "resending settles an unknown, and `used` is true", "unknown answers"},
 		{NextIsCurrent, "a next sequence number counts all that was accepted before", "answers"},
+		{PreviewsHold, "the provisional feed has the accepted order, and withdraws a wrong outcome", "provisional transactions"},
 		{NoFalseFinal, "an invalid root never becomes final", "false roots decided"},
 		{NoValidRemoved, "a valid root is never removed", "contested batches"},
 		{DisputesEnd, "a dispute ends within its bound of blocks", "contested batches"},
@@ -58,6 +65,9 @@ func Promises() []Promise {
 		{FeedsWhole, "a feed has no gap or repeat, on any node", "transactions fed"},
 		{NeverBack, "a read is never from before `at_least`, or before the node's last answer", "reads"},
 		{BehindSaysSo, "a verifier that is behind says so", "reads of a node that was behind"},
+		{BooksFollow, "a book feed's changes give the book", "changes of a level"},
+		{FiltersExact, "a filtered feed has all that matches, and nothing else", "matches fed"},
+		{ProofsHold, "a proof shows the true balance under the last final root", "proofs"},
 		{PaidWhenFinal, "a withdrawal is paid once, in order, and only under a final root", "payouts"},
 		{PaidWithinEscrow, "payouts never exceed deposits", "payouts"},
 		{InboxOnTime, "an inbox item is placed once, in order, within its bound of blocks", "inbox items"},
@@ -97,6 +107,10 @@ type Report struct {
 	RevokedRefusals int64 `json:"revoked_refusals"`
 	// Outcomes counts the posted operations by the model's outcome.
 	Outcomes map[string]int64 `json:"outcomes"`
+	// Crowded counts where the model met the limits of room.
+	Crowded model.Crowded `json:"crowded"`
+	// Withdrawn counts the provisional outcomes that the posted ones differed from.
+	Withdrawn int64 `json:"withdrawn_previews"`
 	// Pauses are the spells in which clients were sending and nothing new was accepted or posted.
 	Pauses []Pause `json:"pauses,omitempty"`
 

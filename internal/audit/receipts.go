@@ -24,12 +24,13 @@ type stray struct{ key, sequence, id uint64 }
 
 // receipts is what the third pass remembers of the sequencers' answers.
 type receipts struct {
-	log     uint64
-	doubted map[stray]Call    // strays with an unknown answer, and no `used`
-	void    map[stray]bool    // refused for a revoked key
-	marks   map[uint64]mark   // by ticket, with the lowest height given
-	lost    map[uint64]string // accepted strays, by ticket
-	asked   map[uint64]rising // for keys whose next number was asked: it, by the acceptances so far
+	log       uint64
+	doubted   map[stray]Call    // strays with an unknown answer, and no `used`
+	void      map[stray]bool    // refused for a revoked key
+	revokedIn map[uint64]uint64 // by key: the block
+	marks     map[uint64]mark   // by ticket, with the lowest height given
+	lost      map[uint64]string // accepted strays, by ticket
+	asked     map[uint64]rising // for keys whose next number was asked: it, by the acceptances so far
 }
 
 type mark struct {
@@ -38,7 +39,7 @@ type mark struct {
 }
 
 func newReceipts() receipts {
-	return receipts{doubted: map[stray]Call{}, void: map[stray]bool{}, marks: map[uint64]mark{}, lost: map[uint64]string{}, asked: map[uint64]rising{}}
+	return receipts{doubted: map[stray]Call{}, void: map[stray]bool{}, revokedIn: map[uint64]uint64{}, marks: map[uint64]mark{}, lost: map[uint64]string{}, asked: map[uint64]rising{}}
 }
 
 // sameLog holds that tickets stay comparable, as they must while only these sequencers post.
@@ -121,10 +122,12 @@ func (j *judge) checkReceipt(c Call, tx stray, receipt *api.Receipt) {
 func (j *judge) checkRevoked(c Call, tx stray, ran bool) {
 	j.talk.void[tx] = true
 	j.RevokedRefusals++
-	if keys := j.exchange.Keys; tx.key >= uint64(len(keys)) || !keys[tx.key].Revoked {
+	if height, revoked := j.talk.revokedIn[tx.key]; !revoked {
 		j.violate(UnknownSettles, "%v refused %v for a revoked key, and that key never was", c, tx)
 	} else if ran {
 		j.violate(UnknownSettles, "%v refused %v for a revoked key, and it ran before the key was revoked", c, tx)
+	} else if j.unsignedAt(c.Ended, height) {
+		j.violate(UnknownSettles, "%v refused %v for a revoked key, before there was a block %d to revoke it", c, tx, height)
 	}
 }
 

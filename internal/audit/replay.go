@@ -133,7 +133,9 @@ func (j *judge) claim(checker *sig.Checker, f *model.Frame, forced bool) bool {
 
 // replay runs a block's frames through the model and the hasher.
 func (j *judge) replay(b Block) {
-	j.exchange.BeginBlock()
+	if len(b.Frames) > 0 {
+		j.exchange.BeginBlock(b.Frames[0].Paid)
+	}
 	frames, authentic := j.decode(b.Frames)
 	var hashing sync.WaitGroup
 	hashing.Go(func() { j.hasher.apply(b.Frames, authentic) })
@@ -142,9 +144,13 @@ func (j *judge) replay(b Block) {
 		case placed.Kind == frame.Deposit:
 			j.runDeposit(b, placed.Bytes)
 		case placed.Kind == frame.Upgrade:
-			j.order.txs = append(j.order.txs, posted{route: uint8(api.Route_ROUTE_UPGRADE), outcomes: digestOutcomes(nil)})
+			j.post(posted{route: uint8(api.Route_ROUTE_UPGRADE), outcomes: digestOutcomes(nil)}, nil)
 		case authentic[i]:
+			made := len(j.exchange.Withdrawals)
 			j.runFrame(b, frames[i], placed.Kind == frame.Forced)
+			for ; placed.Kind == frame.Forced && made < len(j.exchange.Withdrawals); made++ {
+				j.money.forced[uint64(made)] = exit{height: b.Height, unaided: j.money.unmarked[i]}
+			}
 		default:
 			j.skipFrame(b, frames[i], placed.Kind == frame.Forced)
 		}
@@ -153,7 +159,18 @@ func (j *judge) replay(b Block) {
 	j.order.ends = append(j.order.ends, len(j.order.txs))
 	if b.Sealed != nil {
 		j.game.batches = append(j.game.batches, &batch{root: j.hasher.store.Root(), sealed: b.Height, withdrawals: len(j.exchange.Withdrawals)})
+		j.checkProofsOf(uint64(len(j.game.batches) - 1))
 	}
+	for _, key := range j.exchange.Revoked[len(j.talk.revokedIn):] {
+		j.talk.revokedIn[key] = b.Height
+	}
+}
+
+// post adds the transaction that the model has just run to the posted order.
+func (j *judge) post(p posted, trades []model.Trade) {
+	j.sieve.sift(len(j.order.txs), trades)
+	j.order.txs = append(j.order.txs, p)
+	j.checkBookFeeds()
 }
 
 func (j *judge) runDeposit(b Block, data []byte) {
@@ -165,7 +182,7 @@ func (j *judge) runDeposit(b Block, data []byte) {
 	} else {
 		j.violate(InboxOnTime, "block %d places %x as a deposit", b.Height, data)
 	}
-	j.order.txs = append(j.order.txs, tx)
+	j.post(tx, nil)
 }
 
 func routeOf(forced bool) uint8 {
@@ -180,12 +197,12 @@ func (j *judge) skipFrame(b Block, f model.Frame, forced bool) {
 		j.violate(AppliedOnce, "block %d has an operator's frame that is malformed or wrongly signed, from transaction %d", b.Height, len(j.order.txs))
 	}
 	for range f.Count {
-		j.order.txs = append(j.order.txs, posted{route: routeOf(forced), effect: uint8(api.Effect_EFFECT_SKIPPED)})
+		j.post(posted{route: routeOf(forced), effect: uint8(api.Effect_EFFECT_SKIPPED)}, nil)
 	}
 }
 
 func (j *judge) runFrame(b Block, f model.Frame, forced bool) {
-	o, domain, withdrawals := &j.order, byte('T'), len(j.exchange.Withdrawals)
+	o, domain := &j.order, byte('T')
 	if forced {
 		domain = 'F'
 	} else {
@@ -208,9 +225,7 @@ func (j *judge) runFrame(b Block, f model.Frame, forced bool) {
 		} else if !forced {
 			j.violate(AppliedOnce, "block %d posts sequence number %d of key %d, whose next is %d", b.Height, tx.Sequence, tx.Key, len(o.byKey[tx.Key]))
 		}
-		o.txs = append(o.txs, p)
+		j.sieve.signed(j.exchange.Keys[tx.Key].Account, len(o.txs), !forced)
+		j.post(p, result.Trades)
 	})
-	for number := withdrawals; forced && number < len(j.exchange.Withdrawals); number++ {
-		j.money.forced[uint64(number)] = b.Height
-	}
 }

@@ -54,15 +54,37 @@ type gauge struct {
 // timeline is what clients knew, and when.
 type timeline struct {
 	heights            rising
+	current            map[string][]step // by ledger node: when it was asked, and the height that it called current
 	answered           map[string]rising // by node, and kind of read
 	accepting, posting gauge
 }
 
 func newTimeline() timeline {
 	return timeline{
-		answered:  map[string]rising{},
+		answered: map[string]rising{}, current: map[string][]step{},
 		accepting: gauge{of: "accepted", shortest: 300 * time.Millisecond}, posting: gauge{of: "posted", shortest: 3 * time.Second},
 	}
+}
+
+func (t *timeline) noteStatus(c Call, status *api.LedgerGetStatusResponse) {
+	if status.GetCondition() == api.LedgerCondition_LEDGER_CONDITION_CURRENT {
+		t.current[c.Node] = append(t.current[c.Node], step{c.Began, status.GetHeight()})
+	}
+}
+
+// unsignedAt reports whether the record proves that a block had not been signed by a time.
+// A quorum votes for a block only once it has the one before. So the proof is that too
+// many ledger nodes, asked later, lacked that one. One more block is allowed for, since a
+// node's status may trail its votes.
+func (j *judge) unsignedAt(at time.Duration, height uint64) bool {
+	lacking := 0
+	for _, answers := range j.clock.current {
+		later, _ := slices.BinarySearchFunc(answers, at, func(s step, at time.Duration) int { return cmp.Compare(s.at, at) })
+		if later < len(answers) && answers[later].value+2 < height {
+			lacking++
+		}
+	}
+	return lacking > len(j.genesis.Validators)-j.genesis.Quorum()
 }
 
 func (j *judge) progress(g *gauge, at time.Duration, ticket uint64) {

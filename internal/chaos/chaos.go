@@ -38,6 +38,7 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/genesis"
 	"github.com/tidewell/quayside/internal/load"
+	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/serve"
 	"github.com/tidewell/quayside/internal/wake"
 	"github.com/tidewell/quayside/internal/workload"
@@ -72,6 +73,9 @@ type Config struct {
 	Leave bool
 	// Censor ends it likewise, but the operator goes on filling blocks, and places no inbox item. Another third do.
 	Censor bool
+	// Crowded gives the chain so little room that keys, books and the outbox all fill.
+	// A user could not then be sure to rest an order, so no seed leaves.
+	Crowded bool
 
 	// Attach is the folder of a devnet that is already running, with the seed's
 	// accounts. The run then strikes nothing, and lasts for Duration.
@@ -96,7 +100,7 @@ type run struct {
 	client     *client.Client
 	http       *http.Client
 	record     *audit.Recorder
-	flooders   []*signer
+	flooders   []*flooder
 	attacks    atomic.Int64
 
 	mu          sync.Mutex
@@ -113,6 +117,8 @@ func (c *Config) plan(random *rand.Rand) ([]round, error) {
 		return nil, fmt.Errorf("a run needs at least 100 accounts, not %d", c.Accounts)
 	case c.Attach != "":
 		return nil, load.CheckSchedule(c.Rate, c.Duration, 1)
+	case c.Crowded && (c.Leave || c.Censor):
+		return nil, errors.New("a crowded run cannot end with a user who leaves, since that user first rests an order")
 	case c.Ledgers < 4:
 		return nil, fmt.Errorf("a ledger of %d nodes halts when one fails: faults need at least 4", c.Ledgers)
 	case c.Hold < time.Second || c.Rounds < 1:
@@ -120,7 +126,10 @@ func (c *Config) plan(random *rand.Rand) ([]round, error) {
 	}
 	rounds, err := named(c.Faults)
 	if len(c.Faults) == 0 {
-		rounds, c.Leave = draw(random, c.Rounds), c.Leave || c.Seed%3 == 0
+		rounds = draw(random, c.Rounds)
+	}
+	if len(c.Faults) == 0 && !c.Crowded {
+		c.Leave = c.Leave || c.Seed%3 == 0
 		c.Censor = c.Censor || !c.Leave && c.Seed%3 == 1
 	}
 	c.Duration = time.Duration(len(rounds)) * (c.Hold + calm)
@@ -176,6 +185,9 @@ func (r *run) start(ctx context.Context) (*devnet.Cluster, error) {
 	g := load.Genesis(r.BlockTime)
 	g.Limits.InboxItems = inboxItems
 	g.Limits.BlockSignatures = max(int(headroom*r.Rate*r.BlockTime.Seconds()), 2*frame.MaxSignatures) + 2*inboxItems
+	if r.Crowded {
+		g.Room = rules.Room{NewKeys: 40, Orders: 400, Outbox: 60, CrowdFee: 7}
+	}
 	if r.Window != 0 {
 		// A shorter clock is safe only with fewer duels at once.
 		g.Game.Window, g.Game.Clock, g.Game.Cover, g.Game.Heard = r.Window, r.Window*g.Game.Clock/g.Game.Window, 32, 64
@@ -237,7 +249,7 @@ func (r *run) serve(random *rand.Rand, rounds []round) error {
 	defer giveUp(nil)
 	over := make(chan struct{})
 	for account := range uint64(flooders) {
-		r.flooders = append(r.flooders, r.newSigner(firstFlooder+account))
+		r.flooders = append(r.flooders, &flooder{signer: r.newSigner(firstFlooder + account)})
 	}
 	started := func() {
 		for account := range uint64(users) {

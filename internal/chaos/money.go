@@ -136,8 +136,7 @@ func (r *run) settleLimit() time.Duration {
 func (r *run) drained(ctx context.Context) (height uint64, err error) {
 	random := rand.New(rand.NewPCG(r.Seed, 0))
 	err = await(ctx, recoveryLimit, "all that was accepted to be posted", func(ctx context.Context) bool {
-		_, node := r.sequencer(r.http, random)
-		status, _ := node.Status(ctx, &api.SequencerStatusRequest{})
+		status, _ := sequencerAt(r.http, r.anySequencer(random)).Status(ctx, &api.SequencerStatusRequest{})
 		height = status.GetPosted().GetHeight()
 		return status.GetRole() == "leader" && status.GetReady() && status.GetAcceptedTicket() == status.GetPosted().GetTicket()
 	})

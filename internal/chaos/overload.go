@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell/quayside/api"
@@ -47,12 +48,12 @@ func (s *strike) overload() error {
 	defer all.Wait()
 	defer stop()
 	perTick := overloadFactor * capacity(s.cluster.Genesis) * int(floodPace) / int(s.cluster.Genesis.BlockTime())
-	for i, flooder := range s.flooders {
+	for i, f := range s.flooders {
 		share := perTick / 2
 		if i > 0 {
 			share = share/(flooders-1) + 1
 		}
-		all.Go(func() { flooder.flood(s.ctx, flood.Done(), share) })
+		all.Go(func() { f.flood(s.ctx, flood.Done(), share) })
 	}
 	all.Go(func() {
 		for random := rand.New(rand.NewPCG(s.Seed, 0)); wake.Sleep(flood, floodPace); {
@@ -107,10 +108,25 @@ func (s *strike) measure(up *uplink.Client) (float64, error) {
 	return float64(posted) / float64(measuredBlocks*capacity(s.cluster.Genesis)), nil
 }
 
+// flooder is a signer that does not go straight back to a node that gave no answer.
+// Modest users get no such help, so that the check of their wait stays strict.
+type flooder struct {
+	*signer
+	silent atomic.Pointer[int]
+}
+
+func (s *flooder) pick() int {
+	count := len(s.cluster.Sequencers)
+	if silent := s.silent.Swap(nil); silent != nil && count > 1 {
+		return (*silent + 1 + s.random.IntN(count-1)) % count
+	}
+	return s.random.IntN(count)
+}
+
 // flood offers count transactions at each tick, and heeds no request to wait. A call
 // that is slow stays open while it goes on with the other nodes: otherwise one frozen
 // node would stop the flood.
-func (s *signer) flood(ctx context.Context, stop <-chan struct{}, count int) {
+func (s *flooder) flood(ctx context.Context, stop <-chan struct{}, count int) {
 	const mostInRequest = 4096
 	began, offered := time.Now(), 0
 	type answer struct {
@@ -147,8 +163,11 @@ func (s *signer) flood(ctx context.Context, stop <-chan struct{}, count int) {
 		}
 		open[node], offered = true, offered+due
 		go func() {
-			settled, _ := s.offerTo(ctx, node, txs, false)
-			answers <- answer{node, first + uint64(settled)}
+			receipts := s.submit(ctx, s.cluster.Sequencers[node], txs, false)
+			if receipts == nil {
+				s.silent.Store(&node)
+			}
+			answers <- answer{node, first + uint64(settled(receipts))}
 		}()
 		select {
 		case a := <-answers:
@@ -169,7 +188,7 @@ func (r *run) stallReaders(ctx context.Context) func() {
 			}
 		}
 		for _, address := range r.cluster.Sequencers {
-			if feed, err := apiconnect.NewSequencerServiceClient(client, serve.URL(address)).WatchProvisional(ctx, &api.WatchProvisionalRequest{}); err == nil {
+			if feed, err := sequencerAt(client, address).WatchProvisional(ctx, &api.WatchProvisionalRequest{}); err == nil {
 				defer feed.Close()
 			}
 		}

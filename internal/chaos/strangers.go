@@ -52,9 +52,8 @@ func (r *run) forge(ctx context.Context, random *rand.Rand, count int) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, strangerTimeout)
 	defer cancel()
-	call, node := r.sequencer(r.http, random)
-	call.Forged = true
-	_, _ = audit.Ask(ctx, r.record, call, node.Submit, request) // the audit judges it
+	address := r.anySequencer(random)
+	_, _ = audit.Ask(ctx, r.record, audit.Call{Node: address, Forged: true}, sequencerAt(r.http, address).Submit, request) // the audit judges it
 }
 
 // trespass tries what only the cluster's own keys may do.

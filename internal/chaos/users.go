@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewell/quayside/api"
@@ -42,9 +41,8 @@ type signer struct {
 	key     uint64
 	next    uint64
 	waiting [][]byte
-	former  []uint64            // its earlier keys
-	silent  atomic.Pointer[int] // the node that last gave no answer
-	revoked bool                // a sequencer has said so of key
+	former  []uint64 // its earlier keys
+	revoked bool     // a sequencer has said so of key
 	// A sequencer judges each connection by what it has sent, so each signer has its own.
 	http *http.Client
 }
@@ -60,47 +58,42 @@ func (s *signer) sign(ops ...frame.Op) {
 	s.next++
 }
 
-func (r *run) sequencer(client *http.Client, random *rand.Rand) (audit.Call, apiconnect.SequencerServiceClient) {
-	address := r.cluster.Sequencers[random.IntN(len(r.cluster.Sequencers))]
-	return audit.Call{Node: address}, apiconnect.NewSequencerServiceClient(client, serve.URL(address))
+// anySequencer draws a sequencer's address.
+func (r *run) anySequencer(random *rand.Rand) string {
+	return r.cluster.Sequencers[random.IntN(len(r.cluster.Sequencers))]
+}
+
+func sequencerAt(client *http.Client, address string) apiconnect.SequencerServiceClient {
+	return apiconnect.NewSequencerServiceClient(client, serve.URL(address))
 }
 
 // offer sends transactions to any node, and returns how many at their front are settled.
-func (s *signer) offer(ctx context.Context, txs [][]byte, waitForPosted bool) (settled int) {
-	settled, revoked := s.offerTo(ctx, s.random.IntN(len(s.cluster.Sequencers)), txs, waitForPosted)
-	s.revoked = s.revoked || revoked
-	return settled
+func (s *signer) offer(ctx context.Context, txs [][]byte, waitForPosted bool) int {
+	receipts := s.submit(ctx, s.anySequencer(s.random), txs, waitForPosted)
+	count := settled(receipts)
+	s.revoked = s.revoked || slices.ContainsFunc(receipts[:count], saysRevoked)
+	return count
 }
 
-// pick draws a node for a flood, which does not go straight back to one that gave no answer.
-// Modest users get no such help, so that the check of their wait stays strict.
-func (s *signer) pick() int {
-	count := len(s.cluster.Sequencers)
-	if silent := s.silent.Swap(nil); silent != nil && count > 1 {
-		return (*silent + 1 + s.random.IntN(count-1)) % count
-	}
-	return s.random.IntN(count)
-}
-
-// offerTo is safe for concurrent use.
-func (s *signer) offerTo(ctx context.Context, node int, txs [][]byte, waitForPosted bool) (settled int, revoked bool) {
+// submit returns no receipts if the node gave no answer. It is safe for concurrent use.
+func (s *signer) submit(ctx context.Context, address string, txs [][]byte, waitForPosted bool) []*api.Receipt {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
-	address := s.cluster.Sequencers[node]
-	response, err := audit.Ask(ctx, s.record, audit.Call{Node: address}, apiconnect.NewSequencerServiceClient(s.http, serve.URL(address)).Submit,
+	response, _ := audit.Ask(ctx, s.record, audit.Call{Node: address}, sequencerAt(s.http, address).Submit,
 		&api.SubmitRequest{ChainId: s.chain[:], Transactions: txs, WaitForPosted: waitForPosted})
-	if err != nil && !waitForPosted {
-		s.silent.Store(&node)
-	}
-	for _, receipt := range response.GetReceipts() {
-		if receipt.GetRefusal().GetCode() == api.Refusal_REVOKED_KEY {
-			revoked = true
-		} else if status := receipt.GetStatus(); status == api.Receipt_UNKNOWN || status == api.Receipt_REFUSED {
-			break
+	return response.GetReceipts()
+}
+
+func saysRevoked(r *api.Receipt) bool { return r.GetRefusal().GetCode() == api.Refusal_REVOKED_KEY }
+
+// settled counts the receipts at the front whose transactions need not be sent again.
+func settled(receipts []*api.Receipt) int {
+	for i, receipt := range receipts {
+		if status := receipt.GetStatus(); status == api.Receipt_UNKNOWN || status == api.Receipt_REFUSED && !saysRevoked(receipt) {
+			return i
 		}
-		settled++
 	}
-	return settled, revoked
+	return len(receipts)
 }
 
 // changeKey goes on with another of the account's keys, which all have the same secret.
@@ -152,9 +145,9 @@ func (s *signer) trade(ctx context.Context, stop <-chan struct{}) {
 		case 1:
 			s.offer(ctx, [][]byte{frame.Sign(s.private, s.chain, frame.DomainSequenced, s.key, s.random.Uint64N(s.next), s.oddOps())}, false)
 		case 2, 3:
-			call, node := s.sequencer(s.http, s.random)
+			address := s.anySequencer(s.random)
 			asking, cancel := context.WithTimeout(ctx, submitTimeout)
-			_, _ = audit.Ask(asking, s.record, call, node.NextSequence, &api.NextSequenceRequest{Keys: []uint64{s.key}})
+			_, _ = audit.Ask(asking, s.record, audit.Call{Node: address}, sequencerAt(s.http, address).NextSequence, &api.NextSequenceRequest{Keys: []uint64{s.key}})
 			cancel()
 		}
 	}

@@ -18,6 +18,7 @@ type chaosCmd struct {
 	Hold      time.Duration `default:"12s" help:"The longest that a fault lasts."`
 	Leave     bool          `help:"End with every sequencer gone, and a user who forces a withdrawal. A third of the seeds do anyway."`
 	Censor    bool          `help:"End with an operator who fills blocks and ignores the inbox, and a user who forces a withdrawal. Another third do."`
+	Crowded   bool          `help:"Leave so little room that the keys, the books and the outbox fill."`
 	Accounts  int           `default:"10000" help:"Accounts in the opening state."`
 	Rate      float64       `default:"1000" help:"Operations a second. The ledger's capacity is set to three times that."`
 	Ledger    int           `default:"5" help:"Ledger nodes."`
@@ -37,7 +38,7 @@ func (chaosCmd) Help() string {
 func (c *chaosCmd) Run(ctx context.Context, out *Output) (err error) {
 	config := chaos.Config{
 		Seed: seedOrDraw(c.Seed), Accounts: c.Accounts, Rate: c.Rate, Ledgers: c.Ledger, BlockTime: c.BlockTime, Window: c.Window,
-		Rounds: c.Rounds, Faults: c.Faults, Hold: c.Hold, Leave: c.Leave, Censor: c.Censor, Attach: c.Attach, Duration: c.Duration,
+		Rounds: c.Rounds, Faults: c.Faults, Hold: c.Hold, Leave: c.Leave, Censor: c.Censor, Crowded: c.Crowded, Attach: c.Attach, Duration: c.Duration,
 		Dir: c.Keep, Progress: out.Progress,
 	}
 	if c.Keep == "" {

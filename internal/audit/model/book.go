@@ -83,7 +83,9 @@ func (x *Exchange) rest(o *Order) {
 	at, found := s.find(o.Price, o.Sell)
 	if !found {
 		*s = slices.Insert(*s, at, &queue{Level: Level{Price: o.Price}})
+		x.used.cells += s.ownCells(at)
 	}
+	x.used.orders++
 	(*s)[at].Lots += o.Lots
 	o.place = (*s)[at].orders.PushBack(o)
 	account := &x.Accounts[o.Account]
@@ -109,7 +111,9 @@ func (x *Exchange) release(o *Order, lots uint64) {
 		return
 	}
 	delete(x.Accounts[o.Account].Orders, o.OrderName)
+	x.used.orders--
 	if q.orders.Remove(o.place); q.orders.Len() == 0 {
+		x.used.cells -= s.ownCells(at)
 		*s = slices.Delete(*s, at, at+1)
 	}
 }
@@ -138,6 +142,7 @@ func (x *Exchange) place(account uint64, p *op) string {
 	o := &Order{OrderName: OrderName{p.market, uint32(p.target)}, Account: account, Sell: p.flags&sellFlag != 0, Price: p.price, Lots: p.amount}
 	m, open, ioc := x.terms.Markets[o.Market], x.Accounts[account].Orders, p.flags&iocFlag != 0
 	asset, amount := x.cost(o, o.Lots)
+	fee := x.crowdFee(ioc)
 	switch {
 	case o.Lots == 0:
 		return "zero_amount"
@@ -149,7 +154,9 @@ func (x *Exchange) place(account uint64, p *op) string {
 		return "duplicate_order"
 	case !ioc && len(open) >= maxOpenOrders:
 		return "too_many_orders"
-	case x.balance(account, asset).Available < amount:
+	case !ioc && !x.roomForOrder():
+		return outcomeFull
+	case !x.affords(account, asset, amount, fee):
 		return outcomeFunds
 	case p.flags&postOnlyFlag != 0 && x.reached(o) != nil:
 		return "would_cross"
@@ -169,6 +176,7 @@ func (x *Exchange) place(account uint64, p *op) string {
 		return "unfilled"
 	case !ioc && o.Lots > 0:
 		x.rest(o)
+		x.payCrowdFee(account, fee)
 	}
 	return outcomeOK
 }

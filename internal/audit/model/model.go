@@ -4,9 +4,9 @@
 // nothing of this module. It uses plain maps and lists, and has no state root.
 // Where it and a verifier disagree, the rules or their documentation are wrong.
 //
-// It leaves out the limits behind `state_full`, and the fee for a crowded book,
-// which by default take millions of new keys or open orders to reach. It cannot follow a cancel_all that answers `more`, since
-// the documents do not say which orders go first: see [Exchange.Lost].
+// It cannot follow a cancel_all that answers `more`, since the documents do not
+// say which orders go first: see [Exchange.Lost]. It leaves out the limits of 250
+// million accounts and 2^35 withdrawals.
 package model
 
 import "math/bits"
@@ -18,6 +18,7 @@ const (
 	feeAsset     = 0
 	feeAccount   = 0
 	outcomeOK    = "ok"
+	outcomeFull  = "state_full"
 	outcomeFunds = "insufficient_funds"
 )
 
@@ -28,6 +29,7 @@ type Terms struct {
 	Assets                                   int
 	Markets                                  []Market
 	OpenAccountFee, AddKeyFee, WithdrawalFee uint64
+	Room                                     Room
 	// UsableKey reports whether a public key is on the curve and not of small order.
 	UsableKey func(*[32]byte) bool
 }
@@ -78,13 +80,20 @@ type Exchange struct {
 	Accounts    []Account
 	Keys        []Key
 	Withdrawals []Withdrawal
+	Revoked     []uint64 // keys, in the order of their revocation
 	// Lost is set once the state no longer follows from the documents.
 	Lost bool
+	// Crowded counts how often each limit of room had an effect.
+	Crowded Crowded
+	// Changed is called with each account whose money changes. It may be nil.
+	Changed func(account uint64)
 
 	terms                      Terms
 	books                      [][2]side
 	totals                     []uint64
 	usableAccounts, usableKeys uint64
+
+	used usage
 
 	work   uint64 // left to the running transaction
 	halted bool   // one of its steps did not fit
@@ -106,11 +115,19 @@ func (x *Exchange) Open(key [32]byte) uint64 {
 // Fund brings money in from outside.
 func (x *Exchange) Fund(account uint64, asset uint8, amount uint64) {
 	x.totals[asset] += amount
+	x.changed(account)
 	x.balance(account, asset).Available += amount
 }
 
-// BeginBlock makes the accounts and keys of earlier blocks usable.
-func (x *Exchange) BeginBlock() {
+func (x *Exchange) changed(account uint64) {
+	if x.Changed != nil {
+		x.Changed(account)
+	}
+}
+
+// BeginBlock makes the accounts and keys of earlier blocks usable. The ledger has paid that many withdrawals.
+func (x *Exchange) BeginBlock(paid uint64) {
+	x.used.paid = paid
 	x.usableAccounts, x.usableKeys = uint64(len(x.Accounts)), uint64(len(x.Keys))
 }
 
@@ -138,11 +155,13 @@ func (x *Exchange) balance(account uint64, asset uint8) *Balance {
 func (x *Exchange) Credit(d Deposit) string {
 	_, carry := bits.Add64(x.totals[d.Asset], d.Amount, 0)
 	switch {
-	case carry == 0 && d.Account == newAccount && x.terms.UsableKey(&d.Key):
+	case carry == 0 && d.Account == newAccount && x.roomForKey() && x.terms.UsableKey(&d.Key):
+		x.used.newKeys++
 		x.Fund(x.Open(d.Key), d.Asset, d.Amount)
 	case carry == 0 && d.Account < x.usableAccounts:
 		x.Fund(d.Account, d.Asset, d.Amount)
 	default:
+		x.clearPaid()
 		x.Withdrawals = append(x.Withdrawals, Withdrawal{d.Refund, d.Asset, d.Amount})
 		return "refunded"
 	}
@@ -164,7 +183,7 @@ func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
 		}
 		*next++
 		allowance := min(left, txWork)
-		x.work, x.halted, x.trades = allowance, false, nil
+		x.work, x.halted, x.trades, x.used.mayPassOutbox = allowance, false, nil, forced
 		outcomes := make([]string, len(tx.ops))
 		for n := range tx.ops {
 			outcomes[n] = x.run(tx.Key, &tx.ops[n])
@@ -220,6 +239,9 @@ func (x *Exchange) move(from, to uint64, asset uint8, amount uint64) bool {
 	}
 	source.Available -= amount
 	x.balance(to, asset).Available += amount
+	if amount > 0 {
+		x.changed(to)
+	}
 	return true
 }
 
@@ -239,6 +261,9 @@ func (x *Exchange) withdraw(from uint64, o *op) string {
 	if o.amount == 0 {
 		return "zero_amount"
 	}
+	if x.clearPaid(); !x.roomForWithdrawal() {
+		return outcomeFull
+	}
 	if x.balance(from, o.asset).Available < o.amount {
 		return outcomeFunds
 	}
@@ -249,6 +274,7 @@ func (x *Exchange) withdraw(from uint64, o *op) string {
 	}
 	x.balance(from, feeAsset).Available -= x.terms.WithdrawalFee // burned
 	x.totals[o.asset] -= o.amount
+	x.used.mayPassOutbox = false
 	x.Withdrawals = append(x.Withdrawals, Withdrawal{o.key, o.asset, o.amount})
 	return outcomeOK
 }
@@ -260,6 +286,8 @@ func (x *Exchange) register(payer uint64, o *op) string {
 		fee = x.terms.OpenAccountFee
 	}
 	switch {
+	case !x.roomForKey():
+		return outcomeFull
 	case !x.terms.UsableKey(&o.key):
 		return "bad_key"
 	case !x.move(payer, feeAccount, feeAsset, fee):
@@ -269,6 +297,7 @@ func (x *Exchange) register(payer uint64, o *op) string {
 	default:
 		x.Keys = append(x.Keys, Key{Public: o.key, Account: payer, TradeOnly: o.flags&tradeOnlyFlag != 0})
 	}
+	x.used.newKeys++
 	return outcomeOK
 }
 
@@ -280,5 +309,6 @@ func (x *Exchange) revoke(signer, target uint64) string {
 		return "own_key"
 	}
 	x.Keys[target].Revoked = true
+	x.Revoked = append(x.Revoked, target)
 	return outcomeOK
 }

@@ -28,10 +28,10 @@ func signed(body string) []byte {
 
 // The market is the example of docs/exchange.md.
 func TestATradeWorkedByHand(t *testing.T) {
-	x := New(Terms{Assets: 2, Markets: []Market{{Base: 1, Lot: 100, Tick: 1}}})
+	x := New(Terms{Assets: 2, Room: Room{Orders: 100}, Markets: []Market{{Base: 1, Lot: 100, Tick: 1}}})
 	x.Fund(x.Open([32]byte{}), 0, 5000)
 	x.Fund(x.Open([32]byte{}), 1, 500)
-	x.BeginBlock()
+	x.BeginBlock(0)
 	for _, step := range []struct{ body, want string }{
 		{"01 00 12 00 01 e209 05", "ok"},                 // sell 5 at 1,250
 		{"00 00 42 00 01 e209 01", "would_cross"},        // buy 1, post only
