@@ -345,7 +345,10 @@ type Receipt struct {
 	// Set if posted.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// Set if refused.
-	Refusal       *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The ticket was given before this attempt. If this was your first, another
+	// program with your key signed the same operations, and they run only once.
+	Repeated      bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +409,13 @@ func (x *Receipt) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Receipt) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
 }
 
 // Refusal says why a transaction was not taken, and what to do.
@@ -1248,12 +1258,13 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x0fwait_for_posted\x18\x03 \x01(\bR\rwaitForPosted\"Y\n" +
 	"\x0eSubmitResponse\x120\n" +
 	"\breceipts\x18\x01 \x03(\v2\x14.quayside.v1.ReceiptR\breceipts\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x06R\x05logId\"\xe6\x01\n" +
+	"\x06log_id\x18\x02 \x01(\x06R\x05logId\"\x82\x02\n" +
 	"\aReceipt\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.quayside.v1.Receipt.StatusR\x06status\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12.\n" +
-	"\arefusal\x18\x04 \x01(\v2\x14.quayside.v1.RefusalR\arefusal\"F\n" +
+	"\arefusal\x18\x04 \x01(\v2\x14.quayside.v1.RefusalR\arefusal\x12\x1a\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated\"F\n" +
 	"\x06Status\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\n" +

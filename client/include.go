@@ -27,7 +27,7 @@ func (c *Client) include(ctx context.Context, key ed25519.PrivateKey, body func(
 		return err
 	}
 	defer done()
-	// From an old balance we could sign the very bytes of a payment just made, and take its block for ours.
+	// From an old balance we would sign under a number that a payment just made has spent.
 	brief, cancel := context.WithTimeout(ctx, tipPatience)
 	c.ledger.Statuses(brief)
 	cancel()
@@ -38,7 +38,7 @@ func (c *Client) include(ctx context.Context, key ed25519.PrivateKey, body func(
 			return fmt.Errorf("%w: %w", ErrNotTaken, err)
 		}
 		pending := &inclusion{client: c, signer: AddressOf(key), sequence: account.NextSequence}
-		pending.tx = chain.Sign(key, c.chain, body(account.NextSequence))
+		pending.tx = c.signLedgerTx(key, body(account.NextSequence))
 		_ = c.ledger.Submit(ctx, pending.tx) // only a block is an answer
 		err = c.ledger.Follow(ctx, account.Height+1, func(block uplink.Block) error { return pending.after(ctx, block) })
 		switch {

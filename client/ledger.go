@@ -25,6 +25,18 @@ func (c *Client) LedgerAccount(ctx context.Context, address Address) (*api.Ledge
 	}
 }
 
+func (c *Client) cursors(ctx context.Context) (*api.LedgerGetCursorsResponse, error) {
+	for wait := (backoff{}); ; {
+		cursors, err := c.ledger.Cursors(ctx)
+		if err == nil {
+			return cursors, nil
+		}
+		if stopped := wait.sleep(ctx); stopped != nil {
+			return nil, errors.Join(stopped, err)
+		}
+	}
+}
+
 // LedgerSend pays an address on the base ledger, and waits until that is in a block.
 func (c *Client) LedgerSend(ctx context.Context, from ed25519.PrivateKey, to Address, asset uint8, amount uint64) error {
 	if err := c.checkOwner(to); err != nil {
@@ -96,6 +108,11 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 		return nil, err
 	}
 	defer done()
+	before, err := c.cursors(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
+	}
+	c.saw(before.Height)
 	current, err := c.Key(ctx, entry.Index)
 	if err != nil {
 		return nil, err
@@ -110,7 +127,7 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	if err := c.checkOps(ops); err != nil {
 		return nil, err
 	}
-	tx := frame.Sign(key, c.chain, frame.DomainForced, entry.Index, sequence, ops)
+	tx := c.signTx(key, frame.DomainForced, entry.Index, sequence, ops)
 	sent := c.newSent(frame.ID(c.chain, frame.DomainForced, bodyOf(tx)), entry.Index, sequence)
 	err = c.include(ctx, payer, func(sequence uint64) chain.Body {
 		return &chain.Inbox{Sequence: sequence, Tip: c.Tip, Forced: [][]byte{tx}}
@@ -119,7 +136,9 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 		return nil, fmt.Errorf("forcing %s: %w", sent.ID, err)
 	}
 	c.nextForced.Store(entry.Index, sequence+1)
-	sent.forced, sent.spent = true, true
+	included := c.height.Load()
+	sent.forced = true
+	sent.twin = func(ctx context.Context, _ uint64) (bool, error) { return c.forcedTwin(ctx, key, tx, included, before) }
 	close(sent.settled)
 	return sent, nil
 }

@@ -179,7 +179,7 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 		case api.Receipt_USED:
 			overtaken = overtaken || !f.doubtful
 			if !f.settled {
-				f.sent.spent = true
+				f.sent.twin = s.twinOf(f.bytes)
 			}
 			s.land(f, nil)
 		case api.Receipt_REFUSED:

@@ -32,10 +32,12 @@ type Sent struct {
 	client *Client
 	forced bool
 
-	// The signer sets err and spent before it closes a channel.
+	// The signer sets err and twin before it closes a channel.
 	accepted, settled chan struct{}
 	err               error
-	spent             bool // the number was used, maybe by this very transaction
+	// Twin is set if the number was used, maybe by this very transaction. Given the
+	// block in which one with this id ran, it says whether that was another program's.
+	twin func(ctx context.Context, height uint64) (bool, error)
 
 	// Whether to give the transaction up is settled once, by the signer or by a
 	// caller whose wait has ended, whichever sees first that its time is up.
@@ -110,7 +112,7 @@ func closed(c chan struct{}) bool {
 // Posted waits until the sequencers report the transaction in a ledger block.
 // Reads through the client then include it. An error is as for [Sent.Accepted].
 func (s *Sent) Posted(ctx context.Context) error {
-	if err := s.settle(ctx); err != nil || !s.spent {
+	if err := s.settle(ctx); err != nil || s.twin == nil {
 		return err
 	}
 	_, err := s.Outcome(ctx)
@@ -138,7 +140,7 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 		found, err := s.client.TransactionAt(ctx, &api.KeySequence{Key: s.Key, Sequence: s.Sequence, Forced: s.forced})
 		switch {
 		case err == nil && found.Transaction.Id == s.ID:
-			return found.Transaction, nil
+			return s.own(ctx, found.Transaction)
 		case err == nil:
 			return nil, fmt.Errorf("%w, and sequence number %d went to transaction %s", ErrOvertaken, s.Sequence, found.Transaction.Id)
 		case !IsNotFound(err):
@@ -147,6 +149,19 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 			return nil, s.unknown(context.Cause(ctx))
 		}
 	}
+}
+
+// own returns tx, which has this transaction's id, unless another program signed it.
+func (s *Sent) own(ctx context.Context, tx *api.Transaction) (*api.Transaction, error) {
+	if s.twin == nil {
+		return tx, nil
+	}
+	if twin, err := s.twin(ctx, tx.Height); err != nil {
+		return nil, s.unknown(err)
+	} else if twin {
+		return nil, fmt.Errorf("%w, and signed the same operations under sequence number %d", ErrOvertaken, s.Sequence)
+	}
+	return tx, nil
 }
 
 func (*Sent) notTaken(cause error) error { return fmt.Errorf("%w: %w", ErrNotTaken, cause) }

@@ -24,8 +24,8 @@ const (
 // safe for concurrent use.
 //
 // Give each program a key of its own: see [AddKey]. Two that share one get in
-// each other's way, and if both sign the very same operations under one number,
-// those are one transaction, which runs once and which both see as theirs.
+// each other's way: of two transactions under one number, even with the very same
+// operations, one runs and the other is told [ErrOvertaken].
 type Signer struct {
 	Account uint64
 	Key     uint64 // the index in the key table
@@ -36,6 +36,7 @@ type Signer struct {
 	stop    context.CancelCauseFunc
 	room    *semaphore.Weighted // one unit for each transaction in flight
 	queued  chan struct{}
+	posted  postedSignatures
 
 	mu    sync.Mutex
 	next  uint64    // the next sequence number
@@ -172,8 +173,16 @@ func (s *Signer) Do(ctx context.Context, ops ...Op) (*api.Transaction, error) {
 // Close stops the signer. What was accepted is still posted.
 func (s *Signer) Close() { s.stop(ErrClosed) }
 
+// twinOf returns the check of whether another program's copy of tx ran in its place.
+func (s *Signer) twinOf(tx []byte) func(context.Context, uint64) (bool, error) {
+	r := point(tx[len(bodyOf(tx)):])
+	return func(ctx context.Context, height uint64) (bool, error) {
+		return s.posted.lacks(ctx, s.client, s.Key, height, r)
+	}
+}
+
 func (s *Signer) sign(sequence uint64, ops []Op) []byte {
-	return frame.Sign(s.private, s.client.chain, frame.DomainSequenced, s.Key, sequence, ops)
+	return s.client.signTx(s.private, frame.DomainSequenced, s.Key, sequence, ops)
 }
 
 func bodyOf(tx []byte) []byte { return tx[:len(tx)-frame.SignatureSize] }

@@ -79,6 +79,9 @@ func TestAnswers(t *testing.T) {
 	if again[0].Ticket != 1 || again[0].Height != receipts[1].Height || again[1].Status != api.Receipt_USED {
 		t.Errorf("a resend and a rival got %v", again)
 	}
+	if passed := c.post(follower, c.pay(1, 0))[0]; receipts[1].Repeated || !again[0].Repeated || !passed.Repeated {
+		t.Errorf("a first attempt got %v, and its repeats %v and %v", receipts[1], again[0], passed)
+	}
 	if next, err := c.nextSequence(follower, 1); next != 2 || err != nil {
 		t.Errorf("next sequence = %d, %v; want 2", next, err)
 	}

@@ -45,8 +45,8 @@ func (n *node) receipts(request *intake.Request) *api.SubmitResponse {
 		response.Receipts[i] = receipt
 		switch answer.Verdict {
 		case job.Unknown:
-		case job.Accepted:
-			receipt.Status, receipt.Ticket = api.Receipt_ACCEPTED, answer.Number
+		case job.Accepted, job.Repeated:
+			receipt.Status, receipt.Ticket, receipt.Repeated = api.Receipt_ACCEPTED, answer.Number, answer.Verdict == job.Repeated
 			if answer.Number <= posted {
 				receipt.Status, receipt.Height = api.Receipt_POSTED, log.MarksFrom(answer.Number)[0].Height
 			}

@@ -64,7 +64,7 @@ func (s service) respond(ctx context.Context, sub submission) (*api.SubmitRespon
 func (s service) awaitPosted(ctx context.Context, sub submission) {
 	var last uint64
 	for _, answer := range sub.Answers {
-		if answer.Verdict == job.Accepted {
+		if answer.Verdict.HasTicket() {
 			last = max(last, answer.Number)
 		}
 	}

@@ -24,10 +24,13 @@ type Tx struct {
 // Body returns the signed bytes.
 func (tx *Tx) Body() []byte { return tx.Bytes[:len(tx.Bytes)-frame.SignatureSize] }
 
+// Posted returns the body and R, which is what a frame keeps.
+func (tx *Tx) Posted() []byte { return tx.Bytes[:frame.PostedSize(tx.Bytes)] }
+
 // Verdict is what became of a transaction.
 type Verdict uint8
 
-// The verdicts. Those from [Gap] on are refusals.
+// The verdicts. Those from [Gap] through [Paused] are refusals.
 const (
 	Unknown  Verdict = iota
 	Accepted         // Number is the ticket
@@ -44,6 +47,7 @@ const (
 	CatchingUp
 	NoLedger
 	Paused
+	Repeated // accepted before this job's only attempt; Number is the ticket
 
 	// Verdicts is how many there are.
 	Verdicts
@@ -53,11 +57,14 @@ const (
 const NoRefusal = Unknown
 
 // Refused reports whether v says that the attempt was not taken.
-func (v Verdict) Refused() bool { return v >= Gap }
+func (v Verdict) Refused() bool { return v >= Gap && v <= Paused }
+
+// HasTicket reports whether v says that the transaction is accepted.
+func (v Verdict) HasTicket() bool { return v == Accepted || v == Repeated }
 
 func (v Verdict) String() string {
 	return [Verdicts]string{"unknown", "accepted", "used", "next", "sequence_gap", "malformed", "bad_signature",
-		"unknown_key", "revoked_key", "overloaded", "throttled", "no_leader", "catching_up", "no_ledger", "paused"}[v]
+		"unknown_key", "revoked_key", "overloaded", "throttled", "no_leader", "catching_up", "no_ledger", "paused", "repeated"}[v]
 }
 
 // Answer is a verdict and its number.
@@ -71,6 +78,8 @@ type Job struct {
 	Txs     []Tx
 	Answers []Answer // as many as Txs
 	LogID   uint64   // the log that the tickets belong to
+	// First is set until the job has gone to a leader that was then lost.
+	First bool
 	// Done is called once, and must not block. If the leader was lost, settled is
 	// false and Answers mean nothing: any of Txs may have been taken.
 	Done func(settled bool)

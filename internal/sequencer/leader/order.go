@@ -71,7 +71,7 @@ func (s *session) order(j *job.Job, now time.Time) {
 	t := &task{job: j, waiting: 1, deadline: now.Add(earlyWait)}
 	for i := range j.Txs {
 		tx := &j.Txs[i]
-		answer := s.decide(tx)
+		answer := s.decide(tx, j.First)
 		if answer.Verdict == job.Gap && tx.Sequence-answer.Number <= maxLead && p.count < maxParked && !p.missed[slot{tx.Key, answer.Number}] {
 			if p.waiters == nil {
 				p.waiters = map[slot][]waiter{}
@@ -93,7 +93,7 @@ func (s *session) order(j *job.Job, now time.Time) {
 }
 
 // decide accepts a transaction if it is its key's next.
-func (s *session) decide(tx *job.Tx) job.Answer {
+func (s *session) decide(tx *job.Tx, first bool) job.Answer {
 	next, known := s.sequences.next(tx.Key)
 	switch {
 	case !known:
@@ -101,7 +101,9 @@ func (s *session) decide(tx *job.Tx) job.Answer {
 	case len(tx.Bytes) == 0:
 		return job.Answer{Verdict: job.Next, Number: next}
 	case tx.Sequence < next:
-		if ticket, ok := s.sequences.ticketOf(tx); ok {
+		if ticket, ok := s.sequences.ticketOf(tx); ok && first {
+			return job.Answer{Verdict: job.Repeated, Number: ticket}
+		} else if ok {
 			return job.Answer{Verdict: job.Accepted, Number: ticket}
 		}
 		return job.Answer{Verdict: job.Used}
@@ -135,7 +137,7 @@ func (s *session) release(key uint64) {
 
 func (s *session) unpark(w waiter) {
 	j := w.task.job
-	j.Answers[w.index] = s.decide(&j.Txs[w.index])
+	j.Answers[w.index] = s.decide(&j.Txs[w.index], j.First)
 	s.parking.count--
 	s.settle(w.task)
 }

@@ -34,8 +34,9 @@ type generation struct {
 	last    uint64
 }
 
-// identity names a transaction. The hash is of its body, under a secret seed,
-// so two bodies of one key are confused with probability 2^-64.
+// identity names a transaction. The hash is of its body and R, under a secret seed,
+// so two of one key are confused with probability 2^-64. A resend has the same R,
+// and another program that signs the same body with randomness has another.
 type identity struct{ key, hash uint64 }
 
 func newSequences(log *backlog.Log) *sequences {
@@ -44,7 +45,7 @@ func newSequences(log *backlog.Log) *sequences {
 		ticket, reader := step.Ticket, frame.NewReader(frame.Sequenced, step.Frame)
 		for tx := (frame.Entry{}); reader.Next(&tx); ticket++ {
 			s.unposted[tx.Key] = max(s.unposted[tx.Key], tx.Sequence+1)
-			s.remember(tx.Key, tx.Body(step.Frame), ticket)
+			s.remember(tx.Key, step.Frame[tx.Start:tx.End+frame.PointSize], ticket)
 		}
 	}
 	return s
@@ -99,19 +100,19 @@ func (s *sequences) learn(batch []*job.Job, posted rules.View) {
 
 func (s *sequences) accept(tx *job.Tx, ticket uint64) {
 	s.set(tx.Key, tx.Sequence+1)
-	s.remember(tx.Key, tx.Body(), ticket)
+	s.remember(tx.Key, tx.Posted(), ticket)
 }
 
-func (s *sequences) remember(key uint64, body []byte, ticket uint64) {
+func (s *sequences) remember(key uint64, posted []byte, ticket uint64) {
 	if n := len(s.generations); n == 0 || len(s.generations[n-1].tickets) >= generationSize {
 		s.generations = append(s.generations, generation{tickets: make(map[identity]uint64, generationSize)})
 	}
 	newest := &s.generations[len(s.generations)-1]
-	newest.tickets[identity{key, maphash.Bytes(s.seed, body)}], newest.last = ticket, ticket
+	newest.tickets[identity{key, maphash.Bytes(s.seed, posted)}], newest.last = ticket, ticket
 }
 
 func (s *sequences) ticketOf(tx *job.Tx) (uint64, bool) {
-	id := identity{tx.Key, maphash.Bytes(s.seed, tx.Body())}
+	id := identity{tx.Key, maphash.Bytes(s.seed, tx.Posted())}
 	for _, g := range slices.Backward(s.generations) {
 		if ticket, ok := g.tickets[id]; ok {
 			return ticket, true

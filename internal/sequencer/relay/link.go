@@ -41,7 +41,7 @@ func Serve(ctx context.Context, conn net.Conn, leader job.Orderer) {
 		if err != nil {
 			return
 		}
-		j := new(job.Job)
+		j := &job.Job{First: id&firstAttempt != 0}
 		if j.Txs, err = decodeJob(body); err != nil {
 			return
 		}
@@ -86,8 +86,12 @@ func (l *link) Order(j *job.Job) bool {
 		l.heard = time.Now()
 	}
 	l.lastID++
-	l.pending[l.lastID] = j
-	l.queue <- message{id: l.lastID, txs: j.Txs}
+	id := l.lastID
+	if j.First {
+		id |= firstAttempt
+	}
+	l.pending[id] = j
+	l.queue <- message{id: id, txs: j.Txs}
 	return true
 }
 

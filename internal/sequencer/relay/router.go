@@ -39,11 +39,10 @@ type Router struct {
 
 // errand follows one job through its attempts.
 type errand struct {
-	attempt  job.Job
-	job      *job.Job
-	serial   uint64
-	began    time.Time
-	doubtful bool // an earlier attempt may have been taken
+	attempt job.Job
+	job     *job.Job
+	serial  uint64
+	began   time.Time
 }
 
 // NewRouter returns a router with no leader.
@@ -66,12 +65,12 @@ func (r *Router) Hopeless() bool {
 // though its answers may be [job.Unknown].
 func (r *Router) Route(j *job.Job) {
 	e := &errand{job: j, began: time.Now()}
-	e.attempt = job.Job{Txs: j.Txs, Answers: j.Answers, Done: func(settled bool) {
+	e.attempt = job.Job{Txs: j.Txs, Answers: j.Answers, First: true, Done: func(settled bool) {
 		if settled {
 			e.finish()
 			return
 		}
-		e.doubtful = true
+		e.attempt.First = false
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.waiting = append(r.waiting, e)
@@ -89,7 +88,7 @@ func (e *errand) finish() {
 	for i, answer := range e.job.Answers {
 		// A refusal speaks for the last attempt only, and an earlier one may be what used
 		// the number. A client that has sent it once must not take that for a rival.
-		if e.doubtful && (answer.Verdict.Refused() || answer.Verdict == job.Used) && len(e.job.Txs[i].Bytes) > 0 {
+		if !e.attempt.First && (answer.Verdict.Refused() || answer.Verdict == job.Used) && len(e.job.Txs[i].Bytes) > 0 {
 			e.job.Answers[i] = job.Answer{Verdict: job.Unknown}
 		}
 	}

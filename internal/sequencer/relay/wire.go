@@ -21,6 +21,9 @@ const (
 	answerSize = 1 + 8
 	maxMessage = idSize + job.MaxTxs*txHeadSize + job.MaxBytes
 	bufferSize = 256 << 10
+
+	// firstAttempt is the bit of an id that carries [job.Job.First].
+	firstAttempt = 1 << 63
 )
 
 var (

@@ -52,6 +52,18 @@ export class UnknownFateError extends Error {
   }
 }
 
+/**
+ * The very same transaction was there before this signer first sent it, and runs only once.
+ * Another program with the key signed it too, unless something on the way repeated the request.
+ */
+export class TwinError extends Error {
+  override readonly name = "TwinError";
+
+  constructor(readonly id: string) {
+    super(`transaction ${id} had already been sent, and runs only once; is another program using the key?`);
+  }
+}
+
 /** A transaction was posted, and this is the first of its operations whose outcome was not `ok`. */
 export class OutcomeError extends Error {
   override readonly name = "OutcomeError";

@@ -2,7 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import type { Client } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { type Life, onDeadline, sleep, toError } from "./deadline.js";
-import { NotTakenError, RefusalError, UnknownFateError } from "./errors.js";
+import { NotTakenError, RefusalError, TwinError, UnknownFateError } from "./errors.js";
 import {
   Receipt_Status,
   type Refusal,
@@ -232,6 +232,11 @@ export class Outbox {
     for (const [i, flight] of batch.entries()) {
       const receipt = receipts[i];
       flight.refusal = undefined;
+      if (receipt?.repeated && !flight.doubtful) {
+        overtaken = true;
+        flight.sent.settle(new TwinError(flight.sent.id));
+        continue;
+      }
       switch (receipt?.status) {
         case Receipt_Status.ACCEPTED:
           this.#accepted.push(Object.assign(flight, { doubtful: true, ticket: receipt.ticket, log: logId, due }));
@@ -243,7 +248,7 @@ export class Outbox {
           break;
         case Receipt_Status.USED:
           overtaken ||= !flight.doubtful;
-          flight.sent.settle("used");
+          flight.sent.settle(flight.doubtful ? "used" : "taken");
           break;
         case Receipt_Status.REFUSED:
           flight.refusal = receipt.refusal ?? create(RefusalSchema);

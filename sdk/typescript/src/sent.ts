@@ -1,9 +1,9 @@
 import { type CallOptions, type Life, onDeadline, sleep, toError } from "./deadline.js";
-import { isNotFound, NotTakenError, UnknownFateError } from "./errors.js";
+import { isNotFound, NotTakenError, TwinError, UnknownFateError } from "./errors.js";
 import type { Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { Reader } from "./reader.js";
 
-/** A signed transaction on its way. Each wait fails with a `NotTakenError` or an `UnknownFateError`. */
+/** A signed transaction on its way. Each wait fails with a `NotTakenError`, a `TwinError` or an `UnknownFateError`. */
 export interface Sent {
   /** In hex. */
   readonly id: string;
@@ -18,8 +18,11 @@ export interface Sent {
   outcome(options?: CallOptions): Promise<Transaction>;
 }
 
-/** How a transaction left its signer. `used`: its number is spent, maybe by this very transaction. */
-export type Fate = "posted" | "used" | NotTakenError | UnknownFateError;
+/**
+ * How a transaction left its signer. `used`: its number is spent, maybe by an earlier attempt.
+ * `taken`: its number is spent, and there was no such attempt.
+ */
+export type Fate = "posted" | "used" | "taken" | NotTakenError | TwinError | UnknownFateError;
 
 /** The caller's side of a transaction. The signer reports to it with accept and settle. */
 export class Tracker implements Sent {
@@ -71,7 +74,7 @@ export class Tracker implements Sent {
 
   async #wait(enough: () => boolean, options: CallOptions = {}): Promise<void> {
     const rest = await this.#until(enough, options);
-    if (!enough() && this.#fate === "used") {
+    if (!enough() && (this.#fate === "used" || this.#fate === "taken")) {
       await this.#lookUp(rest);
     }
   }
@@ -125,6 +128,9 @@ export class Tracker implements Sent {
     if (found.id !== this.id) {
       const cause = `its sequence number ${this.sequence} went to transaction ${found.id}`;
       throw new NotTakenError(new Error(`${cause}; is another program using the key?`));
+    }
+    if (this.#fate === "taken") {
+      throw new TwinError(this.id);
     }
     return found;
   }

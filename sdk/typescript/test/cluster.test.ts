@@ -87,6 +87,13 @@ test("a second user of a key is told so, and then goes on", async () => {
   carrier.signer = second;
 });
 
+test("of two users of a key who pay the same at once, only one is told that it paid", async () => {
+  const twins = [carrier.signer, await client.signer(carrier.key)];
+  const ends = await Promise.allSettled(twins.map((signer) => signer.execute(transfer(0, amount("0.01 USD")))));
+  const names = ends.map((end) => (end.status === "fulfilled" ? "paid" : (end.reason as Error).name));
+  assert.deepEqual(names.sort(), ["TwinError", "paid"]);
+});
+
 test("the wrong chain is refused, and files from Go and from Windows work", async () => {
   await assert.rejects(quayside.Client.connect({ ...devnet.addresses, chainId: vectors.chain }), /serve chain/);
   const folder = join(devnet.folder, "windows");
