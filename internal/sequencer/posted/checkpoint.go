@@ -92,7 +92,7 @@ func (v *View) install(ledger *chain.State, cells *state.Store, taken []Taken, e
 	v.host = rules.NewHost(cells)
 	v.host.Recorder = &rules.Recorder{NoEvents: true}
 	v.cells.Unlock()
-	v.chain, v.effort, v.saved = ledger, effort, effort
+	v.chain, v.effort, v.saved, v.savedAt = ledger, effort, effort, ledger.Height()
 	head := headOf(ledger, taken)
 	v.head.Store(head)
 	v.ran.Store(head)
@@ -127,9 +127,11 @@ func (v *View) load(ctx context.Context) error {
 	return err
 }
 
-// saveIfDue begins to write a checkpoint if enough has happened. The caller holds whole.
+// saveIfDue begins to write a checkpoint if enough has happened, or a window has
+// passed: a ledger that prunes keeps only two. The caller holds whole.
 func (v *View) saveIfDue() {
-	if float64(v.effort-v.saved) >= v.stagger*float64(max(v.SaveEffort, rules.NewView(v.host.State).KeyCount())) {
+	if float64(v.effort-v.saved) >= v.stagger*float64(max(v.SaveEffort, rules.NewView(v.host.State).KeyCount())) ||
+		float64(v.chain.Height()-v.savedAt) >= v.stagger*float64(v.Genesis.Game.Window) {
 		v.save()
 	}
 }
@@ -139,7 +141,7 @@ func (v *View) save() {
 		return
 	}
 	write := v.capture()
-	v.saved = v.effort
+	v.saved, v.savedAt = v.effort, v.chain.Height()
 	v.writers.Go(func() {
 		defer v.saving.Store(false)
 		if err := checkpointFormat.Write(v.Path, write); err != nil {

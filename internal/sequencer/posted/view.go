@@ -97,6 +97,7 @@ type View struct {
 	chain   *chain.State
 	effort  uint64  // see checkpointHead
 	saved   uint64  // effort at the last checkpoint
+	savedAt uint64  // and its height
 	stagger float64 // keeps the nodes from loading their disks at the same moment
 	saving  atomic.Bool
 	writers sync.WaitGroup
@@ -108,7 +109,7 @@ type View struct {
 
 // New returns a view that has nothing yet, and adds its protocol to the network.
 func New(options Options) *View {
-	v := &View{Options: options, stagger: 0.75 + rand.Float64()/2}
+	v := &View{Options: options, stagger: 1 - rand.Float64()/3}
 	v.recent.Store(new([]Block))
 	v.Network.Handle(checkpointProtocol, v.serveCheckpoint)
 	return v
