@@ -178,8 +178,3 @@ func (c *Client) orPruned(err error, height uint64, saidGone int) error {
 	}
 	return err
 }
-
-// Rotate makes the client ask another node first.
-func (c *Client) Rotate() {
-	c.favourite.Store((c.favourite.Load() + 1) % int64(len(c.nodes)))
-}

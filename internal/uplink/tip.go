@@ -69,6 +69,7 @@ func (t *tipTracker) await(ctx context.Context, height uint64) error {
 
 // watchTip asks the nodes in turn for their last commit. Without it, a node that
 // served true blocks ever more slowly could hold a reader back unnoticed.
+// The answers also show which nodes are near.
 func (c *Client) watchTip(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -77,7 +78,12 @@ func (c *Client) watchTip(ctx context.Context) {
 		if asking[i].CompareAndSwap(false, true) {
 			calls.Go(func() {
 				defer asking[i].Store(false)
-				_, _ = c.status(ctx, c.nodes[i]) // a node that is down tells nothing, and the next is asked
+				began, trip := time.Now(), time.Duration(0)
+				status, _ := c.status(ctx, c.nodes[i]) // a node that is down tells nothing, and the next is asked
+				if status.GetCondition() == api.LedgerCondition_LEDGER_CONDITION_CURRENT {
+					trip = time.Since(began)
+				}
+				c.ranking.timed(i, trip, time.Now())
 			})
 		}
 	}

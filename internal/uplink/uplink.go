@@ -19,9 +19,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -52,10 +50,8 @@ type Client struct {
 	validators *signed.Validators
 	http       *http.Client
 	nodes      []*node
-	// favourite is the index of the node to ask first. It starts at random, which
-	// spreads many readers over the nodes.
-	favourite atomic.Int64
-	tip       tipTracker
+	ranking    *ranking
+	tip        tipTracker
 
 	// life ends the sends that outlast a call to Submit.
 	life context.Context
@@ -81,7 +77,7 @@ func New(g *genesis.Genesis, addresses []string) (*Client, error) {
 		api := apiconnect.NewLedgerServiceClient(c.http, url, connect.WithReadMaxBytes(maxAnswerBytes))
 		c.nodes = append(c.nodes, &node{url: url, api: api})
 	}
-	c.favourite.Store(rand.Int64N(int64(len(c.nodes))))
+	c.ranking = newRanking(len(c.nodes), g.BlockTime())
 	return c, nil
 }
 
@@ -110,12 +106,12 @@ func first[T any](ctx context.Context, c *Client, hedge func(context.Context) <-
 		none     T
 		failures []error
 		answers  = make(chan answer, len(c.nodes))
-		start    = int(c.favourite.Load())
+		order    = c.ranking.order(time.Now())
 	)
 	for asked := 0; len(failures) < len(c.nodes); {
 		var impatient <-chan struct{}
 		if asked < len(c.nodes) {
-			i := (start + asked) % len(c.nodes)
+			i := order[asked]
 			go func() {
 				value, err := ask(ctx, c.nodes[i])
 				answers <- answer{i, value, err}
@@ -127,7 +123,7 @@ func first[T any](ctx context.Context, c *Client, hedge func(context.Context) <-
 		select {
 		case a := <-answers:
 			if a.err == nil {
-				c.favourite.CompareAndSwap(int64(start), int64(a.from))
+				c.ranking.replace(order[0], a.from, time.Now())
 				return a.value, nil
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", c.nodes[a.from].url, a.err))
