@@ -28,6 +28,8 @@ const foundingPeriod = 10 * time.Minute
 //
 // A quorum of lost disks looks like a new chain, and would sign a second block 1.
 // So once the founding period is over, that block needs word from every validator.
+// So does any block, if there are so many empty disks that two quorums may share no
+// other member: the validators that are away may then be alone in holding later blocks.
 type guard struct {
 	peers, quorum int
 	overdue       time.Duration
@@ -35,6 +37,7 @@ type guard struct {
 
 	quorumSince time.Time
 	settled     bool
+	founding    bool // it settled when nobody had a block, so there was nothing to forget
 	fence       int64
 }
 
@@ -46,6 +49,7 @@ type survey struct {
 	idle     time.Duration // since its own last block
 	answered int           // connected peers that have told what they remember of this key
 	voting   int           // peers that are heard, and vote
+	blank    int           // of this node and those that answered, how many started with an empty disk
 }
 
 // A verdict is what the guard allows.
@@ -59,8 +63,17 @@ const (
 
 // mayBeLost reports whether a validator that has not answered may hold blocks, where nobody else does.
 func (g *guard) mayBeLost(s survey) bool {
-	return !g.settled && s.tip == 0 && s.answered < g.peers && s.now.After(g.foundBy)
+	if g.settled || s.answered >= g.peers {
+		return false
+	}
+	if s.tip == 0 {
+		return s.now.After(g.foundBy)
+	}
+	return s.blank >= overlap(g.peers+1, g.quorum)
 }
+
+// overlap returns how many members any two quorums share.
+func overlap(validators, quorum int) int { return 2*quorum - validators }
 
 func (g *guard) decide(s survey) verdict {
 	if g.mayBeLost(s) {
@@ -80,7 +93,7 @@ func (g *guard) decide(s survey) verdict {
 		if s.answered < g.peers && s.now.Sub(g.quorumSince) < rollCallGrace {
 			return holdAll
 		}
-		g.settled, g.fence = true, s.tip+2
+		g.settled, g.founding, g.fence = true, s.tip == 0, s.tip+2
 	}
 	// The second test covers peers that claim to vote and do not, or cannot hear each other.
 	if s.height == s.tip && (s.voting < g.quorum || s.idle >= g.overdue && s.now.Sub(g.quorumSince) >= g.overdue) {

@@ -42,12 +42,30 @@ func TestGuard(t *testing.T) {
 		start := time.Now()
 		g := guard{peers: 6, quorum: 5, overdue: 6 * s, foundBy: start.Add(foundingPeriod)}
 		for i, x := range c.steps {
-			if got := g.decide(survey{start.Add(x.at), x.height, x.tip, x.idle, x.answered, x.voting}); got != x.want {
+			if got := g.decide(survey{start.Add(x.at), x.height, x.tip, x.idle, x.answered, x.voting, 0}); got != x.want {
 				t.Errorf("%s, step %d: verdict %d, want %d", name, i, got, x.want)
 			}
 		}
 		if g.fence != c.fence {
 			t.Errorf("%s: the fence is %d, want %d", name, g.fence, c.fence)
+		}
+	}
+}
+
+func TestTooManyEmptyDisksNeedWordFromEveryValidator(t *testing.T) {
+	for _, c := range []struct {
+		validators, quorum, answered, blank int
+		want                                verdict
+	}{
+		{7, 5, 4, 2, needed}, {7, 5, 4, 3, holdAll}, {7, 5, 5, 3, holdAll}, {7, 5, 6, 6, needed},
+		{5, 4, 3, 2, needed}, {5, 4, 3, 3, holdAll}, {4, 3, 2, 1, needed}, {4, 3, 2, 2, holdAll},
+	} {
+		g := guard{peers: c.validators - 1, quorum: c.quorum}
+		s := survey{now: time.Now(), height: 9, tip: 9, answered: c.answered, blank: c.blank}
+		g.decide(s)
+		s.now = s.now.Add(time.Hour)
+		if got := g.decide(s); got != c.want {
+			t.Errorf("%+v: verdict %d", c, got)
 		}
 	}
 }

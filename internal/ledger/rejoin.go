@@ -46,7 +46,7 @@ func (n *node) askGuard(g *guard) error {
 	from, round := p.height+1, peers.round
 	switch g.decide(survey{
 		now: time.Now(), height: p.height, tip: e.rollCall.knownTip(), idle: time.Since(p.at),
-		answered: peers.answered, voting: peers.voting,
+		answered: peers.answered, voting: peers.voting, blank: peers.blank,
 	}) {
 	case holdAll:
 		return nil
@@ -54,6 +54,11 @@ func (n *node) askGuard(g *guard) error {
 		from, round = g.fence+1, noRound
 	case needed:
 		n.log.Info("the ledger needs this node's vote", "height", from, "peers_answered", peers.answered, "peers_voting", peers.voting)
+	}
+	if g.founding {
+		e.signer.blankUntil.Store(0)
+	} else if e.signer.blankAt(g.fence) {
+		e.signer.blankUntil.Store(g.fence)
 	}
 	votes, err := e.signer.allow(from, round)
 	if err != nil {

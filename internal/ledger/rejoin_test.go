@@ -96,6 +96,33 @@ func TestAQuorumOfEmptyDisksDoesNotFoundTheChainAgain(t *testing.T) {
 	w.agree(0, 1, 2, 3)
 }
 
+// Two empty disks and one that stopped long ago are a quorum, and know of no later block.
+func TestEmptyDisksDoNotSignAgainWhatAnAbsentValidatorHolds(t *testing.T) {
+	w := newWorld(t, 4)
+	w.watchKey(0)
+	w.watchKey(1)
+	w.StartAll()
+	w.advance(5)
+	w.Stop(2)
+	w.advance(10)
+	w.StopAll()
+	w.Wipe(0)
+	w.Wipe(1)
+	for i := range 3 {
+		w.Restart(i)
+	}
+	w.eventually("three nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 3 })
+	time.Sleep(4 * time.Second) // twice what a quorum waits for the rest
+	for i := range 3 {
+		if s := w.status(i); s.Voting || !strings.Contains(s.Problem, "start all 4") {
+			t.Fatalf("with two empty disks and a validator away, node %d has the status %v", i, s)
+		}
+	}
+	w.Restart(3)
+	w.advance(5)
+	w.agree(0, 1, 2, 3)
+}
+
 func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
 	w := newWorld(t, 4)
 	w.watchKey(0)

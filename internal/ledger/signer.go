@@ -61,6 +61,8 @@ type signer struct {
 	path      string
 	observer  func(height int64, round int32, step int) // may be nil
 	from      atomic.Int64                              // the lowest height at which it signs
+	// blankUntil is the last height of which an empty disk may have forgotten something.
+	blankUntil atomic.Int64
 
 	mu   sync.Mutex
 	last lastSigned
@@ -76,6 +78,7 @@ func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, err
 	s.from.Store(math.MaxInt64)
 	content, err := signerFormat.ReadBytes(path)
 	if errors.Is(err, os.ErrNotExist) {
+		s.blankUntil.Store(math.MaxInt64)
 		return s, nil
 	} else if err != nil {
 		return nil, err
@@ -87,6 +90,8 @@ func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, err
 }
 
 func (s *signer) signsAt(height int64) bool { return height >= s.from.Load() }
+
+func (s *signer) blankAt(height int64) bool { return height <= s.blankUntil.Load() }
 
 func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
 

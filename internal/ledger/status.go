@@ -33,6 +33,10 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
 		s.Problem = fmt.Sprintf("no quorum: none of the %d validators heard has a block, and the others may; start all %d",
 			s.ValidatorsHeard, len(n.genesis.Validators))
+	case tip > 0 && !s.Voting && int(s.ValidatorsHeard) < len(n.genesis.Validators) && peers.blank >= overlap(len(n.genesis.Validators), n.genesis.Quorum()):
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
+		s.Problem = fmt.Sprintf("no quorum: %d of the %d validators heard have empty disks, and the others may hold later blocks; start all %d",
+			peers.blank, s.ValidatorsHeard, len(n.genesis.Validators))
 	case idle > n.timing.overdue:
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_STALLED
 		s.Problem = fmt.Sprintf("stalled: no block for %v, though %d validators are heard", idle.Round(time.Second), s.ValidatorsHeard)
