@@ -16,8 +16,8 @@ func sites(now time.Time) *ranking {
 
 func hear(r *ranking, now time.Time) {
 	for range 2 { // the first time, it knows too little to compare
-		for node, millis := range []time.Duration{80, 81, 80, 1, 3, 60, 61} {
-			r.timed(node, millis*time.Millisecond, now)
+		for node, millis := range []int{80, 81, 80, 1, 3, 60, 61} {
+			r.timed(node, time.Duration(millis)*time.Millisecond, now)
 		}
 	}
 }
