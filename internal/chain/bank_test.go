@@ -119,6 +119,7 @@ func TestALiarPaysFromItsStakeAndNeverFromEscrow(t *testing.T) { // faults B3, B
 		w.block()
 	}
 	w.refuses(game.ErrNoDuel, lastMove)
+	expect(t, "moves and steps still in memory", w.plays.Len()+w.steps.Len(), 0)
 	expect(t, "burned by the step proof", w.Burned(), bond)
 
 	w.runUntil(func() bool { return w.Final().Batch == batch })

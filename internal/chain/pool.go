@@ -71,7 +71,11 @@ func (p *Pool) addOnly(place **Tx, tx *Tx) error {
 
 // Update drops what the last block took or made invalid.
 func (p *Pool) Update() {
-	p.game.Update(p.s.game, p.s.Env())
+	if p.game.Update(p.s.game, p.s.Env()); p.game.Len() == 0 {
+		// Nothing is on its way to a block. Otherwise an attack's last moves would stay in memory for hours.
+		p.s.plays.Purge()
+		p.s.steps.Purge()
+	}
 	chunks, payouts, paying := p.chunks.waiting, p.payouts.waiting, p.paying.waiting
 	clear(p.s.pooled)
 	p.chunks, p.payouts = chunkQueue{s: p.s}, payoutQueue{s: p.s}
