@@ -115,7 +115,7 @@ func Dispute(ctx context.Context, c DisputeConfig) (*DisputeResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	attack.censors = cluster.Genesis.Validators[:c.Censors]
+	attack.censors, attack.Dir = cluster.Genesis.Validators[:c.Censors], os.TempDir() // the liars' files are never kept
 	result := &DisputeResult{Seed: c.Seed, Verifier: new(VerifierFigures)}
 	err = c.drive(cluster, population, attack, result)
 	if cause := context.Cause(cluster.Context()); cause != nil {
