@@ -135,12 +135,17 @@ func (e *Engine) Apply(b *Block, recorder *rules.Recorder, publish func()) error
 		e.queuePart(p)
 	}
 	if e.head.store.Kept() > maxKeptCells {
-		e.head.store.Rebase()
+		e.rebase()
 	}
 	if e.unapplied.CompareAndSwap(b, nil) {
 		e.wakeArchivist()
 	}
 	return e.Err()
+}
+
+// rebase waits for the mirror to be level with the head, and frees what the head has kept for its branches.
+func (e *Engine) rebase() {
+	e.Read(func(_ uint64, mirror *state.Store) { e.head.store.Rebase(mirror) })
 }
 
 func (e *Engine) cutPart() *part {
@@ -183,7 +188,7 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 		e.wakeArchivist()
 		return nil
 	})
-	e.head.store.Rebase()
+	e.rebase()
 	e.takeSnapshotIfDue(b)
 	e.open = newBatch(number + 1)
 	e.mu.Lock()

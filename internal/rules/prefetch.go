@@ -14,8 +14,9 @@ import (
 type warmer struct {
 	store       *state.Store
 	cells       []*state.Cell // to be touched next
+	marks       []*uint64     // and what else the store needs to write them
 	walks, next []walk
-	sum         byte // keeps the loads from being optimised away
+	sum         uint64 // keeps the loads from being optimised away
 }
 
 // walk is a search in progress. Its stage says what kind of cell it is at.
@@ -37,17 +38,17 @@ const (
 )
 
 func (w *warmer) want(index uint64) *state.Cell {
-	c := w.store.Get(state.Index(index))
-	w.cells = append(w.cells, c)
+	c, marks := w.store.Locate(state.Index(index))
+	w.cells, w.marks = append(w.cells, c), append(w.marks, marks)
 	return c
 }
 
 func (w *warmer) touch() {
-	var sum byte
-	for _, c := range w.cells {
-		sum += c[0]
+	var sum uint64
+	for i, c := range w.cells {
+		sum += uint64(c[0]) + *w.marks[i]
 	}
-	w.sum, w.cells = sum, w.cells[:0]
+	w.sum, w.cells, w.marks = sum, w.cells[:0], w.marks[:0]
 }
 
 func (h *Host) prefetch(entries []frame.Entry, data []byte, work uint32) {

@@ -38,6 +38,9 @@ type fork struct {
 
 	mu     sync.Mutex // guards deltas, and keeps the anchor still
 	deltas map[*Store]*deltas
+	// The anchor's last move, until it is in the deltas that it is owed to.
+	moved []change
+	owed  []*deltas
 
 	// writing is the only lock that the trunk's writer takes, and comes after mu.
 	// It guards the rest, the trunk's table of pages, and its cells that are not kept.
@@ -77,13 +80,8 @@ func (s *Store) branch(hashed bool) *Store {
 			s.join(c)
 		}
 	}
-	f := s.family
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !s.isBranch {
-		s.rebase()
-	}
-	twin := &Store{family: f, isBranch: true, cores: s.cores}
+	twin := &Store{family: s.family, isBranch: true, cores: s.cores}
+	s.family.enter(twin, s)
 	for _, c := range s.chunks {
 		twin.addChunk(c.first)
 	}
@@ -91,41 +89,40 @@ func (s *Store) branch(hashed bool) *Store {
 		twin.upper = maps.Clone(s.upper)
 	}
 	s.spread(len(s.chunks), func(i int) {
-		from, to := s.chunks[i], twin.chunks[i]
 		if hashed {
-			to.copyHashes(from)
+			twin.chunks[i].copyHashes(s.chunks[i])
 		} else {
-			to.markAll()
-		}
-		if s.isBranch {
-			from.fork.mu.Lock()
-			defer from.fork.mu.Unlock()
-			*to.deltas = from.deltas.clone()
+			twin.chunks[i].markAll()
 		}
 	})
-	if s.isBranch {
-		f.inheritUnseen(s, twin)
-	}
-	f.branches = append(f.branches, twin)
-	f.branched.Store(true)
 	return twin
 }
 
-// inheritUnseen copies the deltas of chunks that the trunk has and the branch has not, which cancel the trunk's cells.
-func (f *family) inheritUnseen(from, to *Store) {
-	for first, k := range f.allForks() {
-		if from.chunkAt(first) == nil {
+// enter gives a new branch the cells of a store of the family.
+func (f *family) enter(branch, from *Store) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if from.isBranch {
+		// All forks, since one that the branch has no chunk for holds what cancels the trunk's cells.
+		forks := f.allForks()
+		from.spread(len(forks), func(i int) {
+			k := forks[i]
 			k.mu.Lock()
-			*k.deltasOf(to) = k.deltasOf(from).clone()
-			k.mu.Unlock()
-		}
+			defer k.mu.Unlock()
+			k.pay()
+			*k.deltasOf(branch) = k.deltasOf(from).clone()
+		})
+	} else {
+		from.rebase(nil)
 	}
+	f.branches = append(f.branches, branch)
+	f.branched.Store(true)
 }
 
-func (f *family) allForks() map[Index]*fork {
+func (f *family) allForks() []*fork {
 	f.directory.Lock()
 	defer f.directory.Unlock()
-	return maps.Clone(f.forks)
+	return slices.Collect(maps.Values(f.forks))
 }
 
 // join ties a new chunk of s to the rest of its family.
@@ -198,56 +195,84 @@ type keptRoom struct {
 func (s *Store) Kept() int { return s.room.used }
 
 // Rebase frees the cells that a trunk has kept for its branches, which may be
-// in use meanwhile. It counts as a write to s, and changes no state.
-func (s *Store) Rebase() {
+// in use meanwhile. It counts as a write to s, and changes no state. It saves work
+// to name as level a branch that has the same cells as s, and is not being written.
+func (s *Store) Rebase(level *Store) {
 	if s.family != nil && !s.isBranch {
 		s.family.mu.Lock()
 		defer s.family.mu.Unlock()
-		s.rebase()
+		s.rebase(level)
 	}
 }
 
-func (s *Store) rebase() {
+// rebase leaves most of the work to another goroutine, so that the writer can go on.
+func (s *Store) rebase(level *Store) {
 	s.room = keptRoom{}
-	s.spread(len(s.chunks), func(i int) {
+	forks := make([]*fork, len(s.chunks))
+	s.spread(len(forks), func(i int) {
 		s.chunks[i].settle() // so that the next write to any cell is seen as its first
-		s.chunks[i].fork.rebase(s.family.branches)
+		forks[i] = s.chunks[i].fork
+		forks[i].rebase(s.family.branches, level)
 	})
+	go func() {
+		for _, k := range forks {
+			k.mu.Lock()
+			k.pay()
+			k.mu.Unlock()
+		}
+	}()
 }
 
-var changeBuffers = sync.Pool{New: func() any { return new([]change) }}
-
 // rebase runs in place of the trunk's writer, so mu is lock enough.
-func (k *fork) rebase(branches []*Store) {
+func (k *fork) rebase(branches []*Store, level *Store) {
 	if len(k.kept) == 0 {
 		return
 	}
-	buffer := changeBuffers.Get().(*[]change)
-	defer changeBuffers.Put(buffer)
-	*buffer = k.sinceAnchor((*buffer)[:0])
-
+	moved := k.sinceAnchor()
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.pay()
+	k.moved = moved
 	for _, branch := range branches {
-		k.deltasOf(branch).apply(*buffer)
+		if branch == level {
+			clear(k.deltasOf(branch)[:])
+		} else {
+			k.owed = append(k.owed, k.deltasOf(branch))
+		}
 	}
 	if k.linked > 0 {
 		clear(k.newest[:])
 	}
-	clear(k.kept)
-	k.kept, k.linked = k.kept[:0], 0
+	// Room for as many again, and no more, or every chunk that was ever busy would hold some.
+	k.kept, k.linked = make([]keptCell, 0, len(k.kept)+len(k.kept)/8), 0
 }
 
-// sinceAnchor appends what the trunk has changed, in the order of the cells.
-func (k *fork) sinceAnchor(changes []change) []change {
-	order := make([]uint64, len(k.kept))
-	for n := range k.kept {
-		order[n] = uint64(k.kept[n].cell)<<32 | uint64(n)
+// pay needs mu. Deltas can be changed while they are owed something, since XOR commutes, but not read.
+func (k *fork) pay() {
+	if len(k.owed) > 0 {
+		slices.SortFunc(k.moved, func(a, b change) int { return (int(a.cell)-int(b.cell))*cellWords + int(a.word) - int(b.word) })
 	}
-	slices.Sort(order)
-	for n, entry := range order {
-		if kept := &k.kept[uint32(entry)]; n == 0 || order[n-1]>>32 != entry>>32 {
-			changes = appendChanges(changes, kept.cell, kept.old, k.trunk.at(kept.cell))
+	for _, d := range k.owed {
+		d.apply(k.moved)
+	}
+	k.moved, k.owed = nil, nil
+}
+
+// sinceAnchor returns what the trunk has changed.
+func (k *fork) sinceAnchor() []change {
+	const usualWords, ahead = 2, 16
+	var seen [chunkCells / 64]uint64
+	changes := make([]change, 0, usualWords*len(k.kept))
+	for some := range slices.Chunk(k.kept, ahead) {
+		var old, now [ahead]Cell
+		for n := range some { // in a loop of their own, these cache misses overlap
+			old[n], now[n] = *some[n].old, *k.trunk.at(some[n].cell)
+		}
+		for n := range some {
+			if cell := some[n].cell; seen[cell/64]>>(cell%64)&1 == 0 {
+				seen[cell/64] |= 1 << (cell % 64)
+				changes = appendChanges(changes, cell, &old[n], &now[n])
+			}
 		}
 	}
 	return changes
@@ -267,6 +292,9 @@ func appendChanges(changes []change, cell uint16, old, value *Cell) []change {
 func (k *fork) read(d *deltas, first uint16, cells []Cell) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if slices.Contains(k.owed, d) {
+		k.pay()
+	}
 	k.readAnchor(first, cells)
 	d.xorInto(first, cells)
 }

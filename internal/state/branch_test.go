@@ -11,6 +11,9 @@ import (
 // wordsHeld counts the words of a branch's deltas.
 func wordsHeld(s *Store) (words int) {
 	for _, k := range s.family.allForks() {
+		k.mu.Lock()
+		k.pay()
+		k.mu.Unlock()
 		for _, d := range k.deltasOf(s) {
 			if d != nil {
 				words += len(d.words)
@@ -62,7 +65,7 @@ func TestBranchesHoldStillWhileTheTrunkMoves(t *testing.T) {
 			scribble(rng, trunk, m, 1)
 			switch rng.IntN(20) {
 			case 0:
-				trunk.Rebase()
+				trunk.Rebase(nil)
 			case 1:
 				agree(t, trunk, m)
 			case 2:
@@ -95,12 +98,20 @@ func TestABranchHoldsOnlyItsDifference(t *testing.T) {
 	if trunk.Kept() != changed {
 		t.Errorf("the trunk keeps %d cells, want %d", trunk.Kept(), changed)
 	}
-	trunk.Rebase()
+	trunk.Rebase(nil)
 	if trunk.Kept() != 0 || wordsHeld(behind) != changed || behind.Clone().Root() != root {
 		t.Errorf("the trunk keeps %d cells and the branch %d words, want 0 and %d; or the branch moved", trunk.Kept(), wordsHeld(behind), changed)
 	}
 	if err := behind.Patch(journal); err != nil || wordsHeld(behind) != 0 || behind.Root() != trunk.Root() {
 		t.Errorf("a branch that caught up holds %d words, or has another root, or %v", wordsHeld(behind), err)
+	}
+	journal = nil
+	trunk.Set(9, &Cell{4})
+	if err := behind.Patch(journal); err != nil {
+		t.Fatal(err)
+	}
+	if trunk.Rebase(behind); wordsHeld(behind) != 0 || behind.Root() != trunk.Root() {
+		t.Errorf("a level branch holds %d words, or has another root", wordsHeld(behind))
 	}
 	behind.Release()
 	if trunk.Set(0, new(Cell)); trunk.Kept() != 0 {

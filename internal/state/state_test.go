@@ -97,7 +97,7 @@ func TestClonesAgreeWithTheModelAndNotWithEachOther(t *testing.T) {
 					stores, models = slices.Delete(stores, i, i+1), slices.Delete(models, i, i+1)
 				}
 			case 3:
-				stores[i].Rebase()
+				stores[i].Rebase(nil)
 			default:
 				scribble(rng, stores[i], models[i], rng.IntN(20))
 			}
@@ -141,7 +141,7 @@ func TestJournalsMoveAStateBothWays(t *testing.T) {
 			s.Record(&journals[i])
 			scribble(rng, s, m, rng.IntN(3)*rng.IntN(30))
 			if want[i] = s.Root(); i%16 == 15 {
-				s.Rebase()
+				s.Rebase(nil)
 			}
 		}
 		early, _ := byLevel.PatchRoots(journals[:25])
@@ -196,7 +196,10 @@ func TestCopyOfFullChunksIsIndependent(t *testing.T) {
 	for i := range Index(3 << chunkLevel) {
 		s.Set(i, &Cell{byte(i), byte(i >> 8), 1})
 	}
-	root, twin := s.Root(), s.Copy()
+	root, twin, shared := s.Root(), s.Copy(), s.Clone()
+	if shared.Set(70_001, new(Cell)); *shared.Get(70_001) != (Cell{}) || shared.Root() == root || *s.Get(70_001) == (Cell{}) {
+		t.Error("a write to a clone's full chunk was lost, or reached the original")
+	}
 	twin.Set(70_000, new(Cell))
 	changed := twin.Root()
 	twin.Set(70_000, s.Get(70_000))

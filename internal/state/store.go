@@ -48,6 +48,9 @@ var zeroPage page
 // chunk is one store's table of 256 pages. Each field is an array of its own,
 // so that the two that execution touches stay in cache.
 type chunk struct {
+	// slab, unless it is nil, is all the pages in one piece. With millions of
+	// cells, looking a page up would be a cache miss before the cell's own.
+	slab  *[chunkPages]page
 	pages [chunkPages]*page
 	// dirty marks the cells written since the last Root, Clone or Rebase. Such a cell is
 	// in a page of this store's alone, and is kept for any branches, so Set needs only one test.
@@ -82,6 +85,7 @@ type Store struct {
 	// hashing guards what reads may change: marks, sharers and hashes.
 	hashing sync.Mutex
 	chunks  []*chunk // in order of creation
+	spare   []chunk
 	upper   map[node]merkle.Hash
 }
 
@@ -97,6 +101,17 @@ func (s *Store) Get(i Index) *Cell {
 	return s.cell(i)
 }
 
+// Locate is Get that also returns the other memory that a Set of the cell would
+// wait for. A caller can load both for many cells at once, ahead of their use.
+func (s *Store) Locate(i Index) (*Cell, *uint64) {
+	if c := s.chunkAt(i); c != nil && c.slab != nil && s.watch == nil {
+		return c.at(uint16(i)), &c.dirty[uint16(i)/64]
+	}
+	return s.Get(i), &noMarks
+}
+
+var noMarks uint64
+
 func (s *Store) cell(i Index) *Cell {
 	c := s.chunkAt(i)
 	switch {
@@ -110,7 +125,12 @@ func (s *Store) cell(i Index) *Cell {
 	return c.at(uint16(i))
 }
 
-func (c *chunk) at(cell uint16) *Cell { return c.pages[cell>>pageLevel].at(uint8(cell)) }
+func (c *chunk) at(cell uint16) *Cell {
+	if c.slab != nil {
+		return (*Cell)(unsafe.Add(unsafe.Pointer(c.slab), int(cell)*CellBytes))
+	}
+	return c.pages[cell>>pageLevel].at(uint8(cell))
+}
 
 // read copies out the cells from first on, which lie in one page.
 func (c *chunk) read(first uint16, cells []Cell) {
@@ -179,19 +199,35 @@ func (s *Store) spread(n int, task func(i int)) {
 }
 
 func (s *Store) addChunk(i Index) *chunk {
-	c := &chunk{first: i >> chunkLevel << chunkLevel}
+	c := s.newChunk()
+	c.first = i >> chunkLevel << chunkLevel
 	for p := range c.pages {
 		c.pages[p] = &zeroPage
 	}
 	if !s.isBranch && c.first > 0 && s.chunkAt(c.first-1).full() { // a large region is growing
-		slab := newSlab()
-		for p := range slab {
-			c.pages[p] = &slab[p]
+		c.slab = newSlab()
+		for p := range c.slab {
+			c.pages[p] = &c.slab[p]
 		}
 	}
 	if s.insert(c); s.family != nil {
 		s.join(c)
 	}
+	return c
+}
+
+// newChunk allocates a large store's tables many at a time, so that huge pages can back them too.
+func (s *Store) newChunk() *chunk {
+	const perBlock = 2 * hugePageBytes / int(unsafe.Sizeof(chunk{}))
+	if len(s.chunks) < perBlock/8 || s.isBranch {
+		return new(chunk)
+	}
+	if len(s.spare) == 0 {
+		s.spare = make([]chunk, perBlock)
+		adviseHugePages(unsafe.Pointer(&s.spare[0]), 2*hugePageBytes)
+	}
+	c := &s.spare[0]
+	s.spare = s.spare[1:]
 	return c
 }
 
@@ -286,7 +322,7 @@ func (c *chunk) own(p uint8) {
 // moveTo replaces the shared page p with a copy.
 func (c *chunk) moveTo(copied *page, p uint8) {
 	*copied = *c.pages[p]
-	c.pages[p], c.trees[p] = copied, duplicate(c.trees[p])
+	c.slab, c.pages[p], c.trees[p] = nil, copied, duplicate(c.trees[p])
 	c.sharers[p].Add(-1) // only now, or the last holder could write during the copy
 	c.sharers[p] = nil
 }
@@ -307,7 +343,7 @@ func (c *chunk) freeIfEmpty(p uint8) {
 		c.fork.writing.Lock()
 		defer c.fork.writing.Unlock()
 	}
-	c.pages[p], c.trees[p], c.stale[p] = &zeroPage, nil, 1
+	c.slab, c.pages[p], c.trees[p], c.stale[p] = nil, &zeroPage, nil, 1
 	clear(c.dirty[int(p)*pageCells/64:][:pageCells/64])
 }
 
@@ -342,7 +378,8 @@ func (s *Store) Clone() *Store {
 			}
 			c.sharers[p].Add(1)
 		}
-		copied := duplicate(c)
+		copied := twin.newChunk()
+		*copied = *c
 		copied.nodes, copied.fork = duplicate(c.nodes), nil
 		twin.insert(copied)
 	}
@@ -385,6 +422,7 @@ func (s *Store) Copy() *Store {
 				c.moveTo(new(page), uint8(p))
 			}
 		}
+		c.slab = slab
 	})
 	return twin
 }
@@ -404,5 +442,5 @@ func (s *Store) Release() {
 			}
 		}
 	}
-	s.regions, s.chunks, s.upper, s.family, s.isBranch = [Regions][]*chunk{}, nil, nil, nil, false
+	s.regions, s.chunks, s.spare, s.upper, s.family, s.isBranch = [Regions][]*chunk{}, nil, nil, nil, nil, false
 }
