@@ -1,14 +1,13 @@
 package vector
 
 import (
-	"math/bits"
+	"slices"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
 
 const (
-	scalarBits = 253
 	// The accumulate kernel reads this many indexes past its last, to prefetch.
 	prefetchIndexes = 2 * lanes
 	nielsShift      = 7 // from a point's number to its offset
@@ -25,6 +24,12 @@ type points [4]elements
 
 func (p *points) base() *uint64 { return &p[0][0][0] }
 
+func (p *points) copyLane(to int, from *points, lane int) {
+	for i := range p {
+		p[i].copyLane(to&(lanes-1), &from[i], lane&(lanes-1)) // the masks spare bounds checks
+	}
+}
+
 func (k *Kernels) setIdentity(p *points) { *p = points{1: k.one[0], 2: k.one[0]} }
 
 // summer is working memory for the bucket method. A scalar is cut into signed
@@ -37,88 +42,82 @@ type summer struct {
 	frozen                  integers
 	*Kernels
 
-	buckets []points // by digit − 1, with one window in each lane
-	digits  []int16  // of each term, in this window
-	carries []uint8  // of each term, into the next
+	windows []window
+	sums    []edwards25519.Point // of each window
+	buckets []points             // by digit − 1, with one window in each lane
+
+	// The terms are kept by column, so that a window reads only what it needs.
+	words   [4][]uint64 // twice the scalar
+	offsets []uint32    // of the point, in the table
+	digits  []uint16    // in this window: twice the digit's size, plus 1 if it is negative
+
 	sizes   []uint32 // by digit
 	next    []uint32 // by digit: where its next point goes in indexes
 	order   []uint32 // the digits, by size of bucket
 	indexes []uint32 // rows of eight points, each an offset in the table, plus 1 to subtract
-	windows []edwards25519.Point
 }
 
 // Sum returns the sum of the terms. It is fastest with the longest scalars first.
 func (c *Curve) Sum(terms []Term) *edwards25519.Point {
-	return c.summer.sum(c.table, terms, windowBits(len(terms)))
+	return c.summer.sum(c.table, terms, bucketCost)
 }
 
-// windowBits balances adding each term once for each window against weighing
-// 2^(bits−1) buckets. The thresholds are measured, by BenchmarkWindows.
-func windowBits(terms int) int {
-	switch {
-	case terms < 300:
-		return 5
-	case terms < 2500:
-		return 6
-	case terms < 12000:
-		return 8
-	default:
-		return 9
-	}
-}
-
-func (s *summer) sum(table []niels, terms []Term, width int) *edwards25519.Point {
-	windows, digits := scalarBits/width+1, 1<<(width-1)
-	s.buckets, s.order = resize(s.buckets, digits), resize(s.order, digits)
-	s.sizes, s.next = resize(s.sizes, digits+1), resize(s.next, digits+1)
-	s.digits, s.carries = resize(s.digits, len(terms)), resize(s.carries, len(terms))
-	s.windows = resize(s.windows, windows)
-	clear(s.carries)
-	for w := range windows {
-		for len(terms) > 0 && terms[len(terms)-1].bitLen() < w*width { // too short even to carry this far
-			terms = terms[:len(terms)-1]
+func (s *summer) sum(table []niels, terms []Term, bucketCost float64) *edwards25519.Point {
+	s.setTerms(terms)
+	s.windows = planWindows(s.windows[:0], terms, bucketCost)
+	s.sums = resize(s.sums, len(s.windows))
+	for first := 0; first < len(s.windows); first += lanes {
+		group, buckets := s.windows[first:min(first+lanes, len(s.windows))], 0
+		for _, w := range group {
+			buckets = max(buckets, w.buckets())
 		}
-		s.cutDigits(terms, w*width, width)
-		s.sortIntoRows(terms)
-		s.fillBuckets(table, w%lanes)
-		if w%lanes == lanes-1 || w == windows-1 {
-			s.weighBuckets(s.windows[w/lanes*lanes : w+1])
+		s.buckets = resize(s.buckets, buckets)
+		for lane, w := range group {
+			s.cutDigits(w)
+			s.sortIntoRows()
+			s.fillBuckets(table, lane)
 		}
+		s.weighBuckets(s.sums[first:][:len(group)])
 	}
 	result := edwards25519.NewIdentityPoint()
-	for w := windows - 1; w >= 0; w-- {
-		for range width {
+	for i, w := range slices.Backward(s.windows) {
+		for range w.width {
 			result.Double(result)
 		}
-		result.Add(result, &s.windows[w])
+		result.Add(result, &s.sums[i])
 	}
 	return result
 }
 
-func (t *Term) bitLen() int {
-	word := len(t.Scalar) - 1
-	for word > 0 && t.Scalar[word] == 0 {
-		word--
+func (s *summer) setTerms(terms []Term) {
+	s.offsets = resize(s.offsets, len(terms))
+	for w := range s.words {
+		s.words[w] = resize(s.words[w], len(terms))
 	}
-	return 64*word + bits.Len64(t.Scalar[word])
+	for i := range terms {
+		s.offsets[i] = (terms[i].Point + 1) << nielsShift
+		below := uint64(0)
+		for w, word := range terms[i].Scalar {
+			s.words[w][i], below = word<<1|below>>63, word
+		}
+	}
 }
 
-// cutDigits takes each term's digit at a bit, from −2^(width−1) to 2^(width−1), and counts them.
-func (s *summer) cutDigits(terms []Term, bit, width int) {
+// cutDigits takes each term's digit in a window, and counts them. As in Booth's
+// method, the window's top bit counts as negative and the bit below the window is
+// added. That gives −2^(width−1) to 2^(width−1), with no carry between windows.
+func (s *summer) cutDigits(w window) {
+	s.digits, s.sizes = resize(s.digits, w.terms), resize(s.sizes, w.buckets()+1)
 	clear(s.sizes)
-	word, shift, half := bit/64&3, uint(bit%64), 1<<(width-1)
-	above, aboveMask := (word+1)&3, ^uint64(0)
-	if above == 0 {
-		aboveMask = 0
-	}
-	digits, carries, sizes := s.digits[:len(terms)], s.carries[:len(terms)], s.sizes
-	for i := range terms {
-		scalar := &terms[i].Scalar
-		digit := int(scalar[word]>>shift|scalar[above]&aboveMask<<1<<(63-shift))&(2*half-1) + int(carries[i])
-		over := (half - digit) >> 63
-		digit -= 2 * half & over
-		digits[i], carries[i] = int16(digit), uint8(over&1)
-		sizes[(digit^digit>>63)-digit>>63]++
+	digits, sizes := s.digits, s.sizes
+	low, high := s.words[w.bit/64][:len(digits)], s.words[(w.bit+w.width)/64][:len(digits)]
+	shift, width, mask := uint(w.bit)&63, uint(w.width)&63, uint64(2)<<w.width-1
+	for i := range digits {
+		v := (low[i]>>shift | high[i]<<1<<(63-shift)) & mask
+		negative := v >> width
+		size := ((v^-negative)&mask + 1) >> 1
+		digits[i] = uint16(2*size + negative)
+		sizes[size]++
 	}
 }
 
@@ -131,7 +130,8 @@ func (s *summer) rows(digits []uint32) (rows uint32) {
 }
 
 // sortIntoRows gives each bucket a column of indexes. A short column is padded with the identity.
-func (s *summer) sortIntoRows(terms []Term) {
+func (s *summer) sortIntoRows() {
+	s.order, s.next = resize(s.order, len(s.sizes)-1), resize(s.next, len(s.sizes))
 	const large = 255 // sizes from here on count as equal
 	var starts [large + 2]uint32
 	for _, size := range s.sizes[1:] {
@@ -155,11 +155,11 @@ func (s *summer) sortIntoRows(terms []Term) {
 	}
 	s.indexes = resize(s.indexes, int(total)+prefetchIndexes)
 	clear(s.indexes)
-	indexes, next := s.indexes, s.next
-	for i, digit := range s.digits[:len(terms)] {
-		if digit != 0 {
-			at := &next[(digit^digit>>15)-digit>>15]
-			indexes[*at] = (terms[i].Point+1)<<nielsShift | uint32(digit>>15&1)
+	indexes, next, offsets := s.indexes, s.next, s.offsets[:len(s.digits)]
+	for i, digit := range s.digits {
+		if digit >= 2 {
+			at := &next[digit>>1]
+			indexes[*at] = offsets[i] | uint32(digit&1)
 			*at += lanes
 		}
 	}
@@ -175,11 +175,12 @@ func (s *summer) fillBuckets(table []niels, to int) {
 			indexes = indexes[lanes*rows:]
 		}
 		for lane, digit := range group[:lanes] {
-			bucket := &s.buckets[digit-1]
-			for i := range bucket {
-				bucket[i].copyLane(to, &s.filling[i], lane)
-			}
+			s.buckets[digit-1].copyLane(to, &s.filling, lane)
 		}
+	}
+	s.setIdentity(&s.filling)
+	for unused := len(s.order); unused < len(s.buckets); unused++ { // a wider window is in another lane
+		s.buckets[unused].copyLane(to, &s.filling, 0)
 	}
 }
 

@@ -77,7 +77,7 @@ func edgeEncodings() (encodings [][32]byte) {
 }
 
 // checkSum decodes the encodings, and compares a sum over those on the curve with the library's.
-func checkSum(t *testing.T, c *Curve, rng *rand.Rand, encodings [][32]byte, count, width int) {
+func checkSum(t *testing.T, c *Curve, rng *rand.Rand, encodings [][32]byte, count int, bucketCost float64) {
 	onCurve := make([]bool, len(encodings))
 	c.Decode(onCurve, encodings)
 	var usable []uint32
@@ -91,16 +91,17 @@ func checkSum(t *testing.T, c *Curve, rng *rand.Rand, encodings [][32]byte, coun
 		}
 	}
 	var terms []Term
+	longest := min(252, reaches[rng.IntN(len(reaches))]-rng.IntN(2))
 	want := edwards25519.NewIdentityPoint()
 	for i := 0; i < count && len(usable) > 0; i++ {
-		b, length := random32(rng), 252-i*252/count // shorter and shorter
+		b, length := random32(rng), longest-i*longest/count // shorter and shorter
 		if rng.IntN(4) == 0 {
 			b = [32]byte(bytes.Repeat([]byte{[]byte{0xff, 0x80, 0}[rng.IntN(3)]}, 32))
 		}
 		for bit := length; bit < 256; bit++ {
 			b[bit/8] &^= 1 << (bit % 8)
 		}
-		if i == 1 {
+		if i == 1 && rng.IntN(2) == 0 {
 			b = [32]byte{0: b[0], 31: 0x10} // between 2^252 and the order
 		}
 		term := Term{Point: usable[rng.IntN(len(usable))]}
@@ -109,8 +110,8 @@ func checkSum(t *testing.T, c *Curve, rng *rand.Rand, encodings [][32]byte, coun
 		terms = append(terms, term)
 		want.Add(want, new(edwards25519.Point).VarTimeDoubleScalarBaseMult(scalar, points[term.Point], edwards25519.NewScalar()))
 	}
-	if c.summer.sum(c.table, terms, width).Equal(want) != 1 {
-		t.Errorf("the sum of %d terms in windows of %d bits is wrong", count, width)
+	if c.summer.sum(c.table, terms, bucketCost).Equal(want) != 1 {
+		t.Errorf("the sum of %d terms in the windows %v is wrong", count, c.summer.windows)
 	}
 }
 
@@ -121,30 +122,30 @@ func testSums(t *testing.T, k *Kernels) {
 	for range 101 {
 		encodings = append(encodings, random32(rng))
 	}
-	for width := 4; width <= 12; width++ {
-		for _, count := range []int{0, 1, 9, 700} {
-			checkSum(t, c, rng, encodings[rng.IntN(2)*rng.IntN(len(encodings)):], count, width)
+	for _, cost := range []float64{0, 0.03, 0.1, 0.3, 1, bucketCost, 10, 30, 1000} { // from the widest windows to the narrowest
+		for _, count := range []int{0, 1, 2, 9, 252, 700} {
+			checkSum(t, c, rng, encodings[rng.IntN(2)*rng.IntN(len(encodings)):], count, cost)
 		}
 	}
-	checkSum(t, c, rng, encodings, 4000, 4) // buckets of over 255
+	checkSum(t, c, rng, encodings, 4000, 1000) // buckets of over 255
 }
 
 func FuzzSumAgreesWithTheLibrary(f *testing.F) {
 	for _, encoding := range edgeEncodings()[:8] {
 		f.Add(encoding[:], uint64(1), uint8(5))
 	}
-	f.Fuzz(func(t *testing.T, data []byte, seed uint64, width uint8) {
+	f.Fuzz(func(t *testing.T, data []byte, seed uint64, cost uint8) {
 		var encodings [][32]byte
 		for ; len(data) >= 32; data = data[32:] {
 			encodings = append(encodings, [32]byte(data))
 		}
 		eachKernels(t, func(t *testing.T, k *Kernels) {
-			checkSum(t, k.NewCurve(), rand.New(rand.NewPCG(seed, 0)), encodings, int(seed%40), 4+int(width%8))
+			checkSum(t, k.NewCurve(), rand.New(rand.NewPCG(seed, 0)), encodings, int(seed%40), float64(cost)/32)
 		})
 	})
 }
 
-// BenchmarkWindows is where the thresholds in windowBits come from.
+// BenchmarkWindows is where bucketCost comes from.
 func BenchmarkWindows(b *testing.B) {
 	for _, k := range Available {
 		b.Run(k.Name, func(b *testing.B) { benchmarkWindows(b, k.NewCurve()) })
@@ -153,7 +154,7 @@ func BenchmarkWindows(b *testing.B) {
 
 func benchmarkWindows(b *testing.B, c *Curve) {
 	rng := rand.New(rand.NewPCG(4, 4))
-	for _, count := range []int{32, 128, 512, 2048, 4096, 8192, 16384, 32768} {
+	for _, count := range []int{16, 64, 512, 2048, 8192, 16384, 32768} {
 		encodings, terms, point := make([][32]byte, count), make([]Term, count), edwards25519.NewIdentityPoint()
 		for i := range terms {
 			encodings[i] = [32]byte(point.Add(point, edwards25519.NewGeneratorPoint()).Bytes())
@@ -163,10 +164,10 @@ func benchmarkWindows(b *testing.B, c *Curve) {
 			}
 		}
 		c.Decode(make([]bool, count), encodings)
-		for width := 4; width <= 11; width++ {
-			b.Run(fmt.Sprintf("%d-terms/%d-bits", count, width), func(b *testing.B) {
+		for _, cost := range []float64{2, 3.5, 5, 8} {
+			b.Run(fmt.Sprintf("%d-terms/cost-%g", count, cost), func(b *testing.B) {
 				for b.Loop() {
-					c.summer.sum(c.table, terms, width)
+					c.summer.sum(c.table, terms, cost)
 				}
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/term")
 			})

@@ -1,0 +1,62 @@
+package vector
+
+import "math/bits"
+
+const (
+	// A window has at least one bucket for each lane, and its digits fit 16 bits with their sign.
+	minWidth, maxWidth = 4, 13
+	// windowCost is what it costs to join a window to the others, in additions of one term.
+	windowCost = 12
+	// bucketCost is what it costs to weigh a bucket, likewise. BenchmarkWindows compares values.
+	bucketCost = 3.5
+)
+
+// reaches are the bits that scalars commonly need, with one more for a sign: a
+// weight, a coefficient, their product, and any. Windows end there, because one that
+// held only a scalar's last bit or two would put most points into a few buckets,
+// and so into a few lanes. Any other length is summed rightly too.
+var reaches = [...]int{64, 129, 192, 254}
+
+// window is some bits of the first few terms. The later terms are too short to reach it.
+type window struct{ bit, width, terms int }
+
+func (w window) buckets() int { return 1 << (w.width - 1) }
+
+// planWindows appends windows that cover every scalar, from the lowest bit up.
+func planWindows(windows []window, terms []Term, bucketCost float64) []window {
+	for i, bit := 0, 0; i < len(reaches) && len(terms) > 0; i++ {
+		longer := len(terms)
+		for longer > 0 && terms[longer-1].bitLen() < reaches[i] {
+			longer--
+		}
+		if longer < len(terms) || i == len(reaches)-1 {
+			for left := cheapestCount(reaches[i]-bit, len(terms), bucketCost); left > 0; left-- {
+				width := (reaches[i] - bit + left - 1) / left
+				windows, bit = append(windows, window{bit, width, len(terms)}), bit+width
+			}
+			terms = terms[:longer]
+		}
+	}
+	return windows
+}
+
+// cheapestCount says into how many windows to cut a span of bits. With more, each
+// term is added more often. With fewer, there are many more buckets to weigh.
+func cheapestCount(span, terms int, bucketCost float64) (best int) {
+	least := 0.0
+	for count := (span + maxWidth - 1) / maxWidth; count <= span/minWidth; count++ {
+		buckets := (count + span%count) << (span/count - 1)
+		if cost := float64(count*(terms+windowCost)) + bucketCost*float64(buckets); best == 0 || cost < least {
+			best, least = count, cost
+		}
+	}
+	return best
+}
+
+func (t *Term) bitLen() int {
+	word := len(t.Scalar) - 1
+	for word > 0 && t.Scalar[word] == 0 {
+		word--
+	}
+	return 64*word + bits.Len64(t.Scalar[word])
+}
