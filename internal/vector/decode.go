@@ -17,7 +17,7 @@ type Curve struct {
 
 // NewCurve returns a Curve with no points.
 func (k *Kernels) NewCurve() *Curve {
-	return &Curve{decoder: decoder{Kernels: k}, summer: summer{Kernels: k}}
+	return &Curve{decoder: decoder{k, new(decoderVectors)}, summer: summer{Kernels: k, summerVectors: new(summerVectors)}}
 }
 
 // Decode replaces the table with the given points, read under ZIP-215's rules,
@@ -43,10 +43,15 @@ func (n *niels) set(plus, minus, product *elements, lane int) {
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
 type decoder struct {
+	*Kernels
+	*decoderVectors
+}
+
+// decoderVectors is allocated alone. Go aligns an object of this size to a cache
+// line only if it holds no pointers, and a vector across two lines loads slowly.
+type decoderVectors struct {
 	x, y, u, v, w, a, b, c bundle
 	m, n                   integers
-	*Kernels
-	_ [vectorBytes - 8]byte // what follows a decoder stays aligned
 }
 
 // decode handles one bundle. Lanes past the end of in keep old values, which do no harm.

@@ -4,7 +4,6 @@ import "encoding/binary"
 
 const (
 	lanes       = 8
-	vectorBytes = 8 * lanes
 	sha256Lanes = 16
 	blockBytes  = 128 // of SHA-512
 )
@@ -54,8 +53,8 @@ func (l *lane) next() (block *[blockBytes]byte) {
 
 // SHA512 is working memory for hashing many messages.
 type SHA512 struct {
-	state   [8][lanes]uint64
-	digests [lanes][64]byte
+	state   *[8][lanes]uint64 // allocated alone, and so aligned
+	digests *[lanes][64]byte
 	blocks  [lanes]*[blockBytes]byte
 	fresh   [lanes]uint64
 	lanes   [lanes]lane
@@ -63,7 +62,9 @@ type SHA512 struct {
 }
 
 // NewSHA512 returns a hasher.
-func (k *Kernels) NewSHA512() *SHA512 { return &SHA512{kernels: k} }
+func (k *Kernels) NewSHA512() *SHA512 {
+	return &SHA512{state: new([8][lanes]uint64), digests: new([lanes][64]byte), kernels: k}
+}
 
 // Sum sets digests[i] to the SHA-512 of messages[i]. They may differ in length:
 // a lane takes the next message as soon as it has finished one.
@@ -84,7 +85,7 @@ func (h *SHA512) Sum(digests [][64]byte, messages [][]byte) {
 				h.blocks[i] = l.next()
 			}
 		}
-		h.kernels.sha512x8(&h.state, &h.digests, &h.blocks, &h.fresh)
+		h.kernels.sha512x8(h.state, h.digests, &h.blocks, &h.fresh)
 		for i := range h.lanes {
 			if l := &h.lanes[i]; l.digest != nil && len(l.padded) == 0 {
 				*l.digest, l.digest = h.digests[i], nil

@@ -38,9 +38,8 @@ func (k *Kernels) setIdentity(p *points) { *p = points{1: k.one[0], 2: k.one[0]}
 // time, one in each lane. Then eight windows, one in each lane, weigh their
 // buckets by digit. Last, the windows are joined by doubling.
 type summer struct {
-	filling, running, total points
-	frozen                  integers
 	*Kernels
+	*summerVectors
 
 	windows []window
 	sums    []edwards25519.Point // of each window
@@ -55,6 +54,12 @@ type summer struct {
 	next    []uint32 // by digit: where its next point goes in indexes
 	order   []uint32 // the digits, by size of bucket
 	indexes []uint32 // rows of eight points, each an offset in the table, plus 1 to subtract
+}
+
+// summerVectors is allocated alone, like decoderVectors.
+type summerVectors struct {
+	filling, running, total points
+	frozen                  integers
 }
 
 // Sum returns the sum of the terms. It is fastest with the longest scalars first.

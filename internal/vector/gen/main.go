@@ -10,6 +10,7 @@ import (
 
 	asm "github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/pass"
 	"github.com/mmcloughlin/avo/reg"
 )
 
@@ -33,6 +34,7 @@ func main() {
 	cpu = avx2
 	curveKernels(fma{})
 	sha512x8()
+	pass.Compile = pass.Concat(pass.FunctionPass(schedule), pass.Compile)
 	asm.Generate()
 }
 
