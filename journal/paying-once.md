@@ -20,6 +20,17 @@ missing is refused. The statement stays as a second guard, for a renamed file or
 The journal is replaced whole, not appended to. It is written twice in a run of up to a million rows, and a torn tail
 needs no handling.
 
+**Twins.** Two programs with one key that signed the same operations under one number made one transaction, and both were told that they had paid.
+The body has no spare field, and the chain's rules were not to change.
+
+| option | verdict |
+| --- | --- |
+| Add an operation that does nothing, with random fields | Complete, in any language. But every transaction would show a failed operation, and cost more bytes and work. |
+| Have the sequencer say that it had the transaction already | Kept for signers that cannot do better, as an error. It cannot tell after a lost answer, and a lying sequencer must not be able to make a client pay again. |
+| Sign with randomness, and look for one's own R in the block | Chosen for Go. R is posted anyway, so the evidence is the ledger's. It costs a block's download, and only after `used`. |
+
+The journal of `pay` keeps ids and not signatures, so a run that dies while a twin of its transaction wins still takes that for its own.
+
 **Amounts.** `1,250` could be settled by the file's other rows, or by the asset having no third decimal. Both are guesses
 that are wrong by a thousand times in a file that two people edited, so it is refused unless the user names the mark.
 A bare `1,250.50` in a comma file shifts the cells, which is why every row must be as long as the header.

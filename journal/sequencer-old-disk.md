@@ -23,11 +23,38 @@ the transport. Every empty node writes the same first entry, so a first start an
 
 `TestForgetfulNodeDoesNotLoseAccepted` builds case 1 with an empty and an old disk. `TestAbstainingBindsRaft` covers case 2.
 
-## The price
+## The price, and how most of it was won back
 
-A node cannot restart while a peer is down, even if its disk is fine. With one peer silent, the case in which it is safe
-and case 2 look the same from C. After a total power loss all three must return, one with an empty disk if need be.
-We took that over a rare loss of accepted transactions.
+In the first release a node could not restart while a peer was down, so one dead machine and one restart stopped the service.
+
+**No rule can lift that from inside the group for free.** Take two histories. In the first, A dies, and C restarts. In the second, B is cut off from both,
+A and C accept a transaction, A dies, B's link heals, and C restarts on a copy of its disk from before the cut. B's memory, C's disk and all that they can say to each
+other are the same in both, and the transaction need not have been posted. So if B and C go on in the first, they lose it in the second. Either A and C may not go on
+without B, or B and C may not after C's restart, or something outside the three must have heard from A and C before they accepted anything.
+
+| option | verdict |
+| --- | --- |
+| A farewell to a peer at a clean stop. | It misses crashes and power cuts. |
+| A note in `/dev/shm`, which no backup restores. | It misses reboots, and goes stale if the node runs elsewhere meanwhile. |
+| B and C shut A out until both let it back. | Safe, but if B dies as A returns, a majority that can talk stays stuck. Raft never does that. |
+| The same, with a lease. | It rests on clocks, and a restart that outlasts the lease is stuck again. |
+| The same, and the ledger can end it. | Chosen. Only this was built. |
+
+When A has been silent for 2 s, C stops speaking Raft with A, and then gives B a *pledge*: its term, the end of its log, and the ledger's count of key rotations.
+From then on, whatever C does, it does with B. So at C's next start, B's report and the pledge bound what C may have forgotten, as two reports did.
+C takes the pledge up again. It is free of it in two ways:
+
+- B says that it no longer holds it. Each report cancels any change still on its way, so a delayed pledge cannot land after that.
+- C sees a higher count in a signed block. To cause that, it rotates the posting key to itself, which is free and needed no new rule.
+
+So a starting node trusts a pledge only if the count has not moved, as of a block that is provably no older than its own start: one past the highest that
+a quorum of ledger nodes report. In the second history above, A and C must move the count first, and C then waits for A, as it should.
+Pledges live in memory, so no backup can bring one back.
+
+What remains is the case of the proof: two nodes that go down before a pledge is made, which includes a total power loss. All three must then return, one with
+an empty disk if need be. Closing that would put a write to the ledger, of 2 s, into every change of leader.
+
+`TestRestartWhileAPeerIsDown` restarts each survivor on its own, an old and an empty disk. `TestAPledgeThatWasEndedIsNoWitness` builds the second history.
 
 The floor can be a log whose tail never committed and is then lost with its node, so a node with no leader keeps asking.
 
