@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -154,5 +155,14 @@ func TestALatePledgeIsNotHeld(t *testing.T) {
 	leave(&Pledge{To: "prompt"})
 	if held, _ := c.visit(); held == nil || held.To != "prompt" {
 		t.Fatal("it holds", held)
+	}
+}
+
+func TestAnAppendIsBoundedInBytes(t *testing.T) {
+	entry := &raft.Log{Data: make([]byte, appendBytes/4)}
+	for count, want := range map[int]int{0: 0, 3: 3, 4: 4, entriesPerAppend: 4} {
+		if got := len(fitting(slices.Repeat([]*raft.Log{entry}, count))); got != want {
+			t.Errorf("of %d entries it sends %d, want %d", count, got, want)
+		}
 	}
 }

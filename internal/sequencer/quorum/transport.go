@@ -18,6 +18,8 @@ const (
 	// idleConnections to each peer are kept. All go stale when it restarts.
 	idleConnections = 2
 	appendRetry     = 50 * time.Millisecond
+	// appendBytes crosses a link of 20 Mbit/s within rpcTimeout.
+	appendBytes = 4 << 20
 	// queuedRPCs may wait for Raft's main loop.
 	queuedRPCs = 16
 )
@@ -207,6 +209,7 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, reque
 	if t.member.aside.Load() {
 		return errStalled
 	}
+	request.Entries = fitting(request.Entries) // Raft reads from the request how far the follower has come
 	for {
 		err := t.NetworkTransport.AppendEntries(id, to, request, response)
 		if count := len(request.Entries); err == nil && count > 0 {
@@ -217,4 +220,15 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, reque
 		}
 		time.Sleep(appendRetry)
 	}
+}
+
+// fitting returns the first entries, through the one that reaches appendBytes.
+func fitting(entries []*raft.Log) []*raft.Log {
+	size := 0
+	for i, entry := range entries {
+		if size += len(entry.Data); size >= appendBytes {
+			return entries[:i+1]
+		}
+	}
+	return entries
 }
