@@ -25,6 +25,13 @@ func LockDir(dir string) (unlock func(), _ error) {
 	return unlock, nil
 }
 
+// FreeBytes returns the room left on the disk that holds dir.
+func FreeBytes(dir string) (int64, error) {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(dir, &disk)
+	return int64(disk.Bavail * uint64(disk.Bsize)), err
+}
+
 // SyncDir makes the creations, renames and removals in dir survive a power loss.
 func SyncDir(dir string) error {
 	file, err := os.Open(dir)

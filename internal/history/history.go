@@ -74,6 +74,9 @@ func Open(dir string, chain frame.ChainID, budget int64, start Position) (*Store
 	return &Store{log: log, chain: chain}, nil
 }
 
+// LeaveFree makes history drop its oldest part, whatever its budget, while the disk has fewer bytes free.
+func (s *Store) LeaveFree(bytes int64) { s.log.LeaveFree(bytes) }
+
 // Append adds the next block, unless it is already there.
 func (s *Store) Append(b *Block) error {
 	summary := b.Summary

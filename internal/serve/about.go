@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tidewell/quayside/internal/durable"
 	"github.com/tidewell/quayside/internal/nodehome"
 	"github.com/tidewell/quayside/internal/release"
 	"github.com/tidewell/quayside/internal/tcp"
@@ -36,11 +36,11 @@ func (s *Server) describe(ready func() error) {
 		return map[bool]float64{true: 1}[tcp.Fit()]
 	})
 	s.gauge("quayside_disk_free_bytes", "Room left on the disk of the node's data.", func() float64 {
-		var disk syscall.Statfs_t
-		if syscall.Statfs(nodehome.DataDir, &disk) != nil { // a node runs in its home
+		free, err := durable.FreeBytes(nodehome.DataDir) // a node runs in its home
+		if err != nil {
 			return math.NaN()
 		}
-		return float64(disk.Bavail) * float64(disk.Bsize)
+		return float64(free)
 	})
 }
 

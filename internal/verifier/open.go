@@ -19,8 +19,14 @@ import (
 	"github.com/tidewell/quayside/internal/wake"
 )
 
-// openingRetry is the pause between tries for the opening file.
-const openingRetry = 250 * time.Millisecond
+const (
+	// openingRetry is the pause between tries for the opening file.
+	openingRetry = 250 * time.Millisecond
+
+	// A full disk would stop a defender, so history leaves this much of it free:
+	// room for a few batches' journals, and for a snapshot beside the one that it replaces.
+	reserveBytes, reserveBytesPerAccount = 1 << 30, 100
+)
 
 func (n *node) engineConfig() replay.Config {
 	return replay.Config{Dir: filepath.Join(n.data, "replay"), Chain: n.id, Watcher: n.key == nil}
@@ -54,6 +60,7 @@ func (n *node) open(ctx context.Context) (*chain.State, error) {
 	if n.history, err = history.Open(dir, n.id, n.cfg.historyBytes(), at); err != nil {
 		return nil, err
 	}
+	n.history.LeaveFree(reserveBytes + reserveBytesPerAccount*int64(n.genesis.Opening.Accounts))
 	recorded := n.history.View()
 	if end := recorded.End().Height; end < at.Height {
 		return nil, fmt.Errorf("%s: %w: it ends at block %d, and was synced through block %d", dir, durable.ErrDamaged, end, at.Height)

@@ -56,6 +56,7 @@ type Indexer func(dst []Term, r *Record) ([]Term, error)
 type Log struct {
 	dir     string
 	budget  int64
+	reserve int64 // see [Log.LeaveFree]
 	indexer Indexer
 	view    atomic.Pointer[View]
 
@@ -87,6 +88,18 @@ func Open(dir string, budget int64, start Position, indexer Indexer) (*Log, erro
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
+}
+
+// LeaveFree makes the log drop its oldest part, whatever its budget, while the disk has fewer bytes free.
+func (l *Log) LeaveFree(bytes int64) { l.reserve = bytes }
+
+// tooLarge spares the open segment and the one that is being sealed.
+func (l *Log) tooLarge(v *View) bool {
+	if len(v.segments) <= 2 {
+		return false
+	}
+	free, err := durable.FreeBytes(l.dir)
+	return v.Bytes() > l.budget || err == nil && free < l.reserve
 }
 
 // View returns the log as it is now.
@@ -151,7 +164,7 @@ func (l *Log) roll(full segment) error {
 	if err := l.begin(full.end); err != nil {
 		return err
 	}
-	if err := l.dropOldest(func(v *View) bool { return len(v.segments) > 2 && v.Bytes() > l.budget }); err != nil {
+	if err := l.dropOldest(l.tooLarge); err != nil {
 		return err
 	}
 	done := make(chan error, 1)

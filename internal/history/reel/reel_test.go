@@ -280,3 +280,21 @@ func TestReadersSeeGapFreeRunsWhileItIsWritten(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+func TestLogGivesWayOnADiskThatIsNearlyFull(t *testing.T) {
+	m := newModel(t, 1, 1<<20)
+	for len(m.log.View().segments) < 5 {
+		m.append()
+	}
+	if start := m.log.View().Start(); start != (Position{}) {
+		t.Fatalf("a log within its budget starts at %+v", start)
+	}
+	m.log.LeaveFree(1 << 62)
+	for last := m.log.View().last().number; m.log.View().last().number == last; {
+		m.append()
+	}
+	if kept := len(m.log.View().segments); kept != 2 {
+		t.Errorf("%d segments are kept, want the last 2", kept)
+	}
+	m.verify()
+}
