@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/internal/machine/abi"
+	"github.com/tidewell/quayside/internal/merkle"
 )
 
 func TestBookmarksChangeNoHash(t *testing.T) {
@@ -29,7 +30,7 @@ func TestBookmarksChangeNoHash(t *testing.T) {
 		run := full.run.Tampered(lies...)
 		var callers errgroup.Group
 		callers.SetLimit(3)
-		got := append(want[:0:0], want...)
+		got := make([]merkle.Hash, len(want))
 		for _, i := range rng.Perm(len(steps)) {
 			callers.Go(func() error {
 				hashes, err := run.Hashes(steps[i : i+1])
