@@ -17,6 +17,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 )
 
 const (
@@ -81,7 +82,10 @@ func (f Format) Read(path string, read func(*bufio.Reader) error) error {
 		return err
 	}
 	defer file.Close()
-	body, err := f.check(file)
+	body, err := f.check(file, func(sum io.Writer, body *io.SectionReader) error {
+		_, err := io.CopyBuffer(sum, body, make([]byte, bufferBytes))
+		return err
+	})
 	if err == nil {
 		err = read(bufio.NewReaderSize(body, bufferBytes))
 	}
@@ -92,16 +96,33 @@ func (f Format) Read(path string, read func(*bufio.Reader) error) error {
 }
 
 // ReadBytes returns the checked body of the file at path.
-func (f Format) ReadBytes(path string) ([]byte, error) {
-	var body bytes.Buffer
-	err := f.Read(path, func(r *bufio.Reader) error {
-		_, err := body.ReadFrom(r)
-		return err
+func (f Format) ReadBytes(path string) ([]byte, error) { return f.ReadInto(nil, path) }
+
+// ReadInto is ReadBytes, in the memory of buffer if that is enough. It reads the file only once.
+func (f Format) ReadInto(buffer []byte, path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	_, err = f.check(file, func(sum io.Writer, body *io.SectionReader) error {
+		buffer = slices.Grow(buffer[:0], int(body.Size()))[:body.Size()]
+		for piece := range slices.Chunk(buffer, bufferBytes) { // each is summed while it is in the cache
+			if _, err := io.ReadFull(body, piece); err != nil {
+				return err
+			}
+			_, _ = sum.Write(piece) // a hash cannot fail
+		}
+		return nil
 	})
-	return body.Bytes(), err
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return buffer, nil
 }
 
-func (f Format) check(file *os.File) (body io.Reader, err error) {
+// check has add write the body to its checksum.
+func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionReader) error) (body io.Reader, err error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -122,7 +143,8 @@ func (f Format) check(file *os.File) (body io.Reader, err error) {
 			ErrVersion, f.Name, version, f.Version)
 	}
 	sum := crc32.New(castagnoli)
-	if _, err := io.CopyBuffer(sum, io.NewSectionReader(file, 0, end), make([]byte, bufferBytes)); err != nil {
+	_, _ = sum.Write(header[:])
+	if err := add(sum, io.NewSectionReader(file, headerBytes, end-headerBytes)); err != nil {
 		return nil, err
 	}
 	var stored [checksumBytes]byte

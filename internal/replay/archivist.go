@@ -9,7 +9,7 @@ import (
 
 const (
 	// duelPause is how long after an inquiry another is expected. Until then the
-	// engine does not yield, and a watcher keeps its memory.
+	// engine does not yield, and keeps the memory that inquiries need.
 	duelPause = 30 * time.Second
 	// copyCostInParts is about how many parts the cursor can cross in the time of one copy of the state.
 	copyCostInParts = 16
@@ -20,10 +20,11 @@ const (
 type archivist struct {
 	*Engine
 	cursor cursor
+	probe  probe
 	oldest uint64 // batches before it have been deleted
 }
 
-// inquiry is a question about one batch, which is answered by moving the cursor through it.
+// inquiry is a question about one batch, which is answered by moving the cursor or the probe through it.
 type inquiry struct {
 	batch  *batch
 	answer func(*archivist) error
@@ -46,6 +47,7 @@ func (e *Engine) inquire(b *batch, answer func(*archivist) error) error {
 }
 
 func (a *archivist) run() error {
+	defer a.probe.release()
 	if a.cursor.store != nil {
 		if err := a.rebuildFinal(); err != nil {
 			return err
@@ -72,6 +74,7 @@ func (a *archivist) run() error {
 			case <-a.wake:
 			case <-a.Done():
 			case <-pause:
+				a.probe.release()
 				if pause = nil; a.disk.Watcher {
 					a.cursor.release()
 				}

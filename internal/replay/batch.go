@@ -132,21 +132,23 @@ func (p *part) encode(w io.Writer) error {
 	return nil
 }
 
-func decodePart(r io.Reader, info partInfo) (*part, error) {
-	p, ok := readParts.Get().(*part)
-	if !ok || cap(p.encoded) < int(info.Bytes) {
-		p = &part{encoded: make([]byte, info.Bytes, info.Bytes+info.Bytes/8)}
+func partToReadInto(size int) *part {
+	if p, ok := readParts.Get().(*part); ok && cap(p.encoded) >= size {
+		return &part{encoded: p.encoded, frames: p.frames[:0], ends: p.ends[:0]}
 	}
-	*p = part{encoded: p.encoded[:info.Bytes], frames: p.frames[:0], ends: p.ends[:0]}
-	if _, err := io.ReadFull(r, p.encoded); err != nil || info.Frames > info.Bytes/frameHeaderBytes {
-		return nil, durable.ErrDamaged
+	return &part{encoded: state.NewJournal(size + size/8)}
+}
+
+func (p *part) decode(encoded []byte, info partInfo) error {
+	if len(encoded) != int(info.Bytes) || info.Frames > info.Bytes/frameHeaderBytes {
+		return durable.ErrDamaged
 	}
-	rest, end := p.encoded[info.Frames*frameHeaderBytes:], uint32(0)
+	rest, end := encoded[info.Frames*frameHeaderBytes:], uint32(0)
 	for i := range info.Frames {
-		header := p.encoded[i*frameHeaderBytes:]
+		header := encoded[i*frameHeaderBytes:]
 		length, nextEnd := int(binary.LittleEndian.Uint32(header[10:])), binary.LittleEndian.Uint32(header[14:])
 		if length > len(rest) || nextEnd < end {
-			return nil, durable.ErrDamaged
+			return durable.ErrDamaged
 		}
 		p.frames = append(p.frames, frame.Placed{
 			Kind: frame.Kind(header[0]), First: header[1] != 0, Paid: binary.LittleEndian.Uint64(header[2:]), Bytes: rest[:length],
@@ -154,7 +156,7 @@ func decodePart(r io.Reader, info partInfo) (*part, error) {
 		p.ends, rest, end = append(p.ends, nextEnd), rest[length:], nextEnd
 	}
 	if p.journal = rest; len(rest) != int(end) {
-		return nil, durable.ErrDamaged
+		return durable.ErrDamaged
 	}
-	return p, nil
+	return nil
 }

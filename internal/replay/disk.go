@@ -2,6 +2,7 @@ package replay
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -93,16 +94,23 @@ func (d disk) readLabel(r io.Reader) (l label, err error) {
 
 // read reads a file that must exist and carry the given numbers.
 func (d disk) read(format durable.Format, path string, batch uint64, part int, read func(io.Reader) error) error {
-	err := format.Read(path, func(r *bufio.Reader) error {
-		l, err := d.readLabel(r)
-		if err != nil {
+	return mustExist(path, format.Read(path, func(r *bufio.Reader) error {
+		if err := d.checkLabel(r, batch, part); err != nil {
 			return err
 		}
-		if l.Batch != batch || l.Part != uint64(part) {
-			return fmt.Errorf("%w: it holds part %d of batch %d", durable.ErrDamaged, l.Part, l.Batch)
-		}
 		return read(r)
-	})
+	}))
+}
+
+func (d disk) checkLabel(r io.Reader, batch uint64, part int) error {
+	l, err := d.readLabel(r)
+	if err == nil && (l.Batch != batch || l.Part != uint64(part)) {
+		err = fmt.Errorf("%w: it holds part %d of batch %d", durable.ErrDamaged, l.Part, l.Batch)
+	}
+	return err
+}
+
+func mustExist(path string, err error) error {
 	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s: %w: it is missing", path, durable.ErrDamaged)
 	}
@@ -119,11 +127,18 @@ func (d disk) writePart(batch uint64, number int, p *part) error {
 }
 
 func (d disk) readPart(b *batch, number int) (p *part, err error) {
-	err = d.read(partFormat, d.partPath(b.Batch, number), b.Batch, number, func(r io.Reader) error {
-		p, err = decodePart(r, b.parts[number])
-		return err
-	})
-	return p, err
+	path, info, labelBytes := d.partPath(b.Batch, number), b.parts[number], binary.Size(label{})
+	p = partToReadInto(labelBytes + int(info.Bytes))
+	if p.encoded, err = partFormat.ReadInto(p.encoded, path); err != nil {
+		return nil, mustExist(path, err)
+	}
+	if err = d.checkLabel(bytes.NewReader(p.encoded), b.Batch, number); err == nil {
+		err = p.decode(p.encoded[labelBytes:], info)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return p, nil
 }
 
 func (d disk) writeBatch(b *batch, blob []byte) error {

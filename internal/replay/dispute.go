@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/merkle"
-	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
 )
 
@@ -50,7 +49,8 @@ func (e *Engine) FrameRoots(number uint64) ([]merkle.Hash, error) {
 }
 
 // Witnesses returns a witness for each of the given frames of an undecided
-// batch. One call costs a pass over the batch, however many frames it names.
+// batch. It moves a state through the journal to each in turn, from where the
+// last call left it, so calls are best made in rising order.
 func (e *Engine) Witnesses(number uint64, frames []uint32) ([]Witness, error) {
 	b, err := e.undecided(number)
 	if err != nil {
@@ -74,32 +74,15 @@ func (a *archivist) witnesses(b *batch, frames []uint32, witnesses []Witness) er
 		order[i] = i
 	}
 	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(frames[i], frames[j]) })
-	if err := a.survey(b, len(b.parts)); err != nil {
+	if err := a.survey(b, len(b.parts)); err != nil || len(frames) == 0 {
 		return err
 	}
-	if err := a.goTo(startOf(b.Batch)); err != nil {
-		return err
-	}
-	end := startOf(b.Batch + 1)
-	err := a.visit(a.spans(a.cursor.at, end), func(s span, p *part) (err error) {
-		at := 0
-		for ; len(order) > 0 && int(frames[order[0]]) < s.offset+s.end; order = order[1:] {
-			w, next := &witnesses[order[0]], int(frames[order[0]])-s.offset
-			if err := a.cursor.store.Patch(p.changes(at, next)...); err != nil {
-				return err
-			}
-			at, w.Frame = next, p.frames[next]
-			w.Frame.Bytes = slices.Clone(w.Frame.Bytes)
-			if w.State, err = witnessOf(a.cursor.store, &w.Frame); err != nil {
-				return err
-			}
-		}
-		return a.cursor.store.Patch(p.changes(at, s.end)...)
+	err := a.sweep(b, slices.Sorted(slices.Values(frames)), func(f frame.Placed, before *state.Partial) {
+		witnesses[order[0]], order = Witness{State: before, Frame: f}, order[1:]
 	})
 	if err != nil {
 		return err
 	}
-	a.cursor.at = end
 	for i, f := range frames {
 		if root := witnesses[i].State.Root(); root != b.roots[f] {
 			return fmt.Errorf("%w: before frame %d of batch %d it is %v, and should be %v", ErrWrongRoot, f, b.Batch, root, b.roots[f])
@@ -107,28 +90,4 @@ func (a *archivist) witnesses(b *batch, frames []uint32, witnesses []Witness) er
 		witnesses[i].Path, witnesses[i].Frames, witnesses[i].Count = b.tree.Prove(int(f)), b.tree.Root(), uint32(b.tree.Len())
 	}
 	return nil
-}
-
-// witnessOf learns which cells a frame touches by running it and undoing it. It
-// runs as if authentic, which touches all that a skipped frame would.
-func witnessOf(store *state.Store, f *frame.Placed) (*state.Partial, error) {
-	var (
-		touched []state.Index
-		undo    state.Journal
-		key     [32]byte
-		host    = rules.NewHost(store)
-	)
-	store.Watch(func(i state.Index) { touched = append(touched, i) })
-	store.Record(&undo)
-	reader := frame.NewReader(f.Kind, f.Bytes)
-	for tx := (frame.Entry{}); reader.Next(&tx); {
-		rules.SignerKey(host, f.First, tx.Key, &key)
-	}
-	host.Apply(*f, true)
-	store.Watch(nil)
-	store.Record(nil)
-	if err := store.Patch(undo); err != nil {
-		return nil, err
-	}
-	return store.Witness(touched), nil
 }

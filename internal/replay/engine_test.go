@@ -491,7 +491,8 @@ func TestImportChecksTheRoot(t *testing.T) { // fault V2
 func FuzzDecodePart(f *testing.F) {
 	f.Add(make([]byte, frameHeaderBytes), uint32(1))
 	f.Fuzz(func(t *testing.T, data []byte, frames uint32) {
-		p, err := decodePart(bytes.NewReader(data), partInfo{Frames: frames, Bytes: uint32(len(data))})
+		p := new(part)
+		err := p.decode(data, partInfo{Frames: frames, Bytes: uint32(len(data))})
 		if err == nil && len(slices.Concat(p.changes(0, int(frames))...)) != len(p.journal) {
 			t.Error("the frames do not cover the journal")
 		}

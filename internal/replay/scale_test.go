@@ -94,12 +94,11 @@ func BenchmarkFullWindow(b *testing.B) {
 	reportFootprint(b, cfg.Dir)
 }
 
+// inEveryBatch goes upwards, as package trace does.
 func inEveryBatch(work func(batch uint64)) {
-	var all sync.WaitGroup
 	for batch := range uint64(fullBatches) {
-		all.Go(func() { work(batch + 1) })
+		work(batch + 1)
 	}
-	all.Wait()
 }
 
 func checkWitnesses(b *testing.B, e *Engine, batch uint64, roots []merkle.Hash) {

@@ -17,6 +17,7 @@ type hasher struct {
 	out [hasherPairs][32]byte
 	to  [hasherPairs]*merkle.Hash
 	n   int
+	row []uint16 // working memory for a flat state
 }
 
 var hashers = sync.Pool{New: func() any { return new(hasher) }}

@@ -5,3 +5,7 @@ package state
 import "unsafe"
 
 func adviseHugePages(unsafe.Pointer, uintptr) {}
+
+func allocateHugePage() (memory unsafe.Pointer, free func()) {
+	return unsafe.Pointer(new([hugePageBytes]byte)), func() {}
+}

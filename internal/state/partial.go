@@ -34,18 +34,25 @@ type outline struct {
 // Witness returns the part of the state that holds the given cells.
 func (s *Store) Witness(indexes []Index) *Partial {
 	s.Root()
-	indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
+	p, lefts := outlineOf(slices.Clone(indexes), s.cell)
+	p.fill(lefts, s.hashOf)
+	return p
+}
+
+// outlineOf returns a witness that lacks its hashes, and the first node of each of its pairs. It sorts indexes.
+func outlineOf(indexes []Index, cell func(Index) *Cell) (p *Partial, lefts []node) {
+	slices.Sort(indexes)
+	indexes = slices.Compact(indexes)
 	pairs := 1
 	for n := range indexes {
 		pairs += unshared(indexes, n)
 	}
-	p := &Partial{
+	p = &Partial{
 		outline: &outline{numbers: newNumbering(len(indexes)), leaves: make([]int32, len(indexes)), parents: make([]int32, 1, pairs)},
 		cells:   make([]Cell, len(indexes)), dirtyCells: make([]bool, len(indexes)),
 		hashes: make([]merkle.Hash, 2*pairs), dirtyPairs: make([]bool, pairs),
 	}
-	p.hashes[1] = s.hashOf(1)
-	lefts := make([]node, 1, pairs)    // the first node of each pair
+	lefts = make([]node, 1, pairs)
 	path := [Depth + 1]int32{Depth: 1} // the slots above the latest cell, by level
 	for n, i := range indexes {
 		level := unshared(indexes, n)
@@ -57,15 +64,20 @@ func (s *Store) Witness(indexes []Index) *Partial {
 			lefts = append(lefts, below&^1)
 		}
 		p.numbers.add(i)
-		p.leaves[n], p.cells[n] = path[0], *s.cell(i)
+		p.leaves[n], p.cells[n] = path[0], *cell(i)
 	}
+	return p, lefts
+}
+
+func (p *Partial) fill(lefts []node, hashOf func(node) merkle.Hash) {
+	pairs := len(lefts)
+	p.hashes[1] = hashOf(1)
 	const pairsPerTask = 1024 // nearly every pair is a cache miss
 	parallel.For((pairs+pairsPerTask-1)/pairsPerTask, func(task int) {
 		for k := max(1, task*pairsPerTask); k < min(pairs, (task+1)*pairsPerTask); k++ {
-			p.hashes[2*k], p.hashes[2*k+1] = s.hashOf(lefts[k]), s.hashOf(lefts[k]+1)
+			p.hashes[2*k], p.hashes[2*k+1] = hashOf(lefts[k]), hashOf(lefts[k]+1)
 		}
 	})
-	return p
 }
 
 // unshared returns how many pairs the nth of some rising indexes adds to those before it.

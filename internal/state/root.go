@@ -25,17 +25,21 @@ func (s *Store) Root() merkle.Hash {
 		nodes[i] = nodeAbove(c.first, chunkLevel)
 		s.setUpper(nodes[i], c.nodes[1])
 	}
-	slices.Sort(nodes)
-	for level := chunkLevel; level < Depth; level++ {
+	rehashAbove(nodes, s.hashOf, s.upper)
+	return s.hashOf(1)
+}
+
+// rehashAbove writes to upper the hashes of all the ancestors of some nodes of one level.
+func rehashAbove(nodes []node, hashOf func(node) merkle.Hash, upper map[node]merkle.Hash) {
+	for slices.Sort(nodes); len(nodes) > 0 && nodes[0] > 1; {
 		for i := range nodes {
 			nodes[i] /= 2
 		}
 		nodes = slices.Compact(nodes)
 		for _, n := range nodes {
-			s.setUpper(n, merkle.Pair(s.hashOf(2*n), s.hashOf(2*n+1)))
+			upper[n] = merkle.Pair(hashOf(2*n), hashOf(2*n+1))
 		}
 	}
-	return s.hashOf(1)
 }
 
 func (s *Store) setUpper(n node, hash merkle.Hash) {

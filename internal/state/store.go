@@ -77,6 +77,8 @@ type Store struct {
 	journal *Journal
 	watch   func(Index)
 	cores   func() int // nil for all
+	// elsewhere, if set, has all the cells, and the store has no chunks.
+	elsewhere func(Index) *Cell
 
 	family   *family
 	isBranch bool
@@ -115,6 +117,8 @@ var noMarks uint64
 func (s *Store) cell(i Index) *Cell {
 	c := s.chunkAt(i)
 	switch {
+	case c == nil && s.elsewhere != nil:
+		return s.elsewhere(i)
 	case c == nil:
 		return &zeroPage[0]
 	case s.isBranch:
@@ -156,6 +160,10 @@ func (s *Store) Set(i Index, value *Cell) {
 	}
 	c := s.chunkAt(i)
 	if c == nil {
+		if s.elsewhere != nil {
+			*s.elsewhere(i) = *value
+			return
+		}
 		c = s.addChunk(i)
 	}
 	if s.isBranch {

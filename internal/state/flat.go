@@ -1,0 +1,256 @@
+package state
+
+import (
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/parallel"
+)
+
+// A block is the unit of a flat state's memory, one huge page, and of its parallel work.
+const (
+	blockLevel = 14
+	blockCells = 1 << blockLevel
+)
+
+// Flat is a state that is laid out for one job: to be moved through journals,
+// and give a witness at each stop. That rehashes much of a busy state every
+// time, so it keeps every hash, in arrays, and takes twice the memory of its cells.
+//
+// The zero value is the empty state. It is for one goroutine, uses all cores,
+// and must be released.
+type Flat struct {
+	regions [Regions][]*block
+	blocks  []*block
+	upper   map[node]merkle.Hash
+	sorters []*sorter
+}
+
+// heap is a block's tree as the 64-byte inputs of its hashes. The cells are its
+// second half, and the hash of item n is one half of item n/2.
+type heap [2 * blockCells]Cell
+
+// item is &h[n], without the load that would test h for nil.
+func (h *heap) item(n uint16) *Cell {
+	return (*Cell)(unsafe.Add(unsafe.Pointer(h), int(n)%len(h)*CellBytes))
+}
+
+func (h *heap) hash(n uint16) *merkle.Hash {
+	return (*merkle.Hash)(unsafe.Add(unsafe.Pointer(h), int(n)%len(h)*len(merkle.Hash{})))
+}
+
+type block struct {
+	first Index
+	heap  *heap // nil while all its cells are zero
+	free  func()
+	dirty [blockCells / 64]uint64
+	work  int // how much has changed since it was hashed, to order the tasks
+}
+
+func (f *Flat) blockAt(i Index) *block {
+	if blocks, n := f.regions[i>>RegionBits], blockNumber(i); n < len(blocks) {
+		return blocks[n]
+	}
+	return nil
+}
+
+func blockNumber(i Index) int { return int(i % (1 << RegionBits) >> blockLevel) }
+
+func (f *Flat) addBlock(i Index) *block {
+	slot := extend(&f.regions[i>>RegionBits], blockNumber(i))
+	if *slot == nil {
+		*slot = &block{first: i &^ (blockCells - 1)}
+		f.blocks = append(f.blocks, *slot)
+	}
+	return *slot
+}
+
+// extend returns element n of a slice, which it lengthens if need be.
+func extend[T any](s *[]T, n int) *T {
+	if missing := n + 1 - len(*s); missing > 0 {
+		*s = append(*s, make([]T, missing)...)
+	}
+	return &(*s)[n]
+}
+
+func (b *block) allocate() {
+	if b.heap != nil {
+		return
+	}
+	memory, free := allocateHugePage()
+	b.heap, b.free, b.work = (*heap)(memory), free, b.work+blockCells
+	for i := range b.dirty {
+		b.dirty[i] = 1<<64 - 1
+	}
+}
+
+// Release returns the memory to the system, and leaves the empty state.
+func (f *Flat) Release() {
+	for _, b := range f.blocks {
+		if b.heap != nil {
+			b.free()
+		}
+	}
+	*f = Flat{}
+}
+
+// Bytes returns about how much memory the state takes.
+func (f *Flat) Bytes() int { return len(f.blocks) * hugePageBytes }
+
+// Load makes f equal to s, which it only reads.
+func (f *Flat) Load(s *Store) {
+	for _, c := range s.chunks {
+		for i := c.first; i < c.first+chunkCells; i += blockCells {
+			f.addBlock(i)
+		}
+	}
+	parallel.For(len(f.blocks), func(n int) { f.blocks[n].load(s.chunkAt(f.blocks[n].first)) })
+}
+
+// load leaves the cells that are right as they are, so that they keep their hashes.
+func (b *block) load(from *chunk) {
+	var cells page
+	for start := 0; start < blockCells; start += pageCells {
+		if from != nil {
+			from.read(uint16(b.first)+uint16(start), cells[:])
+		}
+		if b.heap == nil && cells == zeroPage {
+			continue
+		}
+		b.allocate()
+		for i := range cells {
+			if cell := &b.heap[blockCells+start+i]; *cell != cells[i] {
+				*cell = cells[i]
+				b.dirty[(start+i)/64] |= 1 << (i % 64)
+				b.work++
+			}
+		}
+	}
+}
+
+func (f *Flat) cell(i Index) *Cell {
+	if b := f.blockAt(i); b != nil && b.heap != nil {
+		return b.heap.item(uint16(blockCells + i%blockCells))
+	}
+	return &zeroPage[0]
+}
+
+// rehash brings the block's hashes up to date, one level at a time.
+func (b *block) rehash() {
+	h := hashers.Get().(*hasher)
+	defer hashers.Put(h)
+	row := h.row[:0]
+	for word, marks := range &b.dirty {
+		for ; marks != 0; marks &= marks - 1 {
+			row = append(row, uint16(blockCells+64*word+bits.TrailingZeros64(marks)))
+		}
+	}
+	h.row, b.work = row, 0
+	clear(b.dirty[:])
+	for range blockLevel + 1 {
+		b.heap.hashRow(h, row)
+		row = parentsOf(row)
+	}
+}
+
+// hashRow hashes some items into their parents. Memory takes about as long to
+// deliver an item as it takes to hash, so a few are fetched while a few others are hashed.
+func (h *heap) hashRow(buffers *hasher, row []uint16) {
+	const few = 32
+	in := (*[few]Cell)(unsafe.Pointer(&buffers.in))
+	var wanted [2 * few]*Cell
+	for len(row) > 0 {
+		items := row[:min(few, len(row))]
+		row = row[len(items):]
+		for i, n := range items {
+			in[i], wanted[i] = *h.item(n), h.item(n/2)
+		}
+		next := row[:min(few, len(row))]
+		for i, n := range next {
+			wanted[len(items)+i] = h.item(n)
+		}
+		prefetch(wanted[:len(items)+len(next)])
+		hashPairs(buffers.out[:len(items)], buffers.in[:2*len(items)])
+		for i, n := range items {
+			*h.hash(n) = buffers.out[i]
+		}
+	}
+}
+
+// parentsOf overwrites a rising row with its parents. Half of them are repeats, so it takes no branch on that.
+func parentsOf(row []uint16) []uint16 {
+	count, last := 0, -1
+	for _, n := range row {
+		row[count] = n / 2
+		count += int(uint64(last-int(n/2)) >> 63)
+		last = int(n / 2)
+	}
+	return row[:count]
+}
+
+// rehash hashes what has changed, and meanwhile calls read, which may read the cells.
+func (f *Flat) rehash(read func()) {
+	changed := slices.DeleteFunc(slices.Clone(f.blocks), func(b *block) bool { return b.work == 0 })
+	slices.SortFunc(changed, func(a, b *block) int { return b.work - a.work })
+	parallel.For(1+len(changed), func(task int) {
+		if task == 0 {
+			read()
+		} else {
+			changed[task-1].rehash()
+		}
+	})
+	if f.upper == nil {
+		f.upper = make(map[node]merkle.Hash)
+	}
+	nodes := make([]node, len(changed))
+	for i, b := range changed {
+		nodes[i] = nodeAbove(b.first, blockLevel)
+		f.upper[nodes[i]] = *b.heap.hash(1)
+	}
+	rehashAbove(nodes, f.hashOf, f.upper)
+}
+
+// hashOf returns the hash of n as of the last rehash.
+func (f *Flat) hashOf(n node) merkle.Hash {
+	level := n.level()
+	if level >= blockLevel {
+		if hash, ok := f.upper[n]; ok {
+			return hash
+		}
+	} else if b := f.blockAt(Index(n << level % Cells)); b != nil && b.heap != nil {
+		return *b.heap.hash(uint16(n.within(blockLevel - level)))
+	}
+	return empty[level]
+}
+
+// Witness returns the part of the state that use reads or writes. What use is
+// given serves only Get and Set, and its writes change nothing else.
+func (f *Flat) Witness(use func(*Store)) *Partial {
+	var (
+		p     *Partial
+		lefts []node
+	)
+	f.rehash(func() { p, lefts = outlineOf(f.touchedBy(use), f.cell) })
+	p.fill(lefts, f.hashOf)
+	return p
+}
+
+func (f *Flat) touchedBy(use func(*Store)) (touched []Index) {
+	const usualCells = 4096
+	var copies []*page // they must not move
+	numbers := newNumbering(usualCells)
+	use(&Store{elsewhere: func(i Index) *Cell {
+		n, ok := numbers.find(i)
+		if !ok {
+			if n = int32(len(touched)); n%pageCells == 0 {
+				copies = append(copies, new(page))
+			}
+			numbers.add(i)
+			touched, copies[n/pageCells][n%pageCells] = append(touched, i), *f.cell(i)
+		}
+		return copies[n/pageCells].at(uint8(n))
+	}})
+	return touched
+}
