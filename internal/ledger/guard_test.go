@@ -118,6 +118,23 @@ func TestAKeySignsEachStepOnceAcrossRestarts(t *testing.T) {
 	}
 }
 
+func TestADiskStaysBlankAcrossRestartsUntilItsFence(t *testing.T) {
+	s, peer := newSigner(t), newSigner(t)
+	reopen := func() { s = must(openSigner(s.path, testKey, "chain")) }
+	must(peer.allow(5, noRound))
+	must(0, peer.try(position{5, 0, 1}))
+	must(0, s.remind(peer.last.Vote))
+	if reopen(); !s.blankAt(1000) {
+		t.Error("a peer's reminder made the disk pass for a whole one")
+	}
+	s.blankUntil.Store(7)
+	must(s.allow(6, noRound))
+	must(0, s.try(position{6, 0, 1}))
+	if reopen(); !s.blankAt(7) || s.blankAt(8) {
+		t.Errorf("the disk is blank until %d, want 7", s.blankUntil.Load())
+	}
+}
+
 func TestWithheldVotesAreCastOnceAllowed(t *testing.T) {
 	s := newSigner(t)
 	for _, p := range []position{{5, 0, 1}, {5, 1, 0}, {5, 1, 1}, {5, 1, 2}} {

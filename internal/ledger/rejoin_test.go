@@ -108,14 +108,17 @@ func TestEmptyDisksDoNotSignAgainWhatAnAbsentValidatorHolds(t *testing.T) {
 	w.StopAll()
 	w.Wipe(0)
 	w.Wipe(1)
-	for i := range 3 {
-		w.Restart(i)
-	}
-	w.eventually("three nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 3 })
-	time.Sleep(4 * time.Second) // twice what a quorum waits for the rest
-	for i := range 3 {
-		if s := w.status(i); s.Voting || !strings.Contains(s.Problem, "start all 4") {
-			t.Fatalf("with two empty disks and a validator away, node %d has the status %v", i, s)
+	for start := range 2 { // by the second, the disks have files
+		w.StopAll()
+		for i := range 3 {
+			w.Restart(i)
+		}
+		w.eventually("three nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 3 })
+		time.Sleep(4 * time.Second) // twice what a quorum waits for the rest
+		for i := range 3 {
+			if s := w.status(i); s.Voting || !strings.Contains(s.Problem, "start all 4") {
+				t.Fatalf("start %d: with two empty disks and a validator away, node %d has the status %v", start, i, s)
+			}
 		}
 	}
 	w.Restart(3)

@@ -49,8 +49,9 @@ func (p position) after(q position) bool {
 
 // lastSigned is the content of the signer's file.
 type lastSigned struct {
-	Position position
-	Vote     []byte // if that was a vote: a tendermint.types.Vote
+	Position   position
+	Vote       []byte // if that was a vote: a tendermint.types.Vote
+	BlankUntil int64  `json:",omitempty"` // see [signer]
 }
 
 // signer holds the validator's key. It records a position on disk before it
@@ -62,6 +63,7 @@ type signer struct {
 	observer  func(height int64, round int32, step int) // may be nil
 	from      atomic.Int64                              // the lowest height at which it signs
 	// blankUntil is the last height of which an empty disk may have forgotten something.
+	// Every record carries it, so that a restart does not make the disk look whole.
 	blankUntil atomic.Int64
 
 	mu   sync.Mutex
@@ -86,6 +88,7 @@ func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, err
 	if err := json.Unmarshal(content, &s.last); err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", path, durable.ErrDamaged, err)
 	}
+	s.blankUntil.Store(s.last.BlankUntil)
 	return s, nil
 }
 
@@ -132,7 +135,7 @@ func (s *signer) signVote(vote *cmtproto.Vote) error {
 	if done.Signature, err = s.key.Sign(types.VoteSignBytes(s.chainName, vote)); err != nil {
 		return err
 	}
-	if err := s.spend(lastSigned{votePosition(vote), signed.Marshal(&done)}); err != nil {
+	if err := s.spend(lastSigned{Position: votePosition(vote), Vote: signed.Marshal(&done)}); err != nil {
 		return err
 	}
 	vote.Signature = done.Signature
@@ -151,6 +154,7 @@ func (s *signer) spend(last lastSigned) error {
 // record also syncs the file's directory, which the consensus log shares. So the
 // log's files are on disk by name too, before anything is signed on their strength.
 func (s *signer) record(last lastSigned) error {
+	last.BlankUntil = s.blankUntil.Load()
 	content, err := json.Marshal(last)
 	if err == nil {
 		err = signerFormat.WriteBytes(s.path, content)
@@ -175,7 +179,7 @@ func (s *signer) remind(encoded []byte) error {
 	if !votePosition(&vote).after(s.last.Position) {
 		return nil
 	}
-	return s.record(lastSigned{votePosition(&vote), encoded})
+	return s.record(lastSigned{Position: votePosition(&vote), Vote: encoded})
 }
 
 // allow lets the key sign from height on, but propose at that height only after
