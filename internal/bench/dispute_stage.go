@@ -29,7 +29,8 @@ const (
 	// so the rest go to the ordinary lane, which anyone can fill.
 	fillDataSlots = 16
 
-	// afterBlocks is how long the ledger's memory is watched once the attack is decided.
+	// afterBlocks is how long the ledger's memory is watched once the attack is decided and
+	// the traffic has ended. A node keeps its last 32 blocks in memory, whatever they hold.
 	afterBlocks = 45
 )
 
@@ -59,6 +60,7 @@ type stagehand struct {
 	filled      [fillers]uint64 // the sequence number up to which each has sent
 	restarted   bool
 	decidedAt   uint64
+	busyAt      uint64 // the last block of the attack or the traffic
 	killedAt    uint64 // the sequencers
 	paidAt      uint64 // the last block that sealed a batch, decided one or paid a withdrawal
 
@@ -83,6 +85,9 @@ func (s *stagehand) block(r *referee, v *ledgerView) {
 		s.decidedAt = now
 		s.Progress("Block %d: the attack is decided.", now)
 	}
+	if s.decidedAt == 0 || !closed(s.trafficDone) {
+		s.busyAt = now
+	}
 	if s.FullBlocks && s.decidedAt == 0 {
 		s.fill(v)
 	}
@@ -98,7 +103,7 @@ func (s *stagehand) block(r *referee, v *ledgerView) {
 	}
 	s.sampleHeap(r.FalseRootsAdmitted == 0, s.decidedAt != 0)
 	s.sampleVerifier()
-	if !closed(s.done) && (!s.Settle || s.settled(r, v)) && s.decidedAt != 0 && now >= s.decidedAt+afterBlocks {
+	if !closed(s.done) && (!s.Settle || s.settled(r, v)) && now > s.busyAt+afterBlocks {
 		close(s.done)
 	}
 }
