@@ -56,7 +56,7 @@ func (a *archivist) rebuildFinal() (err error) {
 
 func (a *archivist) advanceFinal() (err error) {
 	target := a.finalTarget()
-	if target <= a.final.at.Batch {
+	if target <= a.final.at.Batch || a.pace.held.Load() {
 		return nil
 	}
 	a.final.mu.Lock()

@@ -12,7 +12,8 @@ import (
 // no move to be worked out. It goes on between the moves of a dispute, or else a
 // trickle of them would leave every new batch unsurveyed for a larger attack.
 
-// Hold keeps the engine from surveying ahead of need, while its caller has better uses for the cores.
+// Hold keeps the engine from surveying ahead of need and from moving the final
+// state, while its caller has better uses for the cores.
 func (e *Engine) Hold(on bool) {
 	if e.pace.held.Store(on); !on {
 		e.wakeArchivist()
@@ -41,12 +42,8 @@ func (a *archivist) nextToSurvey() *batch {
 }
 
 // surveyAhead does a small piece of a survey, so that an inquiry never waits
-// long for it. The cursor may first have to cross a window of batches, one at a
-// time. But inquiries could keep calling it back, so with a backlog it does all.
+// long for it. The cursor may first have to cross a window of batches, one at a time.
 func (a *archivist) surveyAhead(b *batch) error {
-	if a.batch(b.Batch+1) != nil {
-		return a.survey(b, len(b.parts))
-	}
 	if next := max(a.cursor.at.batch, a.final.at.Batch) + 1; next < b.Batch {
 		return a.goTo(startOf(next))
 	}

@@ -1,6 +1,10 @@
 package replay
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidewell/quayside/internal/state"
+)
 
 // One move now and then must not leave a window of batches unsurveyed.
 func TestSurveysGoOnBetweenMovesAndNotDuringThem(t *testing.T) {
@@ -18,9 +22,27 @@ func TestSurveysGoOnBetweenMovesAndNotDuringThem(t *testing.T) {
 	e.Hold(false)
 	eventually(t, "the surveys", func() bool {
 		check(t, s.dispute(e, 1))
-		return !e.NeedsSurvey(5)
+		return !e.NeedsSurvey(6)
 	})
 	for batch := uint64(1); batch <= 6; batch++ {
 		check(t, s.dispute(e, batch))
 	}
+}
+
+func TestTheFinalStateWaitsForMoves(t *testing.T) {
+	s := shared()
+	e := s.create(t, small(t.TempDir()))
+	e.Hold(true)
+	s.play(t, e, 1, 6, true)
+	e.Finalize(3)
+	check(t, s.dispute(e, 5))
+	check(t, s.dispute(e, 4))
+	check(t, e.ReadFinal(func(at Checkpoint, _ *state.Store) {
+		if at.Batch != 0 {
+			t.Errorf("the final state went on to batch %d", at.Batch)
+		}
+	}))
+	e.Hold(false)
+	s.finalize(t, e, 3)
+	check(t, s.dispute(e, 4))
 }
