@@ -11,10 +11,10 @@ import (
 )
 
 // Signatures are checked in runs of this many. A longer run costs less for
-// each signature, until it no longer fits a core's cache.
+// each signature, but takes about 600 bytes for each, and is slower to give up its core.
 const (
 	minRunSignatures = 2048
-	maxRunSignatures = 8192
+	maxRunSignatures = 16384
 )
 
 // Block is a ledger block's frames, whose signatures are being checked.

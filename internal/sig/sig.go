@@ -63,7 +63,8 @@ func ChallengeOf(r, key *[32]byte, message []byte) Challenge {
 
 // Aggregate returns the s of a frame, from the h and s of each of its signatures.
 func Aggregate(challenges []Challenge, scalars [][32]byte) [32]byte {
-	transcript := sha512.Sum512(appendTranscript(nil, challenges))
+	var room [len(AggregateDomain) + 256*sha512.Size]byte // a full frame's transcript stays on the stack
+	transcript := sha512.Sum512(appendTranscript(room[:0], challenges))
 	var (
 		sum   wide
 		block Challenge

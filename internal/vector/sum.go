@@ -142,7 +142,7 @@ func (s *summer) sortIntoRows() {
 	for _, size := range s.sizes[1:] {
 		starts[min(size, large)+1]++
 	}
-	for i := range large {
+	for i := range min(large, len(s.digits)) {
 		starts[i+1] += starts[i]
 	}
 	for i, size := range s.sizes[1:] {

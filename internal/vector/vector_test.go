@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -164,7 +165,7 @@ func benchmarkWindows(b *testing.B, c *Curve) {
 			}
 		}
 		c.Decode(make([]bool, count), encodings)
-		for _, cost := range []float64{2, 3.5, 5, 8} {
+		for _, cost := range []float64{2, 4, 6, 8} {
 			b.Run(fmt.Sprintf("%d-terms/cost-%g", count, cost), func(b *testing.B) {
 				for b.Loop() {
 					c.summer.sum(c.table, terms, cost)
@@ -206,4 +207,16 @@ func BenchmarkKernels(b *testing.B) {
 			})
 		}
 	}
+}
+
+// A vector that lies across two cache lines gives the right answer, slowly.
+func TestVectorsAreAligned(t *testing.T) {
+	eachKernels(t, func(t *testing.T, k *Kernels) {
+		c := k.NewCurve()
+		for _, p := range []any{c.decoder.decoderVectors, c.summer.summerVectors, k.NewSHA512().state, k.twiceD} {
+			if address := reflect.ValueOf(p).Pointer(); address%64 != 0 {
+				t.Errorf("a %T is at %#x", p, address)
+			}
+		}
+	})
 }

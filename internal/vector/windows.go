@@ -8,7 +8,7 @@ const (
 	// windowCost is what it costs to join a window to the others, in additions of one term.
 	windowCost = 12
 	// bucketCost is what it costs to weigh a bucket, likewise. BenchmarkWindows compares values.
-	bucketCost = 3.5
+	bucketCost = 4
 )
 
 // reaches are the bits that scalars commonly need, with one more for a sign: a

@@ -59,28 +59,12 @@ func units(n float64, place int) operand.Mem {
 	return constant(math.Float64bits(math.Ldexp(n, radix*place)), cpu.lanes)
 }
 
-// addsSinceTurn counts additions. AMD processors have as many adders as multipliers,
-// and additions are the more common here, so every few go to a multiplier.
-var addsSinceTurn int
-
-const addsPerTurn = 5
-
 func (x float) plus(y float) float {
 	return exact(do(asm.VADDPD, inRegister(x.at), y.at), x.samePlace(y), x.max+y.max)
 }
 
 func (x float) minus(y float) float {
 	return exact(do(asm.VSUBPD, inRegister(x.at), y.at), x.samePlace(y), x.max+y.max)
-}
-
-// absorb is plus for an x whose register may be overwritten.
-func (x float) absorb(y float) float {
-	if addsSinceTurn++; addsSinceTurn < addsPerTurn {
-		return x.plus(y)
-	}
-	addsSinceTurn = 0
-	asm.VFMADD231PD(units(1, 0), inRegister(y.at), x.at)
-	return exact(x.at, x.samePlace(y), x.max+y.max)
 }
 
 func (x float) samePlace(y float) int {
@@ -150,7 +134,7 @@ func (fma) carry(x floats) floats {
 		carries[i] = roundOff(z, i, limb.max)
 		rests[i] = float{do(asm.VSUBPD, z, carries[i].at), i, 1 << (radix - 1)}
 		if i > 0 {
-			rests[i] = rests[i].absorb(carries[i-1])
+			rests[i] = rests[i].plus(carries[i-1])
 		}
 	}
 	return wrap(rests, carries[limbs-1])
@@ -207,7 +191,7 @@ func column(products []product, carry *float, limit float64) (low, high float) {
 		if part := exact(rest, place, lost); low.at == nil {
 			low = part
 		} else {
-			low = part.absorb(low)
+			low = part.plus(low)
 		}
 		// If the low part could outgrow its limit, it goes through sum as well.
 		if i < len(products)-1 && low.max+1<<radix > limit {
@@ -255,7 +239,7 @@ func reduce(products func(k int) []product) (r floats) {
 		}
 		below := carry
 		if r[k-limbs], carry = fold(r[k-limbs], low); k > limbs {
-			r[k-limbs] = r[k-limbs].absorb(below)
+			r[k-limbs] = r[k-limbs].plus(below)
 		}
 	}
 	return wrap(r, carry)
