@@ -76,6 +76,8 @@ type Config struct {
 	// Crowded gives the chain so little room that keys, books and the outbox all fill.
 	// A user could not then be sure to rest an order, so no seed leaves.
 	Crowded bool
+	// UpgradeFrom is an earlier release's command. Every node starts on it, and some move to Binary before each round.
+	UpgradeFrom string
 
 	// Attach is the folder of a devnet that is already running, with the seed's
 	// accounts. The run then strikes nothing, and lasts for Duration.
@@ -102,6 +104,7 @@ type run struct {
 	record     *audit.Recorder
 	flooders   []*flooder
 	attacks    atomic.Int64
+	upgraded   sync.Map // of nodes
 
 	mu          sync.Mutex
 	result      *Result
@@ -198,6 +201,7 @@ func (r *run) start(ctx context.Context) (*devnet.Cluster, error) {
 		Dir: r.Dir, Binary: r.Binary, Ledgers: r.Ledgers, Verifiers: challengers, Watchers: 3 - challengers,
 		Genesis: g, Accounts: r.population.Opening(), Via: r.links.via,
 		Command: func(node *devnet.Node, cmd *exec.Cmd) {
+			cmd.Path = r.binaryFor(node, cmd.Path)
 			cmd.Stdout = appender(node.LogFile())
 			cmd.Stderr = cmd.Stdout
 		},
@@ -290,6 +294,9 @@ func (r *run) strikeAll(ctx context.Context, random *rand.Rand, rounds []round) 
 			r.attack(random)
 		}
 		wake.Sleep(ctx, calm)
+		if err := r.upgrade(ctx, random, len(rounds)-number); err != nil {
+			return err
+		}
 		if err := r.strikeRound(ctx, random, faults); err != nil {
 			return err
 		}

@@ -12,19 +12,20 @@ import (
 )
 
 type chaosCmd struct {
-	Seed      *uint64       `help:"Seed of the faults, lies and traffic. Without it, one is drawn."`
-	Rounds    int           `default:"8" help:"Rounds of faults to draw."`
-	Faults    []string      `help:"Strike these instead, a round for each. Join faults with + to strike them together."`
-	Hold      time.Duration `default:"12s" help:"The longest that a fault lasts."`
-	Leave     bool          `help:"End with every sequencer gone, and a user who forces a withdrawal. A third of the seeds do anyway."`
-	Censor    bool          `help:"End with an operator who fills blocks and ignores the inbox, and a user who forces a withdrawal. Another third do."`
-	Crowded   bool          `help:"Leave so little room that the keys, the books and the outbox fill."`
-	Accounts  int           `default:"10000" help:"Accounts in the opening state."`
-	Rate      float64       `default:"1000" help:"Operations a second. The ledger's capacity is set to three times that."`
-	Ledger    int           `default:"5" help:"Ledger nodes."`
-	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks."`
-	Window    uint64        `help:"Blocks in the challenge window, if not 300. The duel's clock shrinks with it."`
-	Keep      string        `type:"path" help:"Put the logs and the record in this new folder. Otherwise they are kept only if the run fails."`
+	Seed        *uint64       `help:"Seed of the faults, lies and traffic. Without it, one is drawn."`
+	Rounds      int           `default:"8" help:"Rounds of faults to draw."`
+	Faults      []string      `help:"Strike these instead, a round for each. Join faults with + to strike them together."`
+	Hold        time.Duration `default:"12s" help:"The longest that a fault lasts."`
+	Leave       bool          `help:"End with every sequencer gone, and a user who forces a withdrawal. A third of the seeds do anyway."`
+	Censor      bool          `help:"End with an operator who fills blocks and ignores the inbox, and a user who forces a withdrawal. Another third do."`
+	Crowded     bool          `help:"Leave so little room that the keys, the books and the outbox fill."`
+	Accounts    int           `default:"10000" help:"Accounts in the opening state."`
+	Rate        float64       `default:"1000" help:"Operations a second. The ledger's capacity is set to three times that."`
+	Ledger      int           `default:"5" help:"Ledger nodes."`
+	BlockTime   time.Duration `default:"200ms" help:"Time between ledger blocks."`
+	Window      uint64        `help:"Blocks in the challenge window, if not 300. The duel's clock shrinks with it."`
+	UpgradeFrom string        `type:"existingfile" help:"Start every node on this earlier quayside command, and move some to this one before each round."`
+	Keep        string        `type:"path" help:"Put the logs and the record in this new folder. Otherwise they are kept only if the run fails."`
 
 	Attach   string        `type:"path" help:"Start and strike nothing: load, attack and audit the running devnet that 'load --found' made in this folder."`
 	Duration time.Duration `default:"2m" help:"With --attach, how long the load lasts."`
@@ -39,7 +40,7 @@ func (c *chaosCmd) Run(ctx context.Context, out *Output) (err error) {
 	config := chaos.Config{
 		Seed: seedOrDraw(c.Seed), Accounts: c.Accounts, Rate: c.Rate, Ledgers: c.Ledger, BlockTime: c.BlockTime, Window: c.Window,
 		Rounds: c.Rounds, Faults: c.Faults, Hold: c.Hold, Leave: c.Leave, Censor: c.Censor, Crowded: c.Crowded, Attach: c.Attach, Duration: c.Duration,
-		Dir: c.Keep, Progress: out.Progress,
+		UpgradeFrom: c.UpgradeFrom, Dir: c.Keep, Progress: out.Progress,
 	}
 	if c.Keep == "" {
 		if config.Dir, err = os.MkdirTemp("", "quayside-chaos-"); err != nil {
