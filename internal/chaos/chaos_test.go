@@ -9,7 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/devnet/devnettest"
 )
 
-// A short run has every kind of fault but those of the audit's own test.
+// A short run has every kind of fault but those of the next test and the audit's own.
 func TestThePromisesHoldThroughFaults(t *testing.T) {
 	result, err := Run(t.Context(), Config{
 		Seed: 2, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 150, Rounds: 1, Hold: 4 * time.Second,
@@ -26,6 +26,20 @@ func TestThePromisesHoldThroughFaults(t *testing.T) {
 			"kill-all",
 		},
 		Censor: true, Dir: t.TempDir(), Binary: devnettest.Binary(t), Progress: t.Logf,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Log(result); result.Err() != nil {
+		t.Error(result.Err())
+	}
+}
+
+func TestNothingIsLostWhenASecondNodeForgets(t *testing.T) {
+	result, err := Run(t.Context(), Config{
+		Seed: 4, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 120, Rounds: 1, Hold: 8 * time.Second,
+		Faults: []string{"forgetful-quorum", "shifting-cut", "restart-beside-dead"},
+		Dir:    t.TempDir(), Binary: devnettest.Binary(t), Progress: t.Logf,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -181,8 +181,7 @@ func (s *strike) leaderWithoutLedger() error {
 
 // blockers returns the fewest ledger nodes without which there is no quorum.
 func (s *strike) blockers() []*devnet.Node {
-	nodes := s.cluster.Of(deploy.Ledger)
-	s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	nodes := s.shuffled(deploy.Ledger)
 	return nodes[:len(nodes)-s.cluster.Genesis.Quorum()+1]
 }
 
@@ -227,13 +226,17 @@ func (s *strike) emptyDisk() error {
 
 // oldDisk copies a node's disk, lets the node go on, and then starts it from the copy.
 func (s *strike) oldDisk() error {
-	old := filepath.Join(s.node.Home, "old")
-	s.node.Pause()
-	time.Sleep(2 * poll) // a write that has begun ends first
-	err := os.CopyFS(old, os.DirFS(s.node.DataDir()))
-	s.node.Resume()
+	old, err := copyDisk(s.node)
 	wake.Sleep(s.ctx, s.hold)
 	return errors.Join(err, s.node.Wipe(), os.Rename(old, s.node.DataDir()), s.node.Start())
+}
+
+func copyDisk(node *devnet.Node) (copied string, err error) {
+	copied = filepath.Join(node.Home, "old")
+	node.Pause()
+	defer node.Resume()
+	time.Sleep(2 * poll) // a write that has begun ends first
+	return copied, os.CopyFS(copied, os.DirFS(node.DataDir()))
 }
 
 // fullDisk makes writes fail, some of them half done. The node must stop and say why.
