@@ -27,10 +27,13 @@ const (
 	AttackKeys       ReplayAttack = "keys"       // each of which must be decoded
 	AttackSweeps     ReplayAttack = "sweeps"     // orders rest for half the blocks, and are then bought
 	AttackCancels    ReplayAttack = "cancels"    // the same, and are then cancelled all at once
+	AttackDust       ReplayAttack = "dust"       // a unit of every asset to every account, in as many blocks as that takes
 )
 
 const (
 	attackBlocks = 6
+	// scatter is a prime, so steps of it come to every account before any comes again.
+	scatter = 1_000_003
 	// A maker's ids differ only in their top bits, so its orders form one long
 	// chain. Each has a price of its own, and so a path of its own in the book.
 	makerOrders   = 32
@@ -58,6 +61,7 @@ type attacker struct {
 	quoted    int      // makers that have placed orders
 	cleared   int      // and those that have cancelled them
 	resting   int      // orders that are still to be bought
+	dusted    int      // transfers of dust so far
 	idle      uint64   // the last signer of a filler
 
 	drafts []draft // of this block
@@ -79,12 +83,19 @@ func (d *postedData) addAttack(ctx context.Context, cfg ReplayConfig) error {
 	}
 	a.makers = slices.Concat(a.makers, a.dealers)
 	d.forged = map[*byte]bool{}
-	for block := 0; block < attackBlocks && ctx.Err() == nil; block++ {
+	for block := 0; (block < attackBlocks || a.dustLeft() > 0) && ctx.Err() == nil; block++ {
 		a.drafts = nil
 		a.spendSignatures(cfg.Limits.BlockSignatures - a.spendWork(block))
 		a.sign()
 	}
 	return ctx.Err()
+}
+
+func (a *attacker) dustLeft() int {
+	if a.cfg.Attack != AttackDust {
+		return 0
+	}
+	return a.cfg.Accounts*(workload.Setup().Assets-1) - a.dusted
 }
 
 // spendWork drafts frames up to the block's cap on work, and returns their signatures.
@@ -116,6 +127,12 @@ func (a *attacker) heavyTx(block int) (signer uint64, ops []frame.Op, work uint3
 		assets := workload.Setup().Assets
 		for range frame.MaxOps {
 			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint8(a.rng.IntN(assets)), Account: anyone(), Amount: 1})
+		}
+	case attack == AttackDust:
+		for range min(frame.MaxOps, a.dustLeft()) {
+			asset, account := 1+a.dusted/a.cfg.Accounts, a.dusted%a.cfg.Accounts*scatter%a.cfg.Accounts
+			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint8(asset), Account: uint64(account), Amount: 1})
+			a.dusted++
 		}
 	case attack == AttackKeys:
 		for range frame.TxWork / rules.KeyWork {
@@ -150,8 +167,7 @@ func (a *attacker) spendSignatures(signatures int) {
 	for frames := a.cfg.Limits.BlockFrames - len(a.drafts); frames > 0 && signatures > 0; frames-- {
 		filler := draft{forged: frames%a.cfg.ForgedEvery == 0}
 		for range min(frame.MaxSignatures, (signatures+frames-1)/frames) {
-			const stride = 1_000_003 // a prime, so every key is used before any is used again
-			a.idle = (a.idle + stride) % uint64(a.cfg.Accounts)
+			a.idle = (a.idle + scatter) % uint64(a.cfg.Accounts)
 			filler.add(a.idle, a.body(a.idle, []frame.Op{{Kind: frame.Transfer, Amount: 1}}, !filler.forged), 0)
 			signatures--
 		}

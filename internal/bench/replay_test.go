@@ -30,4 +30,8 @@ func TestReplayAttacksDoTheirWork(t *testing.T) {
 	if _, err := Replay(t.Context(), cfg); err != nil {
 		t.Error(err)
 	}
+	cfg.Attack, cfg.ForgedEvery = AttackDust, 1
+	if result, err := Replay(t.Context(), cfg); err != nil || result.OKShare < 0.99 {
+		t.Errorf("dust: Replay = %+v, %v", result, err)
+	}
 }

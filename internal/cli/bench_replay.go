@@ -16,7 +16,7 @@ type benchReplayCmd struct {
 	Txs         int                `default:"1200000" help:"Transactions to replay, in blocks of 80,000 and batches of 15 blocks."`
 	Mix         workload.Mix       `default:"transfers" enum:"transfers,exchange" help:"The traffic: ${enum}."`
 	OpsPerTx    int                `default:"1" help:"Operations under each signature."`
-	Attack      bench.ReplayAttack `default:"" enum:",signatures,transfers,keys,sweeps,cancels" help:"Replay a hostile operator's full blocks instead: signatures, transfers, keys, sweeps or cancels."`
+	Attack      bench.ReplayAttack `default:"" enum:",signatures,transfers,keys,sweeps,cancels,dust" help:"Replay a hostile operator's full blocks instead: signatures, transfers, keys, sweeps, cancels or dust."`
 	ForgedEvery int                `default:"1" help:"In an attack, forge one frame in this many."`
 	Vector      bool               `default:"true" negatable:"" help:"Use AVX-512 IFMA or AVX2 kernels if the processor can."`
 	Seed        *uint64            `help:"Seed of the keys and traffic. Without it, one is drawn."`
