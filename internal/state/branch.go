@@ -250,12 +250,32 @@ func (k *fork) rebase(branches []*Store, level *Store) {
 // pay needs mu. Deltas can be changed while they are owed something, since XOR commutes, but not read.
 func (k *fork) pay() {
 	if len(k.owed) > 0 {
-		slices.SortFunc(k.moved, func(a, b change) int { return (int(a.cell)-int(b.cell))*cellWords + int(a.word) - int(b.word) })
+		sortByCell(k.moved)
 	}
 	for _, d := range k.owed {
 		d.apply(k.moved)
 	}
 	k.moved, k.owed = nil, nil
+}
+
+// sortByCell is a stable radix sort. Deltas take sorted changes a page at a time, and mostly at its end.
+func sortByCell(changes []change) {
+	from, to := changes, make([]change, len(changes))
+	for shift := 0; shift < chunkLevel; shift += 8 {
+		var starts [256 + 1]uint32
+		for i := range from {
+			starts[int(uint8(from[i].cell>>shift))+1]++
+		}
+		for digit := range 256 {
+			starts[digit+1] += starts[digit]
+		}
+		for _, c := range from {
+			at := &starts[uint8(c.cell>>shift)]
+			to[*at] = c
+			*at++
+		}
+		from, to = to, from
+	}
 }
 
 // sinceAnchor returns what the trunk has changed.
