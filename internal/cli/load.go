@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/headroom"
 	"github.com/tidewell/quayside/internal/keyfile"
 	"github.com/tidewell/quayside/internal/load"
 	"github.com/tidewell/quayside/internal/network"
@@ -76,6 +77,7 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 	}
+	headroom.Keep(ctx)
 	out.Progress("Deriving %d accounts' keys, and waiting for the verifiers.", c.Accounts)
 	config.Population = workload.NewPopulation(c.Seed, c.Accounts)
 	r, err := load.Run(ctx, config)

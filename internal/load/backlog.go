@@ -44,6 +44,7 @@ const (
 // comes back untaken, the sender waits for the answers that are still out, and
 // then goes on from the first that was not taken.
 type backlog struct {
+	sparse   bool // one of thousands, which cannot each have an arena
 	schedule schedule
 	generate func(buffer []byte) workload.Tx
 	arena    []byte
@@ -80,7 +81,7 @@ func (b *backlog) next(now time.Duration, fresh bool) (r Request, ok bool) {
 			return r, false
 		}
 		if r.Due, ok = b.schedule.take(now); ok {
-			if cap(b.arena)-len(b.arena) < frame.MaxTxSize {
+			if !b.sparse && cap(b.arena)-len(b.arena) < frame.MaxTxSize {
 				b.arena = make([]byte, 0, arenaBytes)
 			}
 			r.Tx = b.generate(b.arena)

@@ -54,7 +54,9 @@ func (r *run) openBooks() (*books, error) {
 		return nil, fmt.Errorf("open the load's own books: %w", err)
 	}
 	// A copy is hashed, so that the books do not keep the hashes.
-	if store.Clone().Root() != r.Genesis.Opening.Root {
+	hashed := store.Clone()
+	defer hashed.Release() // or the books would copy every page that they write
+	if hashed.Root() != r.Genesis.Opening.Root {
 		return nil, errors.New("the chain did not open with these accounts: give the seed and the number of accounts that made it")
 	}
 	return &books{run: r, state: s, exchange: rules.NewHost(store), view: rules.NewView(store)}, nil

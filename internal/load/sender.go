@@ -55,7 +55,7 @@ func (r *run) newSenders(t *tally) ([]*sender, error) {
 			return nil, err
 		}
 		s := &sender{run: r, tally: t, node: n % len(r.Sequencers)}
-		s.generate = generator.Next
+		s.generate, s.sparse = generator.Next, r.Single
 		s.schedule = schedule{next: int64(n), stride: int64(r.Connections), total: t.requests, perSecond: r.Rate / float64(r.OpsPerTx)}
 		if s.http = serve.NewClient(); r.Single {
 			s.http = serve.NewSimpleClient()
