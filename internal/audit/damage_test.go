@@ -207,6 +207,18 @@ var damagedReads = []damage{
 			return len(m.Bids) > 0
 		})
 	}},
+	{audit.ReadsTrue, "a search misses a key", func(r *copyOfRecord) {
+		answer(r, func(_ *audit.Call, m *api.FindKeysResponse) bool { m.Keys = m.Keys[1:]; return true })
+	}},
+	{audit.ReadsTrue, "the latest trade is not listed", func(r *copyOfRecord) {
+		answer(r, func(_ *audit.Call, m *api.ListTradesResponse) bool {
+			m.Trades = m.Trades[:max(len(m.Trades)-1, 0)]
+			return len(m.Trades) > 0
+		})
+	}},
+	{audit.ReadsTrue, "a block's summary has a transaction too many", func(r *copyOfRecord) {
+		answer(r, func(_ *audit.Call, m *api.ListBlocksResponse) bool { m.Blocks[0].Transactions++; return true })
+	}},
 	{audit.FeedsWhole, "a feed skips a transaction", func(r *copyOfRecord) {
 		answer(r, func(c *audit.Call, m *api.WatchTransactionsResponse) bool {
 			m.Transactions = m.Transactions[min(1, len(m.Transactions)):]

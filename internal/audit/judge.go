@@ -59,6 +59,7 @@ type judge struct {
 	clock  timeline
 	books  bookFeeds
 	sieve  filters
+	lists  lists
 	hints  previews
 	proofs map[uint64][]Call // by the batch that they name
 	names  []string          // of outcomes, by a feed's code
@@ -70,7 +71,7 @@ func Judge(ctx context.Context, record Record) (*Report, error) {
 	j := &judge{
 		Report: newReport(), genesis: g, chain: g.ID(), reads: map[uint64][]Call{},
 		order: postedOrder{ends: []int{0}}, game: newDisputes(g), money: newBooks(g), talk: newReceipts(), clock: newTimeline(),
-		books: bookFeeds{}, sieve: newFilters(), hints: previews{readers: map[string]*previewReader{}}, proofs: map[uint64][]Call{},
+		books: bookFeeds{}, sieve: newFilters(), lists: newLists(), hints: previews{readers: map[string]*previewReader{}}, proofs: map[uint64][]Call{},
 	}
 	var modelErr, hasherErr error
 	j.exchange, modelErr = openModel(g, record.Opening)
@@ -129,6 +130,9 @@ type positioned interface {
 func (j *judge) collect(c Call) {
 	j.Calls++
 	j.sieve.collect(c.Request)
+	if request, ok := c.Request.(*api.FindKeysRequest); ok {
+		j.lists.keys[publicKeyIn(request)] = nil
+	}
 	switch response := c.Response.(type) {
 	case *api.WatchBookResponse:
 		j.books.collect(c, response)
@@ -159,6 +163,7 @@ func (j *judge) block(b Block) {
 	j.checkPayouts(b)
 	j.checkGame(b)
 	j.money.state = b.State
+	j.summarise(b)
 	j.checkReadsAt(b.Height)
 }
 

@@ -29,7 +29,7 @@ const (
 const (
 	readEvery   = 40 * time.Millisecond
 	statusEvery = 200 * time.Millisecond
-	proveEvery  = 500 * time.Millisecond
+	searchEvery = 500 * time.Millisecond
 	// readTimeout outlasts a pause, so that a node is caught answering just as it wakes.
 	readTimeout = 20 * time.Second
 	// busyAccounts are read more often than the rest.
@@ -84,7 +84,7 @@ func (r *Recorder) Observe(ctx context.Context, seed uint64) {
 		})
 		all.Go(func() {
 			random := rand.New(rand.NewPCG(^seed, uint64(i)))
-			repeat(ctx, proveEvery, readTimeout, func(ctx context.Context) { o.prove(ctx, random, address) })
+			repeat(ctx, searchEvery, readTimeout, func(ctx context.Context) { o.search(ctx, random, address) })
 		})
 	}
 	for _, follow := range o.feeds(seed) {
@@ -152,7 +152,13 @@ func (o *observer) account(random *rand.Rand) uint64 {
 	return [...]uint64{o.signer.Load().Key, random.Uint64N(count), random.Uint64N(min(busyAccounts, count))}[random.IntN(3)]
 }
 
-func (o *observer) prove(ctx context.Context, random *rand.Rand, address string) {
-	request := &api.ProveBalanceRequest{Account: o.account(random), Asset: random.Uint32N(2) * random.Uint32N(uint32(len(o.network.Genesis.Assets)))}
-	_, _ = Ask(ctx, o.Recorder, Call{Node: address}, o.verifier(address).ProveBalance, request)
+// search makes one of each of the reads that cost a node more.
+func (o *observer) search(ctx context.Context, random *rand.Rand, address string) {
+	g, v, c := o.network.Genesis, o.verifier(address), Call{Node: address}
+	_, _ = Ask(ctx, o.Recorder, c, v.ProveBalance, &api.ProveBalanceRequest{Account: o.account(random), Asset: random.Uint32N(2) * random.Uint32N(uint32(len(g.Assets)))})
+	_, _ = Ask(ctx, o.Recorder, c, v.ListTrades, &api.ListTradesRequest{Market: random.Uint32N(uint32(max(len(g.Markets), 1)))})
+	_, _ = Ask(ctx, o.Recorder, c, v.ListBlocks, &api.ListBlocksRequest{Limit: 8})
+	if entry, err := Ask(ctx, o.Recorder, c, v.GetKey, &api.GetKeyRequest{Index: o.account(random)}); err == nil {
+		_, _ = Ask(ctx, o.Recorder, c, v.FindKeys, &api.FindKeysRequest{PublicKey: entry.GetKey().GetPublicKey()})
+	}
 }

@@ -44,6 +44,12 @@ func (j *judge) fault(c Call) string {
 		return cmp.Or(j.faultInLevels(market, false, got.GetBids(), got.GetMore()), j.faultInLevels(market, true, got.GetAsks(), got.GetMore()))
 	case *api.GetStatementResponse:
 		return j.faultInStatement(as[*api.GetStatementRequest](c.Request).GetAccount(), got)
+	case *api.FindKeysResponse:
+		return j.faultInFoundKeys(as[*api.FindKeysRequest](c.Request), got)
+	case *api.ListTradesResponse:
+		return j.faultInTrades(as[*api.ListTradesRequest](c.Request).GetMarket(), got)
+	case *api.ListBlocksResponse:
+		return j.faultInBlocks(got)
 	case *api.GetEscrowResponse:
 		return j.faultInEscrow(got)
 	case *api.GetWithdrawalResponse:

@@ -169,6 +169,7 @@ func (j *judge) replay(b Block) {
 // post adds the transaction that the model has just run to the posted order.
 func (j *judge) post(p posted, trades []model.Trade) {
 	j.sieve.sift(len(j.order.txs), trades)
+	j.lists.traded(len(j.order.txs), trades)
 	j.order.txs = append(j.order.txs, p)
 	j.checkBookFeeds()
 }
