@@ -29,7 +29,8 @@ type memory struct {
 	open   func(page int)
 	opened [ramPages]bool
 	// sum is the value of 32 bytes, if they are out of date.
-	sum pendingSum
+	sum         pendingSum
+	knownPoints [][pointSize]byte // see knowsPoint
 	// A word that starts in the guardSize bytes from guard may overlap the sum, or need a page opened.
 	guard, guardSize uint64
 }

@@ -1,28 +1,37 @@
 package machine
 
 import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/machine/abi"
+	"github.com/tidewell/quayside/internal/vector"
 )
 
 const (
 	pointSize = 32
 	// maxPendingTerms is all that one frame's signatures need.
 	maxPendingTerms = 2 * frame.MaxSignatures
+	// minVectorTerms is where the vector kernels start to pay. A ledger's step has one term, and never uses them.
+	minVectorTerms = 12
 )
 
 // pendingSum is a point in RAM whose bytes are out of date. The guest adds 512
 // multiples to one sum and looks only at the last result. One multi-scalar
-// product gives that in a third of the time, so the terms wait here until
+// product gives that in a fraction of the time, so the terms wait here until
 // something reads, writes or hashes the sum's bytes. No program can tell.
 type pendingSum struct {
 	offset  uint64
 	start   *curve.EdwardsPoint // what the bytes hold
 	factors []*scalar.Scalar
-	points  []*curve.EdwardsPoint
+	points  [][pointSize]byte
+	decoded []*curve.EdwardsPoint // nil for those that were known to be points
 }
 
 func (s *pendingSum) isPending() bool { return len(s.points) > 0 }
@@ -51,13 +60,51 @@ func (m *memory) pointMulAdd(sumAt, factorAt, pointAt uint64) (verdict, ok bool)
 		}
 		s.offset, s.start = sumAt-abi.RAMBase, decodePoint(sum)
 	}
-	term := decodePoint(point)
-	if s.start == nil || term == nil {
+	if s.start == nil {
 		return false, true
 	}
-	s.factors, s.points = append(s.factors, must(scalar.NewFromBytesModOrder(factor))), append(s.points, term)
+	var decoded *curve.EdwardsPoint
+	if !m.knowsPoint(pointAt - abi.RAMBase) {
+		if decoded = decodePoint(point); decoded == nil {
+			return false, true
+		}
+	}
+	s.factors = append(s.factors, must(scalar.NewFromBytesModOrder(factor)))
+	s.points, s.decoded = append(s.points, [pointSize]byte(point)), append(s.decoded, decoded)
 	m.placeGuard()
 	return true, true
+}
+
+var curves = sync.Pool{New: func() any { return vector.Best.NewCurve() }}
+
+// knowsPoint reports true only if the bytes at an offset are a point. The
+// vector kernels test 32 encodings in the time that the library takes for
+// four, so it tests those that the guest will ask about next. A wrong guess costs only time.
+func (m *memory) knowsPoint(offset uint64) bool {
+	const together, termSize = 32, 128 // a term starts with two points
+	if vector.Best == nil || m.open != nil {
+		return false
+	}
+	point := [pointSize]byte(m.bytes[offset:])
+	if slices.Contains(m.knownPoints, point) {
+		return true
+	}
+	guesses := make([][pointSize]byte, 0, together)
+	for n := range uint64(together) {
+		if at := offset + n/2*termSize + n%2*pointSize; at <= abi.RAMSize-pointSize {
+			guesses = append(guesses, [pointSize]byte(m.bytes[at:]))
+		}
+	}
+	table, onCurve := curves.Get().(*vector.Curve), make([]bool, len(guesses))
+	defer curves.Put(table)
+	table.Decode(onCurve, guesses)
+	m.knownPoints = guesses[:0]
+	for n, guess := range guesses {
+		if onCurve[n] {
+			m.knownPoints = append(m.knownPoints, guess)
+		}
+	}
+	return onCurve[0]
 }
 
 // settle writes the pending sum, if there is one.
@@ -68,6 +115,30 @@ func (m *memory) settle() {
 	}
 	m.sum = pendingSum{}
 	m.placeGuard()
-	total := curve.NewEdwardsPoint().MultiscalarMulVartime(s.factors, s.points)
+	total := s.product()
 	copy(m.edit(abi.RAMBase+s.offset, pointSize), curve.NewCompressedEdwardsY().SetEdwardsPoint(total.Add(total, s.start))[:])
+}
+
+func (s *pendingSum) product() *curve.EdwardsPoint {
+	if vector.Best == nil || len(s.points) < minVectorTerms {
+		for i := range s.decoded {
+			if s.decoded[i] == nil {
+				s.decoded[i] = decodePoint(s.points[i][:])
+			}
+		}
+		return curve.NewEdwardsPoint().MultiscalarMulVartime(s.factors, s.decoded)
+	}
+	terms := make([]vector.Term, len(s.points))
+	for i, factor := range s.factors {
+		var bytes [32]byte
+		must(factor, factor.ToBytes(bytes[:]))
+		must(binary.Decode(bytes[:], binary.LittleEndian, terms[i].Scalar[:]))
+		terms[i].Point = uint32(i)
+	}
+	// The kernels want the longest scalars first.
+	slices.SortFunc(terms, func(a, b vector.Term) int { return cmp.Compare(b.Scalar[3], a.Scalar[3]) })
+	table := curves.Get().(*vector.Curve)
+	defer curves.Put(table)
+	table.Decode(make([]bool, len(terms)), s.points)
+	return decodePoint(table.Sum(terms).Bytes())
 }

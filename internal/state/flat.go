@@ -26,6 +26,7 @@ type Flat struct {
 	blocks  []*block
 	upper   map[node]merkle.Hash
 	sorters []*sorter
+	trial   trial
 }
 
 // heap is a block's tree as the 64-byte inputs of its hashes. The cells are its
@@ -45,8 +46,8 @@ type block struct {
 	first Index
 	heap  *heap // nil while all its cells are zero
 	free  func()
-	dirty [blockCells / 64]uint64
-	work  int // how much has changed since it was hashed, to order the tasks
+	dirty *[blockCells / 64]uint64 // allocated alone, which aligns it to cache lines
+	work  int                      // how many cells it last hashed
 }
 
 func (f *Flat) blockAt(i Index) *block {
@@ -61,7 +62,7 @@ func blockNumber(i Index) int { return int(i % (1 << RegionBits) >> blockLevel) 
 func (f *Flat) addBlock(i Index) *block {
 	slot := extend(&f.regions[i>>RegionBits], blockNumber(i))
 	if *slot == nil {
-		*slot = &block{first: i &^ (blockCells - 1)}
+		*slot = &block{first: i &^ (blockCells - 1), dirty: new([blockCells / 64]uint64)}
 		f.blocks = append(f.blocks, *slot)
 	}
 	return *slot
@@ -80,7 +81,7 @@ func (b *block) allocate() {
 		return
 	}
 	memory, free := allocateHugePage()
-	b.heap, b.free, b.work = (*heap)(memory), free, b.work+blockCells
+	b.heap, b.free = (*heap)(memory), free
 	for i := range b.dirty {
 		b.dirty[i] = 1<<64 - 1
 	}
@@ -124,7 +125,6 @@ func (b *block) load(from *chunk) {
 			if cell := &b.heap[blockCells+start+i]; *cell != cells[i] {
 				*cell = cells[i]
 				b.dirty[(start+i)/64] |= 1 << (i % 64)
-				b.work++
 			}
 		}
 	}
@@ -142,12 +142,14 @@ func (b *block) rehash() {
 	h := hashers.Get().(*hasher)
 	defer hashers.Put(h)
 	row := h.row[:0]
-	for word, marks := range &b.dirty {
+	for word, marks := range b.dirty {
 		for ; marks != 0; marks &= marks - 1 {
 			row = append(row, uint16(blockCells+64*word+bits.TrailingZeros64(marks)))
 		}
 	}
-	h.row, b.work = row, 0
+	if h.row, b.work = row, len(row); len(row) == 0 {
+		return
+	}
 	clear(b.dirty[:])
 	for range blockLevel + 1 {
 		b.heap.hashRow(h, row)
@@ -165,7 +167,8 @@ func (h *heap) hashRow(buffers *hasher, row []uint16) {
 		items := row[:min(few, len(row))]
 		row = row[len(items):]
 		for i, n := range items {
-			in[i], wanted[i] = *h.item(n), h.item(n/2)
+			item := *h.item(n) // or else Go would call a function, in case the two overlap
+			in[i], wanted[i] = item, h.item(n/2)
 		}
 		next := row[:min(few, len(row))]
 		for i, n := range next {
@@ -192,65 +195,104 @@ func parentsOf(row []uint16) []uint16 {
 
 // rehash hashes what has changed, and meanwhile calls read, which may read the cells.
 func (f *Flat) rehash(read func()) {
-	changed := slices.DeleteFunc(slices.Clone(f.blocks), func(b *block) bool { return b.work == 0 })
-	slices.SortFunc(changed, func(a, b *block) int { return b.work - a.work })
-	parallel.For(1+len(changed), func(task int) {
+	// The blocks that were busy are likely to be so again, and should start first.
+	slices.SortFunc(f.blocks, func(a, b *block) int { return b.work - a.work })
+	parallel.For(1+len(f.blocks), func(task int) {
 		if task == 0 {
 			read()
 		} else {
-			changed[task-1].rehash()
+			f.blocks[task-1].rehash()
 		}
 	})
 	if f.upper == nil {
 		f.upper = make(map[node]merkle.Hash)
 	}
-	nodes := make([]node, len(changed))
-	for i, b := range changed {
-		nodes[i] = nodeAbove(b.first, blockLevel)
-		f.upper[nodes[i]] = *b.heap.hash(1)
+	var nodes []node
+	for _, b := range f.blocks {
+		if n := nodeAbove(b.first, blockLevel); b.work > 0 {
+			nodes, f.upper[n] = append(nodes, n), *b.heap.hash(1)
+		}
 	}
 	rehashAbove(nodes, f.hashOf, f.upper)
 }
 
-// hashOf returns the hash of n as of the last rehash.
+// hashOf returns the hash of a block or of a node above one, as of the last rehash.
 func (f *Flat) hashOf(n node) merkle.Hash {
-	level := n.level()
-	if level >= blockLevel {
-		if hash, ok := f.upper[n]; ok {
-			return hash
-		}
-	} else if b := f.blockAt(Index(n << level % Cells)); b != nil && b.heap != nil {
-		return *b.heap.hash(uint16(n.within(blockLevel - level)))
+	if hash, ok := f.upper[n]; ok {
+		return hash
 	}
-	return empty[level]
+	return empty[n.level()]
+}
+
+func (f *Flat) cellsAt(to []Cell, indexes []Index) {
+	from := make([]*Cell, len(indexes))
+	for n, i := range indexes {
+		from[n] = f.cell(i)
+	}
+	gather(to, from)
+}
+
+func gather(to []Cell, from []*Cell) {
+	prefetch(from)
+	for n, cell := range from {
+		to[n] = *cell
+	}
+}
+
+// pairsAt finds all the pairs before it copies any, so that their cache misses overlap.
+func (f *Flat) pairsAt(to []merkle.Hash, lefts []node) {
+	out, from := unsafe.Slice((*Cell)(unsafe.Pointer(unsafe.SliceData(to))), len(lefts)), make([]*Cell, len(lefts))
+	for k, left := range lefts {
+		level := left.level()
+		if b := f.blockAt(Index(left << level % Cells)); level < blockLevel && b != nil && b.heap != nil {
+			from[k] = b.heap.item(uint16(left.within(blockLevel-level) / 2))
+		} else {
+			to[2*k], to[2*k+1], from[k] = f.hashOf(left), f.hashOf(left+1), &out[k]
+		}
+	}
+	gather(out, from)
 }
 
 // Witness returns the part of the state that use reads or writes. What use is
 // given serves only Get and Set, and its writes change nothing else.
 func (f *Flat) Witness(use func(*Store)) *Partial {
-	var (
-		p     *Partial
-		lefts []node
-	)
-	f.rehash(func() { p, lefts = outlineOf(f.touchedBy(use), f.cell) })
-	p.fill(lefts, f.hashOf)
-	return p
+	var d draft
+	f.rehash(func() {
+		t := &f.trial
+		t.start(f)
+		use(&Store{trial: t})
+		d = newDraft(t.touched)
+	})
+	return d.fill(f.hashOf(1), f)
 }
 
-func (f *Flat) touchedBy(use func(*Store)) (touched []Index) {
-	const usualCells = 4096
-	var copies []*page // they must not move
-	numbers := newNumbering(usualCells)
-	use(&Store{elsewhere: func(i Index) *Cell {
-		n, ok := numbers.find(i)
-		if !ok {
-			if n = int32(len(touched)); n%pageCells == 0 {
-				copies = append(copies, new(page))
-			}
-			numbers.add(i)
-			touched, copies[n/pageCells][n%pageCells] = append(touched, i), *f.cell(i)
-		}
-		return copies[n/pageCells].at(uint8(n))
-	}})
-	return touched
+// trial is a flat state with some writes laid over it, which notes the cells that are used.
+type trial struct {
+	under   *Flat
+	touched cellSet            // a span's number is its place in places
+	places  [][spanCells]int32 // of each cell in written; the first of both stands for none
+	written []Cell
+}
+
+func (t *trial) start(under *Flat) {
+	*t = trial{under, newCellSet(), append(t.places[:0], [spanCells]int32{}), append(t.written[:0], Cell{})}
+}
+
+func (t *trial) get(i Index) *Cell {
+	if place := t.places[t.touched.add(i).number][i%spanCells]; place != 0 {
+		return &t.written[place]
+	}
+	return t.under.cell(i)
+}
+
+func (t *trial) set(i Index, value *Cell) {
+	entry := t.touched.add(i)
+	if entry.number == 0 {
+		entry.number, t.places = int32(len(t.places)), append(t.places, [spanCells]int32{})
+	}
+	if place := &t.places[entry.number][i%spanCells]; *place == 0 {
+		*place, t.written = int32(len(t.written)), append(t.written, *value)
+	} else {
+		t.written[*place] = *value
+	}
 }

@@ -10,12 +10,23 @@ import (
 	"github.com/tidewell/quayside/internal/parallel"
 )
 
-// shards is how many ways a flat state's blocks are shared out for patching. It
-// is few enough for the processor to follow each as a stream while they are written.
-const shards = 16
+const (
+	// shards is how many ways a flat state's cells are shared out for patching. It
+	// is few enough for the processor to follow each as a stream while they are sorted.
+	shards = 16
+	// A shard takes turns of so many cells, whose dirty marks fill one cache line.
+	turnLevel = 9
+	// few is how many flips are made in the time that memory takes to answer.
+	few = 64
+)
 
-// shardOf staggers the regions, since their first blocks are the busiest.
-func shardOf(i Index) int { return int((i>>blockLevel + 5*(i>>RegionBits)) % shards) }
+// flip is one changed word. Unlike a journal's entries, flips are all of one size.
+type flip struct {
+	word uint64 // its cell's index, times cellWords, plus its place in the cell
+	xor  uint64 // in the processor's byte order
+}
+
+func (f *flip) cell() Index { return Index(f.word / cellWords % Cells) }
 
 // Patch is [Store.Patch].
 func (f *Flat) Patch(journals ...Journal) error {
@@ -29,105 +40,116 @@ func (f *Flat) Patch(journals ...Journal) error {
 	}
 	sorters := f.sorters[:len(errs)]
 	parallel.For(len(sorters), func(n int) {
-		errs[n] = sorters[n].sort(f, journals[n*len(journals)/len(errs):(n+1)*len(journals)/len(errs)])
+		errs[n] = sorters[n].sort(journals[n*len(journals)/len(errs) : (n+1)*len(journals)/len(errs)])
 	})
 	if err := errors.Join(errs...); err != nil || bytes == 0 {
 		return err
 	}
-	var sizes, order [shards]int
-	for _, s := range sorters {
-		for _, i := range s.unplaced {
-			f.addBlock(i).allocate()
-		}
-		for shard, run := range &s.runs {
-			sizes[shard], order[shard] = sizes[shard]+len(run), shard
-		}
-	}
-	slices.SortFunc(order[:], func(a, b int) int { return sizes[b] - sizes[a] })
-	parallel.For(shards, func(n int) {
+	var unplaced [shards][]flip
+	parallel.For(shards, func(shard int) {
 		for _, s := range sorters {
-			f.apply(s.runs[order[n]])
+			f.apply(s.flips[shard][:s.used[shard]], &unplaced[shard])
 		}
 	})
+	for _, flips := range unplaced {
+		for i := range flips {
+			f.addBlock(flips[i].cell()).allocate()
+		}
+		f.apply(flips, nil)
+	}
 	return nil
 }
 
-// sorter cuts journals into one for each shard.
+// sorter turns journals into the flips of each shard.
 type sorter struct {
-	runs     [shards]Journal
-	unplaced []Index // cells whose blocks have no memory yet
+	flips [shards][]flip
+	used  [shards]int
 }
 
-func (s *sorter) sort(f *Flat, journals []Journal) error {
-	for shard := range s.runs {
-		s.runs[shard] = s.runs[shard][:0]
-	}
-	s.unplaced = s.unplaced[:0]
+func (s *sorter) sort(journals []Journal) error {
+	clear(s.used[:])
 	for _, j := range journals {
-		if !s.add(f, j) {
+		for shard, flips := range &s.flips { // any one may get them all, and add writes one too many
+			if missing := s.used[shard] + len(j)/8 + 1 - len(flips); missing > 0 {
+				flips = slices.Grow(flips, missing)
+				s.flips[shard] = flips[:cap(flips)]
+			}
+		}
+		if !s.add(j) {
 			return ErrJournal
 		}
 	}
 	return nil
 }
 
-// deltaAt reads the header of a change that has at least one word.
-func deltaAt(j Journal) (i Index, mask byte, size int) {
-	header := binary.LittleEndian.Uint64(j)
-	return Index(header % Cells), byte(header >> Depth), deltaHeaderBytes + 8*bits.OnesCount8(byte(header>>Depth))
-}
-
-func (s *sorter) add(f *Flat, j Journal) (ok bool) {
-	// Copying the longest change every time is quicker than a branch on the length.
-	type longest [(maxDeltaBytes + 15) / 16][16]byte
-	const longestBytes = len(longest{}) * 16
-	for len(j) >= deltaHeaderBytes+8 {
-		i, mask, size := deltaAt(j)
-		if mask == 0 || size > len(j) {
+// add runs for every change of a window of batches. Its pointers stay within
+// j because each size is checked first, and within the flips because sort made room.
+func (s *sorter) add(j Journal) (ok bool) {
+	start, at := unsafe.Pointer(unsafe.SliceData(j)), 0
+	wordAt := func(at int) uint64 { return binary.NativeEndian.Uint64((*[8]byte)(unsafe.Add(start, at))[:]) }
+	for at+deltaHeaderBytes+8 <= len(j) {
+		header := binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(start, at))[:])
+		mask, first, shard := uint32(header>>Depth)&0xff, header%Cells*cellWords, header>>turnLevel%shards
+		words := bits.OnesCount8(uint8(mask))
+		end := at + deltaHeaderBytes + 8*words
+		if mask == 0 || end > len(j) {
 			return false
 		}
-		if b := f.blockAt(i); b == nil || b.heap == nil {
-			s.unplaced = append(s.unplaced, i)
+		out := (*[2]flip)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(s.flips[shard])), s.used[shard]*int(unsafe.Sizeof(flip{}))))
+		s.used[shard] += words
+		// Most changes have one word or two, so writing the first and the last spares a branch that is hard to predict.
+		out[0].word, out[0].xor = first+uint64(bits.TrailingZeros32(mask)), wordAt(at+deltaHeaderBytes)
+		out[1].word, out[1].xor = first+uint64(bits.Len32(mask)-1), wordAt(end-8)
+		for n := 2; n < words; n++ {
+			mask &= mask - 1
+			middle := (*flip)(unsafe.Add(unsafe.Pointer(out), n*int(unsafe.Sizeof(flip{}))))
+			middle.word, middle.xor = first+uint64(bits.TrailingZeros32(mask)), wordAt(at+deltaHeaderBytes+8*(n-1))
 		}
-		run := &s.runs[shardOf(i)]
-		if used := len(*run); len(j) >= longestBytes && cap(*run)-used >= longestBytes {
-			to, from := (*longest)(unsafe.Pointer(&(*run)[:used+1][used])), (*longest)(unsafe.Pointer(&j[0]))
-			to[0], to[1], to[2], to[3], to[4] = from[0], from[1], from[2], from[3], from[4]
-			*run = (*run)[:used+size]
-		} else {
-			*run = append(*run, j[:size]...)
-		}
-		j = j[size:]
+		at = end
 	}
-	return len(j) == 0
+	return at == len(j)
 }
 
-// apply takes a journal that a sorter has checked. It finds and fetches the
-// cells of a few changes while it makes the few before them.
-func (f *Flat) apply(j Journal) {
-	const few = 64
-	var (
-		found     [2][few]*Cell
-		ready, to = found[0][:0], &found[1]
-	)
-	for ahead, turn := j, 0; len(j) > 0; turn ^= 1 {
-		count := 0
-		for ; count < few && len(ahead) > 0; count++ {
-			i, _, size := deltaAt(ahead)
-			b := f.blockAt(i)
-			b.dirty[i%blockCells/64] |= 1 << (i % 64)
-			b.work++
-			to[count], ahead = b.heap.item(uint16(blockCells+i%blockCells)), ahead[size:]
-		}
-		prefetch(to[:count])
-		for _, cell := range ready {
-			_, mask, size := deltaAt(j)
-			for words := j[deltaHeaderBytes:]; mask != 0; mask, words = mask&(mask-1), words[8:] {
-				word := cell[bits.TrailingZeros8(mask)%cellWords*8:]
-				binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)^binary.LittleEndian.Uint64(words))
+// target is the word that a flip changes, and the word that holds its cell's dirty mark.
+type target [2]*uint64
+
+// apply finds and fetches a few targets while it flips the few before them. It
+// sets aside the flips whose blocks have no memory yet.
+func (f *Flat) apply(flips []flip, unplaced *[]flip) {
+	var found [2][few]target
+	var ready []flip
+	for turn := 0; len(flips)+len(ready) > 0; turn ^= 1 {
+		next := flips[:min(few, len(flips))]
+		if !f.find(&found[turn], next) {
+			for n := range next {
+				if found[turn][n][0] == nil {
+					*unplaced, found[turn][n] = append(*unplaced, next[n]), target{new(uint64), new(uint64)}
+				}
 			}
-			j = j[size:]
 		}
-		ready, to = to[:count], &found[turn]
+		prefetch(unsafe.Slice(&found[turn][0][0], 2*len(next)))
+		for n := range ready {
+			to := &found[turn^1][n%few]
+			*to[0] ^= ready[n].xor
+			*to[1] |= 1 << (ready[n].word / cellWords % 64)
+		}
+		ready, flips = next, flips[len(next):]
 	}
+}
+
+// find reports whether all the flips have targets, and leaves nil for those that do not.
+func (f *Flat) find(targets *[few]target, flips []flip) (all bool) {
+	all = true
+	for n := range flips {
+		i := flips[n].cell()
+		var word, marks *uint64
+		if b := f.blockAt(i); b != nil && b.heap != nil {
+			word = (*uint64)(unsafe.Add(unsafe.Pointer(b.heap), blockCells*CellBytes+flips[n].word%(blockCells*cellWords)*8))
+			marks = (*uint64)(unsafe.Add(unsafe.Pointer(b.dirty), i%blockCells/64*8))
+		} else {
+			all = false
+		}
+		targets[n%few][0], targets[n%few][1] = word, marks
+	}
+	return all
 }

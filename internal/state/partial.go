@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"github.com/tidewell/quayside/internal/merkle"
 	"github.com/tidewell/quayside/internal/parallel"
@@ -26,58 +25,81 @@ type Partial struct {
 
 // outline is the part of a witness that never changes, and that clones share.
 type outline struct {
-	numbers numbering // each cell's place in cells
-	leaves  []int32   // each cell's slot
-	parents []int32   // the slot above each pair
+	members cellSet // gives each cell's place in cells
+	leaves  []int32 // each cell's slot
+	parents []int32 // the slot above each pair
 }
 
 // Witness returns the part of the state that holds the given cells.
 func (s *Store) Witness(indexes []Index) *Partial {
-	s.Root()
-	p, lefts := outlineOf(slices.Clone(indexes), s.cell)
-	p.fill(lefts, s.hashOf)
-	return p
+	members := newCellSet()
+	for _, i := range indexes {
+		members.add(i)
+	}
+	return newDraft(members).fill(s.Root(), s)
 }
 
-// outlineOf returns a witness that lacks its hashes, and the first node of each of its pairs. It sorts indexes.
-func outlineOf(indexes []Index, cell func(Index) *Cell) (p *Partial, lefts []node) {
-	slices.Sort(indexes)
-	indexes = slices.Compact(indexes)
-	pairs := 1
+// source is a state whose hashes are up to date. It copies out cells, and the pairs that start with some nodes.
+type source interface {
+	cellsAt(to []Cell, indexes []Index)
+	pairsAt(to []merkle.Hash, lefts []node)
+}
+
+func (s *Store) cellsAt(to []Cell, indexes []Index) {
+	for n, i := range indexes {
+		to[n] = *s.cell(i)
+	}
+}
+
+func (s *Store) pairsAt(to []merkle.Hash, lefts []node) {
+	for k, left := range lefts {
+		to[2*k], to[2*k+1] = s.hashOf(left), s.hashOf(left+1)
+	}
+}
+
+// draft is a witness that still lacks its cells and hashes.
+type draft struct {
+	*Partial
+	indexes []Index
+	lefts   []node // the first node of each pair
+}
+
+func newDraft(members cellSet) draft {
+	indexes, pairs := members.list(), 1
 	for n := range indexes {
 		pairs += unshared(indexes, n)
 	}
-	p = &Partial{
-		outline: &outline{numbers: newNumbering(len(indexes)), leaves: make([]int32, len(indexes)), parents: make([]int32, 1, pairs)},
-		cells:   make([]Cell, len(indexes)), dirtyCells: make([]bool, len(indexes)),
-		hashes: make([]merkle.Hash, 2*pairs), dirtyPairs: make([]bool, pairs),
-	}
-	lefts = make([]node, 1, pairs)
+	leaves, parents, lefts := make([]int32, len(indexes)), make([]int32, 1, pairs), make([]node, 1, pairs)
 	path := [Depth + 1]int32{Depth: 1} // the slots above the latest cell, by level
 	for n, i := range indexes {
 		level := unshared(indexes, n)
 		path[level] |= 1 // where it parts from the cell before, it goes right
 		for ; level > 0; level-- {
 			below := nodeAbove(i, level-1)
-			path[level-1] = int32(2*len(p.parents)) | int32(below&1)
-			p.parents = append(p.parents, path[level])
-			lefts = append(lefts, below&^1)
+			path[level-1] = int32(2*len(parents)) | int32(below&1)
+			parents, lefts = append(parents, path[level]), append(lefts, below&^1)
 		}
-		p.numbers.add(i)
-		p.leaves[n], p.cells[n] = path[0], *cell(i)
+		leaves[n] = path[0]
 	}
-	return p, lefts
+	return draft{indexes: indexes, lefts: lefts, Partial: &Partial{
+		outline: &outline{members, leaves, parents},
+		cells:   make([]Cell, len(indexes)), dirtyCells: make([]bool, len(indexes)),
+		hashes: make([]merkle.Hash, 2*pairs), dirtyPairs: make([]bool, pairs),
+	}}
 }
 
-func (p *Partial) fill(lefts []node, hashOf func(node) merkle.Hash) {
-	pairs := len(lefts)
-	p.hashes[1] = hashOf(1)
-	const pairsPerTask = 1024 // nearly every pair is a cache miss
-	parallel.For((pairs+pairsPerTask-1)/pairsPerTask, func(task int) {
-		for k := max(1, task*pairsPerTask); k < min(pairs, (task+1)*pairsPerTask); k++ {
-			p.hashes[2*k], p.hashes[2*k+1] = hashOf(lefts[k]), hashOf(lefts[k]+1)
+func (d draft) fill(root merkle.Hash, from source) *Partial {
+	const perTask = 1024 // nearly every one is a cache miss
+	d.hashes[1] = root
+	parallel.For((max(len(d.lefts), len(d.cells))+perTask-1)/perTask, func(task int) {
+		if start, end := task*perTask, min(len(d.cells), (task+1)*perTask); start < end {
+			from.cellsAt(d.cells[start:end], d.indexes[start:end])
+		}
+		if start, end := max(1, task*perTask), min(len(d.lefts), (task+1)*perTask); start < end {
+			from.pairsAt(d.hashes[2*start:2*end], d.lefts[start:end])
 		}
 	})
+	return d.Partial
 }
 
 // unshared returns how many pairs the nth of some rising indexes adds to those before it.
@@ -108,8 +130,8 @@ func (p *Partial) Len() int { return len(p.cells) }
 
 // Bytes returns about how much memory the witness takes.
 func (p *Partial) Bytes() int {
-	const perCell, perPair = CellBytes + 32, 2*32 + 5
-	return perCell*len(p.cells) + perPair*len(p.parents)
+	const perCell, perPair, perSpan = CellBytes + 5, 2*32 + 5, 24
+	return perCell*len(p.cells) + perPair*len(p.parents) + perSpan*len(p.members.spans)
 }
 
 // Has reports whether the witness holds the cell at i.
@@ -118,7 +140,7 @@ func (p *Partial) Has(i Index) bool { return p.Get(i) != nil }
 // Get returns the cell at i, which the caller must not change, or nil if the
 // witness does not hold it.
 func (p *Partial) Get(i Index) *Cell {
-	if n, ok := p.numbers.find(i); ok {
+	if n, ok := p.members.find(i); ok {
 		return &p.cells[n]
 	}
 	return nil
@@ -176,7 +198,7 @@ func (p *Partial) Root() merkle.Hash {
 }
 
 func (p *Partial) require(i Index) int32 {
-	n, ok := p.numbers.find(i)
+	n, ok := p.members.find(i)
 	if !ok {
 		panic(fmt.Sprintf("state: cell %#x is not in the witness", uint64(i)))
 	}

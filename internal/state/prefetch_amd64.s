@@ -1,9 +1,9 @@
 #include "textflag.h"
 
-// func prefetch(cells []*Cell)
-TEXT ·prefetch(SB), NOSPLIT, $0-24
-	MOVQ cells_base+0(FP), SI
-	MOVQ cells_len+8(FP), CX
+// func prefetchAll(pointers unsafe.Pointer, count int)
+TEXT ·prefetchAll(SB), NOSPLIT, $0-16
+	MOVQ pointers+0(FP), SI
+	MOVQ count+8(FP), CX
 	JMP  test
 
 next:

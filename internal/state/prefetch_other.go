@@ -2,4 +2,4 @@
 
 package state
 
-func prefetch([]*Cell) {}
+func prefetch[T any]([]*T) {}

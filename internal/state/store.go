@@ -77,8 +77,7 @@ type Store struct {
 	journal *Journal
 	watch   func(Index)
 	cores   func() int // nil for all
-	// elsewhere, if set, has all the cells, and the store has no chunks.
-	elsewhere func(Index) *Cell
+	trial   *trial     // if set, it has all the cells, and the store has no chunks
 
 	family   *family
 	isBranch bool
@@ -117,8 +116,8 @@ var noMarks uint64
 func (s *Store) cell(i Index) *Cell {
 	c := s.chunkAt(i)
 	switch {
-	case c == nil && s.elsewhere != nil:
-		return s.elsewhere(i)
+	case c == nil && s.trial != nil:
+		return s.trial.get(i)
 	case c == nil:
 		return &zeroPage[0]
 	case s.isBranch:
@@ -160,8 +159,8 @@ func (s *Store) Set(i Index, value *Cell) {
 	}
 	c := s.chunkAt(i)
 	if c == nil {
-		if s.elsewhere != nil {
-			*s.elsewhere(i) = *value
+		if s.trial != nil {
+			s.trial.set(i, value)
 			return
 		}
 		c = s.addChunk(i)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tidewell/quayside/internal/machine"
@@ -13,8 +14,9 @@ import (
 const (
 	// gatherTime lets the moves that one block made due join the same sweep.
 	gatherTime = 5 * time.Millisecond
-	// maxFetch bounds the witnesses of one pass. Outside the cache, two passes' are in memory at most.
-	maxFetch = 128
+	// maxFetch bounds the witnesses of one pass. Outside the cache, two passes' are in memory at
+	// most, and the heaviest takes 12 MB.
+	maxFetch = 32
 )
 
 // request is a job that waits for a pass over a batch, and then for a core.
@@ -97,7 +99,9 @@ func (t *Trace) fetch() {
 			return
 		}
 		t.handOut(requests, t.load(batch, requests))
-		from = batch + 1
+		if from = batch; len(requests) < maxFetch { // or else the batch may have more
+			from++
+		}
 	}
 }
 
@@ -114,7 +118,10 @@ func (t *Trace) next(from uint64) (batch uint64, requests []*request) {
 		return 0, nil
 	}
 	slices.SortFunc(t.waiting, byUrgency)
-	batch = nextBatch(t.waiting, from, time.Now())
+	pressing := t.waiting[:countPressing(t.waiting, time.Now())]
+	batch = nextBatch(pressing, from)
+	// If they need several passes, each goes on from where the last stopped.
+	slices.SortStableFunc(pressing, func(a, b *request) int { return cmp.Compare(a.key.index, b.key.index) })
 	t.waiting = slices.DeleteFunc(t.waiting, func(r *request) bool {
 		taken := r.key.batch == batch && len(requests) < maxFetch
 		if taken {
@@ -137,21 +144,20 @@ func (t *Trace) unusedWitnesses() (count int) {
 	return count
 }
 
-// nextBatch chooses among requests that are sorted by urgency. The engine pays
+// countPressing takes requests that are sorted by urgency. The engine pays
 // for the distance between one batch and the next, so the cheapest order is a
 // sweep upwards, and the order of deadlines can cost several times as much. So
 // it sweeps, but stops only for requests with at most twice the time left that
 // the most urgent has. With time to spare that is all of them, and with none it is that one.
-func nextBatch(requests []*request, from uint64, now time.Time) uint64 {
-	first := requests[0]
-	batch, horizon := first.key.batch, first.job.due.Add(max(first.job.due.Sub(now), 0))
-	for _, r := range requests {
-		// For a batch before from, the subtraction wraps around to a large distance.
-		if !r.job.due.After(horizon) && r.key.batch-from < batch-from {
-			batch = r.key.batch
-		}
-	}
-	return batch
+func countPressing(requests []*request, now time.Time) int {
+	first := requests[0].job.due
+	horizon := first.Add(max(first.Sub(now), 0))
+	return sort.Search(len(requests), func(i int) bool { return requests[i].job.due.After(horizon) })
+}
+
+func nextBatch(requests []*request, from uint64) uint64 {
+	// For a batch before from, the subtraction wraps around to a large distance.
+	return slices.MinFunc(requests, func(a, b *request) int { return cmp.Compare(a.key.batch-from, b.key.batch-from) }).key.batch
 }
 
 // handOut queues for a core each request that has its run. The others are over, with err.

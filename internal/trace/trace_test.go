@@ -3,7 +3,6 @@ package trace
 import (
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -148,7 +147,7 @@ func (t *Trace) queued() int {
 }
 
 func TestWaitingRequestsShareAPass(t *testing.T) {
-	const batches, frames = 3, maxFetch + 40
+	const batches, frames = 3, maxFetch + 10
 	r := newRollup(t, 100, batches, frames, 1)
 	r.survey(t)
 	trace := New(r, testChain)
@@ -194,49 +193,4 @@ func TestAFullCacheCostsOnlyTime(t *testing.T) {
 	}
 	require.NoError(t, duels.Wait())
 	require.LessOrEqual(t, trace.runs.bytes, limit)
-}
-
-// BenchmarkDuels is the costliest round for a verifier: 511
-// duels enter different frames of full batches, whose frame roots it has. In each it checks the rival's
-// 64 hashes and makes 64 of its own.
-func BenchmarkDuels(b *testing.B) {
-	const duels, batches, frames = 511, 4, 1_200_000 / frame.MaxSignatures
-	r := newRollup(b, 3_000_000, batches, frames, frame.MaxSignatures)
-	for b.Loop() {
-		b.StopTimer()
-		trace := New(r, testChain)
-		r.survey(b)
-		r.passes.Store(0)
-		before := liveHeap()
-		b.StartTimer()
-		var moves errgroup.Group
-		for duel := range uint32(duels) {
-			moves.Go(func() error {
-				for _, split := range []struct{ start, width uint32 }{{0, 1 << 18}, {3 << 18, 1 << 12}} {
-					positions := make([]uint64, 64)
-					for i := range uint32(64) {
-						positions[i] = machine.Position(duel*frames/duels, split.start+(i+1)*split.width)
-					}
-					if _, err := trace.Hashes(1+uint64(duel%batches), positions); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
-		}
-		require.NoError(b, moves.Wait())
-		b.StopTimer()
-		b.ReportMetric(float64(liveHeap()-before)/(1<<20), "MiB-live")
-		b.ReportMetric(float64(trace.runs.bytes)/(1<<20), "MiB-estimated")
-		b.ReportMetric(float64(trace.runs.runs.Len()), "runs-cached")
-		b.ReportMetric(float64(r.passes.Load()), "passes")
-		b.StartTimer()
-	}
-}
-
-func liveHeap() int64 {
-	runtime.GC()
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
 }
