@@ -9,7 +9,7 @@ import (
 
 const (
 	// duelPause is how long after an inquiry another is expected. Until then the
-	// engine does not yield, and keeps the memory that inquiries need.
+	// engine does not yield, and a watcher keeps its cursor.
 	duelPause = 30 * time.Second
 	// copyCostInParts is about how many parts the cursor can cross in the time of one copy of the state.
 	copyCostInParts = 16
@@ -65,6 +65,8 @@ func (a *archivist) run() error {
 		if q := a.nextInquiry(); q != nil {
 			a.pace.urgent.Store(true)
 			err, pause = a.serve(q), time.After(duelPause)
+		} else if a.pace.expected.Swap(false) {
+			a.readyProbe()
 		} else if b := a.nextToSurvey(); b != nil {
 			a.pace.urgent.Store(pause != nil || a.batch(b.Batch+1) != nil)
 			err = a.surveyAhead(b)
@@ -73,8 +75,9 @@ func (a *archivist) run() error {
 			select {
 			case <-a.wake:
 			case <-a.Done():
-			case <-pause:
+			case <-a.probe.expired:
 				a.probe.release()
+			case <-pause:
 				if pause = nil; a.disk.Watcher {
 					a.cursor.release()
 				}

@@ -11,10 +11,11 @@ const yieldingShare = 4
 
 // pace decides whether the engine can afford to leave cores idle.
 type pace struct {
-	asked  atomic.Bool // see [Engine.Yield]
-	behind atomic.Bool // the latest block came before the one before it had run
-	held   atomic.Bool // see [Engine.Hold]
-	urgent atomic.Bool // there is a dispute, or more than one batch to survey
+	asked    atomic.Bool // see [Engine.Yield]
+	behind   atomic.Bool // the latest block came before the one before it had run
+	held     atomic.Bool // see [Engine.Hold]
+	expected atomic.Bool // see [Engine.ExpectDuel]
+	urgent   atomic.Bool // there is a dispute, or more than one batch to survey
 }
 
 // Yield asks the engine to leave most cores to the process's other work, which

@@ -2,21 +2,48 @@ package replay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/rules"
 	"github.com/tidewell/quayside/internal/state"
 )
 
+// probeLife is how long the probe is kept after the last sign of a duel. It
+// outlasts a rival who uses all its clock, with the default blocks and game.
+const probeLife = 5 * time.Minute
+
 // probe is the state that witnesses come from. It exists only during a dispute.
 type probe struct {
-	state state.Flat
-	at    position // in a final batch, such as 0, if the state must first be loaded
+	state   state.Flat
+	at      position         // in a final batch, such as 0, if the state must first be loaded
+	expired <-chan time.Time // nil while there is no state
 }
 
 func (p *probe) release() {
 	p.state.Release()
-	p.at = position{}
+	p.at, p.expired = position{}, nil
+}
+
+// ExpectDuel says that witnesses may soon be wanted, and returns at once. The engine
+// then finds the memory for them, which can take a second, and keeps it for some minutes.
+func (e *Engine) ExpectDuel() {
+	if !e.pace.expected.Swap(true) {
+		e.wakeArchivist()
+	}
+}
+
+func (a *archivist) readyProbe() {
+	if p := &a.probe; p.expired == nil {
+		a.loadProbe()
+		p.state.Witness(func(*state.Store) {})
+	}
+	a.probe.expired = time.After(probeLife)
+}
+
+func (a *archivist) loadProbe() {
+	a.probe.state.Load(a.final.store)
+	a.probe.at = startOf(a.final.at.Batch + 1)
 }
 
 // approach puts the probe at or before a position that follows the final state.
@@ -25,10 +52,9 @@ func (a *archivist) approach(to position) error {
 	p, afterFinal := &a.probe, startOf(a.final.at.Batch+1)
 	loadCostInParts := p.state.Bytes() / (2 * partBytes)
 	if p.at.compare(afterFinal) < 0 || len(a.spans(afterFinal, to))+loadCostInParts < len(a.spans(p.at, to)) {
-		p.state.Load(a.final.store)
-		p.at = afterFinal
+		a.loadProbe()
 	}
-	if p.at.compare(to) <= 0 {
+	if p.expired = time.After(probeLife); p.at.compare(to) <= 0 {
 		return nil
 	}
 	back := a.spans(to, p.at)

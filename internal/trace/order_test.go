@@ -46,6 +46,8 @@ func (s *slowSource) Hold(on bool) {
 	s.held = on
 }
 
+func (s *slowSource) ExpectDuel() {}
+
 func (s *slowSource) NeedsSurvey(batch uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

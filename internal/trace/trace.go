@@ -35,6 +35,7 @@ type Source interface {
 	FrameRoots(batch uint64) ([]merkle.Hash, error)
 	Witnesses(batch uint64, frames []uint32) ([]replay.Witness, error)
 	Hold(on bool)
+	ExpectDuel()
 }
 
 // Trace is the true trace of every undecided batch. It is safe for concurrent use.
@@ -125,6 +126,7 @@ func (j *Job) Hashes(batch uint64, positions []uint64) ([]merkle.Hash, error) {
 			return nil, pastEnd(position)
 		}
 	}
+	j.trace.source.ExpectDuel() // a duel's first moves come blocks before it needs a witness
 	hashes := make([]merkle.Hash, 0, len(positions))
 	for len(positions) > 0 {
 		index, step := machine.Split(positions[0])
