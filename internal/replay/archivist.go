@@ -48,11 +48,6 @@ func (e *Engine) inquire(b *batch, answer func(*archivist) error) error {
 
 func (a *archivist) run() error {
 	defer a.probe.release()
-	if a.cursor.store != nil {
-		if err := a.rebuildFinal(); err != nil {
-			return err
-		}
-	}
 	var pause <-chan time.Time // not nil during a dispute
 	for {
 		if err := cmp.Or(a.advanceFinal(), a.Err()); err != nil {
@@ -67,6 +62,8 @@ func (a *archivist) run() error {
 			err, pause = a.serve(q), time.After(duelPause)
 		} else if a.pace.expected.Swap(false) {
 			a.readyProbe()
+		} else if a.final.store == nil && !a.pace.held.Load() {
+			err = a.rebuildFinal()
 		} else if b := a.nextToSurvey(); b != nil {
 			a.pace.urgent.Store(pause != nil || a.batch(b.Batch+1) != nil)
 			err = a.surveyAhead(b)
@@ -115,13 +112,21 @@ func (a *archivist) serve(q *inquiry) error {
 	return nil
 }
 
+// base returns the state that others start afresh from: the final one, or
+// after a restart, until that has been rebuilt, the cursor.
+func (a *archivist) base() cursor {
+	if a.final.store == nil {
+		return a.cursor
+	}
+	return cursor{a.final.store, startOf(a.final.at.Batch + 1)}
+}
+
 // goTo puts the cursor at a position after the final state, from which it
 // starts afresh if that is much the shorter way.
 func (a *archivist) goTo(to position) error {
-	afterFinal := startOf(a.final.at.Batch + 1)
-	if a.cursor.store == nil || len(a.spans(afterFinal, to))+copyCostInParts < len(a.spans(a.cursor.at, to)) {
+	if base := a.base(); a.cursor.store == nil || len(a.spans(base.at, to))+copyCostInParts < len(a.spans(a.cursor.at, to)) {
 		a.cursor.release()
-		a.cursor = cursor{store: a.final.store.Branch(), at: afterFinal}
+		a.cursor = cursor{store: base.store.Branch(), at: base.at}
 	}
 	return a.move(&a.cursor, to)
 }

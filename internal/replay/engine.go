@@ -49,6 +49,7 @@ type Config struct {
 	// Tests set these to reach every path with little data.
 	partBytes       int
 	snapshotBatches uint64
+	held            bool // from the start
 }
 
 // Checkpoint is the end of a batch. Batch 0 is the opening state.

@@ -38,11 +38,14 @@ func (a *archivist) finalTarget() uint64 {
 	return min(a.decided, a.saved.Batch)
 }
 
-// rebuildFinal takes the cursor, a copy of the head, back to the last final
-// batch. That also reads every undecided batch, so damage shows at the start
-// and not in the middle of a dispute.
+// rebuildFinal takes the cursor, a branch of the head, one batch back towards the
+// last final one. That also reads every undecided batch, so damage shows soon
+// after the start and not in the middle of a later dispute.
 func (a *archivist) rebuildFinal() (err error) {
 	target := a.finalTarget()
+	if before := a.cursor.at.batch - 1; before > target+1 {
+		return a.move(&a.cursor, startOf(before))
+	}
 	if err := a.moveToEnd(&a.cursor, target); err != nil {
 		return err
 	}
@@ -56,7 +59,7 @@ func (a *archivist) rebuildFinal() (err error) {
 
 func (a *archivist) advanceFinal() (err error) {
 	target := a.finalTarget()
-	if target <= a.final.at.Batch || a.pace.held.Load() {
+	if a.final.store == nil || target <= a.final.at.Batch || a.pace.held.Load() {
 		return nil
 	}
 	a.final.mu.Lock()

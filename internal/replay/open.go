@@ -121,6 +121,7 @@ func newEngine(d disk, batches map[uint64]*batch, at Checkpoint, onDisk uint64, 
 		batches: batches, saved: batches[at.Batch], decided: batches[at.Batch].final, onDisk: onDisk,
 	}
 	e.final.ready = make(chan struct{})
+	e.pace.held.Store(d.held)
 	e.stopped, e.stop = context.WithCancelCause(context.Background())
 	return e
 }

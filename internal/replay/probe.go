@@ -42,16 +42,17 @@ func (a *archivist) readyProbe() {
 }
 
 func (a *archivist) loadProbe() {
-	a.probe.state.Load(a.final.store)
-	a.probe.at = startOf(a.final.at.Batch + 1)
+	base := a.base()
+	a.probe.state.Load(base.store)
+	a.probe.at = base.at
 }
 
 // approach puts the probe at or before a position that follows the final state.
-// It starts afresh from that if it is the shorter way.
+// It starts afresh from the base if it is the shorter way.
 func (a *archivist) approach(to position) error {
 	p, afterFinal := &a.probe, startOf(a.final.at.Batch+1)
 	loadCostInParts := p.state.Bytes() / (2 * partBytes)
-	if p.at.compare(afterFinal) < 0 || len(a.spans(afterFinal, to))+loadCostInParts < len(a.spans(p.at, to)) {
+	if p.at.compare(afterFinal) < 0 || len(a.spans(a.base().at, to))+loadCostInParts < len(a.spans(p.at, to)) {
 		a.loadProbe()
 	}
 	if p.expired = time.After(probeLife); p.at.compare(to) <= 0 {

@@ -12,8 +12,8 @@ import (
 // no move to be worked out. It goes on between the moves of a dispute, or else a
 // trickle of them would leave every new batch unsurveyed for a larger attack.
 
-// Hold keeps the engine from surveying ahead of need and from moving the final
-// state, while its caller has better uses for the cores.
+// Hold keeps the engine from surveying ahead of need and from moving or rebuilding
+// the final state, while its caller has better uses for the cores.
 func (e *Engine) Hold(on bool) {
 	if e.pace.held.Store(on); !on {
 		e.wakeArchivist()
@@ -28,7 +28,7 @@ func (e *Engine) NeedsSurvey(number uint64) bool {
 
 // nextToSurvey returns the oldest undecided batch that is not surveyed, if there is time for it.
 func (a *archivist) nextToSurvey() *batch {
-	if a.disk.Watcher || a.unapplied.Load() != nil || a.pace.held.Load() {
+	if a.disk.Watcher || a.final.store == nil || a.unapplied.Load() != nil || a.pace.held.Load() {
 		return nil
 	}
 	a.mu.Lock()

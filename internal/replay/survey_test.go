@@ -46,3 +46,32 @@ func TestTheFinalStateWaitsForMoves(t *testing.T) {
 	s.finalize(t, e, 3)
 	check(t, s.dispute(e, 4))
 }
+
+// Going back over a window of batches takes one core half a minute.
+func TestARestartAnswersBeforeItRebuildsTheFinalState(t *testing.T) {
+	s, dir := shared(), t.TempDir()
+	e := s.create(t, small(dir))
+	s.play(t, e, 1, 8, true)
+	s.finalize(t, e, 5)
+	e.Hold(true) // so that some batches have no survey
+	s.play(t, e, 9, 20, true)
+	check(t, e.Close())
+
+	cfg := small(dir)
+	cfg.held = true
+	e = must(Open(cfg))
+	defer e.Close()
+	e.ExpectDuel()
+	for _, batch := range []uint64{7, 20, 6, 12, 8, 19, 9} {
+		check(t, s.dispute(e, batch))
+	}
+	select {
+	case <-e.final.ready:
+		t.Error("the final state went ahead of the moves")
+	default:
+	}
+	e.Finalize(11) // beyond where the cursor was left
+	e.Hold(false)
+	s.finalize(t, e, 11)
+	check(t, s.dispute(e, 12))
+}
