@@ -54,6 +54,9 @@ func (l Ledger) Rotate(ctx context.Context, current ed25519.PrivateKey, next gen
 	serial := at.Rotations
 	tx := chain.Sign(current, l.Genesis.ID(), &chain.Rotate{Serial: serial, Key: next})
 	at, err = l.include(ctx, tx, func(at *api.LedgerGetCursorsResponse) bool { return at.Rotations > serial })
+	if own := keyfile.Public(current); err == nil && bytes.Equal(at.Operator, own[:]) {
+		return l.Rotate(ctx, current, next) // a sequencer took the serial, to end a pledge
+	}
 	if err == nil && !bytes.Equal(at.Operator, next[:]) {
 		return fmt.Errorf("someone else changed the posting key first, to %x", at.Operator)
 	}
