@@ -25,8 +25,6 @@ func (n *node) ledgerSilent() bool {
 	return head != nil && time.Since(head.Seen) > n.patience()
 }
 
-func (n *node) backlogPressure() float64 { return n.replica.Log().Size.Pressure(n.block) }
-
 // closed returns why a leader must accept nothing more, or job.NoRefusal.
 func (n *node) closed() job.Verdict {
 	switch {
@@ -36,7 +34,7 @@ func (n *node) closed() job.Verdict {
 		return job.Paused
 	case n.ledgerSilent() || n.poster.Waited() > n.patience():
 		return job.NoLedger
-	case n.backlogPressure() >= 1:
+	case n.replica.Log().Size.Pressure(n.block) >= 1:
 		return job.Overloaded
 	}
 	return job.NoRefusal
@@ -57,7 +55,7 @@ func (a admission) Closed() job.Verdict {
 	return job.NoRefusal
 }
 
-func (a admission) Pressure() float64 { return a.backlogPressure() }
+func (a admission) Pressure() float64 { return a.replica.Pressure(a.block, a.genesis.BlockTime()) }
 
 func (a admission) Route(j *job.Job) { a.router.Route(j) }
 

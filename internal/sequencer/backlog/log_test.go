@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
+	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/frame"
 )
 
@@ -127,4 +129,14 @@ func FuzzDecode(f *testing.F) {
 			t.Fatal("a log does not survive its snapshot", err)
 		}
 	})
+}
+
+func TestRoomOpensOverABlockTime(t *testing.T) {
+	block := Size{Bytes: 100, Load: chain.Load{Frames: 1, Signatures: 1, Work: 1}}
+	r := NewReplica(nil)
+	r.publish(&Log{Size: Size{Bytes: 400}})
+	r.publish(&Log{Size: Size{Bytes: 300}, Head: Link{Number: 1}})
+	if soon, later := r.Pressure(block, time.Hour), r.Pressure(block, time.Nanosecond); soon < 0.99 || soon > 1 || later != 0.5 {
+		t.Errorf("after a block the pressure is %v, and a block time later %v; want 1 and 0.5", soon, later)
+	}
 }

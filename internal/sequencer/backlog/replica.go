@@ -3,6 +3,7 @@ package backlog
 import (
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -18,7 +19,26 @@ type Replica struct {
 
 	stop    func(error)
 	current atomic.Pointer[Log]
+	drain   atomic.Pointer[drain]
 	broken  bool
+}
+
+// drain is the last time that a block took part of the backlog.
+type drain struct {
+	at       time.Time
+	from, to Size
+}
+
+// Pressure is [Size.Pressure] as if each block's chunks left evenly over the next
+// blockTime. Room that opened all at once would be taken in one burst, whose
+// answers would wait for a whole block's worth of work.
+func (r *Replica) Pressure(block Size, blockTime time.Duration) float64 {
+	pressure := r.Log().Size.Pressure(block)
+	if d := r.drain.Load(); d != nil {
+		left := max(0, 1-float64(time.Since(d.at))/float64(blockTime))
+		pressure += left * max(0, d.from.Pressure(block)-d.to.Pressure(block))
+	}
+	return pressure
 }
 
 // NewReplica returns an empty replica, which calls stop if it cannot go on.
@@ -32,7 +52,11 @@ func NewReplica(stop func(error)) *Replica {
 func (r *Replica) Log() *Log { return r.current.Load() }
 
 func (r *Replica) publish(next *Log) {
-	last := r.current.Swap(next)
+	last := r.Log()
+	if last.Head != next.Head {
+		r.drain.Store(&drain{time.Now(), last.Size, next.Size})
+	}
+	r.current.Store(next)
 	r.Changed.Notify()
 	if last.Head != next.Head || len(last.Chunks) != len(next.Chunks) {
 		r.Cut.Notify()

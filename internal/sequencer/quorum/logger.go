@@ -13,6 +13,9 @@ import (
 // repeatAfter keeps a dead peer, of which Raft complains many times a second, from filling the log.
 const repeatAfter = 10 * time.Second
 
+// unfinishedSnapshot is Raft's warning when a report is made while it writes one.
+const unfinishedSnapshot = "found temporary snapshot"
+
 // raftLogger passes Raft's warnings and errors to log.
 func raftLogger(log *slog.Logger) hclog.Logger {
 	logger := hclog.NewInterceptLogger(&hclog.LoggerOptions{Output: io.Discard, Level: hclog.Off})
@@ -29,7 +32,7 @@ type sink struct {
 func (s *sink) Accept(_ string, level hclog.Level, message string, args ...any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if level < hclog.Warn || time.Since(s.said[message]) < repeatAfter {
+	if level < hclog.Warn || message == unfinishedSnapshot || time.Since(s.said[message]) < repeatAfter {
 		return
 	}
 	s.said[message] = time.Now()
