@@ -38,7 +38,7 @@ const (
 	accountsApart = 64
 )
 
-// operator makes the frame that takes the machine the most steps, in a market of its own.
+// operator makes the frame that touches the most cells, in a market of its own.
 type operator struct {
 	workload.Script
 	market uint8
@@ -137,12 +137,16 @@ func benchmarkDuels(b *testing.B, engine *replay.Engine) {
 		require.NoError(b, err)
 		frames[batch] = len(roots) - 1
 	}
+	// A duel's earlier moves have made the engine load its probe.
+	_, err := engine.Witnesses(1, []uint32{0})
+	require.NoError(b, err)
 	for _, c := range []struct {
 		name    string
 		fromEnd func() int // of its stretch
+		part    uint32     // of the first split, the costliest to split again
 	}{
-		{"ordinary", func() int { return stretchFrames - rand.IntN(ordinaryFrames) }},
-		{"heaviest", func() int { return 1 }},
+		{"ordinary", func() int { return stretchFrames - rand.IntN(ordinaryFrames) }, 1}, // it has the curve arithmetic
+		{"heaviest", func() int { return 1 }, 20},                                        // most of the writes come before it
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			var last *Job
@@ -154,7 +158,7 @@ func benchmarkDuels(b *testing.B, engine *replay.Engine) {
 					batch := 1 + duel%fullBatches
 					index := frames[batch] - duel/fullBatches*stretchFrames - c.fromEnd()
 					job := trace.inTurn()
-					moves.Go(func() error { return enter(job, uint64(batch), uint32(index)) })
+					moves.Go(func() error { return enter(job, uint64(batch), uint32(index), c.part) })
 					last = job
 				}
 				require.NoError(b, moves.Wait())
@@ -169,9 +173,9 @@ func benchmarkDuels(b *testing.B, engine *replay.Engine) {
 	}
 }
 
-// enter makes a duel's first move inside a frame. The second part holds an ordinary frame's curve arithmetic.
-func enter(job *Job, batch uint64, index uint32) error {
-	for _, split := range []struct{ start, width uint32 }{{0, 1 << 18}, {1 << 18, 1 << 12}} {
+// enter makes a duel's first move inside a frame.
+func enter(job *Job, batch uint64, index, part uint32) error {
+	for _, split := range []struct{ start, width uint32 }{{0, 1 << 18}, {part << 18, 1 << 12}} {
 		positions := make([]uint64, 64)
 		for i := range uint32(64) {
 			positions[i] = machine.Position(index, split.start+(i+1)*split.width)
