@@ -20,9 +20,10 @@ type batch struct {
 	written chan struct{} // closed once the parts are on disk
 
 	// The archivist works these out, a part at a time.
-	roots  []merkle.Hash // before each frame, and after the last
-	leaves []merkle.Hash // of the frames
-	tree   *merkle.Tree  // over the leaves; nil until all three are whole and checked
+	roots    []merkle.Hash // before each frame, and after the last
+	leaves   []merkle.Hash // of the frames
+	tree     *merkle.Tree  // over all the leaves
+	surveyed bool          // all three are whole and checked; the engine's lock guards writing it
 }
 
 type partInfo struct{ Frames, Bytes uint32 }

@@ -190,7 +190,7 @@ func (d disk) readSurvey(b *batch) error {
 		if b.roots[b.frames()] != b.Root {
 			return fmt.Errorf("%w: it does not end with the batch's root", durable.ErrDamaged)
 		}
-		b.tree = merkle.NewTree(b.leaves)
+		b.tree, b.surveyed = merkle.NewTree(b.leaves), true
 		return nil
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/state"
 )
 
@@ -34,6 +35,15 @@ func (e *Engine) undecided(number uint64) (*batch, error) {
 	return nil, notHeld(number)
 }
 
+// End returns how many frames an undecided batch has, and the root after them.
+func (e *Engine) End(number uint64) (frames uint32, root merkle.Hash, err error) {
+	b, err := e.undecided(number)
+	if err != nil {
+		return 0, root, err
+	}
+	return uint32(b.frames()), b.Root, nil
+}
+
 // FrameRoots returns the root before each frame of an undecided batch, and then
 // the batch's own, which the caller must not change. They are usually ready. If
 // not, calls for many batches are best made in rising order.
@@ -50,7 +60,7 @@ func (e *Engine) FrameRoots(number uint64) ([]merkle.Hash, error) {
 
 // Witnesses returns a witness for each of the given frames of an undecided
 // batch. It moves a state through the journal to each in turn, from where the
-// last call left it, so calls are best made in rising order.
+// last call left it, so calls are best made in rising order. It needs no survey.
 func (e *Engine) Witnesses(number uint64, frames []uint32) ([]Witness, error) {
 	b, err := e.undecided(number)
 	if err != nil {
@@ -74,7 +84,7 @@ func (a *archivist) witnesses(b *batch, frames []uint32, witnesses []Witness) er
 		order[i] = i
 	}
 	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(frames[i], frames[j]) })
-	if err := a.survey(b, len(b.parts)); err != nil || len(frames) == 0 {
+	if err := a.list(b); err != nil || len(frames) == 0 {
 		return err
 	}
 	err := a.sweep(b, slices.Sorted(slices.Values(frames)), func(f frame.Placed, before *state.Partial) {
@@ -84,10 +94,26 @@ func (a *archivist) witnesses(b *batch, frames []uint32, witnesses []Witness) er
 		return err
 	}
 	for i, f := range frames {
-		if root := witnesses[i].State.Root(); root != b.roots[f] {
+		if root := witnesses[i].State.Root(); b.surveyed && root != b.roots[f] {
 			return fmt.Errorf("%w: before frame %d of batch %d it is %v, and should be %v", ErrWrongRoot, f, b.Batch, root, b.roots[f])
 		}
 		witnesses[i].Path, witnesses[i].Frames, witnesses[i].Count = b.tree.Prove(int(f)), b.tree.Root(), uint32(b.tree.Len())
 	}
 	return nil
+}
+
+// list makes the tree of a batch's frames, if a survey has not.
+func (a *archivist) list(b *batch) error {
+	if b.tree != nil {
+		return nil
+	}
+	leaves := make([]merkle.Hash, b.frames())
+	err := a.visit(a.spans(startOf(b.Batch), startOf(b.Batch+1)), func(s span, p *part) error {
+		parallel.For(s.end, func(i int) { leaves[s.offset+i] = p.frames[i].Leaf() })
+		return nil
+	})
+	if err == nil {
+		b.tree = merkle.NewTree(leaves)
+	}
+	return err
 }

@@ -34,7 +34,7 @@ func (a *archivist) nextToSurvey() *batch {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for n := a.decided + 1; a.batches[n] != nil && a.batches[n].isWritten(); n++ {
-		if a.batches[n].tree == nil {
+		if !a.batches[n].surveyed {
 			return a.batches[n]
 		}
 	}
@@ -53,13 +53,13 @@ func (a *archivist) surveyAhead(b *batch) error {
 func (e *Engine) isSurveyed(b *batch) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return b.tree != nil
+	return b.surveyed
 }
 
 // survey goes on with a batch for up to that many parts. At the batch's end it
 // checks the root, which vouches for all those before it.
 func (a *archivist) survey(b *batch, parts int) error {
-	if b.tree != nil {
+	if b.surveyed {
 		return nil
 	}
 	if err := a.goTo(position{b.Batch, len(b.leaves)}); err != nil {
@@ -86,9 +86,9 @@ func (a *archivist) survey(b *batch, parts int) error {
 	if err := a.disk.writeSurvey(b); err != nil {
 		return err
 	}
-	tree := merkle.NewTree(b.leaves)
+	b.tree = merkle.NewTree(b.leaves)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	b.tree = tree
+	b.surveyed = true
 	return nil
 }

@@ -185,8 +185,8 @@ func enter(job *Job, batch uint64, index, part uint32) error {
 			return err
 		}
 		// By then the machine has halted, with the root that replay found.
-		roots, _ := job.frameRoots(batch)
-		if halted, _ := machine.PastEnd(roots[index+1]).Hashes([]uint32{1}); split.start == 0 && hashes[62] != halted[0] {
+		root, _ := job.rootBefore(batch, index+1)
+		if halted, _ := machine.PastEnd(root).Hashes([]uint32{1}); split.start == 0 && hashes[62] != halted[0] {
 			return errDisagree
 		}
 	}

@@ -122,8 +122,10 @@ func (t *Trace) next(from uint64) (batch uint64, requests []*request) {
 	batch = nextBatch(pressing, from)
 	// If they need several passes, each goes on from where the last stopped.
 	slices.SortStableFunc(pressing, func(a, b *request) int { return cmp.Compare(a.key.index, b.key.index) })
+	// Other witnesses are on the way and cost little, which a survey does not.
+	surveys := slices.ContainsFunc(pressing, func(r *request) bool { return r.survey && r.key.batch == batch })
 	t.waiting = slices.DeleteFunc(t.waiting, func(r *request) bool {
-		taken := r.key.batch == batch && len(requests) < maxFetch
+		taken := r.key.batch == batch && len(requests) < maxFetch && (surveys || !r.survey)
 		if taken {
 			requests = append(requests, r)
 		}
@@ -176,16 +178,14 @@ func (t *Trace) handOut(requests []*request, err error) {
 
 // load gives each request what it wants, or returns why it could not.
 func (t *Trace) load(batch uint64, requests []*request) error {
-	roots, err := t.source.FrameRoots(batch)
-	if err != nil {
-		return err
+	if slices.ContainsFunc(requests, func(r *request) bool { return r.survey }) {
+		if _, err := t.source.FrameRoots(batch); err != nil {
+			return err
+		}
 	}
 	wanted := map[uint32][]*request{}
 	for _, r := range requests {
-		if r.run != nil || r.survey {
-			continue
-		}
-		if r.run = pastLastFrame(roots, r.key.index); r.run == nil {
+		if r.run == nil && !r.survey {
 			wanted[r.key.index] = append(wanted[r.key.index], r)
 		}
 	}

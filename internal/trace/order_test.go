@@ -48,6 +48,8 @@ func (s *slowSource) Hold(on bool) {
 
 func (s *slowSource) ExpectDuel() {}
 
+func (s *slowSource) End(uint64) (uint32, merkle.Hash, error) { return 1, merkle.Hash{}, nil }
+
 func (s *slowSource) NeedsSurvey(batch uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -61,7 +63,7 @@ func (s *slowSource) pass(what string, batch uint64, cost time.Duration) {
 	if !s.held {
 		what += " beside background work"
 	}
-	s.at, s.surveyed[batch], s.log = batch, true, append(s.log, fmt.Sprint(what, " ", batch))
+	s.at, s.surveyed[batch], s.log = batch, s.surveyed[batch] || cost == surveyTime, append(s.log, fmt.Sprint(what, " ", batch))
 }
 
 func (s *slowSource) FrameRoots(batch uint64) ([]merkle.Hash, error) {
@@ -121,7 +123,7 @@ func TestAnUrgentMoveGoesBeforeEverySurvey(t *testing.T) {
 		m.make(t.Context(), 12, inFrame, 10)
 		m.make(t.Context(), 1, atBoundary, 0) // its roots are known, so it waits for nothing
 		m.Wait()
-		require.Equal(t, []string{"survey 12", "witness 12", "survey 13"}, s.log[:3])
+		require.Equal(t, []string{"witness 12", "survey 13"}, s.log[:2])
 		require.Len(t, s.log, 20)
 	})
 }
@@ -130,7 +132,7 @@ func TestAnUrgentMoveWaitsForOnePassAtMost(t *testing.T) {
 	inFalseTime(t, func(s *slowSource, m *moves) {
 		s.surveyed[1] = true
 		for batch := uint64(2); batch <= 20; batch++ {
-			m.make(t.Context(), batch, inFrame, 120)
+			m.make(t.Context(), batch, atBoundary, 120)
 		}
 		time.Sleep(3 * surveyTime)
 		m.make(t.Context(), 1, inFrame, 5)

@@ -31,6 +31,7 @@ import (
 
 // Source is the part of [replay.Engine] that a trace needs.
 type Source interface {
+	End(batch uint64) (frames uint32, root merkle.Hash, err error)
 	NeedsSurvey(batch uint64) bool
 	FrameRoots(batch uint64) ([]merkle.Hash, error)
 	Witnesses(batch uint64, frames []uint32) ([]replay.Witness, error)
@@ -101,21 +102,33 @@ func (t *Trace) Prove(batch, position uint64) ([]byte, error) {
 	return t.inTurn().Prove(batch, position)
 }
 
-// frameRoots returns the root before each frame of a batch, and then the batch's own.
-func (j *Job) frameRoots(batch uint64) (roots []merkle.Hash, err error) {
+// rootBefore returns the root before a frame. A survey costs as much as a
+// hundred moves, so it asks for one only if it has no other way.
+func (j *Job) rootBefore(batch uint64, index uint32) (merkle.Hash, error) {
 	t := j.trace
+	frames, root, err := t.source.End(batch)
+	if err != nil || index >= frames {
+		return root, err
+	}
 	if t.source.NeedsSurvey(batch) {
-		if err = t.await(&request{job: j, key: runKey{batch: batch}, survey: true}); err == nil {
-			t.finish(0)
+		if j.run != nil && j.key == (runKey{batch, index - 1}) {
+			err := j.withRun(batch, index-1, func(run *machine.Run) error {
+				end, err := run.Result()
+				root = end.Root
+				return err
+			})
+			return root, err
 		}
+		if err := t.await(&request{job: j, key: runKey{batch: batch}, survey: true}); err != nil {
+			return root, err
+		}
+		t.finish(0)
 	}
-	if err == nil {
-		roots, err = t.source.FrameRoots(batch)
-	}
+	roots, err := t.source.FrameRoots(batch)
 	if err != nil {
-		return nil, fmt.Errorf("frame roots of batch %d: %w", batch, err)
+		return root, err
 	}
-	return roots, nil
+	return roots[index], nil
 }
 
 // Hashes returns the machine's hash at each position, from 0 to
@@ -131,11 +144,11 @@ func (j *Job) Hashes(batch uint64, positions []uint64) ([]merkle.Hash, error) {
 	for len(positions) > 0 {
 		index, step := machine.Split(positions[0])
 		if step == 0 {
-			roots, err := j.frameRoots(batch)
+			root, err := j.rootBefore(batch, index)
 			if err != nil {
-				return nil, err
+				return nil, fmt.Errorf("batch %d, before frame %d: %w", batch, index, err)
 			}
-			hashes, positions = append(hashes, roots[min(int(index), len(roots)-1)]), positions[1:]
+			hashes, positions = append(hashes, root), positions[1:]
 			continue
 		}
 		steps := stepsIn(index, positions)
@@ -192,13 +205,10 @@ func pastEnd(position uint64) error {
 // withRun calls use with a frame's run, on one of the trace's cores.
 func (j *Job) withRun(batch uint64, index uint32, use func(*machine.Run) error) (err error) {
 	t, r := j.trace, &request{job: j, key: runKey{batch, index}}
-	if !t.source.NeedsSurvey(batch) { // or else one pass gets both the roots and the run
-		roots, err := j.frameRoots(batch)
-		if err != nil {
-			return err
-		} else if run := pastLastFrame(roots, index); run != nil {
-			return use(run)
-		}
+	if frames, root, err := t.source.End(batch); err != nil {
+		return err
+	} else if index >= frames {
+		return use(machine.PastEnd(root))
 	}
 	if j.key == r.key {
 		r.run = j.run
@@ -210,14 +220,6 @@ func (j *Job) withRun(batch uint64, index uint32, use func(*machine.Run) error) 
 	}
 	if err != nil {
 		return fmt.Errorf("batch %d, frame %d: %w", batch, index, err)
-	}
-	return nil
-}
-
-// pastLastFrame returns the run of a frame that a batch with those roots lacks, or nil if it has it.
-func pastLastFrame(roots []merkle.Hash, index uint32) *machine.Run {
-	if last := len(roots) - 1; int(index) >= last {
-		return machine.PastEnd(roots[last])
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func (r *rollup) Witnesses(batch uint64, frames []uint32) ([]replay.Witness, err
 	return r.Engine.Witnesses(batch, frames)
 }
 
-func newRollup(t testing.TB, accounts, batches, frames, txsPerFrame int) *rollup {
+func newRollup(t testing.TB, accounts, batches, frames, txsPerFrame int, options ...func(*replay.Engine)) *rollup {
 	population, store := workload.NewPopulation(1, accounts), state.New()
 	_, err := rules.Open(store, workload.Setup(), population.Opening())
 	require.NoError(t, err)
@@ -54,6 +54,9 @@ func newRollup(t testing.TB, accounts, batches, frames, txsPerFrame int) *rollup
 	engine, err := replay.Create(replay.Config{Dir: t.TempDir(), Chain: testChain}, store, replay.Checkpoint{Root: store.Root()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	for _, option := range options {
+		option(engine)
+	}
 	r := &rollup{Engine: engine, batches: map[uint64]machine.Batch{}}
 	for batch := uint64(1); batch <= uint64(batches); batch++ {
 		placed, leaves := make([]frame.Placed, frames), make([]merkle.Hash, frames)
@@ -118,6 +121,33 @@ func TestTheLedgerAgreesAtEveryEdge(t *testing.T) { // faults G3, G10
 		}
 	}
 }
+
+// After a start on an empty disk, that would be most of the work.
+func TestMovesInsideAFrameNeedNoSurvey(t *testing.T) {
+	r := newRollup(t, 100, 2, 3, 5, held)
+	trace, split := New(unreleased{r}, testChain), make([]uint64, 64)
+	for i := range split {
+		split[i] = machine.Position(1, 0) + uint64(i+1)*machine.FrameSteps/64
+	}
+	hashes, err := trace.Hashes(2, split)
+	require.NoError(t, err)
+	require.NoError(t, r.step(trace, 2, split[63]-1))
+	require.NoError(t, r.step(trace, 1, machine.Position(2, 700)))
+	require.NoError(t, r.step(trace, 1, machine.BatchSteps-1))
+	require.True(t, r.NeedsSurvey(1) && r.NeedsSurvey(2))
+
+	r.survey(t)
+	surveyed, err := trace.Hashes(2, split)
+	require.NoError(t, err)
+	require.Equal(t, surveyed, hashes)
+}
+
+func held(e *replay.Engine) { e.Hold(true) }
+
+// unreleased keeps a hold on.
+type unreleased struct{ *rollup }
+
+func (unreleased) Hold(bool) {}
 
 func TestBadRequestsAreRefused(t *testing.T) {
 	r := newRollup(t, 100, 1, 2, 5)
