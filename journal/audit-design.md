@@ -20,3 +20,29 @@ Every field of a read is compared. So when the API gained `opened_account`, all 
 That is the price of noticing a field that nobody checks.
 
 On 8 cores, 20.2 million transactions over 3 million accounts took 3 min 44 s and about 4.5 GB.
+
+## Closing the gaps
+
+A fresh list of what the documents promise had six things that no record was judged against.
+
+| gap | options | choice |
+| --- | --- | --- |
+| Room and the crowd fee | take the rules' word for `state_full`; count the room in the model | Count it. The documents did not say what a "cell of a book" is, so this part was written after reading the rules, and is less independent than the rest. The model counts shared hex digits between neighbouring prices, where the rules keep a trie. |
+| Book feeds | compare at block ends; play the reader at both ends of each message | Play the reader. A message can end within a block, and a missing change shows only against the book before it. |
+| Filtered feeds | check only what was sent; work out what should have been | Work it out, for the filters that the first pass finds in the record. Otherwise an empty feed would pass. |
+| Proofs | call the client's check; hash the path again | Hash it as the schema says, and compare the cells with the model at that batch's end. |
+| The provisional feed | outcomes must equal the posted ones; they must, or be withdrawn | The second, since an overdue inbox item rightly changes them. One run with the sequencers apart had 151 that differed, and none stood too long. |
+| When a key was revoked | the block's time; what ledger nodes said afterwards | What they said. Runs step the clocks, and a lagging node alone proves nothing, so it takes more of them than a quorum can do without. |
+
+All six held on their first run. PAY-4 used to count every forced withdrawal in a block that placed any item at its deadline. It now follows the
+markers item by item, and a run that ends with a user leaving counts exactly one.
+
+At 350 bytes a transaction, 20 minutes at 40,000 a second would fill a client's disk with 17 GB. Pieces are now compressed a megabyte at a time,
+on another goroutine than the clients'.
+
+## Holding a release's data
+
+A node that cannot read an old file may quietly rebuild it from its peers, and pass a test that only asks for the right balances. So the archive in
+`e2e/released` leaves nothing to rebuild from: every ledger node has pruned, the last payments are only accepted, and the verifier owes a move.
+With its history deleted the test fails on the first statement, and with the sequencers' logs deleted on the first payment.
+Building the old release in each test would need no 2.7 MB archive, but needs the repository's history and that release's Go.
