@@ -62,6 +62,21 @@ func (r *run) openBooks() (*books, error) {
 	return &books{run: r, state: s, exchange: rules.NewHost(store), view: rules.NewView(store)}, nil
 }
 
+// catchUp waits until the books have the blocks that came before the load, so
+// that none of those is measured. The first one bears the time of the genesis.
+func (b *books) catchUp(ctx context.Context) error {
+	b.ledger.Statuses(ctx)
+	tip := max(b.ledger.Tip().Height, 1)
+	return insist(ctx, patience, func(context.Context) error {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if height := b.state.Height(); height < tip {
+			return fmt.Errorf("the load has read %d of the ledger's %d blocks", height, tip)
+		}
+		return nil
+	})
+}
+
 func (b *books) begin() { b.setRunning(true) }
 func (b *books) end()   { b.setRunning(false) }
 

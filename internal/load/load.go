@@ -168,6 +168,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := books.catchUp(ctx); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
 
 	r.start = time.Now()
 	books.begin()
