@@ -149,7 +149,7 @@ func eachPath(t *testing.T, test func(*testing.T, *Checker)) {
 func paths() map[string]arithmetic {
 	all := map[string]arithmetic{"library": new(library)}
 	for _, kernels := range vector.Available {
-		all[kernels.Name], all[kernels.Name+"-only"] = newVectored(kernels, minVectorTerms), newVectored(kernels, 0)
+		all[kernels.Name], all[kernels.Name+"-only"] = newVectored(kernels, kernels.MinTerms), newVectored(kernels, 0)
 	}
 	return all
 }
@@ -326,7 +326,7 @@ func BenchmarkCheck(b *testing.B) {
 	for name, math := range paths() {
 		for _, shape := range []struct{ signatures, perFrame, falseEvery int }{
 			{1, 1, 0}, {4, 1, 0}, {16, 1, 0}, {64, 1, 0}, {1024, 1, 0}, {1024, 1, 1024}, {1024, 1, 20}, {1024, 1, 1},
-			{2048, 256, 0}, {8192, 256, 0}, {8192, 256, 1}, {8192, 32, 1}, {8192, 16, 1}, {8190, 10, 1}, {8192, 8, 1},
+			{2048, 256, 0}, {8192, 256, 0}, {8192, 256, 1}, {8192, 32, 1}, {8192, 16, 1}, {8184, 12, 1}, {8190, 10, 1}, {8192, 8, 1},
 		} {
 			c := &Checker{math: math}
 			for i := 0; i < shape.signatures; i += shape.perFrame {

@@ -6,14 +6,11 @@ import (
 	"github.com/tidewell/quayside/internal/vector"
 )
 
-// minVectorTerms is where the vector path's fixed cost for a sum starts to pay.
-const minVectorTerms = 20
-
 func fastest() arithmetic {
 	if vector.Best == nil {
 		return new(library)
 	}
-	return newVectored(vector.Best, minVectorTerms)
+	return newVectored(vector.Best, vector.Best.MinTerms)
 }
 
 // vectored is the arithmetic of package vector. It leaves small sums to the library.
@@ -24,6 +21,10 @@ type vectored struct {
 
 	minTerms int
 	small    library
+	// A small sum from a large table has its points decoded again, by the library.
+	picked     [][32]byte
+	onCurve    []bool
+	renumbered []term
 }
 
 func newVectored(kernels *vector.Kernels, minTerms int) *vectored {
@@ -51,14 +52,10 @@ func (v *vectored) vanishes(terms []term) bool {
 		sum := v.curve.Sum(terms)
 		return sum.MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
 	}
-	var (
-		encodings  [minVectorTerms][32]byte
-		onCurve    [minVectorTerms]bool
-		renumbered [minVectorTerms]term
-	)
+	v.picked, v.renumbered, v.onCurve = v.picked[:0], v.renumbered[:0], resize(v.onCurve, len(terms))
 	for i, t := range terms {
-		encodings[i], renumbered[i] = v.encodings[t.Point], term{Scalar: t.Scalar, Point: uint32(i)}
+		v.picked, v.renumbered = append(v.picked, v.encodings[t.Point]), append(v.renumbered, term{Scalar: t.Scalar, Point: uint32(i)})
 	}
-	v.small.decode(onCurve[:], encodings[:len(terms)])
-	return v.small.vanishes(renumbered[:len(terms)])
+	v.small.decode(v.onCurve, v.picked)
+	return v.small.vanishes(v.renumbered)
 }

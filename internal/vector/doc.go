@@ -21,6 +21,8 @@ package vector
 // Kernels is the assembly for one instruction set.
 type Kernels struct {
 	Name string
+	// MinTerms is where a sum's fixed cost starts to pay, against a library. It is measured.
+	MinTerms int
 
 	field      fieldKernels
 	addPoints  func(p, q, twiceD *uint64)

@@ -174,8 +174,9 @@ func (s *summer) sortIntoRows() {
 func (s *summer) fillBuckets(table []niels, to int) {
 	indexes := s.indexes
 	for group := s.order; len(group) > 0; group = group[lanes:] {
-		s.setIdentity(&s.filling)
-		if rows := s.rows(group); rows > 0 {
+		if rows := s.rows(group); rows == 0 {
+			s.setIdentity(&s.filling)
+		} else {
 			s.accumulate(s.filling.base(), &table[0][0], &indexes[0], int(rows))
 			indexes = indexes[lanes*rows:]
 		}

@@ -15,8 +15,8 @@ import (
 // chains. So this pass interleaves them, as far as sixteen registers allow.
 
 const (
-	lookAhead = 60
-	perCycle  = 4
+	lookAhead = 60 // how many steps one may move forward; from 30 to 120 measured alike
+	perCycle  = 4  // vector instructions that a processor starts together
 )
 
 // step is an instruction, after any moves that only set up its operands.
@@ -94,7 +94,7 @@ func stepsOf(block []*ir.Instruction) (steps []*step) {
 }
 
 // pressure returns the most registers that are live at once, when the steps run
-// in this order and those in live are still needed afterwards.
+// in this order and those in live are needed afterwards. It leaves in live those needed before.
 func pressure(steps []*step, live map[reg.ID]bool) (most int) {
 	for _, s := range slices.Backward(steps) {
 		for _, i := range slices.Backward(s.instructions) {
@@ -113,11 +113,11 @@ func pressure(steps []*step, live map[reg.ID]bool) (most int) {
 
 // interleave reorders a block. In each slot it takes the first step whose inputs are
 // ready soonest, among those that leave enough registers for the rest in their order.
-func interleave(block []*ir.Instruction, liveAfter map[reg.ID]bool) (ordered []*ir.Instruction) {
+func interleave(block []*ir.Instruction) (ordered []*ir.Instruction) {
 	steps := stepsOf(block)
 	for slot := 0; len(steps) > 0; slot++ {
 		window := min(len(steps), lookAhead)
-		live := maps.Clone(liveAfter)
+		live := map[reg.ID]bool{} // no kernel keeps a vector in a register beyond its arithmetic
 		pressure(steps[window:], live)
 		best, soonest := 0, 1<<30
 		for n, s := range steps[:window] {
@@ -152,8 +152,7 @@ func schedule(fn *ir.Function) error {
 			block = append(block, fn.Nodes[n].(*ir.Instruction))
 		}
 		if slices.ContainsFunc(block, func(i *ir.Instruction) bool { return strings.HasPrefix(i.Opcode, "VFM") }) {
-			// No kernel keeps a vector in a register beyond its arithmetic.
-			for n, i := range interleave(block, map[reg.ID]bool{}) {
+			for n, i := range interleave(block) {
 				fn.Nodes[start+n] = i
 			}
 		}
