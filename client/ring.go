@@ -92,8 +92,9 @@ type reply[T any] struct {
 }
 
 // ask is try for a call with no effect. It keeps after each node by itself, and
-// starts on the next as soon as one fails or is slow, so a frozen node holds up
-// nothing. It settles for a stale answer only if no node soon has a better one.
+// starts on the next as soon as one fails. While all are slow it doubles their
+// number, so frozen nodes hold up little, however many there are. It settles
+// for a stale answer only if no node soon has a better one.
 func ask[Node, T any](ctx context.Context, r *ring[Node], call func(context.Context, Node) (value T, stale bool, err error)) (none T, _ error) {
 	if len(r.nodes) == 0 {
 		return none, r.empty()
@@ -107,14 +108,23 @@ func ask[Node, T any](ctx context.Context, r *ring[Node], call func(context.Cont
 	last := errors.New("silent")
 	for lacking, overdue := 0, false; ; {
 		if asked < len(r.nodes) {
-			go pester(ctx, r, first+uint64(asked), call, replies)
-			asked, overdue = asked+1, false
+			want := asked + 1
+			if overdue {
+				want = min(2*asked, len(r.nodes))
+			}
+			for ; asked < want; asked++ {
+				go pester(ctx, r, first+uint64(asked), call, replies)
+			}
+			overdue = false
 			hedge.Reset(hedgeAfter)
 		} else if stale != nil && (overdue || lacking == asked) {
 			return stale.value, stale.err
 		}
 		select {
 		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // or a caller in a hurry would never get past these
+				r.turn.CompareAndSwap(first, first+uint64(asked))
+			}
 			return none, r.silent(ctx, last)
 		case <-hedge.C:
 			overdue = true
