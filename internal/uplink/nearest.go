@@ -27,7 +27,7 @@ type ranking struct {
 }
 
 type standing struct {
-	trip    time.Duration // of its last status; 0 if it gave none, or is not in step
+	trip    time.Duration // of its last status; 0 if it gave none, or is behind
 	shunned time.Time     // until when
 }
 

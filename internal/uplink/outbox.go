@@ -6,15 +6,23 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/wake"
 )
 
-// These bound what waits for one node: about two full blocks. A node that is
-// further behind than that misses transactions.
 const (
+	// These bound what waits for one node: about two full blocks. A node that is
+	// further behind than that misses transactions.
 	outboxBytes   = 64 << 20
 	outboxParcels = 4096
+	// keepBlocks is how long a transaction is kept for a node that is away. A node
+	// that lacks one chunk can propose none after it, so a short absence must leave
+	// no hole. What is older is probably in a block, and would delay what is not.
+	keepBlocks = 2
 )
 
 var errOutboxFull = errors.New("too much is already waiting for this node")
@@ -31,23 +39,87 @@ func (c *Client) post(n *node, p parcel) {
 	o := &n.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.bytes+p.bytes > outboxBytes || len(o.parcels) == outboxParcels {
+	if o.bytes+p.bytes > outboxBytes || len(o.parcels) >= outboxParcels {
 		p.receipts <- receipt{err: fmt.Errorf("%s: %w", n.url, errOutboxFull)}
 		return
 	}
+	p.expires = time.Now().Add(keepBlocks * c.genesis.BlockTime())
 	o.parcels, o.bytes = append(o.parcels, p), o.bytes+p.bytes
 	if !o.sending {
 		o.sending = true
-		go func() {
-			for parcels := o.take(); len(parcels) > 0; parcels = o.take() {
-				var calls sync.WaitGroup
-				for _, request := range requests(parcels) {
-					calls.Go(func() { c.send(n, request) })
-				}
-				calls.Wait()
-			}
-		}()
+		go c.drain(n)
 	}
+}
+
+func (c *Client) drain(n *node) {
+	for parcels := n.outbox.take(); len(parcels) > 0; parcels = n.outbox.take() {
+		var calls sync.WaitGroup
+		groups := requests(parcels)
+		failures := make([]error, len(groups))
+		for i := range groups {
+			calls.Go(func() { failures[i] = c.send(n, groups[i]) })
+		}
+		calls.Wait()
+		failed := false
+		for i, err := range slices.Backward(failures) {
+			if away(err) {
+				failed = true
+				n.outbox.putBack(groups[i])
+			}
+		}
+		if failed {
+			c.awaitNode(n)
+		}
+	}
+}
+
+// away tells a node that is down, cut off or behind from one that has refused the request.
+func away(err error) bool {
+	code := connect.CodeOf(err)
+	return err != nil && code != connect.CodeResourceExhausted && code != connect.CodeInvalidArgument
+}
+
+// awaitNode returns once the node takes requests again, or nothing waits for it. It asks with
+// empty ones, since a node that is catching up needs its link for that.
+func (c *Client) awaitNode(n *node) {
+	for wake.Sleep(c.life, retryPause) {
+		err := c.send(n, nil)
+		if left := n.outbox.review(err, time.Now()); left == 0 || err == nil {
+			return
+		}
+	}
+	n.outbox.review(c.life.Err(), time.Now().Add(keepBlocks*c.genesis.BlockTime()))
+}
+
+// putBack returns parcels, whose callers have had their answer, to the head of the queue.
+func (o *outbox) putBack(parcels []parcel) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i := range parcels {
+		parcels[i].receipts = nil
+		o.bytes += parcels[i].bytes
+	}
+	o.parcels = slices.Insert(o.parcels, 0, parcels...)
+}
+
+// review gives a failure to the callers who wait, and drops what has failed and is too old.
+func (o *outbox) review(failure error, now time.Time) (left int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i := range o.parcels {
+		if p := &o.parcels[i]; failure != nil && p.receipts != nil {
+			p.receipts <- receipt{err: failure}
+			p.receipts = nil
+		}
+	}
+	o.parcels = slices.DeleteFunc(o.parcels, func(p parcel) bool {
+		stale := p.receipts == nil && !now.Before(p.expires)
+		if stale {
+			o.bytes -= p.bytes
+		}
+		return stale
+	})
+	return len(o.parcels)
 }
 
 // take removes as many parcels as would fit in one request.
@@ -87,7 +159,7 @@ func requests(parcels []parcel) (groups [][]parcel) {
 	return groups
 }
 
-func (c *Client) send(n *node, parcels []parcel) {
+func (c *Client) send(n *node, parcels []parcel) error {
 	var request api.LedgerSubmitRequest
 	for _, p := range parcels {
 		request.Transactions = append(request.Transactions, p.txs...)
@@ -105,7 +177,10 @@ func (c *Client) send(n *node, parcels []parcel) {
 		}
 	}
 	for _, p := range parcels {
-		p.receipts <- receipt{first: p.first, refusals: refusals[:len(p.txs)], err: err}
+		if p.receipts != nil {
+			p.receipts <- receipt{first: p.first, refusals: refusals[:len(p.txs)], err: err}
+		}
 		refusals = refusals[len(p.txs):]
 	}
+	return err
 }

@@ -45,6 +45,7 @@ func (e *RefusedError) Error() string {
 // some node's pool. Sending to slower nodes goes on afterwards, in the order of
 // the calls, so txs must not be changed. Otherwise the error joins one
 // [*RefusedError] or [ErrUnreachable] for each transaction that no node took.
+// A node that is away still gets them, if it is back within two block times.
 //
 // Neither result is proof, since nodes may lie or restart. Send again until the
 // transaction is in a block, and decide nothing from a refusal that cannot be undone.
@@ -88,8 +89,9 @@ type parcel struct {
 	first    int // the place of txs[0] in the call
 	txs      [][]byte
 	bytes    int
-	plays    bool // they are all the game's; otherwise none is
-	receipts chan<- receipt
+	plays    bool           // they are all the game's; otherwise none is
+	receipts chan<- receipt // nil once the caller has been told of a failure
+	expires  time.Time
 }
 
 func cut(txs [][]byte) []parcel {

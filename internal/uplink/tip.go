@@ -80,7 +80,7 @@ func (c *Client) watchTip(ctx context.Context) {
 				defer asking[i].Store(false)
 				began, trip := time.Now(), time.Duration(0)
 				status, _ := c.status(ctx, c.nodes[i]) // a node that is down tells nothing, and the next is asked
-				if status.GetCondition() == api.LedgerCondition_LEDGER_CONDITION_CURRENT {
+				if status != nil && status.Condition != api.LedgerCondition_LEDGER_CONDITION_BEHIND {
 					trip = time.Since(began)
 				}
 				c.ranking.timed(i, trip, time.Now())

@@ -271,6 +271,54 @@ func TestSubmitReachesSlowNodesInOrderWithoutWaiting(t *testing.T) {
 	}
 }
 
+func TestANodeThatWasAwayGetsWhatIsRecentAndNothingStale(t *testing.T) {
+	var away atomic.Bool
+	var refused atomic.Int64
+	received := make(chan string, 9)
+	g := ledgertest.Genesis(ledgertest.Keys(4))
+	open := func(blockMillis int) *uplink.Client {
+		g.BlockMillis = blockMillis
+		up := must(uplink.New(g, []string{mockNode(t, func(w http.ResponseWriter, r *http.Request) {
+			rewrite(must(io.ReadAll(r.Body)), &api.LedgerSubmitRequest{}, func(m *api.LedgerSubmitRequest) {
+				if away.Load() {
+					refused.Add(int64(len(m.Transactions)))
+					w.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				for _, tx := range m.Transactions {
+					received <- string(tx)
+				}
+				w.Header().Set("Content-Type", "application/proto")
+			})
+		})}))
+		t.Cleanup(up.Close)
+		return up
+	}
+	for blockMillis, want := range map[int][]string{60_000: {"a", "b", "c"}, 30: {"c"}} {
+		up := open(blockMillis)
+		away.Store(true)
+		refused.Store(0)
+		for _, tx := range []string{"a", "b"} {
+			if err := up.Submit(t.Context(), []byte(tx)); !errors.Is(err, uplink.ErrUnreachable) {
+				t.Fatalf("while the node is away: %v", err)
+			}
+		}
+		time.Sleep(300 * time.Millisecond)
+		if got := refused.Load(); got > 2 {
+			t.Errorf("the node was sent %d transactions while it refused them", got)
+		}
+		away.Store(false)
+		_ = up.Submit(t.Context(), []byte("c")) // the last refusal may still be on its way
+		for _, tx := range want {
+			if got := <-received; got != tx {
+				t.Errorf("with blocks of %d ms, the node got %s in place of %s", blockMillis, got, tx)
+			}
+		}
+		up.Close()
+		received = make(chan string, 9)
+	}
+}
+
 // FuzzRecord checks that no change to a block's record can change what a reader takes from it.
 func FuzzRecord(f *testing.F) {
 	// The validators' signatures hold in the fuzzer's other processes only if the chain is the same.
