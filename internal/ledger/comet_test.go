@@ -224,6 +224,19 @@ func TestGossipSendsPartsThroughTheLateRelay(t *testing.T) {
 	}
 }
 
+func TestAPeerThatIsCatchingUpIsSentOldBlocksOnlyOnceItIsStuck(t *testing.T) {
+	store := &blockStore{recent: []*storedBlock{{commit: &types.Commit{Height: 9}}}}
+	peer := &latePeer{Peer: partSink{mock.NewPeer(nil), make(chan time.Time, 9)}, relay: &lateRelay{fetch: time.Hour, store: store}}
+	sent := func(height int64) bool { return peer.Send(p2p.Envelope{Message: &cmtcons.BlockPart{Height: height}}) }
+	if sent(5) || sent(6) || !sent(9) {
+		t.Error("want only the last block sent at once")
+	}
+	peer.since = peer.since.Add(-time.Hour)
+	if !sent(6) || sent(7) {
+		t.Error("want only the block sent at which the peer is stuck")
+	}
+}
+
 // A node is given its own forgotten prevote, which completes a quorum, before it
 // has come to prevote. CometBFT then waits for ever.
 func TestANodeThatIsGivenItsOwnPrevoteEarlyIsUnstuck(t *testing.T) {

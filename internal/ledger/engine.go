@@ -72,7 +72,7 @@ func (n *node) startEngine(ctx context.Context) (*engine, error) {
 	}
 	e.rollCall.BaseReactor = *p2p.NewBaseReactor("RollCall", e.rollCall)
 	e.links, err = openLinks(n.genesis, n.validators.ChainName, n.key, n.cfg.PeerListen, map[string]p2p.Reactor{
-		"CONSENSUS": &lateRelay{Reactor: reactor, wait: n.timing.relay, store: n.store},
+		"CONSENSUS": &lateRelay{Reactor: reactor, wait: n.timing.relay, fetch: n.timing.block / 4, store: n.store},
 		"ROLLCALL":  e.rollCall,
 	}, log)
 	if err != nil {

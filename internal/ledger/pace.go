@@ -54,11 +54,16 @@ func (t timing) consensusConfig(walPath string) *config.ConsensusConfig {
 // CometBFT has one fixed pause after a block, which drifts with load. But it
 // reads these fields afresh, on the goroutine that has just called Commit.
 func (t timing) plan(c *config.ConsensusConfig, pause time.Duration, away int) {
-	c.TimeoutCommit = min(max(pause, 0), t.block)
 	c.TimeoutPropose, c.TimeoutProposeDelta = t.propose, t.propose/2
 	if away > 0 { // a timeout below zero ends at once
 		c.TimeoutPropose, c.TimeoutProposeDelta = t.propose/20-time.Duration(away-1)*t.propose, t.propose
 	}
+	// Those rounds start early, so that the first proposer who is heard keeps the schedule.
+	pause = min(pause, t.block)
+	for round := range int32(away) {
+		pause -= max(c.Propose(round), 0) + c.Precommit(round)
+	}
+	c.TimeoutCommit = max(pause, 0)
 }
 
 // nextStart returns when the block after this one starts, given when this one was

@@ -23,7 +23,10 @@ const (
 // stock gossip resumes, so a cut link or a dying proposer is covered.
 type lateRelay struct {
 	*consensus.Reactor
-	wait  time.Duration
+	wait time.Duration
+	// fetch is how long a peer that is behind is left to fetch a block by itself.
+	// Gossip would bring it the block from every validator at once.
+	fetch time.Duration
 	store *blockStore
 
 	mu     sync.Mutex
@@ -60,19 +63,33 @@ func (r *lateRelay) holds(part *cmtcons.BlockPart) bool {
 }
 
 func (r *lateRelay) InitPeer(peer p2p.Peer) p2p.Peer {
-	r.Reactor.InitPeer(latePeer{peer, r})
+	r.Reactor.InitPeer(&latePeer{Peer: peer, relay: r})
 	return peer
 }
 
-func (r *lateRelay) AddPeer(peer p2p.Peer) { r.Reactor.AddPeer(latePeer{peer, r}) }
+func (r *lateRelay) AddPeer(peer p2p.Peer) { r.Reactor.AddPeer(&latePeer{Peer: peer, relay: r}) }
 
 type latePeer struct {
 	p2p.Peer
 	relay *lateRelay
+	// The old block that the peer lacks, and since when. One goroutine sends it parts.
+	lacks int64
+	since time.Time
 }
 
-func (p latePeer) Send(e p2p.Envelope) bool {
-	if part, ok := e.Message.(*cmtcons.BlockPart); ok && p.relay.holds(part) {
+// fetching reports whether the peer is far enough behind to fetch blocks, and is getting on.
+func (p *latePeer) fetching(height int64) bool {
+	if height >= p.relay.store.Height() {
+		return false
+	}
+	if height != p.lacks {
+		p.lacks, p.since = height, time.Now()
+	}
+	return time.Since(p.since) < p.relay.fetch
+}
+
+func (p *latePeer) Send(e p2p.Envelope) bool {
+	if part, ok := e.Message.(*cmtcons.BlockPart); ok && (p.relay.holds(part) || p.fetching(part.Height)) {
 		time.Sleep(relayRetry)
 		return false
 	}

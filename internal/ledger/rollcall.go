@@ -242,10 +242,12 @@ func (r *rollCall) count(height int64) attendance {
 	return a
 }
 
-// mayPropose reports whether a peer is heard, and is free to sign at height.
+// mayPropose reports whether a peer is heard, is free to sign at height, and is not
+// catching up. A fresh report is two blocks short of height, and those made since.
 func (r *rollCall) mayPropose(peer p2p.ID, height int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l := r.links[peer]
-	return l != nil && r.fresh(l) && l.last.SignsFrom <= height
+	lag := 2 + int64(r.timing.fresh/r.timing.block)
+	return l != nil && r.fresh(l) && l.last.SignsFrom <= height && l.last.Height+lag >= height
 }

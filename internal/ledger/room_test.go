@@ -59,11 +59,16 @@ func TestProposersThatAreAwayAreHardlyWaitedFor(t *testing.T) {
 	pace := newTiming(2 * time.Second)
 	for away := range 3 {
 		cfg := pace.consensusConfig("")
-		pace.plan(cfg, 0, away)
+		pace.plan(cfg, pace.block, away)
+		turn := cfg.TimeoutCommit
 		for round := range away {
+			turn += max(cfg.Propose(int32(round)), 0) + cfg.Precommit(int32(round))
 			if wait := cfg.Propose(int32(round)); wait > pace.propose/10 {
 				t.Errorf("with %d away, round %d waits %v", away, round, wait)
 			}
+		}
+		if turn != pace.block {
+			t.Errorf("with %d away, the first that is heard proposes after %v", away, turn)
 		}
 		if wait := cfg.Propose(int32(away)); wait < pace.propose {
 			t.Errorf("with %d away, the first that is heard gets %v", away, wait)
