@@ -200,8 +200,8 @@ func (m *Member) start(link *transport, peersTerm uint64) (*raft.Raft, error) {
 		return nil, m.store.damaged(err)
 	}
 	if stored := r.GetConfiguration().Configuration(); !slices.Equal(stored.Servers, group.Servers) {
-		err := fmt.Errorf("the log in %s belongs to the peers %v, but the configuration names %v", m.Dir, stored.Servers, group.Servers)
-		return nil, errors.Join(err, r.Shutdown().Error())
+		err := fmt.Errorf("it belongs to the peers %v, and node.toml names %v, so one of the two is wrong", stored.Servers, group.Servers)
+		return nil, errors.Join(m.store.damaged(err), r.Shutdown().Error())
 	}
 	return r, nil
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -68,6 +69,37 @@ func TestLostSnapshotIsNamed(t *testing.T) {
 	filled(t, dir, nil, 20, 30)
 	if _, err := openStore(dir, 100, quiet, nil); err == nil || !strings.Contains(err.Error(), "entries 1 to 19") {
 		t.Fatal(err)
+	}
+}
+
+// A snapshot's description has no checksum. Each flipped bit must be refused, or change only
+// the peers, which a member compares with its configuration, or nothing that Raft reads.
+func TestEveryFlipInASnapshotsDescriptionIsFound(t *testing.T) {
+	dir := t.TempDir()
+	s := filled(t, dir, nil, 1, 10)
+	_, peers := raft.NewInmemTransport("s0")
+	sink := must(s.snapshots.Create(1, 8, 1, raft.Configuration{Servers: []raft.Server{{ID: "s0", Address: "s0"}}}, 1, peers))
+	must(sink.Write([]byte("state")))
+	check(sink.Close())
+	want := *must(s.snapshots.List())[0]
+	path := filepath.Join(dir, "snapshots", want.ID, "meta.json")
+	sound := must(os.ReadFile(path))
+	for bit := range 8 * len(sound) {
+		flipped := slices.Clone(sound)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		check(os.WriteFile(path, flipped, 0o600))
+		s, err := openStore(dir, 100, quiet, nil)
+		if err != nil {
+			if !strings.Contains(err.Error(), "if it is damaged, delete") {
+				t.Fatalf("%s: %v", flipped, err)
+			}
+			continue
+		}
+		got := *must(s.snapshots.List())[0]
+		check(s.Close())
+		if got.Peers, got.Configuration = want.Peers, want.Configuration; !reflect.DeepEqual(got, want) {
+			t.Fatalf("%s passed as %+v", flipped, got)
+		}
 	}
 }
 

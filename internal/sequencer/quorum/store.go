@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +57,9 @@ func openStore(dir string, segmentBytes int, log hclog.Logger, stop func(error))
 	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, log); err != nil {
 		return nil, err
 	}
+	if err := s.checkSnapshots(snapshotDir); err != nil {
+		return nil, s.damaged(err)
+	}
 	if s.Log, err = wal.Open(filepath.Join(dir, "log"), segmentBytes); err != nil {
 		return nil, s.damaged(err)
 	}
@@ -69,6 +72,37 @@ func openStore(dir string, segmentBytes int, log hclog.Logger, stop func(error))
 func (s *store) damaged(err error) error {
 	return fmt.Errorf("cannot read the Raft log in %s: %w; if it is damaged, delete that folder and start the node again, "+
 		"and it will copy the log from its peers", s.dir, err)
+}
+
+// checkSnapshots checks the newest snapshot's description, which has no checksum,
+// against what else is known. Raft passes over one that it cannot read.
+func (s *store) checkSnapshots(dir string) error {
+	folders, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	var newest string
+	var at Position
+	for _, folder := range folders {
+		var p Position
+		if _, err := fmt.Sscanf(folder.Name(), "%d-%d-", &p.Term, &p.Index); err == nil && !p.before(at) {
+			newest, at = folder.Name(), p
+		}
+	}
+	if newest == "" {
+		return nil
+	}
+	meta, state, err := s.snapshots.Open(newest)
+	if err != nil {
+		return fmt.Errorf("snapshot %s: %w", newest, err)
+	}
+	defer state.Close()
+	size, err := io.Copy(io.Discard, state)
+	if err == nil && (meta.ID != newest || (Position{meta.Term, meta.Index}) != at || meta.Size != size ||
+		meta.Version != raft.SnapshotVersionMax || meta.ConfigurationIndex != 1) { // the group is set by the first entry, for good
+		err = fmt.Errorf("snapshot %s has a description that does not fit it", newest)
+	}
+	return err
 }
 
 // alignWithSnapshot finishes a snapshot install that a crash cut short, by
@@ -100,10 +134,6 @@ func (s *store) snapshotPosition() (Position, error) {
 	list, err := s.snapshots.List()
 	if err != nil || len(list) == 0 {
 		return Position{}, err
-	}
-	// The description has no checksum, but the folder's name repeats it.
-	if !strings.HasPrefix(list[0].ID, fmt.Sprintf("%d-%d-", list[0].Term, list[0].Index)) {
-		return Position{}, fmt.Errorf("snapshot %s is described as term %d, entry %d", list[0].ID, list[0].Term, list[0].Index)
 	}
 	return Position{Term: list[0].Term, Index: list[0].Index}, nil
 }
