@@ -23,7 +23,7 @@ type Host struct {
 func NewHost(store *state.Store) *Host { return &Host{State: store} }
 
 // Load copies a cell out of the state.
-func (h *Host) Load(index uint64, c *[64]byte) { *c = *h.State.Get(state.Index(index)) }
+func (h *Host) Load(index uint64, c *[64]byte) { h.State.Load(state.Index(index), (*state.Cell)(c)) }
 
 // Store copies a cell into the state.
 func (h *Host) Store(index uint64, c *[64]byte) { h.State.Set(state.Index(index), (*state.Cell)(c)) }

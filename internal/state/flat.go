@@ -167,8 +167,8 @@ func (h *heap) hashRow(buffers *hasher, row []uint16) {
 		items := row[:min(few, len(row))]
 		row = row[len(items):]
 		for i, n := range items {
-			item := *h.item(n) // or else Go would call a function, in case the two overlap
-			in[i], wanted[i] = item, h.item(n/2)
+			copyCell(&in[i], h.item(n))
+			wanted[i] = h.item(n / 2)
 		}
 		next := row[:min(few, len(row))]
 		for i, n := range next {
@@ -235,7 +235,7 @@ func (f *Flat) cellsAt(to []Cell, indexes []Index) {
 func gather(to []Cell, from []*Cell) {
 	prefetch(from)
 	for n, cell := range from {
-		to[n] = *cell
+		copyCell(&to[n], cell)
 	}
 }
 

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 	"unsafe"
 )
@@ -23,26 +24,33 @@ var ErrJournal = errors.New("malformed journal")
 // A journal cut between two writes is two journals.
 type Journal []byte
 
-func (j *Journal) add(i Index, old, value *Cell) {
+// write copies value into a cell, and adds the change.
+func (j *Journal) write(i Index, cell, value *Cell) {
 	start := len(*j)
 	if cap(*j)-start < maxDeltaBytes {
 		*j = slices.Grow(*j, start+maxDeltaBytes)
 	}
-	out := (*j)[start : start+maxDeltaBytes]
-	mask, size := uint64(0), deltaHeaderBytes
+	out := (*[maxDeltaBytes]byte)((*j)[start : start+maxDeltaBytes])
+	if mask := swap((*Cell)(out[deltaHeaderBytes:]), cell, value); mask != 0 {
+		binary.LittleEndian.PutUint32(out[:], uint32(i))
+		out[4], out[5] = byte(i>>32), mask
+		*j = (*j)[:start+deltaHeaderBytes+8*bits.OnesCount8(mask)]
+	}
+}
+
+// swapWords copies value into a cell. It packs old XOR new for each word that
+// differs at the start of changes, and returns their mask.
+func swapWords(changes, cell, value *Cell) (mask uint8) {
+	count := 0
 	for w := range cellWords {
 		// Without a branch: a word that did not change is overwritten by the next.
-		x := binary.LittleEndian.Uint64(old[8*w:]) ^ binary.LittleEndian.Uint64(value[8*w:])
-		binary.LittleEndian.PutUint64(out[size:], x)
+		x := binary.LittleEndian.Uint64(cell[8*w:]) ^ binary.LittleEndian.Uint64(value[8*w:])
+		binary.LittleEndian.PutUint64(changes[count%cellWords*8:], x)
 		differs := (x | -x) >> 63
-		mask |= differs << w
-		size += 8 * int(differs)
+		mask, count = mask|uint8(differs<<w), count+int(differs)
 	}
-	if mask != 0 {
-		binary.LittleEndian.PutUint32(out, uint32(i))
-		out[4], out[5] = byte(i>>32), byte(mask)
-		*j = (*j)[:start+size]
-	}
+	*cell = *value
+	return mask
 }
 
 // NewJournal returns an empty journal with room for that many bytes.

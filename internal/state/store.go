@@ -102,6 +102,24 @@ func (s *Store) Get(i Index) *Cell {
 	return s.cell(i)
 }
 
+// Load copies out the cell at i. Execution calls it dozens of times for an operation, so it usually calls nothing.
+func (s *Store) Load(i Index, to *Cell) {
+	if c := s.chunkAt(i); c != nil && !s.isBranch && s.watch == nil {
+		copyCell(to, c.at(uint16(i)))
+	} else {
+		*to = *s.Get(i)
+	}
+}
+
+// copyCell is *to = *from, for which Go would call a function in case the two overlap.
+func copyCell(to, from *Cell) {
+	t, f := (*[4][16]byte)(unsafe.Pointer(to)), (*[4][16]byte)(unsafe.Pointer(from))
+	t[0] = f[0]
+	t[1] = f[1]
+	t[2] = f[2]
+	t[3] = f[3]
+}
+
 // Locate is Get that also returns the other memory that a Set of the cell would
 // wait for. A caller can load both for many cells at once, ahead of their use.
 func (s *Store) Locate(i Index) (*Cell, *uint64) {
@@ -169,19 +187,24 @@ func (s *Store) Set(i Index, value *Cell) {
 		s.setInBranch(c, i, value)
 		return
 	}
-	cell := c.edit(i, &s.room)
-	if s.journal != nil {
-		s.journal.add(i, cell, value)
+	if c.isClean(i) {
+		c.soil(i, &s.room)
 	}
-	*cell = *value
-	c.reclaim(i)
+	if cell := c.at(uint16(i)); s.journal != nil {
+		s.journal.write(i, cell, value)
+	} else {
+		*cell = *value
+	}
+	if uint8(i) == pageCells-1 {
+		c.reclaim(i)
+	}
 }
 
 func (s *Store) setInBranch(c *chunk, i Index, value *Cell) {
 	var old [1]Cell
 	c.read(uint16(i), old[:])
 	if s.journal != nil {
-		s.journal.add(i, &old[0], value)
+		s.journal.write(i, new(old[0]), value)
 	}
 	c.apply(appendChanges(make([]change, 0, cellWords), uint16(i), &old[0], value), nil)
 }
@@ -259,11 +282,13 @@ func (s *Store) insert(c *chunk) {
 
 // edit returns a cell that is safe to write. The chunk is not a branch's.
 func (c *chunk) edit(i Index, room *keptRoom) *Cell {
-	if c.dirty[uint16(i)/64]>>(i%64)&1 == 0 {
+	if c.isClean(i) {
 		c.soil(i, room)
 	}
 	return c.at(uint16(i))
 }
+
+func (c *chunk) isClean(i Index) bool { return c.dirty[uint16(i)/64]>>(i%64)&1 == 0 }
 
 // soil makes a cell dirty.
 func (c *chunk) soil(i Index, room *keptRoom) {
