@@ -106,7 +106,9 @@ func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
 		record, err := c.tryBlock(ctx, height)
 		if err == nil {
 			c.tip.raise(height)
-			return NewBlock(record), nil
+			block := NewBlock(record)
+			c.landed(block)
+			return block, nil
 		}
 		if errors.Is(err, ErrPruned) {
 			return Block{}, err

@@ -83,7 +83,7 @@ func away(err error) bool {
 // empty ones, since a node that is catching up needs its link for that.
 func (c *Client) awaitNode(n *node) {
 	for wake.Sleep(c.life, retryPause) {
-		err := c.send(n, nil)
+		_, err := c.request(n, nil)
 		if left := n.outbox.review(err, time.Now()); left == 0 || err == nil {
 			return
 		}
@@ -159,21 +159,28 @@ func requests(parcels []parcel) (groups [][]parcel) {
 	return groups
 }
 
+// send makes one request of the parcels. A chunk that the node or a block has counts as taken.
 func (c *Client) send(n *node, parcels []parcel) error {
-	var request api.LedgerSubmitRequest
+	var all, txs [][]byte
+	var places []int // of txs in all
 	for _, p := range parcels {
-		request.Transactions = append(request.Transactions, p.txs...)
+		all = append(all, p.txs...)
 	}
-	ctx, cancel := context.WithTimeout(c.life, callTimeout)
-	defer cancel()
-	response, err := n.api.Submit(ctx, &request)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", n.url, err)
+	now := time.Now()
+	for i, tx := range all {
+		if !n.held.has(tx, now) && !c.inBlocks.has(tx, now) {
+			txs, places = append(txs, tx), append(places, i)
+		}
 	}
-	refusals := make([]*api.LedgerRefusal, len(request.Transactions))
-	for _, refusal := range response.GetRefusals() {
-		if uint64(refusal.Index) < uint64(len(refusals)) {
-			refusals[refusal.Index] = refusal
+	var err error
+	refusals := make([]*api.LedgerRefusal, len(all))
+	if len(txs) > 0 {
+		var refused []*api.LedgerRefusal
+		refused, err = c.request(n, txs)
+		for i, refusal := range refused {
+			if refusals[places[i]] = refusal; refusal == nil {
+				n.held.add(txs[i], now.Add(heldBlocks*c.genesis.BlockTime()))
+			}
 		}
 	}
 	for _, p := range parcels {
@@ -183,4 +190,22 @@ func (c *Client) send(n *node, parcels []parcel) error {
 		refusals = refusals[len(p.txs):]
 	}
 	return err
+}
+
+// request returns a refusal, or nil, for each transaction.
+func (c *Client) request(n *node, txs [][]byte) ([]*api.LedgerRefusal, error) {
+	ctx, cancel := context.WithTimeout(c.life, callTimeout)
+	defer cancel()
+	response, err := n.api.Submit(ctx, &api.LedgerSubmitRequest{Transactions: txs})
+	if err != nil {
+		n.held.forget() // it may be restarting
+		return nil, fmt.Errorf("%s: %w", n.url, err)
+	}
+	refusals := make([]*api.LedgerRefusal, len(txs))
+	for _, refusal := range response.GetRefusals() {
+		if uint64(refusal.Index) < uint64(len(refusals)) {
+			refusals[refusal.Index] = refusal
+		}
+	}
+	return refusals, nil
 }

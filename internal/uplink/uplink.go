@@ -52,6 +52,7 @@ type Client struct {
 	nodes      []*node
 	ranking    *ranking
 	tip        tipTracker
+	inBlocks   held
 
 	// life ends the sends that outlast a call to Submit.
 	life context.Context
@@ -62,6 +63,7 @@ type node struct {
 	url    string
 	api    apiconnect.LedgerServiceClient
 	outbox outbox
+	held   held
 }
 
 // New returns a client for the nodes at addresses, each "host:port" or a URL.
@@ -70,12 +72,12 @@ func New(g *genesis.Genesis, addresses []string) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no ledger address was given")
 	}
-	c := &Client{genesis: g, validators: signed.NewValidators(g), http: newHTTPClient()}
+	c := &Client{genesis: g, validators: signed.NewValidators(g), http: newHTTPClient(), inBlocks: newHeld()}
 	c.life, c.end = context.WithCancel(context.Background())
 	for _, address := range addresses {
 		url := serve.URL(address)
 		api := apiconnect.NewLedgerServiceClient(c.http, url, connect.WithReadMaxBytes(maxAnswerBytes))
-		c.nodes = append(c.nodes, &node{url: url, api: api})
+		c.nodes = append(c.nodes, &node{url: url, api: api, held: newHeld()})
 	}
 	c.ranking = newRanking(len(c.nodes), g.BlockTime())
 	return c, nil

@@ -319,6 +319,48 @@ func TestANodeThatWasAwayGetsWhatIsRecentAndNothingStale(t *testing.T) {
 	}
 }
 
+func TestAChunkIsSentAgainOnlyToNodesThatMayLackIt(t *testing.T) {
+	var counts [2]atomic.Int64
+	var addresses []string
+	for i := range counts {
+		addresses = append(addresses, mockNode(t, func(w http.ResponseWriter, r *http.Request) {
+			var answer api.LedgerSubmitResponse
+			rewrite(must(io.ReadAll(r.Body)), &api.LedgerSubmitRequest{}, func(m *api.LedgerSubmitRequest) {
+				for index, tx := range m.Transactions {
+					if counts[i].Add(1); i == 1 && tx[1] == 'b' {
+						answer.Refusals = append(answer.Refusals, &api.LedgerRefusal{Index: uint32(index), Code: "pool_full"})
+					}
+				}
+			})
+			w.Header().Set("Content-Type", "application/proto")
+			_, _ = w.Write(must(proto.Marshal(&answer)))
+		}))
+	}
+	chunk := func(name byte) []byte {
+		return append([]byte{byte(chain.KindChunk)}, bytes.Repeat([]byte{name}, chain.TxOverhead)...)
+	}
+	submit := func(node, blockMillis int, between time.Duration) (sent int64, results []error) {
+		g := ledgertest.Genesis(ledgertest.Keys(4))
+		g.BlockMillis = blockMillis
+		up := must(uplink.New(g, addresses[node:node+1]))
+		defer up.Close()
+		counts[node].Store(0)
+		up.SubmitEach(t.Context(), chunk('a'), chunk('b'))
+		time.Sleep(between)
+		results = up.SubmitEach(t.Context(), chunk('a'), chunk('b'), chunk('c'))
+		return counts[node].Load(), results
+	}
+	if sent, results := submit(0, 60_000, 0); sent != 3 || errors.Join(results...) != nil {
+		t.Errorf("a node that takes all was sent %d of 3 chunks: %v", sent, results)
+	}
+	if sent, results := submit(1, 60_000, 0); sent != 4 || results[0] != nil || results[1] == nil || results[2] != nil {
+		t.Errorf("a node that refuses the second was sent %d chunks, want 4: %v", sent, results)
+	}
+	if sent, _ := submit(0, 30, 200*time.Millisecond); sent != 5 {
+		t.Errorf("after many blocks, a node was sent %d chunks, want all 5", sent)
+	}
+}
+
 // FuzzRecord checks that no change to a block's record can change what a reader takes from it.
 func FuzzRecord(f *testing.F) {
 	// The validators' signatures hold in the fuzzer's other processes only if the chain is the same.
