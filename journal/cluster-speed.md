@@ -77,3 +77,39 @@ the opening of 4,000 connections.
 Offered 1,000,000 a second (commit 07ca05f), the cluster posted 233,000 a second and refused the rest, all as `OVERLOADED`, with
 sequencers at 2.1 GB. The generator could not keep that schedule, so the true offer was nearer 400,000. Before the gates were
 made the first limit, two refusals in three were sequence gaps.
+
+## 8. On machines of their own
+
+Three sequencers, one verifier and two load generators had a virtual machine of 8 cores each (Zen 5, with IFMA), and a single validator one of 2. Links were tunnels, with
+TLS on top. Each run is `quayside load --shards 2` on 3 million accounts, and a cell has a figure for each generator. No run had a violation or an unaccounted request.
+
+| commit | offered a second | for | p50, ms to `accepted` | p99 | slowest | note |
+| --- | --- | --- | --- | --- | --- | --- |
+| 57fc874's sequencer | 40,000 | 50 s | 9.3; 8.9 | 21; 19 | 75; 65 | |
+| the same | 40,000 | 30 s | 12.6; 11.9 | 28; 29 | 58; 71 | while traced and profiled |
+| 8b31645 | 200,000 | 50 s | 10.3; 10.3 | 24; 22 | 104; 106 | |
+| 57fc874's | 208,000 | 50 s | 12.4; 10.6 | 38; 24 | 394; 105 | only one generator saw the 394 |
+| 8b31645 | 40,000 singles, over 20,000 connections renewed every 10 s | 50 s | 12.8; 12.2 | 2,685; 2,667 | 5,110; 4,017 | all served; the waits over 1.2 s are in the first 8 s |
+
+We expected the sequencer to be the ceiling, and it is not. At 200,000 a second the leader took 2.1 cores and a follower 1.5. Its busiest goroutine, which runs the
+rules, was 40% full, so the ledger's cap of 210,000 signatures binds long before. The waits of 200 to 450 ms from section 5 did not come back on a regular beat, so we
+put them down to the shared machine. The two longest at 200,000, of 105 and 70 ms, fell as a node wrote its checkpoint, but other checkpoints passed unnoticed.
+
+The median hardly depends on the rate. A request through a follower makes three and a half round trips and waits for one sync, of about 1 ms. So p99 stays at the goal of
+20 ms, give or take, and we changed nothing for it. Singles cost a sequencer 2.1 to 2.5 cores, half of that in `net/http` and a tenth in handshakes. Their tail is the
+moment at which all 20,000 connect at once.
+
+### Five times the capacity
+
+Offered 1,000,000 a second for 50 s, with the default caps. The most that was served without refusals is 208,000.
+
+| build | accepted a second, from 10 s on | longest wait for `accepted`, from 10 s on | answers that took over 128 ms | longest wait in the first 6 s |
+| --- | --- | --- | --- | --- |
+| 8b31645 | 207,900 | 775 ms | 47%, at one follower | 1.5 s |
+| 57fc874's | 208,400 | 368 ms | 28 to 31% | 2.4 s |
+
+Waits include the generator's pause of 200 ms after a refusal, and the answers include the first burst. So the share served was never the trouble: it is the cap. But each block made room for
+420,000 transactions at once, the clients filled it at once, and refusals in the same requests waited for that burst to be run. The gates now see the room open evenly over a block time.
+With small caps, `quayside chaos --faults overload,overload+pause:follower` served 104% on two seeds, before and after. A modest user waited up to 0.6, 0.6, 3.2 and 4.2 s before, and 0.5, 1.7, 3.1 and 3.1 s after.
+
+The start of a flood is still slow to answer. With no backlog there is no pressure, so the gates take about a second's work before they refuse anything.
