@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/sequencer/job"
 	"github.com/tidewell/quayside/internal/sequencer/leader"
+	"github.com/tidewell/quayside/internal/sequencer/quorum"
 	"github.com/tidewell/quayside/internal/sequencer/relay"
 )
 
@@ -35,7 +36,10 @@ func (n *node) lead(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := n.roleChanged.Next()
 		if r := n.member.Raft(); r != nil && r.State() == raft.Leader {
-			n.log.Info("stopped leading", "cause", n.leadOnce(ctx, r).Error())
+			// No session can start during a handover, which yield has logged.
+			if err := n.leadOnce(ctx, r); !errors.Is(err, raft.ErrLeadershipTransferInProgress) {
+				n.log.Info("stopped leading", "cause", err.Error())
+			}
 			time.Sleep(sessionRetry)
 			continue
 		}
@@ -88,25 +92,40 @@ func (n *node) fitness() uint64 {
 // yield hands the lead to a peer that can see the ledger, whenever this node
 // cannot: it is cut off, or was elected while it was still loading its state.
 func (n *node) yield(ctx context.Context) {
-	stale := max(minStale, staleBlocks*n.genesis.BlockTime())
+	since := time.Now() // no peer was fitter
 	for tick := time.Tick(yieldInterval); ; {
 		select {
 		case <-tick:
 		case <-ctx.Done():
 			return
 		}
-		if n.member.Leader() != n.cfg.Name || n.view.Synced() && time.Since(n.view.Ran().Seen) < stale &&
-			time.Duration(n.ledger.Tip().Height-n.view.Ran().Height)*n.genesis.BlockTime() <= stale {
-			continue
+		peer, found := n.fitterPeer(ctx)
+		if !found {
+			since = time.Now()
 		}
-		reports, _ := n.member.Survey(ctx)
-		for _, peer := range reports {
-			if mine := n.fitness(); time.Duration(peer.Fitness-min(mine, peer.Fitness))*n.genesis.BlockTime() >= stale {
-				n.log.Warn("handing the lead to a peer that sees more of the ledger", "peer", peer.Name, "its_height", peer.Fitness, "height", mine)
-				// If it fails, the next round tries again.
-				n.member.Raft().LeadershipTransferToServer(raft.ServerID(peer.Name), raft.ServerAddress(peer.Name))
-				break
-			}
+		// When a halted ledger resumes, a peer can be ahead for a moment.
+		if mine := n.fitness(); found && (mine == 0 || time.Since(since) > n.genesis.BlockTime()/2) {
+			n.log.Warn("handing the lead to a peer that sees more of the ledger", "peer", peer.Name, "its_height", peer.Fitness, "height", mine)
+			// If it fails, the next round tries again.
+			n.member.Raft().LeadershipTransferToServer(raft.ServerID(peer.Name), raft.ServerAddress(peer.Name))
 		}
 	}
+}
+
+// fitterPeer returns a peer that is well ahead on the ledger, if this node leads.
+// Of two it takes the one with more of the log, since a handover waits for the rest.
+func (n *node) fitterPeer(ctx context.Context) (fitter quorum.Report, found bool) {
+	stale := max(minStale, staleBlocks*n.genesis.BlockTime())
+	if n.member.Leader() != n.cfg.Name || n.view.Synced() && time.Since(n.view.Ran().Seen) < stale &&
+		time.Duration(n.ledger.Tip().Height-n.view.Ran().Height)*n.genesis.BlockTime() <= stale {
+		return fitter, false
+	}
+	reports, _ := n.member.Survey(ctx)
+	for _, peer := range reports {
+		ahead := peer.Fitness - min(n.fitness(), peer.Fitness)
+		if time.Duration(ahead)*n.genesis.BlockTime() >= stale && peer.End.Index >= fitter.End.Index {
+			fitter, found = peer, true
+		}
+	}
+	return fitter, found
 }
