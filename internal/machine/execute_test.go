@@ -2,6 +2,7 @@ package machine
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,4 +85,28 @@ func TestLoadsAndStoresAcrossPages(t *testing.T) { // fault V5
 	}
 	// The image can be read: this loads its own first word.
 	expect(t, program{}.op(riscv.AUIPC, rd, 0, 0, 0).op(riscv.LWU, rd, rd, 0, 0), rd<<7|0x17)
+}
+
+// A runner takes a short way to most of RAM, and the ledger never does.
+func FuzzAccessesAtEdgesAgreeWithTheLedger(f *testing.F) {
+	for seed := range uint64(40) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		edge := []uint64{abi.RAMBase + 8, abi.RAMBase + pageSize, abi.RAMBase + abi.RAMSize - 12, abi.CodeBase + 8}[rng.IntN(4)]
+		p := program{}.set(rs1, edge).set(rs2, rng.Uint64())
+		first := uint32(len(p))
+		for range 12 {
+			if offset := rng.Int32N(20) - 9; rng.IntN(2) == 0 {
+				p = p.op(riscv.LB+riscv.Op(rng.IntN(7)), uint8(rng.IntN(rs1)), rs1, 0, offset)
+			} else {
+				p = p.op(riscv.SB+riscv.Op(rng.IntN(4)), 0, rs1, rs2, offset)
+			}
+		}
+		run := p.runOn(nil)
+		for step := first; step <= uint32(len(p))+1; step++ {
+			agree(t, run, step)
+		}
+	})
 }
