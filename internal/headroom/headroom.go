@@ -21,7 +21,7 @@ const (
 	enoughBytes = 512 << 20
 	perScanned  = 4
 
-	reviewEvery = time.Second
+	reviewEvery = 200 * time.Millisecond
 )
 
 // Keep tunes the garbage collector until ctx ends, unless GOGC is set. It returns at once.
@@ -30,22 +30,28 @@ func Keep(ctx context.Context) {
 		return
 	}
 	debug.SetGCPercent(maxPercent)
-	go func() {
-		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
-		for tick, set := time.Tick(reviewEvery), maxPercent; ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-tick:
-			}
-			metrics.Read(samples)
-			// Each setting stops the world.
-			if p := percent(samples[0].Value.Uint64(), samples[1].Value.Uint64()); p != set {
-				set = p
-				debug.SetGCPercent(p)
-			}
+	go review(ctx)
+}
+
+func review(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	set, reviewed := maxPercent, uint64(0)
+	for tick := time.Tick(reviewEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
 		}
-	}()
+		// Only just after a collection, since what is to be scanned counts new garbage too.
+		if metrics.Read(samples); samples[0].Value.Uint64() == reviewed {
+			continue
+		}
+		reviewed = samples[0].Value.Uint64()
+		if p := percent(samples[1].Value.Uint64(), samples[2].Value.Uint64()); p != set { // each setting stops the world
+			set = p
+			debug.SetGCPercent(p)
+		}
+	}
 }
 
 func percent(live, scanned uint64) int {

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/headroom"
 	"github.com/tidewell/quayside/internal/ledger/ledgertest"
 	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/serve"
@@ -141,6 +142,7 @@ func TestMain(m *testing.M) {
 		return
 	}
 	ctx, stop := context.WithCancel(context.Background())
+	headroom.Keep(ctx)
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // it ends with the parent
 		stop()
@@ -158,7 +160,7 @@ func (p *peer) startApart() {
 		cmd = exec.Command("taskset", "-c", *benchCPUs, cmd.Path)
 	}
 	args := append([]string{p.home, p.config.Listen}, p.config.Ledger...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), "GOGC=40", apartVariable+"="+strings.Join(args, "\n")), os.Stderr
+	cmd.Env, cmd.Stderr = append(os.Environ(), apartVariable+"="+strings.Join(args, "\n")), os.Stderr
 	stdin, exited := must(cmd.StdinPipe()), make(chan error, 1)
 	check(p.w.t, cmd.Start())
 	p.cancel, p.exited = func() { _ = stdin.Close() }, exited
