@@ -85,12 +85,10 @@ func (p *part) recycle() {
 	writtenParts.Put(p)
 }
 
-// add appends a frame whose changes have just been written to the journal, and returns them.
-func (p *part) add(f *frame.Placed) state.Journal {
-	start := p.start(len(p.frames))
+// add appends a frame whose changes have just been written to the journal.
+func (p *part) add(f *frame.Placed) {
 	p.frames, p.ends = append(p.frames, *f), append(p.ends, uint32(len(p.journal)))
 	p.frameBytes += len(f.Bytes)
-	return p.journal[start:]
 }
 
 // start returns where a frame's changes begin in the journal.

@@ -11,7 +11,6 @@ import (
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/merkle"
 	"github.com/tidewell/quayside/internal/rules"
-	"github.com/tidewell/quayside/internal/state"
 )
 
 const (
@@ -26,9 +25,6 @@ const (
 	// restart's work, and keeps snapshots to a third of what is written.
 	minSnapshotGap     = 64 << 20
 	maxSnapshotBatches = 64
-
-	// maxKeptCells, about 80 MiB, is how many old cells the head may hold for the other states after a block.
-	maxKeptCells = 1 << 20
 )
 
 var (
@@ -77,6 +73,7 @@ type Engine struct {
 	// These belong to the goroutine that calls Apply and Seal.
 	open          *batch
 	part          *part
+	rebasing      sync.WaitGroup
 	snapshotAt    uint64
 	sinceSnapshot int // bytes of parts
 
@@ -123,30 +120,20 @@ func (e *Engine) Apply(b *Block, recorder *rules.Recorder, publish func()) error
 	if err := e.Err(); err != nil {
 		return err
 	}
-	changes := make([]state.Journal, 0, len(b.Frames))
-	var full []*part // queued only afterwards, since the writer reuses their journals
+	var full []*part // queued only afterwards, since a slow disk must not keep the block from readers
 	e.head.apply(b, recorder, func(f *frame.Placed) {
-		changes = append(changes, e.part.add(f))
-		if e.part.size() >= cmp.Or(e.disk.partBytes, partBytes) {
+		if e.part.add(f); e.part.size() >= cmp.Or(e.disk.partBytes, partBytes) {
 			full = append(full, e.cutPart())
 		}
 	})
-	e.mirror.advance(b.Height, changes, publish)
+	e.advance(b.Height, publish)
 	for _, p := range full {
 		e.queuePart(p)
-	}
-	if e.head.store.Kept() > maxKeptCells {
-		e.rebase()
 	}
 	if e.unapplied.CompareAndSwap(b, nil) {
 		e.wakeArchivist()
 	}
 	return e.Err()
-}
-
-// rebase waits for the mirror to be level with the head, and frees what the head has kept for its branches.
-func (e *Engine) rebase() {
-	e.Read(func(_ uint64, mirror *state.Store) { e.head.store.Rebase(mirror) })
 }
 
 func (e *Engine) cutPart() *part {
@@ -161,8 +148,7 @@ func (e *Engine) queuePart(p *part) {
 	e.open.parts = append(e.open.parts, partInfo{Frames: uint32(len(p.frames)), Bytes: uint32(p.size())})
 	e.sinceSnapshot += p.size()
 	e.queue(func() error {
-		// Once the mirror can be read, it has finished with the part's journal.
-		defer e.Read(func(uint64, *state.Store) { p.recycle() })
+		defer p.recycle()
 		return e.disk.writePart(batch, number, p)
 	})
 }
@@ -189,7 +175,6 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 		e.wakeArchivist()
 		return nil
 	})
-	e.rebase()
 	e.takeSnapshotIfDue(b)
 	e.open = newBatch(number + 1)
 	e.mu.Lock()

@@ -3,11 +3,12 @@ package replay
 import (
 	"sync"
 
+	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/state"
 )
 
-// mirror is the head as readers see it. It takes each block from the journal, on
-// all cores, so readers wait a fraction of the time that the block took to run.
+// mirror is the head as readers see it: a branch that stays at the end of the last
+// block while the next one runs. Readers wait only while it is brought level.
 type mirror struct {
 	mu     sync.RWMutex
 	store  *state.Store
@@ -22,17 +23,23 @@ func (e *Engine) Read(read func(height uint64, store *state.Store)) {
 	read(e.mirror.height, e.mirror.store)
 }
 
-// advance publishes a block and returns. The mirror takes its changes while the
-// next block runs, and readers wait until it has.
-func (m *mirror) advance(height uint64, changes []state.Journal, publish func()) {
-	m.mu.Lock()
-	if m.height = height; publish != nil {
+// rebaseWorkers is enough to keep up with a hostile operator's blocks, and few beside the signature checks.
+const rebaseWorkers = 2
+
+// advance publishes the block that the head has just run.
+func (e *Engine) advance(height uint64, publish func()) {
+	e.rebasing.Wait() // which bounds the memory that it frees
+	e.mirror.mu.Lock()
+	defer e.mirror.mu.Unlock()
+	tasks := e.head.store.Rebase(e.mirror.store)
+	if e.mirror.height = height; publish != nil {
 		publish()
 	}
-	go func() {
-		defer m.mu.Unlock()
-		if err := m.store.Patch(changes...); err != nil {
-			panic("replay: the head wrote a " + err.Error())
-		}
-	}()
+	e.rebasing.Go(func() {
+		parallel.ForOn(min(rebaseWorkers, e.pace.cores()), len(tasks), func(i int) {
+			e.head.verifier.cores.seize()
+			defer e.head.verifier.cores.release()
+			tasks[i]()
+		})
+	})
 }

@@ -131,7 +131,6 @@ func newEngine(d disk, batches map[uint64]*batch, at Checkpoint, onDisk uint64, 
 func (e *Engine) start(head *state.Store, spare cursor) {
 	e.head = newExecutor(e.disk.Chain, head)
 	e.mirror.store, e.mirror.height = head.BranchCells(), e.resumed.Height
-	e.mirror.store.Throttle(nil) // readers wait while it is patched
 	head.Record(&e.part.journal)
 	serve(e, e.writes, func(write func() error) error { return write() })
 	serve(e, e.snapshots, e.writeSnapshot)

@@ -1,11 +1,12 @@
 package state
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tidewell/quayside/internal/parallel"
 )
 
 // A branch is a store that holds only how it differs from another, its trunk.
@@ -18,8 +19,13 @@ import (
 // [Store.Rebase] moves the anchor up to the present, and XORs that move into
 // every delta. No branch changes by it, so none has to know.
 
-// keptBlockCells is how many copies of cells are allocated at once.
-const keptBlockCells = 64
+const (
+	// maxOwedBlocks of a chunk may wait until a branch reads it. Each of its pages
+	// is a few cache misses in every branch, which many changes can then share.
+	maxOwedBlocks = 16
+	// maxLockedChanges bounds how long a change to one branch holds up the readers of another.
+	maxLockedChanges = 1024
+)
 
 // family is a trunk and its branches.
 type family struct {
@@ -38,25 +44,16 @@ type fork struct {
 
 	mu     sync.Mutex // guards deltas, and keeps the anchor still
 	deltas map[*Store]*deltas
-	// The anchor's last move, until it is in the deltas that it is owed to.
-	moved []change
+	// The anchor's latest moves, until they are in the deltas that they are owed to.
+	moved []*keptBlock
 	owed  []*deltas
+	due   bool // they should be paid soon; the trunk's writer alone uses this
 
 	// writing is the only lock that the trunk's writer takes, and comes after mu.
 	// It guards the rest, the trunk's table of pages, and its cells that are not kept.
 	writing sync.Mutex
 	trunk   *chunk // nil until the trunk has it
-	kept    []keptCell
-	// Readers link the kept cells by group, so that the writer only appends.
-	linked int
-	newest *[chunkGroups]uint32 // 1 + a place in kept
-}
-
-// keptCell is a cell as it was before a write. Of two for one cell, the first is the anchor's.
-type keptCell struct {
-	old   *Cell
-	cell  uint16
-	older uint32 // 1 + the place of the group's previous one
+	kept    keeping
 }
 
 // Branch returns an independent copy of s that takes memory only for the words
@@ -164,148 +161,92 @@ func (f *family) leave(branch *Store) {
 		delete(k.deltas, branch)
 		if len(f.branches) == 0 {
 			k.writing.Lock()
-			k.kept, k.linked, k.newest = nil, 0, nil
+			k.kept, k.moved, k.owed = keeping{}, nil, nil
 			k.writing.Unlock()
 		}
 		k.mu.Unlock()
 	}
 }
 
-// keep saves a cell of the trunk that is about to be written. It needs writing.
-func (k *fork) keep(i Index, cell *Cell, room *keptRoom) {
-	if !k.family.branched.Load() {
-		return
+// Rebase frees the cells that a trunk has kept for its branches, which may be in
+// use meanwhile. It also makes the branch level, unless that is nil, equal to s, at
+// no cost. It counts as a write to those two, and changes no other state.
+//
+// It leaves most of its work as tasks, which any goroutines may do at any time.
+// Until they have, the memory is not free.
+func (s *Store) Rebase(level *Store) (tasks []func()) {
+	if s.family == nil || s.isBranch {
+		return nil
 	}
-	if len(room.free) == 0 {
-		room.free = make([]Cell, keptBlockCells)
+	s.family.mu.Lock()
+	defer s.family.mu.Unlock()
+	if level != nil {
+		s.levelOut(level)
 	}
-	old := &room.free[0]
-	*old, room.free = *cell, room.free[1:]
-	room.used++
-	k.kept = append(k.kept, keptCell{old: old, cell: uint16(i)})
-}
-
-// keptRoom hands out memory for kept cells, in order, to one writer.
-type keptRoom struct {
-	free []Cell
-	used int
-}
-
-// Kept returns how many cells Set has had to keep for branches since the last Rebase.
-func (s *Store) Kept() int { return s.room.used }
-
-// Rebase frees the cells that a trunk has kept for its branches, which may be
-// in use meanwhile. It counts as a write to s, and changes no state. It saves work
-// to name as level a branch that has the same cells as s, and is not being written.
-func (s *Store) Rebase(level *Store) {
-	if s.family != nil && !s.isBranch {
-		s.family.mu.Lock()
-		defer s.family.mu.Unlock()
-		s.rebase(level)
-	}
-}
-
-// rebase leaves most of the work to another goroutine, so that the writer can go on.
-func (s *Store) rebase(level *Store) {
-	s.room = keptRoom{}
-	forks := make([]*fork, len(s.chunks))
-	s.spread(len(forks), func(i int) {
-		s.chunks[i].settle() // so that the next write to any cell is seen as its first
-		forks[i] = s.chunks[i].fork
-		forks[i].rebase(s.family.branches, level)
-	})
-	go func() {
-		for _, k := range forks {
-			k.mu.Lock()
-			k.pay()
-			k.mu.Unlock()
+	s.rebase(level)
+	for _, c := range s.chunks {
+		if k := c.fork; k.due {
+			k.due, tasks = false, append(tasks, k.lockAndPay)
 		}
-	}()
+	}
+	return tasks
+}
+
+// levelOut makes a branch of s equal to the anchor.
+func (s *Store) levelOut(branch *Store) {
+	for _, c := range s.chunks {
+		if branch.chunkAt(c.first) == nil {
+			branch.addChunk(c.first)
+		}
+	}
+	for _, c := range branch.chunks {
+		c.fork.mu.Lock()
+		c.fork.owed = slices.DeleteFunc(c.fork.owed, func(d *deltas) bool { return d == c.deltas })
+		clear(c.deltas[:])
+		c.fork.mu.Unlock()
+		c.markAll()
+	}
+}
+
+// rebase takes all cores whatever the throttle, since the writer waits for it.
+func (s *Store) rebase(level *Store) {
+	branches := slices.DeleteFunc(slices.Clone(s.family.branches), func(b *Store) bool { return b == level })
+	parallel.For(len(s.chunks), func(i int) {
+		s.chunks[i].settle() // so that the next write to any cell is seen as its first
+		s.chunks[i].fork.rebase(branches)
+	})
 }
 
 // rebase runs in place of the trunk's writer, so mu is lock enough.
-func (k *fork) rebase(branches []*Store, level *Store) {
-	if len(k.kept) == 0 {
+func (k *fork) rebase(branches []*Store) {
+	if k.kept.count == 0 {
 		return
 	}
-	moved := k.sinceAnchor()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.pay()
-	k.moved = moved
-	for _, branch := range branches {
-		if branch == level {
-			clear(k.deltasOf(branch)[:])
-		} else {
-			k.owed = append(k.owed, k.deltasOf(branch))
-		}
+	owed := make([]*deltas, len(branches))
+	for i, branch := range branches {
+		owed[i] = k.deltasOf(branch)
 	}
-	if k.linked > 0 {
-		clear(k.newest[:])
+	if !slices.Equal(owed, k.owed) {
+		k.pay()
 	}
-	// Room for as many again, and no more, or every chunk that was ever busy would hold some.
-	k.kept, k.linked = make([]keptCell, 0, len(k.kept)+len(k.kept)/8), 0
+	k.moved, k.owed = append(k.moved, k.kept.take(k.trunk)...), owed
+	k.due = len(k.moved) > maxOwedBlocks
 }
 
 // pay needs mu. Deltas can be changed while they are owed something, since XOR commutes, but not read.
 func (k *fork) pay() {
-	if len(k.owed) > 0 {
-		sortByCell(k.moved)
-	}
-	for _, d := range k.owed {
-		d.apply(k.moved)
+	if len(k.moved) > 0 {
+		applyMoves(k.moved, k.owed)
 	}
 	k.moved, k.owed = nil, nil
 }
 
-// sortByCell is a stable radix sort. Deltas take sorted changes a page at a time, and mostly at its end.
-func sortByCell(changes []change) {
-	from, to := changes, make([]change, len(changes))
-	for shift := 0; shift < chunkLevel; shift += 8 {
-		var starts [256 + 1]uint32
-		for i := range from {
-			starts[int(uint8(from[i].cell>>shift))+1]++
-		}
-		for digit := range 256 {
-			starts[digit+1] += starts[digit]
-		}
-		for _, c := range from {
-			at := &starts[uint8(c.cell>>shift)]
-			to[*at] = c
-			*at++
-		}
-		from, to = to, from
-	}
-}
-
-// sinceAnchor returns what the trunk has changed.
-func (k *fork) sinceAnchor() []change {
-	const usualWords, ahead = 2, 16
-	var seen [chunkCells / 64]uint64
-	changes := make([]change, 0, usualWords*len(k.kept))
-	for some := range slices.Chunk(k.kept, ahead) {
-		var old, now [ahead]Cell
-		for n := range some { // in a loop of their own, these cache misses overlap
-			old[n], now[n] = *some[n].old, *k.trunk.at(some[n].cell)
-		}
-		for n := range some {
-			if cell := some[n].cell; seen[cell/64]>>(cell%64)&1 == 0 {
-				seen[cell/64] |= 1 << (cell % 64)
-				changes = appendChanges(changes, cell, &old[n], &now[n])
-			}
-		}
-	}
-	return changes
-}
-
-// appendChanges appends what turns one value of a cell into another.
-func appendChanges(changes []change, cell uint16, old, value *Cell) []change {
-	for w := range cellWords {
-		if xor := binary.LittleEndian.Uint64(old[8*w:]) ^ binary.LittleEndian.Uint64(value[8*w:]); xor != 0 {
-			changes = append(changes, change{xor: xor, cell: cell, word: uint8(w)})
-		}
-	}
-	return changes
+func (k *fork) lockAndPay() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.pay()
 }
 
 // read copies out a branch's cells from first on, which lie in one page.
@@ -326,17 +267,8 @@ func (k *fork) readAnchor(first uint16, cells []Cell) {
 		clear(cells)
 		return
 	}
-	k.link()
 	// A cell that is kept may be being written, and must not even be looked at.
-	var isKept [pageCells / 64]uint64
-	for g := int(first) / groupCells; k.linked > 0 && g*groupCells < int(first)+len(cells); g++ {
-		for n := k.newest[g]; n != 0; n = k.kept[n-1].older {
-			if at := k.kept[n-1].cell - first; int(at) < len(cells) {
-				cells[at] = *k.kept[n-1].old
-				isKept[at/64] |= 1 << (at % 64)
-			}
-		}
-	}
+	isKept := k.kept.restore(first, cells)
 	live := k.trunk.pages[first/pageCells][first%pageCells:]
 	for at := range cells {
 		if isKept[at/64]>>(at%64)&1 == 0 {
@@ -344,20 +276,6 @@ func (k *fork) readAnchor(first uint16, cells []Cell) {
 		}
 	}
 }
-
-func (k *fork) link() {
-	if k.newest == nil && len(k.kept) > 0 {
-		k.newest = new([chunkGroups]uint32)
-	}
-	for ; k.linked < len(k.kept); k.linked++ {
-		kept := &k.kept[k.linked]
-		newest := &k.newest[kept.cell/groupCells]
-		kept.older, *newest = *newest, uint32(k.linked+1)
-	}
-}
-
-// maxLockedChanges bounds how long a change to one branch holds up the readers of another.
-const maxLockedChanges = 1024
 
 func (k *fork) apply(d *deltas, changes []change) {
 	for some := range slices.Chunk(changes, maxLockedChanges) {

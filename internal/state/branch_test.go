@@ -23,6 +23,13 @@ func wordsHeld(s *Store) (words int) {
 	return words
 }
 
+func cellsKept(s *Store) (cells int) {
+	for _, c := range s.chunks {
+		cells += c.fork.kept.count
+	}
+	return cells
+}
+
 // Branches follow the journal at their own pace, and branch again, while the
 // trunk is written, cloned and rebased. It is most useful under the race detector.
 func TestBranchesHoldStillWhileTheTrunkMoves(t *testing.T) {
@@ -66,6 +73,7 @@ func TestBranchesHoldStillWhileTheTrunkMoves(t *testing.T) {
 			switch rng.IntN(20) {
 			case 0:
 				trunk.Rebase(nil)
+				wg.Go(trunk.chunks[0].fork.lockAndPay)
 			case 1:
 				agree(t, trunk, m)
 			case 2:
@@ -95,26 +103,25 @@ func TestABranchHoldsOnlyItsDifference(t *testing.T) {
 		trunk.Set(Index(i), &Cell{2, 63: 1})
 		trunk.Set(Index(i), &Cell{3, 63: 1})
 	}
-	if trunk.Kept() != changed {
-		t.Errorf("the trunk keeps %d cells, want %d", trunk.Kept(), changed)
+	if cellsKept(trunk) != changed {
+		t.Errorf("the trunk keeps %d cells, want %d", cellsKept(trunk), changed)
 	}
 	trunk.Rebase(nil)
-	if trunk.Kept() != 0 || wordsHeld(behind) != changed || behind.Clone().Root() != root {
-		t.Errorf("the trunk keeps %d cells and the branch %d words, want 0 and %d; or the branch moved", trunk.Kept(), wordsHeld(behind), changed)
+	if cellsKept(trunk) != 0 || wordsHeld(behind) != changed || behind.Clone().Root() != root {
+		t.Errorf("the trunk keeps %d cells and the branch %d words, want 0 and %d; or the branch moved", cellsKept(trunk), wordsHeld(behind), changed)
 	}
 	if err := behind.Patch(journal); err != nil || wordsHeld(behind) != 0 || behind.Root() != trunk.Root() {
 		t.Errorf("a branch that caught up holds %d words, or has another root, or %v", wordsHeld(behind), err)
 	}
-	journal = nil
 	trunk.Set(9, &Cell{4})
-	if err := behind.Patch(journal); err != nil {
-		t.Fatal(err)
-	}
+	trunk.Rebase(nil)
+	trunk.Set(Outbox, &Cell{5})
+	behind.Set(At(3, 0), &Cell{6})
 	if trunk.Rebase(behind); wordsHeld(behind) != 0 || behind.Root() != trunk.Root() {
 		t.Errorf("a level branch holds %d words, or has another root", wordsHeld(behind))
 	}
 	behind.Release()
-	if trunk.Set(0, new(Cell)); trunk.Kept() != 0 {
+	if trunk.Set(0, new(Cell)); cellsKept(trunk) != 0 {
 		t.Error("a trunk with no branches keeps cells")
 	}
 }
@@ -146,11 +153,16 @@ func FuzzDelta(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var ds deltas
 		var want, got page
+		var run []change
 		for ; len(data) >= 3; data = data[3:] {
 			c := change{cell: uint16(data[0]), word: data[1] % cellWords, xor: uint64(data[2] % 4)}
 			c.applyTo(&want[c.cell])
-			ds.apply([]change{c})
+			if run = append(run, c); data[2] == 0 || len(run) > 2*manyChanges || data[1] < 2 {
+				ds.apply(run)
+				run = nil
+			}
 		}
+		ds.apply(run)
 		ds.xorInto(0, got[:5])
 		if ds.xorInto(5, got[5:]); got != want || (ds[0] == nil) != (want == zeroPage) {
 			t.Error("the delta is not the sum of its changes")

@@ -23,17 +23,62 @@ type delta struct {
 	masks  [pageRows]uint64 // which words are there
 }
 
+// manyChanges to a page cost less by unpacking it than one at a time.
+const manyChanges = 96
+
 func (ds *deltas) apply(changes []change) {
-	for i := range changes {
-		c := &changes[i]
-		d := &ds[c.cell/pageCells]
-		if *d == nil {
-			*d = new(delta)
+	for len(changes) > 0 {
+		p, n := changes[0].cell/pageCells, 1
+		for n < len(changes) && changes[n].cell/pageCells == p {
+			n++
 		}
-		if (*d).xor(c); (*d).zeros == len((*d).words) {
-			*d = nil
+		if ds[p] == nil {
+			ds[p] = new(delta)
+		}
+		d := ds[p]
+		if n >= manyChanges {
+			d.repack(changes[:n])
+		} else {
+			for i := range n {
+				d.xor(&changes[i])
+			}
+		}
+		if changes = changes[n:]; d.zeros == len(d.words) {
+			ds[p] = nil
 		}
 	}
+}
+
+// repack applies changes, and drops the words that are zero.
+func (d *delta) repack(changes []change) {
+	var words [pageCells * cellWords]uint64
+	at := 0
+	for row, mask := range &d.masks {
+		for ; mask != 0; mask, at = mask&(mask-1), at+1 {
+			words[64*row+bits.TrailingZeros64(mask)] = d.words[at]
+		}
+	}
+	for i := range changes {
+		word := changes[i].cell%pageCells*cellWords + uint16(changes[i].word%cellWords)
+		words[word] ^= changes[i].xor
+		d.masks[word/64] |= 1 << (word % 64)
+	}
+	at = 0
+	for row, mask := range &d.masks {
+		d.before[row] = uint16(at)
+		var used uint64
+		for ; mask != 0; mask &= mask - 1 {
+			bit := bits.TrailingZeros64(mask)
+			word := words[64*row+bit]
+			isUsed := (word | -word) >> 63
+			words[at], at, used = word, at+int(isUsed), used|isUsed<<bit
+		}
+		d.masks[row] = used
+	}
+	if cap(d.words) < at || cap(d.words) > 2*at+spareWords {
+		d.words = make([]uint64, at, at+at/8)
+	}
+	d.words, d.zeros = append(d.words[:0], words[:at]...), 0
 }
 
 func (d *delta) xor(c *change) {
@@ -49,7 +94,7 @@ func (d *delta) xor(c *change) {
 	if d.words[at] ^= c.xor; d.words[at] == 0 {
 		// Dropping each at once would move a busy page's words at every change.
 		if d.zeros++; d.zeros > minDroppedWords+len(d.words)/2 {
-			d.dropZeros()
+			d.repack(nil)
 		}
 	}
 }
@@ -72,21 +117,6 @@ func (d *delta) insert(row, at int) {
 	d.zeros++
 	for r := row + 1; r < pageRows; r++ {
 		d.before[r]++
-	}
-}
-
-func (d *delta) dropZeros() {
-	old := d.words
-	d.words, d.zeros = make([]uint64, 0, len(old)-d.zeros), 0
-	for row, mask := range &d.masks {
-		d.before[row] = uint16(len(d.words))
-		for ; mask != 0; mask, old = mask&(mask-1), old[1:] {
-			if old[0] != 0 {
-				d.words = append(d.words, old[0])
-			} else {
-				d.masks[row] &^= mask & -mask
-			}
-		}
 	}
 }
 

@@ -20,18 +20,17 @@ func (s *Store) Patch(journals ...Journal) error {
 	shares, done, err := s.split(journals)
 	defer done()
 	s.spread(len(shares), func(n int) {
-		var room keptRoom
 		for _, run := range shares[n].runs {
-			shares[n].chunk.apply(run, &room)
+			shares[n].chunk.apply(run)
 		}
 	})
 	return err
 }
 
-func (c *chunk) apply(changes []change, room *keptRoom) {
+func (c *chunk) apply(changes []change) {
 	if c.deltas == nil {
 		for i := range changes {
-			changes[i].applyTo(c.edit(Index(changes[i].cell), room))
+			changes[i].applyTo(c.edit(Index(changes[i].cell)))
 			if i+1 == len(changes) || changes[i+1].cell != changes[i].cell {
 				c.reclaim(Index(changes[i].cell))
 			}

@@ -125,7 +125,7 @@ func (share *share) patchAndHash() history {
 	for width := chunkPages; width > 1; width /= 2 {
 		c.climb(func(position int) []merkle.Hash { return ch.nodes[width+position:] })
 	}
-	ch.apply(c.net, new(keptRoom))
+	ch.apply(c.net)
 	ch.settle()
 	clear(ch.stale[:]) // the hashes are ahead of the cells
 	ch.nodes[1], ch.changed = c.level.hashes[len(c.level.hashes)-1], false

@@ -134,7 +134,7 @@ func (s *Store) readPage(r io.Reader, first Index, buffer []byte) error {
 		if mask == 0 {
 			continue
 		}
-		cell := c.edit(first+Index(i), nil)
+		cell := c.edit(first + Index(i))
 		for ; mask != 0; mask &= mask - 1 {
 			binary.LittleEndian.PutUint64(cell[8*bits.TrailingZeros8(mask):], binary.LittleEndian.Uint64(words))
 			words = words[8:]

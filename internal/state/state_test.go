@@ -81,7 +81,7 @@ func TestClonesAgreeWithTheModelAndNotWithEachOther(t *testing.T) {
 	if New().Root() != (model{}).root() || EmptyRoot() != New().Root() {
 		t.Error("the empty root is wrong")
 	}
-	for seed := range uint64(8) {
+	for seed := range uint64(24) {
 		rng, first, firstModel := filled(seed, 30)
 		stores, models := []*Store{first}, []model{firstModel}
 		for range 80 {
@@ -97,7 +97,12 @@ func TestClonesAgreeWithTheModelAndNotWithEachOther(t *testing.T) {
 					stores, models = slices.Delete(stores, i, i+1), slices.Delete(models, i, i+1)
 				}
 			case 3:
-				stores[i].Rebase(nil)
+				if j := rng.IntN(len(stores)); stores[j].isBranch && !stores[i].isBranch && stores[j].family == stores[i].family {
+					stores[i].Rebase(stores[j])
+					models[j] = maps.Clone(models[i])
+				} else {
+					stores[i].Rebase(nil)
+				}
 			default:
 				scribble(rng, stores[i], models[i], rng.IntN(20))
 			}

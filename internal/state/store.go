@@ -81,7 +81,6 @@ type Store struct {
 
 	family   *family
 	isBranch bool
-	room     keptRoom
 
 	// hashing guards what reads may change: marks, sharers and hashes.
 	hashing sync.Mutex
@@ -188,7 +187,7 @@ func (s *Store) Set(i Index, value *Cell) {
 		return
 	}
 	if c.isClean(i) {
-		c.soil(i, &s.room)
+		c.soil(i)
 	}
 	if cell := c.at(uint16(i)); s.journal != nil {
 		s.journal.write(i, cell, value)
@@ -206,7 +205,7 @@ func (s *Store) setInBranch(c *chunk, i Index, value *Cell) {
 	if s.journal != nil {
 		s.journal.write(i, new(old[0]), value)
 	}
-	c.apply(appendChanges(make([]change, 0, cellWords), uint16(i), &old[0], value), nil)
+	c.apply(appendChanges(make([]change, 0, cellWords), uint16(i), &old[0], value))
 }
 
 // Watch makes every Get and Set report its index to f, until Watch(nil).
@@ -219,14 +218,15 @@ func (s *Store) Record(j *Journal) { s.journal = j }
 // hashing, patching or copying may take. Nil gives them all again.
 func (s *Store) Throttle(cores func() int) { s.cores = cores }
 
-// spread is [parallel.For] within the throttle.
-func (s *Store) spread(n int, task func(i int)) {
+func (s *Store) allowedCores() int {
 	if s.cores == nil {
-		parallel.For(n, task)
-	} else {
-		parallel.ForOn(s.cores(), n, task)
+		return parallel.Cores()
 	}
+	return s.cores()
 }
+
+// spread is [parallel.For] within the throttle.
+func (s *Store) spread(n int, task func(i int)) { parallel.ForOn(s.allowedCores(), n, task) }
 
 func (s *Store) addChunk(i Index) *chunk {
 	c := s.newChunk()
@@ -268,6 +268,7 @@ func (c *chunk) full() bool { return c != nil && !slices.Contains(c.pages[:], &z
 func newSlab() *[chunkPages]page {
 	slab := new([chunkPages]page)
 	adviseHugePages(unsafe.Pointer(slab), unsafe.Sizeof(*slab))
+	collapseHugePages(unsafe.Pointer(slab), unsafe.Sizeof(*slab))
 	return slab
 }
 
@@ -281,9 +282,9 @@ func (s *Store) insert(c *chunk) {
 }
 
 // edit returns a cell that is safe to write. The chunk is not a branch's.
-func (c *chunk) edit(i Index, room *keptRoom) *Cell {
+func (c *chunk) edit(i Index) *Cell {
 	if c.isClean(i) {
-		c.soil(i, room)
+		c.soil(i)
 	}
 	return c.at(uint16(i))
 }
@@ -291,11 +292,13 @@ func (c *chunk) edit(i Index, room *keptRoom) *Cell {
 func (c *chunk) isClean(i Index) bool { return c.dirty[uint16(i)/64]>>(i%64)&1 == 0 }
 
 // soil makes a cell dirty.
-func (c *chunk) soil(i Index, room *keptRoom) {
-	if c.fork != nil {
-		c.fork.writing.Lock()
-		defer c.fork.writing.Unlock()
-		c.fork.keep(i, c.at(uint16(i)), room)
+func (c *chunk) soil(i Index) {
+	if k := c.fork; k != nil {
+		k.writing.Lock()
+		defer k.writing.Unlock()
+		if k.family.branched.Load() {
+			k.kept.add(uint16(i), c.at(uint16(i)))
+		}
 	}
 	marks := &c.dirty[uint16(i)/64]
 	if *marks == 0 {

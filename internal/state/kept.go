@@ -1,0 +1,150 @@
+package state
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"unsafe"
+)
+
+// keptCells is how many of a chunk's old cells are allocated at once.
+const keptCells = 64
+
+// keptBlock lists cells of one chunk as they were before a write. Of two entries
+// for one cell, the first is the anchor's. It holds no pointers, since a hostile
+// block writes a million cells, and the collector would follow each.
+type keptBlock struct {
+	old   [keptCells]Cell
+	cell  [keptCells]uint16
+	older [keptCells]uint32 // 1 + the place of the group's previous entry
+	count int
+}
+
+var keptBlocks = sync.Pool{New: func() any { return new(keptBlock) }}
+
+// keeping is the cells that a trunk's chunk has written since the anchor.
+type keeping struct {
+	blocks []*keptBlock
+	last   *keptBlock
+	count  int
+	// Readers link the entries by group, so that the writer only appends.
+	linked int
+	newest *[chunkGroups]uint32 // 1 + the place of an entry
+}
+
+func (k *keeping) add(cell uint16, old *Cell) {
+	n := k.count % keptCells
+	if n == 0 {
+		k.last = keptBlocks.Get().(*keptBlock)
+		k.blocks = append(k.blocks, k.last)
+	}
+	k.last.old[n], k.last.cell[n] = *old, cell
+	k.count++
+	// The writer's next unlock would wait for this memory.
+	next := [1]*Cell{&k.last.old[min(n+2, keptCells-1)]}
+	prefetch(next[:])
+}
+
+// restore puts the anchor's value in each of some cells of one page that has been written, and marks it.
+func (k *keeping) restore(first uint16, cells []Cell) (restored [pageCells / 64]uint64) {
+	k.link()
+	for g := int(first) / groupCells; k.linked > 0 && g*groupCells < int(first)+len(cells); g++ {
+		for place := k.newest[g]; place != 0; {
+			b, n := k.blocks[(place-1)/keptCells], (place-1)%keptCells
+			if at := b.cell[n] - first; int(at) < len(cells) {
+				cells[at] = b.old[n]
+				restored[at/64] |= 1 << (at % 64)
+			}
+			place = b.older[n]
+		}
+	}
+	return restored
+}
+
+func (k *keeping) link() {
+	if k.newest == nil && k.count > 0 {
+		k.newest = new([chunkGroups]uint32)
+	}
+	for ; k.linked < k.count; k.linked++ {
+		b, n := k.blocks[k.linked/keptCells], k.linked%keptCells
+		newest := &k.newest[b.cell[n]/groupCells]
+		b.older[n], *newest = *newest, uint32(k.linked+1)
+	}
+}
+
+// take empties the list. It returns the blocks, in which each cell is now old XOR new.
+func (k *keeping) take(trunk *chunk) []*keptBlock {
+	var seen [chunkCells / 64]uint64
+	for i, b := range k.blocks {
+		b.count = min(keptCells, k.count-i*keptCells)
+		var now [keptCells]Cell
+		for n, cell := range b.cell[:b.count] { // in a loop of their own, these cache misses overlap
+			now[n] = *trunk.at(cell)
+		}
+		for n, cell := range b.cell[:b.count] {
+			if seen[cell/64]>>(cell%64)&1 != 0 {
+				b.old[n] = now[n]
+			}
+			if seen[cell/64] |= 1 << (cell % 64); k.linked > 0 {
+				k.newest[cell/groupCells] = 0
+			}
+		}
+		subtle.XORBytes(bytesOf(b.old[:b.count]), bytesOf(b.old[:b.count]), bytesOf(now[:b.count]))
+	}
+	blocks := k.blocks
+	*k = keeping{newest: k.newest}
+	return blocks
+}
+
+func bytesOf(cells []Cell) []byte { return unsafe.Slice(&cells[0][0], len(cells)*CellBytes) }
+
+var changeBuffers = sync.Pool{New: func() any { return new([]change) }}
+
+// applyMoves XORs blocks from [keeping.take] into some deltas, a page at a time, and frees them.
+func applyMoves(blocks []*keptBlock, to []*deltas) {
+	var starts [chunkPages + 1]int
+	for _, b := range blocks {
+		for _, cell := range b.cell[:b.count] {
+			starts[cell/pageCells+1]++
+		}
+	}
+	for p := range chunkPages {
+		starts[p+1] += starts[p]
+	}
+	order, ends := make([]uint32, starts[chunkPages]), starts
+	for i, b := range blocks {
+		for n, cell := range b.cell[:b.count] {
+			order[ends[cell/pageCells]] = uint32(i*keptCells + n)
+			ends[cell/pageCells]++
+		}
+	}
+	buffer, zero := changeBuffers.Get().(*[]change), new(Cell)
+	defer changeBuffers.Put(buffer)
+	for p := range chunkPages {
+		*buffer = (*buffer)[:0]
+		for _, place := range order[starts[p]:ends[p]] {
+			b, n := blocks[place/keptCells], place%keptCells
+			*buffer = appendChanges(*buffer, b.cell[n], &b.old[n], zero)
+		}
+		for _, d := range to {
+			d.apply(*buffer)
+		}
+	}
+	for _, b := range blocks {
+		keptBlocks.Put(b)
+	}
+}
+
+// appendChanges appends what turns one value of a cell into another.
+func appendChanges(changes []change, cell uint16, old, value *Cell) []change {
+	n := len(changes)
+	changes = slices.Grow(changes, cellWords)[:n+cellWords]
+	for w := range cellWords {
+		// Without a branch: a word that did not change is overwritten by the next.
+		xor := binary.LittleEndian.Uint64(old[8*w:]) ^ binary.LittleEndian.Uint64(value[8*w:])
+		changes[n] = change{xor: xor, cell: cell, word: uint8(w)}
+		n += int((xor | -xor) >> 63)
+	}
+	return changes[:n]
+}
