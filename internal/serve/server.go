@@ -25,6 +25,7 @@ import (
 	"github.com/rs/cors"
 	"golang.org/x/net/netutil"
 
+	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/tcp"
 )
 
@@ -119,7 +120,7 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 		if cfg.TLSCert == "" && cfg.TLSKey == "" {
 			err = server.Serve(listener)
 		} else if server.TLSConfig, err = s.secure(cfg); err == nil {
-			err = server.ServeTLS(listener, "", "")
+			err = server.ServeTLS(takeTurns(listener, server.TLSConfig, max(1, parallel.Cores()/2)), "", "")
 		}
 	}
 	if ctx.Err() != nil {
