@@ -21,16 +21,18 @@ const (
 // again when one proposer lacked some of it. On a long link those repeats, and chunks
 // that a block took while they waited, would hold up the ones that the node needs.
 type held struct {
-	until *lru.Cache[[ed25519.SignatureSize]byte, time.Time]
+	until *lru.Cache[chunkName, time.Time]
 }
 
 func newHeld() held {
-	until, _ := lru.New[[ed25519.SignatureSize]byte, time.Time](maxHeld) // it fails only for a size of 0
+	until, _ := lru.New[chunkName, time.Time](maxHeld) // it fails only for a size of 0
 	return held{until}
 }
 
-// chunkKey names a chunk by its signature.
-func chunkKey(tx []byte) (key [ed25519.SignatureSize]byte, isChunk bool) {
+// A chunk is known by its signature.
+type chunkName = [ed25519.SignatureSize]byte
+
+func nameOf(tx []byte) (key chunkName, isChunk bool) {
 	if isChunk = len(tx) >= chain.TxOverhead && chain.Kind(tx[0]) == chain.KindChunk; isChunk {
 		copy(key[:], tx[len(tx)-len(key):])
 	}
@@ -38,13 +40,13 @@ func chunkKey(tx []byte) (key [ed25519.SignatureSize]byte, isChunk bool) {
 }
 
 func (h held) add(tx []byte, until time.Time) {
-	if key, isChunk := chunkKey(tx); isChunk {
+	if key, isChunk := nameOf(tx); isChunk {
 		h.until.Add(key, until)
 	}
 }
 
 func (h held) has(tx []byte, now time.Time) bool {
-	key, isChunk := chunkKey(tx)
+	key, isChunk := nameOf(tx)
 	until, _ := h.until.Peek(key)
 	return isChunk && now.Before(until)
 }

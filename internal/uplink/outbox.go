@@ -39,6 +39,7 @@ func (c *Client) post(n *node, p parcel) {
 	o := &n.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.dropRepeats(p)
 	if o.bytes+p.bytes > outboxBytes || len(o.parcels) >= outboxParcels {
 		p.receipts <- receipt{err: fmt.Errorf("%s: %w", n.url, errOutboxFull)}
 		return
@@ -49,6 +50,32 @@ func (c *Client) post(n *node, p parcel) {
 		o.sending = true
 		go c.drain(n)
 	}
+}
+
+// dropRepeats removes failed chunks that p brings again. While the ledger is halted, a
+// sequencer repeats its backlog several times a second, which would fill the queue.
+func (o *outbox) dropRepeats(p parcel) {
+	if len(o.parcels) == 0 || o.parcels[0].receipts != nil { // failed parcels are at the head
+		return
+	}
+	repeated := map[chunkName]bool{}
+	for _, tx := range p.txs {
+		if name, isChunk := nameOf(tx); isChunk {
+			repeated[name] = true
+		}
+	}
+	for i := 0; i < len(o.parcels) && o.parcels[i].receipts == nil; i++ {
+		old := &o.parcels[i]
+		old.txs = slices.DeleteFunc(slices.Clone(old.txs), func(tx []byte) bool { // other nodes' queues share them
+			name, isChunk := nameOf(tx)
+			if isChunk && repeated[name] {
+				old.bytes, o.bytes = old.bytes-len(tx), o.bytes-len(tx)
+				return true
+			}
+			return false
+		})
+	}
+	o.parcels = slices.DeleteFunc(o.parcels, func(p parcel) bool { return len(p.txs) == 0 })
 }
 
 func (c *Client) drain(n *node) {

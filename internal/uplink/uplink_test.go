@@ -361,6 +361,43 @@ func TestAChunkIsSentAgainOnlyToNodesThatMayLackIt(t *testing.T) {
 	}
 }
 
+func TestABacklogRepeatedDuringAHaltLeavesNoHole(t *testing.T) {
+	var halted atomic.Bool
+	received := make(chan byte, 1000)
+	g := ledgertest.Genesis(ledgertest.Keys(4))
+	g.BlockMillis = 60_000
+	up := must(uplink.New(g, []string{mockNode(t, func(w http.ResponseWriter, r *http.Request) {
+		rewrite(must(io.ReadAll(r.Body)), &api.LedgerSubmitRequest{}, func(m *api.LedgerSubmitRequest) {
+			if halted.Load() {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			for _, tx := range m.Transactions {
+				received <- tx[1]
+			}
+			w.Header().Set("Content-Type", "application/proto")
+		})
+	})}))
+	defer up.Close()
+	halted.Store(true)
+	var backlog [][]byte
+	for number := range byte(20) { // 100 MiB in all, and 10 without the repeats
+		backlog = append(backlog, append([]byte{byte(chain.KindChunk)}, bytes.Repeat([]byte{number}, 512<<10)...))
+		if err := up.Submit(t.Context(), backlog...); !errors.Is(err, uplink.ErrUnreachable) {
+			t.Fatalf("during the halt: %v", err)
+		}
+	}
+	halted.Store(false)
+	for got, patience := map[byte]bool{}, time.After(30*time.Second); len(got) < len(backlog); {
+		select {
+		case number := <-received:
+			got[number] = true
+		case <-patience:
+			t.Fatalf("the node got %d of %d chunks", len(got), len(backlog))
+		}
+	}
+}
+
 // FuzzRecord checks that no change to a block's record can change what a reader takes from it.
 func FuzzRecord(f *testing.F) {
 	// The validators' signatures hold in the fuzzer's other processes only if the chain is the same.
