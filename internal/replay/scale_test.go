@@ -86,12 +86,18 @@ func BenchmarkFullWindow(b *testing.B) {
 	})
 	var roots [fullBatches + 1][]merkle.Hash
 	timed("s/all-frame-roots", func() { inEveryBatch(func(n uint64) { roots[n] = must(c.FrameRoots(n)) }) })
-	timed("s/all-witnesses", func() { inEveryBatch(func(n uint64) { checkWitnesses(b, c.Engine, n, roots[n]) }) })
+	var checks []func()
+	timed("s/all-witnesses", func() {
+		inEveryBatch(func(n uint64) { checks = append(checks, fetchWitnesses(b, c.Engine, n, roots[n])) })
+	})
 	timed("s/one-witness", func() { must(c.Witnesses(fullBatches/2, []uint32{1})) })
 	close(disputed)
 	replaying.Wait()
 	b.ReportMetric(c.slowest.Seconds(), "s/slowest-disputed-block")
 	reportFootprint(b, cfg.Dir)
+	for _, check := range checks {
+		check()
+	}
 }
 
 // inEveryBatch goes upwards, as package trace does.
@@ -101,14 +107,17 @@ func inEveryBatch(work func(batch uint64)) {
 	}
 }
 
-func checkWitnesses(b *testing.B, e *Engine, batch uint64, roots []merkle.Hash) {
+func fetchWitnesses(b *testing.B, e *Engine, batch uint64, roots []merkle.Hash) (check func()) {
 	frames := make([]uint32, fullDuels/fullBatches+1)
 	for i, f := range rand.New(rand.NewPCG(batch, 0)).Perm(len(roots) - 1)[:len(frames)] {
 		frames[i] = uint32(f)
 	}
-	for i, w := range must(e.Witnesses(batch, frames)) {
-		if w.State.Root() != roots[frames[i]] || runOn(w, true) != roots[frames[i]+1] {
-			b.Errorf("the witness of batch %d, frame %d is wrong", batch, frames[i])
+	witnesses := must(e.Witnesses(batch, frames))
+	return func() {
+		for i, w := range witnesses {
+			if w.State.Root() != roots[frames[i]] || runOn(w, true) != roots[frames[i]+1] {
+				b.Errorf("the witness of batch %d, frame %d is wrong", batch, frames[i])
+			}
 		}
 	}
 }
