@@ -63,6 +63,7 @@ type chunk struct {
 	first   Index
 	changed bool // some page is dirty or stale
 
+	cloned bool    // its pages may be shared
 	fork   *fork   // nil unless the store has or is a branch
 	deltas *deltas // a branch has these, and no pages
 }
@@ -345,6 +346,7 @@ func (c *chunk) copyHashes(from *chunk) {
 func (c *chunk) own(p uint8) {
 	c.changed = true
 	switch {
+	case c.slab != nil && !c.cloned: // which spares two cache misses
 	case c.pages[p] == &zeroPage:
 		c.pages[p] = new(page)
 	case c.sharers[p] != nil && c.sharers[p].Load() > 1:
@@ -413,6 +415,7 @@ func (s *Store) Clone() *Store {
 			}
 			c.sharers[p].Add(1)
 		}
+		c.cloned = true
 		copied := twin.newChunk()
 		*copied = *c
 		copied.nodes, copied.fork = duplicate(c.nodes), nil
@@ -457,7 +460,7 @@ func (s *Store) Copy() *Store {
 				c.moveTo(new(page), uint8(p))
 			}
 		}
-		c.slab = slab
+		c.slab, c.cloned = slab, false
 	})
 	return twin
 }
