@@ -17,10 +17,12 @@
 //	           final           ▲         snapshot  head
 //	                         cursor
 //
-// The head is the only state that runs whole batches. Three more follow the
-// journal. The mirror takes each block, and serves reads. The final state serves
-// proofs. The cursor surveys each new batch while replay is idle, for the root
-// after every frame, and in a dispute goes to whichever frame needs a witness.
+// The head is the only state that runs whole batches, and the only one that holds
+// every cell. Three more are branches of it, which hold how they differ. The mirror
+// stays at the last whole block, and serves reads. The final state follows the
+// journal, and serves proofs. The cursor surveys each new batch while replay is idle,
+// for the root after every frame. In a dispute the probe, a whole copy that is laid
+// out for hashing, goes to whichever frame needs a witness.
 //
 // A restart loads the latest snapshot, redoes the few batches after it, and is
 // ready; the final state is then rebuilt in the background by undoing. The roots
