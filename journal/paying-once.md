@@ -29,7 +29,8 @@ The body has no spare field, and the chain's rules were not to change.
 | Have the sequencer say that it had the transaction already | Kept for signers that cannot do better, as an error. It cannot tell after a lost answer, and a lying sequencer must not be able to make a client pay again. |
 | Sign with randomness, and look for one's own R in the block | Chosen for Go. R is posted anyway, so the evidence is the ledger's. It costs a block's download, and only after `used`. |
 
-The journal of `pay` keeps ids and not signatures, so a run that dies while a twin of its transaction wins still takes that for its own.
+`pay` takes a twin for its own, unless `--again` is given. At first it signed again like any other command, and then one file that was
+started on two machines at once paid every row twice. Its journal keeps ids and not signatures, so a rerun takes a twin for its own in any case.
 
 **Amounts.** `1,250` could be settled by the file's other rows, or by the asset having no third decimal. Both are guesses
 that are wrong by a thousand times in a file that two people edited, so it is refused unless the user names the mark.

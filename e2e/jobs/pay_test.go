@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -105,6 +106,27 @@ func (w *world) badFiles(t *testing.T) {
 	w.run(t, 0, "pay --key 3.key renamed.csv --journal april.journal", "2 of them before")
 	w.run(t, 2, "pay --key 2.key april.csv", "journal of account 3")
 	w.wantPaidOnce(t, since, map[uint64]uint64{10: 112, 11: 222, 12: 333})
+}
+
+// copiedPayments runs one file twice at once, from copies that share no lock or journal.
+// The two sign twins, or else the later one finds the payments in the statement.
+func (w *world) copiedPayments(t *testing.T) {
+	since := w.now(t)
+	var runs []*exec.Cmd
+	for _, name := range []string{"here", "there"} {
+		check(t, os.WriteFile(filepath.Join(w.dir, name+".key"), []byte(w.read(t, "3.key")), 0o600))
+		w.write(t, name+".csv", heading+"10,7.01,USD,a\n11,7.02,USD,b\n")
+		runs = append(runs, w.command(fmt.Sprintf("pay --key %s.key %[1]s.csv", name)))
+	}
+	for _, run := range runs {
+		check(t, run.Start())
+	}
+	for _, run := range runs {
+		if err := run.Wait(); err != nil && run.ProcessState.ExitCode() != 2 {
+			t.Error(err)
+		}
+	}
+	w.wantPaidOnce(t, since, map[uint64]uint64{10: 701, 11: 702})
 }
 
 // interruptedPayments kills the command just after it has written its journal, and

@@ -85,6 +85,7 @@ func TestJobs(t *testing.T) {
 	t.Run("accountant", w.accountant)
 	t.Run("auditor", w.auditor)
 	t.Run("bad and edited files", w.badFiles)
+	t.Run("one file on two machines", w.copiedPayments)
 	t.Run("interrupted payments", w.interruptedPayments)
 	t.Run("payments delivered late", w.latePayments)
 	t.Run("many keys", w.manyKeys)

@@ -28,8 +28,8 @@ type signerFlags struct {
 	tipFlag
 }
 
-// heldKey is a key that no other command on this machine is signing with. Two
-// equal payments signed at once would get one number, and so be one payment.
+// heldKey is a key that no other command on this machine is signing with, so
+// that none of them loses a block to a race for its next number.
 type heldKey struct {
 	private ed25519.PrivateKey
 	entry   *api.Key

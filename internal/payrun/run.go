@@ -188,10 +188,13 @@ func (r *Run) send(ctx context.Context, due []*Row) error {
 
 func (r *Run) await(ctx context.Context, tx *transaction, sent *client.Sent) error {
 	posted, err := sent.Outcome(ctx)
-	if errors.Is(err, client.ErrOvertaken) {
+	switch overtaken := errors.Is(err, client.ErrOvertaken); {
+	case overtaken && r.Again:
 		tx.void = true
 		return nil
-	} else if err != nil {
+	case overtaken: // if by a twin, a copy of the file has paid these very rows
+		return r.lookUp(ctx, tx)
+	case err != nil:
 		return err
 	}
 	r.Done.Add(int64(len(tx.Payments)))
