@@ -161,6 +161,7 @@ func (f *family) leave(branch *Store) {
 		delete(k.deltas, branch)
 		if len(f.branches) == 0 {
 			k.writing.Lock()
+			freeKeptBlocks(append(k.moved, k.kept.blocks...))
 			k.kept, k.moved, k.owed = keeping{}, nil, nil
 			k.writing.Unlock()
 		}

@@ -21,13 +21,42 @@ type keptBlock struct {
 	count int
 }
 
-var keptBlocks = sync.Pool{New: func() any { return new(keptBlock) }}
+// spareBlocks is never shrunk. Its blocks come many at a time, for huge pages to back,
+// since a large state has a thousand in use and the writer would miss the TLB on each.
+var spareBlocks struct {
+	sync.Mutex
+	list []*keptBlock
+}
+
+func newKeptBlock() *keptBlock {
+	spareBlocks.Lock()
+	defer spareBlocks.Unlock()
+	if len(spareBlocks.list) == 0 {
+		blocks := make([]keptBlock, slabBytes/unsafe.Sizeof(keptBlock{}))
+		useHugePages(unsafe.Pointer(&blocks[0]), slabBytes)
+		for i := range blocks {
+			spareBlocks.list = append(spareBlocks.list, &blocks[i])
+		}
+	}
+	last := len(spareBlocks.list) - 1
+	b := spareBlocks.list[last]
+	spareBlocks.list = spareBlocks.list[:last]
+	return b
+}
+
+func freeKeptBlocks(blocks []*keptBlock) {
+	spareBlocks.Lock()
+	defer spareBlocks.Unlock()
+	spareBlocks.list = append(spareBlocks.list, blocks...)
+}
 
 // keeping is the cells that a trunk's chunk has written since the anchor.
 type keeping struct {
 	blocks []*keptBlock
-	last   *keptBlock
-	count  int
+	// The last block, as slices, since Go would test a pointer by loading from it.
+	old   []Cell
+	cell  []uint16
+	count int
 	// Readers link the entries by group, so that the writer only appends.
 	linked int
 	newest *[chunkGroups]uint32 // 1 + the place of an entry
@@ -36,13 +65,13 @@ type keeping struct {
 func (k *keeping) add(cell uint16, old *Cell) {
 	n := k.count % keptCells
 	if n == 0 {
-		k.last = keptBlocks.Get().(*keptBlock)
-		k.blocks = append(k.blocks, k.last)
+		b := newKeptBlock()
+		k.blocks, k.old, k.cell = append(k.blocks, b), b.old[:], b.cell[:]
 	}
-	k.last.old[n], k.last.cell[n] = *old, cell
+	k.old[n], k.cell[n] = *old, cell
 	k.count++
 	// The writer's next unlock would wait for this memory.
-	next := [1]*Cell{&k.last.old[min(n+2, keptCells-1)]}
+	next := [1]*Cell{&k.old[min(n+1, keptCells-1)]}
 	prefetch(next[:])
 }
 
@@ -131,9 +160,7 @@ func applyMoves(blocks []*keptBlock, to []*deltas) {
 			d.apply(*buffer)
 		}
 	}
-	for _, b := range blocks {
-		keptBlocks.Put(b)
-	}
+	freeKeptBlocks(blocks)
 }
 
 // appendChanges appends what turns one value of a cell into another.

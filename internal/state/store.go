@@ -27,6 +27,7 @@ const (
 	allGroups   = 1<<pageGroups - 1
 
 	hugePageBytes = 2 << 20
+	slabBytes     = chunkCells * CellBytes
 
 	regionChunks = 1 << (RegionBits - chunkLevel)
 )
@@ -249,13 +250,13 @@ func (s *Store) addChunk(i Index) *chunk {
 
 // newChunk allocates a large store's tables many at a time, so that huge pages can back them too.
 func (s *Store) newChunk() *chunk {
-	const perBlock = 2 * hugePageBytes / int(unsafe.Sizeof(chunk{}))
+	const perBlock = slabBytes / int(unsafe.Sizeof(chunk{}))
 	if len(s.chunks) < perBlock/8 || s.isBranch {
 		return new(chunk)
 	}
 	if len(s.spare) == 0 {
 		s.spare = make([]chunk, perBlock)
-		adviseHugePages(unsafe.Pointer(&s.spare[0]), 2*hugePageBytes)
+		useHugePages(unsafe.Pointer(&s.spare[0]), slabBytes)
 	}
 	c := &s.spare[0]
 	s.spare = s.spare[1:]
@@ -268,9 +269,13 @@ func (c *chunk) full() bool { return c != nil && !slices.Contains(c.pages[:], &z
 // Execution reads all over the state, and would otherwise miss the TLB each time.
 func newSlab() *[chunkPages]page {
 	slab := new([chunkPages]page)
-	adviseHugePages(unsafe.Pointer(slab), unsafe.Sizeof(*slab))
-	collapseHugePages(unsafe.Pointer(slab), unsafe.Sizeof(*slab))
+	useHugePages(unsafe.Pointer(slab), slabBytes)
 	return slab
+}
+
+func useHugePages(memory unsafe.Pointer, size uintptr) {
+	adviseHugePages(memory, size)
+	collapseHugePages(memory, size)
 }
 
 func (s *Store) insert(c *chunk) {
