@@ -21,6 +21,9 @@ const (
 	staleBlocks   = 2
 	minStale      = time.Second
 	yieldInterval = 250 * time.Millisecond
+	// Under a flood whoever leads falls behind, and each handover adds to the work.
+	// So an overloaded leader that still sees blocks keeps the lead for minTenure.
+	minTenure = time.Minute
 )
 
 var errDeposed = errors.New("this node no longer leads")
@@ -29,6 +32,7 @@ var errDeposed = errors.New("this node no longer leads")
 type session struct {
 	ctx     context.Context
 	orderer job.Orderer
+	began   time.Time
 }
 
 // lead runs a session whenever Raft says that this node leads.
@@ -69,7 +73,7 @@ func (n *node) leadOnce(ctx context.Context, r *raft.Raft) error {
 		Genesis: n.genesis, Raft: r, Replica: n.replica, View: n.view, Preview: n.preview, Closed: n.closed, Log: n.log,
 		Ready: func(ctx context.Context, orderer job.Orderer) {
 			n.log.Info("leading", "term", term, "ticket", n.replica.Log().Tickets)
-			n.session.Store(&session{ctx, orderer})
+			n.session.Store(&session{ctx, orderer, time.Now()})
 			context.AfterFunc(ctx, n.router.Attach(orderer))
 		},
 	})
@@ -116,9 +120,14 @@ func (n *node) yield(ctx context.Context) {
 // Of two it takes the one with more of the log, since a handover waits for the rest.
 func (n *node) fitterPeer(ctx context.Context) (fitter quorum.Report, found bool) {
 	stale := max(minStale, staleBlocks*n.genesis.BlockTime())
-	if n.member.Leader() != n.cfg.Name || n.view.Synced() && time.Since(n.view.Ran().Seen) < stale &&
-		time.Duration(n.ledger.Tip().Height-n.view.Ran().Height)*n.genesis.BlockTime() <= stale {
+	if n.member.Leader() != n.cfg.Name {
 		return fitter, false
+	}
+	if n.view.Synced() && time.Since(n.view.Head().Seen) < stale {
+		s, lag := n.session.Load(), time.Duration(n.ledger.Tip().Height-n.view.Ran().Height)*n.genesis.BlockTime()
+		if lag <= stale || s != nil && time.Since(s.began) < minTenure && n.gate.Pressure() > 0 {
+			return fitter, false
+		}
 	}
 	reports, _ := n.member.Survey(ctx)
 	for _, peer := range reports {

@@ -22,7 +22,10 @@ import (
 
 // Bytes that each lane may hold, from the gate until the answer.
 const (
-	provenBytes   = 32 << 20 // half is a second of a third of 200,000 transactions, so an election refuses none
+	// Half of provenBytes is a second of a third of 200,000 transactions, so an election refuses
+	// none. With fewer cores it shrinks to coreBytes each, or a full lane would take many seconds.
+	provenBytes   = 32 << 20
+	coreBytes     = 4 << 20
 	newBytes      = 16 << 20
 	suspectBytes  = 2 << 20
 	questionBytes = 4 << 20
@@ -80,7 +83,7 @@ type Gate struct {
 func New(node Node, chain frame.ChainID, capacity int) *Gate {
 	g := &Gate{node: node, shares: newShares(capacity)}
 	prefix, cores := frame.AppendMessage(nil, chain, frame.DomainSequenced, nil), runtime.GOMAXPROCS(0)
-	g.proven = newLane(g, prefix, provenBytes, cores)
+	g.proven = newLane(g, prefix, min(provenBytes, coreBytes*int64(max(2, cores))), cores)
 	g.fresh = newLane(g, prefix, newBytes, max(1, cores/4))
 	g.suspect = newLane(g, prefix, suspectBytes, 1)
 	return g

@@ -40,6 +40,8 @@ const (
 	// pauseNotice is how many blocks before an upgrade acceptance stops, so that
 	// what is accepted does not wait out the pause.
 	pauseNotice = 4
+	// maxTurn is the longest that running frames keeps readers out, give or take a frame.
+	maxTurn = 10 * time.Millisecond
 )
 
 // Taken is a chunk on the ledger.
@@ -102,7 +104,7 @@ type View struct {
 	saving  atomic.Bool
 	writers sync.WaitGroup
 
-	// cells is held for one frame at a time, so admission never waits for a block.
+	// cells is held for a few frames at a time, so admission never waits for a block.
 	cells sync.RWMutex
 	host  *rules.Host
 }
@@ -241,13 +243,21 @@ func (v *View) authenticate(effects *chain.Effects) []bool {
 func (v *View) execute(effects *chain.Effects) []uint64 {
 	authentic := v.authenticate(effects)
 	prints := make([]uint64, len(effects.Frames))
-	for i, placed := range effects.Frames {
-		v.host.Recorder.Reset()
+	for i := 0; i < len(prints); {
+		asked := time.Now()
 		v.cells.Lock()
-		v.host.Apply(placed, authentic[i])
+		// On a busy machine readers are slow to leave. Keeping the lock for as long
+		// as it took to get gives this side its half, and on an idle one is one frame.
+		until := time.Now().Add(min(time.Since(asked), maxTurn))
+		for more := true; more; more = i < len(prints) && time.Now().Before(until) {
+			placed := effects.Frames[i]
+			v.host.Recorder.Reset()
+			v.host.Apply(placed, authentic[i])
+			prints[i] = Fingerprint(placed.Bytes, v.host.Recorder)
+			v.effort += uint64(len(v.host.Recorder.Outcomes))
+			i++
+		}
 		v.cells.Unlock()
-		prints[i] = Fingerprint(placed.Bytes, v.host.Recorder)
-		v.effort += uint64(len(v.host.Recorder.Outcomes))
 	}
 	v.effort += blockEffort
 	return prints
