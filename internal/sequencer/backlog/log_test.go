@@ -132,11 +132,13 @@ func FuzzDecode(f *testing.F) {
 }
 
 func TestRoomOpensOverABlockTime(t *testing.T) {
-	block := Size{Bytes: 100, Load: chain.Load{Frames: 1, Signatures: 1, Work: 1}}
-	r := NewReplica(nil)
-	r.publish(&Log{Size: Size{Bytes: 400}})
-	r.publish(&Log{Size: Size{Bytes: 300}, Head: Link{Number: 1}})
-	if soon, later := r.Pressure(block, time.Hour), r.Pressure(block, time.Nanosecond); soon < 0.99 || soon > 1 || later != 0.5 {
-		t.Errorf("after a block the pressure is %v, and a block time later %v; want 1 and 0.5", soon, later)
+	for signatures, want := range map[int]float64{burstSignatures: 0.5, 2 * burstSignatures: 0.75, 10 * burstSignatures: 0.95} {
+		blocks := func(n int) Size { return Size{n, chain.Load{Frames: n, Signatures: n * signatures, Work: uint64(n)}} }
+		r := NewReplica(nil)
+		r.publish(&Log{Size: blocks(4)})
+		r.publish(&Log{Size: blocks(3), Head: Link{Number: 1}})
+		if soon, later := r.Pressure(blocks(1), time.Hour), r.Pressure(blocks(1), time.Nanosecond); soon < want-0.01 || soon > want+1e-9 || later != 0.5 {
+			t.Errorf("after a block of %d the pressure is %v, and a block time later %v; want %v and 0.5", signatures, soon, later, want)
+		}
 	}
 }

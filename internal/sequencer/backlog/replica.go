@@ -29,16 +29,22 @@ type drain struct {
 	from, to Size
 }
 
-// Pressure is [Size.Pressure] as if each block's chunks left evenly over the next
-// blockTime. Room that opened all at once would be taken in one burst, whose
-// answers would wait for a whole block's worth of work.
+// burstSignatures take well under 100 ms to accept.
+const burstSignatures = 1 << 15
+
+// Pressure is [Size.Pressure] as if all but burstSignatures of each block's chunks
+// left evenly over the next blockTime. Room that opened all at once would be taken
+// in one burst, whose answers would wait for a whole block's worth of work. Holding
+// back a small one gains nothing, and can leave the next block short.
 func (r *Replica) Pressure(block Size, blockTime time.Duration) float64 {
 	pressure := r.Log().Size.Pressure(block)
-	if d := r.drain.Load(); d != nil {
-		left := max(0, 1-float64(time.Since(d.at))/float64(blockTime))
-		pressure += left * max(0, d.from.Pressure(block)-d.to.Pressure(block))
+	d := r.drain.Load()
+	if d == nil || d.from.Signatures-d.to.Signatures <= burstSignatures {
+		return pressure
 	}
-	return pressure
+	held := 1 - burstSignatures/float64(d.from.Signatures-d.to.Signatures)
+	left := max(0, 1-float64(time.Since(d.at))/float64(blockTime))
+	return pressure + held*left*max(0, d.from.Pressure(block)-d.to.Pressure(block))
 }
 
 // NewReplica returns an empty replica, which calls stop if it cannot go on.
