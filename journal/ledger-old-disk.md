@@ -38,8 +38,15 @@ At first, a quorum of empty disks that heard no other node founded the chain ane
 `data/` would be lost with the machine, and needing every validator always would stop a devnet with one node down. The genesis's date is in every
 home, so it tells the two apart: after ten minutes, block 1 needs word from all.
 
+The manual then still said: if three disks are lost at once, start the others first. That covered for a fork. Two empty disks of four and a validator that had stopped
+ten blocks earlier were a quorum, and signed those heights again while the fourth was down. An old disk cannot be told, but an empty one can. So a node reports it until it
+has passed its fence, and with as many empty disks as two quorums share, nobody signs until all have been heard. The price is that such a ledger waits for its last
+validator, or for a new machine with that key.
+
 ## What broke
 
+- The first form of that fix took a missing signer's file for the sign of an empty disk. A peer's reminder writes that file, so one more restart brought the fork back.
+  An independent review found it. The mark is now in every record of the file.
 - CometBFT asks for each vote once. A refused vote is never asked for again, so a guard that only refuses halts the ledger
   when it lifts. The signer keeps the last round's refused votes and casts them. Without that, the test of genesis with a node missing hangs.
 - Our first test of forgetting watched for conflicting votes at the peers, and still passed with the peers' memory turned off. The second signature was
