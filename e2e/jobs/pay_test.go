@@ -115,7 +115,7 @@ func (w *world) copiedPayments(t *testing.T) {
 	var runs []*exec.Cmd
 	for _, name := range []string{"here", "there"} {
 		check(t, os.WriteFile(filepath.Join(w.dir, name+".key"), []byte(w.read(t, "3.key")), 0o600))
-		w.write(t, name+".csv", heading+"10,7.01,USD,a\n11,7.02,USD,b\n")
+		w.write(t, name+".csv", heading+"10,8.71,USD,a\n11,8.72,USD,b\n")
 		runs = append(runs, w.command(fmt.Sprintf("pay --key %s.key %[1]s.csv", name)))
 	}
 	for _, run := range runs {
@@ -126,7 +126,7 @@ func (w *world) copiedPayments(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	w.wantPaidOnce(t, since, map[uint64]uint64{10: 701, 11: 702})
+	w.wantPaidOnce(t, since, map[uint64]uint64{10: 871, 11: 872})
 }
 
 // interruptedPayments kills the command just after it has written its journal, and
