@@ -110,40 +110,32 @@ func checkAddition(t *testing.T, k *Kernels, rng *rand.Rand) {
 	var p, q bundle
 	f.fill(rng, &p)
 	f.fill(rng, &q)
-	table, indexes := make([]niels, 2*lanes), make([]uint32, 2*lanes+prefetchIndexes)
-	for lane := range lanes {
-		table[lane].set(&p[0], &p[1], &p[2], lane)
-		table[lanes+lane].set(&q[0], &q[1], &q[2], lane)
-		indexes[lane], indexes[lanes+lane] = uint32(lane)<<nielsShift, uint32(lanes+lane)<<nielsShift|rng.Uint32N(2)
+	table, indexes := make([]niels, lanes), make([]uint32, lanes+prefetchIndexes)
+	for lane := range table {
+		table[lane].set(&q[0], &q[1], &q[2], lane)
+		indexes[lane] = uint32(lane)<<nielsShift | rng.Uint32N(2)
 	}
-	var first, accumulated bundle
-	added := p
+	added, accumulated := p, p
 	k.addPoints(added.base(), q.base(), k.twiceD.base())
-	k.accumulate(first.base(), &table[0][0], &indexes[0], 1)
-	k.accumulate(accumulated.base(), &table[0][0], &indexes[0], 2)
+	k.accumulate(accumulated.base(), &table[0][0], &indexes[0], 1)
 
 	for lane := range lanes {
 		of := func(x *bundle, i int) *big.Int { return f.value(t, &x[i], lane) }
-		expect := func(name string, got *bundle, coordinates ...*big.Int) {
-			for i, want := range coordinates {
+		check := func(name string, got *bundle, plus, minus, t2d, z *big.Int) {
+			a, b := mul(sub(of(&p, 1), of(&p, 0)), minus), mul(add(of(&p, 1), of(&p, 0)), plus)
+			c, d := mul(of(&p, 3), t2d), mul(of(&p, 2), add(z, z))
+			e, f, g, h := sub(b, a), sub(d, c), add(d, c), add(b, a)
+			for i, want := range []*big.Int{mul(e, f), mul(g, h), mul(f, g), mul(e, h)} {
 				if mod(of(got, i)).Cmp(mod(want)) != 0 {
 					t.Fatalf("%s: coordinate %d is wrong in lane %d of %x and %x", name, i, lane, p, q)
 				}
 			}
 		}
-		check := func(name string, got, from *bundle, plus, minus, t2d, z *big.Int) {
-			a, b := mul(sub(of(from, 1), of(from, 0)), minus), mul(add(of(from, 1), of(from, 0)), plus)
-			c, d := mul(of(from, 3), t2d), mul(of(from, 2), add(z, z))
-			e, f, g, h := sub(b, a), sub(d, c), add(d, c), add(b, a)
-			expect(name, got, mul(e, f), mul(g, h), mul(f, g), mul(e, h))
-		}
-		x, y := sub(of(&p, 0), of(&p, 1)), add(of(&p, 0), of(&p, 1))
-		expect("accumulate, one row", &first, add(x, x), add(y, y), big.NewInt(4), mul(x, y))
-		check("addPoints", &added, &p, add(of(&q, 1), of(&q, 0)), sub(of(&q, 1), of(&q, 0)), mul(of(&q, 3), of(k.twiceD, 0)), of(&q, 2))
-		if indexes[lanes+lane]&1 == 0 {
-			check("accumulate", &accumulated, &first, of(&q, 0), of(&q, 1), of(&q, 2), big.NewInt(1))
+		check("addPoints", &added, add(of(&q, 1), of(&q, 0)), sub(of(&q, 1), of(&q, 0)), mul(of(&q, 3), of(k.twiceD, 0)), of(&q, 2))
+		if indexes[lane]&1 == 0 {
+			check("accumulate", &accumulated, of(&q, 0), of(&q, 1), of(&q, 2), big.NewInt(1))
 		} else {
-			check("accumulate, subtracting", &accumulated, &first, of(&q, 1), of(&q, 0), new(big.Int).Neg(of(&q, 2)), big.NewInt(1))
+			check("accumulate, subtracting", &accumulated, of(&q, 1), of(&q, 0), new(big.Int).Neg(of(&q, 2)), big.NewInt(1))
 		}
 	}
 }

@@ -174,9 +174,8 @@ func (s *summer) sortIntoRows() {
 func (s *summer) fillBuckets(table []niels, to int) {
 	indexes := s.indexes
 	for group := s.order; len(group) > 0; group = group[lanes:] {
-		if rows := s.rows(group); rows == 0 {
-			s.setIdentity(&s.filling)
-		} else {
+		s.setIdentity(&s.filling)
+		if rows := s.rows(group); rows > 0 {
 			s.accumulate(s.filling.base(), &table[0][0], &indexes[0], int(rows))
 			indexes = indexes[lanes*rows:]
 		}

@@ -177,12 +177,12 @@ func addPoints[E any](f field[E]) {
 	}, p, q)
 }
 
-// accumulate sets eight points to the sums of some rows of eight table points.
-// An index is the point's byte offset in the table, plus 1 to subtract it. The
-// row two ahead is prefetched, so idx needs two spare rows.
+// accumulate adds rows of eight table points to eight running sums. An index
+// is the point's byte offset in the table, plus 1 to subtract it. The row two
+// ahead is prefetched, so idx needs two spare rows.
 func accumulate[E any](f field[E]) {
 	p, table, idx, addend := ptr("p"), ptr("table"), ptr("idx"), scratch(3*feSize)
-	nextRow := func(use func(f field[E], p, addend operand.Mem)) {
+	repeat(number("rows"), func() {
 		allLanes(func() {
 			for lane := range cpu.lanes {
 				ahead := entry(table, idx, 2*lanes+lane)
@@ -190,30 +190,11 @@ func accumulate[E any](f field[E]) {
 				asm.PREFETCHT0(ahead.Offset(64))
 			}
 			f.gather(addend, table, idx)
+			addition(f, p, addend)
 			advance(4*cpu.lanes, idx)
-			use(f, p, addend)
 		}, p)
-	}
-	nextRow(assign)
-	rows := number("rows")
-	asm.DECQ(rows)
-	asm.JZ(operand.LabelRef("done"))
-	repeat(rows, func() { nextRow(addition) })
-	asm.Label("done")
+	})
 	allLanes(func() { carryPoint(f, p) }, p)
-}
-
-// assign sets p to an affine addend, as (4x, 4y, 4, 4xy). That takes one product,
-// where adding it to the identity takes seven. It leaves p uncarried.
-func assign[E any](f field[E], p, addend operand.Mem) {
-	of := func(m operand.Mem, at int) E { return f.load(m.Offset(at)) }
-	f.store(p.Offset(atX), f.carry(f.sub(of(addend, atPlus), of(addend, atMinus))))
-	f.store(p.Offset(atY), f.carry(f.add(of(addend, atPlus), of(addend, atMinus))))
-	f.store(p.Offset(atT), f.mul(of(p, atX), of(p, atY)))
-	for _, at := range []int{atX, atY} {
-		f.store(p.Offset(at), f.carry(f.add(of(p, at), of(p, at))))
-	}
-	f.store(p.Offset(atZ), f.fromIntegers(integers{splat(4), splat(0), splat(0), splat(0), splat(0)}))
 }
 
 // entry returns the address of the table point that the i-th index names.
