@@ -22,11 +22,6 @@ var ErrBadProof = errors.New("bad step proof")
 
 // Check runs the step at position from the state whose hash is pre, and returns
 // the hash of the next state. It takes any bytes, and accepts only one proof.
-func Check(b Batch, position uint64, pre merkle.Hash, proof []byte) (post merkle.Hash, err error) {
-	return Guest().Check(b, position, pre, proof)
-}
-
-// Check is [Check] for any program.
 func (image *Image) Check(b Batch, position uint64, pre merkle.Hash, proof []byte) (post merkle.Hash, err error) {
 	if position >= BatchSteps {
 		return post, fmt.Errorf("%w: position %d is past the last step, %d", ErrBadProof, position, uint64(BatchSteps-1))

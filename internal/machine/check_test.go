@@ -132,7 +132,7 @@ func TestPaddingChangesNothing(t *testing.T) { // fault G3
 	for _, position := range []uint64{Position(5, 0), Position(5, 1), Position(5, lastStep), BatchSteps - 1} {
 		_, step := Split(position)
 		hashes := must(past.Hashes([]uint32{step, step + 1}))
-		require.Equal(t, hashes[1], must(Check(run.frame.Batch, position, hashes[0], must(past.Prove(step)))))
+		require.Equal(t, hashes[1], must(Guest().Check(run.frame.Batch, position, hashes[0], must(past.Prove(step)))))
 	}
 }
 
@@ -235,7 +235,7 @@ func FuzzCheck(f *testing.F) {
 				require.ErrorIs(t, err, ErrBadProof)
 			}
 		}
-		if _, err := Describe(position, proof); err != nil {
+		if _, err := Guest().Describe(position, proof); err != nil {
 			require.ErrorIs(t, err, ErrBadProof)
 		}
 	})

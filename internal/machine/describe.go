@@ -35,12 +35,7 @@ func (d Description) String() string {
 	return text
 }
 
-// Describe reads a step of [Guest] from its proof. It does not check the proof.
-func Describe(position uint64, proof []byte) (Description, error) {
-	return Guest().Describe(position, proof)
-}
-
-// Describe is [Describe] for any program.
+// Describe reads a step from its proof. It does not check the proof.
 func (image *Image) Describe(position uint64, proof []byte) (Description, error) {
 	r := reader{rest: proof}
 	c, _, _ := decode(&r)

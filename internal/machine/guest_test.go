@@ -383,10 +383,10 @@ func TestDescribe(t *testing.T) {
 		frames[0].end.Steps - 1:                  {"ecall (halt with the new state root) in main.entry", -1},
 		lastStep:                                 {"finish (leave only the frame's resulting root)", -1},
 	} {
-		d := must(Describe(Position(0, step), must(run.Prove(step))))
+		d := must(Guest().Describe(Position(0, step), must(run.Prove(step))))
 		require.Equal(t, want.text, d.String())
 		require.Equal(t, want.transaction, d.Transaction, want.text)
 	}
-	_, err := Describe(1, []byte{byte(running)})
+	_, err := Guest().Describe(1, []byte{byte(running)})
 	require.ErrorIs(t, err, ErrBadProof)
 }

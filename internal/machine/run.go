@@ -77,7 +77,7 @@ func (r *Run) Hashes(steps []uint32) ([]merkle.Hash, error) {
 	return hashes, nil
 }
 
-// Prove returns the proof that [Check] needs to run a step.
+// Prove returns the proof that [Image.Check] needs to run a step.
 func (r *Run) Prove(step uint32) ([]byte, error) {
 	if step > lastStep {
 		return nil, fmt.Errorf("step %d is past a frame's last, %d", step, lastStep)

@@ -91,7 +91,7 @@ func (r *rollup) step(trace *Trace, batch, position uint64) error {
 	if err != nil {
 		return err
 	}
-	post, err := machine.Check(r.batches[batch], position, hashes[0], proof)
+	post, err := machine.Guest().Check(r.batches[batch], position, hashes[0], proof)
 	if err == nil && post != hashes[1] {
 		return errDisagree
 	}
