@@ -96,7 +96,7 @@ Transfers a second on 8 cores of the Zen 3, in thousands. Rows ran at different 
 | 8,192 in forged frames of 256; 32; 16 | 19; 23; 24 | 6.8; 14.7; 22 |
 | in forged frames of 10; 8 | 28; 27 | **30; 29** |
 
-Forged frames of about a dozen signatures or fewer got up to 16% slower. Their points are decoded in lanes, and again by the library, which takes no coordinates.
+Forged frames of about a dozen signatures or fewer got up to 18% slower. Their points are decoded in lanes, and again by the library, which takes no coordinates.
 But the cap on frames lets a block of those hold under half of the signatures allowed, and the fullest forged block fell from 1.59, 1.26 and 1.36 s to 1.02, 1.03 and 1.12.
 The caps stay as they are, since processors without AVX2 still take the library.
 

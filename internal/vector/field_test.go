@@ -20,7 +20,7 @@ type form struct {
 
 var forms = map[string]form{
 	"avx512": {
-		0, limbMask + 1<<18,
+		0, limbMask + 1<<17,
 		func(limb int64, _ int) uint64 { return uint64(limb) },
 		func(bits uint64, _ int) (int64, bool) { return int64(bits), true },
 	},
@@ -75,26 +75,37 @@ func sub(a, b *big.Int) *big.Int { return new(big.Int).Sub(a, b) }
 func mul(a, b *big.Int) *big.Int { return new(big.Int).Mul(a, b) }
 func mod(a *big.Int) *big.Int    { return new(big.Int).Mod(a, prime) }
 
+type operation struct {
+	run  func(out, a, b *bundle)
+	want func(a, b *big.Int) *big.Int
+}
+
+func arithmetic(k *Kernels) map[string]operation {
+	return map[string]operation{
+		"add": {k.add, add}, "sub": {k.sub, sub}, "mul": {k.mul, mul},
+		"square": {func(out, a, _ *bundle) { *out = *a; k.square(out, 1) }, func(a, _ *big.Int) *big.Int { return mul(a, a) }},
+	}
+}
+
 func checkField(t *testing.T, k *Kernels, rng *rand.Rand) {
+	all, same := arithmetic(k), func(a, _ *big.Int) *big.Int { return a }
+	all["copy"] = operation{func(out, a, _ *bundle) { *out = *a }, same}
+	all["thaw"] = operation{func(out, a, _ *bundle) { var n integers; k.freeze(&n, a); k.thaw(out, &n) }, same}
+	checkOperations(t, k, forms[k.Name], rng, all)
+}
+
+func checkOperations(t *testing.T, k *Kernels, input form, rng *rand.Rand, all map[string]operation) {
 	f := forms[k.Name]
 	var a, b, out bundle
 	var frozen integers
-	f.fill(rng, &a)
-	f.fill(rng, &b)
-	for name, op := range map[string]struct {
-		run  func(out, a, b *bundle)
-		want func(a, b *big.Int) *big.Int
-	}{
-		"add": {k.add, add}, "sub": {k.sub, sub}, "mul": {k.mul, mul},
-		"square": {func(out, a, _ *bundle) { *out = *a; k.square(out, 1) }, func(a, _ *big.Int) *big.Int { return mul(a, a) }},
-		"copy":   {func(out, a, _ *bundle) { *out = *a }, func(a, _ *big.Int) *big.Int { return a }},
-		"thaw":   {func(out, a, _ *bundle) { k.freeze(&frozen, a); k.thaw(out, &frozen) }, func(a, _ *big.Int) *big.Int { return a }},
-	} {
+	input.fill(rng, &a)
+	input.fill(rng, &b)
+	for name, op := range all {
 		op.run(&out, &a, &b)
 		k.freeze(&frozen, &out)
 		for i := range bundleLanes {
 			v, lane := i/lanes, i%lanes
-			x, y := f.value(t, &a[v], lane), f.value(t, &b[v], lane)
+			x, y := input.value(t, &a[v], lane), input.value(t, &b[v], lane)
 			want, got := mod(op.want(x, y)), forms["avx512"].value(t, &frozen[v], lane)
 			if mod(f.value(t, &out[v], lane)).Cmp(want) != 0 || got.Cmp(want) != 0 || frozen.isZero(i) != (want.Sign() == 0) {
 				t.Fatalf("%s of %v and %v gave %v, want %v", name, x, y, got, want)
@@ -137,6 +148,18 @@ func checkAddition(t *testing.T, k *Kernels, rng *rand.Rand) {
 		} else {
 			check("accumulate, subtracting", &accumulated, of(&q, 1), of(&q, 0), new(big.Int).Neg(of(&q, 2)), big.NewInt(1))
 		}
+	}
+}
+
+// IFMA's arithmetic takes any limb of 52 bits, which is more than it leaves.
+func TestIFMATakesLimbsOf52Bits(t *testing.T) {
+	if len(Available) == 0 || Available[0].Name != "avx512" {
+		t.Skip("this processor has no AVX-512 IFMA")
+	}
+	rng, wide := rand.New(rand.NewPCG(6, 6)), forms["avx512"]
+	wide.most = 1<<52 - 1
+	for range 500 {
+		checkOperations(t, Available[0], wide, rng, arithmetic(Available[0]))
 	}
 }
 
