@@ -113,3 +113,20 @@ Waits include the generator's pause of 200 ms after a refusal, and the answers i
 With small caps, `quayside chaos --faults overload,overload+pause:follower` served 104% on two seeds, before and after. A modest user waited up to 0.6, 0.6, 3.2 and 4.2 s before, and 0.5, 1.7, 3.1 and 3.1 s after.
 
 The start of a flood is still slow to answer. With no backlog there is no pressure, so the gates take about a second's work before they refuse anything.
+
+A fault run with 512 signatures to a block, three runs sharing 8 cores, then served 86% (seed 2144), and two others 90 and 91%, where earlier builds had served 93 to 103%. With spare cores the builds did not differ.
+Holding room back lowers the backlog by up to a block, which a starved machine with blocks of 200 ms may not have to spare. So the first 32,768 signatures' worth now opens at once, and such a chain is as it was.
+
+### When the cores are the limit
+
+To make the sequencers the limit, we gave them 2 cores each. They hold about 170,000 a second, and were offered 800,000 for 40 s. Each build ran once.
+
+| build | accepted a second, from 10 s on | most answers within | longest wait | handovers during the flood | at 170,000: p50 to `accepted`, and share refused |
+| --- | --- | --- | --- | --- | --- |
+| 3be9056 | 210,000 | 2 s | 28 s, with 388,000 `unknown` | 5 | 260 ms; none |
+| a lane of 4 MiB a core, and a minute's tenure | 171,000 | 0.5 s | 2.3 s | 0 | 65 ms; 0.5% |
+| that, and turns at the state's lock (kept) | 190,000 | 0.5 s | 3.1 s | 0 | 120 ms; 1.5% |
+
+The first build served most, and was of least use. Whoever led fell two blocks behind the ledger, handed over, and rebuilt its provisional state. The machines were only 70% busy,
+and running blocks took a sixth of a core. We read that as a convoy: the lock was taken for each frame, and each time had to wait for readers that were waiting for a core.
+The writer now keeps it for as long as it waited. With the second build the leader still fell five blocks behind, and with the third no handover came even after the flood.
