@@ -114,7 +114,7 @@ With small caps, `quayside chaos --faults overload,overload+pause:follower` serv
 
 The start of a flood is still slow to answer. With no backlog there is no pressure, so the gates take about a second's work before they refuse anything.
 
-A fault run with 512 signatures to a block, three runs sharing 8 cores, then served 86% (seed 2144), and two others 90 and 91%, where earlier builds had served 93 to 103%. With spare cores the builds did not differ.
+A fault run with 512 signatures to a block, three runs sharing 8 cores, then served 86% (seed 2144), and two others 90 and 91%, where earlier builds had served 93 to 103%. With spare cores the builds did not differ, and on two starved machines, over 9 floods each, holding room back cost about 5 points.
 Holding room back lowers the backlog by up to a block, which a starved machine with blocks of 200 ms may not have to spare. So the first 32,768 signatures' worth now opens at once, and such a chain is as it was.
 
 ### When the cores are the limit
