@@ -37,8 +37,8 @@ A fresh list of what the documents promise had six things that no record was jud
 All six held on their first run. PAY-4 used to count every forced withdrawal in a block that placed any item at its deadline. It now follows the
 markers item by item, and a run that ends with a user leaving counts exactly one.
 
-At 350 bytes a transaction, 20 minutes at 40,000 a second would fill a client's disk with 17 GB. Pieces are now compressed a megabyte at a time,
-on another goroutine than the clients'.
+Pieces are now compressed a megabyte at a time, on another goroutine than the clients'. We expected 20 minutes at 40,000 a second to take 17 GB,
+from the 350 bytes a transaction of small runs. It took 8.8 GB, or 196 bytes each, and a later run with compression and more readers took 134.
 
 ## Holding a release's data
 

@@ -1,9 +1,40 @@
 # What broke under faults
 
-No run lost, reordered or repeated a transaction, gave a wrong read, or let a wrong root stand. What broke was service, and our own tests.
+One fault forked the ledger, with three of five disks emptied. No other run lost, reordered or repeated a transaction, gave a wrong read, or let a
+wrong root stand. What else broke was service, and our own tests.
 Machines were virtual, on tunnels, and their processors differ by up to a factor of two.
 
 ## In the system
+
+### A restart made empty disks look whole
+
+Release 0.1.0 could sign old heights again if three ledger disks were emptied while the nodes with the latest blocks were down. The first fix
+had a node say that its disk began empty, and then all wait for every validator. It knew that from the lack of the signer's file. But a peer's
+reminder of the node's last vote writes that file, so one more restart, which an operator who sees `NO_QUORUM` will try, lost the mark.
+We saw that in reading the fix, and wrote `forgetful-quorum`. At its first run four nodes signed blocks 14 to 23 again, with the fifth at 36.
+The mark is now in the file.
+
+The sequencers' pledges got `restart-beside-dead` and `shifting-cut` at the same time, and passed. To see that the second can fail, we built a node that
+trusts a pledge which the ledger has ended. One round then broke POST-2, POST-3, POST-5 and POST-7.
+
+### Smoothing the overload left blocks short
+
+Opening a block's room evenly, over the next block time, helps at the full caps. Seed 2144 then served 86.3% of capacity, while another run flooded on the
+same machine. With processors to spare both builds served 104%, so we ran three floods at once on each of two 8-core machines, nine times for each row.
+
+| build | first machine | second, with AVX-512 off and a host that withheld time | under 90% |
+| --- | --- | --- | --- |
+| all the room at once | 98 to 104% | 86 to 96% | 2 of 18 |
+| all of it evenly | 93 to 103% | 83 to 92% | 7 of 18 |
+| 32,768 transactions at once, and the rest evenly (kept) | 100 to 103% | 94 to 100% | 0 of 18 |
+
+At these caps the first and last rows have the same gate, so their difference is the host, or other changes between the builds. It also means that no chaos run
+exercises the smoothing.
+
+### A damaged snapshot blamed the configuration
+
+In seed 2036 a bit flipped in a peer's name, in the description of a Raft snapshot, which has no checksum. The node stopped, and said that its log belonged to
+other peers than `node.toml` names. It now calls the file damaged, and a test flips each of its bits.
 
 ### One burst shut everyone out
 
@@ -62,11 +93,11 @@ The other long run that failed POST-5 has no outcome that only users cause: they
 | --- | --- | --- |
 | The flood was mild. | It shared a connection with the forger, so it all went in the slow lane. | A connection for each signer, which makes the flood harder. No run now puts an honest user behind a forger's connection. |
 | The overload missed in 2 runs of 12, with two runs on two cores. | One run takes 1.7 cores, 0.4 of them the test's own, so two lack the processors. The backlog stays full while chunks reach the ledger late. | Blocks of 800 ms passed, but halved the flood, so they are 400 ms again. With one run on two cores of a busy machine, 3 of 3 served 105%. With two, 4 of 7 missed, at 75 to 90%. Posting four blocks ahead, not two, did not help: 77 to 81%. |
+| The serving benchmark counted its readers' garbage against the verifier. | They shared a process. | The verifier has its own. On a second reading the load, the checks of each answer and the timing from when a read was due are the same. It lost only a probe of the state's lock, which had no limit. Figures from before and after do not compare. |
 | `overload+pause:follower` served 79 to 89% in 12 runs of 14. | The test. In a record, flooders spent 83% of their calls' time waiting on the frozen node, and in about 3 blocks of 10 none reached a live one. The backlog holds 0.8 s, and they waited 1 s. | A slow call stays open while the flooder goes on with the other nodes, and no signer goes straight back to a silent node. Two seeds went from 90.2 and 82.2% to 95.5 and 95.4%, with the same limits. |
 
 ## Left as it is
 
-- A sequencer cannot restart while a peer is down, by design: see [its journal](sequencer-old-disk.md).
 - A clock that steps an hour forward raises a verifier's `low_safety` and `stale` alerts for a second.
 - A ledger node with a very slow disk drops its peers as silent every 6 s, and catches up afterwards.
 
@@ -79,8 +110,8 @@ the longest pause was 3.9 s in acceptance and 5.0 s in posting. Seeds 1041 to 10
 their first run, which makes 51. The runs on separate machines were not repeated on that build.
 
 A second reading of the stricter audit found three soft spots. Modest users skipped a node that had just been silent, which eased the check of
-their wait; only flooders do now, and those 51 seeds ran before that change. Two remain: a `REVOKED_KEY` refusal is checked against the key's
-final state and not its state at the time, and PAY-4 counts as exercised for every forced withdrawal in a block that placed any item at its deadline.
+their wait; only flooders do now, and those 51 seeds ran before that change. The other two, in the checks of `REVOKED_KEY` and PAY-4,
+were [closed later](audit-design.md#closing-the-gaps).
 
 On an earlier build, seeds 1 to 51 all passed: 711 faults of all 59 kinds, 6.0 million transactions, 750 false roots and 37,235 payouts, with every
 promise exercised. With one node of each role at fault, the longest pause was 2.7 s, and every node was ready within 10 s of healing.
