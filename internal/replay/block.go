@@ -34,9 +34,9 @@ const (
 	rejected
 )
 
-// verifier checks blocks' signatures in the order in which they were given,
+// authenticator checks blocks' signatures in the order in which they were given,
 // so that the block needed first is done first.
-type verifier struct {
+type authenticator struct {
 	chain frame.ChainID
 	cores *cores
 
@@ -91,30 +91,30 @@ func Authenticate(chain frame.ChainID, store *state.Store, frames []frame.Placed
 
 var checkers = sync.Pool{New: func() any { return new(sig.Checker) }}
 
-func newVerifier(chain frame.ChainID) *verifier {
-	v := &verifier{chain: chain, cores: newCores(), started: make(chan struct{})}
-	close(v.started)
-	return v
+func newAuthenticator(chain frame.ChainID) *authenticator {
+	a := &authenticator{chain: chain, cores: newCores(), started: make(chan struct{})}
+	close(a.started)
+	return a
 }
 
 // start begins checking the block's unchecked frames, and returns at once.
-func (v *verifier) start(b *Block) {
+func (a *authenticator) start(b *Block) {
 	runs := b.runs(parallel.Cores())
 	if len(runs) == 0 {
 		return
 	}
-	v.mu.Lock()
-	keys, earlier, started := v.keys, v.started, make(chan struct{})
-	v.started = started
-	v.mu.Unlock()
+	a.mu.Lock()
+	keys, earlier, started := a.keys, a.started, make(chan struct{})
+	a.started = started
+	a.mu.Unlock()
 	b.checked.Go(func() {
 		defer close(started)
 		<-earlier
 		for _, run := range runs {
-			v.cores.await()
+			a.cores.await()
 			b.checked.Go(func() {
-				defer v.cores.release()
-				b.check(v.chain, run, keys.at)
+				defer a.cores.release()
+				b.check(a.chain, run, keys.at)
 			})
 		}
 	})

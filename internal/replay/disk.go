@@ -39,11 +39,6 @@ const snapshotName = "snapshot"
 
 type disk Config
 
-type snapshot struct {
-	batch uint64
-	cells *state.Store
-}
-
 type label struct {
 	Chain       frame.ChainID
 	Batch, Part uint64

@@ -19,12 +19,6 @@ const (
 	partBytes = 16 << 20
 	// maxQueuedParts may wait for the disk, 256 MiB, before Apply does.
 	maxQueuedParts = 16
-
-	// A snapshot is due when the batches since the last have twice its size and
-	// at least minSnapshotGap, or number maxSnapshotBatches. That bounds a
-	// restart's work, and keeps snapshots to a third of what is written.
-	minSnapshotGap     = 64 << 20
-	maxSnapshotBatches = 64
 )
 
 var (
@@ -108,8 +102,8 @@ func (e *Engine) Resumed() Checkpoint { return e.resumed }
 func (e *Engine) Prepare(height uint64, frames []frame.Placed) *Block {
 	b := &Block{Height: height, Frames: frames, verdicts: make([]verdict, len(frames))}
 	e.pace.behind.Store(e.unapplied.Swap(b) != nil)
-	e.head.verifier.cores.confine(e.pace.cores())
-	e.head.verifier.start(b)
+	e.head.authenticator.cores.confine(e.pace.cores())
+	e.head.authenticator.start(b)
 	return b
 }
 
@@ -181,20 +175,6 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 	defer e.mu.Unlock()
 	e.batches[number] = b
 	return b.Root, e.Err()
-}
-
-func (e *Engine) takeSnapshotIfDue(b *batch) {
-	e.mu.Lock()
-	busy, gap := e.snapshot != nil, max(2*e.snapshotBytes, minSnapshotGap)
-	e.mu.Unlock()
-	if busy || e.sinceSnapshot < gap && b.Batch-e.snapshotAt < cmp.Or(e.disk.snapshotBatches, maxSnapshotBatches) {
-		return
-	}
-	s := &snapshot{batch: b.Batch, cells: e.head.store.BranchCells()}
-	e.snapshotAt, e.sinceSnapshot = b.Batch, 0
-	e.mu.Lock()
-	e.snapshot = s
-	e.mu.Unlock()
 }
 
 // Checkpoint returns once a restart would resume from the end of the sealed
@@ -287,18 +267,6 @@ func serve[T any](e *Engine, queue <-chan T, work func(T) error) {
 			}
 		}
 	})
-}
-
-func (e *Engine) writeSnapshot(s *snapshot) error {
-	size, err := e.disk.writeSnapshot(s)
-	if s.cells.Release(); err != nil {
-		return err
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.onDisk, e.snapshotBytes, e.snapshot = s.batch, size, nil
-	e.wakeArchivist()
-	return nil
 }
 
 func (e *Engine) wakeArchivist() {

@@ -10,13 +10,13 @@ import (
 
 // executor runs blocks on the head state, for one goroutine.
 type executor struct {
-	verifier *verifier
-	host     *rules.Host
-	store    *state.Store
+	authenticator *authenticator
+	host          *rules.Host
+	store         *state.Store
 }
 
 func newExecutor(chain frame.ChainID, store *state.Store) *executor {
-	x := &executor{verifier: newVerifier(chain), host: rules.NewHost(store), store: store}
+	x := &executor{authenticator: newAuthenticator(chain), host: rules.NewHost(store), store: store}
 	x.learnKeys()
 	return x
 }
@@ -27,15 +27,15 @@ func (x *executor) apply(b *Block, recorder *rules.Recorder, afterFrame func(*fr
 	if x.host.Recorder = recorder; recorder != nil {
 		b.makeRoom(recorder)
 	}
-	x.verifier.cores.seize()
-	defer x.verifier.cores.release()
+	x.authenticator.cores.seize()
+	defer x.authenticator.cores.release()
 	for i := range b.Frames {
 		f := &b.Frames[i]
 		if f.First && i > 0 { // several ledger blocks were given as one
 			x.learnKeys()
-			x.verifier.cores.release()
+			x.authenticator.cores.release()
 			x.finishChecks(b)
-			x.verifier.cores.seize()
+			x.authenticator.cores.seize()
 		}
 		x.host.Apply(*f, b.verdicts[i] == authentic)
 		afterFrame(f)
@@ -59,16 +59,16 @@ func (b *Block) makeRoom(r *rules.Recorder) {
 // that names a key that is still unknown stays unchecked, and is skipped.
 func (x *executor) finishChecks(b *Block) {
 	b.checked.Wait()
-	x.verifier.start(b)
+	x.authenticator.start(b)
 	b.checked.Wait()
 }
 
 // learnKeys copies new keys out of the state, for checks that run beside execution.
 func (x *executor) learnKeys() {
-	v := x.verifier
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for key := [32]byte{}; rules.SignerKey(x.host, true, v.keys.count, &key); {
-		v.keys.add(&key)
+	a := x.authenticator
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for key := [32]byte{}; rules.SignerKey(x.host, true, a.keys.count, &key); {
+		a.keys.add(&key)
 	}
 }

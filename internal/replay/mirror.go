@@ -37,8 +37,8 @@ func (e *Engine) advance(height uint64, publish func()) {
 	}
 	e.rebasing.Go(func() {
 		parallel.ForOn(min(rebaseWorkers, e.pace.cores()), len(tasks), func(i int) {
-			e.head.verifier.cores.seize()
-			defer e.head.verifier.cores.release()
+			e.head.authenticator.cores.seize()
+			defer e.head.authenticator.cores.release()
 			tasks[i]()
 		})
 	})

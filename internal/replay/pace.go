@@ -29,3 +29,11 @@ func (p *pace) cores() int {
 	}
 	return parallel.Cores()
 }
+
+// Hold keeps the engine from surveying ahead of need and from moving or rebuilding
+// the final state, while its caller has better uses for the cores.
+func (e *Engine) Hold(on bool) {
+	if e.pace.held.Store(on); !on {
+		e.wakeArchivist()
+	}
+}

@@ -27,7 +27,7 @@ func TestYieldingEndsWhenBehindOrInADispute(t *testing.T) {
 	require.Equal(t, share, e.pace.cores())
 	second := e.Prepare(2, nil)
 	require.Equal(t, all, e.pace.cores(), "behind")
-	require.Zero(t, e.head.verifier.cores.kept)
+	require.Zero(t, e.head.authenticator.cores.kept)
 	check(t, e.Apply(first, nil, nil))
 	check(t, e.Apply(second, nil, nil))
 	e.Prepare(3, nil)

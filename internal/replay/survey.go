@@ -12,14 +12,6 @@ import (
 // no move to be worked out. It goes on between the moves of a dispute, or else a
 // trickle of them would leave every new batch unsurveyed for a larger attack.
 
-// Hold keeps the engine from surveying ahead of need and from moving or rebuilding
-// the final state, while its caller has better uses for the cores.
-func (e *Engine) Hold(on bool) {
-	if e.pace.held.Store(on); !on {
-		e.wakeArchivist()
-	}
-}
-
 // NeedsSurvey reports whether [Engine.FrameRoots] would have to work the roots out.
 func (e *Engine) NeedsSurvey(number uint64) bool {
 	b, err := e.undecided(number)

@@ -285,3 +285,12 @@ func (k *fork) apply(d *deltas, changes []change) {
 		k.mu.Unlock()
 	}
 }
+
+func (s *Store) setInBranch(c *chunk, i Index, value *Cell) {
+	var old [1]Cell
+	c.read(uint16(i), old[:])
+	if s.journal != nil {
+		s.journal.write(i, new(old[0]), value)
+	}
+	c.apply(appendChanges(make([]change, 0, cellWords), uint16(i), &old[0], value))
+}

@@ -9,10 +9,10 @@ import (
 	"github.com/tidewell/quayside/internal/parallel"
 )
 
-// A block is the unit of a flat state's memory, one huge page, and of its parallel work.
+// A tile is the unit of a flat state's memory, one huge page, and of its parallel work.
 const (
-	blockLevel = 14
-	blockCells = 1 << blockLevel
+	tileLevel = 14
+	tileCells = 1 << tileLevel
 )
 
 // Flat is a state that is laid out for one job: to be moved through journals,
@@ -22,16 +22,16 @@ const (
 // The zero value is the empty state. It is for one goroutine, uses all cores,
 // and must be released.
 type Flat struct {
-	regions [Regions][]*block
-	blocks  []*block
+	regions [Regions][]*tile
+	tiles   []*tile
 	upper   map[node]merkle.Hash
 	sorters []*sorter
 	trial   trial
 }
 
-// heap is a block's tree as the 64-byte inputs of its hashes. The cells are its
+// heap is a tile's tree as the 64-byte inputs of its hashes. The cells are its
 // second half, and the hash of item n is one half of item n/2.
-type heap [2 * blockCells]Cell
+type heap [2 * tileCells]Cell
 
 // item is &h[n], without the load that would test h for nil.
 func (h *heap) item(n uint16) *Cell {
@@ -42,117 +42,109 @@ func (h *heap) hash(n uint16) *merkle.Hash {
 	return (*merkle.Hash)(unsafe.Add(unsafe.Pointer(h), int(n)%len(h)*len(merkle.Hash{})))
 }
 
-type block struct {
+type tile struct {
 	first Index
 	heap  *heap // nil while all its cells are zero
 	free  func()
-	dirty *[blockCells / 64]uint64 // allocated alone, which aligns it to cache lines
-	work  int                      // how many cells it last hashed
+	dirty *[tileCells / 64]uint64 // allocated alone, which aligns it to cache lines
+	work  int                     // how many cells it last hashed
 }
 
-func (f *Flat) blockAt(i Index) *block {
-	if blocks, n := f.regions[i>>RegionBits], blockNumber(i); n < len(blocks) {
-		return blocks[n]
+func (f *Flat) tileAt(i Index) *tile {
+	if tiles, n := f.regions[i>>RegionBits], tileNumber(i); n < len(tiles) {
+		return tiles[n]
 	}
 	return nil
 }
 
-func blockNumber(i Index) int { return int(i % (1 << RegionBits) >> blockLevel) }
+func tileNumber(i Index) int { return int(i % (1 << RegionBits) >> tileLevel) }
 
-func (f *Flat) addBlock(i Index) *block {
-	slot := extend(&f.regions[i>>RegionBits], blockNumber(i))
+func (f *Flat) addTile(i Index) *tile {
+	slot := extend(&f.regions[i>>RegionBits], tileNumber(i))
 	if *slot == nil {
-		*slot = &block{first: i &^ (blockCells - 1), dirty: new([blockCells / 64]uint64)}
-		f.blocks = append(f.blocks, *slot)
+		*slot = &tile{first: i &^ (tileCells - 1), dirty: new([tileCells / 64]uint64)}
+		f.tiles = append(f.tiles, *slot)
 	}
 	return *slot
 }
 
-// extend returns element n of a slice, which it lengthens if need be.
-func extend[T any](s *[]T, n int) *T {
-	if missing := n + 1 - len(*s); missing > 0 {
-		*s = append(*s, make([]T, missing)...)
-	}
-	return &(*s)[n]
-}
-
-func (b *block) allocate() {
-	if b.heap != nil {
+func (t *tile) allocate() {
+	if t.heap != nil {
 		return
 	}
 	memory, free := allocateHugePage()
-	b.heap, b.free = (*heap)(memory), free
-	for i := range b.dirty {
-		b.dirty[i] = 1<<64 - 1
+	t.heap, t.free = (*heap)(memory), free
+	for i := range t.dirty {
+		t.dirty[i] = 1<<64 - 1
 	}
 }
 
 // Release returns the memory to the system, and leaves the empty state.
 func (f *Flat) Release() {
-	for _, b := range f.blocks {
-		if b.heap != nil {
-			b.free()
+	for _, t := range f.tiles {
+		if t.heap != nil {
+			t.free()
 		}
 	}
 	*f = Flat{}
 }
 
 // Bytes returns about how much memory the state takes.
-func (f *Flat) Bytes() int { return len(f.blocks) * hugePageBytes }
+func (f *Flat) Bytes() int { return len(f.tiles) * hugePageBytes }
 
 // Load makes f equal to s, which it only reads.
 func (f *Flat) Load(s *Store) {
 	for _, c := range s.chunks {
-		for i := c.first; i < c.first+chunkCells; i += blockCells {
-			f.addBlock(i)
+		for i := c.first; i < c.first+chunkCells; i += tileCells {
+			f.addTile(i)
 		}
 	}
-	parallel.For(len(f.blocks), func(n int) { f.blocks[n].load(s.chunkAt(f.blocks[n].first)) })
+	parallel.For(len(f.tiles), func(n int) { f.tiles[n].load(s.chunkAt(f.tiles[n].first)) })
 }
 
 // load leaves the cells that are right as they are, so that they keep their hashes.
-func (b *block) load(from *chunk) {
+func (t *tile) load(from *chunk) {
 	var cells page
-	for start := 0; start < blockCells; start += pageCells {
+	for start := 0; start < tileCells; start += pageCells {
 		if from != nil {
-			from.read(uint16(b.first)+uint16(start), cells[:])
+			from.read(uint16(t.first)+uint16(start), cells[:])
 		}
-		if b.heap == nil && cells == zeroPage {
+		if t.heap == nil && cells == zeroPage {
 			continue
 		}
-		b.allocate()
+		t.allocate()
 		for i := range cells {
-			if cell := &b.heap[blockCells+start+i]; *cell != cells[i] {
+			if cell := &t.heap[tileCells+start+i]; *cell != cells[i] {
 				*cell = cells[i]
-				b.dirty[(start+i)/64] |= 1 << (i % 64)
+				t.dirty[(start+i)/64] |= 1 << (i % 64)
 			}
 		}
 	}
 }
 
 func (f *Flat) cell(i Index) *Cell {
-	if b := f.blockAt(i); b != nil && b.heap != nil {
-		return b.heap.item(uint16(blockCells + i%blockCells))
+	if t := f.tileAt(i); t != nil && t.heap != nil {
+		return t.heap.item(uint16(tileCells + i%tileCells))
 	}
 	return &zeroPage[0]
 }
 
-// rehash brings the block's hashes up to date, one level at a time.
-func (b *block) rehash() {
+// rehash brings the tile's hashes up to date, one level at a time.
+func (t *tile) rehash() {
 	h := hashers.Get().(*hasher)
 	defer hashers.Put(h)
 	row := h.row[:0]
-	for word, marks := range b.dirty {
+	for word, marks := range t.dirty {
 		for ; marks != 0; marks &= marks - 1 {
-			row = append(row, uint16(blockCells+64*word+bits.TrailingZeros64(marks)))
+			row = append(row, uint16(tileCells+64*word+bits.TrailingZeros64(marks)))
 		}
 	}
-	if h.row, b.work = row, len(row); len(row) == 0 {
+	if h.row, t.work = row, len(row); len(row) == 0 {
 		return
 	}
-	clear(b.dirty[:])
-	for range blockLevel + 1 {
-		b.heap.hashRow(h, row)
+	clear(t.dirty[:])
+	for range tileLevel + 1 {
+		t.heap.hashRow(h, row)
 		row = parentsOf(row)
 	}
 }
@@ -195,28 +187,28 @@ func parentsOf(row []uint16) []uint16 {
 
 // rehash hashes what has changed, and meanwhile calls read, which may read the cells.
 func (f *Flat) rehash(read func()) {
-	// The blocks that were busy are likely to be so again, and should start first.
-	slices.SortFunc(f.blocks, func(a, b *block) int { return b.work - a.work })
-	parallel.For(1+len(f.blocks), func(task int) {
+	// The tiles that were busy are likely to be so again, and should start first.
+	slices.SortFunc(f.tiles, func(a, b *tile) int { return b.work - a.work })
+	parallel.For(1+len(f.tiles), func(task int) {
 		if task == 0 {
 			read()
 		} else {
-			f.blocks[task-1].rehash()
+			f.tiles[task-1].rehash()
 		}
 	})
 	if f.upper == nil {
 		f.upper = make(map[node]merkle.Hash)
 	}
 	var nodes []node
-	for _, b := range f.blocks {
-		if n := nodeAbove(b.first, blockLevel); b.work > 0 {
-			nodes, f.upper[n] = append(nodes, n), *b.heap.hash(1)
+	for _, t := range f.tiles {
+		if n := nodeAbove(t.first, tileLevel); t.work > 0 {
+			nodes, f.upper[n] = append(nodes, n), *t.heap.hash(1)
 		}
 	}
 	rehashAbove(nodes, f.hashOf, f.upper)
 }
 
-// hashOf returns the hash of a block or of a node above one, as of the last rehash.
+// hashOf returns the hash of a tile or of a node above one, as of the last rehash.
 func (f *Flat) hashOf(n node) merkle.Hash {
 	if hash, ok := f.upper[n]; ok {
 		return hash
@@ -244,55 +236,11 @@ func (f *Flat) pairsAt(to []merkle.Hash, lefts []node) {
 	out, from := unsafe.Slice((*Cell)(unsafe.Pointer(unsafe.SliceData(to))), len(lefts)), make([]*Cell, len(lefts))
 	for k, left := range lefts {
 		level := left.level()
-		if b := f.blockAt(Index(left << level % Cells)); level < blockLevel && b != nil && b.heap != nil {
-			from[k] = b.heap.item(uint16(left.within(blockLevel-level) / 2))
+		if t := f.tileAt(Index(left << level % Cells)); level < tileLevel && t != nil && t.heap != nil {
+			from[k] = t.heap.item(uint16(left.within(tileLevel-level) / 2))
 		} else {
 			to[2*k], to[2*k+1], from[k] = f.hashOf(left), f.hashOf(left+1), &out[k]
 		}
 	}
 	gather(out, from)
-}
-
-// Witness returns the part of the state that use reads or writes. What use is
-// given serves only Get and Set, and its writes change nothing else.
-func (f *Flat) Witness(use func(*Store)) *Partial {
-	var d draft
-	f.rehash(func() {
-		t := &f.trial
-		t.start(f)
-		use(&Store{trial: t})
-		d = newDraft(t.touched)
-	})
-	return d.fill(f.hashOf(1), f)
-}
-
-// trial is a flat state with some writes laid over it, which notes the cells that are used.
-type trial struct {
-	under   *Flat
-	touched cellSet            // a span's number is its place in places
-	places  [][spanCells]int32 // of each cell in written; the first of both stands for none
-	written []Cell
-}
-
-func (t *trial) start(under *Flat) {
-	*t = trial{under, newCellSet(), append(t.places[:0], [spanCells]int32{}), append(t.written[:0], Cell{})}
-}
-
-func (t *trial) get(i Index) *Cell {
-	if place := t.places[t.touched.add(i).number][i%spanCells]; place != 0 {
-		return &t.written[place]
-	}
-	return t.under.cell(i)
-}
-
-func (t *trial) set(i Index, value *Cell) {
-	entry := t.touched.add(i)
-	if entry.number == 0 {
-		entry.number, t.places = int32(len(t.places)), append(t.places, [spanCells]int32{})
-	}
-	if place := &t.places[entry.number][i%spanCells]; *place == 0 {
-		*place, t.written = int32(len(t.written)), append(t.written, *value)
-	} else {
-		t.written[*place] = *value
-	}
 }

@@ -70,7 +70,7 @@ func FuzzFlatPatch(f *testing.F) {
 	f.Add([]byte(journal))
 	f.Add([]byte(journal[:len(journal)-1]))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		data = data[:min(len(data), 500)] // each change may take a block
+		data = data[:min(len(data), 500)] // each change may take a tile
 		var flat Flat
 		defer flat.Release()
 		store := New()

@@ -16,8 +16,8 @@ const (
 	shards = 16
 	// A shard takes turns of so many cells, whose dirty marks fill one cache line.
 	turnLevel = 9
-	// few is how many flips are made in the time that memory takes to answer.
-	few = 64
+	// flipsAhead is how many flips are made in the time that memory takes to answer.
+	flipsAhead = 64
 )
 
 // flip is one changed word. Unlike a journal's entries, flips are all of one size.
@@ -53,7 +53,7 @@ func (f *Flat) Patch(journals ...Journal) error {
 	})
 	for _, flips := range unplaced {
 		for i := range flips {
-			f.addBlock(flips[i].cell()).allocate()
+			f.addTile(flips[i].cell()).allocate()
 		}
 		f.apply(flips, nil)
 	}
@@ -114,12 +114,12 @@ func (s *sorter) add(j Journal) (ok bool) {
 type target [2]*uint64
 
 // apply finds and fetches a few targets while it flips the few before them. It
-// sets aside the flips whose blocks have no memory yet.
+// sets aside the flips whose tiles have no memory yet.
 func (f *Flat) apply(flips []flip, unplaced *[]flip) {
-	var found [2][few]target
+	var found [2][flipsAhead]target
 	var ready []flip
 	for turn := 0; len(flips)+len(ready) > 0; turn ^= 1 {
-		next := flips[:min(few, len(flips))]
+		next := flips[:min(flipsAhead, len(flips))]
 		if !f.find(&found[turn], next) {
 			for n := range next {
 				if found[turn][n][0] == nil {
@@ -129,7 +129,7 @@ func (f *Flat) apply(flips []flip, unplaced *[]flip) {
 		}
 		prefetch(unsafe.Slice(&found[turn][0][0], 2*len(next)))
 		for n := range ready {
-			to := &found[turn^1][n%few]
+			to := &found[turn^1][n%flipsAhead]
 			*to[0] ^= ready[n].xor
 			*to[1] |= 1 << (ready[n].word / cellWords % 64)
 		}
@@ -138,18 +138,18 @@ func (f *Flat) apply(flips []flip, unplaced *[]flip) {
 }
 
 // find reports whether all the flips have targets, and leaves nil for those that do not.
-func (f *Flat) find(targets *[few]target, flips []flip) (all bool) {
+func (f *Flat) find(targets *[flipsAhead]target, flips []flip) (all bool) {
 	all = true
 	for n := range flips {
 		i := flips[n].cell()
 		var word, marks *uint64
-		if b := f.blockAt(i); b != nil && b.heap != nil {
-			word = (*uint64)(unsafe.Add(unsafe.Pointer(b.heap), blockCells*CellBytes+flips[n].word%(blockCells*cellWords)*8))
-			marks = (*uint64)(unsafe.Add(unsafe.Pointer(b.dirty), i%blockCells/64*8))
+		if t := f.tileAt(i); t != nil && t.heap != nil {
+			word = (*uint64)(unsafe.Add(unsafe.Pointer(t.heap), tileCells*CellBytes+flips[n].word%(tileCells*cellWords)*8))
+			marks = (*uint64)(unsafe.Add(unsafe.Pointer(t.dirty), i%tileCells/64*8))
 		} else {
 			all = false
 		}
-		targets[n%few][0], targets[n%few][1] = word, marks
+		targets[n%flipsAhead][0], targets[n%flipsAhead][1] = word, marks
 	}
 	return all
 }

@@ -117,11 +117,7 @@ func (s *Store) split(journals []Journal) (shares []*share, done func(), err err
 }
 
 func (w *splitter) run(i Index) *[]change {
-	runs, n := &w.runs[i>>RegionBits], int(i>>chunkLevel%regionChunks)
-	if missing := n + 1 - len(*runs); missing > 0 {
-		*runs = append(*runs, make([][]change, missing)...)
-	}
-	return &(*runs)[n]
+	return extend(&w.runs[i>>RegionBits], int(i>>chunkLevel%regionChunks))
 }
 
 func (w *splitter) add(j Journal, number uint32) error {
