@@ -1,4 +1,4 @@
-# The brief's day, each node on its own machine
+# The target day, each node on its own machine
 
 ## The problem
 

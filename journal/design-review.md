@@ -12,7 +12,7 @@ repeated and unreachable code. It did not read the assembly, the machine, the ex
 | A quorum of wiped validators founds the chain anew | Fixed. It forked the ledger while good disks existed. [Block 1 now needs every validator](ledger-old-disk.md), from ten minutes after the genesis's date. A chain younger than that is still exposed. |
 | A damaged consensus log is cut, and the node goes on | Left. Every start is treated as an old disk, and the last signed step is in another file. Stopping would lead to a wipe, which forgets more. |
 | A slow disk drops history | Left. It happens only while a root is at risk, history can be rebuilt, and reads of what is gone are refused, not answered wrongly. Waiting could let a false root through. |
-| Equal operations under one key and number are one transaction | Left, and stated with the signing format. A node could mark a repeat, but its own relay and any proxy also repeat. A client that signed again on that word would pay twice, and a dishonest sequencer could make it. A salt would cost posted bytes on every transaction. The commands lock the key file. |
+| Equal operations under one key and number are one transaction | Left then, and [fixed later](paying-once.md). A node could mark a repeat, but its own relay and any proxy also repeat. A client that signed again on that word would pay twice, and a dishonest sequencer could make it. A salt would cost posted bytes on every transaction. The commands lock the key file. |
 
 ## Changed
 
@@ -38,3 +38,17 @@ Neither path had a detour. Each hop is a boundary of trust, of durability or bet
 - **`must` and `check` in tests.** They are five lines each, in nine places; a shared package would lengthen every call.
 - **`client.OpenAccount`** is the one function that nothing calls. It is public API.
 - **Heights, spans and amounts are all `uint64`,** and all hashes are one type. Types of their own would catch mix-ups, and touch every package.
+
+## A second review, of the changes after 0.1.0
+
+Another model that had written none of them read the shared cells and their rebase, the probe, the machine's bookmarks and pending sums,
+the order of a challenger's work, the ledger's guard and schedule, the uplink's queues, and pledges and twins. It did not read the assembly, its generator or the audit.
+
+| suspected | found |
+| --- | --- |
+| A file of payments that is started on two machines is paid twice, now that twins sign again | True: 14.02 USD for 7.01 owed. [Fixed](paying-once.md), with a test. Copies that do not start under one number can still both pay. |
+| A liar can stall a verifier by keeping its moves late | By reading, replay waits for half a window at most, and a read for a second at each of two gates. The final state has no such bound: it waits while any move is being worked out, and that node's payouts with it. |
+| Two slow downloads of a snapshot, each a branch, slow the rebase | Hardly. A million scattered writes to 6 million cells took 265 ms with two branches and 289 ms with four, on two workers of a busy machine, in one run. |
+
+The store, the engine and Raft's transport each had a file with several jobs, and were split. The probe had left no dead path behind.
+The interpreter's loop is the one function of over 80 lines, and stays whole for its speed.
