@@ -2,12 +2,12 @@
 
 ## The problem
 
-Our figures came from loopback, where links are free. The plan was to run each hard case on separate machines, but we could not get
-them. **Every run here is on one 32-core AMD EPYC machine,** with 7 ledger nodes, 3 sequencers, TLS and 2 s blocks. Other work kept its load
-average between 30 and 280, so the waits are pessimistic. Each was run once. The only runs on separate machines are in [what-broke.md](what-broke.md#on-separate-machines).
+Our first figures came from loopback, where links are free. These are the hard cases, each with 7 ledger nodes, 3 sequencers, TLS and 2 s blocks.
 
-Links are between network namespaces: `tc tbf` for a cap, and `wirefilter` for delay and loss. Rounds, sizes and stakes were read
-back from the signed blocks by `go run ./journal/separate-machines/blocks CLUSTER`.
+Section 2 ran on separate machines. **The other sections ran on one 32-core AMD EPYC machine,** before we had more. Other work kept its load average between
+30 and 280, so their waits are pessimistic, and each was run once. Their links are between network namespaces: `tc tbf` for a cap, and `wirefilter` for delay and
+loss. Rounds, sizes and stakes were read back from the signed blocks by `go run ./journal/separate-machines/blocks CLUSTER`.
+The cases of sections 3 to 5 have since been run on separate machines too, and [the figures](../docs/performance.md) are from those runs.
 
 ## 1. Thin links collapsed the ledger
 
@@ -36,8 +36,16 @@ so both are now skipped. The size is not saved, and a restarted validator learns
 
 ## 2. Three sites
 
-Validators are spread 3, 2 and 2, with a sequencer and a verifier at each site, and 300,000 accounts. Round trips are 40, 60 and 80 ms, and 0.2% of packets
-are lost each way. The wires drop more in a burst, so the table gives the share that TCP sent again. The client is at a small site. Loads last 60 s.
+Validators are spread 3, 2 and 2 over sites A, B and C, with a sequencer and a verifier at each. Round trips are 80 ms from A to B, 40 from A to C and 60 from B to C,
+and 0.2% of packets are lost each way. The client is at B, and sends to all three sequencers. We wanted 40,000 a second over 3 million accounts, with p99 to `posted` within 6 s.
+
+Each node has a virtual machine of its own (AMD EPYC Zen 5): 3 cores for a ledger node, 6 for a sequencer, 4 for a verifier and 8 for the client. Links are tunnels that use those
+cores, and the hosts at times took over a core from a machine. The tunnels carry packets of 60,000 bytes, so we set routes between sites to an MTU of 1,500.
+The machines' default is set to CUBIC, as on most Linux systems. Rows say where either differs. The builds printed a line as each block was proposed, whole, decided and read.
+
+### The first miss was partly the emulator's
+
+In namespaces on one machine, with 300,000 accounts and 60 s loads, we had found this:
 
 | offered | TCP | sent again | served | p50, p99 to `accepted` | p99 to `posted` | longest block | leader stood down |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -48,22 +56,81 @@ are lost each way. The wires drop more in a burst, so the table gives the share 
 | 40,000 | BBR | 7 to 15% | 99% | 1.7, 17.6 s | 23.2 s | 7.2 s | 4 |
 | the same, longer timeouts | BBR | 6 to 8% | all | 0.72, 3.5 s | 8.4 s | 3.1 s | 0 |
 
-**Raft's 350 ms was too short.** TCP takes 200 ms and a round trip to send a lost heartbeat again. A sequencer now adds ten round trips to its timeouts. The library cannot
-change a leader's lease while it runs, so this is measured at the start. One long timeout for all would have slowed failover among neighbours. The evidence is weak:
-nobody stood down at 10,000 with either, and the machine was less than half as busy in the last row.
+Raft's 350 ms was too short, since TCP takes 200 ms and a round trip to send a lost heartbeat again. A sequencer now adds ten round trips to its timeouts, measured at its start.
+An audit at 10,000 a second passed with each site cut for 50 s. But ten seconds after one heal the client heard of no posting for 8.3 s, and we did not know why.
 
-**CUBIC cannot carry the blocks.** That is Linux's default, and we did not fix it in the program. An unprivileged process may pick BBR only if the machine
-allows it, so the [sizing page](../docs/sizing.md#several-sites) sets it on the machine. Several connections to each peer would be the other way.
+On separate machines TCP sent about 0.25% again, and not 8%. The same release then met the target with BBR, and could not even start with CUBIC.
 
-**Losing a site** was audited, with `chaos --attach` at 10,000 a second for 4 minutes and a window of 100 blocks. Each cut lasted 50 s, and took the leading sequencer with it.
-All 20 promises that were exercised held.
+| release, `load --rate 40000 --duration 60s` | p50, p99 to `accepted` | p50, p99 to `posted` |
+| --- | --- | --- |
+| machines set to BBR | 0.26, 0.60 s | 2.07, 3.48 s |
+| CUBIC | no load ran: after 5 minutes a verifier was still fetching the 129 MB of opening balances | |
 
-| site cut off | what clients saw |
+In the first row, the median transaction spent 0.26 s being accepted, about 1.1 s reaching a proposer and waiting for its block, 0.34 s in consensus, 0.13 s
+on the way to the leader, and the rest on the way to the client. The second and last are by subtraction. So there were no seconds to find in the design, only in TCP.
+
+### Getting the bytes across
+
+`go run ./journal/separate-machines/bursts` sends a block's 3.5 MB from A to B every 2 s, 15 times, and waits for an answer.
+
+| TCP | connections | median | slowest |
+| --- | --- | --- | --- |
+| CUBIC | 1 | 6.55 s | 9.38 s |
+| CUBIC | 4 | 2.41 s | 3.18 s |
+| CUBIC | 16 | 1.05 s | 1.40 s |
+| CUBIC | 64 | 0.42 s | 0.73 s |
+| BBR | 1 | 0.25 s | 1.07 s, the first |
+
+| option | verdict |
 | --- | --- |
-| two validators | Nothing was accepted for 3.3 s, or posted for 5.2 s. Then the full rate went on. Healing brought a gap of 6.0 s in word of posting. |
-| three validators | No block was made, and sequencers refused after 9 s. Posting resumed 2.8 s after the heal. 7% of the run's requests ended refused. |
+| Tell users to set BBR on the machine. | What we had. The default stays wrong. |
+| **Each socket asks for BBR.** | Chosen. We had thought that this needs the machine's leave. But Linux marks BBR as open to all once its module is loaded, and our units now have systemd load it. |
+| Stripe over many connections. | Needs no module, but takes 64 to a peer to come near. Raft, the relay, CometBFT and HTTP would each need it, with a way to talk to older nodes. Only timed, above. |
+| Propose hashes of chunks that peers have, or send each site one copy. | Not built. It saves at most 0.25 s of a block, and under CUBIC the chunks themselves are three times what a connection carries. A hostile operator could also withhold chunks, and undo what section 1 learns. |
+| QUIC, with a controller of our own. | Not built. It would replace every transport. |
+| Wider HTTP/2 windows. | Not tried. 1 MiB at 80 ms is 100 Mbit/s, and a wider one lets each stranger's connection hold more memory. |
 
-Ten seconds after that heal, the client heard of no posting for 8.3 s, though blocks kept their pace. We did not find out why; catching up may have filled its link.
+A host that has not loaded the module, and starts nodes without our units, still gets CUBIC. The machines here have BBR built in, so the units' line was not tried on one that lacks it.
+Large packets hide all of this: with 60,000 bytes and BBR refused, p99 to `posted` was 2.89 s.
+
+### What a lost site showed
+
+Each cut lasts 50 s, under the full load.
+
+- **Readers crossed sites.** All drifted to A, whose three validators decide first. A reader now times the status calls that it makes anyway, and keeps to a near node.
+  A download fell from 85 to 175 ms to about 25. A near node that holds blocks back is left for 30 blocks.
+- **Validators that came back proposed empty blocks.** This is probably the old gap of 8.3 s: we saw two such blocks in a row after a heal. A proposer that lacks one chunk can use none after it, and there were three causes.
+  - Its queue at the sequencer held up to 64 MiB of chunks that were long in blocks, and a failed request was dropped. Failed ones now go again, for two block times.
+  - Each empty block made the sequencer send its whole backlog again, which kept the far validators behind: five empty blocks in twelve. A chunk that a node or a block has is now left out.
+  - During a halt those repeats filled the queues, and what did not fit left holes. A chunk is now queued once. The backlog of a halt then drained in 15 s, where it had taken 30.
+- **Catching up took 1.6 Gbit/s.** The node fetched its blocks, and CometBFT's gossip sent them too, from every peer. Gossip now waits until the node is stuck. The peak is 0.8.
+- **Skipping two absent proposers made a block 1 s late,** every 14 s. Their rounds now start early. One that is far behind counts as absent.
+- **The lead went to the sequencer that had been cut off,** since it saw the first blocks after a halt sooner. A lag must now last before it counts.
+
+One stall is unexplained. In the first run, with C cut off, a validator beside the leader proposed two empty blocks while chunks were reaching it. A failed request would explain it, and we did not see it again.
+
+### Every run
+
+Rows are in order, at 40,000 a second unless they say otherwise. With A cut off no block can be made, so requests are refused and a p99 means nothing.
+No run had a violation or an unaccounted request.
+
+| build | run | cut off | p99 to `accepted`, `posted` | notes |
+| --- | --- | --- | --- | --- |
+| BBR, near readers | `chaos`, 4 min | C, then A | | 7% refused; our script ended it before the audit |
+| | `load`, 60 s | | | ended by our script before its report |
+| | `load`, 100,000 a second | | 1.33, **6.17 s** | nearly empty blocks in the first 10 s |
+| failed requests go again | `load`, 2 min | C | 3.55, 5.52 s | all served; slowest 9.1 s |
+| | `load`, 2 min | A | | 10% refused; a block 1 s after the heal |
+| | `load`, 60 s | | | ended by our script before its report |
+| no repeats, early rounds | `chaos`, 4 min | C, then A, each with the leader | | audit passes; 10% refused; no posting for 4.6 s as C went, and for 4.7 s just after A came back |
+| | `load`, 100,000 a second | | 1.60, 3.77 s | |
+| | `load`, 60 s, large packets | | 0.38, 2.76 s | |
+| a chunk queued once | `load`, 2 min | A | | 15% refused; a block 1 s after the heal |
+| | `load`, 2 min | C | 3.78, 5.72 s | all served; slowest 8.3 s; one block took 4.7 s |
+| | `load`, 60 s, twice | | 1.18, 3.57 s; 1.02, 3.17 s | |
+
+With a small site lost there is little slack. The slowest requests are those sent to its sequencer, which the load leaves only after about 5 s of silence. After that, every block needs all five validators,
+and every acceptance the 80 ms link. That link's one connection stalls for 1 to 2 s now and then, and we did not find out whether BBR or the tunnels are the cause.
 
 ## 3. Fifty verifiers
 
