@@ -7,7 +7,7 @@ Our first figures came from loopback, where links are free. These are the hard c
 Section 2 ran on separate machines. **The other sections ran on one 32-core AMD EPYC machine,** before we had more. Other work kept its load average between
 30 and 280, so their waits are pessimistic, and each was run once. Their links are between network namespaces: `tc tbf` for a cap, and `wirefilter` for delay and
 loss. Rounds, sizes and stakes were read back from the signed blocks by `go run ./journal/separate-machines/blocks CLUSTER`.
-The cases of sections 3 to 5 have since been run on separate machines too, and [the figures](../docs/performance.md) are from those runs.
+Later runs of some of those cases are in [the figures](../docs/performance.md).
 
 ## 1. Thin links collapsed the ledger
 
@@ -67,7 +67,7 @@ On separate machines TCP sent about 0.25% again, and not 8%. The same release th
 | CUBIC | no load ran: after 5 minutes a verifier was still fetching the 129 MB of opening balances | |
 
 In the first row, the median transaction spent 0.26 s being accepted, about 1.1 s reaching a proposer and waiting for its block, 0.34 s in consensus, 0.13 s
-on the way to the leader, and the rest on the way to the client. The second and last are by subtraction. So there were no seconds to find in the design, only in TCP.
+on the way to the leader, and the rest on the way to the client. The second is an estimate. So there were no seconds to find in the design, only in TCP.
 
 ### Getting the bytes across
 
@@ -91,7 +91,7 @@ on the way to the leader, and the rest on the way to the client. The second and 
 | Wider HTTP/2 windows. | Not tried. 1 MiB at 80 ms is 100 Mbit/s, and a wider one lets each stranger's connection hold more memory. |
 
 A host that has not loaded the module, and starts nodes without our units, still gets CUBIC. The machines here have BBR built in, so the units' line was not tried on one that lacks it.
-Large packets hide all of this: with 60,000 bytes and BBR refused, p99 to `posted` was 2.89 s.
+Large packets hide all of this: with 60,000 bytes and BBR refused, one run had p99 of 0.38 s to `accepted` and 2.89 s to `posted`.
 
 ### What a lost site showed
 
@@ -101,8 +101,8 @@ Each cut lasts 50 s, under the full load.
   A download fell from 85 to 175 ms to about 25. A near node that holds blocks back is left for 30 blocks.
 - **Validators that came back proposed empty blocks.** This is probably the old gap of 8.3 s: we saw two such blocks in a row after a heal. A proposer that lacks one chunk can use none after it, and there were three causes.
   - Its queue at the sequencer held up to 64 MiB of chunks that were long in blocks, and a failed request was dropped. Failed ones now go again, for two block times.
-  - Each empty block made the sequencer send its whole backlog again, which kept the far validators behind: five empty blocks in twelve. A chunk that a node or a block has is now left out.
-  - During a halt those repeats filled the queues, and what did not fit left holes. A chunk is now queued once. The backlog of a halt then drained in 15 s, where it had taken 30.
+  - Each empty block made the sequencer send its whole backlog again, which kept the far validators behind: five blocks in twelve were nearly empty. A chunk that a node or a block has is now left out.
+  - During a halt those repeats filled the queues, and what did not fit left holes. A chunk is now queued once. The backlog of a halt now drains in about 15 s, where it had taken 30.
 - **Catching up took 1.6 Gbit/s.** The node fetched its blocks, and CometBFT's gossip sent them too, from every peer. Gossip now waits until the node is stuck. The peak is 0.8.
 - **Skipping two absent proposers made a block 1 s late,** every 14 s. Their rounds now start early. One that is far behind counts as absent.
 - **The lead went to the sequencer that had been cut off,** since it saw the first blocks after a halt sooner. A lag must now last before it counts.
@@ -128,9 +128,22 @@ No run had a violation or an unaccounted request.
 | a chunk queued once | `load`, 2 min | A | | 15% refused; a block 1 s after the heal |
 | | `load`, 2 min | C | 3.78, 5.72 s | all served; slowest 8.3 s; one block took 4.7 s |
 | | `load`, 60 s, twice | | 1.18, 3.57 s; 1.02, 3.17 s | |
+| final, 82f7199 | `chaos`, 4 min | C, then A with the leader | | audit passes; 11% refused; no posting for 3.1 s as C went; a block 1 s after A came back, then no posting for 5.6 s |
+| | `chaos`, 3 min | C | 3.64, **7.44 s** | audit passes; all served; one block took 8.4 s |
+| | `load`, 5 min | | 0.69, 3.10 s | slowest 3.62 s |
 
-With a small site lost there is little slack. The slowest requests are those sent to its sequencer, which the load leaves only after about 5 s of silence. After that, every block needs all five validators,
-and every acceptance the 80 ms link. That link's one connection stalls for 1 to 2 s now and then, and we did not find out whether BBR or the tunnels are the cause.
+The audited runs have a window of 100 blocks.
+
+### What is still short
+
+**The moment of losing a small site can break the 6 s.** In the run that missed, C went just before its two validators' turns, which came one after the other. A node decides
+who is absent once, as a height begins, and both still counted as heard. So the rounds waited 2 s and then 3 s. Deciding again at each round should save the second wait. We found this too late to test a change to consensus.
+
+**A hole can still follow a halt.** In the last run with A cut off, two validators lacked the same seven chunks, and three blocks were nearly empty until the sequencer sent them again.
+The lead had changed as the halt began. We did not find how those chunks were lost from the queues.
+
+With a small site lost there is little slack in any case. The slowest requests are those sent to its sequencer, which the load leaves only after about 5 s of silence. After that, every block needs all five validators,
+and every acceptance the 80 ms link. Acceptance stalls for 1 to 2 s now and then, and we did not find out whether BBR, the tunnels or the hosts are the cause.
 
 ## 3. Fifty verifiers
 
