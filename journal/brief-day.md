@@ -37,15 +37,18 @@ Two machines sent the load, in two to six processes, and neither was more than t
 | --- | --- | --- | --- | --- | --- | --- |
 | bb7b518 | default | 200,000, 2 min | none | 24 ms | 2.59 s | 1 block |
 | bbc577f | default | 209,000, 5 min | 0.5%, from 220 s on | 234 ms | 5.76 s | 1 |
+| bf379b9 | default | **205,000, 5 min** | none | 20 ms | 2.54 s | 1 |
 | bbc577f | raised | 400,000, 2 min | 0.08% | 429 ms | 3.57 s | 2 |
 | 2724724 | raised | 400,000, 5 min | none | 195 ms | 3.28 s | 2 |
 | 82f7199 | raised | 540,000, 90 s | 0.5% | 730 ms | 4.39 s | 3, and p99 of 9.4 s to an outcome |
+| 82f7199 | raised | 500,000, 5 min | 0.1% | 512 ms | 4.45 s | 2 |
+| bf379b9 | raised | **450,000, 5 min** | none | 192 ms | 3.43 s | 2 |
 
 **With the defaults the limit is the cap on signatures.** We expected 210,000, and blocks carried 411,000 and not 420,000: they take whole chunks, of about 12,000.
-Splitting the last chunk would gain 2%, and we left it. At that rate the leader used 2.1 cores of 8, a verifier 2.4 and a ledger node 0.25 of 4.
+Splitting the last chunk would gain 2%, and we left it. At the cap the leader used 1.9 to 2.1 cores of 8, a verifier 1.8 to 2.4 and a ledger node 0.25 of 4.
 
 **With [the caps raised](../docs/sizing.md#above-200000-a-second), it is the leader's thread that runs the rules.** The profile had it 54% busy at 400,000 and 73% at 540,000, so a slow
-spell makes a queue. The refusals at 540,000 came while that profile was being taken. Those at 400,000 came from a leader whose host took most of a core: it fell two blocks
+spell makes a queue. The refusals at 540,000 came while that profile was being taken, and those at 500,000 while the host took two of the leader's cores. Those at 400,000 came from a leader whose host took most of a core: it fell two blocks
 behind, and handed the lead to a peer. The verifiers are next, with 4.4 cores in use. These runs also shortened the window to 100 or 60 blocks, to fit the verifiers' 24 GB disks.
 The defaults stay, because they are what keeps a hostile operator's blocks replayable.
 
@@ -67,7 +70,7 @@ So it is not the disk, and checkpoints are a small part. We found three causes.
 - **A leader that is short of cores.** The only waits over 220 ms in five minutes at 400,000 were in six seconds when its host took two to three of its cores. Checkpoints came every 10 s all through that run.
 - **A full backlog.** At 209,000 the slowest waits, of 280 to 320 ms, all came once it had filled. A refused sender pauses for up to 200 ms.
 
-We changed nothing. None of them comes on a sequencer with its own cores, under the cap, after its first seconds.
+We changed nothing. With a machine for each node, the slowest of 61 million at 205,000 a second took 93 ms.
 
 ## 4. Fifty verifiers
 
