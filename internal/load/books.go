@@ -41,7 +41,7 @@ type books struct {
 	frameBytes int
 	signatures int
 	deposited  []uint64
-	signers    []uint64
+	signers    []uint64 // keys
 }
 
 func (r *run) openBooks() (*books, error) {
@@ -175,7 +175,13 @@ func (b *books) deposit() []byte {
 // check adds the ledger's figures to r, and checks the money and a sample of balances.
 func (b *books) check(ctx context.Context, v *verifiers, r *Result) {
 	b.mu.Lock()
-	sample := slices.Concat(b.deposited, b.signers)
+	sample := slices.Clone(b.deposited)
+	for _, index := range b.signers {
+		// Only a key of the opening state has its account's number.
+		if key, exists := b.view.Key(index); exists {
+			sample = append(sample, key.Account)
+		}
+	}
 	b.mu.Unlock()
 	for account := range uint64(min(sampledAccounts, b.Population.Size())) {
 		sample = append(sample, account)
