@@ -9,15 +9,17 @@ import (
 	"github.com/tidewell/quayside/internal/chain"
 	"github.com/tidewell/quayside/internal/frame"
 	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/parallel"
 	"github.com/tidewell/quayside/internal/uplink"
 	"github.com/tidewell/quayside/internal/wake"
 	"github.com/tidewell/quayside/internal/workload"
 )
 
 const (
-	// chunksAhead wait at the ledger, so that no block lacks one.
-	chunksAhead  = 3
-	censorsFrame = 128 // transactions
+	// The chunks of blocksAhead wait at the ledger, so that no block lacks its own.
+	blocksAhead  = 3
+	censorsChunk = 8192 // transactions, which fit a ledger transaction's bytes
+	censorsFrame = 128  // transactions
 	transferWork = 2
 )
 
@@ -25,7 +27,8 @@ const (
 // an item waits it fills the blocks, to leave the item no room.
 type censor struct {
 	*run
-	stop func()
+	stop     func()
+	perBlock int // the chunks that fill a block
 	// The chunks that the ledger took while an item waited, and since.
 	during, after atomic.Uint64
 }
@@ -48,6 +51,7 @@ func (r *run) startCensor(ctx context.Context) (*censor, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var posting sync.WaitGroup
 	c := &censor{run: r, stop: func() { cancel(); posting.Wait(); up.Close() }}
+	c.perBlock = (capacity(r.cluster.Genesis) + censorsChunk - 1) / censorsChunk
 	posting.Go(func() {
 		var unposted [][]byte
 		for number, prev := last.NextChunk, merkle.Hash(last.LastChunkHash); wake.Sleep(ctx, r.cluster.Genesis.BlockTime()); {
@@ -58,11 +62,11 @@ func (r *run) startCensor(ctx context.Context) (*censor, error) {
 			taken, size := now.NextChunk-last.NextChunk, 1
 			if now.InboxPlaced < now.InboxAdded {
 				c.during.Add(taken)
-				size = capacity(r.cluster.Genesis)
+				size = capacity(r.cluster.Genesis) / c.perBlock
 			} else if c.during.Load() > 0 {
 				c.after.Add(taken)
 			}
-			for last, unposted = now, unposted[taken:]; len(unposted) < chunksAhead; number++ {
+			for last, unposted = now, unposted[taken:]; len(unposted) < blocksAhead*c.perBlock; number++ {
 				chunk := &chain.Chunk{Number: number, Prev: prev, Frames: c.frames(size)}
 				unposted, prev = append(unposted, chain.Sign(key, r.chain, chunk)), chunk.Hash()
 			}
@@ -72,16 +76,18 @@ func (r *run) startCensor(ctx context.Context) (*censor, error) {
 	return c, nil
 }
 
-// frames signs count payments by a friend of the operator's.
-func (c *censor) frames(count int) (frames [][]byte) {
+// frames signs count payments by a friend of the operator's. One core could not sign a large block's worth in its time.
+func (c *censor) frames(count int) [][]byte {
 	friend, script := c.flooders[0], workload.Script{Population: c.population, Chain: c.chain}
-	for ; count > 0; count -= censorsFrame {
-		for range min(count, censorsFrame) {
-			friend.sign(frame.Op{Kind: frame.Transfer, Amount: 1})
+	frames := make([][]byte, (count+censorsFrame-1)/censorsFrame)
+	parallel.For(len(frames), func(i int) {
+		var txs [][]byte
+		for n := i * censorsFrame; n < min(count, (i+1)*censorsFrame); n++ {
+			txs = append(txs, frame.Sign(friend.private, c.chain, frame.DomainSequenced, friend.key, friend.next+uint64(n), []frame.Op{{Kind: frame.Transfer, Amount: 1}}))
 		}
-		frames = append(frames, script.Frame(uint32(transferWork*len(friend.waiting)), friend.waiting...).Bytes)
-		friend.waiting = nil
-	}
+		frames[i] = script.Frame(uint32(transferWork*len(txs)), txs...).Bytes
+	})
+	friend.next += uint64(count)
 	return frames
 }
 
@@ -89,7 +95,7 @@ func (c *censor) frames(count int) (frames [][]byte) {
 func (c *censor) check() error {
 	during, after := c.during.Load(), c.after.Load()
 	c.Progress("%4.0f s: the user is paid. The censor posted %d chunks while the inbox waited, and %d since.", c.record.Now().Seconds(), during, after)
-	if least := c.cluster.Genesis.Limits.InboxBlocks / 2; during < least || after < least {
+	if least := uint64(c.perBlock) * c.cluster.Genesis.Limits.InboxBlocks / 2; during < least || after < least {
 		return fmt.Errorf("the censor posted only %d chunks while the inbox waited, and %d since", during, after)
 	}
 	return nil
