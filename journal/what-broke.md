@@ -94,12 +94,43 @@ The other long run that failed POST-5 has no outcome that only users cause: they
 | The flood was mild. | It shared a connection with the forger, so it all went in the slow lane. | A connection for each signer, which makes the flood harder. No run now puts an honest user behind a forger's connection. |
 | The overload missed in 2 runs of 12, with two runs on two cores. | One run takes 1.7 cores, 0.4 of them the test's own, so two lack the processors. The backlog stays full while chunks reach the ledger late. | Blocks of 800 ms passed, but halved the flood, so they are 400 ms again. With one run on two cores of a busy machine, 3 of 3 served 105%. With two, 4 of 7 missed, at 75 to 90%. Posting four blocks ahead, not two, did not help: 77 to 81%. |
 | The serving benchmark counted its readers' garbage against the verifier. | They shared a process. | The verifier has its own. On a second reading the load, the checks of each answer and the timing from when a read was due are the same. It lost only a probe of the state's lock, which had no limit. Figures from before and after do not compare. |
+| Seed 3110 asked for an account that did not exist, and so left its sample of balances unchecked. | The load took a signer's key number for its account's. They differ once a user has moved to an added key. | It looks the account up. |
+| In seed 3112, at 15,000 a second, the censor posted nothing. | A block's worth was one chunk, larger than a ledger transaction may be. | Several chunks a block, and the least number that must land grows with them. That first missed on a busy machine, at 39 of 45, since one core signed them. Now all cores do. |
 | `overload+pause:follower` served 79 to 89% in 12 runs of 14. | The test. In a record, flooders spent 83% of their calls' time waiting on the frozen node, and in about 3 blocks of 10 none reached a live one. The backlog holds 0.8 s, and they waited 1 s. | A slow call stays open while the flooder goes on with the other nodes, and no signer goes straight back to a silent node. Two seeds went from 90.2 and 82.2% to 95.5 and 95.4%, with the same limits. |
 
 ## Left as it is
 
 - A clock that steps an hour forward raises a verifier's `low_safety` and `stale` alerts for a second.
 - A ledger node with a very slow disk drops its peers as silent every 6 s, and catches up afterwards.
+
+## The closing check
+
+The nodes' code was that of `bf379b9` throughout. Machines had 8 cores and ran up to three seeds at once, some with AVX-512 or all vector code switched off.
+
+| runs | commit | result |
+| --- | --- | --- |
+| seeds 3001 to 3051 | `bf379b9` | All 51 passed at their first run: 722 faults of all 62 kinds, 6.3 million transactions, 719 false roots, 35,194 payouts and 52,084 proofs. PAY-4 was exercised in 34, and the other 24 promises in all. With one node of each role at fault, the longest pause was 2.4 s. Overloads served 96 to 104%. |
+| 39 harsher runs: 4 and 7 validators, faults of 45 and 90 s, three minutes with no quorum or split, 15,000 a second, overload beside faults, a crowded chain, a second node that forgets, and six rolling upgrades from 0.1.0 | `bf379b9` | 37 passed. Seeds 3110 and 3112 failed [in the test](#in-the-tests), with no promise broken in either record. |
+| those two again | the same, with the test mended | Both passed. The censor posted 84 chunks while the item waited. |
+| separate machines, below | `bf379b9` | Passed. |
+
+The separate machines were seven ledger nodes of 2 cores, and three sequencers and three verifiers of 4, with TLS, 3 million accounts and a window of 100 blocks.
+They were offered 40,000 a second for 330 s, and posted 13.1 million transactions. Every promise held but PAY-4, which was not exercised, and there was only one false root.
+Of 13.2 million requests, 140,413 were refused and given up, and none was unaccounted for.
+
+| fault | nothing accepted for | nothing posted for |
+| --- | --- | --- |
+| the leader is killed | 0.9 s | under 3 s |
+| two ledger nodes, a sequencer and a verifier are cut off for 20 s | 0.9 s | 6.2 s |
+| the leader, a ledger node and a verifier are wiped, and stay down | 1.1 s | 4.7 s |
+| then every node loses power for 8 s | 11.4 s | 13.3 s |
+| a node of each role has a disk of 20 operations a second | under 0.5 s | 4.4 s |
+| seven clocks step by an hour | under 0.5 s | under 3 s |
+| a node of each role can hear and not be heard, for 15 s | under 0.5 s | 4.4 s |
+| every node loses power for 5 s | 7.4 s | 8.9 s |
+
+While the code was changing, 84 more runs were made on builds from `7ea0488` to `fa1efb8`. Seeds 2036 and 2144 failed, as told above. Six were rolling upgrades from 0.1.0, and passed. Another six were stopped midway, to free their machines.
+The test command also ran on 2 cores at `7ea0488` and `d936d47`, in 26 minutes each. The first had two failures that came from vendoring its modules, and the second had none.
 
 ## On one machine
 
