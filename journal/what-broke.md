@@ -113,6 +113,7 @@ The nodes' code was that of `bf379b9` throughout. Machines had 8 cores and ran u
 | 39 harsher runs: 4 and 7 validators, faults of 45 and 90 s, three minutes with no quorum or split, 15,000 a second, overload beside faults, a crowded chain, a second node that forgets, and six rolling upgrades from 0.1.0 | `bf379b9` | 37 passed. Seeds 3110 and 3112 failed [in the test](#in-the-tests), with no promise broken in either record. |
 | those two again | the same, with the test mended | Both passed. The censor posted 84 chunks while the item waited. |
 | separate machines, below | `bf379b9` | Passed. |
+| the README's test command, on a machine with 2 cores | `bf379b9` | Passed, in 25 minutes, with the results of unchanged packages cached. The machine lacked Prometheus and QEMU, so their tests skipped. `TestRulesUpgrade` was left out, since it cannot use vendored modules. It and the alerts' tests passed elsewhere at `089f840`. |
 
 The separate machines were seven ledger nodes of 2 cores, and three sequencers and three verifiers of 4, with TLS, 3 million accounts and a window of 100 blocks.
 They were offered 40,000 a second for 330 s, and posted 13.1 million transactions. Every promise held but PAY-4, which was not exercised, and there was only one false root.
@@ -130,7 +131,7 @@ Of 13.2 million requests, 140,413 were refused and given up, and none was unacco
 | every node loses power for 5 s | 7.4 s | 8.9 s |
 
 While the code was changing, 84 more runs were made on builds from `7ea0488` to `fa1efb8`. Seeds 2036 and 2144 failed, as told above. Six were rolling upgrades from 0.1.0, and passed. Another six were stopped midway, to free their machines.
-The test command also ran on 2 cores at `7ea0488` and `d936d47`, in 26 minutes each. The first had two failures that came from vendoring its modules, and the second had none.
+The test command also ran on 2 cores at `7ea0488` and `d936d47`, in 26 minutes each. The first had two failures that came from vendoring its modules, and the second, without `TestRulesUpgrade`, had none.
 
 ## On one machine
 
