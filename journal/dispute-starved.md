@@ -38,7 +38,7 @@ shared with four busy loops. The figures are the longest wait and the most used 
 
 So frame roots on disk were worth 50 blocks, and were not enough: the release can be made to lose. The queue alone was slower than the release, because the states that
 witnesses came from had meanwhile become [branches of the head](replay-engine.md), which are slower to move. Order decides who waits, and only less work shortens the line.
-In the last version a profile of the one CPU has three quarters of it in witnesses, and under a twentieth in replay.
+At 2222674 a profile of the one CPU has three quarters of it in witnesses, and under a twentieth in replay.
 
 A verifier can always be starved until it loses. That restart cost about 40 CPU-seconds, and a clock has 260 s, less its waits in the lane. Not run, and costlier by
 100 to 200 CPU-seconds: a verifier with no frame roots for any of the 20 batches, whose duels have yet to enter their frames.
