@@ -89,14 +89,16 @@ TLS on top. Each run is `quayside load --shards 2` on 3 million accounts, and a 
 | the same | 40,000 | 30 s | 12.6; 11.9 | 28; 29 | 58; 71 | while traced and profiled |
 | 8b31645 | 200,000 | 50 s | 10.3; 10.3 | 24; 22 | 104; 106 | |
 | 57fc874's | 208,000 | 50 s | 12.4; 10.6 | 38; 24 | 394; 105 | only one generator saw the 394 |
+| bf379b9 | 40,000 | 40 s | 10.1; 9.6 | 30; 29 | 98; 96 | other machines, and a verifier of 4 cores |
+| bf379b9 | 208,000 | 40 s | 11.9; 11.0 | 35; 34 | 66; 77 | the same |
 | 8b31645 | 40,000 singles, over 20,000 connections renewed every 10 s | 50 s | 12.8; 12.2 | 2,685; 2,667 | 5,110; 4,017 | all served; the waits over 1.2 s are in the first 8 s |
 
 We expected the sequencer to be the ceiling, and it is not. At 200,000 a second the leader took 2.1 cores and a follower 1.5. Its busiest goroutine, which runs the
 rules, was 40% full, so the ledger's cap of 210,000 signatures binds long before. The waits of 200 to 450 ms from section 5 did not come back on a regular beat, so we
 put them down to the shared machine. The two longest at 200,000, of 105 and 70 ms, fell as a node wrote its checkpoint, but other checkpoints passed unnoticed.
 
-The median hardly depends on the rate. A request through a follower makes three and a half round trips and waits for one sync, of about 1 ms. So p99 stays at the goal of
-20 ms, give or take, and we changed nothing for it. Singles cost a sequencer 2.1 to 2.5 cores, half of that in `net/http` and a tenth in handshakes. Their tail is the
+The median hardly depends on the rate. A request through a follower makes three and a half round trips and waits for one sync, of about 1 ms. So p99 is 19 to 30 ms, and mostly misses
+the goal of 20. We did not trace the tail to a cause, and changed nothing for it. Singles cost a sequencer 2.1 to 2.5 cores, half of that in `net/http` and a tenth in handshakes. Their tail is the
 moment at which all 20,000 connect at once.
 
 ### Five times the capacity
@@ -107,12 +109,14 @@ Offered 1,000,000 a second for 50 s, with the default caps. The most that was se
 | --- | --- | --- | --- | --- |
 | 8b31645 | 207,900 | 775 ms | 47%, at one follower | 1.5 s |
 | 57fc874's | 208,400 | 368 ms | 28 to 31% | 2.4 s |
+| bf379b9 | 208,300, from 20 to 40 s; the generators began 2.7 s apart | 547 ms | 3%, and none over 256 ms | 0.6 s |
 
 Waits include the generator's pause of 200 ms after a refusal, and the answers include the first burst. So the share served was never the trouble: it is the cap. But each block made room for
 420,000 transactions at once, the clients filled it at once, and refusals in the same requests waited for that burst to be run. The gates now see the room open evenly over a block time.
 With small caps, `quayside chaos --faults overload,overload+pause:follower` served 104% on two seeds, before and after. A modest user waited up to 0.6, 0.6, 3.2 and 4.2 s before, and 0.5, 1.7, 3.1 and 3.1 s after.
 
-The start of a flood is still slow to answer. With no backlog there is no pressure, so the gates take about a second's work before they refuse anything.
+The start of a flood can still be slow to answer. With no backlog there is no pressure, so the gates take about a second's work before they refuse anything.
+In the last run only one generator was sending at first, which hides that.
 
 A fault run with 512 signatures to a block, three runs sharing 8 cores, then served 86% (seed 2144), and two others 90 and 91%, where earlier builds had served 93 to 103%. With spare cores the builds did not differ, and on two starved machines, over 9 floods each, holding room back cost about 5 points.
 Holding room back lowers the backlog by up to a block, which a starved machine with blocks of 200 ms may not have to spare. So the first 32,768 signatures' worth now opens at once, and such a chain is as it was.
