@@ -53,7 +53,7 @@ At 30 million the release gave 538 and 736. Versions 4 and 5 also have a faster 
 The executing thread waited for the mirror's patch, the collector followed a million pointers to kept cells, and the extra goroutines made execution take turns.
 Version 4 took 1.4 to 1.6 s there. With no vector kernels it took 1.6 to 1.9 s, against the release's 1.7 to 2.0.
 
-**Transfers are still about a quarter slower than in the release.** Nearly every one is a first write to a cell, and nothing else in it is dear. The profile put most
+**Transfers are still 17 to 42% slower than in the release,** and about 38% in [the last runs](thirty-million.md#replay-alone). Nearly every one is a first write to a cell, and nothing else in it is dear. The profile put much
 of that on the unlock, which waits for earlier stores. So we tried [one lock for a whole frame](one-state/burst.patch) while nobody reads. It gave 1,045 and 1,349 against 965 and 1,600 for
 transfers, and 881 and 680 against 811 and 919 for the exchange mix, on a machine that was also sending load. That showed no gain, and it was dropped.
 

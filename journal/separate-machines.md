@@ -161,6 +161,8 @@ The audit held all 19 promises that it exercised. To free disk, 46 verifiers wer
 
 ## 4. Thirty million accounts
 
+This case and the next were later [run on separate machines](thirty-million.md).
+
 A whole cluster of that size did not fit beside the other work, so this is one verifier: `bench replay --mix exchange --seed 5` on 5 cores.
 
 | accounts | a second | CPU for each | peak memory |
