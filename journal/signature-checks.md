@@ -117,3 +117,16 @@ frames of about 30 distinct keys, on the library path:
 | and no joint test for 32 checks after a false frame (Zen 3, quiet) | 24 |
 
 Forging one frame in 400 costs the same 24, so there is no better rate for the attacker to pick.
+
+### Where it ended
+
+Transfers a second on 8 cores, in thousands, in turn, with the state's changes in as well.
+
+| machine | against | its runs | ours |
+| --- | --- | --- | --- |
+| Zen 3 | the baseline | 485; 493; 537 | 1,227; 990; 1,435 |
+| Zen 3, a shorter run | go-ethereum | 27.3; 25.7; 28.3 | 1,002; 1,211; 1,219: 37, 47 and 43 times, short of the 50 hoped for |
+| Zen 5, with IFMA | the release | 1,552; 1,444; 1,573 | **1,324; 1,293; 1,223** |
+
+The last row is a loss, though each transfer takes less CPU. Longer runs are not its cause: 8,192 gave 1,223, 1,248 and 1,300 against 1,470, 1,271 and 1,095.
+The thread that executes took 1.64 s of a 2.20 s run, and over two fifths of that in writing cells. We did not find the commit.
