@@ -8,6 +8,7 @@ and [the manual](../README.md#documentation) has the current ones.
 | disputes | [dispute-designs](dispute-designs.md) | Which of four games keeps a fixed bound in 200 slots a block? |
 | | [dispute-game](dispute-game.md) | What changed when the game got money and a pool, and can its simulator be trusted? |
 | | [dispute-cluster](dispute-cluster.md) | How did attacks go on a real cluster, and why did one win? |
+| | [dispute-starved](dispute-starved.md) | What does a verifier do first when it is short of processor time? |
 | | [machine-and-image](machine-and-image.md) | How does one Go source run both natively and one step at a time? |
 | | [trace-witnesses](trace-witnesses.md) | How does a verifier answer 511 duels at once? |
 | | [safety-left](safety-left.md) | How many blocks of safety are left during a duel? |
@@ -25,7 +26,9 @@ and [the manual](../README.md#documentation) has the current ones.
 | | [sequencer-old-disk](sequencer-old-disk.md) | How does Raft stay safe on an empty or old disk? |
 | verifier | [verifier-stages](verifier-stages.md) | How do moves avoid waiting behind replay and reads? |
 | | [replay-engine](replay-engine.md) | How does one journal serve restarts, proofs and disputes? |
-| | [signature-checks](signature-checks.md) | How cheap can a signature check be? |
+| | [one-state](one-state.md) | How does a verifier keep four states in the memory of one? |
+| | [exchange-execution](exchange-execution.md) | What is left to gain in the one thread that executes? |
+| | [signature-checks](signature-checks.md) | How cheap can a signature check be, with IFMA and without? |
 | | [history-store](history-store.md) | Why is history a log, and not a key-value store? |
 | users | [client-failover](client-failover.md) | What does the Go client do when nodes or other programs get in its way? |
 | | [typescript-client](typescript-client.md) | How does one client serve Node and browsers? |
@@ -37,6 +40,8 @@ and [the manual](../README.md#documentation) has the current ones.
 | code | [design-review](design-review.md) | Which warnings hid a fault, and what was written twice? |
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
 | | [cluster-speed](cluster-speed.md) | Where was the cluster's bottleneck, after each fix? |
-| | [separate-machines](separate-machines.md) | What gave way over distance, on thin links and with 50 verifiers? |
+| | [brief-day](brief-day.md) | How did a day of faults, the ceiling and 50 verifiers go on separate machines? |
+| | [separate-machines](separate-machines.md) | What gave way over three sites, on thin links and in crowds, and why does every socket ask for BBR? |
+| | [thirty-million](thirty-million.md) | What do 30 million accounts and 20,000 connections cost a cluster? |
 | | [load-generator](load-generator.md) | How does a load keep its schedule and account for every request? |
 | | [load-traffic](load-traffic.md) | How is traffic made that succeeds, and signed cheaply? |
