@@ -25,8 +25,9 @@ at 8.5. Both stay dead until the load has ended.
 | commit, cluster | refused | p99 to `accepted` | p99, slowest to `posted` | no acceptance for | false roots removed | slowest honest move | audit |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | bb7b518, large | none | 31 ms | 2.31, 2.55 s | 0.9 s | 207, each in 300 blocks | 5 blocks | 18 promises held, 3 not exercised |
+| bf379b9, small | none | 27 ms | 2.19, 4.57 s | 1.0 s | 207, each in 300 blocks | 5 blocks | 22 held, 3 not exercised |
 
-Nothing gave way. Each turn of the dead validator cost a round, and blocks still came every 2.000 s. In the first run we added a third challenger with 2 cores and 8 GB,
+Nothing gave way. Each turn of the dead validator cost a round, and blocks still came every 2.000 s. In the second run it died just before its turn, and that one block took 4.3 s. In the first we added a third challenger with 2 cores and 8 GB,
 to see whether fifty such would do. It used half a core and 4.1 GB, and its slowest move took 4 blocks.
 
 ## 2. The ceiling
