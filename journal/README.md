@@ -22,7 +22,7 @@ and [the manual](../README.md#documentation) has the current ones.
 | | [ledger-state-machine](ledger-state-machine.md) | How are blocks, chunks and the inbox kept cheap and bounded? |
 | | [ledger-old-disk](ledger-old-disk.md) | When may a validator that may have forgotten its votes sign again? |
 | sequencer | [sequencer-log](sequencer-log.md) | What do the sequencers replicate, and where is it stored? |
-| sequencer | [an-hour](an-hour.md) | Does memory stay flat for an hour, and is three a second as prompt? |
+| | [an-hour](an-hour.md) | Does memory stay flat for an hour, and is three a second as prompt? |
 | | [sequencer-old-disk](sequencer-old-disk.md) | How does Raft stay safe on an empty or old disk? |
 | verifier | [verifier-stages](verifier-stages.md) | How do moves avoid waiting behind replay and reads? |
 | | [replay-engine](replay-engine.md) | How does one journal serve restarts, proofs and disputes? |
