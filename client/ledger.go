@@ -25,18 +25,6 @@ func (c *Client) LedgerAccount(ctx context.Context, address Address) (*api.Ledge
 	}
 }
 
-func (c *Client) cursors(ctx context.Context) (*api.LedgerGetCursorsResponse, error) {
-	for wait := (backoff{}); ; {
-		cursors, err := c.ledger.Cursors(ctx)
-		if err == nil {
-			return cursors, nil
-		}
-		if stopped := wait.sleep(ctx); stopped != nil {
-			return nil, errors.Join(stopped, err)
-		}
-	}
-}
-
 // LedgerSend pays an address on the base ledger, and waits until that is in a block.
 func (c *Client) LedgerSend(ctx context.Context, from ed25519.PrivateKey, to Address, asset uint8, amount uint64) error {
 	if err := c.checkOwner(to); err != nil {
@@ -108,7 +96,7 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 		return nil, err
 	}
 	defer done()
-	before, err := c.cursors(ctx)
+	before, err := insist(ctx, c.ledger.Cursors)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
 	}

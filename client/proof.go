@@ -55,11 +55,9 @@ type Proved struct {
 
 // ProveBalance returns a checked proof of an account's balances at the last final root.
 func (c *Client) ProveBalance(ctx context.Context, account uint64) (*BalanceProof, error) {
-	root, err := c.ledger.FinalRoot(ctx)
-	for wait := (backoff{}); err != nil; root, err = c.ledger.FinalRoot(ctx) {
-		if stopped := wait.sleep(ctx); stopped != nil {
-			return nil, errors.Join(stopped, err)
-		}
+	root, err := insist(ctx, c.ledger.FinalRoot)
+	if err != nil {
+		return nil, err
 	}
 	request := &api.ProveBalanceRequest{Account: account, AtLeast: &api.Position{Height: root.Height}}
 	// A verifier whose proof fails is passed over like one that is down.

@@ -182,3 +182,16 @@ func (b *backoff) sleep(ctx context.Context) error {
 	}
 	return nil
 }
+
+// insist repeats a call until it succeeds or ctx ends.
+func insist[T any](ctx context.Context, call func(context.Context) (T, error)) (none T, _ error) {
+	for wait := (backoff{}); ; {
+		value, err := call(ctx)
+		if err == nil {
+			return value, nil
+		}
+		if stopped := wait.sleep(ctx); stopped != nil {
+			return none, errors.Join(stopped, err)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/tidewell/quayside/internal/wake"
 )
 
 const (
@@ -20,12 +22,7 @@ const (
 // watchDisk ends the lead of a node whose disk holds up every commit. It falls
 // silent, since Raft's own handover would wait for that disk and time out.
 func (m *Member) watchDisk(ctx context.Context) {
-	for slow, pause := 0, diskCheck; ; {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return
-		}
+	for slow, pause := 0, diskCheck; wake.Sleep(ctx, pause); {
 		m.aside.Store(false)
 		own := m.store.slowness()
 		if slow, pause = slow+1, diskCheck; own < slowSync || !m.store.leading() {
