@@ -484,7 +484,9 @@ type LedgerGetAccountResponse struct {
 	// What the address can spend, by asset number, in the asset's smallest unit.
 	Balances []uint64 `protobuf:"varint,2,rep,packed,name=balances,proto3" json:"balances,omitempty"`
 	// The number that its next transaction must carry.
-	NextSequence  uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// The stakes that hold money for it, oldest first. That money is not in `balances`.
+	Stakes        []*LedgerStake `protobuf:"bytes,4,rep,name=stakes,proto3" json:"stakes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +542,122 @@ func (x *LedgerGetAccountResponse) GetNextSequence() uint64 {
 	return 0
 }
 
+func (x *LedgerGetAccountResponse) GetStakes() []*LedgerStake {
+	if x != nil {
+		return x.Stakes
+	}
+	return nil
+}
+
+// Money that the dispute game holds for an address, until the address signs a release.
+type LedgerStake struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What a release names.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// What a release pays, after any fine, in the bond asset's smallest unit.
+	Amount uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// It has lost a duel, or the chain has moved to another game. It can back no more roots.
+	Out bool `protobuf:"varint,3,opt,name=out,proto3" json:"out,omitempty"`
+	// The next block can take its release.
+	Releasable bool `protobuf:"varint,4,opt,name=releasable,proto3" json:"releasable,omitempty"`
+	// Otherwise, the last undecided batch that it backs. 0 if it waits only for a crowd of backings to pass.
+	WaitsForBatch uint64 `protobuf:"varint,5,opt,name=waits_for_batch,json=waitsForBatch,proto3" json:"waits_for_batch,omitempty"`
+	// The soonest block that can take its release, if it backs nothing more.
+	ReleasableHeight uint64 `protobuf:"varint,6,opt,name=releasable_height,json=releasableHeight,proto3" json:"releasable_height,omitempty"`
+	// What it owes for braking. `amount` is less by that.
+	Debt uint64 `protobuf:"varint,7,opt,name=debt,proto3" json:"debt,omitempty"`
+	// If a decree has barred it from braking: the block from which it has.
+	BarredFrom    uint64 `protobuf:"varint,8,opt,name=barred_from,json=barredFrom,proto3" json:"barred_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerStake) Reset() {
+	*x = LedgerStake{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerStake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerStake) ProtoMessage() {}
+
+func (x *LedgerStake) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerStake.ProtoReflect.Descriptor instead.
+func (*LedgerStake) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LedgerStake) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LedgerStake) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *LedgerStake) GetOut() bool {
+	if x != nil {
+		return x.Out
+	}
+	return false
+}
+
+func (x *LedgerStake) GetReleasable() bool {
+	if x != nil {
+		return x.Releasable
+	}
+	return false
+}
+
+func (x *LedgerStake) GetWaitsForBatch() uint64 {
+	if x != nil {
+		return x.WaitsForBatch
+	}
+	return 0
+}
+
+func (x *LedgerStake) GetReleasableHeight() uint64 {
+	if x != nil {
+		return x.ReleasableHeight
+	}
+	return 0
+}
+
+func (x *LedgerStake) GetDebt() uint64 {
+	if x != nil {
+		return x.Debt
+	}
+	return 0
+}
+
+func (x *LedgerStake) GetBarredFrom() uint64 {
+	if x != nil {
+		return x.BarredFrom
+	}
+	return 0
+}
+
 type LedgerGetCursorsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -548,7 +666,7 @@ type LedgerGetCursorsRequest struct {
 
 func (x *LedgerGetCursorsRequest) Reset() {
 	*x = LedgerGetCursorsRequest{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[7]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +678,7 @@ func (x *LedgerGetCursorsRequest) String() string {
 func (*LedgerGetCursorsRequest) ProtoMessage() {}
 
 func (x *LedgerGetCursorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[7]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +691,7 @@ func (x *LedgerGetCursorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetCursorsRequest.ProtoReflect.Descriptor instead.
 func (*LedgerGetCursorsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 type LedgerGetCursorsResponse struct {
@@ -603,13 +721,27 @@ type LedgerGetCursorsResponse struct {
 	// If an upgrade is scheduled or under way: its image, and the block from which data pauses.
 	UpgradeImage  []byte `protobuf:"bytes,13,opt,name=upgrade_image,json=upgradeImage,proto3" json:"upgrade_image,omitempty"`
 	UpgradeHeight uint64 `protobuf:"varint,14,opt,name=upgrade_height,json=upgradeHeight,proto3" json:"upgrade_height,omitempty"`
+	// The dispute game in force: 1 for ranked duels, 2 for the open game.
+	GameEdition uint32 `protobuf:"varint,20,opt,name=game_edition,json=gameEdition,proto3" json:"game_edition,omitempty"`
+	// What a stake takes, in the bond asset's smallest unit. In ranked duels, the least that it takes.
+	Bond uint64 `protobuf:"varint,21,opt,name=bond,proto3" json:"bond,omitempty"`
+	// If a decree has scheduled the move to the open game: the block from which data pauses for it.
+	GameMoveHeight uint64 `protobuf:"varint,22,opt,name=game_move_height,json=gameMoveHeight,proto3" json:"game_move_height,omitempty"`
+	// So many frames wait for a decision that the ledger takes no more until a batch is final.
+	Backlogged bool `protobuf:"varint,23,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	// The last block that a brake holds to the floor.
+	BrakedThrough uint64 `protobuf:"varint,24,opt,name=braked_through,json=brakedThrough,proto3" json:"braked_through,omitempty"`
+	// The weight that blocks have had above the floor since genesis. A block at the floor weighs 2^20.
+	Excess uint64 `protobuf:"varint,25,opt,name=excess,proto3" json:"excess,omitempty"`
+	// If the next block is held to the floor: why, in words.
+	Slowed        string `protobuf:"bytes,26,opt,name=slowed,proto3" json:"slowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerGetCursorsResponse) Reset() {
 	*x = LedgerGetCursorsResponse{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[8]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +753,7 @@ func (x *LedgerGetCursorsResponse) String() string {
 func (*LedgerGetCursorsResponse) ProtoMessage() {}
 
 func (x *LedgerGetCursorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[8]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +766,7 @@ func (x *LedgerGetCursorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetCursorsResponse.ProtoReflect.Descriptor instead.
 func (*LedgerGetCursorsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LedgerGetCursorsResponse) GetHeight() uint64 {
@@ -735,6 +867,55 @@ func (x *LedgerGetCursorsResponse) GetUpgradeHeight() uint64 {
 	return 0
 }
 
+func (x *LedgerGetCursorsResponse) GetGameEdition() uint32 {
+	if x != nil {
+		return x.GameEdition
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetBond() uint64 {
+	if x != nil {
+		return x.Bond
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetGameMoveHeight() uint64 {
+	if x != nil {
+		return x.GameMoveHeight
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
+	}
+	return false
+}
+
+func (x *LedgerGetCursorsResponse) GetBrakedThrough() uint64 {
+	if x != nil {
+		return x.BrakedThrough
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetExcess() uint64 {
+	if x != nil {
+		return x.Excess
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetSlowed() string {
+	if x != nil {
+		return x.Slowed
+	}
+	return ""
+}
+
 type LedgerGetHeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node waits up to 20 s for a block that it does not have yet.
@@ -745,7 +926,7 @@ type LedgerGetHeaderRequest struct {
 
 func (x *LedgerGetHeaderRequest) Reset() {
 	*x = LedgerGetHeaderRequest{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[9]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +938,7 @@ func (x *LedgerGetHeaderRequest) String() string {
 func (*LedgerGetHeaderRequest) ProtoMessage() {}
 
 func (x *LedgerGetHeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[9]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +951,7 @@ func (x *LedgerGetHeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetHeaderRequest.ProtoReflect.Descriptor instead.
 func (*LedgerGetHeaderRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LedgerGetHeaderRequest) GetHeight() uint64 {
@@ -790,7 +971,7 @@ type LedgerGetHeaderResponse struct {
 
 func (x *LedgerGetHeaderResponse) Reset() {
 	*x = LedgerGetHeaderResponse{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[10]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +983,7 @@ func (x *LedgerGetHeaderResponse) String() string {
 func (*LedgerGetHeaderResponse) ProtoMessage() {}
 
 func (x *LedgerGetHeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[10]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,12 +996,343 @@ func (x *LedgerGetHeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetHeaderResponse.ProtoReflect.Descriptor instead.
 func (*LedgerGetHeaderResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerGetHeaderResponse) GetSignedHeader() []byte {
 	if x != nil {
 		return x.SignedHeader
+	}
+	return nil
+}
+
+type LedgerSwapHeartbeatRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The challenger's ledger address. It must hold a stake, or the money for one.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The share of the batches that the machine defends, such as "2/3", or empty for all.
+	Share string `protobuf:"bytes,2,opt,name=share,proto3" json:"share,omitempty"`
+	// The ledger's height, at which the machine keeps up. 0 only asks.
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// The key's, over "quayside/heartbeat/1", the chain's id, the height in 8 little-endian bytes, and the share.
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerSwapHeartbeatRequest) Reset() {
+	*x = LedgerSwapHeartbeatRequest{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerSwapHeartbeatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerSwapHeartbeatRequest) ProtoMessage() {}
+
+func (x *LedgerSwapHeartbeatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerSwapHeartbeatRequest.ProtoReflect.Descriptor instead.
+func (*LedgerSwapHeartbeatRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LedgerSwapHeartbeatRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LedgerSwapHeartbeatRequest) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
+}
+
+func (x *LedgerSwapHeartbeatRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LedgerSwapHeartbeatRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type LedgerSwapHeartbeatResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest heartbeat of that key and share, or 0 if this node has none.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerSwapHeartbeatResponse) Reset() {
+	*x = LedgerSwapHeartbeatResponse{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerSwapHeartbeatResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerSwapHeartbeatResponse) ProtoMessage() {}
+
+func (x *LedgerSwapHeartbeatResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerSwapHeartbeatResponse.ProtoReflect.Descriptor instead.
+func (*LedgerSwapHeartbeatResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LedgerSwapHeartbeatResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LedgerSwapHeartbeatResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type LedgerListForcedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An index in the exchange's key table.
+	Key           uint64 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerListForcedRequest) Reset() {
+	*x = LedgerListForcedRequest{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerListForcedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerListForcedRequest) ProtoMessage() {}
+
+func (x *LedgerListForcedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerListForcedRequest.ProtoReflect.Descriptor instead.
+func (*LedgerListForcedRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LedgerListForcedRequest) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+type LedgerListForcedResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The oldest, up to 512 KiB. Anyone can name any key, and the ledger checks no signature in them.
+	Transactions  [][]byte `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerListForcedResponse) Reset() {
+	*x = LedgerListForcedResponse{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerListForcedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerListForcedResponse) ProtoMessage() {}
+
+func (x *LedgerListForcedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerListForcedResponse.ProtoReflect.Descriptor instead.
+func (*LedgerListForcedResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LedgerListForcedResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LedgerListForcedResponse) GetTransactions() [][]byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+type LedgerGetOutlineRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node waits up to 20 s for a block that it does not have yet.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerGetOutlineRequest) Reset() {
+	*x = LedgerGetOutlineRequest{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerGetOutlineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerGetOutlineRequest) ProtoMessage() {}
+
+func (x *LedgerGetOutlineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerGetOutlineRequest.ProtoReflect.Descriptor instead.
+func (*LedgerGetOutlineRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LedgerGetOutlineRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type LedgerGetOutlineResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A tendermint.types.SignedHeader. Its data_hash is the Merkle root of `hashes`.
+	SignedHeader []byte `protobuf:"bytes,1,opt,name=signed_header,json=signedHeader,proto3" json:"signed_header,omitempty"`
+	// The SHA-256 of each transaction, in order.
+	Hashes [][]byte `protobuf:"bytes,2,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	// How many items each added to the inbox. This is the node's word.
+	InboxItems    []uint32 `protobuf:"varint,3,rep,packed,name=inbox_items,json=inboxItems,proto3" json:"inbox_items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerGetOutlineResponse) Reset() {
+	*x = LedgerGetOutlineResponse{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerGetOutlineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerGetOutlineResponse) ProtoMessage() {}
+
+func (x *LedgerGetOutlineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerGetOutlineResponse.ProtoReflect.Descriptor instead.
+func (*LedgerGetOutlineResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LedgerGetOutlineResponse) GetSignedHeader() []byte {
+	if x != nil {
+		return x.SignedHeader
+	}
+	return nil
+}
+
+func (x *LedgerGetOutlineResponse) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *LedgerGetOutlineResponse) GetInboxItems() []uint32 {
+	if x != nil {
+		return x.InboxItems
 	}
 	return nil
 }
@@ -833,7 +1345,7 @@ type LedgerGetFinalRootRequest struct {
 
 func (x *LedgerGetFinalRootRequest) Reset() {
 	*x = LedgerGetFinalRootRequest{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[11]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1357,7 @@ func (x *LedgerGetFinalRootRequest) String() string {
 func (*LedgerGetFinalRootRequest) ProtoMessage() {}
 
 func (x *LedgerGetFinalRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[11]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1370,7 @@ func (x *LedgerGetFinalRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetFinalRootRequest.ProtoReflect.Descriptor instead.
 func (*LedgerGetFinalRootRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 type LedgerGetFinalRootResponse struct {
@@ -882,7 +1394,7 @@ type LedgerGetFinalRootResponse struct {
 
 func (x *LedgerGetFinalRootResponse) Reset() {
 	*x = LedgerGetFinalRootResponse{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[12]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1406,7 @@ func (x *LedgerGetFinalRootResponse) String() string {
 func (*LedgerGetFinalRootResponse) ProtoMessage() {}
 
 func (x *LedgerGetFinalRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[12]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1419,7 @@ func (x *LedgerGetFinalRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetFinalRootResponse.ProtoReflect.Descriptor instead.
 func (*LedgerGetFinalRootResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerGetFinalRootResponse) GetHeight() uint64 {
@@ -992,12 +1504,25 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\r \x01(\fR\tstateHash\"3\n" +
 	"\x17LedgerGetAccountRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\fR\aaddress\"s\n" +
+	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xa5\x01\n" +
 	"\x18LedgerGetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bbalances\x18\x02 \x03(\x04R\bbalances\x12#\n" +
-	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\"\x19\n" +
-	"\x17LedgerGetCursorsRequest\"\xe2\x03\n" +
+	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x120\n" +
+	"\x06stakes\x18\x04 \x03(\v2\x18.quayside.v1.LedgerStakeR\x06stakes\"\xf9\x01\n" +
+	"\vLedgerStake\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x10\n" +
+	"\x03out\x18\x03 \x01(\bR\x03out\x12\x1e\n" +
+	"\n" +
+	"releasable\x18\x04 \x01(\bR\n" +
+	"releasable\x12&\n" +
+	"\x0fwaits_for_batch\x18\x05 \x01(\x04R\rwaitsForBatch\x12+\n" +
+	"\x11releasable_height\x18\x06 \x01(\x04R\x10releasableHeight\x12\x12\n" +
+	"\x04debt\x18\a \x01(\x04R\x04debt\x12\x1f\n" +
+	"\vbarred_from\x18\b \x01(\x04R\n" +
+	"barredFrom\"\x19\n" +
+	"\x17LedgerGetCursorsRequest\"\xba\x05\n" +
 	"\x18LedgerGetCursorsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x1d\n" +
@@ -1016,11 +1541,40 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\adecrees\x18\v \x01(\x04R\adecrees\x12\x14\n" +
 	"\x05image\x18\f \x01(\fR\x05image\x12#\n" +
 	"\rupgrade_image\x18\r \x01(\fR\fupgradeImage\x12%\n" +
-	"\x0eupgrade_height\x18\x0e \x01(\x04R\rupgradeHeight\"0\n" +
+	"\x0eupgrade_height\x18\x0e \x01(\x04R\rupgradeHeight\x12!\n" +
+	"\fgame_edition\x18\x14 \x01(\rR\vgameEdition\x12\x12\n" +
+	"\x04bond\x18\x15 \x01(\x04R\x04bond\x12(\n" +
+	"\x10game_move_height\x18\x16 \x01(\x04R\x0egameMoveHeight\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18\x17 \x01(\bR\n" +
+	"backlogged\x12%\n" +
+	"\x0ebraked_through\x18\x18 \x01(\x04R\rbrakedThrough\x12\x16\n" +
+	"\x06excess\x18\x19 \x01(\x04R\x06excess\x12\x16\n" +
+	"\x06slowed\x18\x1a \x01(\tR\x06slowed\"0\n" +
 	"\x16LedgerGetHeaderRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\">\n" +
 	"\x17LedgerGetHeaderResponse\x12#\n" +
-	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\"\x1b\n" +
+	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\"z\n" +
+	"\x1aLedgerSwapHeartbeatRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\tR\x05share\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"S\n" +
+	"\x1bLedgerSwapHeartbeatResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"+\n" +
+	"\x17LedgerListForcedRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\"V\n" +
+	"\x18LedgerListForcedResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\"\n" +
+	"\ftransactions\x18\x02 \x03(\fR\ftransactions\"1\n" +
+	"\x17LedgerGetOutlineRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"x\n" +
+	"\x18LedgerGetOutlineResponse\x12#\n" +
+	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\fR\x06hashes\x12\x1f\n" +
+	"\vinbox_items\x18\x03 \x03(\rR\n" +
+	"inboxItems\"\x1b\n" +
 	"\x19LedgerGetFinalRootRequest\"\xcc\x01\n" +
 	"\x1aLedgerGetFinalRootResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
@@ -1035,15 +1589,20 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x17LEDGER_CONDITION_BEHIND\x10\x01\x12\x1e\n" +
 	"\x1aLEDGER_CONDITION_NO_QUORUM\x10\x02\x12\x1c\n" +
 	"\x18LEDGER_CONDITION_STALLED\x10\x03\x12\x1c\n" +
-	"\x18LEDGER_CONDITION_CURRENT\x10\x042\xbe\x04\n" +
+	"\x18LEDGER_CONDITION_CURRENT\x10\x042\xe2\x06\n" +
 	"\rLedgerService\x12M\n" +
 	"\x06Submit\x12 .quayside.v1.LedgerSubmitRequest\x1a!.quayside.v1.LedgerSubmitResponse\x12[\n" +
 	"\tGetStatus\x12#.quayside.v1.LedgerGetStatusRequest\x1a$.quayside.v1.LedgerGetStatusResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\n" +
 	"GetAccount\x12$.quayside.v1.LedgerGetAccountRequest\x1a%.quayside.v1.LedgerGetAccountResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\n" +
-	"GetCursors\x12$.quayside.v1.LedgerGetCursorsRequest\x1a%.quayside.v1.LedgerGetCursorsResponse\"\x03\x90\x02\x01\x12[\n" +
-	"\tGetHeader\x12#.quayside.v1.LedgerGetHeaderRequest\x1a$.quayside.v1.LedgerGetHeaderResponse\"\x03\x90\x02\x01\x12d\n" +
+	"GetCursors\x12$.quayside.v1.LedgerGetCursorsRequest\x1a%.quayside.v1.LedgerGetCursorsResponse\"\x03\x90\x02\x01\x12b\n" +
+	"\rSwapHeartbeat\x12'.quayside.v1.LedgerSwapHeartbeatRequest\x1a(.quayside.v1.LedgerSwapHeartbeatResponse\x12[\n" +
+	"\tGetHeader\x12#.quayside.v1.LedgerGetHeaderRequest\x1a$.quayside.v1.LedgerGetHeaderResponse\"\x03\x90\x02\x01\x12^\n" +
+	"\n" +
+	"ListForced\x12$.quayside.v1.LedgerListForcedRequest\x1a%.quayside.v1.LedgerListForcedResponse\"\x03\x90\x02\x01\x12^\n" +
+	"\n" +
+	"GetOutline\x12$.quayside.v1.LedgerGetOutlineRequest\x1a%.quayside.v1.LedgerGetOutlineResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\fGetFinalRoot\x12&.quayside.v1.LedgerGetFinalRootRequest\x1a'.quayside.v1.LedgerGetFinalRootResponse\"\x03\x90\x02\x01B\x8d\x01\n" +
 	"\x0fcom.quayside.v1B\vLedgerProtoP\x01Z github.com/tidewell/quayside/api\xa2\x02\x03QXX\xaa\x02\vQuayside.V1\xca\x02\vQuayside\\V1\xe2\x02\x17Quayside\\V1\\GPBMetadata\xea\x02\fQuayside::V1b\x06proto3"
 
@@ -1060,43 +1619,57 @@ func file_quayside_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quayside_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_quayside_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_quayside_v1_ledger_proto_goTypes = []any{
-	(LedgerCondition)(0),               // 0: quayside.v1.LedgerCondition
-	(*LedgerSubmitRequest)(nil),        // 1: quayside.v1.LedgerSubmitRequest
-	(*LedgerSubmitResponse)(nil),       // 2: quayside.v1.LedgerSubmitResponse
-	(*LedgerRefusal)(nil),              // 3: quayside.v1.LedgerRefusal
-	(*LedgerGetStatusRequest)(nil),     // 4: quayside.v1.LedgerGetStatusRequest
-	(*LedgerGetStatusResponse)(nil),    // 5: quayside.v1.LedgerGetStatusResponse
-	(*LedgerGetAccountRequest)(nil),    // 6: quayside.v1.LedgerGetAccountRequest
-	(*LedgerGetAccountResponse)(nil),   // 7: quayside.v1.LedgerGetAccountResponse
-	(*LedgerGetCursorsRequest)(nil),    // 8: quayside.v1.LedgerGetCursorsRequest
-	(*LedgerGetCursorsResponse)(nil),   // 9: quayside.v1.LedgerGetCursorsResponse
-	(*LedgerGetHeaderRequest)(nil),     // 10: quayside.v1.LedgerGetHeaderRequest
-	(*LedgerGetHeaderResponse)(nil),    // 11: quayside.v1.LedgerGetHeaderResponse
-	(*LedgerGetFinalRootRequest)(nil),  // 12: quayside.v1.LedgerGetFinalRootRequest
-	(*LedgerGetFinalRootResponse)(nil), // 13: quayside.v1.LedgerGetFinalRootResponse
+	(LedgerCondition)(0),                // 0: quayside.v1.LedgerCondition
+	(*LedgerSubmitRequest)(nil),         // 1: quayside.v1.LedgerSubmitRequest
+	(*LedgerSubmitResponse)(nil),        // 2: quayside.v1.LedgerSubmitResponse
+	(*LedgerRefusal)(nil),               // 3: quayside.v1.LedgerRefusal
+	(*LedgerGetStatusRequest)(nil),      // 4: quayside.v1.LedgerGetStatusRequest
+	(*LedgerGetStatusResponse)(nil),     // 5: quayside.v1.LedgerGetStatusResponse
+	(*LedgerGetAccountRequest)(nil),     // 6: quayside.v1.LedgerGetAccountRequest
+	(*LedgerGetAccountResponse)(nil),    // 7: quayside.v1.LedgerGetAccountResponse
+	(*LedgerStake)(nil),                 // 8: quayside.v1.LedgerStake
+	(*LedgerGetCursorsRequest)(nil),     // 9: quayside.v1.LedgerGetCursorsRequest
+	(*LedgerGetCursorsResponse)(nil),    // 10: quayside.v1.LedgerGetCursorsResponse
+	(*LedgerGetHeaderRequest)(nil),      // 11: quayside.v1.LedgerGetHeaderRequest
+	(*LedgerGetHeaderResponse)(nil),     // 12: quayside.v1.LedgerGetHeaderResponse
+	(*LedgerSwapHeartbeatRequest)(nil),  // 13: quayside.v1.LedgerSwapHeartbeatRequest
+	(*LedgerSwapHeartbeatResponse)(nil), // 14: quayside.v1.LedgerSwapHeartbeatResponse
+	(*LedgerListForcedRequest)(nil),     // 15: quayside.v1.LedgerListForcedRequest
+	(*LedgerListForcedResponse)(nil),    // 16: quayside.v1.LedgerListForcedResponse
+	(*LedgerGetOutlineRequest)(nil),     // 17: quayside.v1.LedgerGetOutlineRequest
+	(*LedgerGetOutlineResponse)(nil),    // 18: quayside.v1.LedgerGetOutlineResponse
+	(*LedgerGetFinalRootRequest)(nil),   // 19: quayside.v1.LedgerGetFinalRootRequest
+	(*LedgerGetFinalRootResponse)(nil),  // 20: quayside.v1.LedgerGetFinalRootResponse
 }
 var file_quayside_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: quayside.v1.LedgerSubmitResponse.refusals:type_name -> quayside.v1.LedgerRefusal
 	0,  // 1: quayside.v1.LedgerGetStatusResponse.condition:type_name -> quayside.v1.LedgerCondition
-	1,  // 2: quayside.v1.LedgerService.Submit:input_type -> quayside.v1.LedgerSubmitRequest
-	4,  // 3: quayside.v1.LedgerService.GetStatus:input_type -> quayside.v1.LedgerGetStatusRequest
-	6,  // 4: quayside.v1.LedgerService.GetAccount:input_type -> quayside.v1.LedgerGetAccountRequest
-	8,  // 5: quayside.v1.LedgerService.GetCursors:input_type -> quayside.v1.LedgerGetCursorsRequest
-	10, // 6: quayside.v1.LedgerService.GetHeader:input_type -> quayside.v1.LedgerGetHeaderRequest
-	12, // 7: quayside.v1.LedgerService.GetFinalRoot:input_type -> quayside.v1.LedgerGetFinalRootRequest
-	2,  // 8: quayside.v1.LedgerService.Submit:output_type -> quayside.v1.LedgerSubmitResponse
-	5,  // 9: quayside.v1.LedgerService.GetStatus:output_type -> quayside.v1.LedgerGetStatusResponse
-	7,  // 10: quayside.v1.LedgerService.GetAccount:output_type -> quayside.v1.LedgerGetAccountResponse
-	9,  // 11: quayside.v1.LedgerService.GetCursors:output_type -> quayside.v1.LedgerGetCursorsResponse
-	11, // 12: quayside.v1.LedgerService.GetHeader:output_type -> quayside.v1.LedgerGetHeaderResponse
-	13, // 13: quayside.v1.LedgerService.GetFinalRoot:output_type -> quayside.v1.LedgerGetFinalRootResponse
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	8,  // 2: quayside.v1.LedgerGetAccountResponse.stakes:type_name -> quayside.v1.LedgerStake
+	1,  // 3: quayside.v1.LedgerService.Submit:input_type -> quayside.v1.LedgerSubmitRequest
+	4,  // 4: quayside.v1.LedgerService.GetStatus:input_type -> quayside.v1.LedgerGetStatusRequest
+	6,  // 5: quayside.v1.LedgerService.GetAccount:input_type -> quayside.v1.LedgerGetAccountRequest
+	9,  // 6: quayside.v1.LedgerService.GetCursors:input_type -> quayside.v1.LedgerGetCursorsRequest
+	13, // 7: quayside.v1.LedgerService.SwapHeartbeat:input_type -> quayside.v1.LedgerSwapHeartbeatRequest
+	11, // 8: quayside.v1.LedgerService.GetHeader:input_type -> quayside.v1.LedgerGetHeaderRequest
+	15, // 9: quayside.v1.LedgerService.ListForced:input_type -> quayside.v1.LedgerListForcedRequest
+	17, // 10: quayside.v1.LedgerService.GetOutline:input_type -> quayside.v1.LedgerGetOutlineRequest
+	19, // 11: quayside.v1.LedgerService.GetFinalRoot:input_type -> quayside.v1.LedgerGetFinalRootRequest
+	2,  // 12: quayside.v1.LedgerService.Submit:output_type -> quayside.v1.LedgerSubmitResponse
+	5,  // 13: quayside.v1.LedgerService.GetStatus:output_type -> quayside.v1.LedgerGetStatusResponse
+	7,  // 14: quayside.v1.LedgerService.GetAccount:output_type -> quayside.v1.LedgerGetAccountResponse
+	10, // 15: quayside.v1.LedgerService.GetCursors:output_type -> quayside.v1.LedgerGetCursorsResponse
+	14, // 16: quayside.v1.LedgerService.SwapHeartbeat:output_type -> quayside.v1.LedgerSwapHeartbeatResponse
+	12, // 17: quayside.v1.LedgerService.GetHeader:output_type -> quayside.v1.LedgerGetHeaderResponse
+	16, // 18: quayside.v1.LedgerService.ListForced:output_type -> quayside.v1.LedgerListForcedResponse
+	18, // 19: quayside.v1.LedgerService.GetOutline:output_type -> quayside.v1.LedgerGetOutlineResponse
+	20, // 20: quayside.v1.LedgerService.GetFinalRoot:output_type -> quayside.v1.LedgerGetFinalRootResponse
+	12, // [12:21] is the sub-list for method output_type
+	3,  // [3:12] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_ledger_proto_init() }
@@ -1110,7 +1683,7 @@ func file_quayside_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_ledger_proto_rawDesc), len(file_quayside_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

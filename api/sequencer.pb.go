@@ -101,11 +101,13 @@ const (
 	Refusal_SEQUENCE_GAP Refusal_Code = 5
 	// The sequencers are full. The heaviest senders are refused first.
 	Refusal_OVERLOADED Refusal_Code = 6
-	// There is no leader, the node is catching up, or the ledger is out of
-	// reach. Try another node, or this one later.
+	// There is no leader, the node is catching up or stopping, or the ledger is
+	// out of reach. Try another node, or this one later.
 	Refusal_UNAVAILABLE Refusal_Code = 7
 	// The ledger takes no data while the rules are upgraded.
 	Refusal_PAUSED Refusal_Code = 8
+	// It has a reference or a last block, and this chain's rules are too old for those.
+	Refusal_OLD_RULES Refusal_Code = 9
 )
 
 // Enum value maps for Refusal_Code.
@@ -120,6 +122,7 @@ var (
 		6: "OVERLOADED",
 		7: "UNAVAILABLE",
 		8: "PAUSED",
+		9: "OLD_RULES",
 	}
 	Refusal_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -131,6 +134,7 @@ var (
 		"OVERLOADED":       6,
 		"UNAVAILABLE":      7,
 		"PAUSED":           8,
+		"OLD_RULES":        9,
 	}
 )
 
@@ -222,7 +226,7 @@ type SubmitRequest struct {
 	// The 20-byte id of the chain that the transactions were signed for.
 	ChainId []byte `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	// 1 to 4,096 signed transactions (body, R, s), 1 MiB in all. Give each key's
-	// in sequence order. One that arrives ahead of its turn waits up to 250 ms.
+	// in sequence order. One that arrives ahead of its turn waits up to 1 s.
 	Transactions [][]byte `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// Hold the response until the accepted transactions are posted. If that takes
 	// over 30 s or 15 blocks, whichever is longer, they are answered as accepted.
@@ -426,7 +430,8 @@ type Refusal struct {
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// For SEQUENCE_GAP: the number that the key must use next.
 	ExpectedSequence uint64 `protobuf:"varint,3,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"`
-	// When to send the same bytes again; 0 if that cannot help.
+	// When to send the same bytes again; 0 if that cannot help. It grows with the
+	// number of clients that are refused, and is already spread at random.
 	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -646,7 +651,11 @@ func (x *NextSequenceRequest) GetKeys() []uint64 {
 type NextSequenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each key, in the request's order.
-	Sequences     []uint64 `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Sequences []uint64 `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// The last ledger block that this node has seen, from which to count a transaction's last block.
+	LedgerHeight uint64 `protobuf:"varint,2,opt,name=ledger_height,json=ledgerHeight,proto3" json:"ledger_height,omitempty"`
+	// The edition of the rules in force. References and last blocks need edition 1.
+	RulesEdition  uint32 `protobuf:"varint,3,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +695,20 @@ func (x *NextSequenceResponse) GetSequences() []uint64 {
 		return x.Sequences
 	}
 	return nil
+}
+
+func (x *NextSequenceResponse) GetLedgerHeight() uint64 {
+	if x != nil {
+		return x.LedgerHeight
+	}
+	return 0
+}
+
+func (x *NextSequenceResponse) GetRulesEdition() uint32 {
+	if x != nil {
+		return x.RulesEdition
+	}
+	return 0
 }
 
 type WatchProvisionalRequest struct {
@@ -1114,7 +1137,9 @@ type SequencerStatus struct {
 	// where everyone is.
 	Pressure float64 `protobuf:"fixed64,13,opt,name=pressure,proto3" json:"pressure,omitempty"`
 	// How many keys the posted key table holds.
-	Keys          uint64 `protobuf:"varint,14,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys uint64 `protobuf:"varint,14,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The edition of the rules in force.
+	RulesEdition  uint32 `protobuf:"varint,15,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1272,13 @@ func (x *SequencerStatus) GetKeys() uint64 {
 	return 0
 }
 
+func (x *SequencerStatus) GetRulesEdition() uint32 {
+	if x != nil {
+		return x.RulesEdition
+	}
+	return 0
+}
+
 var File_quayside_v1_sequencer_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_sequencer_proto_rawDesc = "" +
@@ -1271,12 +1303,12 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"\x06POSTED\x10\x02\x12\v\n" +
 	"\aREFUSED\x10\x03\x12\b\n" +
-	"\x04USED\x10\x04\"\xc7\x02\n" +
+	"\x04USED\x10\x04\"\xd6\x02\n" +
 	"\aRefusal\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.quayside.v1.Refusal.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
 	"\x11expected_sequence\x18\x03 \x01(\x04R\x10expectedSequence\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\x9f\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xae\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMALFORMED\x10\x01\x12\x11\n" +
@@ -1288,7 +1320,8 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"OVERLOADED\x10\x06\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\a\x12\n" +
 	"\n" +
-	"\x06PAUSED\x10\b\"7\n" +
+	"\x06PAUSED\x10\b\x12\r\n" +
+	"\tOLD_RULES\x10\t\"7\n" +
 	"\x12WatchPostedRequest\x12!\n" +
 	"\fafter_ticket\x18\x01 \x01(\x04R\vafterTicket\"S\n" +
 	"\n" +
@@ -1297,9 +1330,11 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x06R\x05logId\")\n" +
 	"\x13NextSequenceRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\x04R\x04keys\"4\n" +
+	"\x04keys\x18\x01 \x03(\x04R\x04keys\"~\n" +
 	"\x14NextSequenceResponse\x12\x1c\n" +
-	"\tsequences\x18\x01 \x03(\x04R\tsequences\"O\n" +
+	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12#\n" +
+	"\rledger_height\x18\x02 \x01(\x04R\fledgerHeight\x12#\n" +
+	"\rrules_edition\x18\x03 \x01(\rR\frulesEdition\"O\n" +
 	"\x17WatchProvisionalRequest\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\x04R\baccounts\x12\x18\n" +
 	"\amarkets\x18\x02 \x03(\rR\amarkets\"\x91\x01\n" +
@@ -1335,7 +1370,7 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\rmaker_account\x18\a \x01(\x04R\fmakerAccount\x12\x1f\n" +
 	"\vmaker_order\x18\b \x01(\rR\n" +
 	"makerOrder\"\x18\n" +
-	"\x16SequencerStatusRequest\"\xb1\x03\n" +
+	"\x16SequencerStatusRequest\"\xd6\x03\n" +
 	"\x0fSequencerStatus\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1351,7 +1386,8 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x0eunposted_bytes\x18\v \x01(\x04R\runpostedBytes\x12'\n" +
 	"\x0funposted_chunks\x18\f \x01(\x04R\x0eunpostedChunks\x12\x1a\n" +
 	"\bpressure\x18\r \x01(\x01R\bpressure\x12\x12\n" +
-	"\x04keys\x18\x0e \x01(\x04R\x04keys2\xff\x03\n" +
+	"\x04keys\x18\x0e \x01(\x04R\x04keys\x12#\n" +
+	"\rrules_edition\x18\x0f \x01(\rR\frulesEdition2\xff\x03\n" +
 	"\x10SequencerService\x12A\n" +
 	"\x06Submit\x12\x1a.quayside.v1.SubmitRequest\x1a\x1b.quayside.v1.SubmitResponse\x12K\n" +
 	"\fSubmitStream\x12\x1a.quayside.v1.SubmitRequest\x1a\x1b.quayside.v1.SubmitResponse(\x010\x01\x12N\n" +

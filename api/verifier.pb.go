@@ -467,6 +467,68 @@ func (x *Position) GetTransactions() uint64 {
 	return 0
 }
 
+// The history that a node has: every block after `from`, up to `to`.
+type HistoryRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Position              `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    *Position              `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// The node is fetching older history from the ledger, so a later try may succeed.
+	Refilling     bool `protobuf:"varint,3,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRange) Reset() {
+	*x = HistoryRange{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRange) ProtoMessage() {}
+
+func (x *HistoryRange) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRange.ProtoReflect.Descriptor instead.
+func (*HistoryRange) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HistoryRange) GetFrom() *Position {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *HistoryRange) GetTo() *Position {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *HistoryRange) GetRefilling() bool {
+	if x != nil {
+		return x.Refilling
+	}
+	return false
+}
+
 // How current an answer is.
 type Freshness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -483,7 +545,7 @@ type Freshness struct {
 
 func (x *Freshness) Reset() {
 	*x = Freshness{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[1]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +557,7 @@ func (x *Freshness) String() string {
 func (*Freshness) ProtoMessage() {}
 
 func (x *Freshness) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[1]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +570,7 @@ func (x *Freshness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freshness.ProtoReflect.Descriptor instead.
 func (*Freshness) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{1}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Freshness) GetStale() bool {
@@ -540,7 +602,7 @@ type GetVerifierStatusRequest struct {
 
 func (x *GetVerifierStatusRequest) Reset() {
 	*x = GetVerifierStatusRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[2]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +614,7 @@ func (x *GetVerifierStatusRequest) String() string {
 func (*GetVerifierStatusRequest) ProtoMessage() {}
 
 func (x *GetVerifierStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[2]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +627,7 @@ func (x *GetVerifierStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerifierStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetVerifierStatusRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{2}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{3}
 }
 
 type GetVerifierStatusResponse struct {
@@ -601,15 +663,27 @@ type GetVerifierStatusResponse struct {
 	// ...to here.
 	HistoryTo *Position `protobuf:"bytes,17,opt,name=history_to,json=historyTo,proto3" json:"history_to,omitempty"`
 	// What an operator should look at now, in words.
-	Alerts        []string `protobuf:"bytes,18,rep,name=alerts,proto3" json:"alerts,omitempty"`
-	OpenFeeds     uint32   `protobuf:"varint,19,opt,name=open_feeds,json=openFeeds,proto3" json:"open_feeds,omitempty"`
+	Alerts    []string `protobuf:"bytes,18,rep,name=alerts,proto3" json:"alerts,omitempty"`
+	OpenFeeds uint32   `protobuf:"varint,19,opt,name=open_feeds,json=openFeeds,proto3" json:"open_feeds,omitempty"`
+	// The ledger has made a root final that this node did not compute. Its payouts cannot be trusted.
+	Diverged bool `protobuf:"varint,20,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The last final batch whose root is this node's too.
+	AgreedBatch uint64 `protobuf:"varint,21,opt,name=agreed_batch,json=agreedBatch,proto3" json:"agreed_batch,omitempty"`
+	// Empty if history reaches back to block 1. Otherwise, in words, how far it reaches and whether it is being refilled.
+	HistoryNote string `protobuf:"bytes,22,opt,name=history_note,json=historyNote,proto3" json:"history_note,omitempty"`
+	// The chain still plays ranked duels, in which enough money can make a false root final.
+	Exposed bool `protobuf:"varint,23,opt,name=exposed,proto3" json:"exposed,omitempty"`
+	// Set while the next batch to be final is past its window.
+	Overtime *Overtime `protobuf:"bytes,24,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	// If the ledger is held to its floor, and so takes fewer transactions than usual: why, in words.
+	Slowed        string `protobuf:"bytes,25,opt,name=slowed,proto3" json:"slowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetVerifierStatusResponse) Reset() {
 	*x = GetVerifierStatusResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[3]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +695,7 @@ func (x *GetVerifierStatusResponse) String() string {
 func (*GetVerifierStatusResponse) ProtoMessage() {}
 
 func (x *GetVerifierStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[3]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +708,7 @@ func (x *GetVerifierStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerifierStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetVerifierStatusResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{3}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetVerifierStatusResponse) GetPosition() *Position {
@@ -770,14 +844,57 @@ func (x *GetVerifierStatusResponse) GetOpenFeeds() uint32 {
 	return 0
 }
 
+func (x *GetVerifierStatusResponse) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
+func (x *GetVerifierStatusResponse) GetAgreedBatch() uint64 {
+	if x != nil {
+		return x.AgreedBatch
+	}
+	return 0
+}
+
+func (x *GetVerifierStatusResponse) GetHistoryNote() string {
+	if x != nil {
+		return x.HistoryNote
+	}
+	return ""
+}
+
+func (x *GetVerifierStatusResponse) GetExposed() bool {
+	if x != nil {
+		return x.Exposed
+	}
+	return false
+}
+
+func (x *GetVerifierStatusResponse) GetOvertime() *Overtime {
+	if x != nil {
+		return x.Overtime
+	}
+	return nil
+}
+
+func (x *GetVerifierStatusResponse) GetSlowed() string {
+	if x != nil {
+		return x.Slowed
+	}
+	return ""
+}
+
 // A verifier's own part in the game.
 type Challenger struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its ledger address.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// The amount of its stake in play. 0 if it has none.
-	Staked    uint64 `protobuf:"varint,2,opt,name=staked,proto3" json:"staked,omitempty"`
-	Chartered bool   `protobuf:"varint,3,opt,name=chartered,proto3" json:"chartered,omitempty"`
+	Staked uint64 `protobuf:"varint,2,opt,name=staked,proto3" json:"staked,omitempty"`
+	// This and the next two are set only in ranked duels.
+	Chartered bool `protobuf:"varint,3,opt,name=chartered,proto3" json:"chartered,omitempty"`
 	// Stakes in play that outrank it.
 	OutrankedBy uint32 `protobuf:"varint,4,opt,name=outranked_by,json=outrankedBy,proto3" json:"outranked_by,omitempty"`
 	// How many more stakes must outrank it before the game's promise no longer covers it.
@@ -787,13 +904,17 @@ type Challenger struct {
 	MovesDue uint32 `protobuf:"varint,7,opt,name=moves_due,json=movesDue,proto3" json:"moves_due,omitempty"`
 	// The fewest blocks left on any of its clocks. 0 if it has no duel.
 	ClockBlocksLeft uint64 `protobuf:"varint,8,opt,name=clock_blocks_left,json=clockBlocksLeft,proto3" json:"clock_blocks_left,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The money that it may still lock pays for a stake.
+	CanStake bool `protobuf:"varint,9,opt,name=can_stake,json=canStake,proto3" json:"can_stake,omitempty"`
+	// What its stake owes for braking the ledger. It is burned when the stake is paid out.
+	Debt          uint64 `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Challenger) Reset() {
 	*x = Challenger{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[4]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +926,7 @@ func (x *Challenger) String() string {
 func (*Challenger) ProtoMessage() {}
 
 func (x *Challenger) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[4]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +939,7 @@ func (x *Challenger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenger.ProtoReflect.Descriptor instead.
 func (*Challenger) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{4}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Challenger) GetAddress() string {
@@ -877,6 +998,119 @@ func (x *Challenger) GetClockBlocksLeft() uint64 {
 	return 0
 }
 
+func (x *Challenger) GetCanStake() bool {
+	if x != nil {
+		return x.CanStake
+	}
+	return false
+}
+
+func (x *Challenger) GetDebt() uint64 {
+	if x != nil {
+		return x.Debt
+	}
+	return 0
+}
+
+// A batch is in overtime when it is undecided a whole window after its first root. It is
+// final once duels have left one root, and every later batch and withdrawal waits for it.
+type Overtime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The block in which it would have been final with no dispute.
+	SinceHeight uint64 `protobuf:"varint,2,opt,name=since_height,json=sinceHeight,proto3" json:"since_height,omitempty"`
+	// Its roots that have a backer who is not out, and those backers.
+	LiveRoots  uint32 `protobuf:"varint,3,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
+	LiveStakes uint32 `protobuf:"varint,4,opt,name=live_stakes,json=liveStakes,proto3" json:"live_stakes,omitempty"`
+	// Its duels in progress. 0 in ranked duels.
+	Duels uint32 `protobuf:"varint,5,opt,name=duels,proto3" json:"duels,omitempty"`
+	// The last block in which the rules allow it to be decided.
+	DecidedByHeight uint64 `protobuf:"varint,6,opt,name=decided_by_height,json=decidedByHeight,proto3" json:"decided_by_height,omitempty"`
+	// All of that in a sentence, for a user who is waiting.
+	Reason        string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overtime) Reset() {
+	*x = Overtime{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overtime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overtime) ProtoMessage() {}
+
+func (x *Overtime) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
+func (*Overtime) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Overtime) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Overtime) GetSinceHeight() uint64 {
+	if x != nil {
+		return x.SinceHeight
+	}
+	return 0
+}
+
+func (x *Overtime) GetLiveRoots() uint32 {
+	if x != nil {
+		return x.LiveRoots
+	}
+	return 0
+}
+
+func (x *Overtime) GetLiveStakes() uint32 {
+	if x != nil {
+		return x.LiveStakes
+	}
+	return 0
+}
+
+func (x *Overtime) GetDuels() uint32 {
+	if x != nil {
+		return x.Duels
+	}
+	return 0
+}
+
+func (x *Overtime) GetDecidedByHeight() uint64 {
+	if x != nil {
+		return x.DecidedByHeight
+	}
+	return 0
+}
+
+func (x *Overtime) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type GetChainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -885,7 +1119,7 @@ type GetChainRequest struct {
 
 func (x *GetChainRequest) Reset() {
 	*x = GetChainRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[5]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1131,7 @@ func (x *GetChainRequest) String() string {
 func (*GetChainRequest) ProtoMessage() {}
 
 func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[5]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1144,7 @@ func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainRequest.ProtoReflect.Descriptor instead.
 func (*GetChainRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{5}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{7}
 }
 
 type GetChainResponse struct {
@@ -929,8 +1163,9 @@ type GetChainResponse struct {
 	WindowBlocks uint64 `protobuf:"varint,8,opt,name=window_blocks,json=windowBlocks,proto3" json:"window_blocks,omitempty"`
 	// Blocks that each side has for all its moves in a duel.
 	ClockBlocks uint64 `protobuf:"varint,9,opt,name=clock_blocks,json=clockBlocks,proto3" json:"clock_blocks,omitempty"`
-	// An honest stake is covered while fewer than this many outrank it.
-	Cover       uint32 `protobuf:"varint,10,opt,name=cover,proto3" json:"cover,omitempty"`
+	// In ranked duels, an honest stake is covered while fewer than this many outrank it. 0 in the open game.
+	Cover uint32 `protobuf:"varint,10,opt,name=cover,proto3" json:"cover,omitempty"`
+	// In the open game every stake is exactly this.
 	MinimumBond uint64 `protobuf:"varint,11,opt,name=minimum_bond,json=minimumBond,proto3" json:"minimum_bond,omitempty"`
 	// The hash of the program that the ledger runs to settle a duel.
 	ImageHash string `protobuf:"bytes,12,opt,name=image_hash,json=imageHash,proto3" json:"image_hash,omitempty"`
@@ -942,13 +1177,17 @@ type GetChainResponse struct {
 	OpenAccountFee uint64 `protobuf:"varint,15,opt,name=open_account_fee,json=openAccountFee,proto3" json:"open_account_fee,omitempty"`
 	AddKeyFee      uint64 `protobuf:"varint,16,opt,name=add_key_fee,json=addKeyFee,proto3" json:"add_key_fee,omitempty"`
 	WithdrawalFee  uint64 `protobuf:"varint,17,opt,name=withdrawal_fee,json=withdrawalFee,proto3" json:"withdrawal_fee,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The edition of the rules in force, which an upgrade changes. References and last blocks need edition 1.
+	RulesEdition uint32 `protobuf:"varint,18,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
+	// The dispute game in force: 1 for ranked duels, 2 for the open game.
+	GameEdition   uint32 `protobuf:"varint,19,opt,name=game_edition,json=gameEdition,proto3" json:"game_edition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetChainResponse) Reset() {
 	*x = GetChainResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[6]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1199,7 @@ func (x *GetChainResponse) String() string {
 func (*GetChainResponse) ProtoMessage() {}
 
 func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[6]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1212,7 @@ func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainResponse.ProtoReflect.Descriptor instead.
 func (*GetChainResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{6}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetChainResponse) GetChainId() string {
@@ -1095,6 +1334,20 @@ func (x *GetChainResponse) GetWithdrawalFee() uint64 {
 	return 0
 }
 
+func (x *GetChainResponse) GetRulesEdition() uint32 {
+	if x != nil {
+		return x.RulesEdition
+	}
+	return 0
+}
+
+func (x *GetChainResponse) GetGameEdition() uint32 {
+	if x != nil {
+		return x.GameEdition
+	}
+	return 0
+}
+
 type Asset struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1107,7 +1360,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[7]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1372,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[7]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1385,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{7}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Asset) GetId() uint32 {
@@ -1171,7 +1424,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[8]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1436,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[8]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1449,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{8}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Market) GetId() uint32 {
@@ -1252,7 +1505,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[9]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1517,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[9]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1530,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{9}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetAccountRequest) GetAccount() uint64 {
@@ -1311,7 +1564,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[10]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1576,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[10]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1589,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{10}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetAccountResponse) GetPosition() *Position {
@@ -1401,7 +1654,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[11]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1666,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[11]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1679,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{11}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Balance) GetAsset() uint32 {
@@ -1471,7 +1724,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[12]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1736,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[12]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1749,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{12}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Key) GetIndex() uint64 {
@@ -1565,7 +1818,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[13]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1830,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[13]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1843,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{13}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetKeyRequest) GetIndex() uint64 {
@@ -1618,7 +1871,7 @@ type GetKeyResponse struct {
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[14]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1883,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[14]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1896,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{14}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetKeyResponse) GetPosition() *Position {
@@ -1679,7 +1932,7 @@ type FindKeysRequest struct {
 
 func (x *FindKeysRequest) Reset() {
 	*x = FindKeysRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1944,7 @@ func (x *FindKeysRequest) String() string {
 func (*FindKeysRequest) ProtoMessage() {}
 
 func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1957,7 @@ func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindKeysRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{15}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindKeysRequest) GetPublicKey() string {
@@ -1741,7 +1994,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +2006,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +2019,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{16}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindKeysResponse) GetPosition() *Position {
@@ -1797,6 +2050,235 @@ func (x *FindKeysResponse) GetMore() bool {
 	return false
 }
 
+type FindReferencesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payer.
+	Account uint64    `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	AtLeast *Position `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// At most 1,024, in 64 KiB. Each is as the payer wrote it, or as a statement shows it.
+	References    []string `protobuf:"bytes,3,rep,name=references,proto3" json:"references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReferencesRequest) Reset() {
+	*x = FindReferencesRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReferencesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReferencesRequest) ProtoMessage() {}
+
+func (x *FindReferencesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReferencesRequest.ProtoReflect.Descriptor instead.
+func (*FindReferencesRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FindReferencesRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *FindReferencesRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+func (x *FindReferencesRequest) GetReferences() []string {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+type FindReferencesResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Those that the rules remember, in the request's order. They remember each for at least 90 days' blocks.
+	Used []*UsedReference `protobuf:"bytes,3,rep,name=used,proto3" json:"used,omitempty"`
+	// The edition of the rules in force. Edition 0 has no references.
+	RulesEdition uint32 `protobuf:"varint,4,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
+	// The first block after the last upgrade, or 0. Payments before it may have been made under edition 0.
+	UpgradedHeight uint64 `protobuf:"varint,5,opt,name=upgraded_height,json=upgradedHeight,proto3" json:"upgraded_height,omitempty"`
+	// What the next reference costs, in the fee asset. It is 0 until their room is half full.
+	Fee           uint64 `protobuf:"varint,6,opt,name=fee,proto3" json:"fee,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReferencesResponse) Reset() {
+	*x = FindReferencesResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReferencesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReferencesResponse) ProtoMessage() {}
+
+func (x *FindReferencesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReferencesResponse.ProtoReflect.Descriptor instead.
+func (*FindReferencesResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *FindReferencesResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *FindReferencesResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *FindReferencesResponse) GetUsed() []*UsedReference {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+func (x *FindReferencesResponse) GetRulesEdition() uint32 {
+	if x != nil {
+		return x.RulesEdition
+	}
+	return 0
+}
+
+func (x *FindReferencesResponse) GetUpgradedHeight() uint64 {
+	if x != nil {
+		return x.UpgradedHeight
+	}
+	return 0
+}
+
+func (x *FindReferencesResponse) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
+// The transfer that used a reference.
+type UsedReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its place in the request, from 0.
+	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// As a statement shows it.
+	Reference     string `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	To            uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Asset         uint32 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount        uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsedReference) Reset() {
+	*x = UsedReference{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedReference) ProtoMessage() {}
+
+func (x *UsedReference) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedReference.ProtoReflect.Descriptor instead.
+func (*UsedReference) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UsedReference) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *UsedReference) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *UsedReference) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *UsedReference) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *UsedReference) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type ListOrdersRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1811,7 +2293,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +2305,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +2318,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{17}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListOrdersRequest) GetAccount() uint64 {
@@ -1880,7 +2362,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2374,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2387,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{18}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListOrdersResponse) GetPosition() *Position {
@@ -1951,7 +2433,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2445,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2458,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{19}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Order) GetId() uint32 {
@@ -2026,7 +2508,7 @@ type GetBookRequest struct {
 
 func (x *GetBookRequest) Reset() {
 	*x = GetBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2520,7 @@ func (x *GetBookRequest) String() string {
 func (*GetBookRequest) ProtoMessage() {}
 
 func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2533,7 @@ func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookRequest.ProtoReflect.Descriptor instead.
 func (*GetBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{20}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetBookRequest) GetMarket() uint32 {
@@ -2090,7 +2572,7 @@ type GetBookResponse struct {
 
 func (x *GetBookResponse) Reset() {
 	*x = GetBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2584,7 @@ func (x *GetBookResponse) String() string {
 func (*GetBookResponse) ProtoMessage() {}
 
 func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2597,7 @@ func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookResponse.ProtoReflect.Descriptor instead.
 func (*GetBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{21}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetBookResponse) GetPosition() *Position {
@@ -2163,7 +2645,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2657,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2670,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Level) GetPrice() uint64 {
@@ -2208,15 +2690,17 @@ func (x *Level) GetLots() uint64 {
 type GetWithdrawalRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the withdrawal's transaction: see Payout.
-	Number        uint64    `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	AtLeast       *Position `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	Number  uint64    `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	AtLeast *Position `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2712,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2725,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -2258,11 +2742,18 @@ func (x *GetWithdrawalRequest) GetAtLeast() *Position {
 	return nil
 }
 
+func (x *GetWithdrawalRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type GetWithdrawalResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	// Once it is paid, only the number is sure to be set.
+	// In a partial answer, only the number is sure to be set.
 	Withdrawal *Payout     `protobuf:"bytes,3,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	State      PostedState `protobuf:"varint,4,opt,name=state,proto3,enum=quayside.v1.PostedState" json:"state,omitempty"`
 	// The ledger has paid it out of escrow.
@@ -2271,13 +2762,17 @@ type GetWithdrawalResponse struct {
 	Batch uint64 `protobuf:"varint,6,opt,name=batch,proto3" json:"batch,omitempty"`
 	// The soonest that it can be final, in blocks from now.
 	BlocksToFinal uint64 `protobuf:"varint,7,opt,name=blocks_to_final,json=blocksToFinal,proto3" json:"blocks_to_final,omitempty"`
+	// The node lacks history that this answer would have drawn on.
+	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Set while it waits for a dispute, in its own batch or an earlier one.
+	Overtime      *Overtime `protobuf:"bytes,9,opt,name=overtime,proto3" json:"overtime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2784,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2797,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetWithdrawalResponse) GetPosition() *Position {
@@ -2354,6 +2849,20 @@ func (x *GetWithdrawalResponse) GetBlocksToFinal() uint64 {
 	return 0
 }
 
+func (x *GetWithdrawalResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *GetWithdrawalResponse) GetOvertime() *Overtime {
+	if x != nil {
+		return x.Overtime
+	}
+	return nil
+}
+
 // A withdrawal in the outbox. The ledger pays them in the order of their numbers.
 type Payout struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2368,7 +2877,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2889,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2902,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Payout) GetNumber() uint64 {
@@ -2435,7 +2944,7 @@ type ProveBalanceRequest struct {
 
 func (x *ProveBalanceRequest) Reset() {
 	*x = ProveBalanceRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2956,7 @@ func (x *ProveBalanceRequest) String() string {
 func (*ProveBalanceRequest) ProtoMessage() {}
 
 func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2969,7 @@ func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceRequest.ProtoReflect.Descriptor instead.
 func (*ProveBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProveBalanceRequest) GetAccount() uint64 {
@@ -2501,7 +3010,7 @@ type ProveBalanceResponse struct {
 
 func (x *ProveBalanceResponse) Reset() {
 	*x = ProveBalanceResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +3022,7 @@ func (x *ProveBalanceResponse) String() string {
 func (*ProveBalanceResponse) ProtoMessage() {}
 
 func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +3035,7 @@ func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceResponse.ProtoReflect.Descriptor instead.
 func (*ProveBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProveBalanceResponse) GetPosition() *Position {
@@ -2586,7 +3095,7 @@ type CellProof struct {
 
 func (x *CellProof) Reset() {
 	*x = CellProof{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +3107,7 @@ func (x *CellProof) String() string {
 func (*CellProof) ProtoMessage() {}
 
 func (x *CellProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +3120,7 @@ func (x *CellProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellProof.ProtoReflect.Descriptor instead.
 func (*CellProof) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CellProof) GetIndex() uint64 {
@@ -2642,15 +3151,19 @@ type GetTransactionRequest struct {
 	//	*GetTransactionRequest_Id
 	//	*GetTransactionRequest_KeySequence
 	//	*GetTransactionRequest_Number
-	By            isGetTransactionRequest_By `protobuf_oneof:"by"`
-	AtLeast       *Position                  `protobuf:"bytes,4,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	//	*GetTransactionRequest_Deposit
+	By      isGetTransactionRequest_By `protobuf_oneof:"by"`
+	AtLeast *Position                  `protobuf:"bytes,4,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// For a lookup by id or deposit: the caller knows that the transaction is not in this
+	// block or an earlier one, so a node needs only later history to say `not_found`.
+	AfterHeight   uint64 `protobuf:"varint,6,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +3175,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +3188,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetTransactionRequest) GetBy() isGetTransactionRequest_By {
@@ -2712,11 +3225,27 @@ func (x *GetTransactionRequest) GetNumber() uint64 {
 	return 0
 }
 
+func (x *GetTransactionRequest) GetDeposit() uint64 {
+	if x != nil {
+		if x, ok := x.By.(*GetTransactionRequest_Deposit); ok {
+			return x.Deposit
+		}
+	}
+	return 0
+}
+
 func (x *GetTransactionRequest) GetAtLeast() *Position {
 	if x != nil {
 		return x.AtLeast
 	}
 	return nil
+}
+
+func (x *GetTransactionRequest) GetAfterHeight() uint64 {
+	if x != nil {
+		return x.AfterHeight
+	}
+	return 0
 }
 
 type isGetTransactionRequest_By interface {
@@ -2736,11 +3265,18 @@ type GetTransactionRequest_Number struct {
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3,oneof"`
 }
 
+type GetTransactionRequest_Deposit struct {
+	// A deposit, by its number in the ledger's inbox.
+	Deposit uint64 `protobuf:"varint,5,opt,name=deposit,proto3,oneof"`
+}
+
 func (*GetTransactionRequest_Id) isGetTransactionRequest_By() {}
 
 func (*GetTransactionRequest_KeySequence) isGetTransactionRequest_By() {}
 
 func (*GetTransactionRequest_Number) isGetTransactionRequest_By() {}
+
+func (*GetTransactionRequest_Deposit) isGetTransactionRequest_By() {}
 
 type KeySequence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2753,7 +3289,7 @@ type KeySequence struct {
 
 func (x *KeySequence) Reset() {
 	*x = KeySequence{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +3301,7 @@ func (x *KeySequence) String() string {
 func (*KeySequence) ProtoMessage() {}
 
 func (x *KeySequence) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +3314,7 @@ func (x *KeySequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySequence.ProtoReflect.Descriptor instead.
 func (*KeySequence) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeySequence) GetKey() uint64 {
@@ -2817,7 +3353,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3365,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3378,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetTransactionResponse) GetPosition() *Position {
@@ -2891,17 +3427,24 @@ type Transaction struct {
 	Route  Route  `protobuf:"varint,5,opt,name=route,proto3,enum=quayside.v1.Route" json:"route,omitempty"`
 	Effect Effect `protobuf:"varint,6,opt,name=effect,proto3,enum=quayside.v1.Effect" json:"effect,omitempty"`
 	// The signer's account, or the one that a deposit credited.
-	Account       uint64       `protobuf:"varint,7,opt,name=account,proto3" json:"account,omitempty"`
-	Key           uint64       `protobuf:"varint,8,opt,name=key,proto3" json:"key,omitempty"`
-	Sequence      uint64       `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Operations    []*Operation `protobuf:"bytes,10,rep,name=operations,proto3" json:"operations,omitempty"`
+	Account    uint64       `protobuf:"varint,7,opt,name=account,proto3" json:"account,omitempty"`
+	Key        uint64       `protobuf:"varint,8,opt,name=key,proto3" json:"key,omitempty"`
+	Sequence   uint64       `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Operations []*Operation `protobuf:"bytes,10,rep,name=operations,proto3" json:"operations,omitempty"`
+	// The last block in which it could take effect, if it named one.
+	LastBlock uint64 `protobuf:"varint,11,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// The first 4 bytes of its signature. Two programs that sign the same operations
+	// under one number get one id. If their signatures are random, this tells whose ran.
+	SignatureTag string `protobuf:"bytes,20,opt,name=signature_tag,json=signatureTag,proto3" json:"signature_tag,omitempty"`
+	// A deposit's number in the ledger's inbox, from 1.
+	InboxNumber   uint64 `protobuf:"varint,21,opt,name=inbox_number,json=inboxNumber,proto3" json:"inbox_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3456,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3469,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Transaction) GetNumber() uint64 {
@@ -2999,6 +3542,27 @@ func (x *Transaction) GetOperations() []*Operation {
 	return nil
 }
 
+func (x *Transaction) GetLastBlock() uint64 {
+	if x != nil {
+		return x.LastBlock
+	}
+	return 0
+}
+
+func (x *Transaction) GetSignatureTag() string {
+	if x != nil {
+		return x.SignatureTag
+	}
+	return ""
+}
+
+func (x *Transaction) GetInboxNumber() uint64 {
+	if x != nil {
+		return x.InboxNumber
+	}
+	return 0
+}
+
 // An operation and what came of it. Fields that its kind does not use are left out.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3021,8 +3585,11 @@ type Operation struct {
 	PublicKey string `protobuf:"bytes,12,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	TradeOnly bool   `protobuf:"varint,13,opt,name=trade_only,json=tradeOnly,proto3" json:"trade_only,omitempty"`
 	// The key that is revoked.
-	Key    uint64   `protobuf:"varint,14,opt,name=key,proto3" json:"key,omitempty"`
-	Trades []*Trade `protobuf:"bytes,15,rep,name=trades,proto3" json:"trades,omitempty"`
+	Key uint64 `protobuf:"varint,14,opt,name=key,proto3" json:"key,omitempty"`
+	// A transfer's reference: the payer's text if that is up to 36 characters of
+	// printable ASCII, or else `sha256:` and the first 32 hex digits of its hash.
+	Reference string   `protobuf:"bytes,19,opt,name=reference,proto3" json:"reference,omitempty"`
+	Trades    []*Trade `protobuf:"bytes,15,rep,name=trades,proto3" json:"trades,omitempty"`
 	// Set by a withdrawal, and by a deposit that was refunded.
 	Withdrawal    *Payout `protobuf:"bytes,16,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	NewAccount    *uint64 `protobuf:"varint,17,opt,name=new_account,json=newAccount,proto3,oneof" json:"new_account,omitempty"`
@@ -3033,7 +3600,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3612,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3625,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Operation) GetKind() string {
@@ -3159,6 +3726,13 @@ func (x *Operation) GetKey() uint64 {
 	return 0
 }
 
+func (x *Operation) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
 func (x *Operation) GetTrades() []*Trade {
 	if x != nil {
 		return x.Trades
@@ -3206,7 +3780,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3792,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3805,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Trade) GetTransaction() uint64 {
@@ -3308,20 +3882,22 @@ type GetStatementRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	AtLeast *Position              `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
-	// The first transaction number to cover. By default, the oldest that the node keeps.
+	// The first transaction number to cover. 0 by default.
 	From *uint64 `protobuf:"varint,3,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// Lines on the page: 1,000 by default, 50,000 at most. A page never splits a
 	// transaction, so it may have a few more.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Covers the latest `limit` lines instead, whatever `from` says.
-	Latest        bool `protobuf:"varint,5,opt,name=latest,proto3" json:"latest,omitempty"`
+	Latest bool `protobuf:"varint,5,opt,name=latest,proto3" json:"latest,omitempty"`
+	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+	Partial       bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3909,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3922,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -3384,6 +3960,13 @@ func (x *GetStatementRequest) GetLatest() bool {
 	return false
 }
 
+func (x *GetStatementRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 // For each asset, opening + credits - debits = closing. One page's closing is
 // the next one's opening, and the last page's is the balance at `position`.
 type GetStatementResponse struct {
@@ -3396,16 +3979,18 @@ type GetStatementResponse struct {
 	// There is another page: ask again from `next`.
 	More bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	// Available plus held, by asset. An asset of which the account has nothing is left out.
-	Opening       []*AssetAmount   `protobuf:"bytes,6,rep,name=opening,proto3" json:"opening,omitempty"`
-	Closing       []*AssetAmount   `protobuf:"bytes,7,rep,name=closing,proto3" json:"closing,omitempty"`
-	Lines         []*StatementLine `protobuf:"bytes,8,rep,name=lines,proto3" json:"lines,omitempty"`
+	Opening []*AssetAmount   `protobuf:"bytes,6,rep,name=opening,proto3" json:"opening,omitempty"`
+	Closing []*AssetAmount   `protobuf:"bytes,7,rep,name=closing,proto3" json:"closing,omitempty"`
+	Lines   []*StatementLine `protobuf:"bytes,8,rep,name=lines,proto3" json:"lines,omitempty"`
+	// The node lacks history that this answer would have drawn on.
+	Partial       bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +4002,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +4015,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetStatementResponse) GetPosition() *Position {
@@ -3489,6 +4074,13 @@ func (x *GetStatementResponse) GetLines() []*StatementLine {
 	return nil
 }
 
+func (x *GetStatementResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type AssetAmount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
@@ -3499,7 +4091,7 @@ type AssetAmount struct {
 
 func (x *AssetAmount) Reset() {
 	*x = AssetAmount{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +4103,7 @@ func (x *AssetAmount) String() string {
 func (*AssetAmount) ProtoMessage() {}
 
 func (x *AssetAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +4116,7 @@ func (x *AssetAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetAmount.ProtoReflect.Descriptor instead.
 func (*AssetAmount) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AssetAmount) GetAsset() uint32 {
@@ -3559,14 +4151,16 @@ type StatementLine struct {
 	// Available plus held, after this line.
 	Balance uint64 `protobuf:"varint,10,opt,name=balance,proto3" json:"balance,omitempty"`
 	// The other account in a transfer, trade or fee.
-	Counterparty  *uint64 `protobuf:"varint,11,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	Counterparty *uint64 `protobuf:"varint,11,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	// A transfer's reference, as in Operation.
+	Reference     string `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +4172,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +4185,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatementLine) GetTransaction() uint64 {
@@ -3671,19 +4265,28 @@ func (x *StatementLine) GetCounterparty() uint64 {
 	return 0
 }
 
+func (x *StatementLine) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
 type ListTradesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Market  uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
 	AtLeast *Position              `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	// 50 by default, 1,000 at most.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +4298,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +4311,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListTradesRequest) GetMarket() uint32 {
@@ -3732,19 +4335,28 @@ func (x *ListTradesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListTradesRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type ListTradesResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	// Oldest first.
-	Trades        []*Trade `protobuf:"bytes,3,rep,name=trades,proto3" json:"trades,omitempty"`
+	Trades []*Trade `protobuf:"bytes,3,rep,name=trades,proto3" json:"trades,omitempty"`
+	// The node lacks history that this answer would have drawn on.
+	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +4368,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +4381,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListTradesResponse) GetPosition() *Position {
@@ -3793,6 +4405,13 @@ func (x *ListTradesResponse) GetTrades() []*Trade {
 	return nil
 }
 
+func (x *ListTradesResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type ListBlocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first height. 0 means the latest `limit` blocks.
@@ -3806,7 +4425,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +4437,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +4450,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListBlocksRequest) GetFrom() uint64 {
@@ -3867,7 +4486,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +4498,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +4511,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListBlocksResponse) GetPosition() *Position {
@@ -3944,15 +4563,17 @@ type BlockSummary struct {
 	Duels uint32 `protobuf:"varint,16,opt,name=duels,proto3" json:"duels,omitempty"`
 	// This node's own measurements: how far behind the ledger it was on replaying
 	// the block, and the wait from receiving the block to serving its outcomes.
-	LagBlocks     uint64 `protobuf:"varint,17,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`
-	ReplayMs      uint32 `protobuf:"varint,18,opt,name=replay_ms,json=replayMs,proto3" json:"replay_ms,omitempty"`
+	LagBlocks uint64 `protobuf:"varint,17,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`
+	ReplayMs  uint32 `protobuf:"varint,18,opt,name=replay_ms,json=replayMs,proto3" json:"replay_ms,omitempty"`
+	// How many items of the ledger's inbox are in the posted order after it.
+	InboxPlaced   uint64 `protobuf:"varint,30,opt,name=inbox_placed,json=inboxPlaced,proto3" json:"inbox_placed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4585,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4598,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -4106,6 +4727,13 @@ func (x *BlockSummary) GetReplayMs() uint32 {
 	return 0
 }
 
+func (x *BlockSummary) GetInboxPlaced() uint64 {
+	if x != nil {
+		return x.InboxPlaced
+	}
+	return 0
+}
+
 type ListBatchesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first batch. 0 means the latest `limit` batches.
@@ -4114,14 +4742,16 @@ type ListBatchesRequest struct {
 	Limit   uint32    `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	AtLeast *Position `protobuf:"bytes,3,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	// Only batches that had an invalid root.
-	Disputed      bool `protobuf:"varint,4,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,4,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4133,7 +4763,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4146,7 +4776,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -4177,6 +4807,13 @@ func (x *ListBatchesRequest) GetDisputed() bool {
 	return false
 }
 
+func (x *ListBatchesRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type ListBatchesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Roots and disputes are read from the ledger ahead of replay, so this
@@ -4184,15 +4821,17 @@ type ListBatchesResponse struct {
 	Position  *Position  `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Freshness *Freshness `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	// Oldest first.
-	Batches       []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
-	FinalBatch    uint64   `protobuf:"varint,4,opt,name=final_batch,json=finalBatch,proto3" json:"final_batch,omitempty"`
+	Batches    []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	FinalBatch uint64   `protobuf:"varint,4,opt,name=final_batch,json=finalBatch,proto3" json:"final_batch,omitempty"`
+	// The node lacks history that this answer would have drawn on.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4843,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4856,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -4248,6 +4887,13 @@ func (x *ListBatchesResponse) GetFinalBatch() uint64 {
 	return 0
 }
 
+func (x *ListBatchesResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1.
@@ -4270,15 +4916,17 @@ type Batch struct {
 	// The soonest that it can be final, in blocks from now.
 	BlocksToFinal uint64 `protobuf:"varint,13,opt,name=blocks_to_final,json=blocksToFinal,proto3" json:"blocks_to_final,omitempty"`
 	// Set once it is final.
-	FinalHeight   uint64 `protobuf:"varint,14,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
-	FinalRoot     string `protobuf:"bytes,15,opt,name=final_root,json=finalRoot,proto3" json:"final_root,omitempty"`
+	FinalHeight uint64 `protobuf:"varint,14,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	FinalRoot   string `protobuf:"bytes,15,opt,name=final_root,json=finalRoot,proto3" json:"final_root,omitempty"`
+	// Set while it waits for a dispute that has outlasted its window: its own, or an earlier batch's.
+	Overtime      *Overtime `protobuf:"bytes,16,opt,name=overtime,proto3" json:"overtime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4938,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4951,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -4411,6 +5059,13 @@ func (x *Batch) GetFinalRoot() string {
 	return ""
 }
 
+func (x *Batch) GetOvertime() *Overtime {
+	if x != nil {
+		return x.Overtime
+	}
+	return nil
+}
+
 type RootClaim struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Root     string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -4428,7 +5083,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4440,7 +5095,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4453,7 +5108,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -4519,7 +5174,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +5186,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +5199,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -4580,9 +5235,9 @@ type GetDisputeResponse struct {
 	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Batch     *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
-	// The stakes that backed a root of the batch: backers of the valid root first, then oldest first.
+	// The stakes that backed a root of the batch: backers of the valid root first, those still in ahead, then oldest first.
 	Rivals []*Rival `protobuf:"bytes,4,rep,name=rivals,proto3" json:"rivals,omitempty"`
-	// Duels with a side that backs the valid root first, then oldest first.
+	// First the duels with a side that backs the valid root, then those that put a stake out, then the rest. Each oldest first.
 	Duels []*Duel `protobuf:"bytes,5,rep,name=duels,proto3" json:"duels,omitempty"`
 	// Counts over all rivals and duels, listed or not.
 	RivalCount uint32 `protobuf:"varint,6,opt,name=rival_count,json=rivalCount,proto3" json:"rival_count,omitempty"`
@@ -4592,19 +5247,28 @@ type GetDisputeResponse struct {
 	OutByRank  uint32 `protobuf:"varint,10,opt,name=out_by_rank,json=outByRank,proto3" json:"out_by_rank,omitempty"`
 	// Step proofs that the ledger ran.
 	StepProofs uint32 `protobuf:"varint,11,opt,name=step_proofs,json=stepProofs,proto3" json:"step_proofs,omitempty"`
-	// The sum of the rivals' forfeited stakes.
+	// The sum of the rivals' forfeited stakes. It and `fined` leave out a backer of the valid root that lost over another batch.
 	Forfeited uint64 `protobuf:"varint,12,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
 	// Moves by backers of the valid root, and the most blocks that one took from the start of its turn.
 	HonestMoves         uint32 `protobuf:"varint,13,opt,name=honest_moves,json=honestMoves,proto3" json:"honest_moves,omitempty"`
 	HonestWaitMaxBlocks uint64 `protobuf:"varint,14,opt,name=honest_wait_max_blocks,json=honestWaitMaxBlocks,proto3" json:"honest_wait_max_blocks,omitempty"`
 	OutByParent         uint32 `protobuf:"varint,15,opt,name=out_by_parent,json=outByParent,proto3" json:"out_by_parent,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The game that the batch is played in: 2 for the open game, and less for ranked duels.
+	GameEdition uint32 `protobuf:"varint,16,opt,name=game_edition,json=gameEdition,proto3" json:"game_edition,omitempty"`
+	// The open game's rounds, oldest first. Past 1,024 only the latest are listed.
+	Rounds     []*Round `protobuf:"bytes,17,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	RoundCount uint32   `protobuf:"varint,18,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	// The sum of the fines of stakes that had only true roots and lost on time.
+	Fined uint64 `protobuf:"varint,19,opt,name=fined,proto3" json:"fined,omitempty"`
+	// Blocks that each side had for all its moves in a duel.
+	ClockBlocks   uint64 `protobuf:"varint,20,opt,name=clock_blocks,json=clockBlocks,proto3" json:"clock_blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4616,7 +5280,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4629,7 +5293,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -4737,6 +5401,121 @@ func (x *GetDisputeResponse) GetOutByParent() uint32 {
 	return 0
 }
 
+func (x *GetDisputeResponse) GetGameEdition() uint32 {
+	if x != nil {
+		return x.GameEdition
+	}
+	return 0
+}
+
+func (x *GetDisputeResponse) GetRounds() []*Round {
+	if x != nil {
+		return x.Rounds
+	}
+	return nil
+}
+
+func (x *GetDisputeResponse) GetRoundCount() uint32 {
+	if x != nil {
+		return x.RoundCount
+	}
+	return 0
+}
+
+func (x *GetDisputeResponse) GetFined() uint64 {
+	if x != nil {
+		return x.Fined
+	}
+	return 0
+}
+
+func (x *GetDisputeResponse) GetClockBlocks() uint64 {
+	if x != nil {
+		return x.ClockBlocks
+	}
+	return 0
+}
+
+// In each round the open game seats a batch's live stakes at tables, where every two who disagree
+// have a duel. The next begins when the last duel ends, or when a stake joins.
+type Round struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	Number        uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	StartedHeight uint64 `protobuf:"varint,2,opt,name=started_height,json=startedHeight,proto3" json:"started_height,omitempty"`
+	Stakes        uint32 `protobuf:"varint,3,opt,name=stakes,proto3" json:"stakes,omitempty"`
+	Tables        uint32 `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
+	// With those that go on from the round before.
+	Duels         uint32 `protobuf:"varint,5,opt,name=duels,proto3" json:"duels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Round) Reset() {
+	*x = Round{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Round) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Round) ProtoMessage() {}
+
+func (x *Round) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Round.ProtoReflect.Descriptor instead.
+func (*Round) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *Round) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Round) GetStartedHeight() uint64 {
+	if x != nil {
+		return x.StartedHeight
+	}
+	return 0
+}
+
+func (x *Round) GetStakes() uint32 {
+	if x != nil {
+		return x.Stakes
+	}
+	return 0
+}
+
+func (x *Round) GetTables() uint32 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
+func (x *Round) GetDuels() uint32 {
+	if x != nil {
+		return x.Duels
+	}
+	return 0
+}
+
 type Rival struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stake uint64                 `protobuf:"varint,1,opt,name=stake,proto3" json:"stake,omitempty"`
@@ -4753,14 +5532,18 @@ type Rival struct {
 	// Its owner has lost the stake.
 	Forfeited bool `protobuf:"varint,11,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
 	// The ledger address that gets half of a forfeited stake. The rest is burned.
-	PaidTo        string `protobuf:"bytes,12,opt,name=paid_to,json=paidTo,proto3" json:"paid_to,omitempty"`
+	PaidTo string `protobuf:"bytes,12,opt,name=paid_to,json=paidTo,proto3" json:"paid_to,omitempty"`
+	// What it pays for losing on time with only true roots.
+	Fine uint64 `protobuf:"varint,13,opt,name=fine,proto3" json:"fine,omitempty"`
+	// Set if what put it out was another batch: a stake backs a chain of roots, and is out of all at once.
+	OutInBatch    uint64 `protobuf:"varint,14,opt,name=out_in_batch,json=outInBatch,proto3" json:"out_in_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4772,7 +5555,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4785,7 +5568,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -4872,11 +5655,25 @@ func (x *Rival) GetPaidTo() string {
 	return ""
 }
 
+func (x *Rival) GetFine() uint64 {
+	if x != nil {
+		return x.Fine
+	}
+	return 0
+}
+
+func (x *Rival) GetOutInBatch() uint64 {
+	if x != nil {
+		return x.OutInBatch
+	}
+	return 0
+}
+
 // A batch is a trace of 2^42 steps: step s of frame f is position f * 2^24 + s.
 type Duel struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// The two stakes. The higher splits first.
+	// The two stakes. `higher` splits first: it has the higher rank, or in the open game was dealt first.
 	Higher        uint64       `protobuf:"varint,2,opt,name=higher,proto3" json:"higher,omitempty"`
 	Lower         uint64       `protobuf:"varint,3,opt,name=lower,proto3" json:"lower,omitempty"`
 	StartedHeight uint64       `protobuf:"varint,4,opt,name=started_height,json=startedHeight,proto3" json:"started_height,omitempty"`
@@ -4893,14 +5690,16 @@ type Duel struct {
 	Winner      uint64 `protobuf:"varint,12,opt,name=winner,proto3" json:"winner,omitempty"`
 	Loser       uint64 `protobuf:"varint,13,opt,name=loser,proto3" json:"loser,omitempty"`
 	// Set if a step proof ended it.
-	Step          *DecidingStep `protobuf:"bytes,14,opt,name=step,proto3" json:"step,omitempty"`
+	Step *DecidingStep `protobuf:"bytes,14,opt,name=step,proto3" json:"step,omitempty"`
+	// In the open game, the round in which it began.
+	Round         uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4912,7 +5711,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4925,7 +5724,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -5026,6 +5825,13 @@ func (x *Duel) GetStep() *DecidingStep {
 	return nil
 }
 
+func (x *Duel) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // One move. After it, the two sides agree at position `start` and disagree `steps` later.
 type Narrowing struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -5041,7 +5847,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5859,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5872,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -5127,7 +5933,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5139,7 +5945,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5152,7 +5958,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -5234,7 +6040,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +6052,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +6065,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -5284,7 +6090,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5296,7 +6102,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5309,7 +6115,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -5367,7 +6173,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5379,7 +6185,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5392,7 +6198,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -5435,7 +6241,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5447,7 +6253,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5460,7 +6266,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -5491,7 +6297,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5503,7 +6309,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5516,7 +6322,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -5558,7 +6364,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5570,7 +6376,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5583,7 +6389,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -5619,6 +6425,7 @@ type WatchOutcomesResponse struct {
 	// How many of `outcomes` are its. 0 unless it was applied.
 	OperationCounts []uint32 `protobuf:"varint,10,rep,packed,name=operation_counts,json=operationCounts,proto3" json:"operation_counts,omitempty"`
 	// A byte for each operation: an index into GetChainResponse.outcome_names.
+	// A later release may lengthen that list, so ask again if an index is past its end.
 	Outcomes []byte `protobuf:"bytes,11,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// If asked for, 32 bytes each. Zeros for a deposit or a skipped transaction.
 	Ids []byte `protobuf:"bytes,12,opt,name=ids,proto3" json:"ids,omitempty"`
@@ -5630,7 +6437,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5642,7 +6449,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5655,7 +6462,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -5761,7 +6568,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5773,7 +6580,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5786,7 +6593,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -5822,7 +6629,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +6641,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5847,7 +6654,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -5888,7 +6695,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5900,7 +6707,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5913,7 +6720,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -5943,7 +6750,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5955,7 +6762,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5968,7 +6775,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -6011,7 +6818,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6023,7 +6830,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6036,7 +6843,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -6068,7 +6875,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6080,7 +6887,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6093,7 +6900,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
 }
 
 type DownloadSnapshotResponse struct {
@@ -6106,7 +6913,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6118,7 +6925,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6131,7 +6938,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -6148,12 +6955,16 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x1aquayside/v1/verifier.proto\x12\vquayside.v1\"F\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\"\n" +
-	"\ftransactions\x18\x02 \x01(\x04R\ftransactions\"^\n" +
+	"\ftransactions\x18\x02 \x01(\x04R\ftransactions\"~\n" +
+	"\fHistoryRange\x12)\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\x04from\x12%\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\x02to\x12\x1c\n" +
+	"\trefilling\x18\x03 \x01(\bR\trefilling\"^\n" +
 	"\tFreshness\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12#\n" +
 	"\rblocks_behind\x18\x02 \x01(\x04R\fblocksBehind\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x1a\n" +
-	"\x18GetVerifierStatusRequest\"\xfb\x05\n" +
+	"\x18GetVerifierStatusRequest\"\xc2\a\n" +
 	"\x19GetVerifierStatusResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x19\n" +
@@ -6180,7 +6991,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"history_to\x18\x11 \x01(\v2\x15.quayside.v1.PositionR\thistoryTo\x12\x16\n" +
 	"\x06alerts\x18\x12 \x03(\tR\x06alerts\x12\x1d\n" +
 	"\n" +
-	"open_feeds\x18\x13 \x01(\rR\topenFeeds\"\xfd\x01\n" +
+	"open_feeds\x18\x13 \x01(\rR\topenFeeds\x12\x1a\n" +
+	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12!\n" +
+	"\fagreed_batch\x18\x15 \x01(\x04R\vagreedBatch\x12!\n" +
+	"\fhistory_note\x18\x16 \x01(\tR\vhistoryNote\x12\x18\n" +
+	"\aexposed\x18\x17 \x01(\bR\aexposed\x121\n" +
+	"\bovertime\x18\x18 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12\x16\n" +
+	"\x06slowed\x18\x19 \x01(\tR\x06slowed\"\xae\x02\n" +
 	"\n" +
 	"Challenger\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
@@ -6191,8 +7008,21 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"cover_left\x18\x05 \x01(\x05R\tcoverLeft\x12\x14\n" +
 	"\x05duels\x18\x06 \x01(\rR\x05duels\x12\x1b\n" +
 	"\tmoves_due\x18\a \x01(\rR\bmovesDue\x12*\n" +
-	"\x11clock_blocks_left\x18\b \x01(\x04R\x0fclockBlocksLeft\"\x11\n" +
-	"\x0fGetChainRequest\"\xe6\x04\n" +
+	"\x11clock_blocks_left\x18\b \x01(\x04R\x0fclockBlocksLeft\x12\x1b\n" +
+	"\tcan_stake\x18\t \x01(\bR\bcanStake\x12\x12\n" +
+	"\x04debt\x18\n" +
+	" \x01(\x04R\x04debt\"\xdd\x01\n" +
+	"\bOvertime\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12!\n" +
+	"\fsince_height\x18\x02 \x01(\x04R\vsinceHeight\x12\x1d\n" +
+	"\n" +
+	"live_roots\x18\x03 \x01(\rR\tliveRoots\x12\x1f\n" +
+	"\vlive_stakes\x18\x04 \x01(\rR\n" +
+	"liveStakes\x12\x14\n" +
+	"\x05duels\x18\x05 \x01(\rR\x05duels\x12*\n" +
+	"\x11decided_by_height\x18\x06 \x01(\x04R\x0fdecidedByHeight\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\"\x11\n" +
+	"\x0fGetChainRequest\"\xae\x05\n" +
 	"\x10GetChainResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12*\n" +
 	"\x06assets\x18\x02 \x03(\v2\x12.quayside.v1.AssetR\x06assets\x12-\n" +
@@ -6213,7 +7043,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\tfee_asset\x18\x0e \x01(\rR\bfeeAsset\x12(\n" +
 	"\x10open_account_fee\x18\x0f \x01(\x04R\x0eopenAccountFee\x12\x1e\n" +
 	"\vadd_key_fee\x18\x10 \x01(\x04R\taddKeyFee\x12%\n" +
-	"\x0ewithdrawal_fee\x18\x11 \x01(\x04R\rwithdrawalFee\"K\n" +
+	"\x0ewithdrawal_fee\x18\x11 \x01(\x04R\rwithdrawalFee\x12#\n" +
+	"\rrules_edition\x18\x12 \x01(\rR\frulesEdition\x12!\n" +
+	"\fgame_edition\x18\x13 \x01(\rR\vgameEdition\"K\n" +
 	"\x05Asset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +
@@ -6269,7 +7101,26 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12$\n" +
 	"\x04keys\x18\x03 \x03(\v2\x10.quayside.v1.KeyR\x04keys\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"\x9d\x01\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\x83\x01\n" +
+	"\x15FindReferencesRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1e\n" +
+	"\n" +
+	"references\x18\x03 \x03(\tR\n" +
+	"references\"\x91\x02\n" +
+	"\x16FindReferencesResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12.\n" +
+	"\x04used\x18\x03 \x03(\v2\x1a.quayside.v1.UsedReferenceR\x04used\x12#\n" +
+	"\rrules_edition\x18\x04 \x01(\rR\frulesEdition\x12'\n" +
+	"\x0fupgraded_height\x18\x05 \x01(\x04R\x0eupgradedHeight\x12\x10\n" +
+	"\x03fee\x18\x06 \x01(\x04R\x03fee\"\x81\x01\n" +
+	"\rUsedReference\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1c\n" +
+	"\treference\x18\x02 \x01(\tR\treference\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
+	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x04R\x06amount\"\x9d\x01\n" +
 	"\x11ListOrdersRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1b\n" +
@@ -6299,10 +7150,11 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04more\x18\x05 \x01(\bR\x04more\"1\n" +
 	"\x05Level\x12\x14\n" +
 	"\x05price\x18\x01 \x01(\x04R\x05price\x12\x12\n" +
-	"\x04lots\x18\x02 \x01(\x04R\x04lots\"`\n" +
+	"\x04lots\x18\x02 \x01(\x04R\x04lots\"z\n" +
 	"\x14GetWithdrawalRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
-	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xb7\x02\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\x84\x03\n" +
 	"\x15GetWithdrawalResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x123\n" +
@@ -6312,7 +7164,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x18.quayside.v1.PostedStateR\x05state\x12\x12\n" +
 	"\x04paid\x18\x05 \x01(\bR\x04paid\x12\x14\n" +
 	"\x05batch\x18\x06 \x01(\x04R\x05batch\x12&\n" +
-	"\x0fblocks_to_final\x18\a \x01(\x04R\rblocksToFinal\"^\n" +
+	"\x0fblocks_to_final\x18\a \x01(\x04R\rblocksToFinal\x12\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\x121\n" +
+	"\bovertime\x18\t \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\"^\n" +
 	"\x06Payout\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
@@ -6332,12 +7186,14 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\tCellProof\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bsiblings\x18\x03 \x03(\tR\bsiblings\"\xba\x01\n" +
+	"\bsiblings\x18\x03 \x03(\tR\bsiblings\"\xf9\x01\n" +
 	"\x15GetTransactionRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12=\n" +
 	"\fkey_sequence\x18\x02 \x01(\v2\x18.quayside.v1.KeySequenceH\x00R\vkeySequence\x12\x18\n" +
-	"\x06number\x18\x03 \x01(\x04H\x00R\x06number\x120\n" +
-	"\bat_least\x18\x04 \x01(\v2\x15.quayside.v1.PositionR\aatLeastB\x04\n" +
+	"\x06number\x18\x03 \x01(\x04H\x00R\x06number\x12\x1a\n" +
+	"\adeposit\x18\x05 \x01(\x04H\x00R\adeposit\x120\n" +
+	"\bat_least\x18\x04 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12!\n" +
+	"\fafter_height\x18\x06 \x01(\x04R\vafterHeightB\x04\n" +
 	"\x02by\"S\n" +
 	"\vKeySequence\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1a\n" +
@@ -6348,7 +7204,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12:\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x18.quayside.v1.TransactionR\vtransaction\x12.\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x18.quayside.v1.PostedStateR\x05state\x12&\n" +
-	"\x0fblocks_to_final\x18\x05 \x01(\x04R\rblocksToFinal\"\xba\x02\n" +
+	"\x0fblocks_to_final\x18\x05 \x01(\x04R\rblocksToFinal\"\xa1\x03\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
@@ -6362,7 +7218,11 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\n" +
 	" \x03(\v2\x16.quayside.v1.OperationR\n" +
-	"operations\"\xb5\x04\n" +
+	"operations\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\v \x01(\x04R\tlastBlock\x12#\n" +
+	"\rsignature_tag\x18\x14 \x01(\tR\fsignatureTag\x12!\n" +
+	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xd3\x04\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x14\n" +
@@ -6380,7 +7240,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"public_key\x18\f \x01(\tR\tpublicKey\x12\x1d\n" +
 	"\n" +
 	"trade_only\x18\r \x01(\bR\ttradeOnly\x12\x10\n" +
-	"\x03key\x18\x0e \x01(\x04R\x03key\x12*\n" +
+	"\x03key\x18\x0e \x01(\x04R\x03key\x12\x1c\n" +
+	"\treference\x18\x13 \x01(\tR\treference\x12*\n" +
 	"\x06trades\x18\x0f \x03(\v2\x12.quayside.v1.TradeR\x06trades\x123\n" +
 	"\n" +
 	"withdrawal\x18\x10 \x01(\v2\x13.quayside.v1.PayoutR\n" +
@@ -6405,14 +7266,15 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05maker\x18\t \x01(\x04R\x05maker\x12\x1f\n" +
 	"\vmaker_order\x18\n" +
 	" \x01(\rR\n" +
-	"makerOrder\"\xb1\x01\n" +
+	"makerOrder\"\xcb\x01\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x17\n" +
 	"\x04from\x18\x03 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06latest\x18\x05 \x01(\bR\x06latestB\a\n" +
-	"\x05_from\"\xd5\x02\n" +
+	"\x06latest\x18\x05 \x01(\bR\x06latest\x12\x18\n" +
+	"\apartial\x18\x06 \x01(\bR\apartialB\a\n" +
+	"\x05_from\"\xef\x02\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x12\n" +
@@ -6421,10 +7283,11 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x122\n" +
 	"\aopening\x18\x06 \x03(\v2\x18.quayside.v1.AssetAmountR\aopening\x122\n" +
 	"\aclosing\x18\a \x03(\v2\x18.quayside.v1.AssetAmountR\aclosing\x120\n" +
-	"\x05lines\x18\b \x03(\v2\x1a.quayside.v1.StatementLineR\x05lines\";\n" +
+	"\x05lines\x18\b \x03(\v2\x1a.quayside.v1.StatementLineR\x05lines\x12\x18\n" +
+	"\apartial\x18\t \x01(\bR\apartial\";\n" +
 	"\vAssetAmount\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xd7\x02\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xf5\x02\n" +
 	"\rStatementLine\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x16\n" +
@@ -6437,16 +7300,19 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05debit\x18\t \x01(\x04R\x05debit\x12\x18\n" +
 	"\abalance\x18\n" +
 	" \x01(\x04R\abalance\x12'\n" +
-	"\fcounterparty\x18\v \x01(\x04H\x00R\fcounterparty\x88\x01\x01B\x0f\n" +
-	"\r_counterparty\"s\n" +
+	"\fcounterparty\x18\v \x01(\x04H\x00R\fcounterparty\x88\x01\x01\x12\x1c\n" +
+	"\treference\x18\f \x01(\tR\treferenceB\x0f\n" +
+	"\r_counterparty\"\x8d\x01\n" +
 	"\x11ListTradesRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\rR\x06market\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa9\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\"\xc3\x01\n" +
 	"\x12ListTradesResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12*\n" +
-	"\x06trades\x18\x03 \x03(\v2\x12.quayside.v1.TradeR\x06trades\"o\n" +
+	"\x06trades\x18\x03 \x03(\v2\x12.quayside.v1.TradeR\x06trades\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\"o\n" +
 	"\x11ListBlocksRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x120\n" +
@@ -6454,7 +7320,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x12ListBlocksResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x121\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x19.quayside.v1.BlockSummaryR\x06blocks\"\xca\x04\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x19.quayside.v1.BlockSummaryR\x06blocks\"\xed\x04\n" +
 	"\fBlockSummary\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -6481,18 +7347,21 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05duels\x18\x10 \x01(\rR\x05duels\x12\x1d\n" +
 	"\n" +
 	"lag_blocks\x18\x11 \x01(\x04R\tlagBlocks\x12\x1b\n" +
-	"\treplay_ms\x18\x12 \x01(\rR\breplayMs\"\x8c\x01\n" +
+	"\treplay_ms\x18\x12 \x01(\rR\breplayMs\x12!\n" +
+	"\finbox_placed\x18\x1e \x01(\x04R\vinboxPlaced\"\xa6\x01\n" +
 	"\x12ListBatchesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x120\n" +
 	"\bat_least\x18\x03 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1a\n" +
-	"\bdisputed\x18\x04 \x01(\bR\bdisputed\"\xcd\x01\n" +
+	"\bdisputed\x18\x04 \x01(\bR\bdisputed\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\xe7\x01\n" +
 	"\x13ListBatchesResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12,\n" +
 	"\abatches\x18\x03 \x03(\v2\x12.quayside.v1.BatchR\abatches\x12\x1f\n" +
 	"\vfinal_batch\x18\x04 \x01(\x04R\n" +
-	"finalBatch\"\xa0\x04\n" +
+	"finalBatch\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\xd3\x04\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.quayside.v1.PostedStateR\x05state\x12#\n" +
@@ -6511,7 +7380,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x0fblocks_to_final\x18\r \x01(\x04R\rblocksToFinal\x12!\n" +
 	"\ffinal_height\x18\x0e \x01(\x04R\vfinalHeight\x12\x1d\n" +
 	"\n" +
-	"final_root\x18\x0f \x01(\tR\tfinalRoot\"\xfe\x01\n" +
+	"final_root\x18\x0f \x01(\tR\tfinalRoot\x121\n" +
+	"\bovertime\x18\x10 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\"\xfe\x01\n" +
 	"\tRootClaim\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12.\n" +
@@ -6525,7 +7395,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x19\n" +
 	"\x05stake\x18\x04 \x01(\x04H\x00R\x05stake\x88\x01\x01B\b\n" +
-	"\x06_stake\"\xdb\x04\n" +
+	"\x06_stake\"\x84\x06\n" +
 	"\x12GetDisputeResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12(\n" +
@@ -6547,7 +7417,19 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\tforfeited\x18\f \x01(\x04R\tforfeited\x12!\n" +
 	"\fhonest_moves\x18\r \x01(\rR\vhonestMoves\x123\n" +
 	"\x16honest_wait_max_blocks\x18\x0e \x01(\x04R\x13honestWaitMaxBlocks\x12\"\n" +
-	"\rout_by_parent\x18\x0f \x01(\rR\voutByParent\"\xe7\x02\n" +
+	"\rout_by_parent\x18\x0f \x01(\rR\voutByParent\x12!\n" +
+	"\fgame_edition\x18\x10 \x01(\rR\vgameEdition\x12*\n" +
+	"\x06rounds\x18\x11 \x03(\v2\x12.quayside.v1.RoundR\x06rounds\x12\x1f\n" +
+	"\vround_count\x18\x12 \x01(\rR\n" +
+	"roundCount\x12\x14\n" +
+	"\x05fined\x18\x13 \x01(\x04R\x05fined\x12!\n" +
+	"\fclock_blocks\x18\x14 \x01(\x04R\vclockBlocks\"\x8c\x01\n" +
+	"\x05Round\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
+	"\x0estarted_height\x18\x02 \x01(\x04R\rstartedHeight\x12\x16\n" +
+	"\x06stakes\x18\x03 \x01(\rR\x06stakes\x12\x16\n" +
+	"\x06tables\x18\x04 \x01(\rR\x06tables\x12\x14\n" +
+	"\x05duels\x18\x05 \x01(\rR\x05duels\"\x9d\x03\n" +
 	"\x05Rival\x12\x14\n" +
 	"\x05stake\x18\x01 \x01(\x04R\x05stake\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -6562,7 +7444,10 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"out_height\x18\n" +
 	" \x01(\x04R\toutHeight\x12\x1c\n" +
 	"\tforfeited\x18\v \x01(\bR\tforfeited\x12\x17\n" +
-	"\apaid_to\x18\f \x01(\tR\x06paidTo\"\xc4\x03\n" +
+	"\apaid_to\x18\f \x01(\tR\x06paidTo\x12\x12\n" +
+	"\x04fine\x18\r \x01(\x04R\x04fine\x12 \n" +
+	"\fout_in_batch\x18\x0e \x01(\x04R\n" +
+	"outInBatch\"\xda\x03\n" +
 	"\x04Duel\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06higher\x18\x02 \x01(\x04R\x06higher\x12\x14\n" +
@@ -6580,7 +7465,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fended_height\x18\v \x01(\x04R\vendedHeight\x12\x16\n" +
 	"\x06winner\x18\f \x01(\x04R\x06winner\x12\x14\n" +
 	"\x05loser\x18\r \x01(\x04R\x05loser\x12-\n" +
-	"\x04step\x18\x0e \x01(\v2\x19.quayside.v1.DecidingStepR\x04step\"\x8a\x01\n" +
+	"\x04step\x18\x0e \x01(\v2\x19.quayside.v1.DecidingStepR\x04step\x12\x14\n" +
+	"\x05round\x18\x0f \x01(\rR\x05round\"\x8a\x01\n" +
 	"\tNarrowing\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05stake\x18\x02 \x01(\x04R\x05stake\x12\x14\n" +
@@ -6709,14 +7595,15 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fDEFEAT_CLOCK\x10\x02\x12\x0f\n" +
 	"\vDEFEAT_RANK\x10\x03\x12\x12\n" +
 	"\x0eDEFEAT_DROPPED\x10\x04\x12\x11\n" +
-	"\rDEFEAT_PARENT\x10\x052\xab\x0e\n" +
+	"\rDEFEAT_PARENT\x10\x052\x8b\x0f\n" +
 	"\x0fVerifierService\x12g\n" +
 	"\x11GetVerifierStatus\x12%.quayside.v1.GetVerifierStatusRequest\x1a&.quayside.v1.GetVerifierStatusResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetChain\x12\x1c.quayside.v1.GetChainRequest\x1a\x1d.quayside.v1.GetChainResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
 	"GetAccount\x12\x1e.quayside.v1.GetAccountRequest\x1a\x1f.quayside.v1.GetAccountResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\x06GetKey\x12\x1a.quayside.v1.GetKeyRequest\x1a\x1b.quayside.v1.GetKeyResponse\"\x03\x90\x02\x01\x12L\n" +
-	"\bFindKeys\x12\x1c.quayside.v1.FindKeysRequest\x1a\x1d.quayside.v1.FindKeysResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\bFindKeys\x12\x1c.quayside.v1.FindKeysRequest\x1a\x1d.quayside.v1.FindKeysResponse\"\x03\x90\x02\x01\x12^\n" +
+	"\x0eFindReferences\x12\".quayside.v1.FindReferencesRequest\x1a#.quayside.v1.FindReferencesResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
 	"ListOrders\x12\x1e.quayside.v1.ListOrdersRequest\x1a\x1f.quayside.v1.ListOrdersResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\aGetBook\x12\x1b.quayside.v1.GetBookRequest\x1a\x1c.quayside.v1.GetBookResponse\"\x03\x90\x02\x01\x12[\n" +
@@ -6752,7 +7639,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -6762,220 +7649,238 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(Standing)(0),                     // 5: quayside.v1.Standing
 	(Defeat)(0),                       // 6: quayside.v1.Defeat
 	(*Position)(nil),                  // 7: quayside.v1.Position
-	(*Freshness)(nil),                 // 8: quayside.v1.Freshness
-	(*GetVerifierStatusRequest)(nil),  // 9: quayside.v1.GetVerifierStatusRequest
-	(*GetVerifierStatusResponse)(nil), // 10: quayside.v1.GetVerifierStatusResponse
-	(*Challenger)(nil),                // 11: quayside.v1.Challenger
-	(*GetChainRequest)(nil),           // 12: quayside.v1.GetChainRequest
-	(*GetChainResponse)(nil),          // 13: quayside.v1.GetChainResponse
-	(*Asset)(nil),                     // 14: quayside.v1.Asset
-	(*Market)(nil),                    // 15: quayside.v1.Market
-	(*GetAccountRequest)(nil),         // 16: quayside.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),        // 17: quayside.v1.GetAccountResponse
-	(*Balance)(nil),                   // 18: quayside.v1.Balance
-	(*Key)(nil),                       // 19: quayside.v1.Key
-	(*GetKeyRequest)(nil),             // 20: quayside.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),            // 21: quayside.v1.GetKeyResponse
-	(*FindKeysRequest)(nil),           // 22: quayside.v1.FindKeysRequest
-	(*FindKeysResponse)(nil),          // 23: quayside.v1.FindKeysResponse
-	(*ListOrdersRequest)(nil),         // 24: quayside.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),        // 25: quayside.v1.ListOrdersResponse
-	(*Order)(nil),                     // 26: quayside.v1.Order
-	(*GetBookRequest)(nil),            // 27: quayside.v1.GetBookRequest
-	(*GetBookResponse)(nil),           // 28: quayside.v1.GetBookResponse
-	(*Level)(nil),                     // 29: quayside.v1.Level
-	(*GetWithdrawalRequest)(nil),      // 30: quayside.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),     // 31: quayside.v1.GetWithdrawalResponse
-	(*Payout)(nil),                    // 32: quayside.v1.Payout
-	(*ProveBalanceRequest)(nil),       // 33: quayside.v1.ProveBalanceRequest
-	(*ProveBalanceResponse)(nil),      // 34: quayside.v1.ProveBalanceResponse
-	(*CellProof)(nil),                 // 35: quayside.v1.CellProof
-	(*GetTransactionRequest)(nil),     // 36: quayside.v1.GetTransactionRequest
-	(*KeySequence)(nil),               // 37: quayside.v1.KeySequence
-	(*GetTransactionResponse)(nil),    // 38: quayside.v1.GetTransactionResponse
-	(*Transaction)(nil),               // 39: quayside.v1.Transaction
-	(*Operation)(nil),                 // 40: quayside.v1.Operation
-	(*Trade)(nil),                     // 41: quayside.v1.Trade
-	(*GetStatementRequest)(nil),       // 42: quayside.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 43: quayside.v1.GetStatementResponse
-	(*AssetAmount)(nil),               // 44: quayside.v1.AssetAmount
-	(*StatementLine)(nil),             // 45: quayside.v1.StatementLine
-	(*ListTradesRequest)(nil),         // 46: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 47: quayside.v1.ListTradesResponse
-	(*ListBlocksRequest)(nil),         // 48: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 49: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 50: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 51: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 52: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 53: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 54: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 55: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 56: quayside.v1.GetDisputeResponse
-	(*Rival)(nil),                     // 57: quayside.v1.Rival
-	(*Duel)(nil),                      // 58: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 59: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 60: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 61: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 62: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 63: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 64: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 65: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 66: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 67: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 68: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 69: quayside.v1.WatchTradesResponse
-	(*WatchBookRequest)(nil),          // 70: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 71: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 72: quayside.v1.LevelChange
-	(*DownloadSnapshotRequest)(nil),   // 73: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 74: quayside.v1.DownloadSnapshotResponse
+	(*HistoryRange)(nil),              // 8: quayside.v1.HistoryRange
+	(*Freshness)(nil),                 // 9: quayside.v1.Freshness
+	(*GetVerifierStatusRequest)(nil),  // 10: quayside.v1.GetVerifierStatusRequest
+	(*GetVerifierStatusResponse)(nil), // 11: quayside.v1.GetVerifierStatusResponse
+	(*Challenger)(nil),                // 12: quayside.v1.Challenger
+	(*Overtime)(nil),                  // 13: quayside.v1.Overtime
+	(*GetChainRequest)(nil),           // 14: quayside.v1.GetChainRequest
+	(*GetChainResponse)(nil),          // 15: quayside.v1.GetChainResponse
+	(*Asset)(nil),                     // 16: quayside.v1.Asset
+	(*Market)(nil),                    // 17: quayside.v1.Market
+	(*GetAccountRequest)(nil),         // 18: quayside.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),        // 19: quayside.v1.GetAccountResponse
+	(*Balance)(nil),                   // 20: quayside.v1.Balance
+	(*Key)(nil),                       // 21: quayside.v1.Key
+	(*GetKeyRequest)(nil),             // 22: quayside.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),            // 23: quayside.v1.GetKeyResponse
+	(*FindKeysRequest)(nil),           // 24: quayside.v1.FindKeysRequest
+	(*FindKeysResponse)(nil),          // 25: quayside.v1.FindKeysResponse
+	(*FindReferencesRequest)(nil),     // 26: quayside.v1.FindReferencesRequest
+	(*FindReferencesResponse)(nil),    // 27: quayside.v1.FindReferencesResponse
+	(*UsedReference)(nil),             // 28: quayside.v1.UsedReference
+	(*ListOrdersRequest)(nil),         // 29: quayside.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),        // 30: quayside.v1.ListOrdersResponse
+	(*Order)(nil),                     // 31: quayside.v1.Order
+	(*GetBookRequest)(nil),            // 32: quayside.v1.GetBookRequest
+	(*GetBookResponse)(nil),           // 33: quayside.v1.GetBookResponse
+	(*Level)(nil),                     // 34: quayside.v1.Level
+	(*GetWithdrawalRequest)(nil),      // 35: quayside.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),     // 36: quayside.v1.GetWithdrawalResponse
+	(*Payout)(nil),                    // 37: quayside.v1.Payout
+	(*ProveBalanceRequest)(nil),       // 38: quayside.v1.ProveBalanceRequest
+	(*ProveBalanceResponse)(nil),      // 39: quayside.v1.ProveBalanceResponse
+	(*CellProof)(nil),                 // 40: quayside.v1.CellProof
+	(*GetTransactionRequest)(nil),     // 41: quayside.v1.GetTransactionRequest
+	(*KeySequence)(nil),               // 42: quayside.v1.KeySequence
+	(*GetTransactionResponse)(nil),    // 43: quayside.v1.GetTransactionResponse
+	(*Transaction)(nil),               // 44: quayside.v1.Transaction
+	(*Operation)(nil),                 // 45: quayside.v1.Operation
+	(*Trade)(nil),                     // 46: quayside.v1.Trade
+	(*GetStatementRequest)(nil),       // 47: quayside.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 48: quayside.v1.GetStatementResponse
+	(*AssetAmount)(nil),               // 49: quayside.v1.AssetAmount
+	(*StatementLine)(nil),             // 50: quayside.v1.StatementLine
+	(*ListTradesRequest)(nil),         // 51: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 52: quayside.v1.ListTradesResponse
+	(*ListBlocksRequest)(nil),         // 53: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 54: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 55: quayside.v1.BlockSummary
+	(*ListBatchesRequest)(nil),        // 56: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 57: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 58: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 59: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 60: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 61: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 62: quayside.v1.Round
+	(*Rival)(nil),                     // 63: quayside.v1.Rival
+	(*Duel)(nil),                      // 64: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 65: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 66: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 67: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 68: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 69: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 70: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 71: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 72: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 73: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 74: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 75: quayside.v1.WatchTradesResponse
+	(*WatchBookRequest)(nil),          // 76: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 77: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 78: quayside.v1.LevelChange
+	(*DownloadSnapshotRequest)(nil),   // 79: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 80: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
-	7,   // 0: quayside.v1.GetVerifierStatusResponse.position:type_name -> quayside.v1.Position
-	8,   // 1: quayside.v1.GetVerifierStatusResponse.freshness:type_name -> quayside.v1.Freshness
-	11,  // 2: quayside.v1.GetVerifierStatusResponse.challenger:type_name -> quayside.v1.Challenger
-	7,   // 3: quayside.v1.GetVerifierStatusResponse.history_from:type_name -> quayside.v1.Position
-	7,   // 4: quayside.v1.GetVerifierStatusResponse.history_to:type_name -> quayside.v1.Position
-	14,  // 5: quayside.v1.GetChainResponse.assets:type_name -> quayside.v1.Asset
-	15,  // 6: quayside.v1.GetChainResponse.markets:type_name -> quayside.v1.Market
-	7,   // 7: quayside.v1.GetAccountRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 8: quayside.v1.GetAccountResponse.position:type_name -> quayside.v1.Position
-	8,   // 9: quayside.v1.GetAccountResponse.freshness:type_name -> quayside.v1.Freshness
-	18,  // 10: quayside.v1.GetAccountResponse.balances:type_name -> quayside.v1.Balance
-	19,  // 11: quayside.v1.GetAccountResponse.keys:type_name -> quayside.v1.Key
-	7,   // 12: quayside.v1.GetKeyRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 13: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
-	8,   // 14: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
-	19,  // 15: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
-	7,   // 16: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 17: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
-	8,   // 18: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
-	19,  // 19: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
-	7,   // 20: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 21: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
-	8,   // 22: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	26,  // 23: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
-	2,   // 24: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
-	7,   // 25: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 26: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
-	8,   // 27: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
-	29,  // 28: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
-	29,  // 29: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	7,   // 30: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 31: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	8,   // 32: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	32,  // 33: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 34: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	7,   // 35: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 36: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	8,   // 37: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	18,  // 38: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	35,  // 39: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	37,  // 40: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	7,   // 41: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 42: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	8,   // 43: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	39,  // 44: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 45: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	3,   // 46: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	4,   // 47: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	40,  // 48: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 49: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	41,  // 50: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	32,  // 51: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 52: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	7,   // 53: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 54: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	8,   // 55: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	44,  // 56: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	44,  // 57: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	45,  // 58: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	7,   // 59: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 60: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	8,   // 61: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	41,  // 62: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	7,   // 63: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 64: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	8,   // 65: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	50,  // 66: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	7,   // 67: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 68: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	8,   // 69: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	53,  // 70: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 71: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	54,  // 72: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	1,   // 73: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	5,   // 74: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	7,   // 75: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 76: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	8,   // 77: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	53,  // 78: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	57,  // 79: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	58,  // 80: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	1,   // 81: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	6,   // 82: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	59,  // 83: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	6,   // 84: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	60,  // 85: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	7,   // 86: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 87: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	8,   // 88: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	63,  // 89: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	8,   // 90: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	39,  // 91: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	8,   // 92: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	8,   // 93: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	41,  // 94: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	8,   // 95: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	72,  // 96: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 97: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	9,   // 98: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	12,  // 99: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	16,  // 100: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	20,  // 101: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	22,  // 102: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	24,  // 103: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	27,  // 104: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	30,  // 105: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	33,  // 106: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	36,  // 107: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	42,  // 108: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	46,  // 109: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	48,  // 110: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	51,  // 111: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	55,  // 112: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	61,  // 113: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	64,  // 114: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	66,  // 115: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	68,  // 116: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	70,  // 117: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	73,  // 118: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	10,  // 119: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	13,  // 120: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	17,  // 121: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	21,  // 122: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	23,  // 123: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	25,  // 124: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	28,  // 125: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	31,  // 126: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	34,  // 127: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	38,  // 128: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	43,  // 129: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	47,  // 130: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	49,  // 131: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	52,  // 132: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	56,  // 133: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	62,  // 134: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	65,  // 135: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	67,  // 136: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	69,  // 137: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	71,  // 138: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	74,  // 139: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	119, // [119:140] is the sub-list for method output_type
-	98,  // [98:119] is the sub-list for method input_type
-	98,  // [98:98] is the sub-list for extension type_name
-	98,  // [98:98] is the sub-list for extension extendee
-	0,   // [0:98] is the sub-list for field type_name
+	7,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
+	7,   // 1: quayside.v1.HistoryRange.to:type_name -> quayside.v1.Position
+	7,   // 2: quayside.v1.GetVerifierStatusResponse.position:type_name -> quayside.v1.Position
+	9,   // 3: quayside.v1.GetVerifierStatusResponse.freshness:type_name -> quayside.v1.Freshness
+	12,  // 4: quayside.v1.GetVerifierStatusResponse.challenger:type_name -> quayside.v1.Challenger
+	7,   // 5: quayside.v1.GetVerifierStatusResponse.history_from:type_name -> quayside.v1.Position
+	7,   // 6: quayside.v1.GetVerifierStatusResponse.history_to:type_name -> quayside.v1.Position
+	13,  // 7: quayside.v1.GetVerifierStatusResponse.overtime:type_name -> quayside.v1.Overtime
+	16,  // 8: quayside.v1.GetChainResponse.assets:type_name -> quayside.v1.Asset
+	17,  // 9: quayside.v1.GetChainResponse.markets:type_name -> quayside.v1.Market
+	7,   // 10: quayside.v1.GetAccountRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 11: quayside.v1.GetAccountResponse.position:type_name -> quayside.v1.Position
+	9,   // 12: quayside.v1.GetAccountResponse.freshness:type_name -> quayside.v1.Freshness
+	20,  // 13: quayside.v1.GetAccountResponse.balances:type_name -> quayside.v1.Balance
+	21,  // 14: quayside.v1.GetAccountResponse.keys:type_name -> quayside.v1.Key
+	7,   // 15: quayside.v1.GetKeyRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 16: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
+	9,   // 17: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
+	21,  // 18: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
+	7,   // 19: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 20: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
+	9,   // 21: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
+	21,  // 22: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
+	7,   // 23: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 24: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
+	9,   // 25: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	28,  // 26: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
+	7,   // 27: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 28: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
+	9,   // 29: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	31,  // 30: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
+	2,   // 31: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
+	7,   // 32: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 33: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
+	9,   // 34: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
+	34,  // 35: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
+	34,  // 36: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
+	7,   // 37: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 38: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	9,   // 39: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 40: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 41: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	13,  // 42: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	7,   // 43: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 44: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	9,   // 45: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	20,  // 46: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	40,  // 47: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	42,  // 48: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	7,   // 49: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 50: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	9,   // 51: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	44,  // 52: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 53: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	3,   // 54: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	4,   // 55: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	45,  // 56: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 57: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	46,  // 58: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	37,  // 59: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 60: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	7,   // 61: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 62: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	9,   // 63: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	49,  // 64: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	49,  // 65: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	50,  // 66: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	7,   // 67: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 68: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	9,   // 69: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	46,  // 70: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	7,   // 71: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 72: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	9,   // 73: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	55,  // 74: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	7,   // 75: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 76: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	9,   // 77: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	58,  // 78: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 79: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	59,  // 80: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	13,  // 81: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 82: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	5,   // 83: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	7,   // 84: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 85: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	9,   // 86: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	58,  // 87: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	63,  // 88: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	64,  // 89: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	62,  // 90: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 91: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	6,   // 92: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	65,  // 93: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	6,   // 94: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	66,  // 95: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	7,   // 96: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 97: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	9,   // 98: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	69,  // 99: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	9,   // 100: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	44,  // 101: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	9,   // 102: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	9,   // 103: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	46,  // 104: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	9,   // 105: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	78,  // 106: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 107: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	10,  // 108: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	14,  // 109: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	18,  // 110: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	22,  // 111: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	24,  // 112: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	26,  // 113: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	29,  // 114: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	32,  // 115: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	35,  // 116: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	38,  // 117: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	41,  // 118: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	47,  // 119: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	51,  // 120: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	53,  // 121: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	56,  // 122: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	60,  // 123: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	67,  // 124: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	70,  // 125: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	72,  // 126: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	74,  // 127: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	76,  // 128: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	79,  // 129: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	11,  // 130: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	15,  // 131: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	19,  // 132: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	23,  // 133: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	25,  // 134: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	27,  // 135: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	30,  // 136: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	33,  // 137: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	36,  // 138: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	39,  // 139: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	43,  // 140: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	48,  // 141: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	52,  // 142: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	54,  // 143: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	57,  // 144: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	61,  // 145: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	68,  // 146: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	71,  // 147: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	73,  // 148: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	75,  // 149: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	77,  // 150: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	80,  // 151: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	130, // [130:152] is the sub-list for method output_type
+	108, // [108:130] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -6983,28 +7888,29 @@ func file_quayside_v1_verifier_proto_init() {
 	if File_quayside_v1_verifier_proto != nil {
 		return
 	}
-	file_quayside_v1_verifier_proto_msgTypes[17].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[29].OneofWrappers = []any{
+	file_quayside_v1_verifier_proto_msgTypes[22].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[34].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),
 		(*GetTransactionRequest_KeySequence)(nil),
 		(*GetTransactionRequest_Number)(nil),
+		(*GetTransactionRequest_Deposit)(nil),
 	}
-	file_quayside_v1_verifier_proto_msgTypes[33].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[35].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[38].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[48].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[40].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[43].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[53].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[57].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[59].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[61].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[63].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[65].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[67].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   68,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

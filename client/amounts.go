@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/tidewell/quayside/internal/amount"
+	"github.com/tidewell/quayside/internal/user/amount"
 )
 
 // Asset returns the number of the asset with this symbol, in any letter case.
@@ -14,7 +14,8 @@ func (c *Client) Asset(symbol string) (uint8, error) { return c.assets.Find(symb
 func (c *Client) Market(name string) (uint8, error) {
 	var known []string
 	for i, market := range c.genesis.Markets {
-		if known = append(known, market.Name); strings.EqualFold(market.Name, name) {
+		known = append(known, market.Name)
+		if strings.EqualFold(market.Name, name) {
 			return uint8(i), nil
 		}
 	}
@@ -36,12 +37,19 @@ func (c *Client) ParseAmount(text string) (asset uint8, units uint64, err error)
 
 // ParseLots reads an amount of a market's base asset, such as "40", as a count of lots.
 func (c *Client) ParseLots(market uint8, text string) (uint64, error) {
-	return c.lot(market).Parse(text)
+	return c.parseStep(market, c.lot, text)
 }
 
 // ParsePrice reads the price of one whole unit of a market's base asset, such as "12.50", as ticks.
 func (c *Client) ParsePrice(market uint8, text string) (uint64, error) {
-	return c.tick(market).Parse(text)
+	return c.parseStep(market, c.tick, text)
+}
+
+func (c *Client) parseStep(market uint8, step func(market uint8) amount.Step, text string) (uint64, error) {
+	if int(market) >= len(c.genesis.Markets) {
+		return 0, fmt.Errorf("there is no market %d; the chain has %d, numbered from 0", market, len(c.genesis.Markets))
+	}
+	return step(market).Parse(strings.TrimSpace(text))
 }
 
 // FormatAmount is the reverse of ParseAmount.

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidewell/quayside/internal/amount"
-	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/user/amount"
 )
 
 var goods = &Genesis{

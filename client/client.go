@@ -19,19 +19,20 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math/rand/v2"
 	"net/http"
-	"sync"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/amount"
-	"github.com/tidewell/quayside/internal/frame"
-	"github.com/tidewell/quayside/internal/genesis"
-	"github.com/tidewell/quayside/internal/keyfile"
-	"github.com/tidewell/quayside/internal/network"
-	"github.com/tidewell/quayside/internal/serve"
-	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient/light"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 type (
@@ -43,32 +44,47 @@ type (
 	Address = genesis.Address
 )
 
-// ErrClosed means that the Client or Signer was closed.
-var ErrClosed = errors.New("the client is closed")
+var (
+	// ErrClosed means that the Client or Signer was closed.
+	ErrClosed = errors.New("the client is closed")
+	// ErrOtherChain means that the nodes which a call needs serve another chain than
+	// the genesis's. Every answer is checked, and one such node is only passed over.
+	ErrOtherChain = call.ErrOtherChain
+)
+
+// maxAnswerBytes bounds a message from a sequencer or a verifier. The longest, a page of a statement, has about 10 MB.
+const maxAnswerBytes = 32 << 20
 
 // Client talks to one chain. It is safe for concurrent use.
 type Client struct {
 	// Tip is paid on top of the fee of each ledger transaction, in units of asset 0,
 	// to go ahead of others when blocks are full. Set it before the client is used.
 	Tip uint64
+	// OrderBlocks is how many ledger blocks a transaction that places an order may take to
+	// be posted, or [Forever]. After that none of it takes effect: see [ErrExpired].
+	// By default it is the chain's inbox_blocks, a minute. Set it before the client is used.
+	OrderBlocks uint64
 
 	genesis    *Genesis
 	assets     amount.Assets
 	chain      frame.ChainID
 	http       *http.Client
-	ledger     *uplink.Client
-	sequencers ring[apiconnect.SequencerServiceClient]
+	ledger     *light.Client
+	validators ring[apiconnect.LedgerServiceClient]
+	sequencers ring[apiconnect.SequencerServiceClient] // any gateways come first
+	previews   ring[apiconnect.SequencerServiceClient] // only with gateways: see WatchProvisional
 	verifiers  ring[apiconnect.VerifierServiceClient]
 
 	life  context.Context
 	close context.CancelCauseFunc
 
 	height atomic.Uint64 // the highest ledger block that an answer has named
-	posted postedWatch
+	// ledgerRead is the last block that the ledger has answered from. Only reads of the ledger wait for it, as a verifier may be behind.
+	ledgerRead atomic.Uint64
+	posted     postedWatch
 
 	ledgerTurns turns[Address] // one ledger transaction of an address at a time, since each takes the next number
 	forcedTurns turns[uint64]
-	nextForced  sync.Map // by key index: the number after the last that this client forced
 }
 
 // Open returns a client for the cluster that a network.toml describes. It dials nothing yet.
@@ -82,21 +98,34 @@ func Open(path string) (*Client, error) {
 
 // New returns a client for a cluster. It dials nothing yet.
 func New(n *Network) (*Client, error) {
-	ledger, err := uplink.New(n.Genesis, n.Ledger)
-	if err != nil {
+	c := &Client{genesis: n.Genesis, assets: amount.Of(n.Genesis.Assets), chain: n.Genesis.ID(), http: call.NewClient()}
+	var err error
+	if c.ledger, err = light.New(n.Genesis, c.http, n.Ledger); err != nil {
 		return nil, err
 	}
-	c := &Client{genesis: n.Genesis, assets: amount.Of(n.Genesis.Assets), chain: n.Genesis.ID(), http: serve.NewClient(), ledger: ledger}
 	c.life, c.close = context.WithCancelCause(context.Background())
-	c.sequencers.fill("sequencer", c.http, n.Sequencers, apiconnect.NewSequencerServiceClient)
-	c.verifiers.fill("verifier", c.http, n.Verifiers, apiconnect.NewVerifierServiceClient)
+	pinned := call.Pin(c.http, c.chain)
+	c.validators.fill("ledger node", pinned, n.Ledger, light.MaxAnswerBytes, apiconnect.NewLedgerServiceClient)
+	takers := slices.Concat(shuffled(n.Gateways), shuffled(n.Sequencers))
+	c.sequencers.fill("sequencer", pinned, takers, maxAnswerBytes, apiconnect.NewSequencerServiceClient)
+	c.sequencers.turn.Store(0)
+	if len(n.Gateways) > 0 {
+		c.previews.fill("sequencer", pinned, slices.Concat(n.Sequencers, n.Gateways), maxAnswerBytes, apiconnect.NewSequencerServiceClient)
+	}
+	c.verifiers.fill("verifier", pinned, n.Verifiers, maxAnswerBytes, apiconnect.NewVerifierServiceClient)
 	return c, nil
+}
+
+// shuffled spreads clients over the nodes, also when one fails.
+func shuffled(addresses []string) []string {
+	list := slices.Clone(addresses)
+	rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	return list
 }
 
 // Close ends the client's signers and frees its connections.
 func (c *Client) Close() {
 	c.close(ErrClosed)
-	c.ledger.Close()
 	c.http.CloseIdleConnections()
 }
 
@@ -106,13 +135,19 @@ func (c *Client) Genesis() *Genesis { return c.genesis }
 // ReadKey loads a key file, as `quayside key new` writes them.
 func ReadKey(path string) (ed25519.PrivateKey, error) { return keyfile.Read(path) }
 
+// ParseAddress reads an address or a public key. In mixed case, as [Address.Checksummed]
+// shows it, a typing error is refused. Plain hex has no checksum.
+func ParseAddress(text string) (Address, error) { return genesis.ParseAddress(text) }
+
 // AddressOf returns a key's public half.
 func AddressOf(key ed25519.PrivateKey) Address { return keyfile.Public(key) }
 
 // saw makes later reads include the block at height.
-func (c *Client) saw(height uint64) {
-	for seen := c.height.Load(); height > seen && !c.height.CompareAndSwap(seen, height); {
-		seen = c.height.Load()
+func (c *Client) saw(height uint64) { raise(&c.height, height) }
+
+func raise(highest *atomic.Uint64, height uint64) {
+	for seen := highest.Load(); height > seen && !highest.CompareAndSwap(seen, height); {
+		seen = highest.Load()
 	}
 }
 

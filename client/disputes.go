@@ -8,7 +8,7 @@ import (
 
 // DisputedBatches returns the latest batches that had an invalid root, up to limit, oldest first.
 func (c *Client) DisputedBatches(ctx context.Context, limit uint32) (*api.ListBatchesResponse, error) {
-	return read(ctx, c, verifier.ListBatches, &api.ListBatchesRequest{Disputed: true, Limit: limit, AtLeast: c.atLeast()})
+	return read(ctx, c, verifier.ListBatches, &api.ListBatchesRequest{Disputed: true, Limit: limit, Partial: true, AtLeast: c.atLeast()})
 }
 
 // WholeDispute is [Client.Dispute] with as many rivals and duels as a verifier keeps.

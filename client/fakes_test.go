@@ -15,9 +15,9 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/frame"
-	"github.com/tidewell/quayside/internal/serve"
-	"github.com/tidewell/quayside/internal/wake"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
 // fakeSequencer takes one key's transactions in order, and answers as its script says.
@@ -77,13 +77,12 @@ type fakeVerifier struct {
 	stale  bool
 }
 
-func (f fakeVerifier) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
-	return &api.GetVerifierStatusResponse{Freshness: &api.Freshness{Stale: f.stale}}, nil
-}
-
 func (f fakeVerifier) GetTransaction(_ context.Context, r *api.GetTransactionRequest) (*api.GetTransactionResponse, error) {
 	if r.GetNumber() >= f.height {
-		return nil, connect.NewError(connect.CodeNotFound, errors.New("not posted"))
+		missing := connect.NewError(connect.CodeNotFound, errors.New("not posted"))
+		detail, _ := connect.NewErrorDetail(&api.Freshness{Stale: f.stale})
+		missing.AddDetail(detail)
+		return nil, missing
 	}
 	return &api.GetTransactionResponse{Freshness: &api.Freshness{Stale: f.stale}}, nil
 }
@@ -96,7 +95,7 @@ func (f fakeVerifier) WatchTrades(ctx context.Context, r *api.WatchTradesRequest
 			next++
 		}
 		m.Next, m.Height = next, min(next, f.height)
-		if err := stream.Send(m); err != nil || !wake.Sleep(ctx, 10*time.Millisecond) {
+		if err := stream.Send(m); err != nil || !clock.Sleep(ctx, 10*time.Millisecond) {
 			return err
 		}
 	}
@@ -118,10 +117,10 @@ func among(t *testing.T, nodes ...http.Handler) *Client {
 		t.Cleanup(server.CloseClientConnections)
 		addresses = append(addresses, server.URL)
 	}
-	c := &Client{genesis: goods, http: serve.NewClient()}
+	c := &Client{genesis: goods, http: call.NewClient()}
 	c.life, c.close = context.WithCancelCause(t.Context())
-	c.sequencers.fill("sequencer", c.http, addresses, apiconnect.NewSequencerServiceClient)
-	c.verifiers.fill("verifier", c.http, addresses, apiconnect.NewVerifierServiceClient)
+	c.sequencers.fill("sequencer", c.http, addresses, maxAnswerBytes, apiconnect.NewSequencerServiceClient)
+	c.verifiers.fill("verifier", c.http, addresses, maxAnswerBytes, apiconnect.NewVerifierServiceClient)
 	c.sequencers.turn.Store(0)
 	c.verifiers.turn.Store(0)
 	return c

@@ -59,8 +59,12 @@ func (c *Client) WatchBook(ctx context.Context, from uint64, market uint8) iter.
 func (c *Client) WatchProvisional(ctx context.Context, accounts []uint64, markets []uint32) iter.Seq2[*api.ProvisionalUpdate, error] {
 	request := &api.WatchProvisionalRequest{Accounts: accounts, Markets: markets}
 	return func(yield func(*api.ProvisionalUpdate, error) bool) {
-		c.preferLeader(ctx)
-		err := c.sequencers.try(ctx, func(node sequencer) error {
+		nodes := &c.sequencers
+		if len(c.previews.nodes) > 0 { // or seeking the leader would draw the signers from their gateway
+			nodes = &c.previews
+		}
+		preferLeader(ctx, nodes)
+		err := nodes.try(ctx, func(node sequencer) error {
 			return receive(ctx, node, sequencer.WatchProvisional, request, func(update *api.ProvisionalUpdate) (bool, error) {
 				return yield(update, nil), nil
 			})
@@ -72,8 +76,8 @@ func (c *Client) WatchProvisional(ctx context.Context, accounts []uint64, market
 }
 
 // preferLeader moves to the leading sequencer, which knows of a commit before the others.
-func (c *Client) preferLeader(ctx context.Context) {
-	_, _ = ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (_ struct{}, stale bool, _ error) {
+func preferLeader(ctx context.Context, nodes *ring[sequencer]) {
+	_, _ = ask(ctx, nodes, func(ctx context.Context, node sequencer) (_ struct{}, stale bool, _ error) {
 		status, err := node.Status(ctx, &api.SequencerStatusRequest{})
 		return struct{}{}, status.GetRole() != "leader", err
 	}) // any node will do if none leads
@@ -101,7 +105,8 @@ func posted[Request, T any, Message feedMessage[T]](ctx context.Context, c *Clie
 				// A node that is behind the last one has nothing to add yet.
 				if advanced || m.GetHeight() == height {
 					next, height = max(next, m.GetNext()), max(height, m.GetHeight())
-					if c.saw(height); !yield(received, nil) {
+					c.saw(height)
+					if !yield(received, nil) {
 						return false, nil
 					}
 				}

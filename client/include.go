@@ -1,96 +1,126 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/tidewell/quayside/internal/chain"
-	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/ledgerclient/light"
 )
 
-// tipPatience is how long a silent ledger node can delay a transaction.
-const tipPatience = 300 * time.Millisecond
+// passingRefusals are the ledger's codes that a later block can cure.
+var passingRefusals = []string{"conflict", "pool_full", "block_full", "gap"}
 
-var errIncluded = errors.New("included")
-
-// include signs a ledger transaction with key's next number, and sends it each
-// block until it finds it in a signed block.
-func (c *Client) include(ctx context.Context, key ed25519.PrivateKey, body func(sequence uint64) chain.Body) error {
-	done, err := c.ledgerTurns.take(ctx, AddressOf(key))
-	if err != nil {
-		return err
-	}
-	defer done()
-	// From an old balance we would sign under a number that a payment just made has spent.
-	brief, cancel := context.WithTimeout(ctx, tipPatience)
-	c.ledger.Statuses(brief)
-	cancel()
-	c.saw(c.ledger.Tip().Height)
-	for {
-		account, err := c.LedgerAccount(ctx, AddressOf(key))
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrNotTaken, err)
-		}
-		pending := &inclusion{client: c, signer: AddressOf(key), sequence: account.NextSequence}
-		pending.tx = c.signLedgerTx(key, body(account.NextSequence))
-		_ = c.ledger.Submit(ctx, pending.tx) // only a block is an answer
-		err = c.ledger.Follow(ctx, account.Height+1, func(block uplink.Block) error { return pending.after(ctx, block) })
-		switch {
-		case errors.Is(err, errIncluded):
-			return nil
-		case errors.Is(err, ErrOvertaken):
-			continue
-		case errors.Is(err, ErrNotTaken):
-			return err
-		}
-		return fmt.Errorf("%w; check the ledger balance before you send it again: %w", ErrUnknown, err)
-	}
-}
-
-// inclusion is a ledger transaction that is in none of the blocks read so far.
+// inclusion is a ledger transaction on its way into a block.
 type inclusion struct {
 	client   *Client
 	tx       []byte
 	signer   Address
 	sequence uint64
 
+	height    uint64 // the last block read: once it is included, its own
+	inbox     uint64 // the number of the last item that joined the inbox before it
 	spentBy   uint64 // a block by which its number was spent
 	refusedAt uint64 // the tip when the present run of refusals began
 }
 
-// after returns the transaction's fate once a block shows it.
-func (p *inclusion) after(ctx context.Context, block uplink.Block) error {
-	c := p.client
-	if slices.ContainsFunc(block.Txs, func(other []byte) bool { return bytes.Equal(other, p.tx) }) {
-		c.saw(block.Height)
-		return errIncluded
+// include signs a ledger transaction with key's next number, and sends it each
+// block until it finds it in a signed block.
+func (c *Client) include(ctx context.Context, key ed25519.PrivateKey, kind byte, body func(sequence uint64) ledgerBody) (*inclusion, error) {
+	done, err := c.ledgerTurns.take(ctx, AddressOf(key))
+	if err != nil {
+		return nil, err
 	}
-	if p.spentBy == 0 {
-		refusal, refused := errors.AsType[*uplink.RefusedError](c.ledger.Submit(ctx, p.tx))
+	defer done()
+	// From an old balance we would sign under a number that a payment just made has spent.
+	c.saw(c.ledger.Tip(ctx))
+	for lost := 0; ; lost++ {
+		p, err := c.includeOnce(ctx, key, kind, body)
 		switch {
-		case !refused || slices.Contains([]string{"conflict", "pool_full", "block_full", "gap"}, refusal.Code):
-			p.refusedAt = 0
-		case refusal.Code == "used":
-			if account, err := c.ledger.Account(ctx, p.signer); err == nil && account.NextSequence > p.sequence {
-				p.spentBy = account.Height
-			}
-		case p.refusedAt == 0:
-			p.refusedAt = max(block.Height, c.ledger.Tip().Height)
-		case block.Height >= p.refusedAt+uplink.RefusedBlocks:
+		case errors.Is(err, ErrOvertaken):
+		case err != nil && lost > 0 && ctx.Err() != nil:
+			return p, fmt.Errorf("%w. Another program is using key %s, and got ahead of this one %d times: stop it, or offer a tip",
+				err, AddressOf(key).Short(), lost)
+		default:
+			return p, err
+		}
+	}
+}
+
+func (c *Client) includeOnce(ctx context.Context, key ed25519.PrivateKey, kind byte, body func(sequence uint64) ledgerBody) (*inclusion, error) {
+	account, err := c.LedgerAccount(ctx, AddressOf(key))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
+	}
+	before, err := insist(ctx, c.ledger.Cursors)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
+	}
+	p := &inclusion{client: c, signer: AddressOf(key), sequence: account.NextSequence, height: before.Height, inbox: before.InboxAdded}
+	p.tx = c.signLedgerTx(key, kind, body(account.NextSequence))
+	return p, p.await(ctx)
+}
+
+// await reads the outline of each block, until one shows the transaction's fate.
+func (p *inclusion) await(ctx context.Context) error {
+	c := p.client
+	for p.spentBy == 0 || p.height < p.spentBy {
+		refusal := p.offer(ctx)
+		outline, err := c.outline(ctx, p.height+1)
+		if err != nil {
+			return fmt.Errorf("%w; check the ledger balance before you send it again: %w", ErrUnknown, err)
+		}
+		found, items := outline.Find(p.tx)
+		p.height, p.inbox = p.height+1, p.inbox+items
+		c.saw(p.height)
+		if found {
+			return nil
+		}
+		if refusal != nil && p.height > p.refusedAt+light.RefusedBlocks {
 			return fmt.Errorf("%w by the ledger: %s", ErrNotTaken, refusal.Message)
 		}
 	}
-	if p.spentBy != 0 && block.Height >= p.spentBy {
-		c.saw(block.Height)
-		return ErrOvertaken
+	return ErrOvertaken
+}
+
+// offer sends the transaction unless its number is spent. It returns a refusal that waiting will not cure.
+func (p *inclusion) offer(ctx context.Context) *api.LedgerRefusal {
+	if p.spentBy != 0 {
+		return nil
+	}
+	nodes := p.client.ledger
+	switch refusal := nodes.Offer(ctx, p.tx); {
+	case refusal == nil || slices.Contains(passingRefusals, refusal.Code):
+		p.refusedAt = 0
+	case refusal.Code == "used":
+		if account, err := nodes.Account(ctx, p.signer); err == nil && account.NextSequence > p.sequence {
+			p.spentBy = account.Height
+		}
+	default:
+		if p.refusedAt == 0 {
+			p.refusedAt = max(p.height, nodes.Tip(ctx), 1)
+		}
+		return refusal
 	}
 	return nil
+}
+
+// outline waits for the block at height. A node whose outline is false is passed over like one that is down.
+func (c *Client) outline(ctx context.Context, height uint64) (light.Outline, error) {
+	return ask(ctx, &c.validators, func(ctx context.Context, node apiconnect.LedgerServiceClient) (outline light.Outline, _ bool, _ error) {
+		told, err := node.GetOutline(ctx, &api.LedgerGetOutlineRequest{Height: height})
+		if final(err) { // only a signed block is the last word
+			return outline, false, errors.New(err.Error())
+		} else if err == nil {
+			outline, err = c.ledger.Validators.CheckOutline(told, height)
+		}
+		return outline, false, err
+	})
 }
 
 // turns is a lock for each name, whose wait ends with a context.

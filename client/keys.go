@@ -40,7 +40,8 @@ func (c *Client) findKey(ctx context.Context, public Address, wanted func(*api.K
 			return nil, err
 		}
 		for _, key := range page.Keys {
-			if from = key.Index + 1; !key.Revoked && wanted(key) {
+			from = key.Index + 1
+			if !key.Revoked && wanted(key) {
 				return key, nil
 			}
 		}

@@ -3,26 +3,34 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/chain"
-	"github.com/tidewell/quayside/internal/frame"
-	"github.com/tidewell/quayside/internal/wake"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/ledger/wallet"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // LedgerAccount returns an address's money on the base ledger, by asset.
 func (c *Client) LedgerAccount(ctx context.Context, address Address) (*api.LedgerGetAccountResponse, error) {
-	for wait := (backoff{}); ; {
-		account, err := c.ledger.Account(ctx, address)
-		if err == nil && account.Height >= c.height.Load() {
-			return account, nil
+	return readLedger(ctx, c, func(ctx context.Context) (*api.LedgerGetAccountResponse, error) {
+		return c.ledger.Account(ctx, address)
+	})
+}
+
+// readLedger repeats a read until its answer includes every block that the client had seen.
+func readLedger[T interface{ GetHeight() uint64 }](ctx context.Context, c *Client, call func(context.Context) (T, error)) (T, error) {
+	seen := max(c.height.Load(), c.ledgerRead.Load())
+	return insist(ctx, func(ctx context.Context) (T, error) {
+		answer, err := call(ctx)
+		if err == nil && answer.GetHeight() < seen {
+			err = fmt.Errorf("the ledger's nodes answer from block %d, before block %d", answer.GetHeight(), seen)
+		} else if err == nil {
+			raise(&c.ledgerRead, answer.GetHeight())
 		}
-		if stopped := wait.sleep(ctx); stopped != nil {
-			return nil, errors.Join(stopped, err)
-		}
-	}
+		return answer, err
+	})
 }
 
 // LedgerSend pays an address on the base ledger, and waits until that is in a block.
@@ -30,103 +38,49 @@ func (c *Client) LedgerSend(ctx context.Context, from ed25519.PrivateKey, to Add
 	if err := c.checkOwner(to); err != nil {
 		return err
 	}
-	return c.include(ctx, from, func(sequence uint64) chain.Body {
-		return &chain.Send{Sequence: sequence, Tip: c.Tip, To: to, Asset: asset, Amount: amount}
+	_, err := c.include(ctx, from, wallet.KindSend, func(sequence uint64) ledgerBody {
+		return &wallet.Send{Sequence: sequence, Tip: c.Tip, To: to, Asset: asset, Amount: amount}
 	})
+	return err
 }
 
-// Deposit moves money from payer's ledger address into an account, and waits until it is posted.
-func (c *Client) Deposit(ctx context.Context, payer ed25519.PrivateKey, account uint64, asset uint8, amount uint64) error {
-	if _, err := c.Account(ctx, account); err != nil { // else the money would take a window to come back
-		return err
-	}
-	return c.deposit(ctx, payer, chain.Deposit{Account: account, Asset: asset, Amount: amount})
-}
-
-// DepositTo is Deposit into the account that owner opened. If there is none, it
-// opens one. It returns the account.
-func (c *Client) DepositTo(ctx context.Context, payer ed25519.PrivateKey, owner Address, asset uint8, amount uint64) (uint64, error) {
-	key, err := c.OwnKey(ctx, owner)
-	if err == nil {
-		return key.Account, c.Deposit(ctx, payer, key.Account, asset, amount)
-	} else if !errors.Is(err, ErrNoAccount) {
-		return 0, err
-	}
-	if err := c.checkOwner(owner); err != nil {
-		return 0, err
-	}
-	if err := c.deposit(ctx, payer, chain.Deposit{Account: frame.NewAccount, PublicKey: owner, Asset: asset, Amount: amount}); err != nil {
-		return 0, err
-	}
-	if key, err = c.OwnKey(ctx, owner); errors.Is(err, ErrNoAccount) {
-		return 0, errors.New("the deposit opened no account, and will come back to the payer as a withdrawal")
-	}
-	return key.GetAccount(), err
-}
-
-func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d chain.Deposit) error {
-	err := c.include(ctx, payer, func(sequence uint64) chain.Body {
-		return &chain.Inbox{Sequence: sequence, Tip: c.Tip, Deposits: []chain.Deposit{d}}
+// Reserve sets some of a key's bond asset aside on the ledger, so that the dispute
+// game's bond need not cover it. Only a decree of the validators can give it back.
+func (c *Client) Reserve(ctx context.Context, owner ed25519.PrivateKey, amount uint64) error {
+	_, err := c.include(ctx, owner, wallet.KindReserve, func(sequence uint64) ledgerBody {
+		return &wallet.Reserve{Sequence: sequence, Tip: c.Tip, Amount: amount}
 	})
-	if err != nil {
-		return err
-	}
-	var through uint64 // an inbox number at or past the deposit's
-	for included := c.height.Load(); ; {
-		if cursors, err := c.ledger.Cursors(ctx); err == nil && cursors.Height >= included {
-			if through == 0 {
-				through = cursors.InboxAdded
-			}
-			if cursors.InboxPlaced >= through {
-				c.saw(cursors.Height)
-				return nil
-			}
+	return err
+}
+
+// Stakes returns the money that the dispute game holds for an address. It is not in the address's balances.
+func (c *Client) Stakes(ctx context.Context, address Address) ([]*api.LedgerStake, error) {
+	account, err := c.LedgerAccount(ctx, address)
+	return account.GetStakes(), err
+}
+
+// ReleaseStake takes back one of key's [Client.Stakes], and returns once it is gone from them.
+// It costs no fee. If the stake is not yet releasable it waits, so first stop the challenger that uses it.
+func (c *Client) ReleaseStake(ctx context.Context, key ed25519.PrivateKey, stake *api.LedgerStake) error {
+	release := c.signLedgerTx(key, wallet.KindPlay, &game.Release{Stake: game.StakeID(stake.Number)})
+	for first := true; ; first = false {
+		stakes, err := c.Stakes(ctx, AddressOf(key))
+		if err != nil {
+			return fmt.Errorf("stake %d is not known to be released, and it is safe to ask again: %w", stake.Number, err)
 		}
-		if !wake.Sleep(ctx, c.genesis.BlockTime()/4) {
-			return fmt.Errorf("%w: the ledger has the deposit and will post it, so do not send it again; the wait ended: %w", ErrUnknown, context.Cause(ctx))
+		at := slices.IndexFunc(stakes, func(s *api.LedgerStake) bool { return s.Number == stake.Number })
+		switch {
+		case at < 0 && first:
+			return fmt.Errorf("key %s has no stake %d: it was released or lost", AddressOf(key).Short(), stake.Number)
+		case at < 0 && !stake.Releasable:
+			return fmt.Errorf("stake %d was lost, or released by another program, before it could be released here", stake.Number)
+		case at < 0:
+			return nil
 		}
+		stake = stakes[at]
+		if stake.Releasable {
+			c.ledger.Offer(ctx, release) // only the list of stakes is an answer
+		}
+		clock.Sleep(ctx, c.genesis.BlockTime()/2) // the next read notices if ctx has ended
 	}
-}
-
-// Force sends a transaction through the ledger's inbox, which needs no sequencer.
-// The ledger posts it within 30 blocks. Payer's ledger address pays the fee.
-func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, ops ...Op) (*Sent, error) {
-	done, err := c.forcedTurns.take(ctx, entry.Index)
-	if err != nil {
-		return nil, err
-	}
-	defer done()
-	before, err := insist(ctx, c.ledger.Cursors)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
-	}
-	c.saw(before.Height)
-	current, err := c.Key(ctx, entry.Index)
-	if err != nil {
-		return nil, err
-	}
-	if public := AddressOf(key).String(); public != current.Key.PublicKey {
-		return nil, fmt.Errorf("entry %d of the key table holds %s, not %s", entry.Index, current.Key.PublicKey, public)
-	}
-	sequence := current.Key.NextForcedSequence // which leaves out what still waits in the inbox
-	if next, ok := c.nextForced.Load(entry.Index); ok {
-		sequence = max(sequence, next.(uint64))
-	}
-	if err := c.checkOps(ops); err != nil {
-		return nil, err
-	}
-	tx := c.signTx(key, frame.DomainForced, entry.Index, sequence, ops)
-	sent := c.newSent(frame.ID(c.chain, frame.DomainForced, bodyOf(tx)), entry.Index, sequence)
-	err = c.include(ctx, payer, func(sequence uint64) chain.Body {
-		return &chain.Inbox{Sequence: sequence, Tip: c.Tip, Forced: [][]byte{tx}}
-	})
-	if err != nil {
-		return nil, fmt.Errorf("forcing %s: %w", sent.ID, err)
-	}
-	c.nextForced.Store(entry.Index, sequence+1)
-	included := c.height.Load()
-	sent.forced = true
-	sent.twin = func(ctx context.Context, _ uint64) (bool, error) { return c.forcedTwin(ctx, key, tx, included, before) }
-	close(sent.settled)
-	return sent, nil
 }

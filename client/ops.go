@@ -3,8 +3,8 @@ package client
 import (
 	"fmt"
 
-	"github.com/tidewell/quayside/internal/devkeys"
-	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/user/devkeys"
 )
 
 type (
@@ -44,6 +44,18 @@ func Transfer(to uint64, asset uint8, amount uint64) Op {
 	return Op{Kind: frame.Transfer, Account: to, Asset: asset, Amount: amount}
 }
 
+// Pay is a [Transfer] under a reference, such as an invoice's number. The chain makes it once,
+// whichever key or program sends it again: see [ErrRepeated]. References are public, and
+// both parties' statements show them. An empty one is none.
+func Pay(to uint64, asset uint8, amount uint64, reference string) Op {
+	op := Transfer(to, asset, amount)
+	op.Reference = frame.NewReference(reference)
+	return op
+}
+
+// ReferenceOf returns a reference as statements show it: the text if it is up to 36 ASCII characters, and otherwise a digest.
+func ReferenceOf(text string) string { return frame.NewReference(text).String() }
+
 // Nothing is an operation that only uses up a sequence number. It cancels no order, in no market.
 func Nothing() Op { return Cancel(AllMarkets, 0) }
 
@@ -68,6 +80,7 @@ func Withdraw(to Address, asset uint8, amount uint64) Op {
 func OpenAccount(public Address) Op { return Op{Kind: frame.OpenAccount, PublicKey: public} }
 
 // AddKey lets another key sign for the account, or only place and cancel its orders.
+// A thief with even the latter can trade the account's funds away.
 func AddKey(public Address, tradeOnly bool) Op {
 	return Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: tradeOnly}
 }
@@ -93,7 +106,7 @@ func (c *Client) checkOps(ops []Op) error {
 
 func (c *Client) checkOwner(public Address) error {
 	if !public.Usable() {
-		return fmt.Errorf("%s is not a public key that can own money", public)
+		return fmt.Errorf("%s is not a public key that can own money", public.Checksummed())
 	}
 	return devkeys.Check(c.genesis, public)
 }

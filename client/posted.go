@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/wake"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 type sequencer = apiconnect.SequencerServiceClient
@@ -15,7 +15,7 @@ type postedWatch struct {
 	start   sync.Once
 	mu      sync.Mutex
 	mark    *api.PostedMark
-	changed wake.Signal
+	changed clock.Signal
 }
 
 // postedMark returns the newest mark, or nil, and a channel that closes at the next.
@@ -25,7 +25,7 @@ func (c *Client) postedMark() (*api.PostedMark, <-chan struct{}) {
 		go func() {
 			for c.life.Err() == nil {
 				_ = c.sequencers.try(c.life, c.watchPosted) // signers also resend when no mark comes
-				wake.Sleep(c.life, longestBackoff)
+				clock.Sleep(c.life, longestBackoff)
 			}
 		}()
 	})

@@ -8,12 +8,11 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/chain"
-	"github.com/tidewell/quayside/internal/ledger/signed"
-	"github.com/tidewell/quayside/internal/merkle"
-	"github.com/tidewell/quayside/internal/rules"
-	"github.com/tidewell/quayside/internal/state"
-	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/ledger/wallet"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/ledgerclient/light"
 )
 
 const proofVersion = 1
@@ -28,12 +27,12 @@ var ErrBadProof = errors.New("the proof is wrong")
 //
 // It states no balance of its own, so there is none to be misread as proved.
 type BalanceProof struct {
-	Version      int              `json:"version"`
-	ChainID      string           `json:"chain_id"`
-	Account      uint64           `json:"account"`
-	SignedHeader string           `json:"signed_header"` // a tendermint.types.SignedHeader, in hex
-	FinalRoot    chain.FinalProof `json:"final_root"`
-	Cells        []ProvedCell     `json:"cells"`
+	Version      int               `json:"version"`
+	ChainID      string            `json:"chain_id"`
+	Account      uint64            `json:"account"`
+	SignedHeader string            `json:"signed_header"` // a tendermint.types.SignedHeader, in hex
+	FinalRoot    wallet.FinalProof `json:"final_root"`
+	Cells        []ProvedCell      `json:"cells"`
 }
 
 // ProvedCell is a cell of the state, with the siblings that tie it to the root.
@@ -97,26 +96,26 @@ func (p *BalanceProof) Check(g *Genesis) (*Proved, error) {
 	} else if id := g.ID().String(); p.Version != proofVersion || p.ChainID != id {
 		return nil, fmt.Errorf("%w: it is for chain %.40q, and the genesis is that of %s", ErrBadProof, p.ChainID, id)
 	}
-	if p.Account >= rules.MaxAccounts { // its cell's index would be that of something else
+	if p.Account >= exchange.MaxAccounts { // its cell's index would be that of something else
 		return nil, fmt.Errorf("%w: no account has the number %d", ErrBadProof, p.Account)
 	}
 	header, err := hex.DecodeString(p.SignedHeader)
 	if err != nil {
 		return nil, fmt.Errorf("%w: its header: %w", ErrBadProof, err)
 	}
-	root, err := uplink.CheckFinalRoot(signed.NewValidators(g), p.FinalRoot, header)
+	root, err := light.NewValidators(g).CheckFinalRoot(p.FinalRoot, header)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
 	}
-	var cells []rules.ProvedCell
+	var cells []exchange.ProvedCell
 	for _, cell := range p.Cells {
 		content, err := hex.DecodeString(cell.Cell)
 		if err != nil || len(content) != state.CellBytes {
 			return nil, fmt.Errorf("%w: a cell is %d bytes in hex", ErrBadProof, state.CellBytes)
 		}
-		cells = append(cells, rules.ProvedCell{Index: state.Index(cell.Index), Cell: state.Cell(content), Siblings: cell.Siblings})
+		cells = append(cells, exchange.ProvedCell{Index: state.Index(cell.Index), Cell: state.Cell(content), Siblings: cell.Siblings})
 	}
-	account, exists, err := rules.VerifyAccount(root.Root, p.Account, cells)
+	account, exists, err := exchange.VerifyAccount(root.Root, p.Account, cells)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
 	} else if !exists {

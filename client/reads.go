@@ -2,13 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/wake"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 type verifier = apiconnect.VerifierServiceClient
@@ -18,21 +19,33 @@ type answer interface {
 	GetFreshness() *api.Freshness
 }
 
-// read asks verifiers until one answers. It looks for one that is current, and
-// returns a stale answer, marked so, only once it has tried them all.
+// read asks verifiers until one answers. It looks for one that is current and has the whole
+// answer, and returns a stale or a partial one, marked so, only once it has tried them all.
 func read[Request any, Response answer](ctx context.Context, c *Client, method func(verifier, context.Context, Request) (Response, error), request Request) (Response, error) {
 	response, err := ask(ctx, &c.verifiers, func(ctx context.Context, v verifier) (_ Response, stale bool, _ error) {
 		response, err := method(v, ctx, request)
-		if IsNotFound(err) && len(c.verifiers.nodes) > 1 { // a node that is cut off would say so for ever
-			status, failed := v.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
-			return response, failed != nil || status.Freshness.GetStale(), err
+		if IsNotFound(err) { // a node that is cut off would say so for ever
+			return response, saysStale(err), err
 		}
-		return response, response.GetFreshness().GetStale(), err
+		short, _ := any(response).(interface{ GetPartial() bool })
+		return response, response.GetFreshness().GetStale() || short != nil && short.GetPartial(), err
 	})
 	if err == nil {
 		c.saw(response.GetPosition().GetHeight())
 	}
 	return response, err
+}
+
+// saysStale reports whether a verifier marked its error as stale.
+func saysStale(err error) bool {
+	failed, _ := errors.AsType[*connect.Error](err)
+	for _, detail := range failed.Details() {
+		value, _ := detail.Value() // one that does not decode is no Freshness
+		if fresh, ok := value.(*api.Freshness); ok {
+			return fresh.Stale
+		}
+	}
+	return false
 }
 
 // IsNotFound reports whether a read failed because the thing does not exist, or not yet.
@@ -44,7 +57,7 @@ func (c *Client) Position(ctx context.Context) (*api.Position, error) {
 	return escrow.GetPosition(), err
 }
 
-// IsDropped reports whether a read failed because no verifier keeps history that old.
+// IsDropped reports whether a read failed because no verifier's history reaches back far enough to know.
 func IsDropped(err error) bool { return connect.CodeOf(err) == connect.CodeOutOfRange }
 
 // Account returns an account's balances and keys.
@@ -68,20 +81,23 @@ func (c *Client) Book(ctx context.Context, market uint8, depth uint32) (*api.Get
 	return read(ctx, c, verifier.GetBook, &api.GetBookRequest{Market: uint32(market), Depth: depth, AtLeast: c.atLeast()})
 }
 
-// Trades returns up to limit of a market's latest trades, oldest first.
+// Trades returns up to limit of a market's latest trades, oldest first. Partial is set if no verifier keeps all of them.
 func (c *Client) Trades(ctx context.Context, market uint8, limit uint32) (*api.ListTradesResponse, error) {
-	return read(ctx, c, verifier.ListTrades, &api.ListTradesRequest{Market: uint32(market), Limit: limit, AtLeast: c.atLeast()})
+	return read(ctx, c, verifier.ListTrades, &api.ListTradesRequest{Market: uint32(market), Limit: limit, Partial: true, AtLeast: c.atLeast()})
 }
 
 // statementPage is the most lines that a verifier gives at once.
 const statementPage = 50_000
 
 // Statement returns the pages of an account's statement, from a transaction number
-// up to now. If from is nil, it starts with the oldest that a verifier keeps.
+// up to now. If no verifier keeps that one, it fails: see [IsDropped]. If from is nil,
+// it starts as early as any verifier can, and the first page's Partial says whether
+// earlier lines may be missing. Tell that to the statement's reader.
 func (c *Client) Statement(ctx context.Context, account uint64, from *uint64) iter.Seq2[*api.GetStatementResponse, error] {
 	return func(yield func(*api.GetStatementResponse, error) bool) {
 		for next := from; ; {
-			page, err := read(ctx, c, verifier.GetStatement, &api.GetStatementRequest{Account: account, From: next, Limit: statementPage, AtLeast: c.atLeast()})
+			request := &api.GetStatementRequest{Account: account, From: next, Limit: statementPage, Partial: next == nil, AtLeast: c.atLeast()}
+			page, err := read(ctx, c, verifier.GetStatement, request)
 			if !yield(page, err) || !page.GetMore() {
 				return
 			}
@@ -90,9 +106,10 @@ func (c *Client) Statement(ctx context.Context, account uint64, from *uint64) it
 	}
 }
 
-// LatestStatement returns the last 50,000 lines of an account's statement.
+// LatestStatement returns the last 50,000 lines of an account's statement. Partial is set if no verifier keeps all of them.
 func (c *Client) LatestStatement(ctx context.Context, account uint64) (*api.GetStatementResponse, error) {
-	return read(ctx, c, verifier.GetStatement, &api.GetStatementRequest{Account: account, Latest: true, Limit: statementPage, AtLeast: c.atLeast()})
+	request := &api.GetStatementRequest{Account: account, Latest: true, Limit: statementPage, Partial: true, AtLeast: c.atLeast()}
+	return read(ctx, c, verifier.GetStatement, request)
 }
 
 // TransactionNumbered returns the transaction at a place in the posted order.
@@ -112,12 +129,12 @@ func (c *Client) TransactionAt(ctx context.Context, place *api.KeySequence) (*ap
 
 // Withdrawal returns the state of the withdrawal with this number.
 func (c *Client) Withdrawal(ctx context.Context, number uint64) (*api.GetWithdrawalResponse, error) {
-	return read(ctx, c, verifier.GetWithdrawal, &api.GetWithdrawalRequest{Number: number, AtLeast: c.atLeast()})
+	return read(ctx, c, verifier.GetWithdrawal, &api.GetWithdrawalRequest{Number: number, Partial: true, AtLeast: c.atLeast()})
 }
 
 // Batches returns up to limit batches with their roots, from the one numbered from, or the latest if that is 0.
 func (c *Client) Batches(ctx context.Context, from uint64, limit uint32) (*api.ListBatchesResponse, error) {
-	return read(ctx, c, verifier.ListBatches, &api.ListBatchesRequest{From: from, Limit: limit, AtLeast: c.atLeast()})
+	return read(ctx, c, verifier.ListBatches, &api.ListBatchesRequest{From: from, Limit: limit, Partial: true, AtLeast: c.atLeast()})
 }
 
 // Dispute returns a batch's rivals and their duels.
@@ -140,7 +157,7 @@ func (c *Client) WaitPaid(ctx context.Context, number uint64, progress func(*api
 		if progress != nil {
 			progress(state)
 		}
-		if !wake.Sleep(ctx, c.genesis.BlockTime()) {
+		if !clock.Sleep(ctx, c.genesis.BlockTime()) {
 			return context.Cause(ctx)
 		}
 	}

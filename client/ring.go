@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/tidewell/quayside/internal/serve"
-	"github.com/tidewell/quayside/internal/wake"
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
 const (
@@ -21,9 +20,7 @@ const (
 	// hedgeAfter is how long a read waits for one node before it also asks the next.
 	hedgeAfter = 500 * time.Millisecond
 	// feedSilence ends a feed. Nodes send a message every second.
-	feedSilence    = 3 * time.Second
-	firstBackoff   = 20 * time.Millisecond
-	longestBackoff = 500 * time.Millisecond
+	feedSilence = 3 * time.Second
 )
 
 // ring is the nodes of one role. Callers stay with one until it fails them.
@@ -34,10 +31,12 @@ type ring[Node any] struct {
 	turn      atomic.Uint64
 }
 
-func (r *ring[Node]) fill(role string, h *http.Client, addresses []string, dial func(connect.HTTPClient, string, ...connect.ClientOption) Node) {
+func (r *ring[Node]) fill(role string, h connect.HTTPClient, addresses []string, maxBytes int,
+	dial func(connect.HTTPClient, string, ...connect.ClientOption) Node,
+) {
 	r.role, r.addresses = role, addresses
 	for _, address := range addresses {
-		r.nodes = append(r.nodes, dial(h, serve.URL(address)))
+		r.nodes = append(r.nodes, dial(h, call.URL(address), call.Bounded(maxBytes)))
 	}
 	r.turn.Store(uint64(rand.Uint32()))
 }
@@ -50,6 +49,38 @@ func (r *ring[Node]) silent(ctx context.Context, last error) error {
 	return fmt.Errorf("no %s answered (%w); the last was %w", r.role, context.Cause(ctx), last)
 }
 
+// failed names the node behind an error. What one node cannot know is not yet
+// the call's answer, so such an error keeps only its words.
+func (r *ring[Node]) failed(at int, err error) error {
+	if cannotKnow(err) {
+		return fmt.Errorf("%s: %s", r.addresses[at], err.Error())
+	}
+	return fmt.Errorf("%s: %w", r.addresses[at], err)
+}
+
+// cannotKnow reports whether it is no use asking that node again, though another may answer.
+func cannotKnow(err error) bool { return IsDropped(err) || errors.Is(err, ErrOtherChain) }
+
+// unknowing holds the errors of the nodes that cannot know, by their place in the ring.
+type unknowing map[int]error
+
+func (u unknowing) dropped() error {
+	for _, err := range u {
+		if IsDropped(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// why is the error once no node knows. One from this chain says more than a stray's.
+func (r *ring[Node]) why(u unknowing) error {
+	if err := u.dropped(); err != nil {
+		return err
+	}
+	return fmt.Errorf("no %s in the network's list is of this chain; %s: %w", r.role, r.addresses[0], u[0])
+}
+
 // try calls one node at a time until one gives an answer, or an error that another would give too.
 func (r *ring[Node]) try(ctx context.Context, call func(Node) error) error {
 	if len(r.nodes) == 0 {
@@ -57,27 +88,31 @@ func (r *ring[Node]) try(ctx context.Context, call func(Node) error) error {
 	}
 	var wait backoff
 	var last error
-	for lacking := map[int]bool{}; ; {
+	for lacking := (unknowing{}); ; {
 		turn, began := r.turn.Load(), time.Now()
 		at := r.at(turn)
 		err := call(r.nodes[at])
+		if err == nil || final(err) {
+			return err
+		}
 		if time.Since(began) > feedSilence { // a feed that ran for a while starts its search afresh
 			wait = backoff{}
 			clear(lacking)
 		}
-		if IsDropped(err) { // another may keep more history
-			lacking[at] = true
+		delete(lacking, at)
+		if cannotKnow(err) {
+			lacking[at] = err
 		}
-		if err == nil || final(err) || len(lacking) == len(r.nodes) {
-			return err
+		if len(lacking) == len(r.nodes) {
+			return r.why(lacking)
 		}
 		if ctx.Err() == nil || last == nil {
-			last = fmt.Errorf("%s: %w", r.addresses[at], err)
+			last = r.failed(at, err)
 		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !crowded(err) {
 			r.turn.CompareAndSwap(turn, turn+1)
 		}
-		if wait.sleep(ctx) != nil {
+		if wait.after(ctx, err) != nil {
 			return r.silent(ctx, last)
 		}
 	}
@@ -106,7 +141,8 @@ func ask[Node, T any](ctx context.Context, r *ring[Node], call func(context.Cont
 	defer hedge.Stop()
 	var stale *reply[T]
 	last := errors.New("silent")
-	for lacking, overdue := 0, false; ; {
+	lacking := unknowing{}
+	for finished, overdue := 0, false; ; {
 		if asked < len(r.nodes) {
 			want := asked + 1
 			if overdue {
@@ -117,8 +153,8 @@ func ask[Node, T any](ctx context.Context, r *ring[Node], call func(context.Cont
 			}
 			overdue = false
 			hedge.Reset(hedgeAfter)
-		} else if stale != nil && (overdue || lacking == asked) {
-			return stale.value, stale.err
+		} else if stale != nil && (overdue || finished == asked) {
+			return stale.settle(lacking)
 		}
 		select {
 		case <-ctx.Done():
@@ -134,21 +170,45 @@ func ask[Node, T any](ctx context.Context, r *ring[Node], call func(context.Cont
 				r.turn.CompareAndSwap(first, got.turn)
 				return got.value, got.err
 			case got.usable():
-				if lacking++; stale == nil || stale.err != nil {
-					stale = &got
+				finished++
+				stale = got.or(stale)
+			case cannotKnow(got.err):
+				finished++
+				lacking[r.at(got.turn)] = got.err
+				if len(lacking) == len(r.nodes) {
+					return none, r.why(lacking)
 				}
-			case IsDropped(got.err):
-				if lacking++; lacking == len(r.nodes) && stale == nil {
-					return none, got.err
-				}
+				last = r.failed(r.at(got.turn), got.err)
 			case ctx.Err() == nil:
-				last = fmt.Errorf("%s: %w", r.addresses[r.at(got.turn)], got.err)
+				last = r.failed(r.at(got.turn), got.err)
 			}
 		}
 	}
 }
 
-func (r reply[T]) usable() bool { return r.err == nil || final(r.err) }
+func (r *reply[T]) usable() bool { return r.err == nil || final(r.err) }
+
+// or returns the better of two stale replies: an answer before an error, and the statement that reaches further back.
+func (r *reply[T]) or(other *reply[T]) *reply[T] {
+	if other == nil || other.err != nil || r.err == nil && startOf(r.value) < startOf(other.value) {
+		return r
+	}
+	return other
+}
+
+func startOf(answer any) uint64 {
+	statement, _ := answer.(*api.GetStatementResponse)
+	return statement.GetFrom()
+}
+
+// settle returns a stale reply for want of a better. A node that is behind
+// cannot know that a thing is missing, so it yields to one that says as much.
+func (r *reply[T]) settle(lacking unknowing) (none T, _ error) {
+	if dropped := lacking.dropped(); r.err != nil && dropped != nil {
+		return none, dropped
+	}
+	return r.value, r.err
+}
 
 // pester calls one node until it has said all that it can, and reports each attempt.
 func pester[Node, T any](ctx context.Context, r *ring[Node], turn uint64, call func(context.Context, Node) (T, bool, error), replies chan<- reply[T]) {
@@ -161,7 +221,7 @@ func pester[Node, T any](ctx context.Context, r *ring[Node], turn uint64, call f
 		case replies <- got:
 		case <-ctx.Done():
 		}
-		if got.usable() || IsDropped(got.err) || wait.sleep(ctx) != nil {
+		if got.usable() || cannotKnow(got.err) || wait.after(ctx, got.err) != nil {
 			return
 		}
 	}
@@ -170,28 +230,4 @@ func pester[Node, T any](ctx context.Context, r *ring[Node], turn uint64, call f
 func final(err error) bool {
 	code := connect.CodeOf(err)
 	return code == connect.CodeInvalidArgument || code == connect.CodeNotFound || code == connect.CodeFailedPrecondition
-}
-
-// backoff doubles its wait each time, with jitter so that clients do not return together.
-type backoff struct{ last time.Duration }
-
-func (b *backoff) sleep(ctx context.Context) error {
-	b.last = min(max(2*b.last, firstBackoff), longestBackoff)
-	if !wake.Sleep(ctx, b.last/2+rand.N(b.last/2)) {
-		return context.Cause(ctx)
-	}
-	return nil
-}
-
-// insist repeats a call until it succeeds or ctx ends.
-func insist[T any](ctx context.Context, call func(context.Context) (T, error)) (none T, _ error) {
-	for wait := (backoff{}); ; {
-		value, err := call(ctx)
-		if err == nil {
-			return value, nil
-		}
-		if stopped := wait.sleep(ctx); stopped != nil {
-			return none, errors.Join(stopped, err)
-		}
-	}
 }

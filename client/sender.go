@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/wake"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 const (
@@ -133,7 +133,8 @@ func (s *sender) submit(node sequencer) error {
 	}
 	if err != nil {
 		for _, f := range batch {
-			if f.doubtful = f.doubtful || !final(err) && !neverSent(err); !f.doubtful {
+			f.doubtful = f.doubtful || !final(err) && !neverSent(err)
+			if !f.doubtful {
 				f.sent.refused(err)
 			}
 		}
@@ -151,14 +152,14 @@ func (s *sender) giveUpIfUnwanted(f *flight) {
 	}
 	if err := f.sent.depart(); err != nil {
 		f.settle(err)
-		f.bytes = s.sign(f.sent.Sequence, []Op{Nothing()})
+		f.bytes = s.sign(f.sent.Sequence, 0, []Op{Nothing()})
 	}
 }
 
-// neverSent reports whether a call failed before it had a connection.
+// neverSent reports whether a call reached no node of this chain.
 func neverSent(err error) bool {
 	failed, ok := errors.AsType[*net.OpError](err)
-	return ok && failed.Op == "dial"
+	return ok && failed.Op == "dial" || errors.Is(err, ErrOtherChain)
 }
 
 var errUnsure = errors.New("the node cannot tell whether it took the transaction")
@@ -166,7 +167,6 @@ var errUnsure = errors.New("the node cannot tell whether it took the transaction
 // take acts on a request's receipts. It returns the first reason to send again, if there is one.
 func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again error) {
 	var retry []*flight
-	var pause time.Duration
 	overtaken := false
 	for i, receipt := range response.Receipts {
 		f := batch[i]
@@ -179,7 +179,7 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 		case api.Receipt_USED:
 			overtaken = overtaken || !f.doubtful
 			if !f.settled {
-				f.sent.twin = s.twinOf(f.bytes)
+				f.sent.contested = true
 			}
 			s.land(f, nil)
 		case api.Receipt_REFUSED:
@@ -188,13 +188,14 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 				f.sent.refused(refusal)
 			}
 			if len(retry) == 0 {
-				again, pause = refusal, time.Duration(receipt.Refusal.GetRetryAfterMs())*time.Millisecond
+				again = refusal
 				s.heed(receipt.Refusal)
 			}
 			retry = append(retry, f)
 		default:
 			f.doubtful = true
-			if retry = append(retry, f); again == nil {
+			retry = append(retry, f)
+			if again == nil {
 				again = errUnsure
 			}
 		}
@@ -205,10 +206,8 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 		s.skipAhead()
 	}
 	if len(retry) < len(batch) { // the node is working, so stay with it
-		again = nil
-	}
-	if pause > 0 {
-		wake.Sleep(s.life, pause) // the loop notices if the signer was closed
+		clock.Sleep(s.life, advisedWait(again)) // the loop notices if the signer was closed
+		return nil
 	}
 	return again
 }
@@ -223,7 +222,7 @@ func (s *sender) accept(f *flight, ticket, log uint64) {
 	s.accepted = append(s.accepted, f)
 }
 
-// heed stops the signer if the first refusal of a request can never pass.
+// heed acts on the first refusal of a request, and stops the signer if it can never pass.
 func (s *sender) heed(refusal *api.Refusal) {
 	switch refusal.GetCode() {
 	case api.Refusal_MALFORMED, api.Refusal_BAD_SIGNATURE, api.Refusal_REVOKED_KEY:
@@ -231,16 +230,18 @@ func (s *sender) heed(refusal *api.Refusal) {
 	case api.Refusal_SEQUENCE_GAP:
 		if len(s.accepted) == 0 { // the missing numbers are not this signer's to resend
 			s.stop(&RefusalError{refusal})
+		} else { // the sequencers have lost what they accepted, as when restored from a backup
+			s.accepted[0].due = time.Time{}
 		}
 	}
 }
 
 // skipAhead moves past the numbers that another user of the key has taken.
 func (s *sender) skipAhead() {
-	if next, err := s.client.nextSequence(s.life, s.Key); err == nil {
+	if at, err := s.client.standingOf(s.life, s.Key); err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.next = max(s.next, next)
+		s.next = max(s.next, at.next)
 	}
 }
 

@@ -2,14 +2,17 @@ package client
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/merkle"
-	"github.com/tidewell/quayside/internal/wake"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 var (
@@ -31,13 +34,12 @@ type Sent struct {
 
 	client *Client
 	forced bool
+	tag    [api.SignatureTagBytes]byte // the start of its signature
 
-	// The signer sets err and twin before it closes a channel.
+	// The signer sets err and contested before it closes a channel.
 	accepted, settled chan struct{}
 	err               error
-	// Twin is set if the number was used, maybe by this very transaction. Given the
-	// block in which one with this id ran, it says whether that was another program's.
-	twin func(ctx context.Context, height uint64) (bool, error)
+	contested         bool // only a verifier can tell whether its number went to it
 
 	// Whether to give the transaction up is settled once, by the signer or by a
 	// caller whose wait has ended, whichever sees first that its time is up.
@@ -76,14 +78,20 @@ func (s *Sent) giveUpIfLate() {
 func (s *Sent) interrupted(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.giveUpIfLate(); s.givenUp != nil {
+	s.giveUpIfLate()
+	if s.givenUp != nil {
 		return s.givenUp
 	}
 	return s.unknown(context.Cause(ctx))
 }
 
-func (c *Client) newSent(id merkle.Hash, key, sequence uint64) *Sent {
-	return &Sent{ID: id.String(), Key: key, Sequence: sequence, client: c, accepted: make(chan struct{}), settled: make(chan struct{})}
+func (c *Client) newSent(domain frame.Domain, tx []byte, key, sequence uint64) *Sent {
+	body := bodyOf(tx)
+	return &Sent{
+		ID: frame.ID(c.chain, domain, body).String(), Key: key, Sequence: sequence,
+		client: c, forced: domain == frame.DomainForced, tag: [api.SignatureTagBytes]byte(tx[len(body):]),
+		accepted: make(chan struct{}), settled: make(chan struct{}),
+	}
 }
 
 // Accepted waits until the transaction is on disk at a majority of sequencers.
@@ -112,7 +120,7 @@ func closed(c chan struct{}) bool {
 // Posted waits until the sequencers report the transaction in a ledger block.
 // Reads through the client then include it. An error is as for [Sent.Accepted].
 func (s *Sent) Posted(ctx context.Context) error {
-	if err := s.settle(ctx); err != nil || s.twin == nil {
+	if err := s.settle(ctx); err != nil || !s.contested {
 		return err
 	}
 	_, err := s.Outcome(ctx)
@@ -136,57 +144,38 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 	if err := s.settle(ctx); err != nil {
 		return nil, err
 	}
-	for {
-		found, err := s.client.TransactionAt(ctx, &api.KeySequence{Key: s.Key, Sequence: s.Sequence, Forced: s.forced})
-		switch {
-		case err == nil && found.Transaction.Id == s.ID:
-			return s.own(ctx, found.Transaction)
-		case err == nil:
-			return nil, fmt.Errorf("%w, and sequence number %d went to transaction %s", ErrOvertaken, s.Sequence, found.Transaction.Id)
-		case !IsNotFound(err):
-			return nil, s.unknown(err)
-		case !wake.Sleep(ctx, max(s.client.genesis.BlockTime()/8, 20*time.Millisecond)):
-			return nil, s.unknown(context.Cause(ctx))
-		}
-	}
-}
-
-// own returns tx, which has this transaction's id, unless another program signed it.
-func (s *Sent) own(ctx context.Context, tx *api.Transaction) (*api.Transaction, error) {
-	if s.twin == nil {
-		return tx, nil
-	}
-	if twin, err := s.twin(ctx, tx.Height); err != nil {
+	place := &api.KeySequence{Key: s.Key, Sequence: s.Sequence, Forced: s.forced}
+	tx, err := s.client.awaitTransaction(ctx, &api.GetTransactionRequest{By: &api.GetTransactionRequest_KeySequence{KeySequence: place}})
+	switch {
+	case err != nil:
 		return nil, s.unknown(err)
-	} else if twin {
+	case tx.GetId() != s.ID:
+		return nil, fmt.Errorf("%w, and sequence number %d went to transaction %s", ErrOvertaken, s.Sequence, tx.GetId())
+	case tx.SignatureTag == "" && s.contested:
+		return nil, s.unknown(errors.New("it ran once, and the verifier did not record whose signature it bore"))
+	case tx.SignatureTag != "" && tx.SignatureTag != hex.EncodeToString(s.tag[:]):
 		return nil, fmt.Errorf("%w, and signed the same operations under sequence number %d", ErrOvertaken, s.Sequence)
 	}
 	return tx, nil
+}
+
+// awaitTransaction asks for a transaction until it is posted.
+func (c *Client) awaitTransaction(ctx context.Context, which *api.GetTransactionRequest) (*api.Transaction, error) {
+	for {
+		request := proto.CloneOf(which) // a slow node may still be reading the last
+		request.AtLeast = c.atLeast()
+		found, err := read(ctx, c, verifier.GetTransaction, request)
+		if !IsNotFound(err) {
+			return found.GetTransaction(), err
+		}
+		if !clock.Sleep(ctx, max(c.genesis.BlockTime()/8, 20*time.Millisecond)) {
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
 func (*Sent) notTaken(cause error) error { return fmt.Errorf("%w: %w", ErrNotTaken, cause) }
 
 func (s *Sent) unknown(cause error) error {
 	return fmt.Errorf("%w (id %s): %w", ErrUnknown, s.ID, cause)
-}
-
-// OutcomeError names the first operation of a posted transaction that was not "ok".
-type OutcomeError struct {
-	Operation int
-	Kind      string
-	Outcome   string
-}
-
-func (e *OutcomeError) Error() string {
-	return fmt.Sprintf("the %s was posted with the outcome %q", e.Kind, e.Outcome)
-}
-
-// Failure returns an [*OutcomeError] unless every operation of tx was "ok".
-func Failure(tx *api.Transaction) error {
-	for i, op := range tx.Operations {
-		if op.Outcome != "ok" {
-			return &OutcomeError{Operation: i, Kind: op.Kind, Outcome: op.Outcome}
-		}
-	}
-	return nil
 }

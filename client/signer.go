@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/frame"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 const (
@@ -36,7 +38,8 @@ type Signer struct {
 	stop    context.CancelCauseFunc
 	room    *semaphore.Weighted // one unit for each transaction in flight
 	queued  chan struct{}
-	posted  postedSignatures
+
+	standing atomic.Pointer[standing]
 
 	mu    sync.Mutex
 	next  uint64    // the next sequence number
@@ -54,34 +57,43 @@ func (c *Client) Signer(ctx context.Context, key ed25519.PrivateKey) (*Signer, e
 
 // SignerFor returns a signer for key's entry in the key table, as from [Client.KeyIn].
 func (c *Client) SignerFor(ctx context.Context, key ed25519.PrivateKey, entry *api.Key) (*Signer, error) {
-	if public := AddressOf(key).String(); public != entry.PublicKey {
-		return nil, fmt.Errorf("entry %d of the key table holds %s, not %s", entry.Index, entry.PublicKey, public)
+	if err := checkEntry(entry, key); err != nil {
+		return nil, err
 	}
-	next, err := c.nextSequence(ctx, entry.Index)
+	at, err := c.standingOf(ctx, entry.Index)
 	if err != nil {
 		return nil, err
 	}
 	s := &Signer{
-		Account: entry.Account, Key: entry.Index, client: c, private: key, next: next,
+		Account: entry.Account, Key: entry.Index, client: c, private: key, next: at.next,
 		room: semaphore.NewWeighted(maxInFlight), queued: make(chan struct{}, 1),
 	}
+	s.standing.Store(at)
 	s.life, s.stop = context.WithCancelCause(c.life)
 	go (&sender{Signer: s, patience: leastPatience}).run()
 	return s, nil
 }
 
-func (c *Client) nextSequence(ctx context.Context, key uint64) (uint64, error) {
-	return ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (uint64, bool, error) {
+func checkEntry(entry *api.Key, key ed25519.PrivateKey) error {
+	if public := AddressOf(key).String(); public != entry.GetPublicKey() {
+		return fmt.Errorf("entry %d of the key table holds %s, not %s", entry.GetIndex(), entry.GetPublicKey(), public)
+	}
+	return nil
+}
+
+func (c *Client) standingOf(ctx context.Context, key uint64) (*standing, error) {
+	return ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (*standing, bool, error) {
+		asked := time.Now()
 		response, err := node.NextSequence(ctx, &api.NextSequenceRequest{Keys: []uint64{key}})
 		switch {
 		case IsNotFound(err): // a verifier has seen the key, so this node is just behind
-			return 0, false, errors.New(err.Error())
+			return nil, false, errors.New(err.Error())
 		case err != nil:
-			return 0, false, err
+			return nil, false, err
 		case len(response.Sequences) != 1:
-			return 0, false, fmt.Errorf("%d answers for one key", len(response.Sequences))
+			return nil, false, fmt.Errorf("%d answers for one key", len(response.Sequences))
 		}
-		return response.Sequences[0], false, nil
+		return &standing{next: response.Sequences[0], height: response.LedgerHeight, newRules: response.RulesEdition > 0, asked: asked}, false, nil
 	})
 }
 
@@ -92,14 +104,26 @@ func (s *Signer) Next() uint64 {
 	return s.next
 }
 
+// IDAt returns the id that operations with no last block would have under a sequence number.
+// A program can save the ids of many transactions at once, and then send them one at a time.
+func (s *Signer) IDAt(sequence uint64, ops ...Op) string {
+	return frame.ID(s.client.chain, frame.DomainSequenced, frame.AppendExpiringBody(nil, s.Key, sequence, 0, ops)).String()
+}
+
 // Send signs 1 to [MaxOps] operations as one transaction and queues it. It blocks
-// only while 131,072 are in flight. If it returns an error, nothing was sent.
+// while 131,072 are in flight, and now and then to learn the ledger's height for an
+// order's expiry: see [Client.OrderBlocks]. If it returns an error, nothing was sent.
 //
 // If ctx ends while every attempt has been refused, as under overload, the
 // signer gives the transaction up and reports [ErrNotTaken]. Otherwise it
 // resends the same bytes until it knows, or until it is closed.
 func (s *Signer) Send(ctx context.Context, ops ...Op) (*Sent, error) {
-	sent, err := s.SendRecorded(ctx, [][]Op{ops}, nil)
+	return s.SendBy(ctx, byDefault, ops...)
+}
+
+// SendBy is Send for a transaction that takes no effect after the ledger block numbered lastBlock.
+func (s *Signer) SendBy(ctx context.Context, lastBlock uint64, ops ...Op) (*Sent, error) {
+	sent, err := s.send(ctx, [][]Op{ops}, lastBlock, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +134,11 @@ func (s *Signer) Send(ctx context.Context, ops ...Op) (*Sent, error) {
 // once they are signed and before any leaves the process, and sends none if that fails.
 // A program that saves their ids and numbers there can learn their fate after a crash.
 // Record must not call the signer.
-func (s *Signer) SendRecorded(ctx context.Context, txs [][]Op, record func([]*Sent) error) (sent []*Sent, err error) {
+func (s *Signer) SendRecorded(ctx context.Context, txs [][]Op, record func([]*Sent) error) ([]*Sent, error) {
+	return s.send(ctx, txs, byDefault, record)
+}
+
+func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func([]*Sent) error) (sent []*Sent, err error) {
 	if len(txs) > MaxRecorded {
 		return nil, fmt.Errorf("%d transactions at once, and the limit is %d", len(txs), MaxRecorded)
 	}
@@ -127,6 +155,10 @@ func (s *Signer) SendRecorded(ctx context.Context, txs [][]Op, record func([]*Se
 			s.room.Release(int64(len(txs)))
 		}
 	}()
+	at, err := s.standingFor(ctx, txs, asked)
+	if err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.life.Err() != nil {
@@ -135,8 +167,12 @@ func (s *Signer) SendRecorded(ctx context.Context, txs [][]Op, record func([]*Se
 	fresh := s.fresh
 	for i, ops := range txs {
 		sequence := s.next + uint64(i)
-		f := &flight{bytes: s.sign(sequence, ops)}
-		f.sent = s.client.newSent(frame.ID(s.client.chain, frame.DomainSequenced, bodyOf(f.bytes)), s.Key, sequence)
+		lastBlock, err := s.client.lastBlock(at, ops, asked)
+		if err != nil {
+			return nil, err
+		}
+		f := &flight{bytes: s.sign(sequence, lastBlock, ops)}
+		f.sent = s.client.newSent(frame.DomainSequenced, f.bytes, s.Key, sequence)
 		f.sent.wanted = ctx
 		fresh, sent = append(fresh, f), append(sent, f.sent)
 	}
@@ -173,16 +209,8 @@ func (s *Signer) Do(ctx context.Context, ops ...Op) (*api.Transaction, error) {
 // Close stops the signer. What was accepted is still posted.
 func (s *Signer) Close() { s.stop(ErrClosed) }
 
-// twinOf returns the check of whether another program's copy of tx ran in its place.
-func (s *Signer) twinOf(tx []byte) func(context.Context, uint64) (bool, error) {
-	r := point(tx[len(bodyOf(tx)):])
-	return func(ctx context.Context, height uint64) (bool, error) {
-		return s.posted.lacks(ctx, s.client, s.Key, height, r)
-	}
-}
-
-func (s *Signer) sign(sequence uint64, ops []Op) []byte {
-	return s.client.signTx(s.private, frame.DomainSequenced, s.Key, sequence, ops)
+func (s *Signer) sign(sequence, lastBlock uint64, ops []Op) []byte {
+	return s.client.signTx(s.private, frame.DomainSequenced, s.Key, sequence, lastBlock, ops)
 }
 
 func bodyOf(tx []byte) []byte { return tx[:len(tx)-frame.SignatureSize] }

@@ -11,12 +11,12 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/chain"
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/frame"
-	"github.com/tidewell/quayside/internal/merkle"
-	"github.com/tidewell/quayside/internal/serve"
-	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 func TestBadInputMovesNoMoney(t *testing.T) {
@@ -83,7 +83,7 @@ func (e *exchange) refuseBadTransactions(ann, bob *client.Signer) {
 func (e *exchange) postGarbage(ann, bob *client.Signer) {
 	operator, err := e.cluster.Operator()
 	e.check(err)
-	up, err := uplink.New(e.Genesis(), e.cluster.Ledger)
+	up, err := ledgerclient.New(e.Genesis(), e.cluster.Ledger)
 	e.check(err)
 	defer up.Close()
 	id := e.Genesis().ID()
@@ -99,7 +99,7 @@ func (e *exchange) postGarbage(ann, bob *client.Signer) {
 	e.check(err)
 	e.until("the garbage is posted", func() bool {
 		if cursors, err := up.Cursors(e.ctx); err == nil {
-			_ = up.Submit(e.ctx, chain.Sign(operator, id, &chain.Chunk{Number: cursors.NextChunk, Prev: merkle.Hash(cursors.LastChunkHash), Frames: frames}))
+			_ = up.Submit(e.ctx, ledger.Sign(operator, id, &ledger.Chunk{Number: cursors.NextChunk, Prev: merkle.Hash(cursors.LastChunkHash), Frames: frames}))
 		}
 		now, err := e.Account(e.ctx, ann.Account)
 		e.check(err)

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
 // Assets and a market of devnet.Sample.

@@ -1,17 +1,18 @@
 package e2e
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/demo"
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/devnet/devnettest"
-	"github.com/tidewell/quayside/internal/liar"
-	"github.com/tidewell/quayside/internal/liar/cast"
+	"github.com/tidewell/quayside/internal/lab/demo"
+	"github.com/tidewell/quayside/internal/lab/liar"
+	"github.com/tidewell/quayside/internal/lab/liar/cast"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
 func TestDemo(t *testing.T) {
@@ -41,15 +42,17 @@ func TestEachLieIsThrownOutAndHonestMoneyIsPaid(t *testing.T) {
 		{Lie: liar.WrongFill},
 		{Lie: liar.ForgedSignature},
 		{Lie: liar.WrongLastStep},
-		{Lie: liar.InHostCall, Attack: cast.Attack{Arrival: cast.Challenge, Stake: 20 * bond}}, // outranks the verifier
+		{Lie: liar.InHostCall, Attack: cast.Attack{Arrival: cast.Challenge, Richer: 1}},
 	}
 	reports := make([]liar.Report, len(attacks))
+	var liarKeys []string
 	var liars sync.WaitGroup
 	defer liars.Wait()
 	var told atomic.Int32
 	for i, attack := range attacks {
 		attack.Genesis, attack.Ledgers, attack.Dir, attack.Seed = e.Genesis(), e.cluster.Ledger, t.TempDir(), uint64(i)
 		attack.Key, attack.OnClaim = keyOf(string(attack.Lie)), func(liar.Claim) { told.Add(1) }
+		liarKeys = append(liarKeys, client.AddressOf(attack.Key).String())
 		e.check(e.LedgerSend(e.ctx, e.cluster.Faucet, client.AddressOf(attack.Key), usd, 21*bond))
 		liars.Go(func() {
 			var err error
@@ -75,7 +78,7 @@ func TestEachLieIsThrownOutAndHonestMoneyIsPaid(t *testing.T) {
 		if report.Admitted != 1 || report.Removed != 1 || report.Final != 0 || report.Lost < bond {
 			t.Fatalf("%s: %+v", attacks[i].Lie, report)
 		}
-		e.wantBeatenByProof(report.Claims[0])
+		e.wantBeatenByProof(report.Claims[0], liarKeys)
 	}
 	paid, err := e.LedgerAccount(e.ctx, address)
 	e.check(err)
@@ -86,7 +89,7 @@ func TestEachLieIsThrownOutAndHonestMoneyIsPaid(t *testing.T) {
 	e.wantBalance(behind.Account, usd, 0)
 }
 
-func (e *exchange) wantBeatenByProof(claim liar.Claim) {
+func (e *exchange) wantBeatenByProof(claim liar.Claim, liarKeys []string) {
 	e.t.Helper()
 	dispute, err := e.Dispute(e.ctx, claim.Batch)
 	e.check(err)
@@ -95,7 +98,8 @@ func (e *exchange) wantBeatenByProof(claim liar.Claim) {
 	}
 	found := false
 	for _, rival := range dispute.Rivals {
-		if rival.Verdict == api.Verdict_VERDICT_VALID && rival.Out != api.Defeat_DEFEAT_NONE {
+		// One who lies about a later batch backs this one's true root on the way.
+		if !slices.Contains(liarKeys, rival.Owner) && rival.Out != api.Defeat_DEFEAT_NONE {
 			e.t.Errorf("the honest stake is out: %v", rival)
 		}
 		found = found || rival.Root == claim.Root.String() && rival.Out == api.Defeat_DEFEAT_PROOF && rival.Forfeited

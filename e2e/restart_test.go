@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/ops/devnet"
 )
 
 func TestKillingNodesLosesNothing(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/ops/devnet"
 )
 
 // Two programs hold one key, and ask for the very same thing under the same number.

@@ -6,6 +6,11 @@ and [the manual](../README.md#documentation) has the current ones.
 | area | entry | question |
 | --- | --- | --- |
 | disputes | [dispute-designs](dispute-designs.md) | Which of four games keeps a fixed bound in 200 slots a block? |
+| | [open-game](open-game.md) | How did ranked duels fail, who should pack the moves, and what did attacking the new game find? |
+| | [open-game-liars](open-game-liars.md) | How do the liars and the referee play the open game? |
+| | [open-game-cluster](open-game-cluster.md) | How did each attack on the open game go on a real cluster? |
+| | [brake](brake.md) | How can caps be higher than a verifier could replay at their worst? |
+| | [challenger](challenger.md) | How is a challenger made a step function, with a standby that needs no roles? |
 | | [dispute-game](dispute-game.md) | What changed when the game got money and a pool, and can its simulator be trusted? |
 | | [dispute-cluster](dispute-cluster.md) | How did attacks go on a real cluster, and why did one win? |
 | | [dispute-starved](dispute-starved.md) | What does a verifier do first when it is short of processor time? |
@@ -13,33 +18,66 @@ and [the manual](../README.md#documentation) has the current ones.
 | | [trace-witnesses](trace-witnesses.md) | How does a verifier answer 511 duels at once? |
 | | [safety-left](safety-left.md) | How many blocks of safety are left during a duel? |
 | | [independent-reading](independent-reading.md) | What did a reader who wrote none of the protocol break? |
+| | [second-reading](second-reading.md) | What broke, and what held, when references, the brake and the open game were attacked by a second reader? |
+| | [third-reading](third-reading.md) | What broke, and what held, when a third reader attacked the open game as built? |
+| | [fourth-reading](fourth-reading.md) | Which stated bounds gave way when a fourth reader attacked the game with its longer clock? |
+| | [floor](floor.md) | How did the floor get from 300,000 to 425,000, and what do the drills show? |
 | exchange | [exchange-cells](exchange-cells.md) | How are accounts and books laid out in 64-byte cells? |
+| | [references](references.md) | How does the chain refuse a repeated invoice, in bounded work and state? |
+| | [edition-1](edition-1.md) | How do the rules know the height, with no clock in the state? |
+| | [own-books](own-books.md) | What do a book for each market and the move of a running chain cost? |
+| | [young-keys](young-keys.md) | How do signature checks stay beside execution when keys are new? |
 | | [work-units](work-units.md) | How is an operation's cost counted? |
 | | [hostile-operator](hostile-operator.md) | Which caps stop an operator from outrunning a verifier? |
 | | [state-limits](state-limits.md) | What can still be made to grow for nothing, and how far? |
 | | [rules-upgrades](rules-upgrades.md) | How does one release replay a chain through a change of rules? |
 | ledger | [ledger-engine](ledger-engine.md) | Why CometBFT's consensus, without its node? |
 | | [ledger-state-machine](ledger-state-machine.md) | How are blocks, chunks and the inbox kept cheap and bounded? |
+| | [data-path](data-path.md) | How do blocks name their data, and what was the rival? |
+| | [light-load](light-load.md) | What does the data path cost at 40,000 a second, over three sites and with 200 readers? |
+| | [absent-proposers](absent-proposers.md) | How is a proposer that has just gone not waited for? |
 | | [ledger-old-disk](ledger-old-disk.md) | When may a validator that may have forgotten its votes sign again? |
 | sequencer | [sequencer-log](sequencer-log.md) | What do the sequencers replicate, and where is it stored? |
+| | [fast-leader](fast-leader.md) | What were the leader's bottlenecks up to a million, and why does it still run the rules twice? |
+| | [new-leader](new-leader.md) | Why did a new or cold leader refuse, and what does a light load cost? |
+| | [gateways](gateways.md) | How does admission grow with machines, and what overload fed itself? |
+| | [log-id](log-id.md) | When must the log take a new id, so that `posted` is never false? |
+| | [storm](storm.md) | How are retries and reconnections kept from feeding an overload? |
 | | [an-hour](an-hour.md) | Does memory stay flat for an hour, and is three a second as prompt? |
 | | [sequencer-old-disk](sequencer-old-disk.md) | How does Raft stay safe on an empty or old disk? |
 | verifier | [verifier-stages](verifier-stages.md) | How do moves avoid waiting behind replay and reads? |
+| | [one-follower](one-follower.md) | How do all nodes start and follow the ledger in one way, and come back from damage? |
+| | [whole-history](whole-history.md) | How is history kept whole, or known to be short? |
 | | [replay-engine](replay-engine.md) | How does one journal serve restarts, proofs and disputes? |
+| | [waves](waves.md) | What do the journal, the survey and a duel cost at a million a second? |
+| | [lanes](lanes.md) | How do markets run on separate cores, with the result of running in order? |
+| | [marks](marks.md) | How do keys and accounts run on separate cores too, and what does a wrong guess cost? |
+| | [replay-pipeline](replay-pipeline.md) | Why had replay gained nothing, and how are its cores given out? |
 | | [one-state](one-state.md) | How does a verifier keep four states in the memory of one? |
 | | [exchange-execution](exchange-execution.md) | What is left to gain in the one thread that executes? |
 | | [signature-checks](signature-checks.md) | How cheap can a signature check be, with IFMA and without? |
 | | [history-store](history-store.md) | Why is history a log, and not a key-value store? |
 | users | [client-failover](client-failover.md) | What does the Go client do when nodes or other programs get in its way? |
+| | [clients-that-tell-the-truth](clients-that-tell-the-truth.md) | How does a client know which chain answered, and whose transaction ran? |
+| | [leaving](leaving.md) | How does one command take an account out with only the ledger? |
 | | [typescript-client](typescript-client.md) | How does one client serve Node and browsers? |
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |
 | | [operating](operating.md) | How is a cluster founded, and its certificates trusted? |
+| all nodes | [client-budget](client-budget.md) | How is what a stranger can cost a node bounded, without handing it the whole bound? |
 | testing | [audit-design](audit-design.md) | How is a run judged from outside, against each promise? |
 | | [what-broke](what-broke.md) | What broke under faults? |
+| | [users-again](users-again.md) | Which known faults came back when tried again as a user? |
+| | [failed-before](failed-before.md) | Does each known fault have a test that fails without its fix? |
+| | [cheats](cheats.md) | What did validators that lie, and an operator's bad frames, break? |
+| | [flaky-tests](flaky-tests.md) | Why did CI never pass in one piece? |
+| | [closing-check](closing-check.md) | Did release 0.2.0 keep each promise under faults and load? |
 | code | [design-review](design-review.md) | Which warnings hid a fault, and what was written twice? |
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
+| | [figures-b792e2f](figures-b792e2f.md) | What did the release before 0.2.0 measure? |
 | | [cluster-speed](cluster-speed.md) | Where was the cluster's bottleneck, after each fix? |
+| | [million-cluster](million-cluster.md) | What gave way on separate machines on the way to a million a second? |
+| | [final-runs](final-runs.md) | What did the released code hold on separate machines, and what gave way? |
 | | [brief-day](brief-day.md) | How did a day of faults, the ceiling and 50 verifiers go on separate machines? |
 | | [separate-machines](separate-machines.md) | What gave way over three sites, on thin links and in crowds, and why does every socket ask for BBR? |
 | | [thirty-million](thirty-million.md) | What do 30 million accounts and 20,000 connections cost a cluster? |

@@ -48,7 +48,7 @@ Two machines sent the load, in two to six processes, and neither was more than t
 **With the defaults the limit is the cap on signatures.** We expected 210,000, and blocks carried 411,000 and not 420,000: they take whole chunks, of about 12,000.
 Splitting the last chunk would gain 2%, and we left it. At the cap the leader used 1.9 to 2.1 cores of 8, a verifier 1.8 to 2.4 and a ledger node 0.25 of 4.
 
-**With [the caps raised](../docs/sizing.md#above-200000-a-second), it is the leader's thread that runs the rules.** The profile had it 54% busy at 400,000 and 73% at 540,000, so a slow
+**With the caps raised, it is the leader's thread that runs the rules.** The profile had it 54% busy at 400,000 and 73% at 540,000, so a slow
 spell makes a queue. The refusals at 540,000 came while that profile was being taken, and those at 500,000 while the host took two of the leader's cores. Those at 400,000 came from a leader whose host took most of a core: it fell two blocks
 behind, and handed the lead to a peer. The verifiers are next, with 4.4 cores in use. These runs also shortened the window to 100 or 60 blocks, to fit the verifiers' 24 GB disks.
 The defaults stay, because they are what keeps a hostile operator's blocks replayable.

@@ -24,7 +24,7 @@ Each came from asking what a faulty proposer could do with transactions that oth
 - **The pairing.** Comparing the top 512 stakes two by two over 64 batches is 8 million comparisons. Bit sets of who backs each fork and each root
   make it 260,000 word operations. The slow way lives on in the simulator, as the reference.
 
-`go test ./internal/game -run xx -bench Block` applies 200 backings, ends the block and hashes it, with 20,000 stakes in play and 2,464 duels.
+`go test ./internal/core/dispute/game -run xx -bench Block` applies 200 backings, ends the block and hashes it, with 20,000 stakes in play and 2,464 duels.
 It took 2.5 ms on a busy 32-core EPYC virtual machine.
 
 ## Trusting the checker

@@ -4,7 +4,7 @@ The rules run on one thread, so they set the ceiling of replay. The aim was unde
 accounts, with 30 million fitting in memory, up to 64 assets, and no operation whose cost a user can inflate. The
 prototype did transfers alone in 0.37 µs.
 
-Timings are from `go test ./internal/workload -run xx -bench Execute -benchtime 2000000x`: 3 million accounts, Zipf
+Timings are from `go test ./internal/lab/workload -run xx -bench Execute -benchtime 2000000x`: 3 million accounts, Zipf
 traffic, from a frame's bytes, with no signatures or hashing. The machine was a 32-core EPYC virtual machine shared
 with other jobs, and the same binary varied by up to two times with their load. Compare figures only within a table.
 
@@ -55,7 +55,7 @@ Recording events added 1% to transfers and 5% to the exchange mix, in the first,
 exchange mix took 730 to 1,130 ns. So transfers meet the aim, and the exchange mix only reaches it on a quiet machine.
 
 On warm data, a cancel or an order in a book of 60,000 levels takes 490 ns, and an order with its fill in a long
-sweep 690 ns (`-bench 'DeepBook|LongSweep'` in `internal/rules`).
+sweep 690 ns (`-bench 'DeepBook|LongSweep'` in `internal/core/exchange`).
 
 ## Posted bytes
 

@@ -23,3 +23,16 @@ The browser test first gave a dispute of 200 liars 120 s to reach a final root. 
 A probe showed the whole cluster getting under one core, blocks taking up to 2.5 s in place of 0.25 s, every liar beaten, and the batch
 final about 20 s too late for the test. The ledger's promise is in blocks, so the test now waits in blocks, and fails past the bound of 562.
 The page then has 30 s to show the decision.
+
+## Saying that the worst has happened
+
+The first explorer was only ever tested on chains that worked. With a false root final, the overview did not load, since it waited for an
+escrow that a diverged node refuses to vouch for. The header said "stale", and the valid root was counted as a false one thrown out.
+The status now has a field for it, the page has an alarm outside every view, and a browser test ruins a real devnet to see it.
+
+| problem | options | chosen, and why |
+| --- | --- | --- |
+| A phone hid columns | choose them better; scroll sideways; make each row a list | A list. Every choice hid something that someone needed. The test now fails on any cell that is hidden or clipped. |
+| Trades had no time | add one to each record in the API; ask for the block's | The block's. It is stored once already, and a page's rows share a few blocks. |
+| "All beaten" as an attack began | | The status and the batches were polled apart, so an old status judged a new list. It is now read after the list. |
+| Search for a stake or an address | an index in the verifier; read the latest disputes and withdrawals | Reading. An index would cost every verifier something for a rare search. The manual gives the reach. |

@@ -13,7 +13,7 @@ Both ran at the same time on a shared 32-core machine (load about 40), with 3 mi
 | way | transfers a second | CPU each | bytes each | command |
 | --- | --- | --- | --- | --- |
 | Pebble: five keys each, a batch a block, no log, no sync, 256 MiB memtable | 62,000 | 21 µs | 378 written | `go run journal/history-in-pebble/main.go` |
-| segments with sorted indexes, synced every 15 blocks | 1,890,000 | one writer, 0.5 µs of wall time | 85, written once | `go test ./internal/history -bench History` |
+| segments with sorted indexes, synced every 15 blocks | 1,890,000 | one writer, 0.5 µs of wall time | 85, written once | `go test ./internal/node/verifier/history -bench History` |
 
 Each run was 4.8 million transfers, which flatters Pebble: its compactions had hardly begun. It was given one writer and
 little tuning, and ingesting sorted files would do better. But that is the second design with a compactor added. The exchange

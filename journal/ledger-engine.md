@@ -33,7 +33,7 @@ We did not build the product on `node.Node` as well; the prototype stands for th
 
 ## Figures
 
-`go test ./internal/ledger -run XXX -bench Ledger -benchtime 14x`, with the real state machine, on the same kind of machine
+`go test ./internal/node/validator -run XXX -bench Ledger -benchtime 14x`, with the real state machine, on the same kind of machine
 shared with other work (load average 12 to 50). One run each. Spread is from the first reader to have checked a block to the last.
 
 | validators | MB a block | readers | mean interval | longest | cores a node | written per byte | spread |

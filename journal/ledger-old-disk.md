@@ -56,7 +56,7 @@ validator, or for a new machine with that key.
 
 ## Figures
 
-`go test ./internal/ledger -run XXX -bench Recovery -benchtime 1x`: one node of seven under 4.5 MB blocks, on a 32-core machine with a load average over 100.
+`go test ./internal/node/validator -run XXX -bench Recovery -benchtime 1x`: one node of seven under 4.5 MB blocks, on a 32-core machine with a load average over 100.
 
 | after | in step again |
 | --- | --- |

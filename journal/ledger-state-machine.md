@@ -1,6 +1,6 @@
 # The ledger's state machine
 
-Decisions in `internal/chain` that the first plan left open, or that differ from it.
+Decisions in `internal/core/ledger` that the first plan left open, or that differ from it.
 
 ## Posted data is hashed once
 
@@ -50,7 +50,7 @@ would cure that.
 
 ## The cap on work
 
-The first cap was 2^22 units a block, from the cost of ordinary traffic. `BenchmarkColdBook` in `internal/rules`, the
+The first cap was 2^22 units a block, from the cost of ordinary traffic. `BenchmarkColdBook` in `internal/core/exchange`, the
 slowest sustained work found (3.2 million cold orders), then ran at 0.65 to 0.75 µs a unit on a busy machine. That is
 3 s of execution for each 2 s block, so a hostile operator could have outrun its watchers. The cap is now 2^21, about
 1.5 s. The cost: the exchange mix uses about 4.9 units an operation, so with the sequencer's margin the ledger takes at

@@ -33,3 +33,21 @@ waits for all of its answers before it goes on, and treats those gaps as part of
 ## The checker can fail
 
 A unit test damages a good record in ten ways, one for each promise that the tally checks, and expects each to be named.
+
+## Offering a million
+
+| part | before | after | how |
+| --- | --- | --- | --- |
+| the tally, on its one thread | 1.6 µs | 0.19 µs | ids are hashed by the senders; requests wait in a ring for each sender, in place of one map |
+| signing | 1.6 µs | 1.4 µs, before the clock starts | a key's secret is kept; signed bytes wait on a tape with no pointers |
+| its own replay, and the feed of outcomes | | unchanged | every shard still makes every check |
+
+The first figures are from a busy machine, and the second from an 8-core Zen 5 virtual machine. Offering 200,000 a second there, the whole process took 0.74 of a core.
+Sharding the tally over threads was the other plan. It was not needed, and ticket order across senders would have had to be checked apart.
+The ring works because a sender's transactions are posted in the order made, except after a refusal; only those go to a map.
+
+For single requests, `http.Transport` gave each connection two more goroutines and each request two writes, and the load cost as much as the gateway that it
+was measuring (180 µs each). It now writes each request at once on its own connection.
+
+The hot account has one key, and so one stream. Giving it a key for each shard would have changed the opening state, and with it the comparison with earlier releases.
+So the first shard sends all of its 40%. With payments of up to 500 USD flowing one way, it would have run dry in 70 s of transfers; hot payments are up to 5 USD.

@@ -8,7 +8,7 @@ failing operations proves nothing.
 
 Nearly all the cost is R = [r]B and its compression. The generator steps r by a fixed amount, so each R is one point
 addition, and compresses 256 of them with one inversion. Choosing, encoding and signing a transaction then takes
-1.9 µs (`-bench 'Sign'` in `internal/workload`). The standard library accepts the signatures, and every R differs, so a
+1.9 µs (`-bench 'Sign'` in `internal/lab/workload`). The standard library accepts the signatures, and every R differs, so a
 verifier saves nothing. Two of them give away the key, which is why this lives only in the load package.
 
 Stepping the keys in the same way would make a population faster to derive, but such keys have no seed, so no

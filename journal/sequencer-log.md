@@ -37,7 +37,7 @@ on, we found worse in its source, though we did not reproduce these:
 - Only the last write's checksum is ever checked.
 
 Working around those meant editing its metadata behind its back. `raft-boltdb` misses the 20 ms goal on its own. So
-`internal/sequencer/wal` is our own, in about 350 lines: files of checksummed records and no index beside them. Each
+`internal/node/sequencer/wal` is our own, in about 350 lines: files of checksummed records and no index beside them. Each
 record names the write that it came in, which tells a torn last write from damage to an earlier one.
 
 ## Refusing fairly

@@ -28,7 +28,7 @@ In the third row, benchmarks shared the verifier's machine. It is the only run t
 
 ## The rate
 
-Over streams. The default caps allow about 205,000 a second, and [raised ones](../docs/sizing.md#above-200000-a-second) about 600,000.
+Over streams. The default caps allow about 205,000 a second, and raised ones about 600,000.
 
 | accounts | caps | commit | offered, and for | served | p99 to `accepted`, `posted` | sequencer, GB | verifier, GB |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 A verifier may owe a move in 511 duels in one block, each inside a different frame. The costliest round is the one in which they
 all enter their frames: each needs a witness, the rival's 64 hashes checked, and 64 of its own. `BenchmarkDuels` in
-`internal/trace` is that round: 3 million accounts, the exchange mix, frames of 256, four batches of 1.2 million, 8 cores.
+`internal/node/verifier/challenger/trace` is that round: 3 million accounts, the exchange mix, frames of 256, four batches of 1.2 million, 8 cores.
 Other work shared the machine (load 13 to 47 on 32 cores), so the profile's CPU times say more than the wall times.
 
 | version | wall | CPU in emulation | note |

@@ -43,8 +43,17 @@ const (
 	// LedgerServiceGetCursorsProcedure is the fully-qualified name of the LedgerService's GetCursors
 	// RPC.
 	LedgerServiceGetCursorsProcedure = "/quayside.v1.LedgerService/GetCursors"
+	// LedgerServiceSwapHeartbeatProcedure is the fully-qualified name of the LedgerService's
+	// SwapHeartbeat RPC.
+	LedgerServiceSwapHeartbeatProcedure = "/quayside.v1.LedgerService/SwapHeartbeat"
 	// LedgerServiceGetHeaderProcedure is the fully-qualified name of the LedgerService's GetHeader RPC.
 	LedgerServiceGetHeaderProcedure = "/quayside.v1.LedgerService/GetHeader"
+	// LedgerServiceListForcedProcedure is the fully-qualified name of the LedgerService's ListForced
+	// RPC.
+	LedgerServiceListForcedProcedure = "/quayside.v1.LedgerService/ListForced"
+	// LedgerServiceGetOutlineProcedure is the fully-qualified name of the LedgerService's GetOutline
+	// RPC.
+	LedgerServiceGetOutlineProcedure = "/quayside.v1.LedgerService/GetOutline"
 	// LedgerServiceGetFinalRootProcedure is the fully-qualified name of the LedgerService's
 	// GetFinalRoot RPC.
 	LedgerServiceGetFinalRootProcedure = "/quayside.v1.LedgerService/GetFinalRoot"
@@ -58,13 +67,21 @@ type LedgerServiceClient interface {
 	Submit(context.Context, *api.LedgerSubmitRequest) (*api.LedgerSubmitResponse, error)
 	// GetStatus says where the node is, and whether its answers are current.
 	GetStatus(context.Context, *api.LedgerGetStatusRequest) (*api.LedgerGetStatusResponse, error)
-	// GetAccount returns an address's money and next sequence number.
+	// GetAccount returns an address's money, its stakes and its next sequence number.
 	GetAccount(context.Context, *api.LedgerGetAccountRequest) (*api.LedgerGetAccountResponse, error)
 	// GetCursors says how far chunks, the inbox, batches and payouts have come.
 	GetCursors(context.Context, *api.LedgerGetCursorsRequest) (*api.LedgerGetCursorsResponse, error)
+	// SwapHeartbeat lets the machines that share a challenger's key tell each other
+	// that they keep up. It takes the caller's heartbeat, and returns the newest.
+	SwapHeartbeat(context.Context, *api.LedgerSwapHeartbeatRequest) (*api.LedgerSwapHeartbeatResponse, error)
 	// GetHeader returns a block's header with the validators' signatures. The
 	// header at height h holds the hash of the ledger's state after block h - 1.
 	GetHeader(context.Context, *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error)
+	// ListForced returns the transactions that wait in the inbox and name a key.
+	ListForced(context.Context, *api.LedgerListForcedRequest) (*api.LedgerListForcedResponse, error)
+	// GetOutline lists a block's transactions by their hashes, so that a sender
+	// can find its own without the block's megabytes.
+	GetOutline(context.Context, *api.LedgerGetOutlineRequest) (*api.LedgerGetOutlineResponse, error)
 	// GetFinalRoot returns the newest final root, with a proof against a signed header.
 	GetFinalRoot(context.Context, *api.LedgerGetFinalRootRequest) (*api.LedgerGetFinalRootResponse, error)
 }
@@ -107,10 +124,30 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		swapHeartbeat: connect.NewClient[api.LedgerSwapHeartbeatRequest, api.LedgerSwapHeartbeatResponse](
+			httpClient,
+			baseURL+LedgerServiceSwapHeartbeatProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("SwapHeartbeat")),
+			connect.WithClientOptions(opts...),
+		),
 		getHeader: connect.NewClient[api.LedgerGetHeaderRequest, api.LedgerGetHeaderResponse](
 			httpClient,
 			baseURL+LedgerServiceGetHeaderProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetHeader")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listForced: connect.NewClient[api.LedgerListForcedRequest, api.LedgerListForcedResponse](
+			httpClient,
+			baseURL+LedgerServiceListForcedProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListForced")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getOutline: connect.NewClient[api.LedgerGetOutlineRequest, api.LedgerGetOutlineResponse](
+			httpClient,
+			baseURL+LedgerServiceGetOutlineProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetOutline")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -126,12 +163,15 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // ledgerServiceClient implements LedgerServiceClient.
 type ledgerServiceClient struct {
-	submit       *connect.Client[api.LedgerSubmitRequest, api.LedgerSubmitResponse]
-	getStatus    *connect.Client[api.LedgerGetStatusRequest, api.LedgerGetStatusResponse]
-	getAccount   *connect.Client[api.LedgerGetAccountRequest, api.LedgerGetAccountResponse]
-	getCursors   *connect.Client[api.LedgerGetCursorsRequest, api.LedgerGetCursorsResponse]
-	getHeader    *connect.Client[api.LedgerGetHeaderRequest, api.LedgerGetHeaderResponse]
-	getFinalRoot *connect.Client[api.LedgerGetFinalRootRequest, api.LedgerGetFinalRootResponse]
+	submit        *connect.Client[api.LedgerSubmitRequest, api.LedgerSubmitResponse]
+	getStatus     *connect.Client[api.LedgerGetStatusRequest, api.LedgerGetStatusResponse]
+	getAccount    *connect.Client[api.LedgerGetAccountRequest, api.LedgerGetAccountResponse]
+	getCursors    *connect.Client[api.LedgerGetCursorsRequest, api.LedgerGetCursorsResponse]
+	swapHeartbeat *connect.Client[api.LedgerSwapHeartbeatRequest, api.LedgerSwapHeartbeatResponse]
+	getHeader     *connect.Client[api.LedgerGetHeaderRequest, api.LedgerGetHeaderResponse]
+	listForced    *connect.Client[api.LedgerListForcedRequest, api.LedgerListForcedResponse]
+	getOutline    *connect.Client[api.LedgerGetOutlineRequest, api.LedgerGetOutlineResponse]
+	getFinalRoot  *connect.Client[api.LedgerGetFinalRootRequest, api.LedgerGetFinalRootResponse]
 }
 
 // Submit calls quayside.v1.LedgerService.Submit.
@@ -170,9 +210,36 @@ func (c *ledgerServiceClient) GetCursors(ctx context.Context, req *api.LedgerGet
 	return nil, err
 }
 
+// SwapHeartbeat calls quayside.v1.LedgerService.SwapHeartbeat.
+func (c *ledgerServiceClient) SwapHeartbeat(ctx context.Context, req *api.LedgerSwapHeartbeatRequest) (*api.LedgerSwapHeartbeatResponse, error) {
+	response, err := c.swapHeartbeat.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetHeader calls quayside.v1.LedgerService.GetHeader.
 func (c *ledgerServiceClient) GetHeader(ctx context.Context, req *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error) {
 	response, err := c.getHeader.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListForced calls quayside.v1.LedgerService.ListForced.
+func (c *ledgerServiceClient) ListForced(ctx context.Context, req *api.LedgerListForcedRequest) (*api.LedgerListForcedResponse, error) {
+	response, err := c.listForced.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetOutline calls quayside.v1.LedgerService.GetOutline.
+func (c *ledgerServiceClient) GetOutline(ctx context.Context, req *api.LedgerGetOutlineRequest) (*api.LedgerGetOutlineResponse, error) {
+	response, err := c.getOutline.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -196,13 +263,21 @@ type LedgerServiceHandler interface {
 	Submit(context.Context, *api.LedgerSubmitRequest) (*api.LedgerSubmitResponse, error)
 	// GetStatus says where the node is, and whether its answers are current.
 	GetStatus(context.Context, *api.LedgerGetStatusRequest) (*api.LedgerGetStatusResponse, error)
-	// GetAccount returns an address's money and next sequence number.
+	// GetAccount returns an address's money, its stakes and its next sequence number.
 	GetAccount(context.Context, *api.LedgerGetAccountRequest) (*api.LedgerGetAccountResponse, error)
 	// GetCursors says how far chunks, the inbox, batches and payouts have come.
 	GetCursors(context.Context, *api.LedgerGetCursorsRequest) (*api.LedgerGetCursorsResponse, error)
+	// SwapHeartbeat lets the machines that share a challenger's key tell each other
+	// that they keep up. It takes the caller's heartbeat, and returns the newest.
+	SwapHeartbeat(context.Context, *api.LedgerSwapHeartbeatRequest) (*api.LedgerSwapHeartbeatResponse, error)
 	// GetHeader returns a block's header with the validators' signatures. The
 	// header at height h holds the hash of the ledger's state after block h - 1.
 	GetHeader(context.Context, *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error)
+	// ListForced returns the transactions that wait in the inbox and name a key.
+	ListForced(context.Context, *api.LedgerListForcedRequest) (*api.LedgerListForcedResponse, error)
+	// GetOutline lists a block's transactions by their hashes, so that a sender
+	// can find its own without the block's megabytes.
+	GetOutline(context.Context, *api.LedgerGetOutlineRequest) (*api.LedgerGetOutlineResponse, error)
 	// GetFinalRoot returns the newest final root, with a proof against a signed header.
 	GetFinalRoot(context.Context, *api.LedgerGetFinalRootRequest) (*api.LedgerGetFinalRootResponse, error)
 }
@@ -241,10 +316,30 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceSwapHeartbeatHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceSwapHeartbeatProcedure,
+		svc.SwapHeartbeat,
+		connect.WithSchema(ledgerServiceMethods.ByName("SwapHeartbeat")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetHeaderHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetHeaderProcedure,
 		svc.GetHeader,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetHeader")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListForcedHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListForcedProcedure,
+		svc.ListForced,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListForced")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetOutlineHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetOutlineProcedure,
+		svc.GetOutline,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetOutline")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -265,8 +360,14 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceGetCursorsProcedure:
 			ledgerServiceGetCursorsHandler.ServeHTTP(w, r)
+		case LedgerServiceSwapHeartbeatProcedure:
+			ledgerServiceSwapHeartbeatHandler.ServeHTTP(w, r)
 		case LedgerServiceGetHeaderProcedure:
 			ledgerServiceGetHeaderHandler.ServeHTTP(w, r)
+		case LedgerServiceListForcedProcedure:
+			ledgerServiceListForcedHandler.ServeHTTP(w, r)
+		case LedgerServiceGetOutlineProcedure:
+			ledgerServiceGetOutlineHandler.ServeHTTP(w, r)
 		case LedgerServiceGetFinalRootProcedure:
 			ledgerServiceGetFinalRootHandler.ServeHTTP(w, r)
 		default:
@@ -294,8 +395,20 @@ func (UnimplementedLedgerServiceHandler) GetCursors(context.Context, *api.Ledger
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.GetCursors is not implemented"))
 }
 
+func (UnimplementedLedgerServiceHandler) SwapHeartbeat(context.Context, *api.LedgerSwapHeartbeatRequest) (*api.LedgerSwapHeartbeatResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.SwapHeartbeat is not implemented"))
+}
+
 func (UnimplementedLedgerServiceHandler) GetHeader(context.Context, *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.GetHeader is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListForced(context.Context, *api.LedgerListForcedRequest) (*api.LedgerListForcedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.ListForced is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetOutline(context.Context, *api.LedgerGetOutlineRequest) (*api.LedgerGetOutlineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.GetOutline is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetFinalRoot(context.Context, *api.LedgerGetFinalRootRequest) (*api.LedgerGetFinalRootResponse, error) {

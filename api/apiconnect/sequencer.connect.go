@@ -53,10 +53,11 @@ const (
 
 // SequencerServiceClient is a client for the quayside.v1.SequencerService service.
 type SequencerServiceClient interface {
-	// Submit answers each transaction with a receipt. Sending the same bytes
-	// again, to any node, is always safe. If the call itself fails with
-	// invalid_argument, failed_precondition (another chain) or resource_exhausted
-	// (over 1 MiB), nothing was taken; after any other failure, all are unknown.
+	// Submit answers each transaction with a receipt, within 2 s unless it is
+	// to wait for posting. Sending the same bytes again, to any node, is always
+	// safe. If the call itself fails with invalid_argument, failed_precondition
+	// (another chain) or resource_exhausted (over 1 MiB), nothing was taken;
+	// after any other failure, all are unknown.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
 	// SubmitStream is Submit for many requests, with one response to each, in
 	// the same order. It stops reading while 256 requests are unanswered.
@@ -183,10 +184,11 @@ func (c *sequencerServiceClient) Status(ctx context.Context, req *api.SequencerS
 
 // SequencerServiceHandler is an implementation of the quayside.v1.SequencerService service.
 type SequencerServiceHandler interface {
-	// Submit answers each transaction with a receipt. Sending the same bytes
-	// again, to any node, is always safe. If the call itself fails with
-	// invalid_argument, failed_precondition (another chain) or resource_exhausted
-	// (over 1 MiB), nothing was taken; after any other failure, all are unknown.
+	// Submit answers each transaction with a receipt, within 2 s unless it is
+	// to wait for posting. Sending the same bytes again, to any node, is always
+	// safe. If the call itself fails with invalid_argument, failed_precondition
+	// (another chain) or resource_exhausted (over 1 MiB), nothing was taken;
+	// after any other failure, all are unknown.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
 	// SubmitStream is Submit for many requests, with one response to each, in
 	// the same order. It stops reading while 256 requests are unanswered.

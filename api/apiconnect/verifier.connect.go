@@ -47,6 +47,9 @@ const (
 	// VerifierServiceFindKeysProcedure is the fully-qualified name of the VerifierService's FindKeys
 	// RPC.
 	VerifierServiceFindKeysProcedure = "/quayside.v1.VerifierService/FindKeys"
+	// VerifierServiceFindReferencesProcedure is the fully-qualified name of the VerifierService's
+	// FindReferences RPC.
+	VerifierServiceFindReferencesProcedure = "/quayside.v1.VerifierService/FindReferences"
 	// VerifierServiceListOrdersProcedure is the fully-qualified name of the VerifierService's
 	// ListOrders RPC.
 	VerifierServiceListOrdersProcedure = "/quayside.v1.VerifierService/ListOrders"
@@ -110,6 +113,9 @@ type VerifierServiceClient interface {
 	// can add your public key to their own account, so a match does not prove
 	// that nobody else controls the account: look at its other keys.
 	FindKeys(context.Context, *api.FindKeysRequest) (*api.FindKeysResponse, error)
+	// Which of some references an account has used, and for what payment. The
+	// answer comes from the state, so it needs no history.
+	FindReferences(context.Context, *api.FindReferencesRequest) (*api.FindReferencesResponse, error)
 	// An account's open orders.
 	ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error)
 	// A market's best price levels.
@@ -189,6 +195,13 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+VerifierServiceFindKeysProcedure,
 			connect.WithSchema(verifierServiceMethods.ByName("FindKeys")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		findReferences: connect.NewClient[api.FindReferencesRequest, api.FindReferencesResponse](
+			httpClient,
+			baseURL+VerifierServiceFindReferencesProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("FindReferences")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -309,6 +322,7 @@ type verifierServiceClient struct {
 	getAccount        *connect.Client[api.GetAccountRequest, api.GetAccountResponse]
 	getKey            *connect.Client[api.GetKeyRequest, api.GetKeyResponse]
 	findKeys          *connect.Client[api.FindKeysRequest, api.FindKeysResponse]
+	findReferences    *connect.Client[api.FindReferencesRequest, api.FindReferencesResponse]
 	listOrders        *connect.Client[api.ListOrdersRequest, api.ListOrdersResponse]
 	getBook           *connect.Client[api.GetBookRequest, api.GetBookResponse]
 	getWithdrawal     *connect.Client[api.GetWithdrawalRequest, api.GetWithdrawalResponse]
@@ -366,6 +380,15 @@ func (c *verifierServiceClient) GetKey(ctx context.Context, req *api.GetKeyReque
 // FindKeys calls quayside.v1.VerifierService.FindKeys.
 func (c *verifierServiceClient) FindKeys(ctx context.Context, req *api.FindKeysRequest) (*api.FindKeysResponse, error) {
 	response, err := c.findKeys.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindReferences calls quayside.v1.VerifierService.FindReferences.
+func (c *verifierServiceClient) FindReferences(ctx context.Context, req *api.FindReferencesRequest) (*api.FindReferencesResponse, error) {
+	response, err := c.findReferences.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -510,6 +533,9 @@ type VerifierServiceHandler interface {
 	// can add your public key to their own account, so a match does not prove
 	// that nobody else controls the account: look at its other keys.
 	FindKeys(context.Context, *api.FindKeysRequest) (*api.FindKeysResponse, error)
+	// Which of some references an account has used, and for what payment. The
+	// answer comes from the state, so it needs no history.
+	FindReferences(context.Context, *api.FindReferencesRequest) (*api.FindReferencesResponse, error)
 	// An account's open orders.
 	ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error)
 	// A market's best price levels.
@@ -585,6 +611,13 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		VerifierServiceFindKeysProcedure,
 		svc.FindKeys,
 		connect.WithSchema(verifierServiceMethods.ByName("FindKeys")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceFindReferencesHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceFindReferencesProcedure,
+		svc.FindReferences,
+		connect.WithSchema(verifierServiceMethods.ByName("FindReferences")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -707,6 +740,8 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceGetKeyHandler.ServeHTTP(w, r)
 		case VerifierServiceFindKeysProcedure:
 			verifierServiceFindKeysHandler.ServeHTTP(w, r)
+		case VerifierServiceFindReferencesProcedure:
+			verifierServiceFindReferencesHandler.ServeHTTP(w, r)
 		case VerifierServiceListOrdersProcedure:
 			verifierServiceListOrdersHandler.ServeHTTP(w, r)
 		case VerifierServiceGetBookProcedure:
@@ -766,6 +801,10 @@ func (UnimplementedVerifierServiceHandler) GetKey(context.Context, *api.GetKeyRe
 
 func (UnimplementedVerifierServiceHandler) FindKeys(context.Context, *api.FindKeysRequest) (*api.FindKeysResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.FindKeys is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) FindReferences(context.Context, *api.FindReferencesRequest) (*api.FindReferencesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.FindReferences is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error) {

@@ -4,9 +4,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/ops/deploy"
 )
 
 // sharedKey runs equal commands at once, each of which must move its own money.
@@ -88,4 +91,15 @@ func (w *world) noSequencers(t *testing.T) {
 	defer timed(t, "withdraw --force")()
 	w.run(t, 0, "withdraw --key 2.key 7 USD --force --tip 0.25", "of 7.00 USD, is posted")
 	w.run(t, 0, "balance --key 2.key --ledger", " 0.55 USD") // less the tip and two fees of 0.10
+
+	// What waits in the inbox counts: a repeat waits for it, and another command takes the next number at once.
+	before := w.balance(t, carrier)
+	w.interrupt(t, 4, "transfer --key 2.key --to 4 3 USD --force", "The ledger has")
+	w.run(t, 0, "transfer --key 2.key --to 4 3 USD --force", "sending nothing more")
+	w.run(t, 0, "balance --key 2.key --ledger", " 0.35 USD")
+	w.run(t, 0, "send --key .quayside/faucet.key --to "+client.AddressOf(keyOf(taker)).String()+" 1 USD")
+	w.interrupt(t, 4, "transfer --key 2.key --to 4 5 USD --force", "The ledger has")
+	w.run(t, 0, "transfer --key 2.key --to 4 7 USD --force")
+	w.run(t, 0, "balance --key 2.key --ledger", " 0.95 USD")
+	require.Eventually(t, func() bool { return w.balance(t, carrier) == before+1500 }, time.Minute, 50*time.Millisecond)
 }

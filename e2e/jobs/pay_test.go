@@ -17,8 +17,9 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/deploy"
-	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 const heading = "account,amount,asset,reference\n"
@@ -30,7 +31,7 @@ func payroll(base int) (rows []string, owed map[uint64]uint64) {
 	owed = map[uint64]uint64{}
 	for i := range payees() {
 		account, cents := firstPayee+i, base+i%97
-		rows = append(rows, fmt.Sprintf("%d,%d.%02d,USD,=invoice %d\n", account, cents/100, cents%100, i))
+		rows = append(rows, fmt.Sprintf("%d,%d.%02d,USD,=invoice %d-%d\n", account, cents/100, cents%100, base, i))
 		owed[uint64(account)] = uint64(cents)
 	}
 	return rows, owed
@@ -80,7 +81,7 @@ func (w *world) clearingHouse(t *testing.T) {
 	w.wantPaidOnce(t, since, owed)
 	w.wantBalance(t, firstPayee, opening+1000)
 	results := w.read(t, "march.results.csv")
-	if strings.Count(results, ",paid,") != len(rows) || !strings.Contains(results, "\n2,5,USD,10.00,'=invoice 0,paid,,") {
+	if strings.Count(results, ",paid,") != len(rows) || !strings.Contains(results, "\n2,5,USD,10.00,'=invoice 1000-0,paid,,") {
 		t.Errorf("the results begin\n%.400s", results)
 	}
 }
@@ -100,29 +101,31 @@ func (w *world) badFiles(t *testing.T) {
 	w.run(t, 2, "pay --key 3.key bad.csv --results bad.csv", "overwritten")
 
 	pay(0, "april.csv", good)
-	pay(2, "april.csv", "10,1.12,USD,a\n11,2.22,USD,b\n", "row 2: this run has paid account 10 1.11 USD")
-	pay(0, "april.csv", "12,3.33,USD,c\n11,2.22,USD,b\n10,1.11,USD,a\n10,0.01,USD,a\n", "4 of 4 rows are paid, 2 of them before")
-	pay(2, "renamed.csv", good, "--again")
+	pay(2, "april.csv", "10,1.12,USD,a\n11,2.22,USD,b\n", `row 2: "a" has paid 1.11 USD to account 10`)
+	pay(0, "april.csv", "12,3.33,USD,c\n11,2.22,USD,b\n10,1.11,USD,a\n10,0.01,USD,d\n", "4 of 4 rows are paid, 2 of them before")
+	pay(0, "renamed.csv", good, "2 of 2 rows are paid, 2 of them before")
+	pay(2, "renamed.csv", "10,1.12,USD,a\n", `row 2: "a" has paid 1.11 USD to account 10`)
+	pay(2, "renamed.csv", "13,1.11,USD,a\n", "the row now says account 13")
+	w.write(t, "renamed.csv", heading+good)
 	w.run(t, 0, "pay --key 3.key renamed.csv --journal april.journal", "2 of them before")
 	w.run(t, 2, "pay --key 2.key april.csv", "journal of account 3")
 	w.wantPaidOnce(t, since, map[uint64]uint64{10: 112, 11: 222, 12: 333})
 }
 
 // copiedPayments runs one file twice at once, from copies that share no lock or journal.
-// The two sign twins, or else the later one finds the payments in the statement.
 func (w *world) copiedPayments(t *testing.T) {
 	since := w.now(t)
 	var runs []*exec.Cmd
 	for _, name := range []string{"here", "there"} {
 		check(t, os.WriteFile(filepath.Join(w.dir, name+".key"), []byte(w.read(t, "3.key")), 0o600))
-		w.write(t, name+".csv", heading+"10,8.71,USD,a\n11,8.72,USD,b\n")
+		w.write(t, name+".csv", heading+"10,8.71,USD,copy a\n11,8.72,USD,copy b\n")
 		runs = append(runs, w.command(fmt.Sprintf("pay --key %s.key %[1]s.csv", name)))
 	}
 	for _, run := range runs {
 		check(t, run.Start())
 	}
 	for _, run := range runs {
-		if err := run.Wait(); err != nil && run.ProcessState.ExitCode() != 2 {
+		if err := run.Wait(); err != nil {
 			t.Error(err)
 		}
 	}
@@ -202,7 +205,10 @@ func (w *world) latePayments(t *testing.T) {
 	since := w.now(t)
 	link := slowLink{held: make(chan *api.SubmitRequest), sequencer: apiconnect.NewSequencerServiceClient(serve.NewClient(), serve.URL(w.cluster.Sequencers[0]))}
 	_, handler := apiconnect.NewSequencerServiceHandler(link)
-	server := httptest.NewUnstartedServer(handler)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(answer http.ResponseWriter, request *http.Request) {
+		answer.Header().Set(call.ChainHeader, w.Genesis().ID().String())
+		handler.ServeHTTP(answer, request)
+	}))
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
@@ -211,7 +217,7 @@ func (w *world) latePayments(t *testing.T) {
 	detour.Sequencers = []string{server.URL}
 	check(t, detour.Save(dir))
 
-	w.write(t, "june.csv", heading+"10,6.01,USD,a\n11,6.02,USD,b\n12,6.03,USD,c\n")
+	w.write(t, "june.csv", heading+"10,6.01,USD,6a\n11,6.02,USD,6b\n12,6.03,USD,6c\n")
 	cmd := w.command("pay --key 3.key june.csv --network " + dir)
 	check(t, cmd.Start())
 	var late *api.SubmitRequest
@@ -222,7 +228,7 @@ func (w *world) latePayments(t *testing.T) {
 	_ = cmd.Process.Kill()
 	_ = cmd.Wait()
 
-	w.write(t, "june.csv", heading+"10,6.01,USD,a\n11,7.02,USD,b\n")
+	w.write(t, "june.csv", heading+"10,6.01,USD,6a\n11,7.02,USD,6b\n")
 	w.run(t, 0, "pay --key 3.key june.csv", "2 of 2 rows are paid.")
 	if receipt := must(link.sequencer.Submit(w.ctx, late))(t).Receipts[0]; receipt.Status != api.Receipt_USED {
 		t.Errorf("the late transaction was answered %v", receipt)

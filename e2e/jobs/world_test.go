@@ -21,10 +21,10 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/devnet/devnettest"
-	"github.com/tidewell/quayside/internal/keyfile"
-	"github.com/tidewell/quayside/internal/parallel"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 var full = flag.Bool("full", false, "3 million accounts, 500,000 payments and 2 s blocks")
@@ -78,6 +78,7 @@ type world struct {
 
 // TestJobs shares one cluster. The steps that break nodes come last.
 func TestJobs(t *testing.T) {
+	t.Parallel()
 	w := found(t)
 	t.Run("carrier", w.carrier)
 	t.Run("market maker", w.marketMaker)
@@ -86,6 +87,13 @@ func TestJobs(t *testing.T) {
 	t.Run("auditor", w.auditor)
 	t.Run("bad and edited files", w.badFiles)
 	t.Run("one file on two machines", w.copiedPayments)
+	t.Run("one file in two folders", w.otherFolders)
+	t.Run("one file with two keys", w.twoKeys)
+	t.Run("next month", w.nextMonth)
+	t.Run("references", w.references)
+	t.Run("typed numbers and addresses", w.typing)
+	t.Run("first deposits at once", w.firstDeposits)
+	t.Run("failures after the money has moved", w.lateFailures)
 	t.Run("interrupted payments", w.interruptedPayments)
 	t.Run("payments delivered late", w.latePayments)
 	t.Run("many keys", w.manyKeys)
@@ -147,6 +155,7 @@ func found(t *testing.T) *world {
 	done()
 	stop()
 
+	devnettest.Readdress(t, filepath.Join(w.dir, ".quayside"))
 	w.cluster = devnettest.Start(t, 8*time.Minute, devnet.Options{Dir: filepath.Join(w.dir, ".quayside"), Binary: filepath.Join(programs, "quayside")})
 	w.Client, w.ctx = must(client.New(w.cluster.Network))(t), w.cluster.Context()
 	t.Cleanup(w.Close)

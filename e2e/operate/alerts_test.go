@@ -14,10 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
 func TestAlertsOfNeglect(t *testing.T) {
+	devnettest.Parallel(t)
 	if _, err := exec.LookPath("prometheus"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("prometheus is not installed, so the alert rules are not tested")
 	}
@@ -73,7 +75,7 @@ func TestEveryAlertIsExpectedToFire(t *testing.T) {
 			tests = append(tests, text...)
 		}
 	}
-	rules, err := os.ReadFile("../../internal/deploy/alerts.yml")
+	rules, err := os.ReadFile("../../internal/ops/deploy/alerts.yml")
 	require.NoError(t, err)
 	names := regexp.MustCompile(`- alert: (\w+)`).FindAllSubmatch(rules, -1)
 	require.NotEmpty(t, names)

@@ -5,16 +5,17 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/devnet/devnettest"
-	"github.com/tidewell/quayside/internal/keyfile"
-	"github.com/tidewell/quayside/internal/network"
-	"github.com/tidewell/quayside/internal/release"
-	"github.com/tidewell/quayside/internal/workload"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/release"
+	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 func TestInit(t *testing.T) {
@@ -25,25 +26,27 @@ func TestInit(t *testing.T) {
 	}
 	assets, err := filepath.Abs("../../examples/chain/assets.csv")
 	require.NoError(t, err)
-	public := workload.PrivateKey(1, 0)
+	public := seeded.PrivateKey(1, 0)
 	require.NoError(t, keyfile.Write(s.path("public.key"), public))
 	s.shell(`printf 'public key,asset,amount\n%s,USD,12.50\n' >own.csv`, s.run("key", "new", "own.key"))
 	s.shell(`printf 'public key,asset,amount\n%x,USD,12.50\n' >public.csv`, keyfile.Public(public))
 
 	for cause, flags := range map[string][]string{
-		"need a clock of":         {"--set", "game.clock=10"},
-		"leaving none for moves":  {"--set", "limits.game_lane.slots=64"},
-		"inbox_blocks must be":    {"--set", "game.window=20"},
-		`unknown field "windo"`:   {"--set", "game.windo=600"},
-		"must start with":         {"--set", "version=2"},
-		"block_millis":            {"--block-time", "1ms"},
-		"is also ledger0's":       {"--verifiers", "127.0.0.1:7101"},
-		"a port from 1":           {"--verifiers", "localhost:0"},
-		"other machines can":      {"--verifiers", "a b"},
-		"--bonds is 0":            {"--bonds", "0"},
-		"works only on a devnet":  {"--balances", "public.csv"},
-		"brings its own":          {"--balances", "own.csv", "--load-accounts", "5"},
-		"no such file or directo": {"--assets", "missing.csv"},
+		"need a clock of":          {"--set", "game.clock=10"},
+		"leaving none for moves":   {"--set", "limits.game_lane.slots=64"},
+		"inbox_blocks must be":     {"--set", "game.window=20"},
+		`unknown field "windo"`:    {"--set", "game.windo=600"},
+		"must start with":          {"--set", "version=2"},
+		"block_millis":             {"--block-time", "1ms"},
+		"is also ledger0's":        {"--verifiers", "127.0.0.1:7101"},
+		"a port from 1":            {"--verifiers", "localhost:0"},
+		"other machines can":       {"--verifiers", "a b"},
+		"too small for the supply": {"--set", "game.min_bond=100000"},
+		"may be in use":            {"--in-use", "10"},
+		"--bonds is 0":             {"--bonds", "0"},
+		"works only on a devnet":   {"--balances", "public.csv"},
+		"brings its own":           {"--balances", "own.csv", "--load-accounts", "5"},
+		"no such file or directo":  {"--assets", "missing.csv"},
 	} {
 		s.refuses(cause, in("cluster", flags...)...)
 		left, _ := os.ReadDir(s.path("cluster"))
@@ -52,6 +55,7 @@ func TestInit(t *testing.T) {
 
 	s.run(in("devnet", "--balances", "public.csv", "--devnet")...)
 	s.run(in("cluster", "--assets", assets, "--balances", "own.csv")...)
+	require.Contains(t, s.run(in("small", "--in-use", "1,000,000,000")...), "A stake is 48,828.13 USD")
 	s.refuses("never overwrites", in("cluster")...)
 	n, err := network.Load(s.path("cluster"))
 	require.NoError(t, err)
@@ -79,5 +83,5 @@ func TestInit(t *testing.T) {
 	require.Contains(t, s.run("version"), fmt.Sprintf("quayside %s\nguest image %s", release.Version, n.Genesis.Image))
 	changes, err := os.ReadFile("../../CHANGELOG.md")
 	require.NoError(t, err)
-	require.Contains(t, string(changes), "## "+release.Version)
+	require.Equal(t, "## "+release.Version, regexp.MustCompile(`(?m)^## \d\S*`).FindString(string(changes)), "the newest release")
 }

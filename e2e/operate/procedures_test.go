@@ -2,15 +2,18 @@ package operate
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/deploy"
-	"github.com/tidewell/quayside/internal/devnet"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
 func TestProceduresUnderLoad(t *testing.T) {
+	devnettest.Parallel(t)
 	s := found(t, 2)
 	traffic := s.pay()
 	for _, step := range []struct {
@@ -96,7 +99,7 @@ func (s *site) installKey(file string) (public string) {
 }
 
 func (s *site) retireKey(public string) {
-	require.Equal(s.t, public, s.settle().Operator)
+	require.Equal(s.t, strings.ToLower(public), s.settle().Operator)
 	s.shell("for home in machines/sequencer? cluster/sequencer?; do mv $home/operator.next.key $home/operator.key; done")
 }
 

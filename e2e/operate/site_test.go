@@ -21,11 +21,11 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/devnet/devnettest"
-	"github.com/tidewell/quayside/internal/health"
-	"github.com/tidewell/quayside/internal/liar"
-	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/lab/liar"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/ops/health"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 	blockTime = 150 * time.Millisecond
 	loadSeed  = 7
 	// A short window, and a cover that five liars get halfway through.
-	parameters = "game.window=120,game.clock=100,game.cover=8,game.heard=16"
+	parameters = "game.window=120,game.clock=100"
 )
 
 // site is a cluster that init founded, with TLS. Its commands run in a folder
@@ -51,9 +51,16 @@ type site struct {
 
 func found(t *testing.T, verifiers int, more ...string) *site {
 	t.Helper()
+	return foundWith(t, nil, verifiers, more...)
+}
+
+// foundWith is found with more flags for init.
+func foundWith(t *testing.T, flags []string, verifiers int, more ...string) *site {
+	t.Helper()
 	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: devnettest.Binary(t)}
-	s.run("init", "cluster", "--ledger", hosts(t, 5), "--sequencers", hosts(t, 3), "--verifiers", hosts(t, verifiers), "--no-charters",
-		"--block-time", blockTime.String(), "--set", strings.Join(append(more, parameters), ","), "--load-accounts", "100", "--seed", fmt.Sprint(loadSeed))
+	usual := []string{"init", "cluster", "--ledger", hosts(t, 5), "--sequencers", hosts(t, 3), "--verifiers", hosts(t, verifiers),
+		"--block-time", blockTime.String(), "--set", strings.Join(append(more, parameters), ","), "--load-accounts", "100", "--seed", fmt.Sprint(loadSeed)}
+	s.run(append(usual, flags...)...)
 	s.shell("cp -a cluster machines")
 	s.Cluster = devnettest.Start(t, patience, devnet.Options{Dir: s.path("machines"), Binary: s.binary, Command: func(n *devnet.Node, cmd *exec.Cmd) {
 		if binary, ok := s.installed.Load(n.Name); ok {

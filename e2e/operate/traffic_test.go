@@ -9,8 +9,8 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/network"
-	"github.com/tidewell/quayside/internal/workload"
+	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 const (
@@ -47,7 +47,7 @@ func (s *site) pay() *traffic {
 		tr.stop()
 	})
 	for i := range uint64(payers) {
-		signer, err := c.Signer(s.ctx, workload.PrivateKey(loadSeed, payee+1+i))
+		signer, err := c.Signer(s.ctx, seeded.PrivateKey(loadSeed, payee+1+i))
 		require.NoError(s.t, err)
 		inFlight := make(chan *client.Sent, paymentsAPayer*int(patience.Seconds()))
 		flows.Go(func() { tr.send(signer, inFlight, done) })

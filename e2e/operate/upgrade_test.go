@@ -12,9 +12,10 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/release"
-	"github.com/tidewell/quayside/internal/rules"
-	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/sys/release"
 )
 
 // nextRelease follows CONTRIBUTING.md in a copy of the source, to build a
@@ -32,18 +33,19 @@ func nextRelease(t *testing.T) (binary string) {
 		require.NoError(t, os.WriteFile(filepath.Join(source, path), []byte(strings.Replace(string(text), old, changed, 1)), 0o644))
 	}
 	const transfer = "func (x *exchange) transfer(op *frame.Op) Outcome {\n"
-	edit("internal/rules/edition.go", fmt.Sprint("const Edition = ", rules.Edition), fmt.Sprint("const Edition = ", rules.Edition+1))
-	edit("internal/rules/balance.go", transfer, fmt.Sprintf("%sif x.params.edition > %d && !x.payFee(1) { return InsufficientFunds }\n", transfer, rules.Edition))
+	edit("internal/core/exchange/edition.go", fmt.Sprint("const Edition = ", exchange.Edition), fmt.Sprint("const Edition = ", exchange.Edition+1))
+	edit("internal/core/exchange/balance.go", transfer, fmt.Sprintf("%sif x.params.edition > %d && !x.payFee(1) { return InsufficientFunds }\n", transfer, exchange.Edition))
 	build := exec.CommandContext(t.Context(), "sh", "-ec", `
-		cp ../../go.mod ../../go.sum "$0"; cd "$0/internal/machine"
+		cp ../../go.mod ../../go.sum "$0"; cd "$0/internal/core/machine"
 		cp guest.img retired/images/$1.img; cp guest.sym retired/images/$1.sym
-		go generate .; go build -buildvcs=false -o "$0/quayside" ../../cmd/quayside`, source, fmt.Sprint(rules.Edition))
+		go generate .; go build -buildvcs=false -o "$0/quayside" ../../../cmd/quayside`, source, fmt.Sprint(exchange.Edition))
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return filepath.Join(source, "quayside")
 }
 
 func TestRulesUpgrade(t *testing.T) {
+	devnettest.Parallel(t)
 	next := nextRelease(t)
 	s := found(t, 2)
 	fees, traffic := s.cents(s.client, feeAccount), s.pay()

@@ -2,32 +2,46 @@ package operate
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
 	"regexp"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
 // prometheus is a real one, on the configuration that init wrote.
 type prometheus struct {
 	*site
 	address string
+	// delivered has the name of each alert that has reached the Alertmanager.
+	delivered *sync.Map
 }
 
 func (s *site) monitor(watchers ...string) prometheus {
 	for _, address := range watchers {
 		s.shell(`echo '      - {targets: ["%s"], labels: {role: watcher, __scheme__: http}}' >>cluster/prometheus.yml`, address)
 	}
+	p := prometheus{s, s.freeAddress(), new(sync.Map)}
+	alertmanager := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []struct{ Labels map[string]string }
+		if json.NewDecoder(r.Body).Decode(&alerts) == nil {
+			for _, alert := range alerts {
+				p.delivered.Store(alert.Labels["alertname"], true)
+			}
+		}
+	}))
+	s.t.Cleanup(alertmanager.Close)
+	s.shell(`echo '- targets: ["%s"]' >cluster/alertmanagers.yml`, alertmanager.Listener.Addr())
 	s.shell("promtool check config cluster/prometheus.yml")
-	p := prometheus{s, s.freeAddress()}
 	s.hear(s.spawn("prometheus", "--config.file=cluster/prometheus.yml", "--storage.tsdb.path=series", "--web.listen-address="+p.address), "Server is ready")
 	return p
 }
@@ -62,14 +76,19 @@ func (p prometheus) expect(alerts ...string) {
 	p.t.Helper()
 	for _, alert := range alerts {
 		p.until(alert+" fires", func() bool { return slices.Contains(p.fired(), alert) })
+		p.until(alert+" is delivered", func() bool {
+			_, ok := p.delivered.Load(alert)
+			return ok
+		})
 	}
 }
 
 func TestWatchersAndAlerts(t *testing.T) {
+	devnettest.Parallel(t)
 	if _, err := exec.LookPath("prometheus"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("prometheus is not installed, so the alert rules are not tested")
 	}
-	s := found(t, 1)
+	s := foundWith(t, []string{"--gateways", hosts(t, 1)}, 1)
 	traffic := s.pay()
 	address, err := genesis.ParseAddress(s.run("key", "new", "outsider.key"))
 	require.NoError(t, err)
@@ -89,19 +108,18 @@ func TestWatchersAndAlerts(t *testing.T) {
 	rules, err := os.ReadFile(s.path("cluster", "alerts.yml"))
 	require.NoError(t, err)
 	for _, series := range regexp.MustCompile(`quayside_\w+(\{.*?\})?`).FindAllString(string(rules), -1) {
-		require.NotEmpty(t, p.query("instance", series), "a rule reads a metric that no node has")
+		require.NotEmpty(t, p.query("instance", series), "a rule reads %s, which no node has", series)
 	}
 
-	t.Log("the outsider's challenger wins alone, against larger stakes")
+	t.Log("the outsider's challenger wins alone, against ten times its money")
 	s.node("verifier0").Stop()
 	s.status(7, "Nobody here backs true roots", "Start verifier0")
-	s.beatLiar(s.reader(watcherAt, 0), "--count", "5", "--stake", fmt.Sprint(2*s.Genesis.Game.MinBond))
+	s.beatLiar(s.reader(watcherAt, 0), "--count", "5", "--richer", "5")
 	s.hear(watcher, "is invalid, and removed")
-	p.expect("InvalidRoot", "CoverLow", "NodeDown", "RoleDown")
+	p.expect("InvalidRoot", "NodeDown", "RoleDown")
 	require.NotContains(t, p.fired(), "FalseRootFinal")
-	for _, name := range []string{"invalid_root", "low_cover"} {
-		require.Contains(t, p.query("instance", `quayside_verifier_alerts_raised_total{name="`+name+`"} > 0`), challengerAt, name)
-	}
+	require.NotContains(t, p.fired(), "CoverLow", "the open game has no ranks")
+	require.Contains(t, p.query("instance", `quayside_verifier_alerts_raised_total{name="invalid_root"} > 0`), challengerAt)
 	s.start(s.node("verifier0"))
 	s.settle()
 	traffic.finish()
@@ -128,6 +146,7 @@ func TestAlertsOnMadeUpSeries(t *testing.T) {
 }
 
 func TestStatusNamesWhatIsStuck(t *testing.T) {
+	devnettest.Parallel(t)
 	if _, err := exec.LookPath("prometheus"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("prometheus is not installed, so the alert rules are not tested")
 	}

@@ -8,9 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,11 +16,11 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/deploy"
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/devnet/devnettest"
-	"github.com/tidewell/quayside/internal/ledger/signed"
-	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 const (
@@ -45,7 +42,7 @@ type cluster struct {
 func open(t *testing.T, dir, binary string) *cluster {
 	t.Helper()
 	c := &cluster{t: t, http: serve.NewClient()}
-	c.readdress(dir)
+	devnettest.Readdress(t, dir)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), patience)
 	t.Cleanup(cancel)
 	var err error
@@ -67,25 +64,6 @@ func open(t *testing.T, dir, binary string) *cluster {
 		c.Close()
 	})
 	return c
-}
-
-var address = regexp.MustCompile(`[0-9.]*:([0-9]+)'`)
-
-func (c *cluster) readdress(dir string) {
-	files, _ := filepath.Glob(filepath.Join(dir, "*", "node.toml"))
-	moved := map[string]string{}
-	for _, file := range append(files, filepath.Join(dir, "network.toml")) {
-		old, err := os.ReadFile(file)
-		c.check(err)
-		c.check(os.WriteFile(file, address.ReplaceAllFunc(old, func(match []byte) []byte {
-			port := string(address.FindSubmatch(match)[1])
-			if moved[port] == "" {
-				moved[port], err = serve.FreeAddress()
-				c.check(err)
-			}
-			return []byte(moved[port] + "'")
-		}), 0o644))
-	}
 }
 
 func (c *cluster) check(err error) {

@@ -17,11 +17,12 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/deploy"
-	"github.com/tidewell/quayside/internal/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
 func TestTheDataOfEachReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
 	archives, _ := filepath.Glob("testdata/*" + archiveSuffix)
 	if len(archives) == 0 {
 		t.Fatal("testdata has no archive")
@@ -94,8 +95,10 @@ func (c *cluster) wantUnposted(was *memory) {
 			return err == nil && client.Failure(found.Transaction) == nil
 		})
 	}
-	if status := c.sequencerStatus(); status.GetPosted().GetLogId() != was.LogID {
-		c.t.Errorf("the sequencers' log is %x, and was %x", status.GetPosted().GetLogId(), was.LogID)
+	// Sequencers that all restart cannot tell their disks from backups, so the log takes a new id. Its tickets go on.
+	status := c.sequencerStatus()
+	if status.GetPosted().GetLogId() == was.LogID || status.GetAcceptedTicket() <= uint64(len(was.Unposted)) {
+		c.t.Errorf("the sequencers have log %x at ticket %d, and had log %x", status.GetPosted().GetLogId(), status.GetAcceptedTicket(), was.LogID)
 	}
 }
 

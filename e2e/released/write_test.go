@@ -15,14 +15,14 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/chain"
-	"github.com/tidewell/quayside/internal/deploy"
-	"github.com/tidewell/quayside/internal/devnet/devnettest"
-	"github.com/tidewell/quayside/internal/liar"
-	"github.com/tidewell/quayside/internal/liar/cast"
-	"github.com/tidewell/quayside/internal/sequencer/quorum"
-	"github.com/tidewell/quayside/internal/serve"
-	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/lab/liar"
+	"github.com/tidewell/quayside/internal/lab/liar/cast"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/sequencer/replication"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 var release = flag.String("release", "", "a released quayside command, whose archive TestWriteAnArchive is to make")
@@ -105,7 +105,7 @@ func (c *cluster) liveTheEarlyDays(lying context.Context) (ended <-chan struct{}
 	lost := c.lie(lying, liar.WrongLastStep, cast.Prompt)
 
 	// Each payment is an entry of the sequencers' log, which takes a snapshot after some thousands.
-	for range quorum.DefaultKeptEntries {
+	for range replication.DefaultKeptEntries {
 		sent, err := busy.Send(c.ctx, client.Transfer(0, usd, 1))
 		c.check(err)
 		c.check(sent.Accepted(c.ctx))
@@ -213,12 +213,12 @@ func (c *cluster) cutThePower(was *memory) {
 		return len(duel.Moves) >= 2 && duel.ToMove == duel.Lower
 	})
 	c.kill(deploy.Verifier)
-	up, err := uplink.New(c.Genesis, c.Ledger)
+	up, err := ledgerclient.New(c.Genesis, c.Ledger)
 	c.check(err)
 	defer up.Close()
 	last := asked
-	err = up.Follow(c.ctx, asked+1, func(b uplink.Block) error {
-		if last = b.Height; slices.ContainsFunc(b.Txs, func(tx []byte) bool { return chain.Kind(tx[0]) == chain.KindPlay }) {
+	err = up.Follow(c.ctx, asked+1, func(b ledgerclient.Block) error {
+		if last = b.Height; slices.ContainsFunc(b.Txs, func(tx []byte) bool { return ledger.Kind(tx[0]) == ledger.KindPlay }) {
 			return errMoved
 		}
 		return nil

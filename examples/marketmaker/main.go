@@ -13,6 +13,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -24,12 +25,21 @@ import (
 var (
 	network  = flag.String("network", ".quayside", "the cluster's network.toml, or its folder")
 	keyFile  = flag.String("key", "trader.key", "the trading key")
-	account  = flag.Uint64("account", 0, "the account that the key was added to")
-	start    = flag.Uint64("price", 2500, "the price to start from, in ticks")
-	levels   = flag.Uint64("levels", 5, "quotes on each side")
+	account  = decimalFlag("account", 0, "the account that the key was added to")
+	start    = decimalFlag("price", 2500, "the price to start from, in ticks")
+	levels   = decimalFlag("levels", 5, "quotes on each side")
 	every    = flag.Duration("every", 200*time.Millisecond, "how often to replace the quotes")
 	duration = flag.Duration("for", time.Hour, "how long to run")
 )
+
+// decimalFlag is flag.Uint64, which would read account 010 as 8.
+func decimalFlag(name string, value uint64, usage string) *uint64 {
+	flag.Func(name, fmt.Sprintf("%s (default %d)", usage, value), func(text string) (err error) {
+		value, err = strconv.ParseUint(text, 10, 64)
+		return err
+	})
+	return &value
+}
 
 type maker struct {
 	*client.Client

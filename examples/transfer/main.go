@@ -1,6 +1,6 @@
-// Transfer pays one account with the Go client.
+// Transfer pays one account with the Go client. Under a reference, it is safe to run again.
 //
-//	transfer .quayside shipper.key 2 "12.50 USD"
+//	transfer .quayside shipper.key 2 "12.50 USD" INV-0042
 package main
 
 import (
@@ -9,21 +9,22 @@ import (
 	"log"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidewell/quayside/client"
 )
 
 func main() {
-	if len(os.Args) != 5 {
-		log.Fatal("usage: transfer NETWORK KEY ACCOUNT AMOUNT")
+	if len(os.Args) != 5 && len(os.Args) != 6 {
+		log.Fatal("usage: transfer NETWORK KEY ACCOUNT AMOUNT [REFERENCE]")
 	}
-	if err := transfer(os.Args[1], os.Args[2], os.Args[3], os.Args[4]); err != nil {
+	if err := transfer(os.Args[1], os.Args[2], os.Args[3], os.Args[4], strings.Join(os.Args[5:], "")); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func transfer(network, keyFile, account, amount string) error {
+func transfer(network, keyFile, account, amount, reference string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	c, err := client.Open(network)
@@ -47,7 +48,7 @@ func transfer(network, keyFile, account, amount string) error {
 	if err != nil {
 		return err
 	}
-	tx, err := signer.Do(ctx, client.Transfer(to, asset, units))
+	tx, err := signer.Do(ctx, client.Pay(to, asset, units, reference))
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/tidewell/quayside/internal/audit"
+	"github.com/tidewell/quayside/internal/lab/audit"
 )
 
 type auditCmd struct {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/amount"
+	"github.com/tidewell/quayside/internal/user/amount"
 )
 
 type balanceCmd struct {
@@ -76,13 +76,22 @@ func showLedgerAccount(ctx context.Context, out *Output, c *client.Client, addre
 	if err != nil {
 		return err
 	}
-	lines := []string{fmt.Sprintf("Ledger address %s, as of block %d:", address.Short(), account.Height)}
+	lines := []string{fmt.Sprintf("Ledger address %s, as of block %d:", address.Checksummed(), account.Height)}
 	for asset, units := range account.Balances {
 		if units > 0 {
 			lines = append(lines, "  "+c.FormatAmount(uint8(asset), units))
 		}
 	}
-	return out.Result(account, "%s", orNothing(lines))
+	return out.Result(account, "%s", orNothing(append(lines, describeStakes(c, account)...)))
+}
+
+// checksummed returns an address from the API as people should see it.
+func checksummed(hex string) string {
+	address, err := client.ParseAddress(hex)
+	if err != nil {
+		return hex
+	}
+	return address.Checksummed()
 }
 
 // orNothing joins a heading and its lines, and says so if there are none.

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tidewell/quayside/internal/bench"
+	"github.com/tidewell/quayside/internal/lab/bench"
+	"github.com/tidewell/quayside/internal/sys/gctune"
 )
 
 type benchClusterCmd struct {
@@ -16,6 +17,7 @@ type benchClusterCmd struct {
 	FalseRoots int           `help:"Back this many false roots under the load, and run on until they are decided."`
 	Ledger     int           `default:"7" help:"Ledger nodes."`
 	Verifiers  int           `default:"3" help:"Verifiers."`
+	Gateways   int           `help:"Gateways. If there are any, the load goes through them."`
 	BlockTime  time.Duration `default:"2s" help:"Time between ledger blocks."`
 	Keep       string        `type:"path" help:"Put the cluster's files and logs in this new folder, and keep them."`
 }
@@ -27,12 +29,13 @@ func (benchClusterCmd) Help() string {
 }
 
 func (c *benchClusterCmd) Run(ctx context.Context, out *Output) error {
+	gctune.Keep(ctx)
 	seed := seedOrDraw(c.Seed)
 	r, err := bench.Cluster(ctx, bench.ClusterConfig{
 		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
-		Lifetime: c.Lifetime,
-		Seed:     seed, Faults: c.Faults, FalseRoots: c.FalseRoots,
-		Ledgers: c.Ledger, Verifiers: c.Verifiers, BlockTime: c.BlockTime, Keep: c.Keep, Progress: out.Progress,
+		Lifetime: c.Lifetime, Skew: c.Skew, SignAhead: c.SignAhead << 20, Series: c.Series,
+		Seed: seed, Faults: c.Faults, FalseRoots: c.FalseRoots,
+		Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, BlockTime: c.BlockTime, Keep: c.Keep, Progress: out.Progress,
 	})
 	if r == nil {
 		return err

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell/quayside/internal/chaos"
+	"github.com/tidewell/quayside/internal/lab/chaos"
 )
 
 type chaosCmd struct {
@@ -22,13 +22,18 @@ type chaosCmd struct {
 	Accounts    int           `default:"10000" help:"Accounts in the opening state."`
 	Rate        float64       `default:"1000" help:"Operations a second. The ledger's capacity is set to three times that."`
 	Ledger      int           `default:"5" help:"Ledger nodes."`
+	Gateways    int           `help:"Gateways. If there are any, the load goes through them, and they are struck too."`
 	BlockTime   time.Duration `default:"200ms" help:"Time between ledger blocks."`
 	Window      uint64        `help:"Blocks in the challenge window, if not 300. The duel's clock shrinks with it."`
-	UpgradeFrom string        `type:"existingfile" help:"Start every node on this earlier quayside command, and move some to this one before each round."`
+	UpgradeFrom string        `type:"existingfile" help:"Found and start the chain with this earlier quayside command, and move some nodes to this one before each round."`
 	Keep        string        `type:"path" help:"Put the logs and the record in this new folder. Otherwise they are kept only if the run fails."`
 
 	Attach   string        `type:"path" help:"Start and strike nothing: load, attack and audit the running devnet that 'load --found' made in this folder."`
 	Duration time.Duration `default:"2m" help:"With --attach, how long the load lasts."`
+	NoLiars  bool          `help:"With --attach, leave the lying to others, such as 'quayside liar' on another machine."`
+	StallAt  time.Time     `placeholder:"TIME" help:"With --attach, when you will stall the ledger for --hold, such as 2027-01-05T10:30:00Z. A storm of clients meets it."`
+	Shards   int           `default:"1" help:"With --stall-at, how many machines share the storm's clients, all with the same flags."`
+	Shard    int           `help:"Which of them this is, from 0. Only the first has the load and the other clients."`
 }
 
 func (chaosCmd) Help() string {
@@ -40,7 +45,8 @@ func (c *chaosCmd) Run(ctx context.Context, out *Output) (err error) {
 	config := chaos.Config{
 		Seed: seedOrDraw(c.Seed), Accounts: c.Accounts, Rate: c.Rate, Ledgers: c.Ledger, BlockTime: c.BlockTime, Window: c.Window,
 		Rounds: c.Rounds, Faults: c.Faults, Hold: c.Hold, Leave: c.Leave, Censor: c.Censor, Crowded: c.Crowded, Attach: c.Attach, Duration: c.Duration,
-		UpgradeFrom: c.UpgradeFrom, Dir: c.Keep, Progress: out.Progress,
+		NoLiars: c.NoLiars, StallAt: c.StallAt, Shard: c.Shard, Shards: c.Shards,
+		Gateways: c.Gateways, UpgradeFrom: c.UpgradeFrom, Dir: c.Keep, Progress: out.Progress,
 	}
 	if c.Keep == "" {
 		if config.Dir, err = os.MkdirTemp("", "quayside-chaos-"); err != nil {
@@ -60,3 +66,8 @@ func (c *chaosCmd) Run(ctx context.Context, out *Output) (err error) {
 	}
 	return out.Result(result, "%v", result)
 }
+
+// crowdCmd is started by a storm.
+type crowdCmd struct{}
+
+func (crowdCmd) Run(ctx context.Context) error { return chaos.Crowd(ctx, os.Stdin, os.Stdout) }

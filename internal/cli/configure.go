@@ -3,12 +3,13 @@ package cli
 import (
 	"strings"
 
-	"github.com/tidewell/quayside/internal/deploy"
+	"github.com/tidewell/quayside/internal/ops/deploy"
 )
 
 type configureCmd struct {
-	Dir  string            `arg:"" type:"existingdir" help:"The folder that init wrote."`
-	Move map[string]string `mapsep:"," placeholder:"NODE=HOST" help:"Give a node a new HOST or HOST:PORT."`
+	Dir         string            `arg:"" type:"existingdir" help:"The folder that init wrote."`
+	Move        map[string]string `mapsep:"," placeholder:"NODE=HOST" help:"Give a node a new HOST or HOST:PORT."`
+	AddGateways []string          `placeholder:"HOST" help:"Make homes for more gateways. The sequencers admit them once they are restarted."`
 }
 
 func (configureCmd) Help() string {
@@ -17,7 +18,7 @@ func (configureCmd) Help() string {
 }
 
 func (c configureCmd) Run(out *Output) error {
-	nodes, err := deploy.Configure(c.Dir, c.Move)
+	nodes, err := deploy.Configure(c.Dir, c.Move, c.AddGateways...)
 	if err != nil {
 		return err
 	}

@@ -7,16 +7,18 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
 // Exit codes of the commands that use a cluster.
 const (
-	exitNotTaken = 3
-	exitUnknown  = 4
-	exitOutcome  = 5
-	exitNotFound = 8
-	exitBadProof = 9
+	exitNotTaken     = 3
+	exitUnknown      = 4
+	exitOutcome      = 5
+	exitNotFound     = 8
+	exitBadProof     = 9
+	exitLacks        = 10
+	exitShortHistory = 11
 )
 
 // clusterFlags say which cluster a command uses, and for how long it tries.
@@ -41,15 +43,18 @@ func (f clusterFlags) with(ctx context.Context, use func(context.Context, *clien
 	err = use(ctx, c)
 	_, coded := errors.AsType[exitError](err)
 	_, failed := errors.AsType[*client.OutcomeError](err)
+	_, refunded := errors.AsType[*client.RefundError](err)
 	switch {
 	case coded:
 		return err
-	case failed:
+	case failed || refunded:
 		return exitError{err, exitOutcome}
 	case errors.Is(err, client.ErrUnknown):
 		return exitError{err, exitUnknown}
-	case errors.Is(err, client.ErrNotTaken):
+	case errors.Is(err, client.ErrNotTaken) || errors.Is(err, client.ErrOldRules):
 		return exitError{err, exitNotTaken}
+	case client.IsDropped(err):
+		return exitError{err, exitShortHistory}
 	case client.IsNotFound(err) || errors.Is(err, client.ErrNoAccount):
 		return exitError{err, exitNotFound}
 	}
@@ -89,7 +94,7 @@ func (f accountFlags) account(ctx context.Context, c *client.Client) (uint64, er
 func parseAddress(text string) (client.Address, error) {
 	address, err := genesis.ParseAddress(text)
 	if err == nil && !address.Usable() {
-		err = fmt.Errorf("%s is not a public key: check it for a typing mistake", text)
+		err = fmt.Errorf("%s is not a public key that can own money: check it for a typing mistake", text)
 	}
 	return address, usage(err)
 }

@@ -3,7 +3,7 @@ package cli
 import (
 	"context"
 
-	"github.com/tidewell/quayside/internal/demo"
+	"github.com/tidewell/quayside/internal/lab/demo"
 )
 
 type demoCmd struct {

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/network"
-	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 // defaultDevnet is where devnet keeps its data, and where other commands look for a cluster.
@@ -19,6 +19,7 @@ type devnetCmd struct {
 	Dir       string        `default:"${devnet}" help:"Where the devnet is kept. The flags below shape a new one only."`
 	Ledger    int           `default:"5" help:"Ledger nodes."`
 	Verifiers int           `default:"2" help:"Verifiers."`
+	Gateways  int           `help:"Gateways, which take clients for the sequencers."`
 	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks. A withdrawal takes about 320 blocks."`
 	foundingFlags
 }
@@ -29,7 +30,7 @@ func (devnetCmd) Help() string {
 
 func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	file, faucet := filepath.Join(c.Dir, network.FileName), filepath.Join(c.Dir, devnet.FaucetFile)
-	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Genesis: devnet.Sample(c.BlockTime)}
+	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, Genesis: devnet.Sample(c.BlockTime)}
 	if _, err := os.Stat(file); err != nil {
 		if options.Accounts, err = c.read(out, options.Genesis); err != nil {
 			return err
@@ -43,22 +44,28 @@ func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	defer cluster.Close()
+	if err := c.listAccounts(out, c.Dir, options.Accounts); err != nil {
+		return err
+	}
 	explorer := serve.URL(cluster.Verifiers[0])
-	err = out.Result(map[string]any{
-		"chain_id": cluster.Genesis.ID(), "network": file, "faucet_key": faucet, "explorer": explorer,
-		"ledger": cluster.Ledger, "sequencers": cluster.Sequencers, "verifiers": cluster.Verifiers,
-	}, `Chain %s is up, with a block every %v. Ctrl-C stops it.
+	var gateways string
+	if len(cluster.Gateways) > 0 {
+		gateways = "\n  gateways    " + strings.Join(cluster.Gateways, " ")
+	}
+	err = out.Result(describeNetwork(cluster.Network, map[string]any{"network": file, "faucet_key": faucet, "explorer": explorer}),
+		`Chain %s is up, with a block every %v. Ctrl-C stops it.
   explorer    %s
   network     %s
   test money  %s
   ledger      %s
   sequencers  %s
-  verifiers   %s`, cluster.Genesis.ID(), cluster.Genesis.BlockTime(), explorer, file, faucet,
-		strings.Join(cluster.Ledger, " "), strings.Join(cluster.Sequencers, " "), strings.Join(cluster.Verifiers, " "))
+  verifiers   %s%s`, cluster.Genesis.ID(), cluster.Genesis.BlockTime(), explorer, file, faucet,
+		strings.Join(cluster.Ledger, " "), strings.Join(cluster.Sequencers, " "), strings.Join(cluster.Verifiers, " "), gateways)
 	if err != nil {
 		return err
 	}
-	if <-cluster.Context().Done(); ctx.Err() != nil {
+	<-cluster.Context().Done()
+	if ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(cluster.Context())

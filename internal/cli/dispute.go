@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/tell"
+	"github.com/tidewell/quayside/internal/user/disputetext"
 )
 
 type disputeCmd struct {
@@ -34,6 +34,8 @@ func (d disputeListCmd) Run(ctx context.Context, out *Output) error {
 		for _, batch := range list.Batches {
 			state := fmt.Sprintf("undecided for %v at least", blocksTime(c, batch.BlocksToFinal))
 			switch {
+			case batch.Overtime.GetBatch() == batch.Number:
+				state = fmt.Sprintf("in overtime since block %d, with %d roots left", batch.Overtime.SinceHeight, batch.Overtime.LiveRoots)
 			case batch.State == api.PostedState_POSTED_STATE_FINAL:
 				state = fmt.Sprintf("the valid root is final since block %d", batch.FinalHeight)
 			case batch.FinalHeight != 0:
@@ -73,7 +75,10 @@ func (d disputeShowCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		warnIfStale(out, dispute.Freshness)
-		teller := tell.Teller{GetDisputeResponse: dispute, Game: c.Genesis().Game, Money: func(units uint64) string { return c.FormatAmount(0, units) }}
+		teller := disputetext.Teller{GetDisputeResponse: dispute, Game: c.Genesis().Game, Money: func(units uint64) string { return c.FormatAmount(0, units) }}
+		if d.Stake != nil {
+			teller.Focus = *d.Stake
+		}
 		lines := teller.Report(c.Genesis().BlockTime(), int(d.Stakes))
 		if d.Stake != nil && len(dispute.Duels) == 0 {
 			lines = append(lines, fmt.Sprintf("\nStake %d has no duel on record in this batch.", *d.Stake))

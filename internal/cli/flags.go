@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 
-	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 // networkFlag says which cluster a command uses.

@@ -8,12 +8,13 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tidewell/quayside/internal/genesis"
-	"github.com/tidewell/quayside/internal/govern"
-	"github.com/tidewell/quayside/internal/keyfile"
-	"github.com/tidewell/quayside/internal/machine"
-	"github.com/tidewell/quayside/internal/nodehome"
-	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/ops/govern"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 // govern runs use on the ledger alone.
@@ -22,14 +23,14 @@ func (f clusterFlags) govern(ctx context.Context, use func(context.Context, gove
 	if err != nil {
 		return err
 	}
-	up, err := uplink.New(n.Genesis, n.Ledger)
+	up, err := ledgerclient.New(n.Genesis, n.Ledger)
 	if err != nil {
 		return err
 	}
 	defer up.Close()
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	return use(ctx, govern.Ledger{Genesis: n.Genesis, Uplink: up})
+	return use(ctx, govern.Ledger{Genesis: n.Genesis, Client: up})
 }
 
 type rotateCmd struct {
@@ -51,9 +52,9 @@ func (c rotateCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	return c.govern(ctx, func(ctx context.Context, ledger govern.Ledger) error {
+	return c.govern(ctx, func(ctx context.Context, chain govern.Ledger) error {
 		next := genesis.Address(keyfile.Public(to))
-		if err := ledger.Rotate(ctx, from, next); err != nil {
+		if err := chain.Rotate(ctx, from, next); err != nil {
 			return err
 		}
 		return out.Result(map[string]any{"operator": next}, "The posting key is now %s.", next)
@@ -63,7 +64,13 @@ func (c rotateCmd) Run(ctx context.Context, out *Output) error {
 type decreeCmd struct {
 	Operator decreeOperatorCmd `cmd:"" help:"Draft a decree that replaces a lost or stolen posting key."`
 	Upgrade  decreeUpgradeCmd  `cmd:"" help:"Draft a decree that schedules this release's rules."`
-	Cancel   decreeCancelCmd   `cmd:"" help:"Draft a decree that cancels the scheduled upgrade."`
+	Game     decreeGameCmd     `cmd:"" help:"Draft a decree that moves the chain to the open game, or changes its bond or clock."`
+	Caps     decreeCapsCmd     `cmd:"" help:"Draft a decree that sets a block's caps, and the floor that a brake holds it to."`
+	Debts    decreeDebtsCmd    `cmd:"" help:"List the stakes that owe for braking."`
+	Forgive  decreeForgiveCmd  `cmd:"" help:"Draft a decree that clears what a stake owes for braking."`
+	Bar      decreeBarCmd      `cmd:"" help:"Draft a decree that stops a stake from braking, once it owes half a bond."`
+	Reserve  decreeReserveCmd  `cmd:"" help:"Set your own idle money aside, so that a decree can set a smaller bond."`
+	Cancel   decreeCancelCmd   `cmd:"" help:"Draft a decree that cancels the scheduled upgrade or change of the game."`
 	Vote     decreeVoteCmd     `cmd:"" help:"Add one validator's vote to a draft. It needs no network."`
 	Send     decreeSendCmd     `cmd:"" help:"Send a decree that more than two thirds have voted for."`
 }
@@ -78,24 +85,27 @@ type draftFlags struct {
 	clusterFlags
 }
 
-// draft writes the motion for an order. An upgrade with no height gets three
-// windows: the ledger asks for two, and the third is for gathering the votes.
-func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order) error {
+// draft writes the motion for an order, once fill, if given, has completed it. A pause with
+// no height gets three windows: the ledger asks for two, and the third is for gathering the votes.
+func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, fill func(*ledger.State, *govern.Order) error) error {
 	if _, err := os.Lstat(f.File); err == nil {
 		return fmt.Errorf("%s exists; choose another name for the draft", f.File)
 	}
-	return f.govern(ctx, func(ctx context.Context, ledger govern.Ledger) error {
-		at, err := ledger.Cursors(ctx)
+	return f.govern(ctx, func(ctx context.Context, chain govern.Ledger) error {
+		state, err := chain.State(ctx)
+		if err == nil && fill != nil {
+			err = fill(state, &order)
+		}
 		if err != nil {
 			return err
 		}
-		g, deadline := ledger.Genesis, ""
-		if order.Action == govern.Upgrade {
-			order.Height = cmp.Or(order.Height, at.Height+3*g.Game.Window)
-			left := time.Duration(order.Height-2*g.Game.Window-at.Height) * g.BlockTime()
+		g, window, deadline := chain.Genesis, state.Game().Params().Window, ""
+		if order.Pauses() {
+			order.Height = cmp.Or(order.Height, state.Height()+3*window)
+			left := time.Duration(order.Height-2*window-state.Height()) * g.BlockTime()
 			deadline = fmt.Sprintf(", and must be sent within %v", left.Round(time.Second))
 		}
-		m, err := govern.Draft(g, at, order)
+		m, err := govern.Draft(state, order)
 		if err == nil {
 			err = m.Write(f.File)
 		}
@@ -116,7 +126,7 @@ func (decreeOperatorCmd) Help() string {
 }
 
 func (c decreeOperatorCmd) Run(ctx context.Context, out *Output) error {
-	return c.draft(ctx, out, govern.Order{Action: govern.SetOperator, Operator: c.Key})
+	return c.draft(ctx, out, govern.Order{Action: govern.SetOperator, Operator: c.Key}, nil)
 }
 
 type decreeUpgradeCmd struct {
@@ -129,15 +139,22 @@ func (decreeUpgradeCmd) Help() string {
 }
 
 func (c decreeUpgradeCmd) Run(ctx context.Context, out *Output) error {
-	return c.draft(ctx, out, govern.Order{Action: govern.Upgrade, Image: machine.ImageHash(), Height: c.At})
+	return c.draft(ctx, out, govern.Order{Action: govern.Upgrade, Image: machine.ImageHash(), Height: c.At}, nil)
 }
 
-type decreeCancelCmd struct{ draftFlags }
+type decreeCancelCmd struct {
+	draftFlags
+	Game bool `help:"Cancel the change of the game, and not the upgrade."`
+}
 
 func (decreeCancelCmd) Help() string { return "Example:\n\n  quayside decree cancel cancel.json" }
 
 func (c decreeCancelCmd) Run(ctx context.Context, out *Output) error {
-	return c.draft(ctx, out, govern.Order{Action: govern.Cancel})
+	order := govern.Order{Action: govern.Cancel}
+	if c.Game {
+		order.Action = govern.CancelAmendment
+	}
+	return c.draft(ctx, out, order, nil)
 }
 
 type decreeVoteCmd struct {
@@ -154,11 +171,11 @@ func (c decreeVoteCmd) Run(out *Output) error {
 	if err != nil {
 		return err
 	}
-	g, err := genesis.Load(filepath.Join(c.Home, genesis.FileName))
+	g, err := home.LoadGenesis(filepath.Join(c.Home, genesis.FileName))
 	if err != nil {
 		return err
 	}
-	key, err := keyfile.Read(filepath.Join(c.Home, nodehome.KeyFile))
+	key, err := keyfile.Read(filepath.Join(c.Home, home.KeyFile))
 	if err != nil {
 		return err
 	}
@@ -185,8 +202,8 @@ func (c decreeSendCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	return c.govern(ctx, func(ctx context.Context, ledger govern.Ledger) error {
-		if err := ledger.Enact(ctx, m); err != nil {
+	return c.govern(ctx, func(ctx context.Context, chain govern.Ledger) error {
+		if err := chain.Enact(ctx, m); err != nil {
 			return err
 		}
 		return out.Result(m, "The ledger has enacted the decree to %v.", m.Order)

@@ -4,23 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/tidewell/quayside/internal/deploy"
-	"github.com/tidewell/quayside/internal/devkeys"
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/game"
-	"github.com/tidewell/quayside/internal/genesis"
-	"github.com/tidewell/quayside/internal/keyfile"
-	"github.com/tidewell/quayside/internal/load"
-	"github.com/tidewell/quayside/internal/network"
-	"github.com/tidewell/quayside/internal/rules"
-	"github.com/tidewell/quayside/internal/workload"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/lab/load"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/devkeys"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 type initCmd struct {
@@ -29,14 +29,15 @@ type initCmd struct {
 	Ledger     []string `required:"" placeholder:"HOST" help:"The ledger nodes' machines, as HOST or HOST:PORT. Ports 7100 and 7101 by default."`
 	Sequencers []string `required:"" placeholder:"HOST" help:"The sequencers' machines. Ports 7200 and 7201 by default."`
 	Verifiers  []string `required:"" placeholder:"HOST" help:"The verifiers' machines. Port 7400 by default."`
+	Gateways   []string `placeholder:"HOST" help:"Machines that take clients and check signatures for the sequencers. Port 7300 by default."`
 	TLS        bool     `default:"true" negatable:"" help:"Make a certificate authority, and turn on TLS at every client port."`
 
 	foundingFlags
 
 	BlockTime time.Duration     `default:"2s" help:"Time between ledger blocks."`
 	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.window=600."`
-	Bonds     uint64            `default:"10" help:"Each verifier's funds, in minimum bonds."`
-	Charters  bool              `default:"true" negatable:"" help:"Charter the first eight verifiers, so that no larger stake can outrank theirs."`
+	Bonds     int               `default:"2" help:"Each verifier's money, in bonds. It stakes one, and another if that is put out."`
+	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it. The treasury's excess is reserved. By default, the whole supply."`
 
 	Devnet       bool   `help:"Mark the chain as a devnet, on which development keys and liars work."`
 	LoadAccounts int    `placeholder:"N" help:"Found a devnet with the N accounts, assets and markets that quayside load drives."`
@@ -57,6 +58,9 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	n, err := c.found(ctx, plan)
+	if err == nil {
+		err = c.listAccounts(out, c.Dir, plan.Accounts)
+	}
 	if err != nil {
 		written, _ := os.ReadDir(c.Dir) // it was empty, so all of this is ours
 		for _, entry := range written {
@@ -64,13 +68,14 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		}
 		return err
 	}
-	g := n.Genesis
-	return out.Result(map[string]any{
-		"chain_id": g.ID(), "dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts,
-		"ledger": n.Ledger, "sequencers": n.Sequencers, "verifiers": n.Verifiers,
-	}, "Founded chain %s in %s, with %d accounts.\n%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
+	g, assets := n.Genesis, amount.Of(n.Genesis.Assets)
+	return out.Result(describeNetwork(n, map[string]any{
+		"dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts, "bond": g.Game.MinBond,
+	}), "Founded chain %s in %s, with %d accounts. A stake is %s, which covers the %s in use.\n"+
+		"%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
 		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
-		g.ID(), c.Dir, g.Opening.Accounts, listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+		g.ID(), c.Dir, g.Opening.Accounts, assets.Format(genesis.BondAsset, g.Game.MinBond), assets.Format(genesis.BondAsset, g.InUse()),
+		listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
 }
 
 func listHomes(nodes []*deploy.Node) string {
@@ -83,13 +88,16 @@ func listHomes(nodes []*deploy.Node) string {
 
 func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 	plan.Services = true
-	if plan.Nodes, err = (deploy.Hosts{Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers}).Nodes(c.TLS); err != nil {
+	hosts := deploy.Hosts{Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers, Gateways: c.Gateways}
+	if plan.Nodes, err = hosts.Nodes(c.TLS); err != nil {
 		return plan, err
 	}
 	if err := c.exchange(out, &plan); err != nil {
 		return plan, err
 	}
 	g := plan.Genesis
+	g.Game = g.Game.Tolerating(len(c.Ledger))
+	_, plan.FixedBond = c.Set["game.min_bond"]
 	for name, value := range c.Set {
 		if err := deploy.SetParameter(g, name, value); err != nil {
 			return plan, err
@@ -99,21 +107,24 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 	if err := g.Game.Validate(game.Ledger{Slots: g.Limits.GameLane.Slots, Validators: len(c.Ledger), BatchBlocks: g.Limits.BatchBlocks}); err != nil {
 		return plan, err
 	}
-	over, funds := bits.Mul64(c.Bonds, g.Game.MinBond)
-	if c.Bonds == 0 || over != 0 || funds > genesis.MaxSupply {
-		return plan, fmt.Errorf("--bonds is %d; a verifier needs at least one, and no more than the supply holds", c.Bonds)
+	if c.Bonds < 1 || c.Bonds >= g.Game.Tables.Stakes {
+		return plan, fmt.Errorf("--bonds is %d; a verifier needs at least one, and the supply holds under %d", c.Bonds, g.Game.Tables.Stakes)
 	}
-	for i, node := range plan.Nodes[len(c.Ledger)+len(c.Sequencers):] {
-		node.Funds, node.Chartered = funds, c.Charters && i < game.MaxCharters
+	for _, node := range plan.Nodes[len(c.Ledger)+len(c.Sequencers):][:len(c.Verifiers)] {
+		node.Bonds = c.Bonds
 	}
-	return plan, nil
+	plan.Treasury = new(deploy.Treasury)
+	if c.InUse != "" {
+		plan.Treasury.InUse, err = bondAmount(g, "--in-use", c.InUse)
+	}
+	return plan, err
 }
 
 // exchange gives plan its assets, markets and opening accounts.
 func (c *initCmd) exchange(out *Output, plan *deploy.Plan) (err error) {
 	switch {
-	case c.LoadAccounts < 0 || c.LoadAccounts > rules.MaxAccounts:
-		return fmt.Errorf("--load-accounts must be from 1 to %d", rules.MaxAccounts)
+	case c.LoadAccounts < 0 || c.LoadAccounts > exchange.MaxAccounts:
+		return fmt.Errorf("--load-accounts must be from 1 to %d", exchange.MaxAccounts)
 	case c.LoadAccounts > 0 && c.Assets+c.Balances != "":
 		return errors.New("--load-accounts brings its own assets and balances, so leave out --assets and --balances")
 	case c.LoadAccounts > 0:
@@ -146,9 +157,9 @@ func (c *initCmd) found(ctx context.Context, plan deploy.Plan) (*network.Network
 		return nil, err
 	}
 	if plan.Accounts == nil { // account 0 takes the fees
-		plan.Accounts = slices.Values([]rules.OpeningAccount{{PublicKey: keyfile.Public(treasury)}})
+		plan.Accounts = slices.Values([]exchange.OpeningAccount{{PublicKey: keyfile.Public(treasury)}})
 	}
-	plan.Finish = func() { deploy.GiveRest(plan.Genesis, keyfile.Public(treasury)) }
+	plan.Treasury.Address = keyfile.Public(treasury)
 	n, err := deploy.Found(c.Dir, plan)
 	return n, errors.Join(err, ctx.Err())
 }

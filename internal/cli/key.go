@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/keyfile"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 type keyCmd struct {
@@ -47,8 +47,8 @@ func (c keyShowCmd) Run(out *Output) error {
 }
 
 func printKey(out *Output, key ed25519.PrivateKey) error {
-	public := fmt.Sprintf("%x", keyfile.Public(key))
-	return out.Result(map[string]string{"public_key": public}, "%s", public)
+	address := client.AddressOf(key)
+	return out.Result(map[string]string{"public_key": address.String(), "address": address.Checksummed()}, "%s", address.Checksummed())
 }
 
 type keyAddCmd struct {
@@ -58,7 +58,9 @@ type keyAddCmd struct {
 }
 
 func (keyAddCmd) Help() string {
-	return "Example:\n\n  quayside key add --key owner.key $(quayside key new trader.key)"
+	return "A key that can only trade is not safe from theft: a thief can trade the account's funds to itself at any price. " +
+		"To bound that, give the program an account of its own.\n\n" +
+		"Example:\n\n  quayside key add --key owner.key $(quayside key new trader.key)"
 }
 
 func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
@@ -140,7 +142,7 @@ func (k keyListCmd) Run(ctx context.Context, out *Output) error {
 			if key.Revoked {
 				state = "revoked"
 			}
-			lines = append(lines, fmt.Sprintf("  %s  %s", key.PublicKey, state))
+			lines = append(lines, fmt.Sprintf("  %s  %s", checksummed(key.PublicKey), state))
 		}
 		return out.Result(account, "%s", orNothing(lines))
 	})

@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/keyfile"
-	"github.com/tidewell/quayside/internal/liar"
-	"github.com/tidewell/quayside/internal/liar/cast"
-	"github.com/tidewell/quayside/internal/network"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/lab/liar"
+	"github.com/tidewell/quayside/internal/lab/liar/cast"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 type liarCmd struct {
@@ -20,17 +22,15 @@ type liarCmd struct {
 	networkFlag
 	Key string `type:"path" help:"The key whose ledger balance is staked, and lost. By default, the devnet's faucet."`
 
-	Count     int          `default:"1" help:"Liars, each with a stake."`
-	Stake     uint64       `help:"Each one's stake, in the bond asset's smallest unit. By default, the minimum bond."`
-	Richer    int          `help:"How many of them lock --rich-stake instead."`
-	RichStake uint64       `help:"The stake of those."`
-	Style     []cast.Style `help:"How they play, dealt out in turn. By default, prompt."`
-	Arrival   cast.Arrival `default:"first" help:"When they come."`
-	Batch     uint64       `help:"The first batch to lie about. By default, the first fresh one that the lie fits."`
-	Batches   int          `default:"1" help:"Batches in a row to back."`
-	Chained   bool         `help:"Build each false root on the one before. Lies about money always do."`
-	Spread    bool         `help:"Give each liar just one of the batches."`
-	Seed      *uint64      `help:"Seed of the lies. Without it, one is drawn."`
+	Count   int          `default:"1" help:"Liars, each with a stake."`
+	Richer  int          `help:"How many of them stake a second bond on their root."`
+	Style   []cast.Style `help:"How they play, dealt out in turn. By default, prompt."`
+	Arrival cast.Arrival `default:"first" help:"When they come."`
+	Batch   uint64       `help:"The first batch to lie about. By default, the first fresh one that the lie fits."`
+	Batches int          `default:"1" help:"Batches in a row to back."`
+	Chained bool         `help:"Build each false root on the one before. Lies about money always do."`
+	Spread  bool         `help:"Give each liar just one of the batches."`
+	Seed    *uint64      `help:"Seed of the lies. Without it, one is drawn."`
 }
 
 func (liarCmd) Help() string {
@@ -55,7 +55,7 @@ func (c *liarCmd) Run(ctx context.Context, out *Output) error {
 	r, err := liar.Run(ctx, liar.Config{
 		Genesis: n.Genesis, Ledgers: n.Ledger, Key: key, Lie: c.Lie, Chained: c.Chained, Seed: seed, Log: out.Log(),
 		Attack: cast.Attack{
-			Count: c.Count, Stake: c.Stake, Richer: c.Richer, RichStake: c.RichStake,
+			Count: c.Count, Richer: c.Richer,
 			Styles: c.Style, Arrival: c.Arrival, Batch: c.Batch, Batches: c.Batches, Spread: c.Spread,
 		},
 	})
@@ -63,8 +63,9 @@ func (c *liarCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	if r.Final+r.PayoutsPaid+r.IllegalTaken > 0 {
-		err = errors.New("the liars got away with it: was an honest, covered verifier running?")
+		err = errors.New("the liars got away with it: was an honest verifier with a bond running?")
 	}
-	return errors.Join(out.Result(r, "%d false roots admitted, %d removed and %d final, after %d moves; the liars lost %d",
-		r.Admitted, r.Removed, r.Final, r.Moves, r.Lost), err)
+	return errors.Join(out.Result(r, "%s admitted, %d removed and %d final, after %s; the liars lost %s",
+		amount.Counted(r.Admitted, "false root"), r.Removed, r.Final, amount.Counted(r.Moves, "move"),
+		amount.Of(n.Genesis.Assets).Format(genesis.BondAsset, r.Lost)), err)
 }

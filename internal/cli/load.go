@@ -7,13 +7,13 @@ import (
 	"os"
 	"time"
 
-	"github.com/tidewell/quayside/internal/devnet"
-	"github.com/tidewell/quayside/internal/headroom"
-	"github.com/tidewell/quayside/internal/keyfile"
-	"github.com/tidewell/quayside/internal/load"
-	"github.com/tidewell/quayside/internal/network"
-	"github.com/tidewell/quayside/internal/uplink"
-	"github.com/tidewell/quayside/internal/workload"
+	"github.com/tidewell/quayside/internal/lab/load"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/sys/gctune"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 // trafficFlags are shared by the commands that load a cluster.
@@ -23,22 +23,28 @@ type trafficFlags struct {
 	Duration    time.Duration `default:"2m" help:"How long it offers them."`
 	OpsPerTx    int           `default:"1" help:"Operations under each signature."`
 	Mix         workload.Mix  `default:"exchange" enum:"transfers,exchange" help:"The traffic: ${enum}."`
+	Skew        workload.Skew `default:"zipf" enum:"zipf,hot" help:"With hot, one market takes 70% of orders, one account sends 40%, and one receives 90% of payments."`
 	Connections int           `default:"6" help:"Streams to the sequencers, each with its own keys."`
 	Single      bool          `help:"Send one transaction to a request, and wait for its answer. Use thousands of --connections."`
 	Lifetime    time.Duration `help:"With --single, close each connection this often, and make a new one."`
+	SignAhead   int64         `default:"6144" placeholder:"MIB" help:"Memory for transactions that are signed before the clock starts, at 100,000 a second or with --single."`
+	Series      bool          `help:"Add the waits of each second to the JSON result, for plotting."`
 }
 
 type loadCmd struct {
 	Network    string   `type:"path" help:"The cluster's network.toml. Without it, give the three lists of addresses."`
 	Ledger     []string `help:"Addresses of ledger nodes."`
 	Sequencers []string `help:"Addresses of sequencers."`
+	Gateways   []string `help:"Addresses of gateways. If there are any, the load goes through them."`
 	Verifiers  []string `help:"Addresses of verifiers."`
 
 	trafficFlags
-	Seed      uint64 `required:"" help:"The seed of the accounts with which the chain opened."`
-	Shard     int    `help:"Which of the load processes this is, from 0."`
-	Shards    int    `default:"1" help:"How many run at once, with the same flags. Each has its own keys."`
-	Depositor string `type:"path" help:"A funded ledger key, such as faucet.key, that deposits in every block. Give it to one shard."`
+	Seed      uint64    `required:"" help:"The seed of the accounts with which the chain opened."`
+	Shard     int       `help:"Which of the load processes this is, from 0."`
+	Shards    int       `default:"1" help:"How many run at once, with the same flags. Each has its own keys."`
+	StartAt   time.Time `placeholder:"TIME" help:"When to begin, such as 2027-01-05T10:30:00Z, so that shards begin together. By default, once ready."`
+	LogIDs    int       `default:"1" name:"log-ids" help:"How many ids the sequencers' log may have. Restarting most of them together gives it a new one."`
+	Depositor string    `type:"path" help:"A funded ledger key, such as faucet.key, that deposits in every block. Give it to one shard."`
 
 	Found string `type:"path" help:"Send nothing, and found a devnet with the seed's accounts in this new folder."`
 }
@@ -67,8 +73,9 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 		return fmt.Errorf("the chain opened with %d accounts, and --accounts is %d", opened, c.Accounts)
 	}
 	config := load.Config{
-		Genesis: n.Genesis, Ledger: n.Ledger, Sequencers: n.Sequencers, Verifiers: n.Verifiers,
+		Genesis: n.Genesis, Ledger: n.Ledger, Sequencers: n.Sequencers, Gateways: n.Gateways, Verifiers: n.Verifiers,
 		Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
+		Skew: c.Skew, SignAhead: c.SignAhead << 20, Series: c.Series, StartAt: c.StartAt, MostLogIDs: c.LogIDs,
 		Lifetime: c.Lifetime, Shard: c.Shard, Shards: c.Shards, Progress: out.Progress,
 		Started: func() { out.Progress("Offering %.0f operations a second for %v.", c.Rate, c.Duration) },
 	}
@@ -77,7 +84,7 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 	}
-	headroom.Keep(ctx)
+	gctune.Keep(ctx)
 	out.Progress("Deriving %d accounts' keys, and waiting for the verifiers.", c.Accounts)
 	config.Population = workload.NewPopulation(c.Seed, c.Accounts)
 	r, err := load.Run(ctx, config)
@@ -113,14 +120,15 @@ func (c *loadCmd) network(ctx context.Context) (n *network.Network, err error) {
 		n, err = network.Load(c.Network)
 	case len(c.Ledger) > 0:
 		n = &network.Network{}
-		n.Genesis, err = uplink.FetchGenesis(ctx, c.Ledger[0])
+		n.Genesis, err = ledgerclient.FetchGenesis(ctx, c.Ledger[0])
 	default:
 		err = errors.New("give --network, or --ledger, --sequencers and --verifiers")
 	}
 	if err != nil {
 		return nil, err
 	}
-	for list, flag := range map[*[]string][]string{&n.Ledger: c.Ledger, &n.Sequencers: c.Sequencers, &n.Verifiers: c.Verifiers} {
+	flags := map[*[]string][]string{&n.Ledger: c.Ledger, &n.Sequencers: c.Sequencers, &n.Gateways: c.Gateways, &n.Verifiers: c.Verifiers}
+	for list, flag := range flags {
 		if len(flag) > 0 {
 			*list = flag
 		}

@@ -13,9 +13,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"reflect"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tidewell/quayside/client"
 )
 
 // Exit codes. docs/commands.md lists them for users.
@@ -36,34 +40,70 @@ func (e exitError) Unwrap() error { return e.error }
 
 // Main runs the command that args name, and returns its exit code.
 func Main(args []string) int {
+	out := &Output{stdout: os.Stdout, stderr: os.Stderr}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	context.AfterFunc(ctx, stop) // a second Ctrl-C ends the process at once
+	context.AfterFunc(ctx, func() {
+		if !out.sent.Load() { // a command that may have moved money stays to say so
+			stop() // a second Ctrl-C ends the process at once
+		}
+	})
 
 	var flags root
-	parser := kong.Must(&flags, kong.Name("quayside"),
-		kong.Description("Quayside is an optimistic rollup for a freight-credits exchange. Try `quayside demo`."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Vars{"devnet": defaultDevnet},
-		kong.BindTo(ctx, (*context.Context)(nil)))
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	command, err := parser.Parse(args)
+	command, err := newParser(ctx, &flags).Parse(args)
+	if err == nil {
+		err = checkRepeats(command)
+	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "quayside: %v; add --help to see an example\n", err)
 		return exitUsage
 	}
-	out := &Output{JSON: flags.JSON, stdout: os.Stdout, stderr: os.Stderr}
+	out.JSON = flags.JSON
 	if err = command.Run(out); err == nil {
 		return exitOK
 	}
-	code := exitFailed
-	if own, ok := errors.AsType[exitError](err); ok {
-		code = own.code
-	} else if ctx.Err() != nil {
-		code = exitInterrupted
-	}
+	code := exitCode(err, out.sent.Load(), ctx.Err() != nil)
 	out.fail(err, code)
 	return code
+}
+
+func newParser(ctx context.Context, flags *root) *kong.Kong {
+	return kong.Must(flags, append(decimalNumbers(), kong.Name("quayside"),
+		kong.Description("Quayside is an optimistic rollup for a freight-credits exchange. Try `quayside demo`."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.TypeMapper(reflect.TypeFor[client.Address](), kong.MapperFunc(decodeAddress)),
+		kong.Vars{"devnet": defaultDevnet},
+		kong.BindTo(ctx, (*context.Context)(nil)))...)
+}
+
+// checkRepeats refuses a second payee, payer or price. The parser would keep the last, and say nothing.
+func checkRepeats(command *kong.Context) error {
+	seen := map[string]bool{}
+	for _, step := range command.Path {
+		if step.Flag == nil || !slices.Contains([]string{"to", "from", "key", "account", "price", "reference"}, step.Flag.Name) {
+			continue
+		}
+		if seen[step.Flag.Name] {
+			return fmt.Errorf("--%s is given twice", step.Flag.Name)
+		}
+		seen[step.Flag.Name] = true
+	}
+	return nil
+}
+
+// exitCode judges a failed command. Once money may have moved, no code invites a repeat.
+func exitCode(err error, sent, interrupted bool) int {
+	own, coded := errors.AsType[exitError](err)
+	switch {
+	case sent:
+		return exitUnknown
+	case coded:
+		return own.code
+	case interrupted:
+		return exitInterrupted
+	}
+	return exitFailed
 }

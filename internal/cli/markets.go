@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
 type marketsCmd struct{ clusterFlags }
@@ -93,6 +93,9 @@ func (t tradesCmd) Run(unhurried context.Context, out *Output) error {
 			return followTrades(unhurried, out, c, market, *t.From)
 		} else if t.Follow {
 			return followTrades(unhurried, out, c, market, list.Position.Transactions)
+		}
+		if list.Partial {
+			out.Progress("No verifier keeps the whole history, so earlier trades may be missing.")
 		}
 		heading := fmt.Sprintf("The latest trades, as of block %d:", list.Position.Height)
 		return out.Result(list, "%s", orNothing(append([]string{heading}, describeTrades(c, list.Trades)...)))

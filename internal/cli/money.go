@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/genesis"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/user/payrun"
 )
 
 // amountArg is an amount and its asset, typed as one argument or as two.
@@ -16,6 +21,11 @@ type amountArg struct {
 }
 
 func (a amountArg) parse(c *client.Client) (asset uint8, units uint64, err error) {
+	// Joined, "3 100 USD" would be 3,100.
+	numeric := func(arg string) bool { return strings.IndexFunc(arg, unicode.IsDigit) == 0 }
+	if len(a.Amount) > 2 || len(a.Amount) == 2 && numeric(a.Amount[0]) && numeric(a.Amount[1]) {
+		return 0, 0, usage(fmt.Errorf("%q is not one amount and its asset, such as 1,250.50 USD", a.Amount))
+	}
 	asset, units, err = c.ParseAmount(strings.Join(a.Amount, " "))
 	if err == nil && units == 0 {
 		err = errors.New("the amount is 0")
@@ -42,7 +52,7 @@ type depositCmd struct {
 	amountArg
 	Key     string  `required:"" env:"QUAYSIDE_KEY" type:"path" help:"Your key file."`
 	From    string  `type:"path" help:"The key file whose ledger address pays. By default, your own."`
-	Account *uint64 `help:"The account to credit. By default, the one that your key opened, or else a new one."`
+	Account *uint64 `help:"The account to credit. By default, $$QUAYSIDE_ACCOUNT if your key is in it, or the one that your key opened, or else a new one."`
 }
 
 func (depositCmd) Help() string {
@@ -62,6 +72,11 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
+		if d.Account == nil {
+			if d.Account, err = accountFromEnvironment(ctx, c, client.AddressOf(key)); err != nil {
+				return err
+			}
+		}
 		payer, err := holdKey(ctx, out, cmp.Or(d.From, d.Key))
 		if err != nil {
 			return err
@@ -69,11 +84,14 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 		defer payer.release()
 		out.Progress("Depositing; it takes about %v.", blocksTime(c, depositBlocks))
 		var account uint64
-		if d.Account != nil {
-			account, err = *d.Account, c.Deposit(ctx, payer.private, *d.Account, asset, units)
-		} else {
-			account, err = c.DepositTo(ctx, payer.private, client.AddressOf(key), asset, units)
-		}
+		err = out.moving(func() (err error) {
+			if d.Account != nil {
+				account, err = *d.Account, c.Deposit(ctx, payer.private, *d.Account, asset, units)
+			} else {
+				account, err = c.DepositTo(ctx, payer.private, client.AddressOf(key), asset, units)
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -82,14 +100,32 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
+// accountFromEnvironment returns the account that the key's other commands act for, or nil if none is set.
+// One that does not have the key is refused, since the setting may be left over from other work.
+func accountFromEnvironment(ctx context.Context, c *client.Client, public client.Address) (*uint64, error) {
+	text := os.Getenv("QUAYSIDE_ACCOUNT")
+	if text == "" {
+		return nil, nil
+	}
+	account, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return nil, usage(fmt.Errorf("QUAYSIDE_ACCOUNT is %q, which is no account's number", text))
+	}
+	if _, err := c.KeyIn(ctx, public, account); err != nil {
+		return nil, fmt.Errorf("QUAYSIDE_ACCOUNT is set, but %w; unset it, or give --account", err)
+	}
+	return &account, nil
+}
+
 type transferCmd struct {
 	signerFlags
 	amountArg
-	To uint64 `required:"" help:"The account to pay."`
+	To        uint64  `required:"" help:"The account to pay."`
+	Reference *string `help:"Such as an invoice's number. It is public, both statements show it, and your account can pay under it only once."`
 }
 
 func (transferCmd) Help() string {
-	return "Example:\n\n  quayside transfer --key shipper.key --to 2 1,250.50 USD"
+	return "Example:\n\n  quayside transfer --key shipper.key --to 2 1,250.50 USD --reference INV-1001"
 }
 
 func (t transferCmd) Run(ctx context.Context, out *Output) error {
@@ -98,12 +134,39 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		tx, err := t.do(ctx, out, c, client.Transfer(t.To, asset, units))
+		op := client.Transfer(t.To, asset, units)
+		if t.Reference != nil {
+			reference := payrun.Clean(*t.Reference)
+			if reference == "" {
+				return usage(errors.New("the reference is empty"))
+			}
+			if err := t.checkSpelling(ctx, out, c, payrun.Payment{Account: t.To, Asset: asset, Amount: units}); err != nil {
+				return err
+			}
+			op = client.Pay(t.To, asset, units, reference)
+		}
+		tx, err := t.do(ctx, out, c, op)
 		if err != nil {
 			return err
 		}
 		return out.Result(tx, "Paid %s to account %d, posted in block %d.", c.FormatAmount(asset, units), t.To, tx.Height)
 	})
+}
+
+// checkSpelling refuses a payment that was made under what is most likely the same reference, typed another way.
+func (t transferCmd) checkSpelling(ctx context.Context, out *Output, c *client.Client, p payrun.Payment) error {
+	key, err := t.hold(ctx, out, c)
+	if err != nil {
+		return err
+	}
+	key.release()
+	earlier, err := payrun.PaidAs(ctx, c, key.entry.Account, p, *t.Reference)
+	if err != nil || earlier == "" {
+		return err
+	}
+	return usage(fmt.Errorf("nothing was sent, because %s was already paid to account %d under %q. "+
+		"If this is a further payment, give it a reference that differs in more than case, punctuation or zeros",
+		c.FormatAmount(p.Asset, p.Amount), p.Account, earlier))
 }
 
 type sendCmd struct {
@@ -136,10 +199,10 @@ func (s sendCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		defer payer.release()
-		if err := c.LedgerSend(ctx, payer.private, to, asset, units); err != nil {
+		if err := out.moving(func() error { return c.LedgerSend(ctx, payer.private, to, asset, units) }); err != nil {
 			return err
 		}
 		amount := c.FormatAmount(asset, units)
-		return out.Result(map[string]any{"to": to, "amount": amount}, "Sent %s to %s on the ledger.", amount, to.Short())
+		return out.Result(map[string]any{"to": to, "amount": amount}, "Sent %s to %s on the ledger.", amount, to.Checksummed())
 	})
 }

@@ -7,28 +7,41 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 
-	"github.com/tidewell/quayside/internal/headroom"
-	"github.com/tidewell/quayside/internal/ledger"
-	"github.com/tidewell/quayside/internal/network"
-	"github.com/tidewell/quayside/internal/nodehome"
-	"github.com/tidewell/quayside/internal/sequencer"
-	"github.com/tidewell/quayside/internal/verifier"
+	"github.com/tidewell/quayside/internal/node/gateway"
+	"github.com/tidewell/quayside/internal/node/sequencer"
+	"github.com/tidewell/quayside/internal/node/validator"
+	"github.com/tidewell/quayside/internal/node/verifier"
+	"github.com/tidewell/quayside/internal/sys/gctune"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/user/network"
 	"github.com/tidewell/quayside/web"
 )
 
-// nodeFlags are common to the three roles.
+// nodeFlags are common to all roles.
 type nodeFlags struct {
 	Home       string `required:"" type:"existingdir" help:"The node's folder, with node.toml and genesis.json."`
+	Profile    string `type:"path" help:"Write a profile of the processor time of the whole run to this file, for go tool pprof."`
 	Supervised bool   `hidden:"" help:"Stop when standard input closes, so that the node does not outlive its devnet."`
 }
 
 func runNode[Config any](ctx context.Context, out *Output, flags nodeFlags, run func(context.Context, string, Config, *slog.Logger) error) error {
 	var config Config
-	if err := network.ReadTOML(filepath.Join(flags.Home, nodehome.ConfigFile), &config); err != nil {
+	if err := network.ReadTOML(filepath.Join(flags.Home, home.ConfigFile), &config); err != nil {
 		return err
 	}
-	headroom.Keep(ctx)
+	if flags.Profile != "" {
+		file, err := os.Create(flags.Profile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
 	// Paths in node.toml are relative to the home.
 	if err := errors.Join(os.Chdir(flags.Home), network.TrustCA(flags.Home)); err != nil {
 		return err
@@ -54,7 +67,8 @@ func (ledgerCmd) Help() string {
 }
 
 func (c ledgerCmd) Run(ctx context.Context, out *Output) error {
-	return runNode(ctx, out, c.nodeFlags, ledger.Run)
+	gctune.Keep(ctx)
+	return runNode(ctx, out, c.nodeFlags, validator.Run)
 }
 
 type sequencerCmd struct{ nodeFlags }
@@ -64,7 +78,19 @@ func (sequencerCmd) Help() string {
 }
 
 func (c sequencerCmd) Run(ctx context.Context, out *Output) error {
+	gctune.Keep(ctx)
 	return runNode(ctx, out, c.nodeFlags, sequencer.Run)
+}
+
+type gatewayCmd struct{ nodeFlags }
+
+func (gatewayCmd) Help() string {
+	return "Example:\n\n  quayside gateway --home /var/lib/quayside/gateway0"
+}
+
+func (c gatewayCmd) Run(ctx context.Context, out *Output) error {
+	// It has no large state, so the collector is left at its default.
+	return runNode(ctx, out, c.nodeFlags, gateway.Run)
 }
 
 type verifierCmd struct{ nodeFlags }
@@ -74,6 +100,7 @@ func (verifierCmd) Help() string {
 }
 
 func (c verifierCmd) Run(ctx context.Context, out *Output) error {
+	gctune.Keep(ctx)
 	return runNode(ctx, out, c.nodeFlags, runVerifier)
 }
 

@@ -63,7 +63,9 @@ func (o orderPlaceCmd) Run(ctx context.Context, out *Output) error {
 			left -= trade.Lots
 			lines = append(lines, fmt.Sprintf("  traded %s at %s", c.FormatLots(order.Market, trade.Lots), c.FormatPrice(order.Market, trade.Price)))
 		}
-		if left > 0 && order.TimeInForce != client.ImmediateOrCancel {
+		if tx.Operations[0].Outcome == "cut_short" {
+			lines = append(lines, fmt.Sprintf("  %s is dropped, since one order can meet only so many others", c.FormatLots(order.Market, left)))
+		} else if left > 0 && order.TimeInForce != client.ImmediateOrCancel {
 			lines = append(lines, fmt.Sprintf("  %s rests at %s", c.FormatLots(order.Market, left), c.FormatPrice(order.Market, order.Price)))
 		}
 		return out.Result(tx, "%s", strings.Join(lines, "\n"))

@@ -2,13 +2,19 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/client"
 )
 
 // Output is where a command speaks. It is safe for concurrent use.
@@ -18,6 +24,23 @@ type Output struct {
 	mu             sync.Mutex
 	stdout, stderr io.Writer
 	printedResult  bool
+	sent           atomic.Bool // money has moved, or may have
+}
+
+// moving runs a call that may move money. Unless it proves that none moved, every later failure is reported as unknown.
+func (o *Output) moving(call func() error) error {
+	before := o.sent.Load()
+	o.mayMove()
+	err := call()
+	if err != nil && !errors.Is(err, client.ErrUnknown) {
+		o.sent.Store(before)
+	}
+	return err
+}
+
+func (o *Output) mayMove() {
+	signal.Ignore(syscall.SIGPIPE) // a closed pipe must not turn a payment into a failure
+	o.sent.Store(true)
 }
 
 // Say prints a line of a command's story on standard output.

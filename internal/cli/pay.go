@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/amount"
-	"github.com/tidewell/quayside/internal/payrun"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/payrun"
 )
 
 type payCmd struct {
@@ -20,8 +20,11 @@ type payCmd struct {
 	File    string `arg:"" help:"A CSV file with the columns account, amount, asset and, if you like, reference."`
 	Check   bool   `help:"Check the file, and pay nothing."`
 	Results string `placeholder:"CSV" help:"Where to write each row's result. By default, NAME.results.csv beside the file."`
-	Journal string `placeholder:"FILE" help:"The run's record of what it has sent. By default, NAME.journal beside the file. Keep it until the run is done."`
-	Again   bool   `help:"Also make payments that equal ones which the account made lately, outside this run."`
+	Journal string `placeholder:"FILE" help:"The record of what has been sent from this file. By default, NAME.journal beside it."`
+
+	New   string  `placeholder:"NAME" help:"The rows with no reference are new payments, even if they equal earlier ones. NAME, such as 2027-02, tells this run from the others."`
+	Rest  bool    `help:"Where the file can be read in two ways: the rows that look paid are paid, so pay the rest."`
+	Since *uint64 `placeholder:"N" help:"Where the chain has had rules with no references: no row was paid before transaction N, or is being paid with another key."`
 	markFlag
 }
 
@@ -37,14 +40,11 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	return p.with(ctx, func(ctx context.Context, c *client.Client) error {
-		file, err := payrun.Read(p.File, p.DecimalMark, c.Genesis().Assets)
+		file, err := payrun.Read(p.File, p.DecimalMark, c.Genesis().Assets, p.New)
 		if err != nil {
-			return exitError{fmt.Errorf("%w:\n%w", payrun.ErrRefused, err), exitUsage}
+			return exitError{fmt.Errorf("no payment was sent, because %w:\n%w", payrun.ErrRefused, err), exitUsage}
 		}
-		out.Progress("%s has %s payments, of %s in all.", p.File, amount.Count(len(file.Rows)), strings.Join(totals(c, file), " and "))
-		if file.Repeats > 0 {
-			out.Progress("%s rows are the same as an earlier one. Each is a payment of its own.", amount.Count(file.Repeats))
-		}
+		describeFile(out, c, file)
 		key, err := p.hold(ctx, out, c)
 		if err != nil {
 			return err
@@ -54,21 +54,35 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Again: p.Again}
+		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Rest: p.Rest, Since: p.Since}
 		stop := out.meter("payments", func() (done, due int64) { return run.Done.Load(), run.Due.Load() })
+		out.mayMove()
 		err = run.Pay(ctx, p.Check)
+		out.sent.Store(run.Due.Load() > 0)
 		stop()
-		switch {
-		case errors.Is(err, payrun.ErrRefused):
-			return exitError{err, exitUsage}
-		case err != nil:
+		if errors.Is(err, payrun.ErrRefused) && run.Due.Load() == 0 {
+			return exitError{fmt.Errorf("no payment was sent, because %w", err), exitUsage}
+		} else if err != nil {
 			err = fmt.Errorf("%w\nGive the same command again to go on; nobody will be paid twice", err)
 		}
-		if !run.Matched {
+		if !run.Accepted {
 			return err
 		}
 		return p.report(out, c, run, err)
 	})
+}
+
+func describeFile(out *Output, c *client.Client, file *payrun.File) {
+	zero := file.Count(payrun.Zero)
+	sum := cmp.Or(strings.Join(totals(c, file), " and "), "nothing")
+	out.Progress("%s has %s payments, of %s in all.", file.Path, amount.Count(len(file.Rows)-zero), sum)
+	tellUnread(out, file.Path, file.Unread)
+	if zero > 0 {
+		out.Progress("%s more rows have an amount of 0, and are passed over.", amount.Count(zero))
+	}
+	if file.Repeats > 0 {
+		out.Progress("%s rows are the same as an earlier one. Each is a payment of its own.", amount.Count(file.Repeats))
+	}
 }
 
 func totals(c *client.Client, file *payrun.File) (amounts []string) {
@@ -82,25 +96,27 @@ func totals(c *client.Client, file *payrun.File) (amounts []string) {
 
 func (p payCmd) report(out *Output, c *client.Client, run *payrun.Run, failure error) error {
 	file := run.File
-	rows, paid, failed, unknown := len(file.Rows), file.Count(payrun.Paid), file.Count(payrun.Failed), file.Count(payrun.Unknown)
+	rows := len(file.Rows) - file.Count(payrun.Zero)
+	paid, failed, unknown := file.Count(payrun.Paid), file.Count(payrun.Failed), file.Count(payrun.Unknown)
 	summary := map[string]any{
 		"rows": rows, "totals": totals(c, file), "paid": paid, "paid_before": run.PaidBefore,
-		"failed": failed, "unknown": unknown, "not_sent": file.Count(payrun.NotSent),
+		"failed": failed, "unknown": unknown, "not_sent": file.Count(payrun.NotSent), "nothing_due": file.Count(payrun.Zero),
 	}
 	if run.Removed > 0 {
-		out.Progress("This run has also paid %s accounts for rows that are no longer in the file.", amount.Count(run.Removed))
+		out.Progress("This file has also made %s payments for rows that are no longer in it.", amount.Count(run.Removed))
 	}
 	if p.Check {
-		if failure != nil {
-			return failure
-		}
 		return out.Result(summary, "The file is good: %s rows are to be paid.", amount.Count(rows-paid-unknown))
 	}
 	if err := file.WriteResults(p.Results); err != nil {
 		return errors.Join(failure, err)
 	}
 	summary["results"] = p.Results
-	text := fmt.Sprintf("%s of %s rows are paid", amount.Count(paid), amount.Count(rows))
+	state := "paid"
+	if failure != nil {
+		state = "known to be paid"
+	}
+	text := fmt.Sprintf("%s of %s rows are %s", amount.Count(paid), amount.Count(rows), state)
 	if run.PaidBefore > 0 {
 		text += fmt.Sprintf(", %s of them before this attempt", amount.Count(run.PaidBefore))
 	}
@@ -112,6 +128,7 @@ func (p payCmd) report(out *Output, c *client.Client, run *payrun.Run, failure e
 	case unknown > 0:
 		failure = exitError{fmt.Errorf("%s rows were sent so long ago that no verifier keeps their outcome; they will not be sent again", amount.Count(unknown)), exitUnknown}
 	case failed > 0:
+		out.sent.Store(false) // every row's fate is known
 		failure = exitError{fmt.Errorf("%s payments failed; give the same command again to retry those", amount.Count(failed)), exitOutcome}
 	}
 	return errors.Join(out.Result(summary, "%s. Each row's result is in %s.", text, p.Results), failure)

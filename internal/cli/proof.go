@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/amount"
-	"github.com/tidewell/quayside/internal/durable"
-	"github.com/tidewell/quayside/internal/genesis"
-	"github.com/tidewell/quayside/internal/sheet"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/sheet"
 )
 
 type proofCmd struct {
@@ -44,7 +45,7 @@ func (p proofGetCmd) Run(ctx context.Context, out *Output) error {
 		}
 		text, err := json.MarshalIndent(proof, "", " ")
 		if err == nil {
-			err = durable.ReplaceBytes(p.Out, 0o644, append(text, '\n'))
+			err = disk.ReplaceBytes(p.Out, 0o644, append(text, '\n'))
 		}
 		if err != nil {
 			return err
@@ -55,15 +56,27 @@ func (p proofGetCmd) Run(ctx context.Context, out *Output) error {
 
 type proofCheckCmd struct {
 	File    string `arg:"" help:"The proof."`
-	Genesis string `default:"${devnet}/genesis.json" help:"The chain's genesis.json, which names the validators. It is all that you trust."`
+	Genesis string `help:"The chain's genesis.json, which names the validators. It is all that you trust. By default, that of --network."`
+	networkFlag
 }
 
 func (proofCheckCmd) Help() string {
 	return "Example:\n\n  quayside proof check proof.json --genesis genesis.json"
 }
 
+func (p proofCheckCmd) genesis() (*genesis.Genesis, error) {
+	if p.Genesis != "" {
+		return home.LoadGenesis(p.Genesis)
+	}
+	n, err := p.load()
+	if err != nil {
+		return nil, err
+	}
+	return n.Genesis, nil
+}
+
 func (p proofCheckCmd) Run(out *Output) error {
-	g, err := genesis.Load(p.Genesis)
+	g, err := p.genesis()
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ type root struct {
 	Order      orderCmd      `cmd:"" group:"Use" help:"Place, cancel or list orders."`
 	Withdraw   withdrawCmd   `cmd:"" group:"Use" help:"Move money from the exchange to the ledger."`
 	Withdrawal withdrawalCmd `cmd:"" group:"Use" help:"Show a withdrawal's state, or wait for it."`
+	Leave      leaveCmd      `cmd:"" group:"Use" help:"Take all of an account's money out, even with the operator gone."`
 	Send       sendCmd       `cmd:"" group:"Use" help:"Pay an address on the base ledger."`
 	Pay        payCmd        `cmd:"" group:"Use" help:"Pay every row of a CSV file, once."`
 	Markets    marketsCmd    `cmd:"" group:"Use" help:"List the assets, markets and fees."`
@@ -26,26 +27,32 @@ type root struct {
 
 	Devnet    devnetCmd    `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
 	Watch     watchCmd     `cmd:"" group:"Run" help:"Check every root yourself, and with a key fight the false ones."`
+	Stake     stakeCmd     `cmd:"" group:"Run" help:"Show a challenger's stake, or take it back."`
 	Ledger    ledgerCmd    `cmd:"" group:"Run" help:"Run a base-ledger node."`
 	Sequencer sequencerCmd `cmd:"" group:"Run" help:"Run a sequencer."`
+	Gateway   gatewayCmd   `cmd:"" group:"Run" help:"Run a gateway, which takes clients for the sequencers."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
 
 	Init      initCmd      `cmd:"" group:"Operate" help:"Found a chain, and write each machine's folder."`
 	Configure configureCmd `cmd:"" group:"Operate" help:"Move a node to another host, or renew the certificates."`
 	Status    statusCmd    `cmd:"" group:"Operate" help:"Show the whole cluster, and what is stuck and why."`
 	Rotate    rotateCmd    `cmd:"" group:"Operate" help:"Replace the key with which the sequencers post."`
-	Decree    decreeCmd    `cmd:"" group:"Operate" help:"Have the validators upgrade the rules, or replace a stolen posting key."`
+	Decree    decreeCmd    `cmd:"" group:"Operate" help:"Have the validators change the rules, the game, the caps or the posting key."`
 	Version   versionCmd   `cmd:"" group:"Operate" help:"Print the release, and the hash of its guest image."`
 
 	Liar  liarCmd  `cmd:"" group:"Measure" help:"Back false roots on a devnet, and defend them."`
 	Load  loadCmd  `cmd:"" group:"Measure" help:"Load a running cluster on a fixed schedule, and check every answer."`
 	Chaos chaosCmd `cmd:"" group:"Measure" help:"Strike a loaded cluster with seeded faults, and audit what its clients saw."`
+	Crowd crowdCmd `cmd:"" hidden:"" help:"Be the clients of a storm, for chaos."`
+	Rogue rogueCmd `cmd:"" hidden:"" help:"Run a devnet's validator that lies when it is told to, for chaos."`
 	Audit auditCmd `cmd:"" group:"Measure" help:"Judge a record of a run against each promise."`
 	Bench benchCmd `cmd:"" group:"Measure" help:"Measure a cluster, a verifier's replay or a dispute."`
 }
 
 type benchCmd struct {
 	Cluster benchClusterCmd `cmd:"" help:"Start a cluster, load it on a fixed schedule, and check every answer."`
+	Drill   benchDrillCmd   `cmd:"" help:"Test that a chain's caps are safe: a window of hostile blocks, liars, and a restart."`
 	Dispute benchDisputeCmd `cmd:"" help:"Attack one honest verifier with false roots, on a real cluster."`
+	Flood   benchFloodCmd   `cmd:"" help:"Set every known kind of stranger on the nodes of a running devnet."`
 	Replay  benchReplayCmd  `cmd:"" help:"Time one verifier, from posted bytes to the root."`
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/user/amount"
 )
 
 type rootsCmd struct {
@@ -29,8 +30,10 @@ func (r rootsCmd) Run(ctx context.Context, out *Output) error {
 		warnIfStale(out, list.Freshness)
 		lines := []string{fmt.Sprintf("Batches as of block %d:", list.Position.Height)}
 		for _, batch := range list.Batches {
-			line := fmt.Sprintf("  batch %d: %d transactions, %s", batch.Number, batch.Transactions, word(batch.State, "POSTED_STATE_"))
-			if batch.FinalHeight == 0 {
+			line := fmt.Sprintf("  batch %d: %s, %s", batch.Number, amount.Counted(batch.Transactions, "transaction"), word(batch.State, "POSTED_STATE_"))
+			if batch.Overtime != nil {
+				line += fmt.Sprintf(", waiting for the overtime of batch %d", batch.Overtime.Batch)
+			} else if batch.FinalHeight == 0 {
 				line += fmt.Sprintf(", final in %v at the soonest", blocksTime(c, batch.BlocksToFinal))
 			}
 			lines = append(lines, line)
@@ -38,8 +41,11 @@ func (r rootsCmd) Run(ctx context.Context, out *Output) error {
 				lines = append(lines, fmt.Sprintf("    root %.16s  %s, %s", root.Root, word(root.Verdict, "VERDICT_"), word(root.Standing, "STANDING_")))
 			}
 			if more := int(batch.RootCount) - len(batch.Roots); more > 0 {
-				lines = append(lines, fmt.Sprintf("    and %d more roots", more))
+				lines = append(lines, "    and "+amount.Counted(more, "more root"))
 			}
+		}
+		if n := len(list.Batches); n > 0 && list.Batches[n-1].Overtime != nil {
+			lines = append(lines, printable(list.Batches[n-1].Overtime.Reason))
 		}
 		return out.Result(list, "%s", orNothing(lines))
 	})

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
 // keyFlags say who signs.
@@ -84,17 +87,32 @@ func (f signerFlags) do(ctx context.Context, out *Output, c *client.Client, ops 
 		if f.Force {
 			post = force
 		}
-		tx, err := post(ctx, out, c, key, ops)
-		if key.release(); err == nil {
-			return tx, explain(tx, client.Failure(tx))
-		} else if !errors.Is(err, client.ErrOvertaken) {
-			return nil, err
+		var tx *api.Transaction
+		err = out.moving(func() (err error) {
+			if tx, err = post(ctx, out, c, key, ops); err != nil {
+				return err
+			}
+			return failure(c, tx)
+		})
+		key.release()
+		if !errors.Is(err, client.ErrOvertaken) {
+			return tx, err
 		}
 		out.Progress("Another program took the key's next number; signing again.")
 	}
 }
 
 func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops []client.Op) (*api.Transaction, error) {
+	waiting, err := c.Forcing(ctx, key.entry)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	}
+	for _, earlier := range waiting {
+		if slices.Equal(earlier.Ops, ops) {
+			out.Progress("The ledger already has the same from this key, as %s. Waiting for that, and sending nothing more.", earlier.Sent.ID)
+			return earlier.Sent.Outcome(ctx)
+		}
+	}
 	sent, err := c.Force(ctx, key.private, key.private, key.entry, ops...)
 	if err != nil {
 		return nil, err
@@ -132,20 +150,36 @@ func sequence(ctx context.Context, out *Output, c *client.Client, key *heldKey, 
 }
 
 var remedies = map[string]string{
-	"insufficient_funds": "the available balance does not cover it and any fee; see `quayside balance` and `quayside markets`",
+	"insufficient_funds": "the available balance does not cover it; see `quayside balance`",
 	"no_such_account":    "check the account's number",
 	"no_such_order":      "it has been filled or cancelled, or was never placed",
 	"duplicate_order":    "an open order has that --id",
 	"would_cross":        "a post-only order may not trade at once",
 	"unfilled":           "nothing was on offer at that price",
-	"cut_short":          "it traded in part, and the rest was dropped; see `quayside tx`",
 	"not_allowed":        "this key can only trade",
+	"reopening":          "after an upgrade, no order may trade until everyone has had time to cancel",
+	"bad_address":        "nobody can own that address",
 	"own_key":            "a key cannot revoke itself",
 }
 
-func explain(tx *api.Transaction, err error) error {
-	if failed, ok := errors.AsType[*client.OutcomeError](err); ok && remedies[failed.Outcome] != "" {
-		return fmt.Errorf("%w: %s (transaction %s)", err, remedies[failed.Outcome], tx.Id)
+// failure explains the first operation that did nothing. An order that was cut short has traded, so it is no failure.
+func failure(c *client.Client, tx *api.Transaction) error {
+	failed, ok := errors.AsType[*client.OutcomeError](client.Failure(tx))
+	if !ok || failed.Outcome == "cut_short" {
+		return nil
 	}
-	return err
+	remedy := remedies[failed.Outcome]
+	fees := c.Genesis().Fees
+	fee := map[string]uint64{"withdraw": fees.Withdrawal, "add_key": fees.AddKey}[failed.Kind]
+	if fee > 0 && strings.HasPrefix(failed.Outcome, "insufficient_") {
+		remedy = fmt.Sprintf("the available balance must cover it, and also a fee of %s, whatever the asset; "+
+			"see `quayside balance`, and anyone can pay in the fee with `quayside transfer --to %d`", c.FormatAmount(genesis.BondAsset, fee), tx.Account)
+		if failed.Kind == "withdraw" && failed.Outcome == "insufficient_fee" {
+			remedy += ". An account that cannot pay it may take its whole balance of each asset out once for free"
+		}
+	}
+	if remedy == "" {
+		return failed
+	}
+	return fmt.Errorf("%w: %s (transaction %s)", failed, remedy, tx.Id)
 }

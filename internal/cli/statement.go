@@ -3,18 +3,21 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"iter"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/amount"
-	"github.com/tidewell/quayside/internal/durable"
-	"github.com/tidewell/quayside/internal/statement"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/statement"
 )
 
 type statementCmd struct {
 	accountFlags
 	Out  string  `short:"o" placeholder:"CSV" help:"Where to save it. By default, it goes to standard output."`
-	From *uint64 `help:"Start at the transaction with this number, such as the last statement's next. By default, at the oldest that is kept."`
+	From *uint64 `help:"Start at the transaction with this number, such as the last statement's next. By default, at the first."`
 }
 
 func (statementCmd) Help() string {
@@ -37,25 +40,37 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		}
 		var summary statement.Summary
 		export := func(w io.Writer) (err error) {
-			summary, err = statement.Write(w, c.Genesis().Assets, c.Statement(ctx, account, s.From))
+			summary, err = statement.Write(w, account, c.Genesis().Assets, whole(c.Statement(ctx, account, s.From)))
 			return err
 		}
 		if s.Out == "" {
 			err = export(out.stdout)
 		} else {
-			err = durable.Replace(s.Out, 0o644, export)
+			err = disk.Replace(s.Out, 0o644, export)
 		}
 		if err != nil {
 			return err
 		}
 		warnIfStale(out, summary.Freshness)
-		if s.From == nil && summary.From > 0 {
-			out.Progress("The verifier keeps nothing before transaction %d, so the statement opens there.", summary.From)
-		}
 		if s.Out == "" {
 			return nil
 		}
 		return out.Result(summary, "%s has account %d's %s entries up to block %d, and adds up. The next statement starts with --from %d.",
 			s.Out, account, amount.Count(summary.Lines), summary.Height, summary.Next)
 	})
+}
+
+// whole refuses a statement that may lack its first lines, which would add up all the same.
+func whole(pages iter.Seq2[*api.GetStatementResponse, error]) iter.Seq2[*api.GetStatementResponse, error] {
+	return func(yield func(*api.GetStatementResponse, error) bool) {
+		for page, err := range pages {
+			if err == nil && page.Partial {
+				err = exitError{fmt.Errorf("no verifier keeps history before transaction %d, so earlier entries may be missing; "+
+					"for a statement that opens there, add --from %[1]d", page.From), exitShortHistory}
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
 }

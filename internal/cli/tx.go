@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/merkle"
+	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
 type txCmd struct {
@@ -65,14 +65,16 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 	}
 	amount, known := c.FormatAmount(uint8(op.Asset), op.Amount), int(op.Market) < len(g.Markets)
 	switch {
+	case op.Kind == "transfer" && op.Reference != "":
+		return fmt.Sprintf("transfer of %s to account %d, for %q", amount, op.To, op.Reference)
 	case op.Kind == "transfer":
 		return fmt.Sprintf("transfer of %s to account %d", amount, op.To)
 	case op.Kind == "deposit":
 		return fmt.Sprintf("deposit of %s into account %d", amount, tx.Account)
 	case op.Kind == "withdraw" && op.Withdrawal != nil:
-		return fmt.Sprintf("withdrawal %d, of %s to %s", op.Withdrawal.Number, amount, op.PublicKey)
+		return fmt.Sprintf("withdrawal %d, of %s to %s", op.Withdrawal.Number, amount, checksummed(op.PublicKey))
 	case op.Kind == "withdraw":
-		return fmt.Sprintf("withdrawal of %s to %s", amount, op.PublicKey)
+		return fmt.Sprintf("withdrawal of %s to %s", amount, checksummed(op.PublicKey))
 	case op.Kind == "place_order" && known:
 		return fmt.Sprintf("order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), op.TimeInForce)
 	case op.Kind == "cancel" && known:
@@ -82,5 +84,5 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 	case op.Kind == "revoke_key":
 		return fmt.Sprintf("revoke key %d", op.Key)
 	}
-	return strings.TrimSpace(strings.ReplaceAll(op.Kind, "_", " ") + " " + op.PublicKey)
+	return strings.TrimSpace(strings.ReplaceAll(op.Kind, "_", " ") + " " + checksummed(op.PublicKey))
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/tidewell/quayside/internal/release"
+	"github.com/tidewell/quayside/internal/sys/release"
 )
 
 type versionCmd struct{}

@@ -8,16 +8,18 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
-	"github.com/tidewell/quayside/internal/devkeys"
-	"github.com/tidewell/quayside/internal/durable"
-	"github.com/tidewell/quayside/internal/genesis"
-	"github.com/tidewell/quayside/internal/keyfile"
-	"github.com/tidewell/quayside/internal/network"
-	"github.com/tidewell/quayside/internal/nodehome"
-	"github.com/tidewell/quayside/internal/serve"
-	"github.com/tidewell/quayside/internal/verifier"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/node/verifier"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/devkeys"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 // watchMark is in each folder that watch made, so that it never rewrites another node's.
@@ -28,11 +30,13 @@ type watchCmd struct {
 	Ledger  []string `placeholder:"ADDRESS" help:"Ledger nodes. Give all that you can reach: one honest node is enough."`
 	Network string   `type:"path" xor:"chain" help:"A network.toml or its folder, in place of those two."`
 
-	Key      string   `type:"path" help:"A key with funds on the ledger. It makes the watcher a challenger, which stakes them."`
-	Stake    uint64   `help:"The most to stake, in the bond asset's smallest unit. By default, all of the key's funds."`
-	Dir      string   `type:"path" help:"Where to keep the state. By default, a folder here that is named for the chain."`
-	Listen   string   `default:"127.0.0.1:7400" help:"Where to serve the explorer, the API and the metrics."`
-	Snapshot []string `placeholder:"ADDRESS" help:"Verifiers to take a final state from, in place of a replay from genesis. They need not be trusted."`
+	Key          string   `type:"path" help:"A key with funds on the ledger. It makes the watcher a challenger, which locks a bond."`
+	Stake        string   `placeholder:"AMOUNT" help:"The most to lock as one stake, such as '50,000 USD'. By default, one bond, or in ranked duels the balance at its first stake."`
+	Share        string   `placeholder:"N/M" help:"This machine's place among several with the same key, such as 2/3. They then split a dispute's work."`
+	ShareBatches bool     `help:"With --share, defend only this machine's turn of the batches. That saves disk and time, but every place must then be up."`
+	Dir          string   `type:"path" help:"Where to keep the state. By default, a folder here that is named for the chain."`
+	Listen       string   `default:"127.0.0.1:7400" help:"Where to serve the explorer, the API and the metrics."`
+	Snapshot     []string `placeholder:"ADDRESS" help:"Verifiers to take a final state from, in place of a replay from genesis. They need not be trusted."`
 }
 
 func (watchCmd) Help() string {
@@ -45,6 +49,10 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	stake, err := c.stake(g)
+	if err != nil {
+		return usage(fmt.Errorf("--stake: %w", err))
+	}
 	kind := "Watching"
 	if c.Key != "" {
 		key, err := keyfile.Read(c.Key)
@@ -54,7 +62,7 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 		if err := devkeys.Check(g, keyfile.Public(key)); err != nil {
 			return err
 		}
-		kind = fmt.Sprintf("Staking the funds of %x on", keyfile.Public(key))
+		kind = fmt.Sprintf("Staking with %x on", keyfile.Public(key))
 	}
 	// The verdicts are read through this port, so it must not be another node's.
 	probe, err := net.Listen("tcp", c.Listen)
@@ -63,7 +71,7 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	}
 	c.Listen = probe.Addr().String()
 	c.Dir = cmp.Or(c.Dir, fmt.Sprintf("quayside-%.8s", g.ID().String()))
-	if err := errors.Join(probe.Close(), c.writeHome(g)); err != nil {
+	if err := errors.Join(probe.Close(), c.writeHome(g, stake)); err != nil {
 		return err
 	}
 	out.Progress("%s chain %s. Its state is in %s, and its explorer at %s.", kind, g.ID(), c.Dir, serve.URL(c.Listen))
@@ -74,6 +82,26 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	defer stop()
 	teller.Go(func() { tellVerdicts(ctx, out, c.Listen, g.BlockTime()) })
 	return verifierCmd{nodeFlags{Home: c.Dir}}.Run(ctx, out)
+}
+
+// stake returns the limit in the bond asset's smallest unit, or 0 if none is given.
+func (c *watchCmd) stake(g *genesis.Genesis) (uint64, error) {
+	if c.Stake == "" {
+		return 0, nil
+	} else if c.Key == "" {
+		return 0, errors.New("there is nothing to stake without --key")
+	}
+	assets, fields := amount.Of(g.Assets), strings.Fields(c.Stake)
+	symbol := assets.Symbol(genesis.BondAsset)
+	// A bare number is refused, since an earlier release read it in the smallest unit.
+	if len(fields) != 2 || !strings.EqualFold(fields[1], symbol) {
+		return 0, fmt.Errorf("%.40q is not an amount of %s, such as %q", c.Stake, symbol, assets.Format(genesis.BondAsset, g.Game.MinBond))
+	}
+	units, err := assets.Unit(genesis.BondAsset).Parse(fields[0])
+	if err == nil && units < g.Game.MinBond {
+		err = fmt.Errorf("%s is less than a bond, which is %s", c.Stake, assets.Format(genesis.BondAsset, g.Game.MinBond))
+	}
+	return units, err
 }
 
 func (c *watchCmd) chain() (*genesis.Genesis, error) {
@@ -93,20 +121,20 @@ func (c *watchCmd) chain() (*genesis.Genesis, error) {
 	if err := network.TrustCA(filepath.Dir(c.Genesis)); err != nil {
 		return nil, err
 	}
-	return genesis.Load(c.Genesis)
+	return home.LoadGenesis(c.Genesis)
 }
 
 // writeHome makes the folder a verifier's home. The key stays where it is, and is linked.
-func (c *watchCmd) writeHome(g *genesis.Genesis) (err error) {
+func (c *watchCmd) writeHome(g *genesis.Genesis, stake uint64) (err error) {
 	if c.Dir, err = filepath.Abs(c.Dir); err != nil {
 		return err
 	}
-	mark, link := filepath.Join(c.Dir, watchMark), filepath.Join(c.Dir, nodehome.KeyFile)
+	mark, link := filepath.Join(c.Dir, watchMark), filepath.Join(c.Dir, home.KeyFile)
 	entries, _ := os.ReadDir(c.Dir)
 	if chain, _ := os.ReadFile(mark); len(entries) > 0 && string(chain) != g.ID().String() {
 		return fmt.Errorf("%s is not empty, and is not where this chain was watched before; choose another --dir", c.Dir)
 	}
-	if err := errors.Join(durable.MkdirAll(c.Dir), durable.ReplaceBytes(mark, 0o644, []byte(g.ID().String()))); err != nil {
+	if err := errors.Join(disk.MkdirAll(c.Dir), disk.ReplaceBytes(mark, 0o644, []byte(g.ID().String()))); err != nil {
 		return err
 	}
 	if info, err := os.Lstat(link); err == nil && info.Mode().IsRegular() {
@@ -117,6 +145,9 @@ func (c *watchCmd) writeHome(g *genesis.Genesis) (err error) {
 	if c.Key != "" {
 		err = os.Symlink(c.Key, link)
 	}
-	config := verifier.Config{Config: serve.Config{Listen: c.Listen}, Ledger: c.Ledger, Stake: c.Stake, Snapshot: c.Snapshot}
-	return errors.Join(err, network.SaveGenesis(c.Dir, g), network.WriteTOML(filepath.Join(c.Dir, nodehome.ConfigFile), config))
+	config := verifier.Config{
+		Config: serve.Config{Listen: c.Listen}, Ledger: c.Ledger, Stake: stake, Snapshot: c.Snapshot,
+		Share: c.Share, ShareBatches: c.ShareBatches,
+	}
+	return errors.Join(err, network.SaveGenesis(c.Dir, g), network.WriteTOML(filepath.Join(c.Dir, home.ConfigFile), config))
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/serve"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 const (

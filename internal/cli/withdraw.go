@@ -2,18 +2,21 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 type withdrawCmd struct {
 	signerFlags
 	amountArg
 	To   string `help:"The ledger address to pay. By default, the key's own."`
-	Wait bool   `help:"Wait, with no time limit, until the money is on the ledger."`
+	Wait bool   `help:"Wait until the money is on the ledger."`
 }
 
 func (withdrawCmd) Help() string {
@@ -31,7 +34,9 @@ func (w withdrawCmd) Run(unhurried context.Context, out *Output) error {
 			return err
 		}
 		tx, err := w.do(ctx, out, c, client.Withdraw(to, asset, units))
-		if err != nil {
+		if err != nil && ctx.Err() != nil && !out.sent.Load() {
+			return fmt.Errorf("%w\nIf the operator's nodes are gone, `quayside leave` needs none of them", err)
+		} else if err != nil {
 			return err
 		}
 		number := tx.Operations[0].Withdrawal.GetNumber()
@@ -40,29 +45,50 @@ func (w withdrawCmd) Run(unhurried context.Context, out *Output) error {
 			return out.Result(tx, "%s The ledger pays it in about %v; see `quayside withdrawal %d`.", posted, blocksTime(c, c.Genesis().Game.Window+c.Genesis().Limits.BatchBlocks), number)
 		}
 		out.Progress("%s", posted)
-		if err := waitPaid(unhurried, out, c, number); err != nil {
+		if _, err := w.waitPaid(unhurried, out, c, number); err != nil {
 			return err
 		}
-		return out.Result(tx, "The ledger has paid %s to %s.", c.FormatAmount(asset, units), to.Short())
+		return out.Result(tx, "The ledger has paid %s to %s.", c.FormatAmount(asset, units), to.Checksummed())
 	})
 }
 
 // waitPaid tells of each change of state, and otherwise of the time left about twenty times a window.
-func waitPaid(ctx context.Context, out *Output, c *client.Client, number uint64) error {
+// It gives up if no verifier answers in time, or if for a whole window nobody does what the withdrawal waits for.
+func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Client, number uint64) (*api.GetWithdrawalResponse, error) {
 	var last api.PostedState
+	var since uint64 // the block from which it has been in that state
 	var told time.Time
-	every := blocksTime(c, c.Genesis().Game.Window/20)
-	err := c.WaitPaid(ctx, number, func(now *api.GetWithdrawalResponse) {
-		if now.State != last || time.Since(told) >= every {
-			last, told = now.State, time.Now()
+	window := c.Genesis().Game.Window
+	for {
+		brief, cancel := context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("gave up after %v", f.Timeout))
+		now, err := c.Withdrawal(brief, number)
+		cancel()
+		if err != nil || now.Paid {
+			return now, stillPending(number, err)
+		}
+		height := now.Position.GetHeight()
+		if now.State != last || time.Since(told) >= blocksTime(c, window/20) {
+			told = time.Now()
 			out.Progress("It is %s.", withdrawalState(c, now))
 			warnIfStale(out, now.Freshness)
 		}
-	})
-	if err != nil && ctx.Err() != nil {
-		return fmt.Errorf("the withdrawal goes on without this command; see `quayside withdrawal %d`: %w", number, err)
+		if now.State != last || now.State == api.PostedState_POSTED_STATE_CLAIMED || now.Overtime != nil {
+			last, since = now.State, height
+		} else if height > since+window {
+			return nil, stillPending(number, errors.New("no challenger is backing roots and sending payouts. "+
+				"Anyone with a bond can, with `quayside watch --key`; or take the whole account out with `quayside leave`"))
+		}
+		if !clock.Sleep(ctx, c.Genesis().BlockTime()) {
+			return nil, stillPending(number, context.Cause(ctx))
+		}
 	}
-	return err
+}
+
+func stillPending(number uint64, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the withdrawal stands, so do not make it again; see `quayside withdrawal %d`: %w", number, err)
 }
 
 func withdrawalState(c *client.Client, w *api.GetWithdrawalResponse) string {
@@ -70,22 +96,28 @@ func withdrawalState(c *client.Client, w *api.GetWithdrawalResponse) string {
 	case w.Paid:
 		return "paid"
 	case w.State == api.PostedState_POSTED_STATE_FINAL:
-		return "final, and the payout is on its way"
+		return "final, and waits for a challenger to send the payout"
+	case w.Overtime != nil:
+		return word(w.State, "POSTED_STATE_") + ", and waits for a dispute. " + strings.TrimSuffix(printable(w.Overtime.Reason), ".")
 	}
 	return describeState(c, w.State, w.BlocksToFinal)
 }
 
 func describeState(c *client.Client, state api.PostedState, blocksToFinal uint64) string {
-	if state == api.PostedState_POSTED_STATE_FINAL {
+	left := blocksTime(c, max(1, blocksToFinal))
+	switch state {
+	case api.PostedState_POSTED_STATE_FINAL:
 		return "final"
+	case api.PostedState_POSTED_STATE_CLAIMED:
+		return fmt.Sprintf("claimed, with about %v left until it is final", left)
 	}
-	return fmt.Sprintf("%s, with about %v left until it is final", word(state, "POSTED_STATE_"), blocksTime(c, max(1, blocksToFinal)))
+	return fmt.Sprintf("posted, and waits for somebody to back its root; that makes at least %v left until it is final", left)
 }
 
 type withdrawalCmd struct {
 	clusterFlags
 	Number uint64 `arg:"" help:"The number that 'quayside withdraw' printed."`
-	Wait   bool   `help:"Wait, with no time limit, until the money is on the ledger."`
+	Wait   bool   `help:"Wait until the money is on the ledger."`
 }
 
 func (withdrawalCmd) Help() string { return "Example:\n\n  quayside withdrawal 12 --wait" }
@@ -94,9 +126,7 @@ func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 	return w.with(unhurried, func(ctx context.Context, c *client.Client) error {
 		state, err := c.Withdrawal(ctx, w.Number)
 		if err == nil && w.Wait && !state.Paid {
-			if err = waitPaid(unhurried, out, c, w.Number); err == nil {
-				state, err = c.Withdrawal(unhurried, w.Number)
-			}
+			state, err = w.waitPaid(unhurried, out, c, w.Number)
 		}
 		if err != nil {
 			return err
@@ -104,7 +134,7 @@ func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 		warnIfStale(out, state.Freshness)
 		what := ""
 		if payout := state.Withdrawal; payout.GetTo() != "" {
-			what = fmt.Sprintf(", of %s to %.8s,", c.FormatAmount(uint8(payout.Asset), payout.Amount), payout.To)
+			what = fmt.Sprintf(", of %s to %s,", c.FormatAmount(uint8(payout.Asset), payout.Amount), checksummed(payout.To))
 		}
 		return out.Result(state, "Withdrawal %d%s is %s.", w.Number, what, withdrawalState(c, state))
 	})

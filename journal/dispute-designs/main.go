@@ -13,10 +13,10 @@ import (
 	"log"
 	"strings"
 
-	"github.com/tidewell/quayside/internal/game"
-	"github.com/tidewell/quayside/internal/gamesim"
-	"github.com/tidewell/quayside/internal/liar/cast"
-	"github.com/tidewell/quayside/internal/parallel"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/lab/gamesim"
+	"github.com/tidewell/quayside/internal/lab/liar/cast"
 )
 
 type outcome struct {
@@ -36,7 +36,7 @@ var (
 )
 
 func ranked(liars int, style cast.Style) outcome {
-	sc := gamesim.Standard(liars, min(liars, 63))
+	sc := gamesim.StandardRanked(liars, min(liars, 63))
 	sc.Batches, sc.Attack.Styles = 1, []cast.Style{style}
 	r, err := gamesim.Run(sc)
 	// The same money in 64 stakes must not outrank the honest one.
@@ -89,7 +89,7 @@ func uncover() {
 	for _, richer := range []int{63, 64, 65, 66, 70, 80, 128} {
 		wins := make([]string, len(styles))
 		parallel.For(len(styles), func(i int) {
-			sc := gamesim.Standard(richer, richer)
+			sc := gamesim.StandardRanked(richer, richer)
 			sc.Batches, sc.Attack.Styles, sc.Attack.Arrival = 1, styles[i:i+1], cast.LastBlock
 			if _, err := gamesim.Run(sc); err != nil && strings.Contains(err.Error(), "GAME-4") {
 				wins[i] = string(styles[i]) + " "
@@ -111,7 +111,7 @@ func vary() {
 	rows := make([]string, len(variants))
 	parallel.For(len(variants), func(i int) {
 		v := variants[i]
-		sc := gamesim.Standard(6000, v.cover-1)
+		sc := gamesim.StandardRanked(6000, v.cover-1)
 		p := &sc.Params
 		p.Cover, p.Parts, p.Splits, p.Clock = v.cover, v.parts, v.splits, v.clock
 		sc.Faulty, sc.Batches, sc.Attack.Batches, sc.Attack.Styles = 2, 12, 12, []cast.Style{cast.Ambush}

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/tidewell/quayside/internal/game"
-	"github.com/tidewell/quayside/internal/liar/cast"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/lab/liar/cast"
 )
 
 // Every model has the production game's numbers, and its lane: some slots for new

@@ -1,15 +1,17 @@
 import { Reader, type verifier } from "@tidewell/quayside";
 import { type ComponentChildren, render } from "preact";
 import { useEffect, useErrorBoundary } from "preact/hooks";
-import { Chain, ChainContext } from "./chain.js";
+import { Chain, ChainContext, useChain } from "./chain.js";
+import { falseRootIsFinal } from "./dispute/holdup.js";
 import { Dispute } from "./dispute/page.js";
-import { number } from "./format.js";
+import { number, sentence } from "./format.js";
 import { Account } from "./pages/account.js";
 import { Batches } from "./pages/batches.js";
 import { Market, Markets } from "./pages/markets.js";
 import { Overview } from "./pages/overview.js";
 import { Search } from "./pages/search.js";
 import { Transaction, Transactions } from "./pages/transactions.js";
+import { Withdrawal } from "./pages/withdrawal.js";
 import { Loaded, Notice, Nothing } from "./parts/states.js";
 import { type Polled, usePoll } from "./poll.js";
 import { hash32, href, useRoute, wholeNumber } from "./route.js";
@@ -23,21 +25,22 @@ const TABS = [
   { label: "Overview", pages: [""] },
   { label: "Batches", pages: ["batches", "batch"] },
   { label: "Disputes", pages: ["disputes"] },
-  { label: "Transactions", pages: ["transactions", "tx"] },
+  { label: "Transactions", pages: ["transactions", "tx", "withdrawal"] },
   { label: "Markets", pages: ["markets", "market"] },
 ];
 
-function page([name, first = "", second]: string[], status: Status | undefined): ComponentChildren {
+function page([name, first = "", second]: string[]): ComponentChildren {
   const n = wholeNumber(first);
   const transaction = hash32(first) ?? n;
   const pages: Record<string, ComponentChildren> = {
-    "": <Overview status={status} />,
+    "": <Overview />,
     batches: <Batches from={n} disputed={false} />,
     disputes: <Batches from={n} disputed />,
     batch: n !== undefined && <Dispute batch={n} stake={wholeNumber(second)} />,
     transactions: <Transactions from={n} />,
     tx: transaction !== undefined && <Transaction which={transaction} />,
     account: n !== undefined && <Account account={n} />,
+    withdrawal: n !== undefined && <Withdrawal which={n} />,
     markets: <Markets />,
     market: <Market name={first} />,
     search: <Search query={first} />,
@@ -50,9 +53,16 @@ function page([name, first = "", second]: string[], status: Status | undefined):
   );
 }
 
+function healthOf({ data, error }: Polled<Status>): string {
+  if (data?.diverged) {
+    return "unsafe";
+  }
+  return error ? "offline" : !data ? "connecting" : data.notReady || data.freshness?.stale ? "stale" : "live";
+}
+
 function Header({ section, status }: { section: string; status: Polled<Status> }) {
-  const { data, error } = status;
-  const health = error ? "offline" : !data ? "connecting" : data.notReady || data.freshness?.stale ? "stale" : "live";
+  const { data } = status;
+  const health = healthOf(status);
   const search = (event: SubmitEvent) => {
     event.preventDefault();
     const form = event.target as HTMLFormElement;
@@ -92,6 +102,23 @@ function Header({ section, status }: { section: string; status: Polled<Status> }
   );
 }
 
+/** The one thing that the system exists to prevent. It stays on every page, whatever else is wrong. */
+function Alarm({ agreedBatch }: { agreedBatch: bigint }) {
+  const { reader } = useChain();
+  const { data: first } = usePoll(
+    async (call) => (await reader.batches({ ...call, from: agreedBatch + 1n })).batches.find(falseRootIsFinal)?.number,
+    [agreedBatch],
+    (found) => (found ? Infinity : 0),
+  );
+  return (
+    <div class="alarm" role="alert">
+      <strong>A false root is final. Do not deposit, and do not trust this chain’s payouts.</strong>
+      The ledger pays against a state that the posted transactions do not lead to, as this verifier replayed them. The
+      balances here are the replayed ones. {first !== undefined && <a href={href("batch", first)}>See batch {first}</a>}
+    </div>
+  );
+}
+
 function Health({ status: { data, error } }: { status: Polled<Status> }) {
   if (error) {
     return (
@@ -107,7 +134,7 @@ function Health({ status: { data, error } }: { status: Polled<Status> }) {
       </Notice>
     );
   }
-  return data?.notReady ? (
+  return data?.notReady && !data.diverged ? (
     <Notice tone="warn" title="This verifier is not ready:">
       {data.notReady}
     </Notice>
@@ -138,8 +165,24 @@ function Connected({ chain }: { chain: Chain }) {
     <ChainContext.Provider value={chain}>
       <Header section={route[0] ?? ""} status={status} />
       <main class={status.error && "offline"}>
+        {status.data?.diverged && <Alarm agreedBatch={status.data.agreedBatch} />}
         <Health status={status} />
-        <Guard key={route.slice(0, 2).join("/")}>{page(route, status.data)}</Guard>
+        {status.data?.historyNote && (
+          <Notice tone="warn" title="Statements and lists may be short.">
+            {sentence(status.data.historyNote)}
+          </Notice>
+        )}
+        {status.data?.slowed && (
+          <Notice tone="warn" title="The chain takes fewer transactions than usual.">
+            {sentence(status.data.slowed)}
+          </Notice>
+        )}
+        {status.data?.exposed && (
+          <Notice tone="warn" title="This chain is exposed.">
+            It still plays ranked duels, in which enough money can make a false root final.
+          </Notice>
+        )}
+        <Guard key={route.slice(0, 2).join("/")}>{page(route)}</Guard>
       </main>
       <footer>
         {chain.genesis.devnet ? "Devnet" : "Chain"} <code>{chain.params.chainId}</code>, as this verifier has replayed

@@ -3,6 +3,9 @@ import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { counted, duration } from "./format.js";
 
+/** How long a block's time, or the failure to get it, is remembered. */
+const SHARED_MS = 5000;
+
 /** The parts of the genesis file that GetChain does not spell out. */
 interface Genesis {
   devnet?: boolean;
@@ -13,6 +16,7 @@ interface Genesis {
 export class Chain {
   readonly genesis: Genesis;
   readonly blockMs: number;
+  readonly #times = new Map<bigint, Promise<bigint>>();
 
   constructor(readonly reader: Reader) {
     this.genesis = JSON.parse(reader.chain.genesisJson) as Genesis;
@@ -30,6 +34,22 @@ export class Chain {
   /** How long so many blocks take. */
   time(blocks: number | bigint): string {
     return duration(Number(blocks) * this.blockMs);
+  }
+
+  /** When a block was made, in milliseconds since 1970. Rows of one block share one request. */
+  timeOf(height: bigint): Promise<bigint> {
+    const time = this.#times.get(height) ?? this.#askTime(height);
+    this.#times.set(height, time);
+    setTimeout(() => this.#times.delete(height), SHARED_MS);
+    return time;
+  }
+
+  async #askTime(height: bigint): Promise<bigint> {
+    const [block] = (await this.reader.blocks({ from: height, limit: 1 })).blocks;
+    if (block?.height !== height) {
+      throw new Error(`this node does not keep block ${height}`);
+    }
+    return block.timeMs;
   }
 
   stake(units: bigint): string {

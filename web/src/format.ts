@@ -47,3 +47,6 @@ export const spaced = (word: string) => word.toLowerCase().replaceAll("_", " ");
 
 /** Drops the symbol from an amount, for a column whose heading has it. */
 export const bare = (amount: string) => amount.slice(0, amount.indexOf(" "));
+
+/** Gives a node's words a capital and a full stop. */
+export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text.slice(1).replace(/\.$/, "")}.`;

@@ -1,60 +1,16 @@
-/** The explorer as a verifier serves it, on a real devnet and in real Chromium. SCREENSHOTS names a folder for pictures. */
+/** The explorer as a verifier serves it, on a chain that works. */
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { placeOrder, transfer, verifier } from "@tidewell/quayside";
-import { createKeyFile, openNetwork } from "@tidewell/quayside/node";
-import { launchChromium } from "../../sdk/typescript/test/chromium.js";
-import { Devnet, eventually } from "../../sdk/typescript/test/devnet.js";
+import { placeOrder, transfer, verifier, withdraw } from "@tidewell/quayside";
+import { createKeyFile } from "@tidewell/quayside/node";
+import { eventually } from "../../sdk/typescript/test/devnet.js";
+import { openStage } from "./stage.js";
 
 const RIVALS = 200;
-const [WIDE, PHONE] = [1360, 360];
 
-const devnet = await Devnet.start("250ms");
-const client = await openNetwork(devnet.network);
-const browser = await launchChromium();
-after(async () => {
-  client.close();
-  await browser.close();
-  await devnet.close();
-});
-const origin = `http://${devnet.addresses.verifiers[0] ?? ""}`;
-const page = await browser.newPage({ viewport: { width: WIDE, height: 900 } });
-page.setDefaultTimeout(120_000);
-const troubles: string[] = [];
-page.on("pageerror", (error) => troubles.push(error.message));
-page.on("dialog", (dialog) => troubles.push(`a dialog: ${dialog.message()}`));
-page.on("request", (request) => !request.url().startsWith(origin) && troubles.push(`a request to ${request.url()}`));
-page.on("console", (line) => line.text().includes("Content Security Policy") && troubles.push(line.text()));
-
-const open = (fragment: string) => page.goto(`${origin}/#/${fragment}`);
-const card = (name: string | RegExp) => page.getByRole("region", { name });
-
-async function see(...texts: (string | RegExp)[]): Promise<void> {
-  for (const text of texts) {
-    await page.getByText(text).first().waitFor();
-  }
-}
-
-async function search(query: string): Promise<void> {
-  await page.getByRole("searchbox").fill(query);
-  await page.keyboard.press("Enter");
-}
-
-/** Checks that the page fits a desk and a phone, and that nothing has gone wrong so far. */
-async function look(name: string): Promise<void> {
-  for (const width of [PHONE, WIDE]) {
-    await page.setViewportSize({ width, height: 900 });
-    await sleep(100);
-    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, `${name} is too wide`);
-    if (process.env.SCREENSHOTS) {
-      await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}-${width}.png`), fullPage: true });
-    }
-  }
-  assert.doesNotMatch(await page.locator("body").innerText(), /undefined|NaN|\[object|could not be drawn/);
-  assert.deepEqual(troubles, []);
-}
+const { devnet, client, page, open, card, see, search, look } = await openStage("250ms");
 
 async function trader(name: string, deposit: string) {
   const file = join(devnet.folder, `${name}.key`);
@@ -128,7 +84,9 @@ test("accounts, transactions and markets are found by the search box, and show w
     `traded 4 LAX at 25.50 USD with account ${carrier.signer.account}`,
     "5 units of asset 77",
     "no such market",
+    "2 of its 3 operations failed",
   );
+  await card("Record").locator("time").waitFor();
   await look("transaction");
   await open("transactions");
   await see("and 19 more operations", "deposit 900 LAX");
@@ -144,6 +102,7 @@ test("accounts, transactions and markets are found by the search box, and show w
   await search("lax/usd");
   await see("LAX bid for 390", "LAX offered 386", "0.10 USD");
   await card("Depth").locator("canvas").waitFor();
+  await card("Trades").locator("time").waitFor();
   await look("market");
   await open("markets");
   await see("4 LAX at 25.50 USD");
@@ -151,6 +110,31 @@ test("accounts, transactions and markets are found by the search box, and show w
   await see("Account 1", "Transaction #1");
   await search("account 2");
   await card("Keys").waitFor();
+});
+
+test("an id that is searched before it is posted is found afterwards, and its failure is plain", async () => {
+  const { signer } = await trader("pauper", "1 USD");
+  [0, 1].forEach((index) => devnet.signal("ledger", index, "SIGSTOP"));
+  const sent = await signer.send(transfer(0, { asset: 0, units: 5_000 }));
+  await search(sent.id);
+  await see("Not posted yet");
+  [0, 1].forEach((index) => devnet.signal("ledger", index, "SIGCONT"));
+  await see("It failed:", "insufficient funds");
+  await page.locator(".steps.failed").waitFor();
+  assert.equal(await page.locator("main .good").count(), 0);
+  await look("failed");
+});
+
+test("a withdrawal is found by its number and by its address", async () => {
+  const { signer } = await trader("leaver", "100 USD");
+  const { publicKey: address } = await createKeyFile(join(devnet.folder, "payee.key"));
+  await signer.execute(withdraw(address, { asset: 0, units: 1234 }));
+  for (const query of ["withdrawal 0", address]) {
+    await open("markets");
+    await search(query);
+    await see("Withdrawal 0", "12.34 USD", "at the soonest");
+  }
+  await look("withdrawal");
 });
 
 test("what a user types stays text", async () => {
@@ -204,12 +188,13 @@ test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page 
   await card("Rival roots")
     .getByRole("link", { name: `Stake ${duel.loser},` })
     .click();
+  const bond = client.catalog.formatAmount(0, client.chain.minimumBond);
   const shown = card(`Duel ${duel.number}`);
   await shown.getByText(duel.step.instruction, { exact: true }).waitFor();
   const text = await shown.innerText();
   assert.match(text, /4,398,046,511,104 steps[^]*\n64 steps[^]*\n1 step\n/);
   assert.ok(text.includes(`#${duel.step.transaction ?? ""}`));
-  assert.ok(text.includes(`Stake ${duel.loser} lost, and forfeited 1,000.00 USD.`));
+  assert.ok(text.includes(`Stake ${duel.loser} lost, and forfeited ${bond}.`));
   await page.getByRole("button", { name: "Show all" }).click();
   await eventually(async () => (await card("Stakes").locator("tbody tr").count()) === record.rivalCount);
 
@@ -217,7 +202,7 @@ test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page 
   for (const words of [
     `threw out ${RIVALS} false roots`,
     `\`${duel.step.instruction}\``,
-    `stake ${duel.loser} loses, and forfeits 1,000.00 USD`,
+    `stake ${duel.loser} loses, and forfeits ${bond}`,
   ]) {
     assert.ok(told.includes(words), `${words} is missing from:\n${told}`);
   }
@@ -225,6 +210,10 @@ test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page 
     await devnet.quayside("dispute", "list"),
     new RegExp(`batch ${batch}: ${RIVALS} of ${RIVALS + 1} roots false`),
   );
+  for (const { stake } of record.rivals.filter(({ out }) => out === verifier.Defeat.CLOCK).slice(0, 3)) {
+    await search(`stake ${stake}`);
+    await see(`Stake ${stake} ran out of time`);
+  }
   await search(record.batch?.trueRoot ?? "");
   await card("Rival roots").waitFor();
   await open("");

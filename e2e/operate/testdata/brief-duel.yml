@@ -1,5 +1,5 @@
 # No scrape sees an alert raised. Only the counters show that there was a duel.
-rule_files: [../../../internal/deploy/alerts.yml]
+rule_files: [../../../internal/ops/deploy/alerts.yml]
 evaluation_interval: 2s
 tests:
   - interval: 2s

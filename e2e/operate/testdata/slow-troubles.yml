@@ -1,5 +1,5 @@
 # Each trouble is on one instance, and another beside it comes close.
-rule_files: [../../../internal/deploy/alerts.yml]
+rule_files: [../../../internal/ops/deploy/alerts.yml]
 evaluation_interval: 1m
 tests:
   - interval: 1m
@@ -17,3 +17,38 @@ tests:
       - {eval_time: 4m, expr: ALERTS, exp_samples: []}
       - {eval_time: 5m, expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="DoubleSign", instance="witness"}', value: 1}]}
       - {eval_time: 20m, expr: ALERTS, exp_samples: []}
+  # One foreign chunk, a restart of every sequencer that lasts 20 minutes, and later a second chunk.
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_sequencer_foreign_chunk{instance="a"}', values: 0x4 7x24 _x20 0 7x19 90x30}
+    promql_expr_test:
+      - {eval_time: 4m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 6m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ForeignChunk"}', value: 1}]}
+      - {eval_time: 69m, expr: 'max_over_time(ALERTS[50m])', exp_samples: []}
+      - {eval_time: 72m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ForeignChunk"}', value: 1}]}
+  # A chain that moves to the open game in minute 5, and then meets a large attack with a weak challenger.
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_verifier_exposed{instance="a"}', values: 1x4 0x25}
+      - {series: 'quayside_verifier_overtime_blocks{instance="a"}', values: 0x9 30+30x9 0x10}
+      - {series: 'quayside_verifier_alert{instance="a", name="slow_link"}', values: 0x9 1x9 0x10}
+      - {series: 'quayside_verifier_alert{instance="a", name="low_memory"}', values: 0x9 1x9 0x10}
+      - {series: 'quayside_verifier_alert{instance="a", name="low_disk"}', values: 0x9 1x9 0x10}
+    promql_expr_test:
+      - {eval_time: 2m, expr: 'count(ALERTS{alertstate="firing", alertname="ChainExposed"})', exp_samples: [{labels: "{}", value: 1}]}
+      - {eval_time: 7m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 15m, expr: 'count(ALERTS{alertstate="firing", alertname=~"Overtime|SlowLink|DuelWouldNotFit"})', exp_samples: [{labels: "{}", value: 3}]}
+      - {eval_time: 19m, expr: 'count(ALERTS{alertstate="firing", alertname="HistoryAtRisk"})', exp_samples: [{labels: "{}", value: 1}]}
+      - {eval_time: 25m, expr: ALERTS, exp_samples: []}
+  # One verifier brakes from minute 5 to minute 24, and is barred in minute 20.
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_verifier_alert{instance="a", name="braking"}', values: 0x4 1x19 0x10}
+      - {series: 'quayside_verifier_alert{instance="a", name="barred"}', values: 0x19 1x4 0x10}
+      - {series: 'quayside_verifier_slowed{instance="a"}', values: 0x4 1x19 0x10}
+    promql_expr_test:
+      - {eval_time: 4m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 10m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="Braking"}', value: 1}]}
+      - {eval_time: 16m, expr: 'count(ALERTS{alertstate="firing", alertname="LedgerSlowed"})', exp_samples: [{labels: "{}", value: 1}]}
+      - {eval_time: 21m, expr: 'count(ALERTS{alertstate="firing", alertname="Barred"})', exp_samples: [{labels: "{}", value: 1}]}
+      - {eval_time: 30m, expr: ALERTS, exp_samples: []}

@@ -11,11 +11,11 @@ import (
 	"log"
 	"os"
 
-	"github.com/tidewell/quayside/internal/chain"
-	"github.com/tidewell/quayside/internal/game"
-	"github.com/tidewell/quayside/internal/genesis"
-	"github.com/tidewell/quayside/internal/network"
-	"github.com/tidewell/quayside/internal/uplink"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 // player is what one key did in the game.
@@ -61,7 +61,7 @@ func (all players) take(event game.Event, height uint64) {
 	}
 }
 
-func (all players) print(s *chain.State) {
+func (all players) print(s *ledger.State) {
 	for key, p := range all {
 		var staked uint64
 		for _, stake := range s.Game().StakesOf(key) {
@@ -80,20 +80,20 @@ func run(ctx context.Context, folder string) error {
 	if err != nil {
 		return err
 	}
-	up, err := uplink.New(n.Genesis, n.Ledger)
+	up, err := ledgerclient.New(n.Genesis, n.Ledger)
 	if err != nil {
 		return err
 	}
 	defer up.Close()
-	s, err := chain.New(n.Genesis)
+	s, err := ledger.New(n.Genesis)
 	if err != nil {
 		return err
 	}
 	up.Statuses(ctx)
 	tip, all, posted := up.Tip().Height, players{}, uint64(0)
-	err = up.FollowState(ctx, s, func(b uplink.Block, e *chain.Effects) error {
+	err = up.FollowState(ctx, s, func(b ledgerclient.Block, e *ledger.Effects) error {
 		fmt.Printf("block height=%d time=%d round=%d bytes=%d slots=%d posted=%d game_slots=%d duels=%d\n", b.Height, b.Time.UnixMilli(),
-			b.Record.Commit.Round, len(b.Record.Body), len(b.Txs), s.Posted()-posted, e.Lanes[chain.GameLane].Slots, s.Game().Counts().Duels)
+			b.Record.Commit.Round, len(b.Record.Body), len(b.Txs), s.Posted()-posted, e.Lanes[ledger.GameLane].Slots, s.Game().Counts().Duels)
 		for _, event := range e.Game {
 			all.take(event, b.Height)
 		}

@@ -17,6 +17,7 @@ interface Step {
 
 /** Digits with an optional decimal point, and commas only between thousands. */
 const NUMBER = /^(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))?$/;
+const SCIENTIFIC = /^\d+(\.\d+)?e[+-]?\d+$/i;
 const LONGEST_NUMBER = 60;
 /** For a step, such as a third, that no number of decimals shows exactly. */
 const INEXACT_PLACES = 9;
@@ -99,6 +100,11 @@ function find<T>(kind: string, all: readonly T[], name: string | number, nameOf:
 
 function count(text: string, step: Step): bigint {
   const [, whole, decimals = ""] = (text.length <= LONGEST_NUMBER ? NUMBER.exec(text) : null) ?? [];
+  if (SCIENTIFIC.test(text)) {
+    throw new InputError(
+      `${JSON.stringify(text)} is in scientific notation, which may have lost digits; write it in full`,
+    );
+  }
   if (whole === undefined) {
     throw new InputError(
       `${JSON.stringify(text)} is not a number like 1250.50 or 1,250.50: ` +

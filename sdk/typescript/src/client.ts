@@ -1,5 +1,7 @@
+import { parseAddress } from "./address.js";
 import type { CallOptions } from "./deadline.js";
-import { hex, whole } from "./encoding.js";
+import { forbiddenKeys } from "./devkeys.js";
+import { whole } from "./encoding.js";
 import { NoAccountError } from "./errors.js";
 import type { ProvisionalUpdate } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Key } from "./gen/quayside/v1/verifier_pb.js";
@@ -11,15 +13,17 @@ import { Signer } from "./signer.js";
 
 export interface ClientOptions extends ReaderOptions {
   sequencers: readonly string[];
+  /** They give the same answers as the sequencers, and are tried first. */
+  gateways?: readonly string[];
 }
 
 /** A {@link Reader} that can also send transactions. */
 export class Client extends Reader {
   readonly #sequencers: Sequencers;
 
-  private constructor(session: Session, { sequencers, fetch }: ClientOptions) {
+  private constructor(session: Session, { sequencers, gateways = [] }: ClientOptions) {
     super(session);
-    this.#sequencers = new Sequencers(sequencers, fetch, session.life);
+    this.#sequencers = new Sequencers(sequencers, gateways, session.link, session.life);
   }
 
   static override async connect(options: ClientOptions): Promise<Client> {
@@ -33,8 +37,10 @@ export class Client extends Reader {
   signer(key: SigningKey, options: CallOptions & { account?: Whole } = {}): Promise<Signer> {
     return this.life.run(options, async (signal) => {
       const entry = await this.#entryOf(key.publicKey, options.account, { signal, timeoutMs: Infinity });
-      const next = await this.#sequencers.nextSequence(entry.index, signal);
-      return new Signer({ reader: this, sequencers: this.#sequencers, clientLife: this.life, key, entry, next });
+      const forbidden = await forbiddenKeys(this.chain.genesisJson);
+      const standing = await this.#sequencers.standing(entry.index, signal);
+      const parts = { reader: this, sequencers: this.#sequencers, clientLife: this.life };
+      return new Signer({ ...parts, key, entry, standing, forbidden });
     });
   }
 
@@ -53,7 +59,7 @@ export class Client extends Reader {
   }
 
   async #entryOf(publicKey: string, account: Whole | undefined, options: CallOptions): Promise<Key> {
-    hex("publicKey", publicKey);
+    parseAddress(publicKey, "publicKey");
     const wanted = (key: Key) =>
       account === undefined ? key.openedAccount : key.account === whole("account", account);
     for (let from = 0n, more = true; more;) {

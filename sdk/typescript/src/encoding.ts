@@ -1,6 +1,7 @@
 /** The signed format of docs/signing.md. Types can be bypassed, so every field is checked again here. */
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { parseOwner } from "./address.js";
 import { InputError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 import { MAX_OPERATIONS, type Operation, type Whole } from "./operations.js";
@@ -14,6 +15,8 @@ export interface UnsignedTransaction {
   /** The signer's index in the key table. */
   key: Whole;
   sequence: Whole;
+  /** The last ledger block in which it may take effect. By default, any. */
+  lastBlock?: Whole;
   operations: readonly Operation[];
 }
 
@@ -24,7 +27,14 @@ export interface SignedTransaction {
 }
 
 const CHAIN_ID_BYTES = 20;
-const KEY_BYTES = 32;
+const LAST_BLOCK_TAG = 0x89;
+const TEXT_REFERENCE = 0x10;
+const DIGEST_REFERENCE = 0x20;
+const DIGEST_BYTES = 16;
+const DIGEST_PREFIX = "sha256:";
+/** A short text in printable ASCII goes as it is, and so does a digest. */
+const KEPT_REFERENCE = /^([ -~]{0,36}|sha256:[\da-f]{32})$/;
+const LONGEST_REFERENCE = 36;
 const ANOTHER_FOLLOWS = 0x80;
 const SIDE_FLAGS = new Map([
   ["buy", 0],
@@ -52,12 +62,31 @@ export function whole(name: string, value: Whole, bits = 64): bigint {
   return exact;
 }
 
-/** The error leaves the text out, since a secret may have been passed by mistake. */
-export function hex(name: string, text: string, bytes = KEY_BYTES): Uint8Array {
+function hex(name: string, text: string, bytes: number): Uint8Array {
   if (!/^[\da-f]*$/i.test(text) || text.length !== 2 * bytes) {
     throw new InputError(`${name} must be ${2 * bytes} hex digits`);
   }
   return hexToBytes(text);
+}
+
+/** Returns a reference as statements show it: the text if it is up to 36 ASCII characters, and otherwise a digest. */
+export function referenceOf(text: string): string {
+  if (typeof text !== "string") {
+    throw new InputError(`a reference must be a string, not a ${typeof text}`);
+  }
+  return KEPT_REFERENCE.test(text)
+    ? text
+    : DIGEST_PREFIX + bytesToHex(sha256(utf8ToBytes(text)).subarray(0, DIGEST_BYTES));
+}
+
+function encodeReference(text = ""): { flags: number; bytes: number[] } {
+  const shown = referenceOf(text);
+  if (shown.length > LONGEST_REFERENCE) {
+    return { flags: DIGEST_REFERENCE, bytes: [...hexToBytes(shown.slice(DIGEST_PREFIX.length))] };
+  }
+  return shown === ""
+    ? { flags: 0, bytes: [] }
+    : { flags: TEXT_REFERENCE, bytes: [shown.length, ...utf8ToBytes(shown)] };
 }
 
 function byte(name: string, value: number): number {
@@ -85,8 +114,16 @@ function flag<T>(name: string, flags: Map<T, number>, value: T): number {
 function encodeOperation(op: Operation, follows: number): number[] {
   const { kind } = op;
   switch (kind) {
-    case "transfer":
-      return [follows | 1, byte("asset", op.asset), ...varint("account", op.account), ...varint("amount", op.amount)];
+    case "transfer": {
+      const { flags, bytes } = encodeReference(op.reference);
+      return [
+        follows | 1 | flags,
+        byte("asset", op.asset),
+        ...varint("account", op.account),
+        ...varint("amount", op.amount),
+        ...bytes,
+      ];
+    }
     case "place_order":
       return [
         follows |
@@ -103,11 +140,19 @@ function encodeOperation(op: Operation, follows: number): number[] {
     case "cancel_all":
       return [follows | 4, byte("market", op.market)];
     case "withdraw":
-      return [follows | 5, byte("asset", op.asset), ...hex("address", op.address), ...varint("amount", op.amount)];
+      return [
+        follows | 5,
+        byte("asset", op.asset),
+        ...parseOwner(op.address, "address"),
+        ...varint("amount", op.amount),
+      ];
     case "open_account":
-      return [follows | 6, ...hex("publicKey", op.publicKey)];
+      return [follows | 6, ...parseOwner(op.publicKey, "publicKey")];
     case "add_key":
-      return [follows | 7 | flag("tradeOnly", TRADE_ONLY_FLAGS, op.tradeOnly), ...hex("publicKey", op.publicKey)];
+      return [
+        follows | 7 | flag("tradeOnly", TRADE_ONLY_FLAGS, op.tradeOnly),
+        ...parseOwner(op.publicKey, "publicKey"),
+      ];
     case "revoke_key":
       return [follows | 8, ...varint("key", op.key)];
     default:
@@ -130,8 +175,9 @@ export class Messages {
     this.#head = [domain.charCodeAt(0), ...hex("chainId", chainId, CHAIN_ID_BYTES), ...varint("key", key)];
   }
 
-  at(sequence: Whole, encodedOperations: number[]): Uint8Array<ArrayBuffer> {
-    return new Uint8Array(this.#head.concat(varint("sequence", sequence), encodedOperations));
+  at(sequence: Whole, encodedOperations: number[], lastBlock: Whole = 0): Uint8Array<ArrayBuffer> {
+    const expiry = whole("lastBlock", lastBlock) === 0n ? [] : [LAST_BLOCK_TAG, ...varint("lastBlock", lastBlock)];
+    return new Uint8Array(this.#head.concat(varint("sequence", sequence), expiry, encodedOperations));
   }
 }
 
@@ -139,12 +185,17 @@ export function idOf(message: Uint8Array): string {
   return bytesToHex(sha256(message));
 }
 
-export async function signMessage(key: SigningKey, message: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
-  return concatBytes(message.subarray(1 + CHAIN_ID_BYTES), await key.sign(message));
+/** Returns the bytes that a sequencer takes. */
+export function withSignature(message: Uint8Array, signature: Uint8Array): Uint8Array {
+  return concatBytes(message.subarray(1 + CHAIN_ID_BYTES), signature);
 }
 
 /** Signs one transaction, with no network. A {@link Signer} does this for you, and keeps the sequence numbers. */
 export async function signTransaction(key: SigningKey, tx: UnsignedTransaction): Promise<SignedTransaction> {
-  const message = new Messages(tx.chainId, tx.domain, tx.key).at(tx.sequence, encodeOperations(tx.operations));
-  return { id: idOf(message), bytes: await signMessage(key, message) };
+  const message = new Messages(tx.chainId, tx.domain, tx.key).at(
+    tx.sequence,
+    encodeOperations(tx.operations),
+    tx.lastBlock,
+  );
+  return { id: idOf(message), bytes: withSignature(message, await key.sign(message)) };
 }

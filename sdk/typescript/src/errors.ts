@@ -4,7 +4,17 @@ import type { Transaction } from "./gen/quayside/v1/verifier_pb.js";
 
 /** An amount, an operation, a key or a setting is wrong. Nothing was sent. */
 export class InputError extends Error {
-  override readonly name = "InputError";
+  override readonly name: string = "InputError";
+}
+
+/** The nodes that a call needs serve another chain. Every answer is checked, and one such node is only passed over. */
+export class OtherChainError extends InputError {
+  override readonly name = "OtherChainError";
+}
+
+/** The chain's rules have no references or expiry until they are upgraded. Nothing was sent. */
+export class OldRulesError extends InputError {
+  override readonly name = "OldRulesError";
 }
 
 /** A call's time ran out, or its signal ended it. */
@@ -53,8 +63,7 @@ export class UnknownFateError extends Error {
 }
 
 /**
- * The very same transaction was there before this signer first sent it, and runs only once.
- * Another program with the key signed it too, unless something on the way repeated the request.
+ * Another program with the key signed the very same transaction, and it runs only once.
  */
 export class TwinError extends Error {
   override readonly name = "TwinError";
@@ -63,6 +72,12 @@ export class TwinError extends Error {
     super(`transaction ${id} had already been sent, and runs only once; is another program using the key?`);
   }
 }
+
+const MEANINGS = new Map([
+  ["expired", ": it reached the ledger after its last block, and none of it took effect"],
+  ["duplicate_reference", ": this payment was already made under that reference, and was not made again"],
+  ["reference_conflict", ": the reference was already used for another payee or amount, and nothing was paid"],
+]);
 
 /** A transaction was posted, and this is the first of its operations whose outcome was not `ok`. */
 export class OutcomeError extends Error {
@@ -73,7 +88,8 @@ export class OutcomeError extends Error {
     readonly operation: number,
     readonly outcome: string,
   ) {
-    super(`operation ${operation} of transaction ${transaction.id} was posted with the outcome ${outcome}`);
+    const meaning = MEANINGS.get(outcome) ?? "";
+    super(`operation ${operation} of transaction ${transaction.id} was posted with the outcome ${outcome}${meaning}`);
   }
 }
 
@@ -82,7 +98,7 @@ export function isNotFound(error: unknown): boolean {
   return error instanceof ConnectError && error.code === Code.NotFound;
 }
 
-/** Whether a read or a feed failed because no node keeps that history any more. */
+/** Whether a read or a feed failed because no node's history reaches back far enough to know. */
 export function isDropped(error: unknown): boolean {
   return error instanceof ConnectError && error.code === Code.OutOfRange;
 }

@@ -10,11 +10,18 @@
  *
  * @module
  */
+export { formatAddress, parseAddress } from "./address.js";
 export type { Book } from "./book.js";
 export { Catalog, type Amount } from "./catalog.js";
 export { Client, type ClientOptions } from "./client.js";
 export type { CallOptions } from "./deadline.js";
-export { signTransaction, type Domain, type SignedTransaction, type UnsignedTransaction } from "./encoding.js";
+export {
+  referenceOf,
+  signTransaction,
+  type Domain,
+  type SignedTransaction,
+  type UnsignedTransaction,
+} from "./encoding.js";
 export * from "./errors.js";
 export * as sequencer from "./gen/quayside/v1/sequencer_pb.js";
 export * as verifier from "./gen/quayside/v1/verifier_pb.js";
@@ -22,4 +29,4 @@ export { generatePem, importKey, type SigningKey } from "./keys.js";
 export * from "./operations.js";
 export { Reader, type FeedOptions, type ReaderOptions } from "./reader.js";
 export type { Sent } from "./sent.js";
-export type { Signer } from "./signer.js";
+export type { SendOptions, Signer } from "./signer.js";

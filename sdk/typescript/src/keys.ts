@@ -1,5 +1,6 @@
 import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { hedged } from "./curve.js";
 import { InputError } from "./errors.js";
 
 /** An Ed25519 key. Implement it to keep the secret elsewhere, such as in a hardware module. */
@@ -8,9 +9,16 @@ export interface SigningKey {
   readonly publicKey: string;
   /** Returns the 64-byte signature of RFC 8032. */
   sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
+  /**
+   * Returns a valid signature that no other call returns. With it, a signer can always tell its transaction from the
+   * same one of another program that has the key. Without it, it cannot once an answer has been lost.
+   */
+  signAfresh?(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
 }
 
 const ED25519 = "Ed25519";
+/** What PKCS #8 puts before an Ed25519 seed. */
+const PKCS8_HEAD = "302e020100300506032b657004220420";
 const PEM = /-----BEGIN PRIVATE KEY-----([\w+/=\s]+)-----END PRIVATE KEY-----/;
 
 function webCrypto(): SubtleCrypto {
@@ -36,13 +44,23 @@ export async function importKey(pem: string): Promise<SigningKey> {
   }
   try {
     const der = new Uint8Array(base64Decode(encoded));
-    const { x } = await subtle.exportKey("jwk", await subtle.importKey("pkcs8", der, ED25519, true, ["sign"]));
+    const { seed, publicKey } = await halvesOf(der);
     const secret = await subtle.importKey("pkcs8", der, ED25519, false, ["sign"]);
-    return {
-      publicKey: bytesToHex(base64Decode(x ?? "")),
-      sign: async (message) => new Uint8Array(await subtle.sign(ED25519, secret, message)),
-    };
+    const sign: SigningKey["sign"] = async (message) => new Uint8Array(await subtle.sign(ED25519, secret, message));
+    return { publicKey: bytesToHex(publicKey), sign, signAfresh: hedged(seed, publicKey, sign) };
   } catch (cause) {
     throw new InputError("the key file does not hold an Ed25519 private key", { cause });
   }
+}
+
+async function halvesOf(der: Uint8Array<ArrayBuffer>): Promise<{ seed: Uint8Array; publicKey: Uint8Array }> {
+  const { d, x } = await webCrypto().exportKey(
+    "jwk",
+    await webCrypto().importKey("pkcs8", der, ED25519, true, ["sign"]),
+  );
+  return { seed: base64Decode(d ?? ""), publicKey: base64Decode(x ?? "") };
+}
+
+export async function publicKeyOfSeed(seed: Uint8Array): Promise<string> {
+  return bytesToHex((await halvesOf(new Uint8Array(concatBytes(hexToBytes(PKCS8_HEAD), seed)))).publicKey);
 }

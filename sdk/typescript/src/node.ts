@@ -11,7 +11,7 @@ import { isDeepStrictEqual } from "node:util";
 import { parse } from "smol-toml";
 import { Client } from "./client.js";
 import { type CallOptions, toError } from "./deadline.js";
-import { InputError } from "./errors.js";
+import { InputError, OtherChainError } from "./errors.js";
 import { generatePem, importKey, type SigningKey } from "./keys.js";
 
 /** Windows has no permission bits, and cannot sync a folder. */
@@ -79,18 +79,22 @@ export async function openNetwork(path: string, options: CallOptions = {}): Prom
   const file = (await stat(path)).isDirectory() ? join(path, "network.toml") : path;
   const nodes = await parseFile(file, (text) => {
     const table = parse(text);
-    return { sequencers: addresses(table, "sequencers"), verifiers: addresses(table, "verifiers") };
+    return {
+      sequencers: addresses(table, "sequencers"),
+      gateways: addresses(table, "gateways"),
+      verifiers: addresses(table, "verifiers"),
+    };
   });
   const genesisFile = join(dirname(file), "genesis.json");
   const genesis = await parseFile<unknown>(genesisFile, JSON.parse);
-  const client = await Client.connect({
+  return Client.connect({
     ...options,
     ...nodes,
     fetch: await fetchTrusting(join(dirname(file), "ca.pem")),
+    checkChain({ chainId, genesisJson }) {
+      if (!isDeepStrictEqual(genesis, JSON.parse(genesisJson))) {
+        throw new OtherChainError(`the verifiers in ${file} serve chain ${chainId}, which is not ${genesisFile}'s`);
+      }
+    },
   });
-  if (!isDeepStrictEqual(genesis, JSON.parse(client.chain.genesisJson))) {
-    client.close();
-    throw new InputError(`the verifiers in ${file} serve chain ${client.chain.chainId}, which is not ${genesisFile}'s`);
-  }
-  return client;
 }

@@ -1,4 +1,5 @@
 import type { Amount } from "./catalog.js";
+import { InputError } from "./errors.js";
 
 /** A whole number. A `number` must be a safe integer, so that it cannot have been rounded. */
 export type Whole = bigint | number;
@@ -22,7 +23,7 @@ export interface Order {
 
 /** One operation of a transaction. Public keys and ledger addresses are in hex. */
 export type Operation =
-  | { kind: "transfer"; account: Whole; asset: number; amount: Whole }
+  | { kind: "transfer"; account: Whole; asset: number; amount: Whole; reference?: string }
   | ({ kind: "place_order" } & Order)
   | { kind: "cancel"; market: number; orderId: number }
   | { kind: "cancel_all"; market: number }
@@ -34,9 +35,19 @@ export type Operation =
 export const MAX_OPERATIONS = 256;
 export const ALL_MARKETS = 255;
 
-/** Pays an account. */
-export function transfer(account: Whole, { asset, units }: Amount): Operation {
-  return { kind: "transfer", account, asset, amount: units };
+/**
+ * Pays an account. Under a reference, such as an invoice's number, the chain makes the payment once, whichever key
+ * or program sends it again. References are public, and both parties' statements show them: see `referenceOf`.
+ */
+export function transfer(
+  account: Whole,
+  { asset, units }: Amount,
+  { reference }: { reference?: string } = {},
+): Operation {
+  if (reference === "") {
+    throw new InputError("a reference must not be empty");
+  }
+  return { kind: "transfer", account, asset, amount: units, ...(reference === undefined ? {} : { reference }) };
 }
 
 /** Places a limit order. */

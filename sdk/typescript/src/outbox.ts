@@ -12,7 +12,7 @@ import {
   type SubmitResponse,
 } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Reader } from "./reader.js";
-import { type Attempt, isFinal } from "./ring.js";
+import { advisedWaitMs, type Attempt, isFinal, otherChain } from "./ring.js";
 import type { Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
 
@@ -203,7 +203,7 @@ export class Outbox {
     const certain = batch.filter((flight) => !flight.doubtful);
     certain.forEach((flight) => (flight.doubtful = true));
     const response = await node.submit({ chainId: this.#chainId, transactions }, call).catch((error: unknown) => {
-      certain.forEach((flight) => (flight.doubtful = !isFinal(error)));
+      certain.forEach((flight) => (flight.doubtful = !isFinal(error) && !otherChain(error)));
       throw error;
     });
     if (response.receipts.length !== batch.length) {
@@ -214,13 +214,14 @@ export class Outbox {
     const refusal = again[0]?.refusal;
     if (refusal && this.#isHopeless(refusal)) {
       this.life.end(new RefusalError(refusal));
+    } else if (refusal?.code === Refusal_Code.SEQUENCE_GAP && this.#accepted[0]) {
+      this.#accepted[0].due = 0; // the sequencers have lost what they accepted, as when restored from a backup
     }
-    const pauseMs = refusal?.retryAfterMs ?? 0;
+    const why = refusal ? new RefusalError(refusal) : new Error("it cannot tell whether it took the transaction");
     if (again.length < batch.length) {
-      return { overtaken, pauseMs };
+      return { overtaken, pauseMs: advisedWaitMs(why) };
     }
-    await sleep(pauseMs, call.signal);
-    throw refusal ? new RefusalError(refusal) : new Error("it cannot tell whether it took the transaction");
+    throw why;
   }
 
   /** Acts on a request's receipts, and leaves what must be sent again at the head of the queue. */
@@ -232,7 +233,7 @@ export class Outbox {
     for (const [i, flight] of batch.entries()) {
       const receipt = receipts[i];
       flight.refusal = undefined;
-      if (receipt?.repeated && !flight.doubtful) {
+      if (receipt?.repeated && !flight.doubtful && flight.sent.tag === undefined) {
         overtaken = true;
         flight.sent.settle(new TwinError(flight.sent.id));
         continue;

@@ -1,9 +1,10 @@
 import { type Client, ConnectError } from "@connectrpc/connect";
+import { parseAddress } from "./address.js";
 import { type Book, changed } from "./book.js";
 import { Catalog } from "./catalog.js";
-import { type CallOptions, Life, sleep } from "./deadline.js";
-import { whole } from "./encoding.js";
-import { ClosedError, InputError } from "./errors.js";
+import { type CallOptions, Life, sleep, toError } from "./deadline.js";
+import { referenceOf, whole } from "./encoding.js";
+import { ClosedError, isDropped } from "./errors.js";
 import {
   type Freshness,
   FreshnessSchema,
@@ -14,13 +15,15 @@ import {
   VerifierService,
 } from "./gen/quayside/v1/verifier_pb.js";
 import type { Whole } from "./operations.js";
-import { type Attempt, Ring } from "./ring.js";
+import { type Attempt, isFinal, type Link, Ring } from "./ring.js";
 
 export interface ReaderOptions extends CallOptions {
   /** Addresses such as `host:7400` or `https://host:7400`. */
   verifiers: readonly string[];
   /** The chain that you expect, in hex. Without it, the client takes the first verifier's word. */
   chainId?: string;
+  /** Judges a verifier's chain while connecting, in place of `chainId`. It throws an `OtherChainError` to pass it over. */
+  checkChain?: (chain: GetChainResponse) => void;
   /** How long connecting, and each later call, keeps trying unless it is told otherwise. Two minutes by default. */
   timeoutMs?: number;
   /** Makes the requests, in place of the global `fetch`. */
@@ -41,6 +44,8 @@ type Ask<T> = (node: Verifier, atLeast: Floor, attempt: Attempt) => Promise<T>;
 interface Answer {
   position?: Position;
   freshness?: Freshness;
+  partial?: boolean;
+  from?: bigint;
 }
 
 interface FeedMessage {
@@ -52,6 +57,7 @@ interface FeedMessage {
 /** What a reader needs once it has connected. */
 export interface Session {
   life: Life;
+  link: Link;
   verifiers: Ring<typeof VerifierService>;
   chain: GetChainResponse;
 }
@@ -66,12 +72,17 @@ const size = (name: string, value = 0) => Number(whole(name, value, 32));
 
 export async function openSession(options: ReaderOptions): Promise<Session> {
   const life = new Life(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
-  const verifiers = new Ring("verifier", VerifierService, options.verifiers, options.fetch);
-  const chain = await life.run(options, (signal) => verifiers.call(signal, (node, call) => node.getChain({}, call)));
-  if (options.chainId !== undefined && options.chainId.toLowerCase() !== chain.chainId) {
-    throw new InputError(`the verifiers serve chain ${chain.chainId}, not ${options.chainId}`);
-  }
-  return { life, verifiers, chain };
+  const link: Link = { pin: { chainId: options.chainId?.toLowerCase() }, fetch: options.fetch };
+  const verifiers = new Ring("verifier", VerifierService, options.verifiers, link);
+  const chain = await life.run(options, (signal) =>
+    verifiers.call(signal, async (node, call) => {
+      const told = await node.getChain({}, call);
+      options.checkChain?.(told);
+      return told;
+    }),
+  );
+  link.pin.chainId ??= chain.chainId;
+  return { life, link, verifiers, chain };
 }
 
 /**
@@ -109,6 +120,11 @@ export class Reader {
     this.#seen.transactions = max(this.#seen.transactions, transactions);
   }
 
+  /** The highest ledger block that an answer has named. */
+  get height(): bigint {
+    return this.#seen.height;
+  }
+
   /** One verifier's health and progress. It describes that node, so it can go back when another answers. */
   status(options?: CallOptions) {
     return this.#ask(options, this.#seen, (node, _, call) => node.getVerifierStatus({}, call));
@@ -128,7 +144,7 @@ export class Reader {
 
   /** A page of the key table's entries that hold a public key. Anyone can add your key to their own account. */
   async findKeys(publicKey: string, options: CallOptions & { from?: Whole } = {}) {
-    const request = { publicKey: publicKey.toLowerCase(), fromIndex: optional("from", options.from) };
+    const request = { publicKey: parseAddress(publicKey, "publicKey"), fromIndex: optional("from", options.from) };
     return this.#read(options, (node, atLeast, call) => node.findKeys({ ...request, atLeast }, call));
   }
 
@@ -145,9 +161,9 @@ export class Reader {
     return this.#read(options, (node, atLeast, call) => node.getBook({ ...request, atLeast }, call));
   }
 
-  /** A market's latest trades, oldest first. */
+  /** A market's latest trades, oldest first. `partial` is set if no verifier keeps all of them. */
   async trades(market: string | number, options: CallOptions & { limit?: number } = {}) {
-    const request = { market: this.#marketId(market), limit: size("limit", options.limit) };
+    const request = { market: this.#marketId(market), limit: size("limit", options.limit), partial: true };
     return this.#read(options, (node, atLeast, call) => node.listTrades({ ...request, atLeast }, call));
   }
 
@@ -165,7 +181,10 @@ export class Reader {
     return this.#read(options, (node, atLeast, call) => node.getTransaction({ by, atLeast }, call));
   }
 
-  /** One page of an account's statement. While `more` is set, ask again from `next`. */
+  /**
+   * One page of an account's statement. While `more` is set, ask again from `next`. If no verifier keeps its start,
+   * it fails when `from` is given. Otherwise it starts as early as any can, and sets `partial`: say so to its reader.
+   */
   async statement(account: Whole, options: CallOptions & { from?: Whole; limit?: number; latest?: boolean } = {}) {
     const { from, limit, latest } = options;
     const request = {
@@ -173,13 +192,20 @@ export class Reader {
       from: optional("from", from),
       limit: size("limit", limit),
       latest,
+      partial: from === undefined || latest,
     };
     return this.#read(options, (node, atLeast, call) => node.getStatement({ ...request, atLeast }, call));
   }
 
+  /** Which of up to 4,096 references an account has paid under. It comes from the state, and needs no history. */
+  async references(account: Whole, references: readonly string[], options?: CallOptions) {
+    const request = { account: whole("account", account), references: references.map(referenceOf) };
+    return this.#read(options, (node, atLeast, call) => node.findReferences({ ...request, atLeast }, call));
+  }
+
   /** A withdrawal's state, by the number in its operation's outcome. */
   async withdrawal(number: Whole, options?: CallOptions) {
-    const request = { number: whole("withdrawal", number) };
+    const request = { number: whole("withdrawal", number), partial: true };
     return this.#read(options, (node, atLeast, call) => node.getWithdrawal({ ...request, atLeast }, call));
   }
 
@@ -212,7 +238,7 @@ export class Reader {
   /** Batches with their roots: by default, the latest. */
   async batches(options: CallOptions & { from?: Whole; limit?: number; disputed?: boolean } = {}) {
     const { from, limit, disputed } = options;
-    const request = { from: optional("from", from), limit: size("limit", limit), disputed };
+    const request = { from: optional("from", from), limit: size("limit", limit), disputed, partial: true };
     return this.#readGame(options, (node, atLeast, call) => node.listBatches({ ...request, atLeast }, call));
   }
 
@@ -276,24 +302,36 @@ export class Reader {
     return market === undefined ? undefined : this.catalog.market(market).id;
   }
 
-  /** Looks for a node that is current. It returns a stale answer, marked so, only after as many tries as nodes. */
+  /**
+   * Looks for a node that is current and has the whole answer. It settles for a stale or a partial one, marked so,
+   * only after as many tries as nodes.
+   */
   #ask<T extends Answer>(options: CallOptions | undefined, atLeast: Floor, ask: Ask<T>): Promise<T> {
     let tries = 0;
+    let best: T | undefined;
+    let dropped: Error | undefined;
     return this.life.run(options, (signal) =>
       this.#verifiers.call(signal, async (node, call) => {
-        tries++;
-        const passOverIfStale = (freshness: Freshness | undefined) => {
-          if (freshness?.stale && tries < this.#verifiers.size) {
-            throw new Error(`its answer is stale: ${freshness.reason}`);
+        const last = ++tries >= this.#verifiers.size;
+        try {
+          const answer = await ask(node, atLeast, call);
+          if (!answer.freshness?.stale && !answer.partial) {
+            return answer;
           }
-        };
-        const answer = await ask(node, atLeast, call).catch((error: unknown) => {
+          best = best && (best.from ?? 0n) < (answer.from ?? 0n) ? best : answer;
+        } catch (error) {
+          dropped = isDropped(error) ? toError(error) : dropped;
+          const stale = error instanceof ConnectError && error.findDetails(FreshnessSchema)[0]?.stale === true;
+          if (last && best && (stale || !isFinal(error))) {
+            return best;
+          }
           // What a stale node has not found may well exist.
-          passOverIfStale(error instanceof ConnectError ? error.findDetails(FreshnessSchema)[0] : undefined);
-          throw error;
-        });
-        passOverIfStale(answer.freshness);
-        return answer;
+          throw !stale ? error : last ? (dropped ?? error) : new Error(toError(error).message);
+        }
+        if (!last) {
+          throw new Error(`its answer is stale or partial: ${best.freshness?.reason ?? ""}`);
+        }
+        return best;
       }),
     );
   }

@@ -1,13 +1,17 @@
 import type { DescService } from "@bufbuild/protobuf";
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
+import { checkedFetch, type Pin } from "./answers.js";
 import { onDeadline, sleep, toError } from "./deadline.js";
-import { DeadlineError, InputError, isDropped } from "./errors.js";
+import { DeadlineError, InputError, isDropped, OtherChainError, RefusalError } from "./errors.js";
+import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 
 /** How long one node may take over a call, or be silent on a feed, before the next is asked. */
 const ATTEMPT_MS = 5000;
 const FIRST_BACKOFF_MS = 20;
 const LONGEST_BACKOFF_MS = 500;
+/** Keeps one node from silencing a client for good. */
+const LONGEST_ADVICE_MS = 10_000;
 
 /** What one call to one node is given. */
 export interface Attempt {
@@ -19,6 +23,24 @@ export function isFinal(error: unknown): boolean {
   return (
     error instanceof ConnectError && [Code.InvalidArgument, Code.NotFound, Code.FailedPrecondition].includes(error.code)
   );
+}
+
+/** Returns the error with which a call found that its node serves another chain, if it did. */
+export function otherChain(error: unknown): OtherChainError | undefined {
+  const cause = error instanceof ConnectError ? error.cause : error;
+  return cause instanceof OtherChainError ? cause : undefined;
+}
+
+/** Returns one to two times the wait that a node asked for, so that clients do not return together. */
+export function advisedWaitMs(error: unknown): number {
+  const seconds = error instanceof ConnectError ? Number(error.metadata.get("Retry-After")) : 0;
+  const advice = error instanceof RefusalError ? error.refusal.retryAfterMs : 1000 * seconds;
+  return advice > 0 ? Math.min(advice, LONGEST_ADVICE_MS) * (1 + Math.random()) : 0;
+}
+
+/** Whether every sequencer would refuse alike, so that moving to another only costs it a connection. */
+function isCrowded(error: unknown): boolean {
+  return error instanceof RefusalError && [Refusal_Code.OVERLOADED, Refusal_Code.PAUSED].includes(error.refusal.code);
 }
 
 function urlOf(address: string): string {
@@ -39,21 +61,31 @@ function describe(error: unknown): string {
 /** The failures of one call or feed since it last made progress. */
 class Failures {
   count = 0;
-  lackingHistory = 0;
+  /** The errors of the nodes that cannot know, by their place in the ring. */
+  readonly lacking = new Map<number, unknown>();
   last = "";
+}
+
+/** How a client reaches the nodes of its chain. */
+export interface Link {
+  pin: Pin;
+  fetch?: typeof globalThis.fetch;
 }
 
 /** The nodes of one role. Callers stay with one until it fails them. */
 export class Ring<Service extends DescService> {
   readonly #nodes: { address: string; client: Client<Service> }[];
-  #turn = Math.floor(Math.random() * 2 ** 30);
+  #turn: number;
 
   constructor(
     private readonly role: string,
     service: Service,
     addresses: readonly string[],
-    fetch: typeof globalThis.fetch | undefined,
+    { pin, fetch: plain }: Link,
+    firstTurn = Math.floor(Math.random() * 2 ** 30),
   ) {
+    this.#turn = firstTurn;
+    const fetch = checkedFetch(service, pin, plain);
     this.#nodes = addresses.map((address) => ({
       address,
       client: createClient(service, createConnectTransport({ baseUrl: urlOf(address), useBinaryFormat: true, fetch })),
@@ -133,17 +165,21 @@ export class Ring<Service extends DescService> {
 
   /** Backs off, with jitter so that clients do not return together. It throws if trying again cannot help. */
   async #moveOn(turn: number, error: unknown, failures: Failures, signal: AbortSignal): Promise<void> {
-    if (isDropped(error)) {
-      failures.lackingHistory++; // another node may keep more
-    }
-    if (isFinal(error) || failures.lackingHistory >= this.size) {
+    if (isFinal(error)) {
       throw error;
+    }
+    failures.lacking.delete(turn % this.size);
+    if (isDropped(error) || otherChain(error)) {
+      failures.lacking.set(turn % this.size, error);
+    }
+    if (failures.lacking.size === this.size) {
+      throw toError([...failures.lacking.values()].find(isDropped) ?? otherChain(error));
     }
     if (!signal.aborted) {
       failures.last = `; the last was ${this.#node(turn).address}: ${describe(error)}`;
-      this.#turn = Math.max(this.#turn, turn + 1);
+      this.#turn = Math.max(this.#turn, isCrowded(error) ? turn : turn + 1);
       const wait = Math.min(FIRST_BACKOFF_MS * 2 ** failures.count++, LONGEST_BACKOFF_MS);
-      await sleep((wait * (1 + Math.random())) / 2, signal);
+      await sleep(Math.max((wait * (1 + Math.random())) / 2, advisedWaitMs(error)), signal);
     }
     if (signal.aborted) {
       const cause = toError(signal.reason);

@@ -28,6 +28,8 @@ export type Fate = "posted" | "used" | "taken" | NotTakenError | TwinError | Unk
 export class Tracker implements Sent {
   /** Lets the signer give the transaction up, if it can, just before a wait would end with no answer. */
   lastCall: (() => void) | undefined;
+  /** The start of its signature, in hex, if that is random and so tells it from a twin. */
+  tag: string | undefined;
   #accepted = false;
   #fate: Fate | undefined;
   #waiters: Set<() => void> | undefined;
@@ -129,8 +131,15 @@ export class Tracker implements Sent {
       const cause = `its sequence number ${this.sequence} went to transaction ${found.id}`;
       throw new NotTakenError(new Error(`${cause}; is another program using the key?`));
     }
-    if (this.#fate === "taken") {
+    const tagged = this.tag !== undefined && found.signatureTag !== "";
+    if (tagged ? found.signatureTag !== this.tag : this.#fate === "taken") {
       throw new TwinError(this.id);
+    }
+    if (!tagged && this.tag !== undefined && this.#fate === "used") {
+      throw new UnknownFateError(
+        this.id,
+        new Error("it ran once, and the verifier did not record whose signature it bore"),
+      );
     }
     return found;
   }

@@ -1,12 +1,32 @@
 import { type Life, sleep, toError } from "./deadline.js";
 import { isNotFound } from "./errors.js";
 import { type PostedMark, SequencerService } from "./gen/quayside/v1/sequencer_pb.js";
-import { Ring } from "./ring.js";
+import { type Link, Ring } from "./ring.js";
 
 /** How long the stream of marks stays open after its last listener has left. It keeps a Node process alive. */
 const LINGER_MS = 250;
 
-/** A client's sequencers, and the one stream of posted marks that its signers share. */
+/** What the sequencers said of a key and of the chain. */
+export interface Standing {
+  /** The key's next sequence number. */
+  next: bigint;
+  /** A block that the ledger had reached. */
+  height: bigint;
+  /** Whether the rules have references and expiry. */
+  newRules: boolean;
+  /** When they were asked, by `performance.now`. */
+  asked: number;
+}
+
+/** Spreads clients over the nodes, also when one fails. */
+function shuffled(addresses: readonly string[]): string[] {
+  return addresses
+    .map((address) => ({ address, place: Math.random() }))
+    .sort((a, b) => a.place - b.place)
+    .map(({ address }) => address);
+}
+
+/** A client's gateways and sequencers, and the one stream of posted marks that its signers share. */
 export class Sequencers {
   readonly ring: Ring<typeof SequencerService>;
   /** The newest mark: every ticket of its log up to its own is posted. */
@@ -17,22 +37,29 @@ export class Sequencers {
 
   constructor(
     addresses: readonly string[],
-    fetch: typeof globalThis.fetch | undefined,
+    gateways: readonly string[],
+    link: Link,
     private readonly life: Life,
   ) {
-    this.ring = new Ring("sequencer", SequencerService, addresses, fetch);
+    this.ring =
+      gateways.length > 0
+        ? new Ring("sequencer", SequencerService, [...shuffled(gateways), ...shuffled(addresses)], link, 0)
+        : new Ring("sequencer", SequencerService, addresses, link);
   }
 
-  nextSequence(key: bigint, signal: AbortSignal): Promise<bigint> {
+  standing(key: bigint, signal: AbortSignal): Promise<Standing> {
     return this.ring.call(signal, async (node, call) => {
-      const { sequences } = await node.nextSequence({ keys: [key] }, call).catch((error: unknown) => {
-        // A verifier has seen the key, so a node that has not is only behind.
-        throw isNotFound(error) ? new Error(toError(error).message) : error;
-      });
+      const asked = performance.now();
+      const { sequences, ledgerHeight, rulesEdition } = await node
+        .nextSequence({ keys: [key] }, call)
+        .catch((error: unknown) => {
+          // A verifier has seen the key, so a node that has not is only behind.
+          throw isNotFound(error) ? new Error(toError(error).message) : error;
+        });
       if (sequences[0] === undefined) {
         throw new Error("it gave no sequence number");
       }
-      return sequences[0];
+      return { next: sequences[0], height: ledgerHeight, newRules: rulesEdition > 0, asked };
     });
   }
 

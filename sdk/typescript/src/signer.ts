@@ -1,13 +1,15 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
-import { encodeOperations, idOf, Messages, signMessage } from "./encoding.js";
-import { ClosedError, NotTakenError, OutcomeError } from "./errors.js";
+import { encodeOperations, idOf, Messages, withSignature } from "./encoding.js";
+import { Expiry } from "./expiry.js";
+import { ClosedError, InputError, NotTakenError, OutcomeError } from "./errors.js";
 import type { Key, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
-import { type Operation, transfer } from "./operations.js";
+import { type Operation, transfer, type Whole } from "./operations.js";
 import { Outbox } from "./outbox.js";
 import type { Reader } from "./reader.js";
 import { type Sent, Tracker } from "./sent.js";
-import type { Sequencers } from "./sequencers.js";
+import type { Sequencers, Standing } from "./sequencers.js";
 
 /** One signer's transactions between `send` and posted. */
 const MAX_IN_FLIGHT = 1 << 17;
@@ -16,13 +18,25 @@ const MAX_SIGNING = 256;
 /** Calls to `send` that wait for room. */
 const MAX_IN_LINE = 1 << 17;
 
+const SIGNATURE_TAG_BYTES = 4;
+
+export interface SendOptions extends CallOptions {
+  /**
+   * The last ledger block in which the transaction may take effect, or `"never"`. By default, one that places an
+   * order expires within the chain's `inbox_blocks`, a minute, and any other never does.
+   */
+  lastBlock?: Whole | "never";
+}
+
 interface Parts {
   reader: Reader;
   sequencers: Sequencers;
   clientLife: Life;
   key: SigningKey;
   entry: Key;
-  next: bigint;
+  standing: Standing;
+  /** Keys that must own nothing on this chain. */
+  forbidden: ReadonlySet<string>;
 }
 
 /** Sends one key's transactions, in the order of the calls to `send`. Use a key from one signer at a time. */
@@ -34,10 +48,13 @@ export class Signer {
   readonly #life: Life;
   readonly #messages: Messages;
   readonly #outbox: Outbox;
+  readonly #expiry: Expiry;
   /** Oldest first. Each is called once, with nothing when its turn has come, or else with why it never will. */
   readonly #line = new Set<(cause?: Error) => void>();
   #next: bigint;
   #signing = 0;
+  /** Set while the line waits for news of the chain. It gives that up. */
+  #stopAsking: (() => void) | undefined;
 
   /** Use `Client.signer`. */
   constructor(parts: Parts) {
@@ -45,7 +62,8 @@ export class Signer {
     this.account = entry.account;
     this.key = entry.index;
     this.#parts = parts;
-    this.#next = parts.next;
+    this.#next = parts.standing.next;
+    this.#expiry = new Expiry(reader, parts.standing);
     this.#messages = new Messages(reader.chain.chainId, "T", entry.index);
     this.#life = new Life(clientLife.timeoutMs);
     const nothing = encodeOperations([transfer(this.account, { asset: 0, units: 0 })]);
@@ -53,7 +71,7 @@ export class Signer {
       signNothing: (sequence) => this.#sign(this.#messages.at(sequence, nothing)),
       madeRoom: () => this.#moveLine(),
       overtaken: async (signal) => {
-        const next = await sequencers.nextSequence(this.key, signal);
+        const { next } = await sequencers.standing(this.key, signal);
         this.#next = next > this.#next ? next : this.#next;
       },
     });
@@ -68,8 +86,11 @@ export class Signer {
    * If the options' time ends while every attempt has been refused, as under overload, the signer gives the
    * transaction up with a `NotTakenError`. Otherwise it resends the same bytes until it knows, or is closed.
    */
-  async send(operations: Operation | readonly Operation[], options: CallOptions = {}): Promise<Sent> {
-    const encoded = encodeOperations("kind" in operations ? [operations] : operations);
+  async send(operations: Operation | readonly Operation[], options: SendOptions = {}): Promise<Sent> {
+    const list = "kind" in operations ? [operations] : operations;
+    const encoded = encodeOperations(list);
+    list.forEach((op) => this.#checkOwner(op));
+    const admit = () => this.#admit(encoded, this.#expiry.lastBlock(list, options.lastBlock), unwanted);
     const { signal, timeoutMs = this.#life.timeoutMs } = options;
     const due = performance.now() + timeoutMs;
     const unwanted = () =>
@@ -78,8 +99,11 @@ export class Signer {
     if (cause) {
       throw new NotTakenError(cause);
     }
+    if (!this.#stopAsking && this.#expiry.needsNews(list, options.lastBlock)) {
+      void this.#askForNews();
+    }
     if (this.#line.size === 0 && this.#hasRoom()) {
-      return this.#admit(encoded, unwanted);
+      return admit();
     }
     if (this.#line.size >= MAX_IN_LINE) {
       throw new NotTakenError(new Error(`${MAX_IN_LINE} calls to send are waiting already; await each one`));
@@ -91,7 +115,10 @@ export class Signer {
         if (cause) {
           reject(new NotTakenError(cause));
         } else {
-          resolve(this.#admit(encoded, unwanted));
+          resolve(new Promise((admitted) => admitted(admit()))); // which turns a throw into a rejection
+        }
+        if (this.#line.size === 0) {
+          this.#stopAsking?.();
         }
       };
       const stop = onDeadline(timeoutMs, signal, leave);
@@ -100,11 +127,11 @@ export class Signer {
   }
 
   /** Sends a transaction and waits until it is posted. It fails with an `OutcomeError` unless all of it was `ok`. */
-  async execute(operations: Operation | readonly Operation[], options?: CallOptions): Promise<Transaction> {
+  async execute(operations: Operation | readonly Operation[], options?: SendOptions): Promise<Transaction> {
     // Sending and waiting share the one deadline.
     const posted = await this.#parts.clientLife.run(options, async (signal) => {
       const call = { signal, timeoutMs: Infinity };
-      return (await this.send(operations, call)).outcome(call);
+      return (await this.send(operations, { ...call, lastBlock: options?.lastBlock })).outcome(call);
     });
     for (const [index, { outcome }] of posted.operations.entries()) {
       if (outcome !== "ok") {
@@ -119,8 +146,36 @@ export class Signer {
     this.#life.end(new ClosedError("the signer is closed"));
   }
 
+  #checkOwner(op: Operation): void {
+    const owner = op.kind === "withdraw" ? op.address : "publicKey" in op ? op.publicKey : "";
+    if (this.#parts.forbidden.has(owner.toLowerCase())) {
+      throw new InputError(`key ${owner} is a development key, which anyone can derive, so it works only on a devnet`);
+    }
+  }
+
+  /** Holds up the line until the sequencers have said where the chain is. */
+  async #askForNews(): Promise<void> {
+    const { signal, release } = this.#life.begin({ timeoutMs: Infinity });
+    const stop = () => {
+      this.#stopAsking = undefined;
+      release();
+    };
+    this.#stopAsking = stop;
+    const news = await this.#parts.sequencers.standing(this.key, signal).catch(toError);
+    if (signal.aborted) {
+      return;
+    }
+    stop();
+    if (news instanceof Error) {
+      this.#line.forEach((leave) => leave(news));
+    } else {
+      this.#expiry.standing = news;
+      this.#moveLine();
+    }
+  }
+
   #hasRoom(): boolean {
-    return this.#outbox.size < MAX_IN_FLIGHT && this.#signing < MAX_SIGNING && !this.#life.cause();
+    return !this.#stopAsking && this.#outbox.size < MAX_IN_FLIGHT && this.#signing < MAX_SIGNING && !this.#life.cause();
   }
 
   #moveLine(): void {
@@ -132,19 +187,24 @@ export class Signer {
     }
   }
 
-  #admit(operations: number[], unwanted: () => Error | undefined): Sent {
+  #admit(operations: number[], lastBlock: bigint, unwanted: () => Error | undefined): Sent {
     const sequence = this.#next++;
-    const message = this.#messages.at(sequence, operations);
+    const message = this.#messages.at(sequence, operations, lastBlock);
     const sent = new Tracker(idOf(message), this.key, sequence, this.#parts.reader, this.#parts.clientLife);
-    this.#outbox.add(sent, this.#sign(message), unwanted);
+    this.#outbox.add(sent, this.#sign(message, sent), unwanted);
     return sent;
   }
 
   /** If the key fails to sign, no later number can be used either, so the signer stops. */
-  async #sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
+  async #sign(message: Uint8Array<ArrayBuffer>, sent?: Tracker): Promise<Uint8Array> {
     this.#signing++;
     try {
-      return await signMessage(this.#parts.key, message);
+      const { key } = this.#parts;
+      const signature = await (key.signAfresh ? key.signAfresh(message) : key.sign(message));
+      if (sent && key.signAfresh) {
+        sent.tag = bytesToHex(signature.subarray(0, SIGNATURE_TAG_BYTES));
+      }
+      return withSignature(message, signature);
     } catch (error) {
       this.#life.end(toError(error));
       return new Uint8Array();

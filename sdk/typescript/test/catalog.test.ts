@@ -37,7 +37,7 @@ test("a doubtful amount is refused with the cause", () => {
     "1,25 USD": /decimal mark/,
     "1.250,50 USD": /decimal mark/,
     "-5 USD": /not a number/,
-    "1e3 USD": /not a number/,
+    "1e3 USD": /scientific notation/,
     "0.005 USD": /multiple of 0.01/,
     "5": /an amount and an asset/,
     "5 EUR": /USD, TEU/,

@@ -58,7 +58,10 @@ export class Devnet {
     if (!("verifiers" in devnet.addresses)) {
       throw new Error(line);
     }
-    devnet.#claimPorts();
+    if (!(await devnet.#claimPorts())) {
+      await devnet.close();
+      return Devnet.start(blockTime);
+    }
     const all = (["ledger", "sequencer", "verifier"] as const).flatMap((role) =>
       devnet.#addressesOf(role).map((_, i) => devnet.restart(role, i)),
     );
@@ -131,13 +134,18 @@ export class Devnet {
     await rm(this.folder, { recursive: true, force: true });
   }
 
-  /** As in serve.FreeAddress, a UDP socket tells other devnets that a TCP port is taken while its node is down. */
-  #claimPorts(): void {
+  /**
+   * As in serve.FreeAddress, a UDP socket tells other devnets that a TCP port is taken while its node is down.
+   * The founder's claims ended with it, so this returns false if another devnet has taken a port since.
+   */
+  async #claimPorts(): Promise<boolean> {
     const configs = readdirSync(this.network).filter((name) => /^(ledger|sequencer|verifier)\d+$/.test(name));
     const text = configs.map((name) => readFileSync(join(this.network, name, "node.toml"), "utf8")).join();
     for (const port of new Set(text.match(/(?<=127\.0\.0\.1:)\d+/g))) {
       this.#claims.push(createSocket("udp4").bind(Number(port), "127.0.0.1").unref());
     }
+    const bound = await Promise.allSettled(this.#claims.map((claim) => once(claim, "listening")));
+    return bound.every(({ status }) => status === "fulfilled");
   }
 
   #addressesOf(role: Role): string[] {

@@ -5,7 +5,19 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError, createConnectRouter, type ServiceImpl } from "@connectrpc/connect";
 import { createFetchHandler } from "@connectrpc/connect/protocol";
-import { Client, importKey, sequencer, type SigningKey, transfer, verifier } from "../src/index.js";
+import {
+  Client,
+  importKey,
+  openAccount,
+  placeOrder,
+  sequencer,
+  type SigningKey,
+  signTransaction,
+  transfer,
+  verifier,
+  withdraw,
+} from "../src/index.js";
+import { table } from "./cases.js";
 import { eventually } from "./devnet.js";
 import { vectorPem, vectors } from "./vectors.js";
 
@@ -15,6 +27,7 @@ interface Script {
   receipt?: (tx: Buffer, request: number) => Receipt;
   verifier?: Partial<ServiceImpl<typeof verifier.VerifierService>>;
   key?: SigningKey;
+  gateways?: string[];
 }
 
 const { Receipt_Status: Status, Refusal_Code: Refused } = sequencer;
@@ -29,6 +42,7 @@ const refused = (code: sequencer.Refusal_Code): Receipt => ({
 
 async function scripted(t: TestContext, script: Script) {
   const requests: Buffer[][] = [];
+  const submittedTo = new Set<string>();
   const entry = { index: 7n, account: 3n, publicKey: key.publicKey };
   const router = createConnectRouter()
     .service(verifier.VerifierService, {
@@ -56,12 +70,30 @@ async function scripted(t: TestContext, script: Script) {
     await sleep(1);
     const handler = router.handlers.find(({ requestPath }) => request.url.endsWith(requestPath));
     assert.ok(handler);
-    return createFetchHandler(handler)(request);
+    if (handler.method.name === "Submit") {
+      submittedTo.add(request.url);
+    }
+    const response = await createFetchHandler(handler)(request);
+    response.headers.set("Quayside-Chain", vectors.chain);
+    return response;
   };
-  const client = await Client.connect({ sequencers: ["s0:1", "s1:1"], verifiers: ["v0:1", "v1:1"], fetch });
+  const { gateways } = script;
+  const client = await Client.connect({ sequencers: ["s0:1", "s1:1"], gateways, verifiers: ["v0:1", "v1:1"], fetch });
   t.after(() => client.close());
-  return { client, signer: await client.signer(script.key ?? key, { account: 3 }), requests };
+  return { client, signer: await client.signer(script.key ?? key, { account: 3 }), requests, submittedTo };
 }
+
+test("every gateway is tried before a sequencer", async (t) => {
+  const { signer, submittedTo } = await scripted(t, {
+    gateways: ["g0:1", "g1:1", "g2:1"],
+    receipt: (_, request) => (request <= 3 ? refused(Refused.UNAVAILABLE) : posted),
+  });
+  await (await signer.send(pay(1))).posted();
+  assert.deepEqual(
+    [...submittedTo].map((url) => new URL(url).hostname[0]),
+    ["g", "g", "g", "s"],
+  );
+});
 
 test("a lost or unknown answer is settled with the same bytes, even past the deadline", async (t) => {
   const { signer, requests } = await scripted(t, {
@@ -208,4 +240,87 @@ test("what a stale node has not found is looked for on another", async (t) => {
     },
   });
   assert.equal((await client.account(3)).account, 3n);
+});
+
+test("a twin is told from the signer's own transaction after a lost answer", async (t) => {
+  for (const ran of ["its own", "a twin"]) {
+    const { signer, requests } = await scripted(t, {
+      receipt(_, request) {
+        if (request === 1) {
+          throw new ConnectError("lost", Code.Unavailable);
+        }
+        return { status: Status.USED };
+      },
+      verifier: {
+        async getTransaction() {
+          const twin = { chainId: vectors.chain, domain: "T", key: 7, sequence: 0, operations: [pay(1)] } as const;
+          const { id, bytes } = await signTransaction(key, twin);
+          const tx: Buffer | undefined = ran === "a twin" ? Buffer.from(bytes) : requests[0]?.[0];
+          return { transaction: { id, signatureTag: tx?.subarray(-64, -60).toString("hex") } };
+        },
+      },
+    });
+    const posting = (await signer.send(pay(1))).posted();
+    await (ran === "a twin" ? assert.rejects(posting, { name: "TwinError" }) : posting);
+  }
+});
+
+test("what restored sequencers have lost is sent again at the first gap", async (t) => {
+  const answers = [{ status: Status.ACCEPTED, ticket: 1n }, refused(Refused.SEQUENCE_GAP)];
+  const { signer, requests } = await scripted(t, { receipt: (_, request) => answers[request - 1] ?? posted });
+  const first = await signer.send(pay(1));
+  await first.accepted();
+  await signer.send(pay(2));
+  await first.posted();
+  assert.deepEqual(
+    requests.map(({ length }) => length),
+    [1, 1, 2],
+  );
+});
+
+test("an overloaded sequencer is given its time, and is not left for another", async (t) => {
+  const times: number[] = [];
+  const { signer, submittedTo } = await scripted(t, {
+    receipt: () =>
+      times.push(performance.now()) > 3
+        ? posted
+        : { status: Status.REFUSED, refusal: { code: Refused.OVERLOADED, retryAfterMs: 100 } },
+  });
+  await (await signer.send(pay(1))).posted();
+  assert.ok(times.slice(1).every((time, i) => time - (times[i] ?? time) >= 99));
+  assert.equal(submittedTo.size, 1);
+});
+
+test("on old rules an order has no last block, and a reference is refused with nothing sent", async (t) => {
+  const { signer, requests } = await scripted(t, {});
+  const paying = signer.send(transfer(9, { asset: 0, units: 1 }, { reference: "INV-1" }));
+  const ordering = signer.send(placeOrder({ market: 0, orderId: 1, side: "buy", price: 2, lots: 3 }));
+  await assert.rejects(paying, { name: "OldRulesError" });
+  await (await ordering).posted();
+  assert.deepEqual(requests.flat().map(body), ["07000200010203"]);
+});
+
+test("a development key can own nothing on a real chain", async (t) => {
+  const { signer } = await scripted(t, {});
+  for (const owner of table.development_keys) {
+    for (const op of [openAccount(owner), withdraw(owner.toUpperCase(), { asset: 0, units: 1 })]) {
+      await assert.rejects(signer.send(op), { name: "InputError", message: /development key/ });
+    }
+  }
+});
+
+test("a feed's message that is too long, or that would swell, is not decoded", async (t) => {
+  const hostile = [
+    { trades: Array.from({ length: 600_000 }, () => ({})) },
+    { freshness: { reason: "x".repeat(33 << 20) } },
+  ];
+  const { client } = await scripted(t, {
+    verifier: {
+      async *watchTrades() {
+        await sleep(1);
+        yield hostile.pop() ?? { next: 5n };
+      },
+    },
+  });
+  assert.equal((await client.watchTrades({ from: 0 }).next()).value?.next, 5n);
 });

@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
-import { generateKeyPairSync } from "node:crypto";
+import { createPublicKey, generateKeyPairSync, verify } from "node:crypto";
 import { chmod, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { inspect } from "node:util";
-import { cancelAll, importKey, InputError, type Operation, signTransaction } from "../src/index.js";
+import { cancelAll, generatePem, importKey, InputError, type Operation, signTransaction } from "../src/index.js";
 import { createKeyFile, readKeyFile } from "../src/node.js";
 import { vectorPem, vectors, vectorSecret } from "./vectors.js";
 
@@ -14,7 +14,7 @@ const key = await importKey(vectorPem);
 test("every vector is reproduced", async () => {
   assert.equal(key.publicKey, vectors.publicKey);
   assert.ok(vectors.transactions.length >= 10);
-  for (const vector of vectors.transactions) {
+  for (const vector of [...vectors.transactions, ...vectors.edition1]) {
     const { id, bytes } = await signTransaction(key, { ...vector, chainId: vectors.chain, operations: vector.ops });
     assert.deepEqual([id, Buffer.from(bytes).toString("hex")], [vector.id, vector.transaction], vector.name);
   }
@@ -69,4 +69,15 @@ test("key files are private, never replaced, and never quoted", async (t) => {
     await assert.rejects(importKey(text), (error) => error instanceof InputError && !quoted(error));
   }
   assert.deepEqual(JSON.parse(JSON.stringify(key)), { publicKey: vectors.publicKey });
+});
+
+test("each fresh signature is new, and valid", async () => {
+  const seen = new Set<string>();
+  for (let i = 0; i < 200; i++) {
+    const pem = i % 2 === 0 ? vectorPem : await generatePem();
+    const signature = Buffer.from((await (await importKey(pem)).signAfresh?.(Uint8Array.of(1, 2))) ?? []);
+    assert.ok(verify(null, Uint8Array.of(1, 2), createPublicKey(pem), signature));
+    seen.add(signature.subarray(0, 32).toString("hex"));
+  }
+  assert.equal(seen.size, 200);
 });

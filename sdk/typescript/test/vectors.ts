@@ -5,6 +5,7 @@ interface File {
   chain: string;
   seed: string;
   publicKey: string;
+  edition1: File["transactions"];
   transactions: (Omit<UnsignedTransaction, "chainId" | "operations"> & {
     name: string;
     ops: UnsignedTransaction["operations"];
@@ -13,12 +14,12 @@ interface File {
   })[];
 }
 
-const WIDE = ["key", "sequence", "account", "amount", "price", "lots"];
+const WIDE = ["key", "sequence", "lastBlock", "account", "amount", "price", "lots"];
 const PKCS8_HEAD = "302e020100300506032b657004220420";
 
 /** The signing vectors that the Go code is checked against too. */
 export const vectors = JSON.parse(
-  readFileSync(new URL("../../../internal/frame/testdata/signing.json", import.meta.url), "utf8"),
+  readFileSync(new URL("../../../internal/core/frame/testdata/signing.json", import.meta.url), "utf8"),
   (name, value: unknown) => (WIDE.includes(name) ? BigInt(value as string) : value),
 ) as File;
 

@@ -20,7 +20,7 @@ export function DuelCard({ story, duel }: Props) {
       ? `since block ${number(duel.startedHeight)}`
       : `blocks ${number(duel.startedHeight)} to ${number(duel.endedHeight)}`;
   return (
-    <Card title={`Duel ${duel.number}`} note={span}>
+    <Card title={`Duel ${duel.number}`} note={duel.round > 0 ? `round ${duel.round}, ${span}` : span}>
       <div class="sides">
         <Contender story={story} duel={duel} stake={duel.higher} clock={duel.higherClock} />
         <Contender story={story} duel={duel} stake={duel.lower} clock={duel.lowerClock} />
@@ -33,7 +33,7 @@ export function DuelCard({ story, duel }: Props) {
 }
 
 function Contender({ story, duel, stake, clock }: Props & { stake: bigint; clock: bigint }) {
-  const { params } = useChain();
+  const { clockBlocks } = story.dispute;
   const rival = story.rival(stake);
   const tone = toneOf(rival?.verdict);
   const decided = duel.end !== Defeat.NONE && duel.end !== Defeat.DROPPED;
@@ -50,9 +50,9 @@ function Contender({ story, duel, stake, clock }: Props & { stake: bigint; clock
         {duel.end === Defeat.NONE && duel.toMove === stake && <Badge tone="warn">to move</Badge>}
         {decided && <Badge tone={tone}>{duel.winner === stake ? "won" : "lost"}</Badge>}
       </p>
-      <Meter share={Number(clock) / Number(params.clockBlocks)} tone={tone} />
+      <Meter share={Number(clock) / Number(clockBlocks)} tone={tone} />
       <small>
-        {number(clock)} of {counted(params.clockBlocks, "block")} left on its clock
+        {number(clock)} of {counted(clockBlocks, "block")} left on its clock
       </small>
     </div>
   );
@@ -177,7 +177,9 @@ function Ending({ story, duel }: Props) {
   }
   if (duel.end === Defeat.DROPPED) {
     return (
-      <p class="ending">The ledger dropped this duel with no winner, as it does when a side is out or outranked.</p>
+      <p class="ending">
+        The ledger dropped this duel with no winner, as it does when a side is out, or the two are no longer paired.
+      </p>
     );
   }
   const loser = story.rival(duel.loser);

@@ -1,13 +1,16 @@
 import type { verifier } from "@tidewell/quayside";
-import { useChain } from "../chain.js";
-import { counted, number } from "../format.js";
+import { type Chain, useChain } from "../chain.js";
+import { counted, number, sentence } from "../format.js";
 import { progressOf, Stage, stageOf } from "../pages/batches.js";
 import { Card, Facts, Hash, Meter, Stat, Title } from "../parts/layout.js";
-import { Loaded, Nothing } from "../parts/states.js";
+import { Loaded, Notice, Nothing } from "../parts/states.js";
+import { BatchLink } from "../parts/terms.js";
 import { usePoll } from "../poll.js";
 import { href } from "../route.js";
 import { DuelCard } from "./duel.js";
+import { falseRootIsFinal, falseRootsRemoved, inOvertime } from "./holdup.js";
 import { Rivals, Stakes } from "./rivals.js";
+import { Rounds } from "./rounds.js";
 import { Story } from "./story.js";
 
 /** Rivals and duels to draw. The counts cover the rest. */
@@ -52,61 +55,97 @@ export function Dispute({ batch, stake }: { batch: bigint; stake: bigint | undef
 function Telling({ story, duels, stake }: { story: Story; duels: verifier.Duel[]; stake: bigint | undefined }) {
   const { tone, text } = story.headline();
   const contested = story.batch.invalidRoots > 0 || story.batch.rootCount > 1;
-  const duel = story.bestDuel(duels);
+  const duel = story.bestDuel(duels, stake);
   const chosen = stake !== undefined ? [stake] : duel ? [duel.higher, duel.lower] : [];
   return (
     <>
       <p class={`headline ${tone}`}>{text}</p>
+      {story.batch.overtime && <Overtime of={story.batch.overtime} own={inOvertime(story.batch)} />}
       <Totals story={story} contested={contested} />
       {contested && (
         <div class="columns dispute">
           <Rivals story={story} chosen={chosen} />
-          {duel ? (
-            <DuelCard story={story} duel={duel} />
-          ) : (
-            <Card title="Duel">
-              <Nothing
-                title={stake === undefined ? "No duel has begun" : `Stake ${stake} has had no duel in this batch`}
-              >
-                The ledger pairs the highest stakes that disagree about one batch on one parent. A stake that is never
-                paired loses when another root becomes final.
-              </Nothing>
-            </Card>
-          )}
+          {duel ? <DuelCard story={story} duel={duel} /> : <NoDuel story={story} stake={stake} />}
         </div>
       )}
+      {story.dispute.rounds.length > 0 && <Rounds dispute={story.dispute} />}
       {story.dispute.rivalCount > 0 && <Stakes story={story} />}
       <Contents batch={story.batch} />
     </>
   );
 }
 
+function Overtime({ of, own }: { of: verifier.Overtime; own: boolean }) {
+  return (
+    <Notice tone="warn" title={own ? "Overtime." : "It is waiting."}>
+      {sentence(of.reason)}
+      {!own && <BatchLink to={of.batch} />}
+    </Notice>
+  );
+}
+
+function NoDuel({ story, stake }: { story: Story; stake: bigint | undefined }) {
+  const rival = stake === undefined ? undefined : story.rival(stake);
+  return (
+    <Card title="Duel">
+      {rival && rival.outHeight > 0n ? (
+        <Nothing title={`Stake ${rival.stake} ${story.fateOf(rival).words} in block ${number(rival.outHeight)}`}>
+          The duels listed for this batch do not include one that it lost.
+        </Nothing>
+      ) : (
+        <Nothing title={stake === undefined ? "No duel has begun" : `Stake ${stake} has had no duel in this batch`}>
+          Stakes duel when they agree on every earlier batch, and disagree about this one.
+        </Nothing>
+      )}
+    </Card>
+  );
+}
+
+function timing(batch: verifier.Batch, height: bigint, chain: Chain): [label: string, value: string, note: string] {
+  const { finalHeight, sealedHeight, overtime, windowCloses, blocksToFinal } = batch;
+  if (finalHeight > 0n) {
+    return [
+      "Decided in block",
+      number(finalHeight),
+      `${counted(finalHeight - sealedHeight, "block")} after it was sealed`,
+    ];
+  }
+  if (overtime && inOvertime(batch)) {
+    const latest = `The rules end it by block ${number(overtime.decidedByHeight)}`;
+    return ["In overtime for", chain.time(height - overtime.sinceHeight), latest];
+  }
+  if (overtime) {
+    return ["Can be final", `after batch ${overtime.batch}`, "Batches are decided in order"];
+  }
+  const window =
+    windowCloses > 0n ? `The window closes in block ${number(windowCloses)}` : "The window opens with the first root";
+  return ["Can be final in", chain.time(blocksToFinal), window];
+}
+
+function Timing({ batch, height }: { batch: verifier.Batch; height: bigint }) {
+  const chain = useChain();
+  const [label, value, note] = timing(batch, height, chain);
+  return (
+    <Stat label={label} value={value}>
+      <Meter share={progressOf(batch, chain)} tone={stageOf(batch).tone} />
+      {note}
+    </Stat>
+  );
+}
+
 function Totals({ story: { batch, dispute, standing }, contested }: { story: Story; contested: boolean }) {
   const chain = useChain();
   const decided = batch.finalHeight > 0n;
-  const over = batch.windowCloses > 0n && (dispute.position?.height ?? 0n) > batch.windowCloses;
   return (
     <div class="stats">
-      <Stat
-        label={decided ? "Decided in block" : "Can be final in"}
-        value={decided ? number(batch.finalHeight) : chain.time(batch.blocksToFinal)}
-      >
-        <Meter share={progressOf(batch, chain)} tone={stageOf(batch).tone} />
-        {decided
-          ? `${counted(batch.finalHeight - batch.sealedHeight, "block")} after it was sealed`
-          : batch.windowCloses === 0n
-            ? "The window opens with the first root"
-            : over
-              ? "The window has closed. Duels or earlier batches remain"
-              : `The window closes in block ${number(batch.windowCloses)}`}
-      </Stat>
+      <Timing batch={batch} height={dispute.position?.height ?? 0n} />
       <Stat
         label="False roots"
         value={number(batch.invalidRoots)}
-        tone={batch.invalidRoots > batch.removedRoots ? "bad" : "plain"}
+        tone={batch.invalidRoots > falseRootsRemoved(batch) ? "bad" : "plain"}
       >
         {decided || batch.removedRoots > 0
-          ? `${number(batch.removedRoots)} thrown out`
+          ? `${falseRootIsFinal(batch) ? "1 is final, and " : ""}${number(falseRootsRemoved(batch))} thrown out`
           : `${counted(standing, "rival stake")} still in`}
       </Stat>
       <Stat label="Duels" value={number(dispute.duelCount)}>
@@ -114,6 +153,7 @@ function Totals({ story: { batch, dispute, standing }, contested }: { story: Sto
       </Stat>
       <Stat label="Stakes forfeited" value={chain.stake(dispute.forfeited)}>
         Half goes to the winner, and half is burned
+        {dispute.fined > 0n && `. Fines burn ${chain.stake(dispute.fined)} more`}
       </Stat>
     </div>
   );

@@ -5,7 +5,7 @@ import { counted, number } from "../format.js";
 import { Card, Hash, Table } from "../parts/layout.js";
 import { VerdictBadge } from "../parts/terms.js";
 import { href } from "../route.js";
-import { fateOf, type Story, toneOf } from "./story.js";
+import { type Story, toneOf } from "./story.js";
 
 const { Defeat, Standing, Verdict } = verifier;
 const FIRST_STAKES = 10;
@@ -32,8 +32,8 @@ function Root({ claim }: { claim: verifier.RootClaim }) {
 
 /** The valid root, and a square for each stake against it. */
 export function Rivals({ story, chosen }: { story: Story; chosen: bigint[] }) {
-  const { batch, dispute, others, defenders } = story;
-  const against = dispute.rivalCount - defenders.length;
+  const { batch, dispute, others, valid } = story;
+  const against = dispute.rivalCount - valid.backers;
   const picked = new Set(others.filter(({ stake }) => chosen.includes(stake)).map(({ root }) => root));
   const named = batch.roots.filter(
     ({ verdict, root }) => batch.rootCount <= NAMED_ROOTS || verdict === Verdict.VALID || picked.has(root),
@@ -50,10 +50,10 @@ export function Rivals({ story, chosen }: { story: Story; chosen: bigint[] }) {
       </h3>
       <div class="squares">
         {others.map((rival) => {
-          const label = `Stake ${rival.stake}, on root ${rival.root.slice(0, 8)}: ${fateOf(rival).words}`;
+          const label = `Stake ${rival.stake}, on root ${rival.root.slice(0, 8)}: ${story.fateOf(rival).words}`;
           return (
             <a
-              class={fateOf(rival).name}
+              class={story.fateOf(rival).name}
               href={href("batch", batch.number, rival.stake)}
               title={label}
               aria-label={label}
@@ -85,23 +85,28 @@ export function Rivals({ story, chosen }: { story: Story; chosen: bigint[] }) {
 }
 
 /** Who staked what, and who got it. */
-export function Stakes({ story: { dispute, batch } }: { story: Story }) {
+export function Stakes({ story }: { story: Story }) {
+  const { dispute, batch } = story;
   const chain = useChain();
   const [all, setAll] = useState(false);
   const { rivals } = dispute;
   const fate = (rival: verifier.Rival) =>
     rival.out !== Defeat.NONE
-      ? `${fateOf(rival).words} in block ${number(rival.outHeight)}`
+      ? `${story.fateOf(rival).words}${rival.outInBatch > 0n ? ` over batch ${number(rival.outInBatch)},` : ""} in block ${number(rival.outHeight)}`
       : batch.finalHeight > 0n
         ? "won"
         : "still in";
-  const money = ({ forfeited, paidTo, out }: verifier.Rival) =>
+  const money = ({ forfeited, paidTo, out, verdict, fine }: verifier.Rival) =>
     forfeited ? (
       <>
         <span class="ink bad">forfeited</span>, half to <Hash of={paidTo} />
       </>
+    ) : fine > 0n ? (
+      <>
+        <span class="ink bad">fined</span> {chain.stake(fine)}
+      </>
     ) : out === Defeat.NONE && batch.finalHeight > 0n ? (
-      <span class="ink good">kept</span>
+      <span class={`ink ${toneOf(verdict)}`}>kept</span>
     ) : (
       "locked"
     );
@@ -127,10 +132,9 @@ export function Stakes({ story: { dispute, batch } }: { story: Story }) {
               </>
             ),
           },
-          { head: "Owner", kind: "extra", cell: ({ owner }) => <Hash of={owner} /> },
+          { head: "Owner", cell: ({ owner }) => <Hash of={owner} /> },
           {
             head: "Root",
-            kind: "extra",
             cell: ({ root, verdict }) => (
               <span class="beside">
                 <VerdictBadge verdict={verdict} />
@@ -138,7 +142,7 @@ export function Stakes({ story: { dispute, batch } }: { story: Story }) {
               </span>
             ),
           },
-          { head: "Amount", kind: "number extra", cell: ({ amount }) => chain.stake(amount) },
+          { head: "Amount", kind: "number", cell: ({ amount }) => chain.stake(amount) },
           { head: "Fate", kind: "prose", cell: fate },
           { head: "Money", kind: "prose", cell: money },
         ]}

@@ -2,6 +2,7 @@
 import { verifier } from "@tidewell/quayside";
 import { counted } from "../format.js";
 import type { Tone } from "../parts/states.js";
+import { falseRootIsFinal, validRootRemoved } from "./holdup.js";
 
 const { Defeat, PostedState, Verdict } = verifier;
 type Dispute = verifier.GetDisputeResponse;
@@ -10,7 +11,7 @@ type Dispute = verifier.GetDisputeResponse;
 export const FATES: { out: verifier.Defeat; name: string; words: string; count: (d: Dispute) => number }[] = [
   { out: Defeat.PROOF, name: "proof", words: "lost to a step proof", count: (d) => d.outByProof },
   { out: Defeat.CLOCK, name: "clock", words: "ran out of time", count: (d) => d.outByClock },
-  { out: Defeat.RANK, name: "rank", words: "lost by rank", count: (d) => d.outByRank },
+  { out: Defeat.RANK, name: "rank", words: "lost to the final root", count: (d) => d.outByRank },
   { out: Defeat.PARENT, name: "parent", words: "built on a false root", count: (d) => d.outByParent },
   {
     out: Defeat.NONE,
@@ -20,18 +21,16 @@ export const FATES: { out: verifier.Defeat; name: string; words: string; count: 
   },
 ];
 
-export function fateOf(rival: verifier.Rival): { name: string; words: string } {
-  return FATES.find(({ out }) => out === rival.out) ?? { name: "rank", words: "out" };
-}
-
 export function toneOf(verdict: verifier.Verdict | undefined): Tone {
   return verdict === Verdict.VALID ? "good" : verdict === Verdict.INVALID ? "bad" : "plain";
 }
 
 export class Story {
-  /** The stakes behind the valid root. The node lists them first, so a limit leaves none out. */
+  /** The listed stakes behind the valid root. The node lists them first. */
   readonly defenders: verifier.Rival[];
   readonly others: verifier.Rival[];
+  /** All of them, listed or not, and those that are not out. */
+  readonly valid: { backers: number; liveBackers: number };
   readonly #rivals: Map<bigint, verifier.Rival>;
 
   constructor(
@@ -40,6 +39,7 @@ export class Story {
   ) {
     this.defenders = dispute.rivals.filter(({ verdict }) => verdict === Verdict.VALID);
     this.others = dispute.rivals.filter(({ verdict }) => verdict !== Verdict.VALID);
+    this.valid = batch.roots.find(({ verdict }) => verdict === Verdict.VALID) ?? { backers: 0, liveBackers: 0 };
     this.#rivals = new Map(dispute.rivals.map((rival) => [rival.stake, rival]));
   }
 
@@ -47,10 +47,22 @@ export class Story {
     return this.#rivals.get(stake);
   }
 
-  /** How many stakes behind other roots, listed or not, have each fate. */
+  fateOf({ out }: Pick<verifier.Rival, "out">): { name: string; words: string } {
+    if (out === Defeat.NONE && falseRootIsFinal(this.batch)) {
+      return { name: "standing", words: "made a false root final" };
+    }
+    return FATES.find((fate) => fate.out === out) ?? { name: "rank", words: "out" };
+  }
+
+  /** How many stakes behind other roots, listed or not, have each fate. A crowd on the valid root leaves only those still in known. */
   tally() {
+    if (this.defenders.length < this.valid.backers) {
+      const n = Math.max((FATES.at(-1)?.count(this.dispute) ?? 0) - this.valid.liveBackers, 0);
+      return [{ out: Defeat.NONE, ...this.fateOf({ out: Defeat.NONE }), n }];
+    }
     return FATES.map((fate) => ({
       ...fate,
+      ...this.fateOf(fate),
       n: fate.count(this.dispute) - this.defenders.filter(({ out }) => out === fate.out).length,
     }));
   }
@@ -59,8 +71,13 @@ export class Story {
     return this.tally().find(({ out }) => out === Defeat.NONE)?.n ?? 0;
   }
 
-  /** The duel that says most: one that a proof decided, or else the furthest on, and the valid root's before others. */
-  bestDuel(duels: verifier.Duel[]): verifier.Duel | undefined {
+  /**
+   * The duel that says most: one that a proof decided, or else the furthest on, and the valid root's before others.
+   * Of a stake that is out, only the duel that it lost says what became of it.
+   */
+  bestDuel(all: verifier.Duel[], of?: bigint): verifier.Duel | undefined {
+    const out = of !== undefined && (this.rival(of)?.out ?? Defeat.NONE) !== Defeat.NONE;
+    const duels = out ? all.filter(({ end, loser }) => end !== Defeat.DROPPED && loser === of) : all;
     const score = ({ end, higher, lower, step, moves }: verifier.Duel) => {
       const defended = [higher, lower].some((stake) => this.rival(stake)?.verdict === Verdict.VALID);
       // The first of these counts most. `quayside dispute show` picks the same.
@@ -87,13 +104,13 @@ export class Story {
     if (finalHeight > 0n) {
       return {
         tone: "bad",
-        text: "A root that this node did not compute is final. Do not trust this chain’s payouts.",
+        text: `A false root is final for this batch. ${validRootRemoved(this.batch) ? "The ledger threw out the valid one." : "Nobody backed the valid one in time."}`,
       };
     }
     if (rootCount === 0) {
       return { tone: "plain", text: "The batch is posted. Nobody has claimed a root for it yet." };
     }
-    if (!this.defenders.some(({ out }) => out === Defeat.NONE)) {
+    if (this.valid.liveBackers === 0) {
       return { tone: "bad", text: "No stake stands behind the valid root. One must back it before the window closes." };
     }
     if (invalidRoots === 0) {
@@ -103,7 +120,7 @@ export class Story {
       ? { tone: "bad", text: `${falseRoots} against the valid one, with ${counted(this.standing, "stake")} still in.` }
       : {
           tone: "good",
-          text: `${falseRoots} beaten. Only the valid one stands, and is waiting for its window to close.`,
+          text: `${falseRoots} beaten. Only the valid one stands, and is waiting to be final.`,
         };
   }
 }

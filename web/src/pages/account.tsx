@@ -51,7 +51,7 @@ export function Account({ account }: { account: bigint }) {
                     { head: "Key", cell: ({ index }) => String(index) },
                     { head: "Public key", cell: ({ publicKey }) => <Hash of={publicKey} /> },
                     { head: "Rights", cell: (key) => <Rights of={key} /> },
-                    { head: "Next sequence", kind: "number extra", cell: ({ nextSequence }) => number(nextSequence) },
+                    { head: "Next sequence", kind: "number", cell: ({ nextSequence }) => number(nextSequence) },
                   ]}
                 />
               </Card>
@@ -66,7 +66,7 @@ export function Account({ account }: { account: bigint }) {
                       head: "Market",
                       cell: ({ market }) => <a href={href("market", chain.market(market))}>{chain.market(market)}</a>,
                     },
-                    { head: "Id", kind: "extra", cell: ({ id }) => id },
+                    { head: "Id", cell: ({ id }) => id },
                     { head: "Side", cell: ({ side }) => <Side side={side} /> },
                     { head: "Open", kind: "number", cell: ({ market, lots }) => catalog.formatLots(market, lots) },
                     { head: "Price", kind: "number", cell: ({ market, price }) => catalog.formatPrice(market, price) },
@@ -108,16 +108,16 @@ function Statement({ account }: { account: bigint }) {
             rows={lines.toReversed()}
             empty="No money has moved in the history that this node keeps"
             columns={[
-              { head: "Time", kind: "extra", cell: ({ timeMs }) => moment(timeMs) },
+              { head: "Time", cell: ({ timeMs }) => moment(timeMs) },
               { head: "Transaction", cell: ({ transaction }) => <TransactionLink to={transaction} /> },
               { head: "Reason", cell: ({ reason }) => reason },
+              { head: "Reference", kind: "prose", cell: ({ reference }) => reference || undefined },
               {
                 head: "With",
-                kind: "extra",
                 cell: ({ counterparty }) => counterparty !== undefined && <AccountLink to={counterparty} />,
               },
               { head: "Change", kind: "number", cell: change },
-              { head: "Balance", kind: "number extra", cell: ({ asset, balance }) => chain.amount(asset, balance) },
+              { head: "Balance", kind: "number", cell: ({ asset, balance }) => chain.amount(asset, balance) },
             ]}
           />
         )}

@@ -1,5 +1,6 @@
 import { verifier } from "@tidewell/quayside";
 import { type Chain, useChain } from "../chain.js";
+import { falseRootIsFinal, falseRootsRemoved, inOvertime } from "../dispute/holdup.js";
 import { number, spaced } from "../format.js";
 import { Badge, Card, Hash, Meter, Table, Title } from "../parts/layout.js";
 import { Loaded, type Tone } from "../parts/states.js";
@@ -14,7 +15,12 @@ const DISPUTES_PAGE = 500;
 export function stageOf(batch: verifier.Batch): { word: string; tone: Tone } {
   const { PostedState } = verifier;
   if (batch.finalHeight > 0n && batch.state !== PostedState.FINAL) {
-    return batch.trueRoot ? { word: "false root final", tone: "bad" } : { word: "not yet checked", tone: "warn" };
+    return falseRootIsFinal(batch)
+      ? { word: "false root final", tone: "bad" }
+      : { word: "not yet checked", tone: "warn" };
+  }
+  if (inOvertime(batch)) {
+    return { word: "in overtime", tone: "bad" };
   }
   if (batch.finalHeight === 0n && batch.invalidRoots > 0) {
     return { word: "in dispute", tone: "bad" };
@@ -45,6 +51,12 @@ export function Batches({ from, disputed }: { from: bigint | undefined; disputed
   const window = (batch: verifier.Batch) =>
     batch.finalHeight > 0n ? (
       `block ${number(batch.finalHeight)}`
+    ) : batch.overtime ? (
+      inOvertime(batch) ? (
+        "once duels leave one root"
+      ) : (
+        `after batch ${batch.overtime.batch}`
+      )
     ) : (
       <span class="beside">
         <Meter share={progressOf(batch, chain)} tone={stageOf(batch).tone} /> in {chain.time(batch.blocksToFinal)}
@@ -75,10 +87,9 @@ export function Batches({ from, disputed }: { from: bigint | undefined; disputed
                 { head: "State", cell: (batch) => <Stage batch={batch} /> },
                 {
                   head: "Valid root",
-                  kind: "extra",
                   cell: ({ trueRoot }) => (trueRoot ? <Hash of={trueRoot} /> : "not yet checked"),
                 },
-                { head: "Transactions", kind: "number extra", cell: (batch) => number(batch.transactions) },
+                { head: "Transactions", kind: "number", cell: (batch) => number(batch.transactions) },
                 {
                   head: "False roots",
                   kind: "number",
@@ -86,8 +97,8 @@ export function Batches({ from, disputed }: { from: bigint | undefined; disputed
                 },
                 {
                   head: "Thrown out",
-                  kind: "number extra",
-                  cell: ({ removedRoots }) => (removedRoots > 0 ? number(removedRoots) : "–"),
+                  kind: "number",
+                  cell: (batch) => (falseRootsRemoved(batch) > 0 ? number(falseRootsRemoved(batch)) : "–"),
                 },
                 { head: "Final", cell: window },
               ]}

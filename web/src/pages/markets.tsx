@@ -5,6 +5,7 @@ import { Card, percent, Stat, Table, Title } from "../parts/layout.js";
 import { Plot } from "../parts/plot.js";
 import { Loaded, Nothing } from "../parts/states.js";
 import { AccountLink, Side, TransactionLink } from "../parts/terms.js";
+import { BlockTime } from "../parts/time.js";
 import { usePoll } from "../poll.js";
 import { href } from "../route.js";
 
@@ -57,8 +58,8 @@ export function Markets() {
                   kind: "number",
                   cell: ({ id, book }) => <span class="ink bad">{priceText(chain, id, book.asks[0]?.price)}</span>,
                 },
-                { head: "Spread", kind: "number extra", cell: ({ id, book }) => priceText(chain, id, spread(book)) },
-                { head: "Last trade", kind: "number extra", cell: ({ last }) => (last ? chain.deal(last) : "–") },
+                { head: "Spread", kind: "number", cell: ({ id, book }) => priceText(chain, id, spread(book)) },
+                { head: "Last trade", kind: "number", cell: ({ last }) => (last ? chain.deal(last) : "–") },
               ]}
             />
           </Card>
@@ -120,7 +121,8 @@ function OneMarket({ market: { id, name } }: { market: verifier.Market }) {
                   empty="No trades yet"
                   columns={[
                     { head: "Transaction", cell: (trade) => <TransactionLink to={trade.transaction} /> },
-                    { head: "Taker", kind: "extra", cell: (trade) => <AccountLink to={trade.taker} /> },
+                    { head: "Time", cell: (trade) => <BlockTime height={trade.height} /> },
+                    { head: "Taker", cell: (trade) => <AccountLink to={trade.taker} /> },
                     { head: "Side", cell: (trade) => <Side side={trade.takerSide} /> },
                     { head: "Size", kind: "number", cell: (trade) => bare(catalog.formatLots(id, trade.lots)) },
                     { head: "Price", kind: "number", cell: (trade) => bare(catalog.formatPrice(id, trade.price)) },

@@ -1,6 +1,7 @@
 import type { verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
-import { bare, compact, countdown, counted, duration, number } from "../format.js";
+import { falseRootIsFinal, inOvertime } from "../dispute/holdup.js";
+import { bare, compact, countdown, counted, duration, number, sentence } from "../format.js";
 import { Badge, Card, Meter, percent, Stat, Table, Title } from "../parts/layout.js";
 import { Plot } from "../parts/plot.js";
 import { Loaded, Notice, Nothing } from "../parts/states.js";
@@ -24,15 +25,17 @@ function rateAt(blocks: Block[], end: number, count: (block: Block) => number): 
   return ms > 0 ? (1000 * run.reduce((sum, block) => sum + count(block), 0)) / ms : null;
 }
 
-export function Overview({ status }: { status: Status | undefined }) {
+export function Overview() {
   const { reader, blockMs } = useChain();
   const polled = usePoll(
-    (call) =>
-      Promise.all([
+    async (call) => {
+      const [{ blocks }, list] = await Promise.all([
         reader.blocks({ ...call, limit: PLOTTED_BLOCKS }),
         reader.batches({ ...call, limit: LISTED_BATCHES }),
-        reader.escrow(call),
-      ]),
+      ]);
+      // The status comes last, so that it has weighed every root in the list.
+      return { blocks, list, status: await reader.status(call) };
+    },
     [],
     () => blockMs,
   );
@@ -40,15 +43,21 @@ export function Overview({ status }: { status: Status | undefined }) {
     <>
       <Title text="Overview" />
       <Loaded from={polled}>
-        {([{ blocks }, { batches }, escrow]) => (
+        {({ blocks, list, status }) => (
           <>
-            {status && <Alerts status={status} batches={batches} />}
-            {status && <Headlines status={status} blocks={blocks} />}
-            <BatchLine batches={batches} />
+            {!status.diverged && <Alerts status={status} batches={list.batches} />}
+            <Headlines status={status} blocks={blocks} />
+            <BatchLine batches={list.batches} />
             <Plots blocks={blocks} />
             <div class="columns">
               <Slots blocks={blocks} />
-              <Escrow escrow={escrow} />
+              {status.diverged ? (
+                <Card title="Escrow">
+                  <Nothing title="It cannot be checked">The ledger pays from it against a false root.</Nothing>
+                </Card>
+              ) : (
+                <Escrow />
+              )}
             </div>
           </>
         )}
@@ -60,8 +69,9 @@ export function Overview({ status }: { status: Status | undefined }) {
 function Alerts({ status, batches }: { status: Status; batches: verifier.Batch[] }) {
   const disputed = batches.filter((batch) => batch.invalidRoots > 0 && batch.finalHeight === 0n);
   const [first] = disputed;
-  // Being stale has a notice of its own.
-  const alerts = status.alerts.filter((alert) => !status.freshness?.stale || !alert.includes(status.freshness.reason));
+  // These have notices of their own.
+  const told = [status.freshness?.reason, status.overtime?.reason];
+  const alerts = status.alerts.filter((alert) => !told.some((reason) => reason && alert.includes(reason)));
   return (
     <>
       {first && (
@@ -71,6 +81,11 @@ function Alerts({ status, batches }: { status: Status; batches: verifier.Batch[]
           <a class="aside" href={href("batch", first.number)}>
             Watch the dispute
           </a>
+        </Notice>
+      )}
+      {status.overtime && (
+        <Notice tone="warn" title="Withdrawals are waiting.">
+          {sentence(status.overtime.reason)}
         </Notice>
       )}
       {alerts.map((alert) => (
@@ -91,18 +106,25 @@ function Headlines({ status, blocks }: { status: Status; blocks: Block[] }) {
     <div class="stats">
       <Stat label="Blocks of safety left" value={number(safety)} tone={tone}>
         <Meter share={share} tone={tone} />
-        No root that this node rejects or has not checked can be final for {chain.time(safety)}
+        {status.diverged
+          ? "A root that this node rejects is final"
+          : `No root that this node rejects or has not checked can be final for ${chain.time(safety)}`}
       </Stat>
       <Stat label="Transactions a second" value={number(rateAt(blocks, blocks.length - 1, (b) => b.transactions) ?? 0)}>
         {number(status.position?.transactions ?? 0)} posted in all
       </Stat>
-      <Stat label="Final batch" value={status.finalBatch > 0n ? number(status.finalBatch) : "none yet"}>
+      <Stat
+        label="Final batch"
+        value={status.finalBatch > 0n ? number(status.finalBatch) : "none yet"}
+        tone={status.diverged ? "bad" : "plain"}
+      >
+        {status.diverged && "Its root is false. "}
         {number(status.sealedBatch)} sealed, {number(status.checkedBatch)} checked by this node
       </Stat>
       <Stat
         label="False roots standing"
-        value={number(status.invalidRoots)}
-        tone={status.invalidRoots > 0 ? "bad" : "plain"}
+        value={status.diverged ? "one is final" : number(status.invalidRoots)}
+        tone={status.diverged || status.invalidRoots > 0 ? "bad" : "plain"}
       >
         {counted(status.duels, "duel")} in progress.{" "}
         {status.challenger ? `This node stakes ${chain.stake(status.challenger.staked)}` : "This node only watches"}
@@ -116,7 +138,11 @@ function BatchLine({ batches }: { batches: verifier.Batch[] }) {
   const finals = batches.filter((batch) => batch.finalHeight > 0n).length;
   const shown = batches.slice(Math.max(finals - FINAL_BATCHES_SHOWN, 0)).reverse();
   const next = batches[finals];
-  const note = next && `Batch ${next.number} can be final in ${chain.time(next.blocksToFinal)}`;
+  const note =
+    next &&
+    (inOvertime(next)
+      ? `Batch ${next.number} is in overtime, and later ones wait for it`
+      : `Batch ${next.number} can be final in ${chain.time(next.blocksToFinal)}`);
   return (
     <Card title="Batches, from posted to final" note={note}>
       {shown.length === 0 && (
@@ -127,7 +153,7 @@ function BatchLine({ batches }: { batches: verifier.Batch[] }) {
       <ol class="line">
         {shown.map((batch) => {
           const { word, tone } = stageOf(batch);
-          const left = countdown(Number(batch.blocksToFinal) * chain.blockMs);
+          const left = batch.overtime ? "waits" : countdown(Number(batch.blocksToFinal) * chain.blockMs);
           return (
             <li key={batch.number}>
               <a
@@ -137,7 +163,7 @@ function BatchLine({ batches }: { batches: verifier.Batch[] }) {
               >
                 <i style={{ height: percent(progressOf(batch, chain)) }} />
                 <b>{batch.number}</b>
-                <span>{batch.finalHeight > 0n ? "final" : left}</span>
+                <span>{falseRootIsFinal(batch) ? "false" : batch.finalHeight > 0n ? "final" : left}</span>
               </a>
             </li>
           );
@@ -243,7 +269,17 @@ function Slots({ blocks }: { blocks: Block[] }) {
   );
 }
 
-function Escrow({ escrow }: { escrow: verifier.GetEscrowResponse }) {
+function Escrow() {
+  const { reader, blockMs } = useChain();
+  const polled = usePoll(
+    (call) => reader.escrow(call),
+    [],
+    () => blockMs,
+  );
+  return <Loaded from={polled}>{(escrow) => <Holdings escrow={escrow} />}</Loaded>;
+}
+
+function Holdings({ escrow }: { escrow: verifier.GetEscrowResponse }) {
   const chain = useChain();
   const amount = (asset: number, units: bigint) => bare(chain.amount(asset, units));
   const sound = escrow.assets.every((row) => row.escrow === row.deposited - row.paidOut);

@@ -1,4 +1,4 @@
-import { type CallOptions, isDropped, isNotFound, type Reader } from "@tidewell/quayside";
+import { type CallOptions, isDropped, isNotFound, type Reader, type verifier } from "@tidewell/quayside";
 import { useEffect } from "preact/hooks";
 import { useChain } from "../chain.js";
 import { counted, number } from "../format.js";
@@ -16,11 +16,45 @@ interface Match {
 /** Roots have no index, so they are looked for in this many of the latest batches. */
 const SEARCHED_BATCHES = 1000;
 
-function unlessAbsent(error: unknown): Match[] {
-  if (isNotFound(error) || isDropped(error)) {
+/** Nor have stakes, so they are looked for in the latest batch and in this many of the latest disputes. */
+const SEARCHED_DISPUTES = 10;
+const MOST_RIVALS = 4096;
+/** Nor have the addresses that withdrawals pay, so this many of the latest unpaid ones are read. */
+const SEARCHED_WITHDRAWALS = 50;
+const LISTED_MATCHES = 50;
+/** A search that has found nothing looks again this often, in blocks. */
+const RETRY_BLOCKS = 2;
+
+async function stakes(reader: Reader, wanted: (rival: verifier.Rival) => boolean, call: CallOptions): Promise<Match[]> {
+  const lists = await Promise.all([
+    reader.batches({ ...call, limit: SEARCHED_DISPUTES, disputed: true }),
+    reader.batches({ ...call, limit: 2 }),
+  ]);
+  const matches: Match[] = [];
+  for (const batch of new Set(lists.flatMap(({ batches }) => batches.map(({ number }) => number).reverse()))) {
+    const { rivals } = await reader.dispute(batch, { ...call, limit: MOST_RIVALS });
+    for (const { stake, owner } of rivals.filter(wanted)) {
+      const detail = `of address ${owner.slice(0, 8)}…, in batch ${batch}`;
+      matches.push({ name: `Stake ${stake}`, to: href("batch", batch, stake), detail });
+    }
+  }
+  return matches.slice(0, LISTED_MATCHES);
+}
+
+async function withdrawal(reader: Reader, n: bigint, call: CallOptions): Promise<Match & { address?: string }> {
+  const { paid, withdrawal } = await reader.withdrawal(n, call);
+  const detail = paid ? "paid" : "not paid yet";
+  return { name: `Withdrawal ${n}`, to: href("withdrawal", n), detail, address: withdrawal?.to };
+}
+
+async function withdrawalsTo(reader: Reader, address: string, call: CallOptions): Promise<Match[]> {
+  if ((await reader.status(call)).diverged) {
     return [];
   }
-  throw error;
+  const { withdrawals, withdrawalsPaid } = await reader.escrow(call);
+  const length = Math.min(Number(withdrawals - withdrawalsPaid), SEARCHED_WITHDRAWALS);
+  const latest = Array.from({ length }, (_, i) => withdrawal(reader, withdrawals - 1n - BigInt(i), call));
+  return (await Promise.all(latest)).filter((match) => match.address === address);
 }
 
 function transaction(reader: Reader, which: string | bigint, call: CallOptions): Promise<Match[]> {
@@ -49,8 +83,15 @@ function byNumber(reader: Reader, kind: string, n: bigint, call: CallOptions): P
     },
     transaction: () => transaction(reader, n, call),
   };
+  // These are dearer, so a bare number does not try them.
+  const named = {
+    withdrawal: async () => [await withdrawal(reader, n, call)],
+    stake: () => stakes(reader, ({ stake }) => stake === n, call),
+  };
   const wanted = kind === "tx" ? "transaction" : kind;
-  return Object.entries(lookups).flatMap(([name, lookUp]) => (name.startsWith(wanted) ? [lookUp()] : []));
+  return Object.entries(kind ? { ...lookups, ...named } : lookups).flatMap(([name, lookUp]) =>
+    name.startsWith(wanted) ? [lookUp()] : [],
+  );
 }
 
 function byHash(reader: Reader, hash: string, call: CallOptions): Promise<Match[]>[] {
@@ -68,27 +109,58 @@ function byHash(reader: Reader, hash: string, call: CallOptions): Promise<Match[
         .filter((batch) => batch.trueRoot === hash || batch.roots.some(({ root }) => root === hash))
         .map((batch) => ({ name: `Batch ${batch.number}`, to: href("batch", batch.number), detail: "has this root" })),
     );
-  return [transaction(reader, hash, call), keys, roots];
+  const owned = stakes(reader, ({ owner }) => owner === hash, call);
+  return [transaction(reader, hash, call), keys, roots, owned, withdrawalsTo(reader, hash, call)];
 }
 
-async function search(reader: Reader, query: string, call: CallOptions): Promise<Match[]> {
+async function search(reader: Reader, query: string, call: CallOptions) {
   const [, kind = "", digits] = /^([a-z]*)\s*#?([\d,]+)$/.exec(query.toLowerCase()) ?? [];
   const [n, hash] = [wholeNumber(digits), hash32(query)];
   const lookups = hash ? byHash(reader, hash, call) : n !== undefined ? byNumber(reader, kind, n, call) : [];
   const markets = reader.chain.markets
     .filter(({ name }) => name.toUpperCase().includes(query.toUpperCase().replace("/", "-")))
     .map(({ name }) => ({ name, to: href("market", name), detail: "market" }));
-  return [...(await Promise.all(lookups.map((lookup) => lookup.catch(unlessAbsent)))).flat(), ...markets];
+  let dropped = false;
+  const unlessAbsent = (error: unknown): Match[] => {
+    if (!isNotFound(error) && !isDropped(error)) {
+      throw error;
+    }
+    dropped ||= isDropped(error);
+    return [];
+  };
+  const found = await Promise.all(lookups.map((lookup) => lookup.catch(unlessAbsent)));
+  return { matches: [...found.flat(), ...markets], dropped };
+}
+
+function NoMatch({ query, dropped }: { query: string; dropped: boolean }) {
+  if (dropped) {
+    return (
+      <Nothing title="This verifier cannot say">
+        It does not keep all of the history, and “{query}” is not in what it has. Ask one that keeps more.
+      </Nothing>
+    );
+  }
+  return hash32(query) ? (
+    <Nothing title="Not posted yet">
+      No transaction, key, recent root or address matches so far. A transaction appears here once it is in a ledger
+      block. The page keeps looking.
+    </Nothing>
+  ) : (
+    <Nothing title={`Nothing matches “${query}”`}>
+      Try “account 7”, “batch 12”, “tx 500”, “withdrawal 0” or “stake 3”, a market’s name, or the whole of a transaction
+      id, a public key, an address or a root.
+    </Nothing>
+  );
 }
 
 export function Search({ query }: { query: string }) {
-  const { reader } = useChain();
+  const { reader, blockMs } = useChain();
   const polled = usePoll(
     (call) => search(reader, query, call),
     [],
-    (matches) => (matches ? Infinity : 0),
+    (found) => (found?.matches.length ? Infinity : RETRY_BLOCKS * blockMs),
   );
-  const only = polled.data?.length === 1 ? polled.data[0]?.to : undefined;
+  const only = polled.data?.matches.length === 1 ? polled.data.matches[0]?.to : undefined;
   useEffect(() => {
     if (only) {
       location.replace(only);
@@ -98,7 +170,7 @@ export function Search({ query }: { query: string }) {
     <>
       <Title text="Search" />
       <Loaded from={polled}>
-        {(matches) =>
+        {({ matches, dropped }) =>
           matches.length > 0 ? (
             <Card title={`Matches for “${query}”`}>
               <Table
@@ -111,10 +183,7 @@ export function Search({ query }: { query: string }) {
               />
             </Card>
           ) : (
-            <Nothing title={`Nothing matches “${query}”`}>
-              Try a number such as “account 7”, “batch 12” or “tx 500”, a market’s name, or all 64 digits of a
-              transaction id, a public key or a root.
-            </Nothing>
+            <NoMatch query={query} dropped={dropped} />
           )
         }
       </Loaded>

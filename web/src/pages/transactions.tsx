@@ -1,10 +1,12 @@
-import { type Reader, verifier } from "@tidewell/quayside";
+import { isNotFound, type Reader, verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
 import { counted, number, spaced } from "../format.js";
 import { Card, Facts, Hash, Table, Title } from "../parts/layout.js";
 import { hasAccount, OperationText, TransactionText } from "../parts/operation.js";
-import { Loaded, Notice } from "../parts/states.js";
+import { Loaded, Notice, Nothing } from "../parts/states.js";
 import { AccountLink, BatchLink, Outcome, StateBadge, TransactionLink } from "../parts/terms.js";
+import { BlockTime } from "../parts/time.js";
+import { Waiting } from "../parts/waiting.js";
 import { usePoll } from "../poll.js";
 import { href } from "../route.js";
 
@@ -77,10 +79,9 @@ export function Transactions({ from }: { from: bigint | undefined }) {
               empty="No transaction has been posted here yet"
               columns={[
                 { head: "Number", cell: (tx) => <TransactionLink to={tx.number} /> },
-                { head: "Block", kind: "extra", cell: (tx) => number(tx.height) },
+                { head: "Time", cell: (tx) => <BlockTime height={tx.height} /> },
                 {
                   head: "Account",
-                  kind: "extra",
                   cell: (tx) => hasAccount(tx) && <AccountLink to={tx.account} />,
                 },
                 { head: "What", kind: "prose", cell: (tx) => <TransactionText tx={tx} /> },
@@ -106,13 +107,25 @@ export function Transaction({ which }: { which: string | bigint }) {
     <>
       <Title
         text={found?.transaction ? `Transaction #${number(found.transaction.number)}` : "Transaction"}
-        badge={found && <StateBadge state={found.state} />}
+        badge={found?.transaction && <Standing tx={found.transaction} state={found.state} />}
       />
-      <Loaded from={polled}>
-        {(answer) => answer.transaction && <Record tx={answer.transaction} answer={answer} />}
-      </Loaded>
+      {!found && isNotFound(polled.error) ? (
+        <Nothing title="Not posted yet">
+          It will appear here once it is in a ledger block. The page keeps looking.
+        </Nothing>
+      ) : (
+        <Loaded from={polled}>
+          {(answer) => answer.transaction && <Record tx={answer.transaction} answer={answer} />}
+        </Loaded>
+      )}
     </>
   );
+}
+
+/** A failure is as final as a success, so it is the failure that heads the page. */
+function Standing({ tx, state }: { tx: verifier.Transaction; state: verifier.PostedState }) {
+  const outcome = worstOutcome(tx);
+  return outcome === "ok" ? <StateBadge state={state} /> : <Outcome outcome={outcome} />;
 }
 
 function Record({
@@ -122,8 +135,9 @@ function Record({
   tx: verifier.Transaction;
   answer: verifier.GetTransactionResponse;
 }) {
-  const chain = useChain();
   const known = hasAccount(tx);
+  const failures = tx.operations.filter(({ outcome }) => outcome !== "ok");
+  const failed = tx.effect !== Effect.APPLIED || failures.length > 0;
   const steps = [
     { reached: true, name: "posted", text: `In ledger block ${number(tx.height)}. Its outcome is fixed.` },
     {
@@ -137,12 +151,29 @@ function Record({
     {
       reached: state === PostedState.FINAL,
       name: "final",
-      text: state === PostedState.FINAL ? "That root is final." : `In ${chain.time(blocksToFinal)} at the soonest.`,
+      text:
+        state === PostedState.FINAL ? (
+          "That root is final."
+        ) : (
+          <Waiting batch={tx.batch} blocksToFinal={blocksToFinal} />
+        ),
     },
   ];
   return (
     <>
-      <ol class="steps">
+      {failures[0] && (
+        <Notice
+          tone="warn"
+          title={
+            failures.length === tx.operations.length
+              ? "It failed:"
+              : `${number(failures.length)} of its ${counted(tx.operations.length, "operation")} failed:`
+          }
+        >
+          {[...new Set(failures.map(({ outcome }) => spaced(outcome)))].join(", ")}.
+        </Notice>
+      )}
+      <ol class={failed ? "steps failed" : "steps"}>
         {steps.map(({ reached, name, text }) => (
           <li class={reached ? "reached" : undefined}>
             <b>{name}</b>
@@ -154,6 +185,7 @@ function Record({
         <Facts
           of={{
             Id: tx.id && <Hash of={tx.id} whole />,
+            Time: <BlockTime height={tx.height} />,
             Account: known && <AccountLink to={tx.account} />,
             "Signed by": known && tx.route !== Route.DEPOSIT && `key ${tx.key}, at sequence number ${tx.sequence}`,
             Route: spaced(Route[tx.route]),
@@ -219,7 +251,7 @@ function Withdrawal({ which }: { which: bigint }) {
   );
   return (
     <li>
-      withdrawal {which}
+      <a href={href("withdrawal", which)}>withdrawal {which}</a>
       {data && (data.paid ? ", which the ledger has paid" : ", which is paid once it is final")}
     </li>
   );

@@ -31,6 +31,9 @@ export function Card({ title, note, children }: Parent & { title: string; note?:
   );
 }
 
+/** The most characters that fit half of a phone. */
+const SHORT_VALUE = 13;
+
 export function Stat({
   label,
   value,
@@ -38,7 +41,7 @@ export function Stat({
   children,
 }: Parent & { label: string; value: ComponentChildren; tone?: Tone }) {
   return (
-    <div class={`stat ${tone}`}>
+    <div class={`stat ${tone} ${typeof value === "string" && value.length > SHORT_VALUE ? "long" : ""}`}>
       <span>{label}</span>
       <strong>{value}</strong>
       <small>{children}</small>
@@ -86,9 +89,12 @@ export function Facts({ of }: { of: Record<string, ComponentChildren> }) {
 export interface Column<Row> {
   head: string;
   cell: (row: Row) => ComponentChildren;
-  /** `number` aligns it right, `prose` lets it wrap, and `extra` hides it on a phone. */
-  kind?: "number" | "extra" | "number extra" | "prose";
+  /** `number` aligns it right, and `prose` lets it wrap. */
+  kind?: "number" | "prose";
 }
+
+/** The most columns that a phone shows side by side. */
+const NARROW_COLUMNS = 3;
 
 export function Table<Row>({ rows, columns, empty }: { rows: readonly Row[]; columns: Column<Row>[]; empty: string }) {
   if (rows.length === 0) {
@@ -96,7 +102,7 @@ export function Table<Row>({ rows, columns, empty }: { rows: readonly Row[]; col
   }
   return (
     <div class="scroll">
-      <table>
+      <table class={columns.length > NARROW_COLUMNS ? "wide" : undefined}>
         <thead>
           <tr>
             {columns.map(({ head, kind }) => (
@@ -107,8 +113,10 @@ export function Table<Row>({ rows, columns, empty }: { rows: readonly Row[]; col
         <tbody>
           {rows.map((row) => (
             <tr>
-              {columns.map(({ cell, kind }) => (
-                <td class={kind}>{cell(row)}</td>
+              {columns.map(({ head, cell, kind }) => (
+                <td class={kind} data-head={head}>
+                  {cell(row)}
+                </td>
               ))}
             </tr>
           ))}

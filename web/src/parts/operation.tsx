@@ -13,6 +13,7 @@ export function OperationText({ op }: { op: verifier.Operation }) {
       return (
         <>
           pay {amount()} to <AccountLink to={op.to} />
+          {op.reference && `, for “${op.reference}”`}
         </>
       );
     case "place_order":

@@ -1,6 +1,7 @@
 /** What a page shows when it has no data to show, or must qualify it. */
 import { DeadlineError, isNotFound } from "@tidewell/quayside";
 import type { ComponentChildren } from "preact";
+import { sentence } from "../format.js";
 import type { Polled } from "../poll.js";
 
 export type Tone = "good" | "bad" | "warn" | "info" | "plain";
@@ -28,8 +29,7 @@ function explain(error: Error): string {
   if (error instanceof DeadlineError && /^\[(unknown|canceled)\]/.test(message)) {
     return "The verifier did not answer."; // the rest is the browser's jargon
   }
-  const text = message.replace(/^\[\w+\] /, "");
-  return `${text.charAt(0).toUpperCase()}${text.slice(1).replace(/\.$/, "")}.`;
+  return sentence(message.replace(/^\[\w+\] /, ""));
 }
 
 /** Draws data once it has come. Until then it shows a placeholder, or the reason. */

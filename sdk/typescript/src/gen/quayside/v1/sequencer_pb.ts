@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quayside/v1/sequencer.proto.
  */
 export const file_quayside_v1_sequencer: GenFile = /*@__PURE__*/
-  fileDesc("ChtxdWF5c2lkZS92MS9zZXF1ZW5jZXIucHJvdG8SC3F1YXlzaWRlLnYxIlAKDVN1Ym1pdFJlcXVlc3QSEAoIY2hhaW5faWQYASABKAwSFAoMdHJhbnNhY3Rpb25zGAIgAygMEhcKD3dhaXRfZm9yX3Bvc3RlZBgDIAEoCCJICg5TdWJtaXRSZXNwb25zZRImCghyZWNlaXB0cxgBIAMoCzIULnF1YXlzaWRlLnYxLlJlY2VpcHQSDgoGbG9nX2lkGAIgASgGItcBCgdSZWNlaXB0EisKBnN0YXR1cxgBIAEoDjIbLnF1YXlzaWRlLnYxLlJlY2VpcHQuU3RhdHVzEg4KBnRpY2tldBgCIAEoBBIOCgZoZWlnaHQYAyABKAQSJQoHcmVmdXNhbBgEIAEoCzIULnF1YXlzaWRlLnYxLlJlZnVzYWwSEAoIcmVwZWF0ZWQYBSABKAgiRgoGU3RhdHVzEgsKB1VOS05PV04QABIMCghBQ0NFUFRFRBABEgoKBlBPU1RFRBACEgsKB1JFRlVTRUQQAxIICgRVU0VEEAQimAIKB1JlZnVzYWwSJwoEY29kZRgBIAEoDjIZLnF1YXlzaWRlLnYxLlJlZnVzYWwuQ29kZRIPCgdtZXNzYWdlGAIgASgJEhkKEWV4cGVjdGVkX3NlcXVlbmNlGAMgASgEEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNIp8BCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABINCglNQUxGT1JNRUQQARIRCg1CQURfU0lHTkFUVVJFEAISDwoLVU5LTk9XTl9LRVkQAxIPCgtSRVZPS0VEX0tFWRAEEhAKDFNFUVVFTkNFX0dBUBAFEg4KCk9WRVJMT0FERUQQBhIPCgtVTkFWQUlMQUJMRRAHEgoKBlBBVVNFRBAIIioKEldhdGNoUG9zdGVkUmVxdWVzdBIUCgxhZnRlcl90aWNrZXQYASABKAQiPAoKUG9zdGVkTWFyaxIOCgZ0aWNrZXQYASABKAQSDgoGaGVpZ2h0GAIgASgEEg4KBmxvZ19pZBgDIAEoBiIjChNOZXh0U2VxdWVuY2VSZXF1ZXN0EgwKBGtleXMYASADKAQiKQoUTmV4dFNlcXVlbmNlUmVzcG9uc2USEQoJc2VxdWVuY2VzGAEgAygEIjwKF1dhdGNoUHJvdmlzaW9uYWxSZXF1ZXN0EhAKCGFjY291bnRzGAEgAygEEg8KB21hcmtldHMYAiADKA0ifAoRUHJvdmlzaW9uYWxVcGRhdGUSLAoFcmVzZXQYASABKAsyHS5xdWF5c2lkZS52MS5Qcm92aXNpb25hbFJlc2V0EjkKDHRyYW5zYWN0aW9ucxgCIAMoCzIjLnF1YXlzaWRlLnYxLlByb3Zpc2lvbmFsVHJhbnNhY3Rpb24itQEKEFByb3Zpc2lvbmFsUmVzZXQSNAoGcmVhc29uGAEgASgOMiQucXVheXNpZGUudjEuUHJvdmlzaW9uYWxSZXNldC5SZWFzb24SEwoLbmV4dF90aWNrZXQYAiABKAQSDgoGbG9nX2lkGAMgASgGIkYKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIJCgVTVEFSVBABEgsKB1JFQlVJTFQQAhIMCghUT09fU0xPVxADIpcBChZQcm92aXNpb25hbFRyYW5zYWN0aW9uEg4KBnRpY2tldBgBIAEoBBILCgNrZXkYAiABKAQSEAoIc2VxdWVuY2UYAyABKAQSDwoHYWNjb3VudBgEIAEoBBIQCghvdXRjb21lcxgFIAMoCRIrCgVmaWxscxgGIAMoCzIcLnF1YXlzaWRlLnYxLlByb3Zpc2lvbmFsRmlsbCKmAQoPUHJvdmlzaW9uYWxGaWxsEhEKCW9wZXJhdGlvbhgBIAEoDRIOCgZtYXJrZXQYAiABKA0SDQoFcHJpY2UYAyABKAQSDAoEbG90cxgEIAEoBBISCgp0YWtlcl9idXlzGAUgASgIEhMKC3Rha2VyX29yZGVyGAYgASgNEhUKDW1ha2VyX2FjY291bnQYByABKAQSEwoLbWFrZXJfb3JkZXIYCCABKA0iGAoWU2VxdWVuY2VyU3RhdHVzUmVxdWVzdCKoAgoPU2VxdWVuY2VyU3RhdHVzEhAKCGNoYWluX2lkGAEgASgMEgwKBG5hbWUYAiABKAkSDAoEcm9sZRgDIAEoCRIOCgZsZWFkZXIYBCABKAkSDAoEdGVybRgFIAEoBBINCgVyZWFkeRgGIAEoCBIQCghwcm9ibGVtcxgHIAMoCRIXCg9hY2NlcHRlZF90aWNrZXQYCCABKAQSJwoGcG9zdGVkGAkgASgLMhcucXVheXNpZGUudjEuUG9zdGVkTWFyaxIVCg1sZWRnZXJfaGVpZ2h0GAogASgEEhYKDnVucG9zdGVkX2J5dGVzGAsgASgEEhcKD3VucG9zdGVkX2NodW5rcxgMIAEoBBIQCghwcmVzc3VyZRgNIAEoARIMCgRrZXlzGA4gASgEMv8DChBTZXF1ZW5jZXJTZXJ2aWNlEkEKBlN1Ym1pdBIaLnF1YXlzaWRlLnYxLlN1Ym1pdFJlcXVlc3QaGy5xdWF5c2lkZS52MS5TdWJtaXRSZXNwb25zZRJLCgxTdWJtaXRTdHJlYW0SGi5xdWF5c2lkZS52MS5TdWJtaXRSZXF1ZXN0GhsucXVheXNpZGUudjEuU3VibWl0UmVzcG9uc2UoATABEk4KC1dhdGNoUG9zdGVkEh8ucXVheXNpZGUudjEuV2F0Y2hQb3N0ZWRSZXF1ZXN0GhcucXVheXNpZGUudjEuUG9zdGVkTWFyayIDkAIBMAESWAoMTmV4dFNlcXVlbmNlEiAucXVheXNpZGUudjEuTmV4dFNlcXVlbmNlUmVxdWVzdBohLnF1YXlzaWRlLnYxLk5leHRTZXF1ZW5jZVJlc3BvbnNlIgOQAgESXwoQV2F0Y2hQcm92aXNpb25hbBIkLnF1YXlzaWRlLnYxLldhdGNoUHJvdmlzaW9uYWxSZXF1ZXN0Gh4ucXVheXNpZGUudjEuUHJvdmlzaW9uYWxVcGRhdGUiA5ACATABElAKBlN0YXR1cxIjLnF1YXlzaWRlLnYxLlNlcXVlbmNlclN0YXR1c1JlcXVlc3QaHC5xdWF5c2lkZS52MS5TZXF1ZW5jZXJTdGF0dXMiA5ACAWIGcHJvdG8z");
+  fileDesc("ChtxdWF5c2lkZS92MS9zZXF1ZW5jZXIucHJvdG8SC3F1YXlzaWRlLnYxIlAKDVN1Ym1pdFJlcXVlc3QSEAoIY2hhaW5faWQYASABKAwSFAoMdHJhbnNhY3Rpb25zGAIgAygMEhcKD3dhaXRfZm9yX3Bvc3RlZBgDIAEoCCJICg5TdWJtaXRSZXNwb25zZRImCghyZWNlaXB0cxgBIAMoCzIULnF1YXlzaWRlLnYxLlJlY2VpcHQSDgoGbG9nX2lkGAIgASgGItcBCgdSZWNlaXB0EisKBnN0YXR1cxgBIAEoDjIbLnF1YXlzaWRlLnYxLlJlY2VpcHQuU3RhdHVzEg4KBnRpY2tldBgCIAEoBBIOCgZoZWlnaHQYAyABKAQSJQoHcmVmdXNhbBgEIAEoCzIULnF1YXlzaWRlLnYxLlJlZnVzYWwSEAoIcmVwZWF0ZWQYBSABKAgiRgoGU3RhdHVzEgsKB1VOS05PV04QABIMCghBQ0NFUFRFRBABEgoKBlBPU1RFRBACEgsKB1JFRlVTRUQQAxIICgRVU0VEEAQipwIKB1JlZnVzYWwSJwoEY29kZRgBIAEoDjIZLnF1YXlzaWRlLnYxLlJlZnVzYWwuQ29kZRIPCgdtZXNzYWdlGAIgASgJEhkKEWV4cGVjdGVkX3NlcXVlbmNlGAMgASgEEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNIq4BCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABINCglNQUxGT1JNRUQQARIRCg1CQURfU0lHTkFUVVJFEAISDwoLVU5LTk9XTl9LRVkQAxIPCgtSRVZPS0VEX0tFWRAEEhAKDFNFUVVFTkNFX0dBUBAFEg4KCk9WRVJMT0FERUQQBhIPCgtVTkFWQUlMQUJMRRAHEgoKBlBBVVNFRBAIEg0KCU9MRF9SVUxFUxAJIioKEldhdGNoUG9zdGVkUmVxdWVzdBIUCgxhZnRlcl90aWNrZXQYASABKAQiPAoKUG9zdGVkTWFyaxIOCgZ0aWNrZXQYASABKAQSDgoGaGVpZ2h0GAIgASgEEg4KBmxvZ19pZBgDIAEoBiIjChNOZXh0U2VxdWVuY2VSZXF1ZXN0EgwKBGtleXMYASADKAQiVwoUTmV4dFNlcXVlbmNlUmVzcG9uc2USEQoJc2VxdWVuY2VzGAEgAygEEhUKDWxlZGdlcl9oZWlnaHQYAiABKAQSFQoNcnVsZXNfZWRpdGlvbhgDIAEoDSI8ChdXYXRjaFByb3Zpc2lvbmFsUmVxdWVzdBIQCghhY2NvdW50cxgBIAMoBBIPCgdtYXJrZXRzGAIgAygNInwKEVByb3Zpc2lvbmFsVXBkYXRlEiwKBXJlc2V0GAEgASgLMh0ucXVheXNpZGUudjEuUHJvdmlzaW9uYWxSZXNldBI5Cgx0cmFuc2FjdGlvbnMYAiADKAsyIy5xdWF5c2lkZS52MS5Qcm92aXNpb25hbFRyYW5zYWN0aW9uIrUBChBQcm92aXNpb25hbFJlc2V0EjQKBnJlYXNvbhgBIAEoDjIkLnF1YXlzaWRlLnYxLlByb3Zpc2lvbmFsUmVzZXQuUmVhc29uEhMKC25leHRfdGlja2V0GAIgASgEEg4KBmxvZ19pZBgDIAEoBiJGCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASCQoFU1RBUlQQARILCgdSRUJVSUxUEAISDAoIVE9PX1NMT1cQAyKXAQoWUHJvdmlzaW9uYWxUcmFuc2FjdGlvbhIOCgZ0aWNrZXQYASABKAQSCwoDa2V5GAIgASgEEhAKCHNlcXVlbmNlGAMgASgEEg8KB2FjY291bnQYBCABKAQSEAoIb3V0Y29tZXMYBSADKAkSKwoFZmlsbHMYBiADKAsyHC5xdWF5c2lkZS52MS5Qcm92aXNpb25hbEZpbGwipgEKD1Byb3Zpc2lvbmFsRmlsbBIRCglvcGVyYXRpb24YASABKA0SDgoGbWFya2V0GAIgASgNEg0KBXByaWNlGAMgASgEEgwKBGxvdHMYBCABKAQSEgoKdGFrZXJfYnV5cxgFIAEoCBITCgt0YWtlcl9vcmRlchgGIAEoDRIVCg1tYWtlcl9hY2NvdW50GAcgASgEEhMKC21ha2VyX29yZGVyGAggASgNIhgKFlNlcXVlbmNlclN0YXR1c1JlcXVlc3QivwIKD1NlcXVlbmNlclN0YXR1cxIQCghjaGFpbl9pZBgBIAEoDBIMCgRuYW1lGAIgASgJEgwKBHJvbGUYAyABKAkSDgoGbGVhZGVyGAQgASgJEgwKBHRlcm0YBSABKAQSDQoFcmVhZHkYBiABKAgSEAoIcHJvYmxlbXMYByADKAkSFwoPYWNjZXB0ZWRfdGlja2V0GAggASgEEicKBnBvc3RlZBgJIAEoCzIXLnF1YXlzaWRlLnYxLlBvc3RlZE1hcmsSFQoNbGVkZ2VyX2hlaWdodBgKIAEoBBIWCg51bnBvc3RlZF9ieXRlcxgLIAEoBBIXCg91bnBvc3RlZF9jaHVua3MYDCABKAQSEAoIcHJlc3N1cmUYDSABKAESDAoEa2V5cxgOIAEoBBIVCg1ydWxlc19lZGl0aW9uGA8gASgNMv8DChBTZXF1ZW5jZXJTZXJ2aWNlEkEKBlN1Ym1pdBIaLnF1YXlzaWRlLnYxLlN1Ym1pdFJlcXVlc3QaGy5xdWF5c2lkZS52MS5TdWJtaXRSZXNwb25zZRJLCgxTdWJtaXRTdHJlYW0SGi5xdWF5c2lkZS52MS5TdWJtaXRSZXF1ZXN0GhsucXVheXNpZGUudjEuU3VibWl0UmVzcG9uc2UoATABEk4KC1dhdGNoUG9zdGVkEh8ucXVheXNpZGUudjEuV2F0Y2hQb3N0ZWRSZXF1ZXN0GhcucXVheXNpZGUudjEuUG9zdGVkTWFyayIDkAIBMAESWAoMTmV4dFNlcXVlbmNlEiAucXVheXNpZGUudjEuTmV4dFNlcXVlbmNlUmVxdWVzdBohLnF1YXlzaWRlLnYxLk5leHRTZXF1ZW5jZVJlc3BvbnNlIgOQAgESXwoQV2F0Y2hQcm92aXNpb25hbBIkLnF1YXlzaWRlLnYxLldhdGNoUHJvdmlzaW9uYWxSZXF1ZXN0Gh4ucXVheXNpZGUudjEuUHJvdmlzaW9uYWxVcGRhdGUiA5ACATABElAKBlN0YXR1cxIjLnF1YXlzaWRlLnYxLlNlcXVlbmNlclN0YXR1c1JlcXVlc3QaHC5xdWF5c2lkZS52MS5TZXF1ZW5jZXJTdGF0dXMiA5ACAWIGcHJvdG8z");
 
 /**
  * @generated from message quayside.v1.SubmitRequest
@@ -25,7 +25,7 @@ export type SubmitRequest = Message<"quayside.v1.SubmitRequest"> & {
 
   /**
    * 1 to 4,096 signed transactions (body, R, s), 1 MiB in all. Give each key's
-   * in sequence order. One that arrives ahead of its turn waits up to 250 ms.
+   * in sequence order. One that arrives ahead of its turn waits up to 1 s.
    *
    * @generated from field: repeated bytes transactions = 2;
    */
@@ -196,7 +196,8 @@ export type Refusal = Message<"quayside.v1.Refusal"> & {
   expectedSequence: bigint;
 
   /**
-   * When to send the same bytes again; 0 if that cannot help.
+   * When to send the same bytes again; 0 if that cannot help. It grows with the
+   * number of clients that are refused, and is already spread at random.
    *
    * @generated from field: uint32 retry_after_ms = 4;
    */
@@ -263,8 +264,8 @@ export enum Refusal_Code {
   OVERLOADED = 6,
 
   /**
-   * There is no leader, the node is catching up, or the ledger is out of
-   * reach. Try another node, or this one later.
+   * There is no leader, the node is catching up or stopping, or the ledger is
+   * out of reach. Try another node, or this one later.
    *
    * @generated from enum value: UNAVAILABLE = 7;
    */
@@ -276,6 +277,13 @@ export enum Refusal_Code {
    * @generated from enum value: PAUSED = 8;
    */
   PAUSED = 8,
+
+  /**
+   * It has a reference or a last block, and this chain's rules are too old for those.
+   *
+   * @generated from enum value: OLD_RULES = 9;
+   */
+  OLD_RULES = 9,
 }
 
 /**
@@ -363,6 +371,20 @@ export type NextSequenceResponse = Message<"quayside.v1.NextSequenceResponse"> &
    * @generated from field: repeated uint64 sequences = 1;
    */
   sequences: bigint[];
+
+  /**
+   * The last ledger block that this node has seen, from which to count a transaction's last block.
+   *
+   * @generated from field: uint64 ledger_height = 2;
+   */
+  ledgerHeight: bigint;
+
+  /**
+   * The edition of the rules in force. References and last blocks need edition 1.
+   *
+   * @generated from field: uint32 rules_edition = 3;
+   */
+  rulesEdition: number;
 };
 
 /**
@@ -709,6 +731,13 @@ export type SequencerStatus = Message<"quayside.v1.SequencerStatus"> & {
    * @generated from field: uint64 keys = 14;
    */
   keys: bigint;
+
+  /**
+   * The edition of the rules in force.
+   *
+   * @generated from field: uint32 rules_edition = 15;
+   */
+  rulesEdition: number;
 };
 
 /**
@@ -725,17 +754,19 @@ export const SequencerStatusSchema: GenMessage<SequencerStatus> = /*@__PURE__*/
  * An accepted transaction has a ticket: its place, from 1, in the accepted
  * order. Tickets are posted in order, so one number tells a client which of
  * its transactions are posted. Tickets compare only under the same log_id,
- * which changes only if the ledger takes data that these sequencers did not
- * send. If it changes, send again whatever is not yet posted.
+ * and no ticket is given twice under one. It changes if most of the sequencers
+ * restart together, or the ledger takes data that they did not send. If it
+ * changes, send again whatever is not yet posted.
  *
  * @generated from service quayside.v1.SequencerService
  */
 export const SequencerService: GenService<{
   /**
-   * Submit answers each transaction with a receipt. Sending the same bytes
-   * again, to any node, is always safe. If the call itself fails with
-   * invalid_argument, failed_precondition (another chain) or resource_exhausted
-   * (over 1 MiB), nothing was taken; after any other failure, all are unknown.
+   * Submit answers each transaction with a receipt, within 2 s unless it is
+   * to wait for posting. Sending the same bytes again, to any node, is always
+   * safe. If the call itself fails with invalid_argument, failed_precondition
+   * (another chain) or resource_exhausted (over 1 MiB), nothing was taken;
+   * after any other failure, all are unknown.
    *
    * @generated from rpc quayside.v1.SequencerService.Submit
    */

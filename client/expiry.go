@@ -1,0 +1,105 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// Forever is the [Client.OrderBlocks], or the last block, of a transaction that never expires.
+const Forever = math.MaxUint64
+
+// byDefault leaves the last block to [Client.OrderBlocks]. No block has this number.
+const byDefault = 0
+
+// newsPerLife is how often in an order's life the ledger's height must be learnt anew.
+const newsPerLife = 4
+
+// ErrOldRules means that the chain's rules have no references or expiry until they are upgraded. Nothing was sent.
+var ErrOldRules = errors.New("this chain's rules have no references or expiry until they are upgraded")
+
+// standing is what the sequencers said of a key and of the chain.
+type standing struct {
+	next     uint64 // the key's next sequence number
+	height   uint64 // a block that the ledger had reached
+	newRules bool
+	asked    time.Time
+}
+
+// Rules says what the rules in force can do. An upgrade only adds to that.
+type Rules struct{ References, Expiry bool }
+
+// Rules returns what the chain's rules can do now.
+func (c *Client) Rules(ctx context.Context) (Rules, error) {
+	found, err := c.References(ctx, 0, nil)
+	return Rules{References: found.GetRulesEdition() > 0, Expiry: found.GetRulesEdition() > 0}, err
+}
+
+// References returns those of up to 4,096 references that an account has paid under. It needs no history.
+func (c *Client) References(ctx context.Context, account uint64, references []string) (*api.FindReferencesResponse, error) {
+	request := &api.FindReferencesRequest{Account: account, AtLeast: c.atLeast()}
+	for _, text := range references {
+		request.References = append(request.References, ReferenceOf(text))
+	}
+	return read(ctx, c, verifier.FindReferences, request)
+}
+
+func (c *Client) orderBlocks() uint64 { return cmp.Or(c.OrderBlocks, c.genesis.Limits.InboxBlocks) }
+
+// expires reports whether a transaction gets the default expiry.
+func (c *Client) expires(ops []Op, asked uint64) bool {
+	return asked == byDefault && c.orderBlocks() != Forever && slices.ContainsFunc(ops, func(op Op) bool { return op.Kind == frame.PlaceOrder })
+}
+
+func needsNewRules(ops []Op, asked uint64) bool {
+	return asked != byDefault && asked != Forever || slices.ContainsFunc(ops, func(op Op) bool { return !op.Reference.IsZero() })
+}
+
+// lastBlock returns what to sign: 0 for none. An order lives from a height that the ledger
+// has reached, so by default it is dead before a cancel, forced past silent sequencers, is placed.
+func (c *Client) lastBlock(at *standing, ops []Op, asked uint64) (uint64, error) {
+	switch {
+	case !at.newRules && needsNewRules(ops, asked):
+		return 0, ErrOldRules
+	case at.newRules && c.expires(ops, asked):
+		from := max(at.height, c.height.Load())
+		return from + min(c.orderBlocks(), Forever-from), nil
+	case asked == Forever:
+		return 0, nil
+	}
+	return asked, nil
+}
+
+// standingFor returns a standing that is new enough to sign these transactions by.
+func (s *Signer) standingFor(ctx context.Context, txs [][]Op, asked uint64) (*standing, error) {
+	c, at := s.client, s.standing.Load()
+	aged := newsPerLife*time.Since(at.asked) > time.Duration(min(c.orderBlocks(), c.genesis.Limits.InboxBlocks))*c.genesis.BlockTime()
+	if !slices.ContainsFunc(txs, func(ops []Op) bool { return aged && c.expires(ops, asked) || !at.newRules && needsNewRules(ops, asked) }) {
+		return at, nil
+	}
+	at, err := c.standingOf(ctx, s.Key)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
+	}
+	s.standing.Store(at)
+	return at, nil
+}
+
+// forcedLastBlock is lastBlock for a transaction that first waits in the inbox.
+func (c *Client) forcedLastBlock(ctx context.Context, ops []Op) (uint64, error) {
+	if !c.expires(ops, byDefault) && !needsNewRules(ops, byDefault) {
+		return 0, nil
+	}
+	rules, err := c.Rules(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNotTaken, err)
+	}
+	return c.lastBlock(&standing{height: c.height.Load() + c.genesis.Limits.InboxBlocks, newRules: rules.Expiry}, ops, byDefault)
+}

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidewell/quayside/api"
+)
+
+// An [*OutcomeError] matches one of these if its outcome is the one named.
+var (
+	// ErrExpired is the outcome "expired".
+	ErrExpired = errors.New("it reached the ledger after its last block, and none of it took effect")
+	// ErrRepeated is the outcome "duplicate_reference". The payee has the money, from the first time.
+	ErrRepeated = errors.New("this payment was already made under that reference, and was not made again")
+	// ErrReferenceTaken is the outcome "reference_conflict".
+	ErrReferenceTaken = errors.New("the reference was already used for another payee or amount, and nothing was paid")
+)
+
+var meanings = map[string]error{"expired": ErrExpired, "duplicate_reference": ErrRepeated, "reference_conflict": ErrReferenceTaken}
+
+// OutcomeError names the first operation of a posted transaction that was not "ok".
+type OutcomeError struct {
+	Operation int
+	Kind      string
+	Outcome   string
+}
+
+func (e *OutcomeError) Error() string {
+	text := fmt.Sprintf("the %s was posted with the outcome %q", e.Kind, e.Outcome)
+	if meaning := e.Unwrap(); meaning != nil {
+		text += ": " + meaning.Error()
+	}
+	return text
+}
+
+func (e *OutcomeError) Unwrap() error { return meanings[e.Outcome] }
+
+// Failure returns an [*OutcomeError] unless every operation of tx was "ok".
+func Failure(tx *api.Transaction) error {
+	for i, op := range tx.Operations {
+		if op.Outcome != "ok" {
+			return &OutcomeError{Operation: i, Kind: op.Kind, Outcome: op.Outcome}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/lab/cases"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+)
+
+func TestTheGoClientPassesTheSharedCases(t *testing.T) {
+	e, table := start(t, devnet.Options{Ledgers: 4}), cases.Load()
+	for _, amount := range table.Amounts {
+		_, units, err := e.ParseAmount(amount.Text)
+		wantRefusal(t, err, amount.Refused, amount.Text)
+		require.Equal(t, amount.Units, units, amount.Text)
+	}
+	carrier := e.join("carrier", usd, 100_00)
+	for _, address := range table.Addresses {
+		before := carrier.Next()
+		to, err := client.ParseAddress(address.Text)
+		if err == nil {
+			_, err = carrier.Do(e.ctx, client.Withdraw(to, usd, 1))
+		}
+		wantRefusal(t, err, address.Refused, address.Name)
+		require.Equal(t, err == nil, carrier.Next() > before, address.Name)
+	}
+	for _, story := range table.Stories {
+		t.Run(story.Name, func(t *testing.T) {
+			t.Parallel()
+			tell(t, &exchange{Client: e.Client, t: t, ctx: e.ctx, cluster: e.cluster}, story)
+		})
+	}
+}
+
+func wantRefusal(t *testing.T, err error, refused, name string) {
+	t.Helper()
+	if refused == "" {
+		require.NoError(t, err, name)
+	} else {
+		require.ErrorContains(t, err, refused, name)
+	}
+}
+
+func tell(t *testing.T, e *exchange, story cases.Story) {
+	payer, payee := e.join(story.Name, usd, 100_00), e.join("the payee of "+story.Name, lax, 1)
+	ctx, cancel := context.WithTimeout(e.ctx, time.Minute)
+	defer cancel()
+	nodes := *e.cluster.Network
+	for kinds, role := range map[*[]string]*[]string{&story.Sequencers: &nodes.Sequencers, &story.Verifiers: &nodes.Verifiers} {
+		var addresses []string
+		for _, kind := range *kinds {
+			address, err := cases.StandIn(ctx, kind, nodes.Genesis.ID().String(), (*role)[0])
+			require.NoError(t, err)
+			addresses = append(addresses, address)
+		}
+		if addresses != nil {
+			*role = addresses
+		}
+	}
+	c, err := client.New(&nodes)
+	require.NoError(t, err)
+	defer c.Close()
+	actor := &actor{Client: c, t: t, ctx: ctx, name: story.Name, payer: payer.Account, payee: payee.Account}
+	for i, step := range story.Steps {
+		require.Equal(t, step.Want, wordFor(actor.do(step)), "step %d", i+1)
+	}
+	_, err = payee.Do(ctx, client.Transfer(payee.Account, lax, 1)) // so that reads have seen it all
+	require.NoError(t, err)
+	e.wantBalance(payee.Account, usd, story.Paid)
+}
+
+type actor struct {
+	*client.Client
+	t            *testing.T
+	ctx          context.Context
+	name, lastID string
+	payer, payee uint64
+}
+
+var errPartial = errors.New("the statement is partial")
+
+func (a *actor) do(step cases.Step) error {
+	switch step.Do {
+	case "transfer":
+		asset, units, err := a.ParseAmount(step.Amount)
+		require.NoError(a.t, err)
+		tx, err := a.send(client.Pay(a.payee, asset, units, step.Reference))
+		a.lastID = tx.GetId()
+		return err
+	case "order":
+		tx, err := a.send(client.Place(client.Order{Market: laxUSD, ID: 1, Side: client.Buy, Price: 1, Lots: 1}))
+		require.NotZero(a.t, tx.GetLastBlock(), err)
+		return err
+	case "statement":
+		return errors.Join(a.statement(a.payer, step.References), a.statement(a.payee, step.References))
+	case "find":
+		_, err := a.Transaction(a.ctx, cmp.Or(step.ID, a.lastID))
+		return err
+	}
+	return errors.New("no such step")
+}
+
+func (a *actor) send(op client.Op) (*api.Transaction, error) {
+	signer, err := a.Signer(a.ctx, keyOf(a.name))
+	if err != nil {
+		return nil, err
+	}
+	defer signer.Close()
+	return signer.Do(a.ctx, op)
+}
+
+func (a *actor) statement(account uint64, want []string) error {
+	var references []string
+	for page, err := range a.Statement(a.ctx, account, nil) {
+		if err != nil {
+			return err
+		} else if page.Partial {
+			return errPartial
+		}
+		for _, line := range page.Lines {
+			if line.Reference != "" {
+				references = append(references, line.Reference)
+			}
+		}
+	}
+	require.Equal(a.t, want, references)
+	return nil
+}
+
+func wordFor(err error) string {
+	failed, posted := errors.AsType[*client.OutcomeError](err)
+	switch {
+	case err == nil:
+		return "ok"
+	case posted:
+		return failed.Outcome
+	case errors.Is(err, client.ErrOtherChain):
+		return "other_chain"
+	case client.IsNotFound(err):
+		return "not_found"
+	case client.IsDropped(err) || errors.Is(err, errPartial):
+		return "short_history"
+	}
+	return err.Error()
+}

@@ -1,0 +1,89 @@
+package jobs
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+)
+
+var pageCommand = regexp.MustCompile(`(?m)^quayside (.*?)\s*(#.*)?$`)
+
+// TestLeaving gives the commands of docs/leaving.md in order, with nothing left of the cluster but its ledger.
+func TestLeaving(t *testing.T) {
+	t.Parallel()
+	for edition := range machine.Editions() {
+		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
+			t.Parallel()
+			w := smallChain(t, edition)
+			w.run(t, 0, "order place --key 4.key sell 40 LAX-USD --price 25")
+			if edition == 0 {
+				w.run(t, 5, "withdraw --key 4.key 460 LAX", "a fee of 0.10 USD")
+			}
+			for _, node := range w.cluster.Nodes {
+				if node.Role == deploy.Verifier && edition > 0 {
+					node.Pause() // its port still takes connections
+					defer node.Resume()
+				} else if node.Role != deploy.Ledger {
+					node.Kill()
+				}
+			}
+			check(t, keyfile.Write(filepath.Join(w.dir, "carrier.key"), keyOf(carrier)))
+			friend := w.run(t, 0, "key new friend.key")
+			w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+friend)
+			var page []string
+			for _, script := range blocks(t, "leaving.md") {
+				for _, match := range pageCommand.FindAllStringSubmatch(script, -1) {
+					page = append(page, match[1])
+				}
+			}
+			require.Len(t, page, 3)
+			alone, helped, balance := page[0], page[1], page[2]
+			spent := map[int]uint64{0: 50, 1: 20}[edition] // under edition 0 the friend also deposits the withdrawal's fee
+
+			w.run(t, 10, alone, "without "+w.FormatAmount(usd, spent)+" on the ledger", "--from FILE", client.AddressOf(keyOf(carrier)).Checksummed())
+			bond := w.Genesis().Game.MinBond
+			w.run(t, 10, helped, "of 500 LAX, is posted", "Nobody backs", "without "+w.FormatAmount(usd, bond))
+			w.run(t, 0, "send --key .quayside/faucet.key --to "+friend+" "+w.FormatAmount(usd, bond))
+			w.interrupt(t, 4, helped, "Its root is backed")
+			w.run(t, 0, "balance --key friend.key --ledger", w.FormatAmount(usd, bond)+" locked as stake")
+			t.Log(w.run(t, 0, helped, "is back", "nothing is left"))
+			w.run(t, 0, balance, "\n  500 LAX")
+			require.NotContains(t, w.run(t, 0, "balance --key friend.key --ledger", "\n  "+w.FormatAmount(usd, bond+100-spent)), "locked")
+			w.run(t, 0, alone, "nothing is left")
+		})
+	}
+}
+
+// TestAStakeComesBack stops the only challenger. Its stake can be released, and a withdrawal does not count down for ever.
+func TestAStakeComesBack(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	w.run(t, 0, "withdraw --key 4.key 500 LAX --wait", "The ledger has paid 500 LAX")
+	w.run(t, 0, "withdraw --key 3.key 1 USD --wait")
+	node := w.cluster.Of(deploy.Verifier)[0]
+	node.Stop()
+	check(t, os.Rename(filepath.Join(node.Home, home.KeyFile), filepath.Join(w.dir, "challenger.key")))
+	check(t, node.Start())
+	address := client.AddressOf(must(client.ReadKey(filepath.Join(w.dir, "challenger.key")))(t))
+	before := must(w.LedgerAccount(w.ctx, address))(t)
+	require.Len(t, before.Stakes, 1)
+	locked := w.FormatAmount(usd, before.Stakes[0].Amount)
+	w.run(t, 0, "balance --key challenger.key --ledger", locked+" locked")
+	w.run(t, 0, "stake show --address "+address.Checksummed(), locked+" locked")
+
+	w.run(t, 4, "withdraw --key 3.key 1 USD --wait", "waits for somebody to back its root", "no challenger is backing", "quayside leave")
+
+	w.run(t, 0, "stake release --key challenger.key --wait", "Released "+locked)
+	w.run(t, 0, "balance --key challenger.key --ledger", "\n  "+w.FormatAmount(usd, before.Balances[usd]+before.Stakes[0].Amount))
+	w.run(t, 0, "stake release --key challenger.key", "no stake")
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/govern"
+	"github.com/tidewell/quayside/internal/user/amount"
+)
+
+type decreeCapsCmd struct {
+	draftFlags
+	At  uint64            `placeholder:"BLOCK" help:"The block from which data pauses. By default, three windows from now."`
+	Set map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=4000000. With none, the chain gets a new chain's caps."`
+}
+
+func (decreeCapsCmd) Help() string {
+	return "Every verifier must be large enough for the floor before it takes effect. See docs/brake.md.\n\n" +
+		"Example:\n\n  quayside decree caps caps.json --set limits.block_signatures=1500000"
+}
+
+func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
+	return c.draft(ctx, out, govern.Order{Action: govern.Amend, Height: c.At}, func(state *ledger.State, order *govern.Order) error {
+		g := state.Genesis().Under(state.Terms())
+		if g.Game.Ranked() {
+			return errors.New("only the open game has a brake; move to it first, with `quayside decree game`")
+		}
+		if len(c.Set) == 0 {
+			if state.Edition() == 0 {
+				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")
+			}
+			g.Limits.UseDefaultCaps()
+		}
+		for name, value := range c.Set {
+			if !strings.HasPrefix(name, "limits.") {
+				return usage(fmt.Errorf("%s is not a limit; `quayside decree game` sets the game's parameters", name))
+			}
+			if err := deploy.SetParameter(g, name, value); err != nil {
+				return err
+			}
+		}
+		order.Terms = g.Terms()
+		return nil
+	})
+}
+
+type decreeDebtsCmd struct{ clusterFlags }
+
+func (decreeDebtsCmd) Help() string { return "Example:\n\n  quayside decree debts" }
+
+type debtRow struct {
+	Stake      game.StakeID `json:"stake"`
+	Owner      game.Key     `json:"owner"`
+	Debt       uint64       `json:"debt"`
+	MaxDebt    uint64       `json:"max_debt"`
+	BarredFrom uint64       `json:"barred_from,omitempty"`
+}
+
+func (c decreeDebtsCmd) Run(ctx context.Context, out *Output) error {
+	return c.govern(ctx, func(ctx context.Context, chain govern.Ledger) error {
+		state, err := chain.State(ctx)
+		if err != nil {
+			return err
+		}
+		assets, rows, text := amount.Of(chain.Genesis.Assets), []debtRow{}, ""
+		for stake := range state.Game().Stakes() {
+			if stake.Debt == 0 || stake.Forfeited {
+				continue
+			}
+			rows = append(rows, debtRow{stake.ID, stake.Owner, stake.Debt, stake.MaxDebt(), stake.BarredFrom})
+			text += fmt.Sprintf("\nStake %d of %s owes %s, of at most %s.",
+				stake.ID, stake.Owner, assets.Format(genesis.BondAsset, stake.Debt), assets.Format(genesis.BondAsset, stake.MaxDebt()))
+			if stake.BarredFrom != 0 {
+				text += fmt.Sprintf(" It is barred from block %d.", stake.BarredFrom)
+			}
+		}
+		return out.Result(map[string]any{"debts": rows}, "Stakes that owe for braking: %d.%s", len(rows), text)
+	})
+}
+
+type debtorFlags struct {
+	draftFlags
+	Stake game.StakeID `required:"" placeholder:"N" help:"The stake's number, as quayside decree debts lists it."`
+}
+
+type decreeForgiveCmd struct{ debtorFlags }
+
+func (decreeForgiveCmd) Help() string {
+	return "It is for a verifier that had to brake because the blocks were hostile.\n\nExample:\n\n  quayside decree forgive forgive.json --stake 1"
+}
+
+func (c decreeForgiveCmd) Run(ctx context.Context, out *Output) error {
+	return c.draft(ctx, out, govern.Order{Action: govern.Forgive, Stake: c.Stake}, nil)
+}
+
+type decreeBarCmd struct{ debtorFlags }
+
+func (decreeBarCmd) Help() string {
+	return "Replay the blocks first: a verifier that is barred while it needs the brake can fall a window behind.\n\n" +
+		"Example:\n\n  quayside decree bar bar.json --stake 7"
+}
+
+func (c decreeBarCmd) Run(ctx context.Context, out *Output) error {
+	return c.draft(ctx, out, govern.Order{Action: govern.Bar, Stake: c.Stake}, nil)
+}

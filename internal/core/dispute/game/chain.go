@@ -1,0 +1,103 @@
+package game
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// In the open game a stake backs one chain of roots, from the last final one
+// (R2). The forks make a tree: each root of a fork leads to a fork of the next batch.
+
+// follow returns the root that stake k must build on in batch n, and the fork
+// that it would join there, which may be nil. It fails if k's chain stops short.
+func (s *State) follow(k *stake, n uint64) (parent merkle.Hash, f *fork, ok bool) {
+	if n == s.final.Batch+1 {
+		return s.final.Root, s.batch(n).forks[s.final.Root], true
+	}
+	if c := k.claimIn(n - 1); c != nil {
+		return c.root, c.next, true
+	}
+	return merkle.Hash{}, nil, false
+}
+
+// checkChain returns how many entries would become live.
+func (s *State) checkChain(k *stake, entries []Entry) (fresh int, err error) {
+	var parent merkle.Hash
+	var f *fork
+	for i, e := range entries {
+		if i > 0 && e.Batch != entries[i-1].Batch+1 {
+			return 0, fmt.Errorf("%w: batch %d follows batch %d", ErrMalformed, e.Batch, entries[i-1].Batch)
+		}
+		if e.Batch <= s.final.Batch {
+			continue // a decision must not void a backing that is waiting
+		}
+		in := s.batch(e.Batch)
+		if in == nil {
+			return 0, s.errBatch(e.Batch)
+		}
+		if i == 0 || e.Batch == s.final.Batch+1 {
+			var linked bool
+			if parent, f, linked = s.follow(k, e.Batch); !linked {
+				return 0, fmt.Errorf("%w: the stake must back batch %d before batch %d", ErrParent, e.Batch-1, e.Batch)
+			}
+		}
+		own := k.backingOf(e.Batch)
+		switch {
+		case own != nil && own.claim.entry() != e:
+			return 0, fmt.Errorf("%w: stake %d has another root for batch %d", ErrBacked, k.ID, e.Batch)
+		case e.Parent != parent:
+			return 0, fmt.Errorf("%w: batch %d must build on %s, not %s", ErrParent, e.Batch, parent, e.Parent)
+		case (own == nil || own.late) && s.takes(f):
+			fresh++
+		}
+		parent, f = e.Root, in.after(f, e.Root)
+	}
+	return fresh, nil
+}
+
+// after returns the fork that follows a root of f, if there is one.
+func (in *batch) after(f *fork, root merkle.Hash) *fork {
+	if f != nil {
+		if c := in.claims[claimName{f, root}]; c != nil {
+			return c.next
+		}
+	}
+	return nil
+}
+
+// countCrowd notes whether the block that is ending was crowded (R3).
+func (s *State) countCrowd() {
+	if s.landed >= s.params.Tables.Backings {
+		s.crowdedAt = s.now()
+	}
+	if s.now() >= s.crowdedAt+s.params.Tables.Calm {
+		s.calmAt = s.now()
+	}
+}
+
+// removeChain removes what a stake built on a root that lost.
+func (s *State) removeChain(k *stake, heir Key) {
+	for len(k.backings) > 0 {
+		b := k.backings[0]
+		b.claim.fork.lost = true
+		s.remove(b, true, heir)
+		s.settle(b)
+	}
+}
+
+// Reopen moves a game with no undecided batch to the open game's parameters p. It
+// keeps the final root and the counters. Every stake is retired, and paid back whole at once:
+// a verifier may need that money for its new bond, and a crowd could keep its release out of every block.
+func (s *State) Reopen(p Params) Effects {
+	if s.sealed != s.final.Batch || p.Ranked() {
+		panic("game: only a game with every batch decided can move, and only to the open game")
+	}
+	s.params, s.charters, s.chartered = p, nil, map[Key]bool{}
+	for _, k := range slices.Collect(s.stakes.all()) {
+		k.Chartered, k.Out, k.Debt = false, Retired, 0
+		s.release(k)
+	}
+	return s.takeEffects()
+}

@@ -1,0 +1,288 @@
+package game
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// Backing is one stake's claim about one batch.
+type Backing struct {
+	Entry
+	Stake  StakeID
+	At     uint64 // the block that it landed in
+	Opened uint64 // when the window that it landed in had opened
+	Late   bool   // its window had closed, so it is only a link in its stake's chain
+}
+
+// A batch holds its backings twice: as a log, which is what is hashed and
+// saved, and grouped by fork and root.
+type batch struct {
+	log    []*backing
+	order  []*fork               // by their first backing
+	forks  map[merkle.Hash]*fork // the first with each parent
+	claims map[claimName]*claim
+	digest merkle.Hash // of log[:hashed]
+	hashed int
+}
+
+// A fork is the backings of one batch on one parent root. In the open game they
+// also agree on every earlier batch.
+type fork struct {
+	batch        uint64
+	parent       merkle.Hash
+	opened, last uint64
+	backings     []*backing // but for late ones
+	live         int        // backers that are not out
+	liveRoots    int        // claims that have one
+	lost         bool       // it builds on a root that did not become final
+
+	room  int // in the open game: the load that it was last dealt for
+	duels []*duel
+}
+
+// A claim is the backings of one root in a fork.
+type claim struct {
+	fork *fork
+	root merkle.Hash
+	live int   // backers that are not out
+	next *fork // in the open game: what its backers built on it
+}
+
+type claimName struct {
+	fork *fork
+	root merkle.Hash
+}
+
+type backing struct {
+	stake      *stake
+	claim      *claim
+	at, opened uint64
+	late       bool
+	replaced   bool // it was late, and has been sent again in time
+}
+
+func (b *backing) live() bool { return !b.late && b.stake.Out == NotOut }
+
+func (b *backing) batch() uint64 { return b.claim.fork.batch }
+
+func (c *claim) entry() Entry { return Entry{Batch: c.fork.batch, Parent: c.fork.parent, Root: c.root} }
+
+func (b *backing) view() Backing {
+	return Backing{Entry: b.claim.entry(), Stake: b.stake.ID, At: b.at, Opened: b.opened, Late: b.late}
+}
+
+func (c *claim) addLive(n int) {
+	was := c.live
+	c.live += n
+	c.fork.live += n
+	c.fork.liveRoots += min(c.live, 1) - min(was, 1)
+}
+
+// openBatches lets in sealed batches, up to the first Open that are undecided.
+func (s *State) openBatches() {
+	for uint64(len(s.batches)) < min(s.sealed-s.final.Batch, uint64(s.params.Open)) {
+		s.batches = append(s.batches, &batch{forks: map[merkle.Hash]*fork{}, claims: map[claimName]*claim{}})
+	}
+}
+
+// batch returns nil unless batch n can be backed.
+func (s *State) batch(n uint64) *batch {
+	if n <= s.final.Batch || n-s.final.Batch > uint64(len(s.batches)) {
+		return nil
+	}
+	return s.batches[n-s.final.Batch-1]
+}
+
+func (s *State) errBatch(n uint64) error {
+	return fmt.Errorf("%w: batch %d; %d is final, %d is the last sealed, and %d can be open at once",
+		ErrBatch, n, s.final.Batch, s.sealed, s.params.Open)
+}
+
+// closed reports whether a fork's window was over before the block in progress (R3).
+func (s *State) closed(f *fork) bool {
+	calm := !s.params.Ranked() && s.calmAt+1 >= f.opened+s.params.Window
+	return calm || s.now() >= f.opened+s.params.LongestWindow()
+}
+
+// takes reports whether a backing would be live in f, which is nil if it has none yet.
+func (s *State) takes(f *fork) bool { return f == nil || f.liveRoots == 0 || !s.closed(f) }
+
+// CanBack reports whether a backing of batch n on parent could be live in the next block.
+func (s *State) CanBack(n uint64, parent merkle.Hash) error {
+	b := s.batch(n)
+	if b == nil {
+		return s.errBatch(n)
+	}
+	if n == s.final.Batch+1 && parent != s.final.Root {
+		return fmt.Errorf("%w: batch %d must build on %s, not %s", ErrParent, n, s.final.Root, parent)
+	}
+	if f := b.forks[parent]; !s.takes(f) {
+		return fmt.Errorf("%w: batch %d took backings from block %d", ErrClosed, n, f.opened)
+	}
+	return nil
+}
+
+func (s *State) checkBack(env Env, signer Key, tx *Back) (verdict, error) {
+	k := s.stakes.byOwner[signer][tx.Tag]
+	switch ranked := s.params.Ranked(); {
+	case len(tx.Entries) == 0 || len(tx.Entries) > MaxEntries:
+		return verdict{}, fmt.Errorf("%w: %d entries, want 1 to %d", ErrMalformed, len(tx.Entries), MaxEntries)
+	case ranked != (tx.Until == 0):
+		return verdict{}, fmt.Errorf("%w: a backing names its last block in the open game, and not in the ranked one", ErrOtherGame)
+	case !ranked && tx.Until < s.now():
+		return verdict{}, fmt.Errorf("%w: it was for block %d at the latest, and the next is %d", ErrExpired, tx.Until, s.now())
+	case !ranked && tx.Amount != s.params.MinBond:
+		return verdict{}, fmt.Errorf("%w: every stake is %d, not %d", ErrBond, s.params.MinBond, tx.Amount)
+	case k == nil && tx.Amount < s.params.MinBond:
+		return verdict{}, fmt.Errorf("%w: %d is under the minimum bond of %d", ErrBond, tx.Amount, s.params.MinBond)
+	case k == nil && tx.Amount > env.Balance(signer):
+		return verdict{}, fmt.Errorf("%w: locking %d of %d", ErrFunds, tx.Amount, env.Balance(signer))
+	case k != nil && k.Out != NotOut:
+		return verdict{}, fmt.Errorf("%w: stake %d (%s)", ErrOut, k.ID, k.Out)
+	case k != nil && k.Amount != tx.Amount:
+		return verdict{}, fmt.Errorf("%w: stake %d is %d, not %d", ErrBond, k.ID, k.Amount, tx.Amount)
+	}
+	fresh, err := s.checkEntries(k, tx.Entries)
+	return verdict{stake: k, fresh: fresh}, err
+}
+
+// checkEntries returns how many entries would become live, which must be some.
+func (s *State) checkEntries(k *stake, entries []Entry) (int, error) {
+	check := s.checkChain
+	if s.params.Ranked() {
+		check = s.checkEach
+	}
+	fresh, err := check(k, entries)
+	if err != nil || fresh > 0 {
+		return fresh, err
+	}
+	last := entries[len(entries)-1].Batch
+	switch own := k.backingOf(last); {
+	case last <= s.final.Batch:
+		return 0, s.errBatch(last)
+	case own == nil || own.late:
+		return 0, fmt.Errorf("%w: no entry through batch %d is in time", ErrClosed, last)
+	}
+	return 0, fmt.Errorf("%w: stake %d has all %d entries", ErrBacked, k.ID, len(entries))
+}
+
+// checkEach is checkChain for the ranked game, in which each entry stands alone and must be in time.
+func (s *State) checkEach(k *stake, entries []Entry) (fresh int, err error) {
+	for i, e := range entries {
+		if i > 0 && e.Batch <= entries[i-1].Batch {
+			return 0, fmt.Errorf("%w: batch %d follows batch %d", ErrMalformed, e.Batch, entries[i-1].Batch)
+		}
+		if c := k.claimIn(e.Batch); c != nil {
+			if c.entry() != e {
+				return 0, fmt.Errorf("%w: stake %d has another root for batch %d", ErrBacked, k.ID, e.Batch)
+			}
+			// An exact repeat is passed over. Otherwise a proposer could void a
+			// player's waiting transaction by landing an older, shorter one.
+			continue
+		}
+		if err := s.CanBack(e.Batch, e.Parent); err != nil {
+			return 0, err
+		}
+		fresh++
+	}
+	return fresh, nil
+}
+
+// forkFor returns the fork that an entry of stake k belongs in, or nil if it is the first there.
+func (s *State) forkFor(k *stake, e Entry) *fork {
+	if s.params.Ranked() {
+		return s.batch(e.Batch).forks[e.Parent]
+	}
+	_, f, _ := s.follow(k, e.Batch)
+	return f
+}
+
+func (s *State) back(k *stake, signer Key, tx *Back) {
+	if k == nil {
+		k = s.lock(signer, tx.Tag, tx.Amount)
+	}
+	for _, e := range tx.Entries {
+		if e.Batch <= s.final.Batch {
+			continue
+		}
+		f := s.forkFor(k, e)
+		b := Backing{Entry: e, Stake: k.ID, At: s.now(), Opened: s.now(), Late: !s.takes(f)}
+		if own := k.backingOf(e.Batch); own != nil && (b.Late || !own.late) {
+			continue
+		}
+		if f != nil && f.liveRoots > 0 {
+			b.Opened = f.opened
+		}
+		s.insert(k, b)
+		s.emit(Backed{Backing: b, Owner: k.Owner})
+	}
+	if !s.params.Ranked() {
+		k.BackedAt = s.now()
+		s.stakes.touch(k)
+	}
+	s.landed++
+	s.rematch = true
+}
+
+// insert files a backing under its batch, fork, claim and stake.
+func (s *State) insert(k *stake, from Backing) {
+	in, f := s.batch(from.Batch), s.forkFor(k, from.Entry)
+	if f == nil {
+		f = &fork{batch: from.Batch, parent: from.Parent}
+		in.addFork(f)
+		if before := k.claimIn(from.Batch - 1); before != nil && !s.params.Ranked() {
+			before.next = f
+		}
+	}
+	c := in.claims[claimName{f, from.Root}]
+	if c == nil {
+		c = &claim{fork: f, root: from.Root}
+		in.claims[claimName{f, from.Root}] = c
+	}
+	b := &backing{stake: k, claim: c, at: from.At, opened: from.Opened, late: from.Late}
+	in.log = append(in.log, b)
+	if at, again := k.find(from.Batch); again {
+		k.backings[at].replaced, k.backings[at] = true, b
+	} else {
+		k.backings = slices.Insert(k.backings, at, b)
+	}
+	if !b.late {
+		f.opened, f.last, f.backings = from.Opened, from.At, append(f.backings, b)
+	}
+	if b.live() {
+		c.addLive(1)
+	}
+	if k.Out != NotOut || len(k.backings) > 1 {
+		return
+	}
+	if at, ranked := slices.BinarySearchFunc(s.ranking, k, byRank); !ranked {
+		s.ranking = slices.Insert(s.ranking, at, k)
+	}
+}
+
+func (in *batch) addFork(f *fork) {
+	in.order = append(in.order, f)
+	if in.forks[f.parent] == nil {
+		in.forks[f.parent] = f
+	}
+}
+
+// prune forgets the forks that are lost, and reports whether there were any.
+func (in *batch) prune() bool {
+	if !slices.ContainsFunc(in.order, func(f *fork) bool { return f.lost }) {
+		return false
+	}
+	in.log = slices.DeleteFunc(in.log, func(b *backing) bool { return b.claim.fork.lost })
+	maps.DeleteFunc(in.claims, func(name claimName, _ *claim) bool { return name.fork.lost })
+	forks := in.order
+	in.order, in.forks, in.digest, in.hashed = nil, map[merkle.Hash]*fork{}, merkle.Hash{}, 0
+	for _, f := range forks {
+		if !f.lost {
+			in.addFork(f)
+		}
+	}
+	return true
+}

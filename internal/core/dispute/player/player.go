@@ -1,0 +1,234 @@
+// Package player is the honest strategy for the game.
+//
+// It decides and never acts: each function maps the game's state and the
+// player's own replay to transactions. So a player needs no record of what it
+// sent. After every block, and after a restart, it does the same thing:
+//
+//	back, err := player.Backing(state, key, funds, roots) // send, if not nil
+//	for _, duel := range player.Due(state, key) {
+//		move, err := player.Answer(state.Params(), duel, trace) // send
+//	}
+//	for _, release := range player.Releases(state, key) { ... } // send
+//
+// Only Answer is slow. It needs no State, so it can run outside any lock, for
+// many duels at once, and its result holds until the duel's depth changes.
+// Send each transaction again every block until the state no longer calls for it.
+//
+// The player backs the true root of every batch, whoever else has. Waiting for
+// a rival is unsafe: a liar could back the true root, bring a false one in the
+// window's last block, and throw the duel.
+package player
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// Roots returns the root after a batch by the player's own replay, or false if
+// it has not got that far. It must know the last final batch, which at first is 0.
+type Roots func(batch uint64) (merkle.Hash, bool)
+
+var (
+	// ErrDiverged means that the ledger's final root is not the player's. Either
+	// a false root became final or the player's state is damaged; any stake that
+	// it put on its own roots would be lost.
+	ErrDiverged = errors.New("final root differs from this node's replay")
+	// ErrUnfunded means that there are roots to back and no stake to do it with.
+	ErrUnfunded = errors.New("no stake, and too little to lock one")
+)
+
+// Current returns the stake that the key backs with: its highest that is not out.
+func Current(s *game.State, key game.Key) (game.Stake, bool) {
+	for _, own := range s.StakesOf(key) {
+		if own.Out == game.NotOut {
+			return own, true
+		}
+	}
+	return game.Stake{}, false
+}
+
+// NextTag returns the tag under which the key locks its next stake.
+func NextTag(s *game.State, key game.Key) (tag uint32) {
+	for _, own := range s.StakesOf(key) {
+		tag = max(tag, own.Tag+1)
+	}
+	return tag
+}
+
+// sound returns the key's first stake that is not out and has only its own roots.
+// A player that has been rebuilt may have one with others, which is lost.
+func sound(s *game.State, key game.Key, roots Roots) (game.Stake, bool) {
+	foreign := func(b game.Backing) bool {
+		own, known := roots(b.Batch)
+		return known && own != b.Root
+	}
+	for _, own := range s.StakesOf(key) {
+		if own.Out == game.NotOut && !slices.ContainsFunc(s.BackingsOf(own.ID), foreign) {
+			return own, true
+		}
+	}
+	return game.Stake{}, false
+}
+
+// Backing returns the transaction that backs every root that the key can back
+// and has not, or nil if there is none. It uses the key's stake if it has one, and
+// otherwise locks one bond. In the ranked game it locks all of funds: it all
+// comes back, and there may be no time to add more.
+func Backing(s *game.State, key game.Key, funds uint64, roots Roots) (*game.Back, error) {
+	final, p := s.Final(), s.Params()
+	if own, ok := roots(final.Batch); ok && own != final.Root {
+		return nil, fmt.Errorf("%w: batch %d is final at %s, and replays to %s", ErrDiverged, final.Batch, final.Root, own)
+	}
+	back := &game.Back{Tag: NextTag(s, key), Amount: funds}
+	if !p.Ranked() {
+		back.Amount, back.Until = min(funds, p.MinBond), s.Height()+p.Tables.Life
+	}
+	if own, ok := sound(s, key, roots); ok {
+		back.Tag, back.Amount = own.Tag, own.Amount
+	}
+	if back.Entries = Entries(s, key, back.Tag, roots); len(back.Entries) == 0 {
+		return nil, nil
+	}
+	if back.Amount < p.MinBond {
+		return nil, fmt.Errorf("%w: %d, and the minimum bond is %d", ErrUnfunded, back.Amount, p.MinBond)
+	}
+	return back, nil
+}
+
+// Raise returns the backing that locks funds as a larger stake of the ranked game, or nil.
+// Without it a stranger could fix a new player's rank for good, by sending it the minimum
+// bond first. Both stakes duel for a window, so it waits for twice the amount.
+// The backing has no entries if every root is too late for the new stake.
+func Raise(s *game.State, key game.Key, funds uint64, roots Roots) *game.Back {
+	if own, ok := Current(s, key); !ok || !s.Params().Ranked() || own.Chartered || funds/2 < own.Amount {
+		return nil
+	}
+	tag := NextTag(s, key)
+	return &game.Back{Tag: tag, Amount: funds, Entries: Entries(s, key, tag, roots)}
+}
+
+// AtTip fits a backing to a ledger that is at tip, which may be ahead of s. It
+// returns nil if there is nothing left to send.
+func AtTip(s *game.State, back *game.Back, tip uint64) *game.Back {
+	if back == nil {
+		return nil
+	}
+	if p := s.Params(); !p.Ranked() {
+		back.Until = max(s.Height(), tip) + p.Tables.Life
+	}
+	if back.Entries = InTime(s, back.Entries, tip); len(back.Entries) == 0 {
+		return nil
+	}
+	return back
+}
+
+// InTime drops the entries whose windows have closed on a ledger that is at tip. One
+// such entry voids a whole backing of the ranked game, and a player that stays behind always has one.
+func InTime(s *game.State, entries []game.Entry, tip uint64) []game.Entry {
+	if !s.Params().Ranked() {
+		return entries
+	}
+	return slices.DeleteFunc(entries, func(e game.Entry) bool {
+		fork, _ := s.Fork(e.Batch, e.Parent)
+		return fork.LiveRoots > 0 && fork.Opened+s.Params().Window <= tip+1
+	})
+}
+
+// Entries returns those of roots that the key's stake tag could back in the
+// next block and has not, with the links that join them to its chain.
+func Entries(s *game.State, key game.Key, tag uint32, roots Roots) []game.Entry {
+	var backed []game.Backing
+	if stake, ok := s.StakeByTag(key, tag); ok {
+		backed = s.BackingsOf(stake.ID)
+	}
+	if !s.Params().Ranked() {
+		if entries := chain(s, backed, roots); s.WouldBack(key, tag, entries) {
+			return entries
+		}
+		return nil
+	}
+	var entries []game.Entry
+	for batch := s.Final().Batch + 1; batch <= s.LastOpen(); batch++ {
+		if len(backed) > 0 && backed[0].Batch == batch {
+			backed = backed[1:]
+			continue
+		}
+		parent, knowsParent := roots(batch - 1)
+		root, knowsRoot := roots(batch)
+		if knowsParent && knowsRoot && s.CanBack(batch, parent) == nil {
+			entries = append(entries, game.Entry{Batch: batch, Parent: parent, Root: root})
+		}
+	}
+	return entries
+}
+
+// chain returns the player's roots from the first batch that it does not back live.
+func chain(s *game.State, backed []game.Backing, roots Roots) (entries []game.Entry) {
+	batch, parent := s.Final().Batch+1, s.Final().Root
+	for ; len(backed) > 0 && !backed[0].Late; backed = backed[1:] {
+		batch, parent = batch+1, backed[0].Root
+	}
+	for ; batch <= s.LastOpen(); batch++ {
+		root, known := roots(batch)
+		if !known {
+			break
+		}
+		entries, parent = append(entries, game.Entry{Batch: batch, Parent: parent, Root: root}), root
+	}
+	return entries
+}
+
+// LandBy returns the last block in which the move that is due can land, and
+// leave the mover time to work out its later moves in that duel.
+func LandBy(p game.Params, d game.Duel) uint64 {
+	deadline, later := d.Deadline(p), uint64(p.Splits-d.Depth)/2
+	return deadline - min(deadline, later*game.Reaction)
+}
+
+// Due returns the duels that wait for the key's move, by [LandBy]. Losing on time
+// to the lowest stake is as fatal as to the highest, so rank only breaks ties:
+// a rival that outranks the key comes first, since nothing but a duel removes it.
+func Due(s *game.State, key game.Key) []game.Duel {
+	var due []game.Duel
+	for duel := range s.Duels() {
+		if duel.Mover().Owner == key {
+			due = append(due, duel)
+		}
+	}
+	p := s.Params()
+	slices.SortStableFunc(due, func(a, b game.Duel) int {
+		// The lower side moves at odd depths.
+		return cmp.Or(cmp.Compare(LandBy(p, a), LandBy(p, b)), cmp.Compare(b.Depth%2, a.Depth%2))
+	})
+	return due
+}
+
+// Releases returns the transactions that take back the key's free stakes: those that it has replaced,
+// or that lost on time with true roots. It keeps the [Current] one, and if that is barred, the one that brakes in its place.
+func Releases(s *game.State, key game.Key) []*game.Release {
+	own, _ := Current(s, key)
+	var braking game.StakeID
+	for _, stake := range s.StakesOf(key) {
+		if braking == 0 && stake.Out == game.NotOut && stake.BarredFrom == 0 {
+			braking = stake.ID
+		}
+	}
+	return slices.DeleteFunc(Retire(s, key), func(r *game.Release) bool { return r.Stake == own.ID || r.Stake == braking })
+}
+
+// Retire is Releases for a player that has stopped backing: it takes back every
+// stake that is free.
+func Retire(s *game.State, key game.Key) []*game.Release {
+	var releases []*game.Release
+	for _, stake := range s.StakesOf(key) {
+		if !stake.Forfeited && len(s.BackingsOf(stake.ID)) == 0 {
+			releases = append(releases, &game.Release{Stake: stake.ID})
+		}
+	}
+	return releases
+}

@@ -1,0 +1,83 @@
+package exchange_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+const crowdFee = 9
+
+// openCramped has a fee account, a rich account, and one with credits and no cash.
+func openCramped(t *testing.T) *venue {
+	setup := testSetup
+	setup.Room = exchange.Room{NewKeys: 2, Orders: 2 * 40, CrowdFee: crowdFee, Outbox: 3}
+	rich := []exchange.Holding{{Asset: usd, Amount: funds}, {Asset: credit, Amount: funds}}
+	return openWith(t, setup, nil, rich, []exchange.Holding{{Asset: credit, Amount: funds}})
+}
+
+func TestCrowdedBooksChargeAndFullOnesRefuse(t *testing.T) {
+	x := openCramped(t)
+	for id := range uint32(21) {
+		x.expect(exchange.OK, 1, sell(id, 100, 1))
+	}
+	require.Zero(t, x.Balance(exchange.FeeAccount, usd).Available)
+	x.expect(exchange.InsufficientFee, 2, sell(1, 100, 1))
+	x.expect(exchange.InsufficientFee, 1, buy(99, 1, funds-crowdFee+1))
+	for id := range uint32(19) {
+		x.expect(exchange.OK, 1, sell(21+id, 100, 1))
+	}
+	require.EqualValues(t, 19*crowdFee, x.Balance(exchange.FeeAccount, usd).Available)
+	x.expect(exchange.StateFull, 1, sell(40, 100, 1))
+
+	x.expect(exchange.OK, 1, pay(2, usd, 500), withdraw(usd, 1), cancel(0))
+	x.expect(exchange.OK, 2, with(frame.ImmediateOrCancel, buy(1, 100, 1)))
+	x.expect(exchange.OK, 2, buy(2, 100, 1)) // it never rests, so it pays no fee
+	require.EqualValues(t, 300, x.Balance(2, usd).Available)
+	x.expect(exchange.OK, 1, cancelAll(frame.AllMarkets))
+	_, books, _ := x.Room()
+	require.Equal(t, exchange.Usage{Used: 0, Limit: 40}, books)
+	x.audit()
+}
+
+func TestAFullMarketLeavesTheOthersTheirRoom(t *testing.T) {
+	x := openCramped(t)
+	x.expect(exchange.OK, 1, many(40, func(id uint32) frame.Op { return sell(id, uint64(id+1)<<24, 1) })...)
+	x.expect(exchange.StateFull, 1, sell(40, 1, 1))
+	fees := x.Balance(exchange.FeeAccount, usd)
+	x.expect(exchange.OK, 1, in(1, buy(0, 1, 1)))
+	require.Equal(t, fees, x.Balance(exchange.FeeAccount, usd))
+}
+
+func TestPricesCountAgainstTheRoomTooInEdition0(t *testing.T) {
+	setup := testSetup
+	setup.Edition, setup.Room = 0, exchange.Room{Orders: 40, Outbox: 1}
+	x := openWith(t, setup, nil, []exchange.Holding{{Asset: credit, Amount: funds}})
+	for id := range uint32(5) { // each takes eight cells or nine
+		x.expect(exchange.OK, 1, sell(id, uint64(id+1)<<28, 1))
+	}
+	x.expect(exchange.StateFull, 1, sell(5, 1, 1))
+}
+
+func TestAFullKeyTableRefundsDeposits(t *testing.T) {
+	x := openCramped(t)
+	addKey, openAccount := frame.Op{Kind: frame.AddKey, PublicKey: goodKey()}, frame.Op{Kind: frame.OpenAccount, PublicKey: goodKey()}
+	x.expect(exchange.OK, 1, addKey, openAccount)
+	x.expect(exchange.StateFull, 1, addKey, openAccount)
+	fresh := [32]byte{3} // a point, which has opened no account
+	require.True(t, x.host.UsableKey(&fresh))
+	require.Equal(t, []exchange.Outcome{exchange.Refunded}, x.deposit(frame.DepositItem{Account: frame.NewAccount, PublicKey: fresh, Amount: 5}))
+	x.audit()
+}
+
+func TestAFullOutboxStillLetsAForcedWithdrawalOut(t *testing.T) {
+	x, one := openCramped(t), withdraw(usd, 1)
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OK, exchange.OK, exchange.StateFull}, x.do(1, one, one, one, one))
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.StateFull}, x.apply(frame.Placed{Kind: frame.Forced, First: true, Bytes: unsigned(1, 0, one, one)}))
+	x.paid = 2
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.StateFull}, x.do(1, one, one))
+	x.audit()
+}

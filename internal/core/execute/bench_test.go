@@ -1,0 +1,192 @@
+package execute
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/lab/workload"
+)
+
+var (
+	benchAccounts = flag.Int("accounts", 100_000, "how many accounts the benchmarks have")
+	coreList      = flag.String("cores", "1,2,3,4,8,12", "the numbers of cores that BenchmarkRun compares")
+)
+
+// BenchmarkRun times blocks of ten waves, with events recorded and the waves cut. Each number of cores has its own
+// executor, and each block is run by all in turn, so that a machine's moods fall on all alike. It reports medians.
+func BenchmarkRun(b *testing.B) {
+	var benchCores []int
+	require.NoError(b, json.Unmarshal([]byte("["+*coreList+"]"), &benchCores))
+	population := workload.NewPopulation(1, *benchAccounts)
+	for _, traffic := range []struct {
+		name   string
+		config workload.Config
+	}{
+		{"exchange", workload.Config{Mix: workload.Exchange}},
+		{"hot", workload.Config{Mix: workload.Exchange, Skew: workload.Hot}},
+		{"transfers", workload.Config{Mix: workload.Transfers}},
+	} {
+		b.Run(traffic.name, func(b *testing.B) {
+			traffic.config.OpsPerTx, traffic.config.Edition = 1, exchange.Edition
+			generator, err := population.NewGenerator(traffic.config)
+			require.NoError(b, err)
+			store := state.New()
+			_, err = exchange.Open(store, workload.Setup(), population.Opening())
+			require.NoError(b, err)
+			executors := executorsOn(store, benchCores)
+			var recorder exchange.Recorder
+			times, spent := make([][]float64, len(benchCores)), make([][]float64, len(benchCores))
+			round := func() {
+				frames := nextBlock(generator)
+				for i, x := range executors {
+					wall, cpu := timeFrames(x, frames, &recorder)
+					times[i], spent[i] = append(times[i], wall), append(spent[i], cpu)
+				}
+			}
+			for range 3 { // the books fill
+				round()
+			}
+			clear(times)
+			clear(spent)
+			for b.Loop() {
+				round()
+			}
+			for i := range times {
+				b.ReportMetric(median(times[i]), fmt.Sprintf("ns/operation-on-%d", benchCores[i]))
+				b.ReportMetric(median(spent[i]), fmt.Sprintf("cpu-ns/operation-on-%d", benchCores[i]))
+			}
+		})
+	}
+}
+
+func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
+
+func executorsOn(store *state.Store, cores []int) []*Executor {
+	executors := make([]*Executor, len(cores))
+	for i := range cores {
+		executors[i] = NewLaned(store.Copy())
+		executors[i].Cores = cores[i]
+	}
+	return executors
+}
+
+func nextBlock(generator *workload.Generator) []frame.Placed {
+	frames := make([]frame.Placed, 10*stageFrames)
+	for i := range frames {
+		frames[i] = frame.Placed{First: i == 0, Height: 2, Bytes: generator.Frame(frame.MaxSignatures)}
+	}
+	return frames
+}
+
+// timeFrames returns the nanoseconds for an operation.
+func timeFrames(x *Executor, frames []frame.Placed, recorder *exchange.Recorder) (wall, cpu float64) {
+	authentic := slices.Repeat([]bool{true}, stageFrames)
+	recorder.Reset()
+	start, cpuBefore := time.Now(), cpuTime()
+	for wave := range slices.Chunk(frames, stageFrames) {
+		for _, piece := range x.Run(wave, authentic, recorder) {
+			piece.Discard()
+		}
+	}
+	ops := float64(len(recorder.Outcomes))
+	return float64(time.Since(start)) / ops, float64(cpuTime()-cpuBefore) / ops
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkUnpaid times frames that are full of the shortest operation and declare no work.
+func BenchmarkUnpaid(b *testing.B) {
+	for _, cores := range []int{1, 3} {
+		b.Run(fmt.Sprint("cores=", cores), func(b *testing.B) {
+			v := twoMarkets(b, 1)
+			x := NewLaned(v.opening.Copy())
+			x.Cores = cores
+			ops := slices.Repeat([]frame.Op{{Kind: frame.CancelAll}}, frame.MaxOps)
+			frames, authentic := make([]frame.Placed, stageFrames), slices.Repeat([]bool{true}, stageFrames)
+			var recorder exchange.Recorder
+			for b.Loop() {
+				b.StopTimer()
+				for i := range frames {
+					txs := make([][]byte, 29)
+					for n := range txs {
+						txs[n] = v.tx(0, ops...)
+					}
+					frames[i] = sequenced(0, txs...)
+				}
+				recorder.Reset()
+				b.StartTimer()
+				x.Run(frames, authentic, &recorder)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(recorder.Outcomes)), "ns/operation")
+		})
+	}
+}
+
+// The venue of BenchmarkWrongMarks.
+const makers, poor, markets, prices = 1000, 1000, 4, 200
+
+// addQuotes adds a frame of the transactions from the nth on. The poor account's look funded, since each starts with a cancel.
+func (v *venue) addQuotes(n, every int) {
+	txs := make([][]byte, frame.MaxSignatures)
+	for k := range txs {
+		op := order(frame.Buy, uint32(n/makers%20), uint64(2+n*7919%prices), 1)
+		if op.Market = uint8(n % markets); n/makers%40 >= 20 {
+			op.Kind = frame.Cancel
+		}
+		if n++; n%every == 0 {
+			txs[k] = v.tx(poor, frame.Op{Kind: frame.Cancel}, order(frame.Buy, 0, 2, 1))
+		} else {
+			txs[k] = v.tx(uint64((n-1)%makers), op)
+		}
+	}
+	v.add(sequenced(uint32(len(txs)+len(txs)/every+1)*exchange.OrderWork, txs...), true)
+}
+
+// BenchmarkWrongMarks times orders and cancels in four markets, among which one in so many looks funded and is not.
+// Each number of cores has its own executor, and all run the same frames in turn.
+func BenchmarkWrongMarks(b *testing.B) {
+	cores := []int{1, 3, 6}
+	for _, every := range []int{1 << 30, 100_000, 10_000, 1000, 100} {
+		b.Run(fmt.Sprint("every=", every), func(b *testing.B) {
+			setup := exchange.Setup{Edition: exchange.Edition, Assets: 5}
+			setup.Markets = slices.Repeat([]exchange.Market{{Base: 1, Lot: 1, Tick: 1}}, markets)
+			v := newVenue(b, setup, append(slices.Repeat([]uint64{1 << 40}, makers), 1))
+			for n := range markets * prices { // so that no later order pays for a new price
+				op := order(frame.Buy, uint32(100+n), uint64(2+n/markets), 1)
+				op.Market = uint8(n % markets)
+				v.add(sequenced(100, v.tx(0, op)), true)
+			}
+			v.forget()
+			executors, times := executorsOn(v.host.State, cores), make([][]float64, len(cores))
+			v.host.Recorder = nil
+			var recorder exchange.Recorder
+			for n := 0; b.Loop(); v.forget() {
+				for range 16 * stageFrames {
+					v.addQuotes(n, every)
+					n += frame.MaxSignatures
+				}
+				for i, x := range executors {
+					wall, _ := timeFrames(x, v.frames, &recorder)
+					times[i] = append(times[i], wall)
+				}
+			}
+			for i := range cores {
+				b.ReportMetric(median(times[i]), fmt.Sprintf("ns/operation-on-%d", cores[i]))
+			}
+		})
+	}
+}

@@ -1,0 +1,259 @@
+package execute
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// twin is an executor on the opening state of a venue, with a second store that follows its waves.
+type twin struct {
+	*Executor
+	store, patched *state.Store
+	record         exchange.Recorder
+}
+
+func newTwin(v *venue) *twin {
+	store := v.opening.Copy()
+	x := &twin{Executor: NewLaned(store), store: store, patched: v.opening.Clone()}
+	x.Cores, x.Insist = MaxCores, true
+	return x
+}
+
+// vary picks the number of cores, and how soon the executor gives up on them.
+func (x *twin) vary(random *rand.Rand) {
+	x.Cores, x.Insist = 1+random.IntN(MaxCores+1), random.IntN(4) != 0
+	x.credit, x.inDebt, x.reach = random.IntN(maxCredit>>4), false, 1<<random.IntN(20)
+}
+
+func (x *twin) follow(tb testing.TB, pieces []*state.Wave) {
+	var journal state.Journal
+	for _, piece := range pieces {
+		journal = piece.AppendTo(journal)
+	}
+	require.NoError(tb, x.patched.Patch(journal))
+}
+
+func requireEqual[T comparable](tb testing.TB, name string, want, got []T) {
+	for i := range min(len(want), len(got)) {
+		if want[i] != got[i] {
+			require.Equal(tb, want[i], got[i], "%s %d", name, i)
+		}
+	}
+	require.Equal(tb, len(want), len(got), name)
+}
+
+// requireSame compares all that was recorded since the last call, and the state that the waves give.
+func (x *twin) requireSame(tb testing.TB, v *venue) {
+	requireEqual(tb, "frame", v.record.Frames, x.record.Frames)
+	requireEqual(tb, "outcome", v.record.Outcomes, x.record.Outcomes)
+	requireEqual(tb, "transaction", v.record.Txs, x.record.Txs)
+	requireEqual(tb, "event", v.record.Events, x.record.Events)
+	requireEqual(tb, "withdrawal", v.record.Withdrawals, x.record.Withdrawals)
+	requireEqual(tb, "key", v.record.Keys, x.record.Keys)
+	require.Equal(tb, v.host.State.Root(), x.patched.Root())
+}
+
+// catchUp runs the venue's frames that it has not yet, as one call, and checks the root after each of their waves.
+func (x *twin) catchUp(tb testing.TB, v *venue) {
+	v.endWave()
+	for i, pieces := range x.RunWaves(v.frames, v.authentic, v.counts, &x.record) {
+		x.follow(tb, pieces)
+		require.Equal(tb, v.roots[i], x.patched.Root(), "wave %d", i)
+	}
+	v.forget()
+	x.requireSame(tb, v)
+}
+
+func againstOneThread(t *testing.T, seed uint64, waves int) (g *traffic, x *twin) {
+	g = newTraffic(t, seed)
+	x = newTwin(g.venue)
+	for range waves {
+		for range 1 + g.random.IntN(1<<g.random.IntN(8)) {
+			if g.addFrame(); g.random.IntN(8) == 0 {
+				g.endWave()
+			}
+		}
+		x.vary(g.random)
+		x.catchUp(t, g.venue)
+	}
+	return g, x
+}
+
+func TestManyCoresGiveTheResultOfOne(t *testing.T) {
+	outcomes := map[exchange.Outcome]bool{}
+	var all Counts
+	for seed := range uint64(36) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			g, x := againstOneThread(t, seed, 30)
+			for _, outcome := range g.record.Outcomes {
+				outcomes[outcome] = true
+			}
+			all = Counts{all.Spread + x.counts.Spread, all.Alone + x.counts.Alone, all.Undone + x.counts.Undone}
+		})
+	}
+	t.Logf("%+v", all)
+	require.Greater(t, all.Spread, uint64(5000))
+	require.Greater(t, all.Undone, uint64(1000))
+	for _, outcome := range []exchange.Outcome{
+		exchange.OutOfWork, exchange.InsufficientFunds, exchange.InsufficientFee, exchange.StateFull, exchange.CutShort, exchange.More,
+		exchange.KeyRevoked, exchange.NotAllowed, exchange.Expired, exchange.Reopening, exchange.DuplicateReference,
+	} {
+		require.True(t, outcomes[outcome], "no operation ended in %s", outcome)
+	}
+}
+
+func FuzzLanes(f *testing.F) {
+	f.Add(uint64(100))
+	f.Fuzz(func(t *testing.T, seed uint64) { againstOneThread(t, seed, 10) })
+}
+
+func TestExecutorsThatRecordNoWaves(t *testing.T) {
+	g := newTraffic(t, 1)
+	for range 400 {
+		g.addFrame()
+	}
+	for _, open := range []func(*state.Store) *Executor{New, NewUnrecorded} {
+		store := g.opening.Copy()
+		x := open(store)
+		x.Cores, x.Insist = MaxCores, true
+		var record exchange.Recorder
+		require.Empty(t, x.Run(g.frames, g.authentic, &record))
+		require.Equal(t, g.host.State.Root(), store.Root())
+		requireEqual(t, "event", g.record.Events, record.Events)
+	}
+}
+
+func TestTryIsExecuteTxInOrder(t *testing.T) {
+	for seed := range uint64(8) {
+		g := newTraffic(t, seed)
+		x := newTwin(g.venue)
+		for range 12 {
+			txs := make([]frame.Tx, g.random.IntN(1<<g.random.IntN(12)))
+			g.host.NewBlock()
+			for i := range txs {
+				data := g.randomTx()
+				if clear(g.sent); g.rarely() {
+					data = unsigned(g.KeyCount()-g.random.Uint64N(2), 0, 0, g.ops()...)
+				}
+				var err error
+				txs[i], err = frame.ParseTx(data)
+				require.NoError(t, err)
+				g.host.ExecuteTx(&txs[i], g.height)
+			}
+			x.vary(g.random)
+			x.follow(t, x.Try(txs, g.height, &x.record))
+			x.requireSame(t, g.venue)
+		}
+	}
+}
+
+func twoMarkets(tb testing.TB, funds ...uint64) *venue {
+	markets := []exchange.Market{{Base: 1, Lot: 1, Tick: 1}, {Base: 2, Lot: 1, Tick: 1}}
+	return newVenue(tb, exchange.Setup{Edition: exchange.Edition, Assets: 5, Markets: markets}, funds)
+}
+
+func order(side frame.Side, id uint32, price, lots uint64) frame.Op {
+	return frame.Op{Kind: frame.PlaceOrder, Side: side, OrderID: id, Price: price, Lots: lots}
+}
+
+func TestAWrongMarkIsCorrectedForASecondAttempt(t *testing.T) {
+	const ann, bob = 0, 1
+	v := twoMarkets(t, 100, 100)
+	v.add(sequenced(100,
+		v.tx(bob, order(frame.Sell, 1, 200, 1)),
+		v.tx(ann, frame.Op{Kind: frame.Transfer, Account: bob, Amount: 100}),
+		v.tx(ann, order(frame.Buy, 1, 100, 1)),
+		v.tx(bob, order(frame.Sell, 2, 100, 1)), // it would trade with that bid
+	), true)
+	x := newTwin(v)
+	x.catchUp(t, v)
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OK, exchange.InsufficientFunds, exchange.OK}, x.record.Outcomes)
+	require.Equal(t, Counts{Spread: 1, Undone: 1}, x.Counts())
+}
+
+// restMany gives an account that many asks at one price.
+func (v *venue) restMany(account uint64, first, count int) {
+	for done := 0; done < count; {
+		ops := make([]frame.Op, min(count-done, frame.MaxOps))
+		for i := range ops {
+			ops[i] = order(frame.Sell, uint32(first+done+i), 5, 1)
+		}
+		v.add(sequenced(frame.MaxFrameWork, v.tx(account, ops...)), true)
+		done += len(ops)
+	}
+}
+
+func TestLongSweepsAndFullAccounts(t *testing.T) {
+	v := twoMarkets(t, 1<<40, 1<<40)
+	x := newTwin(v)
+	v.restMany(0, 0, exchange.MaxOpenOrders+10)
+	for _, lots := range []uint64{1, 64, 65, 500, 511, 512, 2000} {
+		for range 4 {
+			v.add(sequenced(frame.MaxFrameWork, v.tx(1, order(frame.Buy, 0, 5, lots)), v.tx(1, order(frame.Buy, 0, 5, lots))), true)
+		}
+		x.catchUp(t, v)
+	}
+	all := frame.Op{Kind: frame.CancelAll, Market: frame.AllMarkets}
+	for range 60 {
+		v.add(sequenced(frame.MaxFrameWork, v.tx(0, all)), true)
+	}
+	x.catchUp(t, v)
+	for _, outcome := range []exchange.Outcome{exchange.TooManyOrders, exchange.CutShort, exchange.More} {
+		require.Contains(t, x.record.Outcomes, outcome)
+	}
+}
+
+// Each sweep looks funded, and is not once the payment before it is made. It pays 4 units, and a lane spends 4,000 on it.
+func TestWrongMarksCannotWasteMoreThanTheirShare(t *testing.T) {
+	const maker, taker, lots, rounds = 0, 1, 500, 40
+	v := twoMarkets(t, 1<<40, 5*lots)
+	x := newTwin(v)
+	x.Insist = false
+	v.restMany(maker, 0, stageFrames*lots)
+	x.catchUp(t, v)
+	sweep := order(frame.Buy, 0, 5, lots)
+	back := slices.Repeat([]frame.Op{{Kind: frame.Cancel, OrderID: 1 << 30}}, 8) // enough work to be worth several cores
+	back = append(back, frame.Op{Kind: frame.Transfer, Account: taker, Amount: 1})
+	for range rounds {
+		for range stageFrames {
+			pay := frame.Op{Kind: frame.Transfer, Account: maker, Amount: 1}
+			v.add(sequenced(frame.TxWork, v.tx(taker, pay, sweep), v.tx(maker, back...)), true)
+		}
+		x.catchUp(t, v)
+	}
+	const declared = stageFrames * frame.TxWork // in a round, and about what a failed attempt spends
+	require.NotZero(t, x.counts.Undone)
+	require.LessOrEqual(t, x.counts.Undone*declared, uint64(rounds*declared/wasteShare+maxCredit+2*declared))
+
+	before := x.counts.Spread
+	for i := range 40 {
+		v.restMany(maker, (i+2)*stageFrames*lots, 4*frame.MaxOps)
+		for range stageFrames - 2 {
+			v.add(sequenced(frame.TxWork, v.tx(maker, frame.Op{Kind: frame.Cancel, OrderID: 1 << 30})), true)
+		}
+		x.catchUp(t, v)
+	}
+	require.Greater(t, x.counts.Spread, before, "the cores are used again once the waste is paid for")
+}
+
+func TestMarksAreGuessedFromBalancesAndCancels(t *testing.T) {
+	v := twoMarkets(t, 100)
+	x := newTwin(v)
+	v.add(sequenced(100, v.tx(0, order(frame.Buy, 1, 101, 1), order(frame.Buy, 1, 100, 1))), true)
+	x.catchUp(t, v)
+	require.Equal(t, Counts{Spread: 1, Undone: 1}, x.Counts(), "marks are not guessed until something is refused")
+	v.add(sequenced(100, v.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 1}, order(frame.Buy, 2, 99, 1))), true)
+	x.catchUp(t, v)
+	v.add(sequenced(100, v.tx(0, order(frame.Buy, 3, 99, 1))), true)
+	x.catchUp(t, v)
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OK, exchange.InsufficientFunds}, x.record.Outcomes[2:])
+	require.Equal(t, Counts{Spread: 3, Undone: 1}, x.Counts())
+}

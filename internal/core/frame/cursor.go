@@ -1,0 +1,130 @@
+package frame
+
+import "math"
+
+// flaw names the first thing wrong with some bytes. It is a number and not an
+// error because the guest can hold no strings or interfaces.
+type flaw uint8
+
+const (
+	flawNone flaw = iota
+	flawShort
+	flawVarint
+	flawOrderID
+	flawKind
+	flawFlags
+	flawTooManyOps
+	flawTrailing
+	flawReference
+	flawLastBlock
+)
+
+// cursor decodes from the front of data. After a flaw it yields junk but never
+// panics, so callers check once, at the end.
+type cursor struct {
+	data []byte
+	at   int
+	flaw flaw
+	// edition is the first edition of the rules that can read all that has been decoded.
+	edition uint32
+}
+
+func (c *cursor) fail(f flaw) {
+	if c.flaw == flawNone {
+		c.flaw = f
+	}
+}
+
+func (c *cursor) byte() byte {
+	if c.at >= len(c.data) {
+		c.fail(flawShort)
+		return 0
+	}
+	c.at++
+	return c.data[c.at-1]
+}
+
+func (c *cursor) skip(n int) bool {
+	if len(c.data)-c.at < n {
+		c.fail(flawShort)
+		return false
+	}
+	c.at += n
+	return true
+}
+
+func (c *cursor) key(key *[32]byte) {
+	if c.skip(len(key)) {
+		copy(key[:], c.data[c.at-len(key):c.at])
+	}
+}
+
+// uvarint accepts only the shortest encoding of a number, so that an operation
+// has one spelling and a transaction one id.
+func (c *cursor) uvarint() uint64 {
+	var value uint64
+	var shift uint
+	for at := c.at; at < len(c.data); at++ {
+		b := c.data[at]
+		value |= uint64(b&0x7f) << (shift & 63)
+		if b >= 0x80 && shift < 63 {
+			shift += 7
+			continue
+		}
+		if shift == 63 && b != 1 || shift != 0 && b == 0 {
+			c.fail(flawVarint)
+			return 0
+		}
+		c.at = at + 1
+		return value
+	}
+	c.fail(flawShort)
+	return 0
+}
+
+func (c *cursor) uvarint32() uint32 {
+	value := c.uvarint()
+	if value > math.MaxUint32 {
+		c.fail(flawOrderID)
+		return 0
+	}
+	return uint32(value)
+}
+
+// body decodes one transaction's body, checking its operations without keeping them.
+func (c *cursor) body(tx *Entry) {
+	tx.Start = c.at
+	tx.Key, tx.Sequence = c.uvarint(), c.uvarint()
+	tx.LastBlock = c.lastBlock()
+	tx.opsAt, tx.Ops, tx.Cancels, tx.CancelAlls = c.at, 0, 0, 0
+	var op Op
+	for more := true; more; tx.Ops++ {
+		if tx.Ops == MaxOps {
+			c.fail(flawTooManyOps)
+			break
+		}
+		more = c.op(&op)
+		switch op.Kind {
+		case Cancel:
+			tx.Cancels++
+		case CancelAll:
+			tx.CancelAlls++
+		default:
+		}
+	}
+	tx.End = c.at
+}
+
+// lastBlock decodes the last block that a transaction names, or returns 0 if it names none.
+func (c *cursor) lastBlock() uint64 {
+	if c.at >= len(c.data) || c.data[c.at] != tagLastBlock {
+		return 0
+	}
+	c.at++
+	c.edition = 1
+	last := c.uvarint()
+	if last == 0 {
+		c.fail(flawLastBlock)
+	}
+	return last
+}

@@ -1,0 +1,182 @@
+package frame_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+var noSignature = make([]byte, frame.SignatureSize)
+
+// anyOp draws an operation with only its own kind's fields set.
+func anyOp(t *rapid.T) frame.Op {
+	number, small := rapid.Uint64(), rapid.Uint8()
+	key := [32]byte(rapid.SliceOfN(small, 32, 32).Draw(t, "key"))
+	a, b, c := small.Draw(t, "a"), number.Draw(t, "b"), number.Draw(t, "c")
+	id := rapid.Uint32().Draw(t, "id")
+	return rapid.SampledFrom([]frame.Op{
+		{Kind: frame.Transfer, Asset: a, Account: b, Amount: c},
+		{Kind: frame.PlaceOrder, Market: a, OrderID: id, Price: b, Lots: c, Side: frame.Side(key[0] % 2), TimeInForce: frame.TimeInForce(key[1] % 3)},
+		{Kind: frame.Transfer, Asset: a, Account: b, Amount: c, Reference: frame.NewReference(rapid.String().Draw(t, "reference"))},
+		{Kind: frame.Cancel, Market: a, OrderID: id},
+		{Kind: frame.CancelAll, Market: a},
+		{Kind: frame.Withdraw, Asset: a, PublicKey: key, Amount: b},
+		{Kind: frame.OpenAccount, PublicKey: key},
+		{Kind: frame.AddKey, PublicKey: key, TradeOnly: a%2 == 1},
+		{Kind: frame.RevokeKey, Key: b},
+	}).Draw(t, "op")
+}
+
+// reencode decodes a frame into its transactions, each with the frame's s.
+func reencode(kind frame.Kind, data []byte) (txs [][]byte, ok bool) {
+	r := frame.NewReader(kind, data)
+	for tx := (frame.Entry{}); r.Next(&tx); {
+		var ops []frame.Op
+		reader := tx.OpReader(data)
+		for op := (frame.Op{}); reader.Next(&op); {
+			ops = append(ops, op)
+		}
+		body := frame.AppendExpiringBody(nil, tx.Key, tx.Sequence, tx.LastBlock, ops)
+		txs = append(txs, slices.Concat(body, tx.R(data)[:], frame.S(data)[:]))
+	}
+	return txs, r.Done()
+}
+
+func TestWhatIsEncodedDecodes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var txs [][]byte
+		for range rapid.IntRange(1, 8).Draw(t, "txs") {
+			key, sequence := rapid.Uint64().Draw(t, "key"), rapid.Uint64().Draw(t, "sequence")
+			ops := rapid.SliceOfN(rapid.Custom(anyOp), 1, 20).Draw(t, "ops")
+			data := append(frame.AppendExpiringBody(nil, key, sequence, rapid.Uint64().Draw(t, "last block"), ops), noSignature...)
+			tx, err := frame.ParseTx(data)
+			require.NoError(t, err)
+			require.Equal(t, []any{key, sequence, len(ops), ops}, []any{tx.Key, tx.Sequence, tx.Ops, tx.AppendOps(nil)})
+			require.True(t, frame.WellFormed(frame.Forced, data))
+			txs = append(txs, data)
+		}
+		got, ok := reencode(frame.Sequenced, frame.AppendFrame(nil, txs, new([32]byte), 9))
+		require.True(t, ok)
+		require.Equal(t, txs, got)
+	})
+}
+
+func TestMalformedTransactionsNameTheirFlaw(t *testing.T) {
+	for body, cause := range map[string]string{
+		"":                             "cannot hold",
+		"0702":                         "middle of a field",
+		"07028100ac02e209":             "middle of a field", // promises another operation
+		"8700020400":                   "shortest form",
+		"07ffffffffffffffffff020400":   "passes 64 bits",
+		"07ffffffffffffffffff81000400": "passes 64 bits",
+		"070203008080808010":           "passes 32 bits",
+		"070200":                       "unknown kind",
+		"070209":                       "unknown kind",
+		"07021400":                     "undefined flags",
+		"07026200010101":               "undefined flags",
+		"070289000400":                 "last block is 0",
+		"07028901":                     "middle of a field",
+		"0702890189010400":             "unknown kind",
+		"0702840089010400":             "unknown kind",
+		"07021100010100":               "printable ASCII",
+		"070211000101010a":             "printable ASCII",
+		"07021100010125" + strings.Repeat("61", 37): "printable ASCII",
+		"07022100010100": "middle of a field",
+		"070231000101":   "undefined flags",
+		"0702040000":     "bytes follow",
+		"0702" + strings.Repeat("8400", 256) + "0400": "more than 256",
+		strings.Repeat("00", frame.MaxTxSize):         "the limit is",
+	} {
+		data, err := hex.DecodeString(body)
+		require.NoError(t, err)
+		data = append(data, noSignature...)
+		_, err = frame.ParseTx(data)
+		require.ErrorIs(t, err, frame.ErrMalformed, body)
+		require.ErrorContains(t, err, cause, body)
+		require.False(t, frame.WellFormed(frame.Forced, data), body)
+	}
+}
+
+func TestAnUndefinedOperationNeverPassesForAnother(t *testing.T) {
+	for _, op := range []frame.Op{
+		{}, {Kind: 0x14}, {Kind: 0x84}, {Kind: frame.PlaceOrder, Side: 2}, {Kind: frame.PlaceOrder, TimeInForce: 4},
+	} {
+		_, err := frame.ParseBody(frame.AppendBody(nil, 0, 0, []frame.Op{op, {Kind: frame.CancelAll}}))
+		require.ErrorIs(t, err, frame.ErrMalformed, "%+v", op)
+	}
+}
+
+func TestTheLargestTransactionFitsAFrame(t *testing.T) {
+	op := frame.Op{Kind: frame.Transfer, Account: 1 << 63, Amount: 1 << 63, Reference: frame.NewReference(strings.Repeat("a", frame.MaxReferenceText))}
+	tx := append(frame.AppendExpiringBody(nil, 1<<63, 1<<63, 1<<63, slices.Repeat([]frame.Op{op}, frame.MaxOps)), noSignature...)
+	require.True(t, frame.WellFormed(frame.Sequenced, frame.AppendFrame(nil, [][]byte{tx}, new([32]byte), frame.TxWork)))
+	require.Panics(t, func() { frame.AppendFrame(nil, [][]byte{tx, tx}, new([32]byte), 0) })
+}
+
+func TestATransferIsPostedInAtMost50Bytes(t *testing.T) {
+	// The last of 30 million accounts, after 2 million transactions, pays another 20,000.00.
+	op := frame.Op{Kind: frame.Transfer, Account: 29_999_998, Amount: 2_000_000}
+	tx := append(frame.AppendBody(nil, 29_999_999, 2_000_000, []frame.Op{op}), noSignature...)
+	data := frame.AppendFrame(nil, slices.Repeat([][]byte{tx}, frame.MaxSignatures), new([32]byte), 0)
+	require.LessOrEqual(t, len(data), 50*frame.MaxSignatures)
+}
+
+func TestALeafCoversEverythingAboutAFrame(t *testing.T) {
+	data := bytes.Repeat([]byte{1}, 2*frame.PageSize)
+	seen := map[[32]byte]bool{}
+	for i, p := range []frame.Placed{
+		{Bytes: data}, {Bytes: data, First: true}, {Bytes: data, Paid: 1}, {Bytes: data, Kind: frame.Forced},
+		{Bytes: data[1:]}, {Bytes: append(data[1:], 2)}, {Bytes: data[:frame.PageSize]}, {},
+	} {
+		require.False(t, seen[p.Leaf()], i)
+		seen[p.Leaf()] = true
+	}
+}
+
+func TestBridgeEncodings(t *testing.T) {
+	item := frame.DepositItem{Account: frame.NewAccount, PublicKey: [32]byte{1, 31: 2}, Refund: [32]byte{3, 31: 4}, Asset: 5, Amount: 1<<63 + 6}
+	var decoded frame.DepositItem
+	require.True(t, decoded.Decode(item.Append(nil)))
+	require.Equal(t, item, decoded)
+	require.False(t, decoded.Decode(item.Append([]byte{0})))
+
+	for _, w := range []frame.Withdrawal{{}, {To: [32]byte{1, 31: 2}, Asset: 3, Amount: 1<<63 + 4}} {
+		cell := w.Cell()
+		got, ok := frame.DecodeWithdrawal(cell)
+		require.True(t, ok)
+		require.Equal(t, w, got)
+		cell[63] = 1
+		_, ok = frame.DecodeWithdrawal(cell)
+		require.False(t, ok)
+	}
+	_, ok := frame.DecodeWithdrawal([64]byte{})
+	require.False(t, ok, "an empty cell is no withdrawal")
+}
+
+// Whatever decodes must encode back to the same bytes, and admission must
+// agree with replay on what is a transaction.
+func FuzzDecode(f *testing.F) { // fault V4
+	for _, v := range buildVectors().Transactions {
+		f.Add([]byte(v.Transaction))
+		f.Add(frame.AppendFrame(nil, [][]byte{v.Transaction, v.Transaction}, new([32]byte), 1))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, err := frame.ParseTx(data)
+		txs, ok := reencode(frame.Forced, data)
+		require.Equal(t, err == nil, ok)
+		if ok {
+			require.Equal(t, [][]byte{data}, txs)
+		}
+		if txs, ok = reencode(frame.Sequenced, data); ok {
+			_, work := frame.Cost(frame.Sequenced, data)
+			require.Equal(t, data, frame.AppendFrame(nil, txs, frame.S(data), work))
+		}
+	})
+}

@@ -1,0 +1,168 @@
+package frame
+
+import "encoding/binary"
+
+// OpKind says what an operation does. The numbers are part of the signed format.
+type OpKind uint8
+
+// The operations, with the fields of [Op] that each uses, in their order on the wire.
+const (
+	Transfer    OpKind = 1 // Asset, Account, Amount, and Reference if there is one
+	PlaceOrder  OpKind = 2 // Side, TimeInForce (in the tag); Market, OrderID, Price, Lots
+	Cancel      OpKind = 3 // Market, OrderID
+	CancelAll   OpKind = 4 // Market, which may be AllMarkets
+	Withdraw    OpKind = 5 // Asset, PublicKey (the ledger address), Amount
+	OpenAccount OpKind = 6 // PublicKey
+	AddKey      OpKind = 7 // TradeOnly (in the tag); PublicKey
+	RevokeKey   OpKind = 8 // Key
+)
+
+// Side says whether an order buys or sells its market's base asset.
+type Side uint8
+
+// The sides of a book.
+const (
+	Buy  Side = 0
+	Sell Side = 1
+)
+
+// Opposite returns the side that s trades with.
+func (s Side) Opposite() Side { return s ^ 1 }
+
+// TimeInForce says what becomes of the part of an order that does not trade at once.
+type TimeInForce uint8
+
+// The times in force.
+const (
+	GoodTillCancelled TimeInForce = 0 // the remainder rests
+	ImmediateOrCancel TimeInForce = 1 // the remainder is dropped
+	PostOnly          TimeInForce = 2 // it rests whole, or is refused if it would trade
+)
+
+// AllMarkets is the market of a CancelAll that means every market.
+const AllMarkets = 255
+
+// Op is one operation. Fields that its Kind does not use are zero when decoded
+// and ignored when encoded.
+type Op struct {
+	Kind        OpKind
+	Side        Side
+	TimeInForce TimeInForce
+	TradeOnly   bool // the added key may place and cancel orders, and nothing else
+	Asset       uint8
+	Market      uint8
+	Reference   Reference // the rules refuse a second transfer from one account with the same
+	OrderID     uint32    // the client's name for an order, unique among its open orders in Market
+	Account     uint64    // the receiver
+	Key         uint64    // an index in the key table
+	Amount      uint64    // in the asset's smallest unit
+	Price       uint64    // in ticks
+	Lots        uint64
+	PublicKey   [32]byte
+}
+
+// HasReference is !op.Reference.IsZero(), without the copy.
+func (op *Op) HasReference() bool { return op.Reference.form != noReference }
+
+// An operation starts with a tag byte: more(1) flags(3) kind(4). Marking all
+// but the last operation saves the byte that a count would take.
+const (
+	tagKind       = 0x0f
+	tagFlagsShift = 4
+	tagFlags      = 0x07
+	tagMore       = 0x80
+
+	// tagLastBlock may come before the first operation, with a varint. It is no operation itself.
+	tagLastBlock = tagMore | 9
+)
+
+// invalidFlags is a value that no operation may carry. A side or time in force
+// that is out of range encodes to it, so it cannot pass for a different order.
+const invalidFlags = tagFlags
+
+func (op *Op) tag(more bool) byte {
+	var flags byte
+	switch {
+	case op.Kind > RevokeKey:
+		return 0
+	case op.Kind == Transfer:
+		flags = op.Reference.form
+	case op.Kind == PlaceOrder && (op.Side > Sell || op.TimeInForce > PostOnly):
+		flags = invalidFlags
+	case op.Kind == PlaceOrder:
+		flags = byte(op.TimeInForce)<<1 | byte(op.Side)
+	case op.Kind == AddKey && op.TradeOnly:
+		flags = 1
+	}
+	tag := flags<<tagFlagsShift | byte(op.Kind)
+	if more {
+		tag |= tagMore
+	}
+	return tag
+}
+
+func appendOp(dst []byte, op *Op, more bool) []byte {
+	dst = append(dst, op.tag(more))
+	switch op.Kind {
+	case Transfer:
+		dst = binary.AppendUvarint(append(dst, op.Asset), op.Account)
+		dst = appendReference(binary.AppendUvarint(dst, op.Amount), &op.Reference)
+	case PlaceOrder:
+		dst = binary.AppendUvarint(append(dst, op.Market), uint64(op.OrderID))
+		dst = binary.AppendUvarint(dst, op.Price)
+		dst = binary.AppendUvarint(dst, op.Lots)
+	case Cancel:
+		dst = binary.AppendUvarint(append(dst, op.Market), uint64(op.OrderID))
+	case CancelAll:
+		dst = append(dst, op.Market)
+	case Withdraw:
+		dst = append(append(dst, op.Asset), op.PublicKey[:]...)
+		dst = binary.AppendUvarint(dst, op.Amount)
+	case OpenAccount, AddKey:
+		dst = append(dst, op.PublicKey[:]...)
+	case RevokeKey:
+		dst = binary.AppendUvarint(dst, op.Key)
+	}
+	return dst
+}
+
+// op decodes one operation and reports whether another follows it. It sets only the fields that the operation has.
+func (c *cursor) op(op *Op) (more bool) {
+	tag := c.byte()
+	flags := tag >> tagFlagsShift & tagFlags
+	op.Kind = OpKind(tag & tagKind)
+	var maxFlags byte
+	switch op.Kind {
+	case Transfer:
+		op.Asset, op.Account, op.Amount = c.byte(), c.uvarint(), c.uvarint()
+		if flags == textReference || flags == digestReference {
+			maxFlags = flags
+			c.reference(&op.Reference, flags)
+		}
+	case PlaceOrder:
+		maxFlags = byte(PostOnly)<<1 | byte(Sell)
+		op.Side, op.TimeInForce = Side(flags&1), TimeInForce(flags>>1)
+		op.Market, op.OrderID, op.Price, op.Lots = c.byte(), c.uvarint32(), c.uvarint(), c.uvarint()
+	case Cancel:
+		op.Market, op.OrderID = c.byte(), c.uvarint32()
+	case CancelAll:
+		op.Market = c.byte()
+	case Withdraw:
+		op.Asset = c.byte()
+		c.key(&op.PublicKey)
+		op.Amount = c.uvarint()
+	case OpenAccount:
+		c.key(&op.PublicKey)
+	case AddKey:
+		maxFlags, op.TradeOnly = 1, flags == 1
+		c.key(&op.PublicKey)
+	case RevokeKey:
+		op.Key = c.uvarint()
+	default:
+		c.fail(flawKind)
+	}
+	if flags > maxFlags {
+		c.fail(flawFlags)
+	}
+	return tag&tagMore != 0 && c.flaw == flawNone
+}

@@ -1,0 +1,100 @@
+package frame
+
+// Entry is one transaction inside a frame. It holds offsets and not slices,
+// so it can be kept without keeping the frame.
+type Entry struct {
+	Key        uint64 // the signer's index in the key table
+	Sequence   uint64
+	LastBlock  uint64 // the last in which it may take effect, or 0 for any
+	Ops        int    // how many operations it has
+	Start, End int    // the body is data[Start:End], and R follows it
+	// How many of its operations are a Cancel, and how many a CancelAll.
+	Cancels, CancelAlls uint16
+	opsAt               int
+}
+
+// Body returns the entry's signed bytes, within the frame's data.
+func (e *Entry) Body(data []byte) []byte { return data[e.Start:e.End] }
+
+// R returns the first half of the entry's signature, within the frame's data.
+func (e *Entry) R(data []byte) *[PointSize]byte { return (*[PointSize]byte)(data[e.End:]) }
+
+// OpReader returns a reader of the entry's operations, within the frame's data.
+func (e *Entry) OpReader(data []byte) OpReader {
+	return OpReader{cursor: cursor{data: data[:e.End], at: e.opsAt}, more: true}
+}
+
+// S returns the scalar that ends a well-formed sequenced or forced frame.
+func S(data []byte) *[ScalarSize]byte { return (*[ScalarSize]byte)(data[len(data)-ScalarSize:]) }
+
+// Reader walks the transactions of a sequenced or forced frame:
+//
+//	r := frame.NewReader(kind, data)
+//	for tx := (frame.Entry{}); r.Next(&tx); { ... }
+//	if !r.Done() { /* malformed */ }
+type Reader struct {
+	cursor cursor
+	left   int
+}
+
+// NewReader returns a reader of data, which may be any bytes. A deposit holds
+// no transactions, and reads as malformed.
+func NewReader(kind Kind, data []byte) Reader {
+	var start, count int
+	if kind == Forced {
+		count = 1
+	} else if h, ok := ReadHeader(data); ok && kind == Sequenced && h.InBounds() && h.Size() == len(data) {
+		start, count = HeaderSize, int(h.Signatures)
+	}
+	if count == 0 || len(data) < start+ScalarSize || len(data) > MaxFrameSize {
+		return Reader{cursor: cursor{flaw: flawShort}}
+	}
+	return Reader{cursor: cursor{data: data[:len(data)-ScalarSize], at: start}, left: count}
+}
+
+// Next decodes the next transaction into tx. It returns false at the end of
+// the frame or at a flaw; [Reader.Done] tells which.
+func (r *Reader) Next(tx *Entry) bool {
+	if r.left == 0 || r.cursor.flaw != flawNone {
+		return false
+	}
+	r.left--
+	r.cursor.body(tx)
+	return r.cursor.skip(PointSize) && r.cursor.flaw == flawNone
+}
+
+// Done reports whether the whole frame has been read and was well formed.
+func (r *Reader) Done() bool {
+	return r.left == 0 && r.cursor.flaw == flawNone && r.cursor.at == len(r.cursor.data)
+}
+
+// Edition returns the first edition of the rules that can read the transactions
+// so far. To an earlier one the frame is malformed.
+func (r *Reader) Edition() uint32 { return r.cursor.edition }
+
+// WellFormed reports whether data is a sequenced or forced frame that decodes
+// to exactly the transactions that it declares. It checks no signature.
+func WellFormed(kind Kind, data []byte) bool {
+	r := NewReader(kind, data)
+	var tx Entry
+	for r.Next(&tx) {
+		continue
+	}
+	return r.Done()
+}
+
+// OpReader walks the operations of one transaction.
+type OpReader struct {
+	cursor cursor
+	more   bool
+}
+
+// Next decodes the next operation into op, and returns false after the last.
+func (r *OpReader) Next(op *Op) bool {
+	if !r.more {
+		return false
+	}
+	*op = Op{}
+	r.more = r.cursor.op(op)
+	return r.cursor.flaw == flawNone
+}

@@ -1,0 +1,53 @@
+package frame
+
+import (
+	"encoding/hex"
+	"fmt"
+)
+
+// name returns the stable name of an enumeration's value.
+func name[T ~uint8](value T, names ...string) string {
+	if int(value) < len(names) && names[value] != "" {
+		return names[value]
+	}
+	return fmt.Sprintf("undefined(%d)", uint8(value))
+}
+
+func (k OpKind) String() string {
+	return name(k, "", "transfer", "place_order", "cancel", "cancel_all", "withdraw", "open_account", "add_key", "revoke_key")
+}
+
+func (s Side) String() string { return name(s, "buy", "sell") }
+
+func (t TimeInForce) String() string { return name(t, "gtc", "ioc", "post_only") }
+
+func (k Kind) String() string { return name(k, "sequenced", "deposit", "forced") }
+
+func (f flaw) String() string {
+	return name(f, "no flaw",
+		"the body ends in the middle of a field",
+		"a varint is not in its shortest form or passes 64 bits",
+		"an order id passes 32 bits",
+		"an operation is of an unknown kind",
+		"an operation's tag has undefined flags",
+		fmt.Sprintf("there are more than %d operations", MaxOps),
+		"bytes follow the last operation",
+		fmt.Sprintf("a readable reference is not 1 to %d bytes of printable ASCII", MaxReferenceText),
+		"the last block is 0")
+}
+
+func (c ChainID) String() string { return hex.EncodeToString(c[:]) }
+
+// MarshalText returns the id in hex.
+func (c ChainID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, c[:]), nil }
+
+// UnmarshalText reads an id in hex.
+func (c *ChainID) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(c)) {
+		return fmt.Errorf("a chain id has %d hex digits, not %d", hex.EncodedLen(len(c)), len(text))
+	}
+	if _, err := hex.Decode(c[:], text); err != nil {
+		return fmt.Errorf("chain id: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package frame_test
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"math"
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/sig"
+)
+
+var rewrite = flag.Bool("rewrite", false, "write "+vectorsFile+" anew")
+
+const vectorsFile = "testdata/signing.json"
+
+type hexBytes []byte
+
+func (b hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b), nil }
+
+// vectors is the file that other clients are tested against. 64-bit numbers are strings.
+type vectors struct {
+	Version      int           `json:"version"`
+	Chain        frame.ChainID `json:"chain"`
+	Seed         hexBytes      `json:"seed"`
+	PublicKey    hexBytes      `json:"publicKey"`
+	Transactions []txVector    `json:"transactions"`
+	// Edition1 has what only that edition and later ones can read.
+	Edition1 []txVector `json:"edition1"`
+	// Frame holds the first three transactions, and declares 100 units of work.
+	Frame hexBytes `json:"frame"`
+}
+
+type txVector struct {
+	Name        string           `json:"name"`
+	Domain      string           `json:"domain"`
+	Key         uint64           `json:"key,string"`
+	Sequence    uint64           `json:"sequence,string"`
+	LastBlock   uint64           `json:"lastBlock,string,omitempty"`
+	Ops         []map[string]any `json:"ops"`
+	Body        hexBytes         `json:"body"`
+	Message     hexBytes         `json:"message"`
+	ID          merkle.Hash      `json:"id"`
+	Transaction hexBytes         `json:"transaction"`
+}
+
+func describe(op frame.Op) map[string]any {
+	decimal := func(n uint64) string { return strconv.FormatUint(n, 10) }
+	key := hexBytes(op.PublicKey[:])
+	fields := map[frame.OpKind]map[string]any{
+		frame.Transfer: {"asset": op.Asset, "account": decimal(op.Account), "amount": decimal(op.Amount)},
+		frame.PlaceOrder: {
+			"market": op.Market, "orderId": op.OrderID, "side": op.Side.String(),
+			"timeInForce": op.TimeInForce.String(), "price": decimal(op.Price), "lots": decimal(op.Lots),
+		},
+		frame.Cancel:      {"market": op.Market, "orderId": op.OrderID},
+		frame.CancelAll:   {"market": op.Market},
+		frame.Withdraw:    {"asset": op.Asset, "address": key, "amount": decimal(op.Amount)},
+		frame.OpenAccount: {"publicKey": key},
+		frame.AddKey:      {"publicKey": key, "tradeOnly": op.TradeOnly},
+		frame.RevokeKey:   {"key": decimal(op.Key)},
+	}[op.Kind]
+	if !op.Reference.IsZero() {
+		fields["reference"] = op.Reference.String()
+	}
+	fields["kind"] = op.Kind.String()
+	return fields
+}
+
+func buildVectors() vectors {
+	// The key of RFC 8032's first test.
+	seed, _ := hex.DecodeString("9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60")
+	private := ed25519.NewKeyFromSeed(seed)
+	public := [32]byte(private.Public().(ed25519.PublicKey))
+	v := vectors{Version: 1, Seed: seed, PublicKey: public[:]}
+	for i := range v.Chain {
+		v.Chain[i] = byte(i + 1)
+	}
+	sign := func(name string, domain frame.Domain, key, sequence, lastBlock uint64, ops ...frame.Op) txVector {
+		body := frame.AppendExpiringBody(nil, key, sequence, lastBlock, ops)
+		tx := txVector{
+			Name: name, Domain: string(domain), Key: key, Sequence: sequence, LastBlock: lastBlock, Body: body,
+			Message: frame.AppendMessage(nil, v.Chain, domain, body), ID: frame.ID(v.Chain, domain, body),
+			Transaction: frame.SignExpiring(private, v.Chain, domain, key, sequence, lastBlock, ops),
+		}
+		for _, op := range ops {
+			tx.Ops = append(tx.Ops, describe(op))
+		}
+		return tx
+	}
+	add := func(name string, domain frame.Domain, key, sequence uint64, ops ...frame.Op) {
+		v.Transactions = append(v.Transactions, sign(name, domain, key, sequence, 0, ops...))
+	}
+	order := func(side frame.Side, tif frame.TimeInForce) frame.Op {
+		return frame.Op{Kind: frame.PlaceOrder, Side: side, TimeInForce: tif, Market: 3, OrderID: 128, Price: 1250, Lots: 40}
+	}
+	const sequenced, most = frame.DomainSequenced, math.MaxUint64
+	transfer := frame.Op{Kind: frame.Transfer, Account: 300, Amount: 1250}
+	withdraw := frame.Op{Kind: frame.Withdraw, Asset: 1, PublicKey: public, Amount: 16_384}
+
+	add("transfer", sequenced, 7, 2, transfer)
+	add("replace a quote", sequenced, 7, 3, frame.Op{Kind: frame.Cancel, Market: 3, OrderID: 127}, order(frame.Sell, frame.PostOnly))
+	add("withdraw", sequenced, 7, 4, withdraw)
+	add("every side and time in force", sequenced, 0, 0,
+		order(frame.Buy, frame.GoodTillCancelled), order(frame.Buy, frame.ImmediateOrCancel), order(frame.Buy, frame.PostOnly),
+		order(frame.Sell, frame.GoodTillCancelled), order(frame.Sell, frame.ImmediateOrCancel), order(frame.Sell, frame.PostOnly))
+	add("cancel all in one market", sequenced, 2_999_999, 16_383, frame.Op{Kind: frame.CancelAll, Market: 11})
+	add("open an account", sequenced, 7, 5, frame.Op{Kind: frame.OpenAccount, PublicKey: public})
+	add("keys", sequenced, 7, 6, frame.Op{Kind: frame.AddKey, PublicKey: public},
+		frame.Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: true}, frame.Op{Kind: frame.RevokeKey, Key: 3_000_000})
+	add("largest numbers", sequenced, most, most, frame.Op{Kind: frame.Transfer, Asset: 63, Account: 1<<53 + 1, Amount: most},
+		frame.Op{Kind: frame.PlaceOrder, Market: 254, OrderID: math.MaxUint32, Price: math.MaxUint32, Lots: most})
+	add("forced exit", frame.DomainForced, 7, 0, frame.Op{Kind: frame.CancelAll, Market: frame.AllMarkets}, withdraw)
+	add("forced transfer", frame.DomainForced, 7, 2, transfer)
+
+	invoice := func(name, text string, lastBlock uint64) txVector {
+		op := transfer
+		op.Reference = frame.NewReference(text)
+		tx := sign(name, sequenced, 7, 2, lastBlock, op)
+		tx.Ops[0]["reference"] = text
+		return tx
+	}
+	v.Edition1 = []txVector{
+		invoice("a readable reference and a last block", "INV-7", 500),
+		invoice("the longest readable reference", "123e4567-e89b-12d3-a456-426614174000", 0),
+		invoice("a long reference is hashed", "123e4567-e89b-12d3-a456-426614174000!", 0),
+		invoice("so is one that is not ASCII", "Fattura n° 5", 0),
+		invoice("a digest stands for itself", frame.NewReference("Fattura n° 5").String(), 0),
+		sign("an order that expires", sequenced, 7, 3, most, order(frame.Buy, frame.GoodTillCancelled)),
+		sign("a forced withdrawal that expires", frame.DomainForced, 7, 0, 1, withdraw),
+	}
+
+	var txs [][]byte
+	var challenges []sig.Challenge
+	var scalars [][32]byte
+	for _, tx := range v.Transactions[:3] {
+		r := (*[32]byte)(tx.Transaction[len(tx.Body):])
+		txs, scalars = append(txs, tx.Transaction), append(scalars, *frame.S(tx.Transaction))
+		challenges = append(challenges, sig.ChallengeOf(r, &public, tx.Message))
+	}
+	s := sig.Aggregate(challenges, scalars)
+	v.Frame = frame.AppendFrame(nil, txs, &s, 100)
+	return v
+}
+
+func TestPublishedVectorsAreCurrent(t *testing.T) {
+	want, err := json.MarshalIndent(buildVectors(), "", "  ")
+	require.NoError(t, err)
+	if *rewrite {
+		require.NoError(t, os.WriteFile(vectorsFile, append(want, '\n'), 0o644))
+	}
+	got, err := os.ReadFile(vectorsFile)
+	require.NoError(t, err)
+	require.JSONEq(t, string(want), string(got), "the signed format has changed, which breaks every client")
+	require.Equal(t, "07020100ac02e209", hex.EncodeToString(buildVectors().Transactions[0].Body), "the example in the docs")
+}
+
+func TestASignatureServesOneChainAndDomain(t *testing.T) { // fault E3
+	v := buildVectors()
+	for _, vector := range v.Transactions {
+		tx, err := frame.ParseTx(vector.Transaction)
+		require.NoError(t, err)
+		var served [][]byte
+		for _, chain := range []frame.ChainID{v.Chain, {}} {
+			for _, domain := range []frame.Domain{frame.DomainSequenced, frame.DomainForced, frame.DomainLedger} {
+				if message := frame.AppendMessage(nil, chain, domain, tx.Body); sig.Verify(v.PublicKey, message, tx.Signature[:]) {
+					served = append(served, message)
+				}
+			}
+		}
+		require.Equal(t, [][]byte{vector.Message}, served, vector.Name)
+	}
+}

@@ -1,0 +1,9 @@
+//go:build !amd64
+
+package hint
+
+import "unsafe"
+
+func pause()                            {}
+func willRead(unsafe.Pointer, uintptr)  {}
+func willWrite(unsafe.Pointer, uintptr) {}

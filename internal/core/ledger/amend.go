@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+// Amendment is a change of the chain's terms. From Height on, no frame is placed
+// until all earlier batches are final, as for an [Upgrade], and one pause can serve
+// both. Then the terms switch. If the game's have changed, every stake is paid back.
+type Amendment struct {
+	Height uint64 `json:"height"`
+	genesis.Terms
+	// Returns are reserves that go back to their owners at the switch.
+	Returns []genesis.Reserve `json:"returns,omitempty"`
+}
+
+// appendJSON adds a value whose fields may grow from release to release.
+func appendJSON(dst []byte, value any) []byte {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("ledger: encode %T: %v", value, err))
+	}
+	return appendBytes(dst, text)
+}
+
+// readJSON reads only what appendJSON would write, so that the value has one encoding.
+func readJSON(r *reader, value any) bool {
+	text := r.bytes()
+	return json.Unmarshal(text, value) == nil && bytes.Equal(appendJSON(nil, value)[lengthSize:], text)
+}
+
+// terms returns the genesis as amended. It needs no lock.
+func (s *State) terms() *genesis.Genesis { return s.inForce.Load() }
+
+// Terms returns the terms in force, which are the genesis's until a decree amends them.
+func (s *State) Terms() genesis.Terms { return s.terms().Terms() }
+
+// Limits returns the limits in force. It needs no lock.
+func (s *State) Limits() genesis.Limits { return s.terms().Limits }
+
+// Amendment returns the amendment that is scheduled or under way, if there is one.
+func (s *State) Amendment() (Amendment, bool) {
+	if s.amendment == nil {
+		return Amendment{}, false
+	}
+	return *s.amendment, true
+}
+
+// PausesAt returns the block from which an upgrade or an amendment pauses data, if one is pending.
+func (s *State) PausesAt() (height uint64, pending bool) {
+	switch {
+	case s.upgrade != nil && (s.amendment == nil || s.upgrade.Height < s.amendment.Height):
+		return s.upgrade.Height, true
+	case s.amendment != nil:
+		return s.amendment.Height, true
+	}
+	return 0, false
+}
+
+// pausedAt reports whether the block at height may place no frames.
+func (s *State) pausedAt(height uint64) bool {
+	from, pending := s.PausesAt()
+	return pending && height >= from
+}
+
+// CheckAmendment says why the chain could not run under a. What passes now still
+// will at the switch, since reserves can only grow and the money in use only fall.
+func (s *State) CheckAmendment(a Amendment) error {
+	inUse, named := s.InUse(), map[Address]bool{}
+	for _, back := range a.Returns {
+		if held := s.ReserveOf(back.Address); back.Amount == 0 || back.Amount > held || named[back.Address] {
+			return fmt.Errorf("%w: it returns %d to %s, who has %d in reserve and may be named once", ErrTerms, back.Amount, back.Address, held)
+		}
+		inUse, named[back.Address] = inUse+back.Amount, true
+	}
+	if err := s.genesis.CheckTerms(s.Terms(), a.Terms, inUse); err != nil {
+		return fmt.Errorf("%w: %w", ErrTerms, err)
+	}
+	if err := checkChunkLimit(s.Limits(), a.Limits); err != nil {
+		return fmt.Errorf("%w: %w", ErrTerms, err)
+	}
+	return nil
+}
+
+// checkOrder checks what a decree in the block at height would schedule.
+func (s *State) checkOrder(b *Decree, height uint64) error {
+	if b.Action == ForgiveDebt || b.Action == BarStake {
+		return s.game.CheckDebtor(b.Stake, b.Action == BarStake)
+	}
+	at := b.Upgrade.Height
+	if b.Action == ScheduleAmendment {
+		at = b.Amendment.Height
+	} else if b.Action != ScheduleUpgrade {
+		return nil
+	}
+	if earliest := height + 2*s.game.Params().Window; at < earliest {
+		return fmt.Errorf("%w: it is for block %d, and the earliest is %d", ErrNotice, at, earliest)
+	}
+	if b.Action == ScheduleAmendment {
+		return s.CheckAmendment(b.Amendment)
+	}
+	return s.checkEdition(b.Upgrade)
+}
+
+func (s *State) schedule(a Amendment) {
+	a.Returns = slices.Clone(a.Returns)
+	s.amendment = &a
+}
+
+// finishAmendment switches terms once the old ones have nothing left to decide.
+func (s *State) finishAmendment(e *Effects) {
+	a := s.amendment
+	if a == nil || s.height < a.Height || len(s.sealed) > 0 {
+		return
+	}
+	if a.Game != s.game.Params() {
+		s.settle(s.game.Reopen(a.Game), e)
+	}
+	for _, back := range a.Returns {
+		s.giveBack(back.Address, back.Amount)
+	}
+	s.inForce.Store(s.genesis.Under(a.Terms))
+	s.amendment, e.Amended = nil, true
+}

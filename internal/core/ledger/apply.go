@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/parallel"
+)
+
+// Effects is what one block did. Its bytes point into the block's transactions,
+// or into equal ones that were decoded earlier, and must not be changed.
+type Effects struct {
+	Height uint64
+	Txs    []*Tx               // with the moves of each bundle in its place; every one took effect
+	Lanes  [Lanes]genesis.Lane // the slots and bytes used, by [Lane]
+
+	Frames []frame.Placed // in posted order
+	Leaves []merkle.Hash  // of Frames
+	Chunks []TakenChunk
+	Inbox  []InboxItem // that joined the inbox
+	Sealed *Batch      // if the block sealed one; Frames are its last
+
+	Game     []game.Event
+	Payments []Payment
+	Image    merkle.Hash // the guest image that judged the block's step proofs
+	Upgraded bool        // [State.Image] is new from the next block on
+	Amended  bool        // [State.Terms] are new from the next block on
+}
+
+// TakenChunk says where a chunk's own frames went.
+type TakenChunk struct {
+	Number     uint64
+	Hash       merkle.Hash
+	Start, End int // they are Effects.Frames[Start:End]
+}
+
+// Apply runs the next block, whose bytes must not change afterwards. It fails,
+// and changes nothing, exactly when [State.Validate] would. For a block that
+// validators have signed, that means [ErrUnknownImage] or another chain. It also
+// needs the data of each of the block's [References], in order.
+func (s *State) Apply(txs [][]byte, data ...*Data) (*Effects, error) {
+	p, err := s.planBlock(txs)
+	if err == nil {
+		err = p.attach(data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.proposal = nil
+	e := &Effects{Height: p.height, Txs: p.txs, Lanes: p.lanes, Image: s.image}
+	s.placeFrames(p, e)
+	for _, tx := range p.txs {
+		s.commit(tx, e)
+	}
+	s.endBlock(e)
+	return e, nil
+}
+
+func (s *State) commit(tx *Tx, e *Effects) {
+	switch b := tx.Body.(type) {
+	case *Send:
+		s.collect(tx)
+		s.bank.credit(holding{b.To, b.Asset}, b.Amount)
+	case *Inbox:
+		s.collect(tx)
+		s.takeIn(tx.Signer, b, e)
+	case *Reserve:
+		s.collect(tx)
+		s.setAside(tx.Signer, b.Amount)
+	case *Payout:
+		s.pay(b, e)
+	case *Rotate:
+		s.setOperator(b.Key)
+	case *Decree:
+		s.enact(b)
+	case *Play:
+		played, err := s.game.Apply(s.Env(), game.Key(tx.Signer), b.Tx)
+		if err != nil {
+			panic(fmt.Sprintf("chain: the game refused what its draft took: %v", err))
+		}
+		s.settle(played, e)
+	}
+}
+
+// placeFrames orders the block's frames. It runs before the block's other
+// transactions, so it sees neither their inbox items nor their payouts.
+func (s *State) placeFrames(p *plan, e *Effects) {
+	var pages [][]merkle.Hash // of each frame; nil for the inbox's
+	var height uint64
+	if s.Edition() >= 1 {
+		height = p.height
+	}
+	place := func(kind frame.Kind, data []byte, hashes []merkle.Hash) {
+		e.Frames = append(e.Frames, frame.Placed{Kind: kind, First: len(e.Frames) == 0, Paid: s.paid, Height: height, Bytes: data})
+		pages = append(pages, hashes)
+	}
+	placeInbox := func(through uint64) {
+		for s.inbox.placed < min(through, p.placeable) {
+			item := s.inbox.pop()
+			place(item.Kind, item.Bytes, nil)
+			s.posted++
+		}
+	}
+	e.Frames, pages = slices.Grow(e.Frames, p.load.Frames), slices.Grow(pages, p.load.Frames)
+	for _, tx := range p.txs {
+		c, ok := tx.Body.(*Chunk)
+		if !ok {
+			continue
+		}
+		s.inbox.marked = max(s.inbox.marked, min(c.Inbox, s.inbox.added()))
+		placeInbox(s.inbox.marked)
+		start := len(e.Frames)
+		for i, data := range c.Frames {
+			place(frame.Sequenced, data, tx.chunk.pages[i])
+		}
+		s.posted += uint64(tx.chunk.load.Signatures)
+		e.Chunks = append(e.Chunks, TakenChunk{Number: c.Number, Hash: tx.chunk.hash, Start: start, End: len(e.Frames)})
+	}
+	// Overdue items go last, so that they change no outcome in this block's chunks.
+	placeInbox(max(s.inbox.marked, s.inbox.dueBy(p.height)))
+	s.chunks, s.lastChunk = p.chunks, p.lastChunk
+
+	e.Leaves = leavesOf(e.Frames, pages)
+	for _, leaf := range e.Leaves {
+		s.open.Append(leaf)
+	}
+}
+
+func leavesOf(frames []frame.Placed, pages [][]merkle.Hash) []merkle.Hash {
+	const perTask = 256
+	leaves := make([]merkle.Hash, len(frames))
+	parallel.For((len(frames)+perTask-1)/perTask, func(task int) {
+		for i := task * perTask; i < min((task+1)*perTask, len(frames)); i++ {
+			if f := frames[i]; pages[i] == nil {
+				leaves[i] = f.Leaf()
+			} else {
+				leaves[i] = f.LeafOf(uint32(len(f.Bytes)), pages[i])
+			}
+		}
+	})
+	return leaves
+}
+
+func (s *State) endBlock(e *Effects) {
+	s.height++
+	if s.open.Count > 0 && (s.height%s.Limits().BatchBlocks == 0 || s.pausedAt(s.height)) {
+		e.Sealed = &Batch{Number: s.Sealed() + 1, Frames: s.open.Root(), Count: uint32(s.open.Count), Height: s.height, Posted: s.posted}
+		s.sealed, s.open = append(s.sealed, *e.Sealed), merkle.Frontier{}
+		s.game.Seal()
+	}
+	s.settle(s.game.EndBlock(), e)
+	for s.finalBatch.Number < s.game.Final().Batch {
+		s.finalBatch, s.sealed = s.sealed[0], s.sealed[1:]
+	}
+	s.weigh(e)
+	s.finishAmendment(e)
+	s.finishUpgrade(e)
+	s.repeatUpgrade(e)
+	s.rehash()
+}

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+// A verifier keeps what it needs to duel over every undecided batch, and in the
+// open game a batch can stay undecided for hours. So the ledger weighs the frames
+// that are not yet final, and takes no more past a limit (R12). Otherwise a verifier's disk
+// could fill, and it would lose. The last stretch before that limit comes at the floor.
+
+// calmBatches is how many batches beyond a window an undisputed chain can have undecided at the caps, and not be slowed.
+const calmBatches = 4
+
+// weights has the weight of each undecided batch, and of the frames since the last seal.
+type weights struct {
+	sealed []uint64
+	open   uint64
+}
+
+func shareOf(used, floor uint64) uint64 {
+	hi, lo := bits.Mul64(used, game.FloorBlock)
+	share, _ := bits.Div64(hi, lo, floor)
+	return share
+}
+
+// weightOf returns the largest share that a block's frames take of any part of the floor.
+func weightOf(load Load, size int, l genesis.Limits) uint64 {
+	floor := l.AtFloor()
+	return max(
+		shareOf(uint64(load.Frames), uint64(floor.Frames)), shareOf(uint64(load.Signatures), uint64(floor.Signatures)),
+		shareOf(load.Work, floor.Work), shareOf(uint64(size), uint64(floor.Bytes)))
+}
+
+// floorStretch is the weight between the two limits. It is what a crowd can add to a window, so that one slows a full chain and does not stop it.
+func floorStretch(p game.Params) uint64 { return max(p.Window, p.LongestWindow()-p.Window) }
+
+// BacklogLimit returns the weight of undecided frames, in blocks at the floor, at which a ledger takes no more. The ranked game has none.
+func BacklogLimit(t genesis.Terms) uint64 {
+	l, window := t.Limits, t.Game.Window
+	if t.Game.Ranked() {
+		return 0
+	}
+	limit := uint64(t.Game.Open) * l.BatchBlocks
+	if l.HasFloor() {
+		limit = max(limit, weightOf(BlockLimit(l), l.BlockBytes, l)*(window+calmBatches*l.BatchBlocks)/game.FloorBlock+floorStretch(t.Game))
+	}
+	return limit
+}
+
+func (s *State) weigh(e *Effects) {
+	if s.game.Params().Ranked() {
+		return
+	}
+	var load Load
+	var size int
+	for _, f := range e.Frames {
+		load, size = load.Plus(LoadOf(f.Kind, f.Bytes)), size+len(f.Bytes)
+	}
+	weight := weightOf(load, size, s.Limits())
+	s.weights.open += weight
+	s.excess += max(weight, game.FloorBlock) - game.FloorBlock
+	if e.Sealed != nil {
+		s.weights = weights{sealed: append(s.weights.sealed, s.weights.open)}
+	}
+	s.weights.sealed = s.weights.sealed[len(s.weights.sealed)-len(s.sealed):]
+}
+
+// Backlog returns the weight of the frames that are not yet final, in blocks at
+// the floor, and the weight at which the ledger takes no more. The ranked game has neither.
+func (s *State) Backlog() (weight, limit uint64) {
+	weight = s.weights.open
+	for _, batch := range s.weights.sealed {
+		weight += batch
+	}
+	return weight / game.FloorBlock, BacklogLimit(s.Terms())
+}
+
+// Backlogged reports whether the next block can take no chunk and no inbox item, until a batch is decided.
+func (s *State) Backlogged() bool {
+	weight, limit := s.Backlog()
+	return limit > 0 && weight >= limit
+}
+
+// checkData says why the block at height can place no new data, if it cannot.
+func (s *State) checkData(height uint64) error {
+	if s.pausedAt(height) {
+		from, _ := s.PausesAt()
+		return fmt.Errorf("%w: it goes on once the batches before block %d are final", ErrPaused, from)
+	}
+	if s.Moving() {
+		return fmt.Errorf("%w: it goes on once the books have been moved to the new rules", ErrPaused)
+	}
+	if s.Backlogged() {
+		return fmt.Errorf("%w: it goes on once batch %d is decided", ErrBacklog, s.finalBatch.Number+1)
+	}
+	return nil
+}

@@ -1,0 +1,225 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// Rotate replaces the operator's key from the next block on. The current key signs it.
+type Rotate struct {
+	Serial uint64 // [State.Rotations]
+	Key    Address
+}
+
+// Kind implements [Body].
+func (*Rotate) Kind() Kind { return KindRotate }
+
+func (b *Rotate) appendTo(dst []byte) []byte { return append(appendU64(dst, b.Serial), b.Key[:]...) }
+
+func decodeRotate(r *reader) (Body, error) {
+	b := &Rotate{Serial: r.u64(), Key: r.address()}
+	if err := r.done(); err != nil {
+		return nil, err
+	}
+	return b, checkOperatorKey(b.Key)
+}
+
+func checkOperatorKey(key Address) error {
+	if !key.Usable() {
+		return fmt.Errorf("%w: the new operator %s is not a usable key", ErrMalformed, key)
+	}
+	return nil
+}
+
+// Action is what a decree does.
+type Action uint8
+
+// The actions, with the field of [Decree] that each reads.
+const (
+	SetOperator       Action = 1 // Operator
+	ScheduleUpgrade   Action = 2 // Upgrade, which replaces any that is pending
+	CancelUpgrade     Action = 3
+	ScheduleAmendment Action = 4 // Amendment, which replaces any that is pending
+	CancelAmendment   Action = 5
+	ForgiveDebt       Action = 6 // Stake, which then owes nothing for braking
+	BarStake          Action = 7 // Stake, which may not brake after two windows
+)
+
+// Upgrade is a change of the guest image. From Height on, no frame is placed
+// until all earlier batches are final. Later batches are judged by Image.
+type Upgrade struct {
+	Image  merkle.Hash
+	Height uint64
+}
+
+// Decree is an order of more than two thirds of the validators. Any key may
+// sign the transaction that carries it.
+type Decree struct {
+	// Serial is [State.Decrees]. It is apart from the serial of rotations, or a
+	// thief with the operator's key could keep voiding the votes against it.
+	Serial    uint64
+	Action    Action
+	Operator  Address
+	Upgrade   Upgrade
+	Amendment Amendment
+	Stake     game.StakeID
+	Votes     []Vote // in any order
+}
+
+// Vote is one validator's signature on a decree.
+type Vote struct {
+	Validator Address
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Kind implements [Body].
+func (*Decree) Kind() Kind { return KindDecree }
+
+// Vote returns validator's vote for the decree, to be added to its Votes.
+func (b *Decree) Vote(validator ed25519.PrivateKey, chain frame.ChainID) Vote {
+	return Vote{
+		Validator: Address(validator.Public().(ed25519.PublicKey)),
+		Signature: signature(ed25519.Sign(validator, b.ballot(chain))),
+	}
+}
+
+func (b *Decree) ballot(chain frame.ChainID) []byte {
+	return message(chain, b.appendOrder([]byte{byte(kindVote)}))
+}
+
+func (b *Decree) appendOrder(dst []byte) []byte {
+	dst = append(appendU64(dst, b.Serial), byte(b.Action))
+	switch b.Action {
+	case SetOperator:
+		return append(dst, b.Operator[:]...)
+	case ScheduleUpgrade:
+		return appendU64(append(dst, b.Upgrade.Image[:]...), b.Upgrade.Height)
+	case ScheduleAmendment:
+		return appendJSON(dst, b.Amendment)
+	case ForgiveDebt, BarStake:
+		return appendU64(dst, uint64(b.Stake))
+	default:
+		return dst
+	}
+}
+
+func (b *Decree) appendTo(dst []byte) []byte {
+	dst = appendCount(b.appendOrder(dst), len(b.Votes))
+	for _, vote := range b.Votes {
+		dst = append(append(dst, vote.Validator[:]...), vote.Signature[:]...)
+	}
+	return dst
+}
+
+func decodeDecree(r *reader, g *genesis.Genesis, chain frame.ChainID) (Body, error) {
+	b := &Decree{Serial: r.u64(), Action: Action(r.u8())}
+	switch b.Action {
+	case SetOperator:
+		b.Operator = r.address()
+		if err := checkOperatorKey(b.Operator); err != nil {
+			return nil, err
+		}
+	case ScheduleUpgrade:
+		b.Upgrade = Upgrade{Image: r.hash(), Height: r.u64()}
+	case ScheduleAmendment:
+		if !readJSON(r, &b.Amendment) {
+			return nil, fmt.Errorf("%w: an amendment that is not in its one encoding, or has terms unknown to this release", ErrMalformed)
+		}
+	case ForgiveDebt, BarStake:
+		b.Stake = game.StakeID(r.u64())
+	case CancelUpgrade, CancelAmendment:
+	default:
+		return nil, fmt.Errorf("%w: a decree with the unknown action %d", ErrMalformed, b.Action)
+	}
+	b.Votes = make([]Vote, r.count(len(Address{})+ed25519.SignatureSize))
+	for i := range b.Votes {
+		b.Votes[i].Validator = r.address()
+		r.read(b.Votes[i].Signature[:])
+	}
+	if err := r.done(); err != nil {
+		return nil, err
+	}
+	return b, b.checkVotes(g, chain)
+}
+
+func (b *Decree) checkVotes(g *genesis.Genesis, chain frame.ChainID) error {
+	if len(b.Votes) < g.Quorum() {
+		return fmt.Errorf("%w: %d of %d, and a decree needs %d", ErrQuorum, len(b.Votes), len(g.Validators), g.Quorum())
+	}
+	ballot, voted := b.ballot(chain), make(map[Address]bool)
+	for _, vote := range b.Votes {
+		if voted[vote.Validator] || !slices.Contains(g.Validators, vote.Validator) {
+			return fmt.Errorf("%w: %s is no validator, or votes twice", ErrQuorum, vote.Validator)
+		}
+		voted[vote.Validator] = true
+		if !verify(vote.Validator, ballot, vote.Signature) {
+			return fmt.Errorf("%w: the vote of %s, on chain %s", ErrSignature, vote.Validator.Short(), chain)
+		}
+	}
+	return nil
+}
+
+func (s *State) enact(b *Decree) {
+	s.decrees++
+	switch b.Action {
+	case SetOperator:
+		s.setOperator(b.Operator)
+	case ScheduleUpgrade:
+		upgrade := b.Upgrade
+		s.upgrade = &upgrade
+	case CancelUpgrade:
+		s.upgrade = nil
+	case ScheduleAmendment:
+		s.schedule(b.Amendment)
+	case CancelAmendment:
+		s.amendment = nil
+	case ForgiveDebt:
+		s.game.Forgive(b.Stake)
+	case BarStake:
+		s.game.Bar(b.Stake)
+	}
+}
+
+func (s *State) setOperator(key Address) {
+	s.operator = key
+	s.rotations++
+}
+
+// Edition returns the edition of the exchange's rules that the next block's frames run under.
+func (s *State) Edition() uint32 { return retired.Edition(s.image) }
+
+// checkEdition refuses a step back. Earlier rules ignore what later ones have promised, such as to pay once under a reference.
+func (s *State) checkEdition(u Upgrade) error {
+	if edition := retired.Edition(u.Image); edition < s.Edition() {
+		return fmt.Errorf("%w: the rules cannot go back from edition %d to %d", ErrTerms, s.Edition(), edition)
+	}
+	return nil
+}
+
+// upgradeFrame tells the rules of the image now in force what they need to begin.
+func (s *State) upgradeFrame() []byte {
+	setup := s.genesis.Setup()
+	item := frame.UpgradeItem{
+		Image: s.image, Bare: s.Edition() == 0, TradesFrom: s.height + 1 + s.Limits().ReopeningBlocks(),
+		DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom,
+	}
+	return item.Append(nil)
+}
+
+// finishUpgrade switches images once the old one has nothing left to judge. The
+// next frame is the upgrade's own, which tells the native rules to switch too.
+func (s *State) finishUpgrade(e *Effects) {
+	if s.upgrade != nil && s.height >= s.upgrade.Height && len(s.sealed) == 0 {
+		s.image, s.upgrade, e.Upgraded = s.upgrade.Image, nil, true
+		// The inbox is empty by now, and a marked item goes before any chunk.
+		e.Inbox = append(e.Inbox, s.inbox.add(s.height+1, frame.Upgrade, s.upgradeFrame()))
+		s.inbox.marked = s.inbox.added()
+	}
+}

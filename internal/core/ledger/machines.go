@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// Machine runs the step at position in a batch's trace, from the machine whose
+// hash is pre. It fails if proof is not a proof of that step.
+type Machine func(chain frame.ChainID, batch Batch, position uint64, pre merkle.Hash, proof []byte) (post merkle.Hash, err error)
+
+// Machines are the guest images that a build can judge by, by hash.
+type Machines map[merkle.Hash]Machine
+
+// BuiltIn returns the images in this build: its own, and every earlier release's.
+func BuiltIn() Machines {
+	machines := make(Machines)
+	for _, image := range machine.Editions() {
+		machines[image.Hash()] = func(chain frame.ChainID, b Batch, position uint64, pre merkle.Hash, proof []byte) (merkle.Hash, error) {
+			return image.Check(machine.Batch{Chain: chain, Frames: b.Frames, Count: b.Count}, position, pre, proof)
+		}
+	}
+	return machines
+}
+
+func (s *State) machine() (Machine, error) {
+	run, ok := s.machines[s.image]
+	if !ok {
+		return nil, fmt.Errorf("%w: from block %d it is %s; install the release that has it", ErrUnknownImage, s.height+1, s.image)
+	}
+	return run, nil
+}

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
+)
+
+// A chain that leaves edition 0 moves its books to a new layout, a part in each
+// of the upgrade's frames. The ledger cannot see the books, so it repeats that
+// frame often enough for full ones, and places nothing else before the last.
+
+func (s *State) orderRoom() uint32 {
+	return cmp.Or(s.genesis.Setup().Room, exchange.DefaultRoom()).Orders
+}
+
+// checkUpgrade refuses an image that could not read the chain's books.
+func (s *State) checkUpgrade(b *Decree) error {
+	switch edition := retired.Edition(b.Upgrade.Image); {
+	case b.Action != ScheduleUpgrade:
+	case edition == 0 && s.Edition() > 0:
+		return fmt.Errorf("%w: edition 0 of the rules cannot read the books of edition %d", ErrTerms, s.Edition())
+	case edition > 0 && s.Edition() == 0 && s.orderRoom() > exchange.MaxMovedOrders:
+		return fmt.Errorf("%w: the books have room for %d orders, and at most %d can be moved to edition %d",
+			ErrTerms, s.orderRoom(), exchange.MaxMovedOrders, edition)
+	}
+	return nil
+}
+
+// repeatUpgrade follows the upgrade's frame, if the block has ended edition 0, with the rest of the move.
+func (s *State) repeatUpgrade(e *Effects) {
+	if !e.Upgraded || retired.Edition(e.Image) > 0 || s.Edition() == 0 {
+		return
+	}
+	var item frame.UpgradeItem
+	item.Decode(s.upgradeFrame())
+	share := InboxShare(s.Limits())
+	perBlock := min(share.Frames, int(share.Work/frame.DepositWork))
+	for n := 1; n < exchange.MoveFrames(s.orderRoom()); n++ {
+		if n%perBlock == 0 {
+			item.TradesFrom++ // owners get all their time to cancel after the move
+		}
+		e.Inbox = append(e.Inbox, s.inbox.add(s.height+1+uint64(n/perBlock), frame.Upgrade, item.Append(nil)))
+	}
+	s.inbox.marked = s.inbox.added()
+}
+
+// Moving reports whether the next block cannot finish the move, and so takes no data.
+func (s *State) Moving() bool {
+	waiting := s.inbox.waiting
+	if len(waiting) == 0 || waiting[0].Kind != frame.Upgrade {
+		return false
+	}
+	last, _ := s.inbox.front(InboxShare(s.Limits()))
+	left := waiting[last-s.inbox.placed:]
+	return len(left) > 0 && left[0].Kind == frame.Upgrade
+}

@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+// priceOf returns what a block full of such transactions would pay: the fee,
+// over the largest share that it takes of anything a block can run out of. To
+// keep a transaction out, others must pay that much for every block. Only pools
+// use it, so nodes need not round alike.
+func priceOf(tx *Tx, g *genesis.Genesis) float64 {
+	l := g.Limits
+	share := max(1/float64(l.OrdinaryLane.Slots), float64(len(tx.Raw))/float64(l.OrdinaryLane.Bytes))
+	if b, ok := tx.Body.(*Inbox); ok {
+		in := b.intake()
+		share = max(share, float64(in.items)/float64(l.InboxItems), float64(in.bytes)/float64(l.InboxBytes), float64(in.work)/float64(l.InboxWork))
+	}
+	_, fee, _ := charge(tx.Body, g.Fees)
+	return float64(fee) / share
+}
+
+func byPrice(a, b *Tx) int { return cmp.Compare(b.price, a.price) }
+
+// payingQueue keeps sends and inbox transactions. Each is funded and next in its
+// signer's order, so nobody can fill the queue with what will never pay its fee.
+type payingQueue struct {
+	s       *State
+	waiting []*Tx // by arrival
+	bytes   int
+	money   spending
+}
+
+func (q *payingQueue) add(tx *Tx) error {
+	sequence, _, _ := charge(tx.Body, q.s.genesis.Fees)
+	next, queued := q.s.bank.sequence(tx.Signer), q.money.used[tx.Signer]
+	if sequence < next {
+		return checkTurn("sequence number", sequence, next)
+	}
+	if sequence >= next+queued {
+		return q.admit(tx)
+	}
+	// A signer with one transaction waiting may raise its tip.
+	at := slices.IndexFunc(q.waiting, func(old *Tx) bool { return old.Signer == tx.Signer })
+	old := q.waiting[at]
+	if queued > 1 || tipOf(tx.Body) <= tipOf(old.Body) {
+		return fmt.Errorf("%w: sequence number %d, and the next free one is %d", ErrConflict, sequence, next+queued)
+	}
+	q.drop(at)
+	err := q.admit(tx)
+	if err != nil {
+		_ = q.admit(old) // into the room that it has just left
+	}
+	return err
+}
+
+func (q *payingQueue) admit(tx *Tx) error {
+	if inbox, ok := tx.Body.(*Inbox); ok {
+		if err := q.s.checkInbox(inbox); err != nil {
+			return err
+		}
+	}
+	// Half of the room is kept for signers with nothing waiting, and only they may push others out.
+	count, size := MaxPooledPaying, PoolBlocks*q.s.Limits().OrdinaryLane.Bytes
+	queued := q.money.used[tx.Signer]
+	if queued > 0 {
+		count, size = count/2, size/2
+	}
+	full := func() bool { return len(q.waiting) >= count || q.bytes+len(tx.Raw) > size }
+	if queued == MaxPooledPerSigner || full() && (queued > 0 || q.bytesUnder(tx.price) < max(1, q.bytes+len(tx.Raw)-size)) {
+		return fmt.Errorf("%w, or with a higher tip", errPoolFull("ordinary transactions", len(q.waiting), q.bytes))
+	}
+	if err := q.money.pay(tx); err != nil {
+		return err
+	}
+	for full() {
+		q.drop(slices.Index(q.waiting, slices.MaxFunc(q.waiting, byPrice)))
+	}
+	q.waiting, q.bytes = append(q.waiting, tx), q.bytes+len(tx.Raw)
+	q.s.pooled.keep(tx)
+	return nil
+}
+
+// bytesUnder returns the size of all that waits at a lower price.
+func (q *payingQueue) bytesUnder(price float64) (bytes int) {
+	for _, tx := range q.waiting {
+		if tx.price < price {
+			bytes += len(tx.Raw)
+		}
+	}
+	return bytes
+}
+
+// drop removes a transaction, and its signer's later ones.
+func (q *payingQueue) drop(at int) {
+	signer := q.waiting[at].Signer
+	kept := slices.DeleteFunc(q.waiting[at:], func(tx *Tx) bool {
+		if tx.Signer != signer {
+			return false
+		}
+		q.money.refund(tx)
+		q.s.pooled.forget(tx)
+		q.bytes -= len(tx.Raw)
+		return true
+	})
+	q.waiting = q.waiting[:at+len(kept)]
+}
+
+// inTurn returns each signer's first transaction, then each one's second, and so
+// on. A busy signer delays nobody by more than one transaction. Within a round
+// the highest price goes first, and then the oldest.
+func (q *payingQueue) inTurn() []*Tx {
+	var rounds [][]*Tx
+	seen := make(map[Address]int)
+	for _, tx := range q.waiting {
+		round := seen[tx.Signer]
+		if seen[tx.Signer]++; round == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[round] = append(rounds[round], tx)
+	}
+	for _, round := range rounds {
+		slices.SortStableFunc(round, byPrice)
+	}
+	return slices.Concat(rounds...)
+}

@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// plan is a block in the making. It checks each transaction against the state
+// and those before it, and changes nothing. What it takes, commit can carry out.
+type plan struct {
+	s      *State
+	height uint64
+	txs    []*Tx
+	packing
+
+	money spending
+	draft *game.Draft
+
+	chunks    uint64
+	lastChunk merkle.Hash
+	load      Load   // of the chunks, and of the room kept for the inbox
+	placeable uint64 // the last inbox item that this room holds
+	intake    intake
+
+	caps       Load
+	chunkBytes int // the most
+
+	paid               uint64
+	rotations, decrees uint64
+}
+
+func (s *State) newPlan() *plan {
+	p := &plan{
+		s: s, height: s.height + 1,
+		chunks: s.chunks, lastChunk: s.lastChunk,
+		paid: s.paid, rotations: s.rotations, decrees: s.decrees,
+	}
+	p.caps, p.chunkBytes = s.NextCaps()
+	p.placeable, p.load = s.inbox.front(InboxShare(s.Limits()))
+	p.draft = game.NewDraft(s.game, game.Env{Step: s.step, HasFloor: s.Limits().HasFloor(), Balance: func(key game.Key) uint64 {
+		h := bond(Address(key))
+		return s.bank.balance(h) - p.money.spent[h]
+	}})
+	p.money = s.newSpending(p.draft.Locked)
+	return p
+}
+
+// add appends tx to the block, or leaves the plan as it was and says why not.
+func (p *plan) add(tx *Tx) error {
+	if l := p.s.Limits(); !fits(p.cost(tx), p.room()) {
+		return fmt.Errorf("%w: it takes %d transactions and %d bytes", ErrBlockFull, l.BlockTxs, l.BlockBytes)
+	}
+	if err := p.checkCarriage(tx); err != nil {
+		return err
+	}
+	var err error
+	switch b := tx.Body.(type) {
+	case *Send, *Reserve:
+		err = p.money.pay(tx)
+	case *Inbox:
+		err = p.addInbox(tx, b)
+	case *Chunk:
+		err = p.addChunk(tx, b)
+	case *Payout:
+		err = p.addPayout(b)
+	case *Rotate:
+		err = p.addRotate(tx, b)
+	case *Decree:
+		err = p.addDecree(b)
+	case *Play:
+		err = p.draft.Add(game.Key(tx.Signer), b.Tx)
+	}
+	if err == nil {
+		p.pack(tx)
+	}
+	return err
+}
+
+// checkInbox refuses items that the rules in force cannot read, or that would fall due in an upgrade's pause.
+func (s *State) checkInbox(b *Inbox) error {
+	for i, forced := range b.Forced {
+		if tx, _ := frame.ParseTx(forced); tx.Edition > s.Edition() {
+			return fmt.Errorf("%w: forced transaction %d has a reference or a last block, which need edition %d of the rules, and this chain runs %d",
+				ErrMalformed, i, tx.Edition, s.Edition())
+		}
+	}
+	return s.checkData(s.height + 1 + s.Limits().InboxBlocks)
+}
+
+func (p *plan) addInbox(tx *Tx, b *Inbox) error {
+	if err := p.s.checkInbox(b); err != nil {
+		return err
+	}
+	total := p.intake.plus(b.intake())
+	if !total.within(p.s.Limits()) {
+		return fmt.Errorf("%w: the inbox can take no more in it", ErrBlockFull)
+	}
+	if err := p.money.pay(tx); err != nil {
+		return err
+	}
+	p.intake = total
+	return nil
+}
+
+func (s *State) checkOperator(signer Address) error {
+	if signer != s.operator {
+		return errNotOperator(s.operator, signer)
+	}
+	return nil
+}
+
+func errNotOperator(operator, signer Address) error {
+	return fmt.Errorf("%w: it is %s, and the signer is %s", ErrNotOperator, operator.Short(), signer.Short())
+}
+
+func checkLink(c *Chunk, last merkle.Hash) error {
+	if c.Prev != last {
+		return fmt.Errorf("%w: chunk %d names %s, and the last is %s", ErrBrokenLink, c.Number, c.Prev.Short(), last.Short())
+	}
+	return nil
+}
+
+func (p *plan) addChunk(tx *Tx, c *Chunk) error {
+	if err := p.s.checkData(p.height); err != nil {
+		return err
+	}
+	if err := cmp.Or(p.s.checkOperator(tx.Signer), checkTurn("chunk", c.Number, p.chunks+1), checkLink(c, p.lastChunk)); err != nil {
+		return err
+	}
+	// Decode has checked this too, but perhaps before an amendment.
+	if limit := ChunkLimit(p.s.Limits()); !tx.chunk.load.Within(limit) {
+		return fmt.Errorf("%w: chunk %d passes the limit of %v", ErrTooLarge, c.Number, limit)
+	}
+	load := p.load.Plus(tx.chunk.load)
+	if !load.Within(p.caps) || p.lanes[DataLane].Bytes+tx.Size() > p.chunkBytes {
+		return fmt.Errorf("%w: it places at most %v, in %d bytes", ErrBlockFull, p.caps, p.chunkBytes)
+	}
+	p.chunks, p.lastChunk, p.load = c.Number, tx.chunk.hash, load
+	return nil
+}
+
+func (p *plan) addPayout(b *Payout) error {
+	if err := p.s.checkPayout(b, p.paid); err != nil {
+		return err
+	}
+	if b.First > p.paid {
+		return checkTurn("withdrawal", b.First, p.paid)
+	}
+	p.paid = b.end()
+	return nil
+}
+
+func (p *plan) addRotate(tx *Tx, b *Rotate) error {
+	// One to a block, and none after a decree that has replaced its signer.
+	if p.rotations != p.s.rotations {
+		return fmt.Errorf("%w: this block has replaced the operator's key", ErrStale)
+	}
+	if err := cmp.Or(checkTurn("rotation", b.Serial, p.rotations), p.s.checkOperator(tx.Signer)); err != nil {
+		return err
+	}
+	p.rotations++
+	return nil
+}
+
+func (p *plan) addDecree(b *Decree) error {
+	if err := checkTurn("decree", b.Serial, p.decrees); err != nil {
+		return err
+	}
+	if err := cmp.Or(p.s.checkOrder(b, p.height), p.s.checkUpgrade(b)); err != nil {
+		return err
+	}
+	if p.decrees++; b.Action == SetOperator {
+		p.rotations++
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+)
+
+// Pool holds the transactions that wait for a block at one ledger node. Each
+// kind has its own room, so a flood of one kind keeps out no other. A pool never
+// reports success for what it has not kept. But it may later drop a transaction
+// for a better one, and it forgets all on a restart: only a block is success.
+//
+// Every method needs the state's write lock, and [Pool.Update] must follow each
+// [State.Apply].
+type Pool struct {
+	// Skip, if set, keeps transactions out of the blocks that this pool builds.
+	// It is for showing that a censoring validator does no harm.
+	Skip func(*Tx) bool
+
+	s              *State
+	game           *game.Pool
+	chunks         chunkQueue
+	payouts        payoutQueue
+	paying         payingQueue
+	decree, rotate *Tx
+}
+
+// NewPool returns the empty pool of s, which can have only one.
+func NewPool(s *State) *Pool {
+	s.pooled = make(decoded)
+	p := &Pool{s: s, game: game.NewPool(), chunks: chunkQueue{s: s}, payouts: payoutQueue{s: s}}
+	p.paying = payingQueue{s: s, money: s.newSpending(p.game.Reserved)}
+	return p
+}
+
+// Add takes a transaction from [State.Decode], or says why not. Adding one that
+// is waiting already succeeds.
+func (p *Pool) Add(tx *Tx) error {
+	if p.s.pooled.find(tx.Raw) != nil {
+		return nil
+	}
+	switch b := tx.Body.(type) {
+	case *Play:
+		err := p.game.Add(p.s.game, p.s.Env(), game.Signed{Signer: game.Key(tx.Signer), Tx: b.Tx, Raw: tx.Raw})
+		// Not backings: one stake could renew its own until they filled the cache.
+		if _, isMove := b.Tx.(*game.Move); isMove && err == nil {
+			p.s.plays.Add(signatureOf(tx.Raw), tx)
+		}
+		return err
+	case *Chunk:
+		if tx.reference != nil {
+			return fmt.Errorf("%w: only a proposer makes references; send the chunk itself", ErrMalformed)
+		}
+		return p.chunks.add(tx)
+	case *Payout:
+		return p.payouts.add(tx)
+	case *Decree:
+		return p.addOnly(&p.decree, tx)
+	case *Rotate:
+		return p.addOnly(&p.rotate, tx)
+	default:
+		return p.paying.add(tx)
+	}
+}
+
+// addOnly keeps the newest valid transaction of a kind that a block needs once.
+func (p *Pool) addOnly(place **Tx, tx *Tx) error {
+	err := p.s.newPlan().add(tx)
+	if err == nil {
+		*place = tx
+	}
+	return err
+}
+
+// Update drops what the last block took or made invalid.
+func (p *Pool) Update() {
+	if p.game.Update(p.s.game, p.s.Env()); p.game.Len() == 0 {
+		// Nothing is on its way to a block. Otherwise an attack's last moves would stay in memory for hours.
+		p.s.plays.Purge()
+		p.s.steps.Purge()
+	}
+	chunks, payouts, paying := p.chunks.waiting, p.payouts.waiting, p.paying.waiting
+	clear(p.s.pooled)
+	p.chunks, p.payouts = chunkQueue{s: p.s}, payoutQueue{s: p.s}
+	p.paying = payingQueue{s: p.s, money: p.s.newSpending(p.game.Reserved)}
+	orders := p.orders()
+	p.decree, p.rotate = nil, nil
+	for _, waiting := range [][]*Tx{chunks, payouts, paying, orders} {
+		for _, tx := range waiting {
+			_ = p.Add(tx) // a refusal is the drop
+		}
+	}
+}
+
+// orders returns the decree and the rotation that wait. The decree is first, so
+// that validators outrank a stolen key.
+func (p *Pool) orders() (txs []*Tx) {
+	for _, tx := range []*Tx{p.decree, p.rotate} {
+		if tx != nil {
+			txs = append(txs, tx)
+		}
+	}
+	return txs
+}
+
+// Len returns how many transactions wait, by [Lane].
+func (p *Pool) Len() [Lanes]int {
+	return [Lanes]int{
+		GameLane:     p.game.Len(),
+		DataLane:     len(p.chunks.waiting),
+		OrdinaryLane: len(p.orders()) + len(p.payouts.waiting) + len(p.paying.waiting),
+	}
+}
+
+func errPoolFull(what string, count, size int) error {
+	return fmt.Errorf("%w: %d %s of %d bytes are waiting; send it again after a block", ErrPoolFull, count, what, size)
+}

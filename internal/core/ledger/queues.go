@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Bounds of a pool. The game's are in its own package.
+const (
+	// PoolBlocks is how many full blocks of chunks a pool keeps, by bytes. It
+	// also keeps that many ordinary lanes of sends and inbox transactions.
+	PoolBlocks = 4
+	// MaxPooledChunks is how far past the last chunk taken a pool looks.
+	MaxPooledChunks = 4096
+	// MaxPooledPayouts is enough for 131,072 withdrawals.
+	MaxPooledPayouts = 256
+	// MaxPooledPaying bounds the waiting sends and inbox transactions.
+	MaxPooledPaying = 2048
+	// MaxPooledPerSigner bounds those of one key.
+	MaxPooledPerSigner = 256
+)
+
+// chunkQueue keeps chunks in whatever order they arrive, one for each number.
+type chunkQueue struct {
+	s       *State
+	waiting []*Tx // by number
+	bytes   int
+}
+
+func chunkOf(tx *Tx) *Chunk { return tx.Body.(*Chunk) }
+
+func (q *chunkQueue) add(tx *Tx) error {
+	c := chunkOf(tx)
+	if err := q.s.Cursor().Admits(Label{Summary: Summary{Number: c.Number, Prev: c.Prev}, Signer: tx.Signer}); err != nil {
+		return err
+	}
+	at, found := slices.BinarySearchFunc(q.waiting, c.Number, func(tx *Tx, n uint64) int { return cmp.Compare(chunkOf(tx).Number, n) })
+	if found {
+		q.drop(at) // only the operator can contradict itself, and its last word counts
+	}
+	q.waiting, q.bytes = slices.Insert(q.waiting, at, tx), q.bytes+len(tx.Raw)
+	q.s.pooled.keep(tx)
+
+	// The latest go first, so the chunk that a block needs next always gets in.
+	for q.bytes > PoolBlocks*q.s.Limits().BlockBytes {
+		q.drop(len(q.waiting) - 1)
+	}
+	if at >= len(q.waiting) {
+		return errPoolFull("earlier chunks", len(q.waiting), q.bytes)
+	}
+	return nil
+}
+
+func (q *chunkQueue) drop(at int) {
+	q.bytes -= len(q.waiting[at].Raw)
+	q.s.pooled.forget(q.waiting[at])
+	q.waiting = slices.Delete(q.waiting, at, at+1)
+}
+
+// payoutQueue keeps payouts under the last final root, none inside another.
+type payoutQueue struct {
+	s       *State
+	waiting []*Tx // by their first withdrawal, and so by their last
+}
+
+func payoutOf(tx *Tx) *Payout { return tx.Body.(*Payout) }
+
+func (q *payoutQueue) covers(a, b *Payout) bool {
+	return a.First <= max(b.First, q.s.paid) && a.end() >= b.end()
+}
+
+func (q *payoutQueue) add(tx *Tx) error {
+	b := payoutOf(tx)
+	if err := q.s.checkPayout(b, q.s.paid); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(q.waiting, func(old *Tx) bool { return q.covers(payoutOf(old), b) }) {
+		return nil // the same withdrawals will be paid, and who signs for that is of no account
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(old *Tx) bool {
+		covered := q.covers(b, payoutOf(old))
+		if covered {
+			q.s.pooled.forget(old)
+		}
+		return covered
+	})
+	at, _ := slices.BinarySearchFunc(q.waiting, b.First, func(tx *Tx, n uint64) int { return cmp.Compare(payoutOf(tx).First, n) })
+	if at == MaxPooledPayouts {
+		return fmt.Errorf("%w: %d earlier payouts are waiting; send it again after a block", ErrPoolFull, at)
+	}
+	q.waiting = slices.Insert(q.waiting, at, tx)
+	q.s.pooled.keep(tx)
+	if len(q.waiting) > MaxPooledPayouts {
+		q.s.pooled.forget(q.waiting[MaxPooledPayouts])
+		q.waiting = slices.Delete(q.waiting, MaxPooledPayouts, MaxPooledPayouts+1)
+	}
+	return nil
+}
+
+// run returns the fewest payouts that move the cursor furthest.
+func (q *payoutQueue) run() (txs []*Tx) {
+	paid := q.s.paid
+	for i, tx := range q.waiting {
+		if payoutOf(tx).First > paid {
+			break
+		}
+		if i+1 == len(q.waiting) || payoutOf(q.waiting[i+1]).First > paid {
+			txs, paid = append(txs, tx), payoutOf(tx).end()
+		}
+	}
+	return txs
+}

@@ -1,0 +1,203 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+)
+
+const (
+	cellWords          = CellBytes / 8
+	sectionHeaderBytes = 6
+	// maxEntryBytes is a gap, a mask, and eight words that each have a mask.
+	maxEntryBytes = 3 + 1 + cellWords*9
+)
+
+// ErrJournal means that some bytes are not a journal.
+var ErrJournal = errors.New("malformed journal")
+
+// Journal is a list of changes to cells, each as the bytes of old XOR new that are
+// not zero. It is a run of sections, so two journals end to end are one.
+//
+//	section   u24 chunk | u24 length | entries, for rising cells of that chunk
+//	entry     uvarint cells skipped | mask of words | for each: mask of bytes | those bytes
+type Journal []byte
+
+// journalWriter appends the changes of rising cells.
+type journalWriter struct {
+	out     Journal
+	section int   // where the open one's entries start, or 0
+	first   Index // of its chunk
+	next    Index // after its last cell
+}
+
+func (w *journalWriter) add(i Index, xor *Cell) {
+	var words uint8
+	for n := range cellWords {
+		x := binary.LittleEndian.Uint64(xor[8*n:])
+		words |= uint8((x | -x) >> 63 << n)
+	}
+	if words == 0 {
+		return
+	}
+	if w.section == 0 || i-w.first >= chunkCells {
+		w.open(i)
+	}
+	start := len(w.out)
+	w.out = slices.Grow(w.out, maxEntryBytes)
+	entry := (*[maxEntryBytes]byte)(w.out[start : start+maxEntryBytes])
+	at := binary.PutUvarint(entry[:], uint64(i-w.next))
+	entry[at] = words
+	for at++; words != 0; words &= words - 1 {
+		x := binary.LittleEndian.Uint64(xor[bits.TrailingZeros8(words)%cellWords*8:])
+		mask := nonzeroBytes(x)
+		entry[at] = mask
+		binary.LittleEndian.PutUint64(entry[at+1:], packings[mask].pack(x))
+		at += 1 + bits.OnesCount8(mask)
+	}
+	w.out, w.next = w.out[:start+at], i+1
+}
+
+func (w *journalWriter) open(i Index) {
+	w.close()
+	w.first = i &^ (chunkCells - 1)
+	w.out = append(w.out, byte(i>>16), byte(i>>24), byte(i>>32), 0, 0, 0)
+	w.section, w.next = len(w.out), w.first
+}
+
+func (w *journalWriter) close() Journal {
+	if length := len(w.out) - w.section; w.section > 0 {
+		copy(w.out[w.section-3:], []byte{byte(length), byte(length >> 8), byte(length >> 16)})
+	}
+	return w.out
+}
+
+// cutSection takes the first section off a journal that is not empty. The capacity of entries is the rest of the journal.
+func (j Journal) cutSection() (first Index, entries []byte, rest Journal, err error) {
+	if len(j) < sectionHeaderBytes {
+		return 0, nil, nil, ErrJournal
+	}
+	end := sectionHeaderBytes + (int(j[3]) | int(j[4])<<8 | int(j[5])<<16)
+	if end == sectionHeaderBytes || end > len(j) {
+		return 0, nil, nil, ErrJournal
+	}
+	return Index(j[0])<<16 | Index(j[1])<<24 | Index(j[2])<<32, j[sectionHeaderBytes:end:len(j)], j[end:], nil
+}
+
+// change is one changed word. Unlike a journal's entries, changes are all of one
+// size, so applying them takes no branch and their cache misses overlap.
+type change struct {
+	xor     uint64
+	journal uint32
+	cell    uint16 // within its chunk
+	word    uint8
+}
+
+func (c *change) applyTo(cell *Cell) {
+	word := cell[c.word%cellWords*8:]
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)^c.xor)
+}
+
+// section is what is left to read of one.
+type section struct {
+	entries []byte
+	next    int // the cell after the last that was read
+	journal uint32
+}
+
+// fetch starts loading what is read next.
+func (s *section) fetch() {
+	const lineBytes = 64
+	if last := len(s.entries) - 1; last >= 0 {
+		lines := [...]*byte{&s.entries[0], &s.entries[min(lineBytes, last)], &s.entries[min(2*lineBytes, last)]}
+		prefetch(lines[:])
+	}
+}
+
+// appendTo reads the changes of the cells before end.
+func (s *section) appendTo(changes []change, end int) (_ []change, ok bool) {
+	n, entries, next, journal := len(changes), s.entries, s.next, s.journal
+	changes = slices.Grow(changes, min(len(entries)/2, cellWords*max(0, end-next))+cellWords) // a word takes two bytes or more
+	changes = changes[:cap(changes)]
+	var padded [maxEntryBytes + 8]byte // so that no entry needs its lengths checked before it is read
+	for ; len(entries) > 0; next++ {
+		entry := &padded
+		if cap(entries) >= len(padded) {
+			entry = (*[len(padded)]byte)(entries[:len(padded)])
+		} else {
+			copy(padded[:], entries)
+		}
+		// Gaps of one byte and of two are about as common, so those take no branch.
+		long := int(entry[0] >> 7)
+		gap, at := int(entry[0]&0x7f)|int(entry[1])<<7&-long, 1+long
+		if gap >= 0x4000 {
+			gap, at = gap&0x3fff|int(entry[2])<<14, 3
+		}
+		words := entry[at]
+		if next+gap >= chunkCells || words == 0 {
+			return nil, false
+		} else if next+gap >= end {
+			break
+		}
+		next += gap
+		for at++; words != 0; words &= words - 1 {
+			mask, to := entry[at], &changes[n]
+			if mask == 0 {
+				return nil, false
+			}
+			to.xor = packings[mask].unpack(binary.LittleEndian.Uint64(entry[at+1:]))
+			to.journal, to.cell, to.word = journal, uint16(next), uint8(bits.TrailingZeros8(words))
+			n, at = n+1, at+1+bits.OnesCount8(mask)
+		}
+		if at > len(entries) {
+			return nil, false
+		}
+		entries = entries[at:]
+	}
+	s.entries, s.next = entries, next
+	return changes[:n], true
+}
+
+// nonzeroBytes returns a bit for each byte of x that is not zero.
+func nonzeroBytes(x uint64) uint8 {
+	const low7 = 0x7f7f7f7f7f7f7f7f
+	return uint8(((x&low7 + low7) | x) &^ low7 * 0x0002040810204081 >> 56)
+}
+
+// packing moves the bytes of one mask to the low end of a word, and back, with no
+// branch. Each byte goes down by 1, 2 and 4 places, as the bits of its distance say.
+type packing struct {
+	by1, by2, by4 uint64 // the bytes that take each step, from where they then are
+	all           uint64 // the bytes, once packed
+}
+
+var packings = func() (table [256]packing) {
+	for mask := range table {
+		p := &table[mask]
+		for count, rest := 0, uint(mask); rest != 0; count, rest = count+1, rest&(rest-1) {
+			at := bits.TrailingZeros(rest)
+			distance := at - count
+			for step, moving := range []*uint64{&p.by1, &p.by2, &p.by4} {
+				if distance>>step&1 != 0 {
+					*moving, at = *moving|0xff<<(8*at), at-1<<step
+				}
+			}
+			p.all = p.all<<8 | 0xff
+		}
+	}
+	return table
+}()
+
+func (p *packing) pack(x uint64) uint64 {
+	x = x&^p.by1 | x&p.by1>>8
+	x = x&^p.by2 | x&p.by2>>16
+	return x&^p.by4 | x&p.by4>>32
+}
+
+func (p *packing) unpack(x uint64) uint64 {
+	x &= p.all
+	x = x&^(p.by4>>32) | x<<32&p.by4
+	x = x&^(p.by2>>16) | x<<16&p.by2
+	return x&^(p.by1>>8) | x<<8&p.by1
+}

@@ -1,0 +1,45 @@
+package state
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEveryMaskOfBytesIsPackedAndUnpacked(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	for mask := range 256 {
+		var word, packed uint64
+		for n := 7; n >= 0; n-- {
+			if b := []uint64{1, 0x80, 0xff, 1 + rng.Uint64N(255)}[rng.IntN(4)]; mask>>n&1 != 0 {
+				word, packed = word|b<<(8*n), packed<<8|b
+			}
+		}
+		p := &packings[mask]
+		require.EqualValues(t, mask, nonzeroBytes(word))
+		require.Equal(t, packed, p.pack(word))
+		require.Equal(t, word, p.unpack(packed|^p.all))
+	}
+}
+
+func TestATrialChangesNothingAndGivesItsChanges(t *testing.T) {
+	var trial Trial
+	for seed := range uint64(4) {
+		rng, s, m := filled(seed, 200)
+		if seed%2 == 0 {
+			s = s.Branch()
+		}
+		after, w := maps.Clone(m), trial.Start(s)
+		scribble(rng, w.Store(), after, 1000*int(seed))
+		agree(t, s, m)
+		witness := s.Witness(trial.Used())
+		for _, i := range trial.Used() {
+			witness.Set(i, w.Get(i))
+		}
+		require.Equal(t, after.root(), witness.Root())
+		require.NoError(t, s.Patch(w.Cut().AppendTo(nil)))
+		agree(t, s, after)
+	}
+}

@@ -1,0 +1,174 @@
+package state
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sync"
+)
+
+// Patch applies the journals' changes, on all cores if they are many. That
+// redoes them on the state from before, and undoes them on the state from
+// after. A journal that is cut short changes nothing. Other damage may leave the store half patched.
+func (s *Store) Patch(journals ...Journal) error {
+	shares, err := s.split(journals)
+	if err != nil {
+		return err
+	}
+	defer freeShares(shares)
+	if s.family != nil && !s.isBranch {
+		s.family.mu.Lock()
+		defer s.family.mu.Unlock()
+	}
+	return s.forShares(shares, (*climber).patch)
+}
+
+func (c *climber) patch(share *share) error {
+	// A branch is slow to change a page, and so takes all of a page's changes at once.
+	return c.forTiles(share, share.chunk.deltas != nil, share.chunk.apply)
+}
+
+// tileBytes of journal, once decoded and sorted, still fit the second-level cache.
+const tileBytes = 64 << 10
+
+// sectionsAhead are read in the time that memory takes to answer.
+const sectionsAhead = 3
+
+// forTiles decodes a share a few whole pages at a time. If sorted, each tile's changes are by group and then by journal.
+func (c *climber) forTiles(share *share, sorted bool, use func([]change)) error {
+	width := max(pageCells, chunkCells>>bits.Len(uint(share.bytes/tileBytes)))
+	for first := 0; first < chunkCells; first += width {
+		c.decoded = c.decoded[:0]
+		for n := range share.sections {
+			share.sections[min(n+sectionsAhead, len(share.sections)-1)].fetch()
+			var ok bool
+			if c.decoded, ok = share.sections[n].appendTo(c.decoded, first+width); !ok {
+				return ErrJournal
+			}
+		}
+		if len(c.decoded) > 0 && sorted && len(share.sections) > 1 {
+			use(c.sortByGroup(first/groupCells, width/groupCells))
+		} else if len(c.decoded) > 0 {
+			use(c.decoded)
+		}
+	}
+	return nil
+}
+
+// sortByGroup is a counting sort, which keeps each group's changes in order.
+func (c *climber) sortByGroup(first, groups int) []change {
+	starts, sum := c.starts[first:][:groups], uint32(0)
+	clear(starts)
+	for i := range c.decoded {
+		c.starts[c.decoded[i].cell/groupCells]++
+	}
+	for i, count := range starts {
+		starts[i], sum = sum, sum+count
+	}
+	c.sorted = slices.Grow(c.sorted[:0], len(c.decoded))[:len(c.decoded)]
+	for _, change := range c.decoded {
+		at := &c.starts[change.cell/groupCells]
+		c.sorted[*at] = change
+		*at++
+	}
+	return c.sorted
+}
+
+func (c *chunk) apply(changes []change) {
+	if c.deltas != nil {
+		for i := range changes {
+			c.markStale(changes[i].cell)
+			c.changed = true
+		}
+		c.fork.apply(c.deltas, changes)
+		return
+	}
+	if k := c.fork; k != nil && k.family.branched.Load() {
+		c.rebase()
+		for some := range slices.Chunk(changes, maxLockedChanges) {
+			k.moveAnchor(func() {
+				c.applyInPlace(some)
+				k.moved.add(some)
+			})
+		}
+	} else {
+		c.applyInPlace(changes)
+	}
+	for i := 0; c.first >= Outbox && i < len(changes); i++ {
+		c.reclaim(Index(changes[i].cell))
+	}
+}
+
+// applyInPlace fetches a few cells while it changes the few before them.
+func (c *chunk) applyInPlace(changes []change) {
+	const few = 32
+	var wanted [few]*Cell
+	for ready := changes[:0]; len(ready)+len(changes) > 0; {
+		next := changes[:min(few, len(changes))]
+		for n := range next {
+			wanted[n] = c.at(next[n].cell)
+		}
+		prefetch(wanted[:len(next)])
+		for n := range ready {
+			cell := ready[n].cell
+			c.own(uint8(cell >> pageLevel))
+			c.markStale(cell)
+			ready[n].applyTo(c.at(cell))
+		}
+		ready, changes = next, changes[len(next):]
+	}
+}
+
+// share is one chunk's sections, in the order of the journals.
+type share struct {
+	chunk    *chunk
+	sections []section
+	bytes    int
+	top      history // of the chunk's root, after a survey
+}
+
+// Shares are used again, since a large state has a thousand for every block.
+var spareShares = sync.Pool{New: func() any { return new(share) }}
+
+func freeShares(shares []*share) {
+	for _, s := range shares {
+		clear(s.sections)
+		*s = share{sections: s.sections[:0]}
+		spareShares.Put(s)
+	}
+}
+
+// split returns each chunk's share of the journals, largest first so that the longest task starts first.
+func (s *Store) split(journals []Journal) (shares []*share, err error) {
+	byChunk := make(map[Index]*share, len(s.chunks))
+	for number, j := range journals {
+		for len(j) > 0 {
+			first, entries, rest, err := j.cutSection()
+			if err != nil {
+				return nil, err
+			}
+			to := byChunk[first]
+			if to == nil {
+				to = spareShares.Get().(*share)
+				to.chunk, to.sections = s.chunkAt(first), slices.Grow(to.sections, len(journals)-number)
+				if byChunk[first], shares = to, append(shares, to); to.chunk == nil {
+					to.chunk = s.addChunk(first)
+				}
+			}
+			to.sections = append(to.sections, section{entries: entries, journal: uint32(number)})
+			to.bytes, j = to.bytes+len(entries), rest
+		}
+	}
+	slices.SortFunc(shares, func(a, b *share) int { return b.bytes - a.bytes })
+	return shares, nil
+}
+
+func (s *Store) forShares(shares []*share, task func(*climber, *share) error) error {
+	errs := make([]error, len(shares))
+	s.spread(len(shares), func(n int) {
+		c := climbers.Get().(*climber)
+		defer climbers.Put(c)
+		errs[n] = task(c, shares[n])
+	})
+	return cmp.Or(errs...)
+}

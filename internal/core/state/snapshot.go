@@ -1,0 +1,151 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+)
+
+// A snapshot lists the pages that hold anything, in order, and then endOfPages:
+//
+//	first index (u64) | for each of 256 cells, a mask of its nonzero words | those words
+const (
+	endOfPages      = Cells
+	pageHeaderBytes = 8 + pageCells
+	maxPageBytes    = pageHeaderBytes + pageCells*CellBytes
+)
+
+// ErrSnapshot means that some bytes are not a snapshot.
+var ErrSnapshot = errors.New("malformed state snapshot")
+
+// WriteSnapshot writes every cell to w. Equal states give equal bytes. The
+// caller adds a version and a checksum. To go on writing to a store
+// meanwhile, take the snapshot from [Store.BranchCells].
+func (s *Store) WriteSnapshot(w io.Writer) error {
+	var buffer []byte
+	for _, c := range s.sortedChunks() {
+		buffer = c.appendPages(buffer[:0])
+		if _, err := w.Write(buffer); err != nil {
+			return err
+		}
+	}
+	_, err := w.Write(binary.LittleEndian.AppendUint64(nil, endOfPages))
+	return err
+}
+
+func (s *Store) sortedChunks() []*chunk {
+	return slices.SortedFunc(slices.Values(s.chunks), func(a, b *chunk) int { return cmp.Compare(a.first, b.first) })
+}
+
+func (c *chunk) appendPages(dst []byte) []byte {
+	var copied *page
+	if c.deltas != nil {
+		copied = new(page)
+	}
+	for p, cells := range &c.pages {
+		if copied != nil {
+			c.read(uint16(p*pageCells), copied[:])
+			cells = copied
+		}
+		if cells == &zeroPage || *cells == zeroPage {
+			continue
+		}
+		dst = slices.Grow(dst, maxPageBytes)
+		out := dst[len(dst):cap(dst)]
+		binary.LittleEndian.PutUint64(out, uint64(c.first)+uint64(p)<<pageLevel)
+		dst = dst[:len(dst)+cells.pack(out)]
+	}
+	return dst
+}
+
+func (p *page) pack(out []byte) (size int) {
+	size = pageHeaderBytes
+	for i := range p {
+		var mask uint64
+		for w := range cellWords {
+			x := binary.LittleEndian.Uint64(p[i][8*w:])
+			binary.LittleEndian.PutUint64(out[size:], x)
+			used := (x | -x) >> 63
+			mask |= used << w
+			size += 8 * int(used)
+		}
+		out[8+i] = byte(mask)
+	}
+	return size
+}
+
+// Extent is the run of cells from First up to, and not including, End.
+type Extent struct{ First, End Index }
+
+// ReadSnapshot reads what [Store.WriteSnapshot] wrote, and no further. The
+// result deserves no trust until its Root has been compared with a known one.
+func ReadSnapshot(r io.Reader) (*Store, error) { return ReadSnapshotWithin(r, Cells, nil) }
+
+// ReadSnapshotWithin is [ReadSnapshot] for a stranger's bytes, of which a few
+// hundred can take a whole page of memory. Once it has read the cells below head, it
+// asks size where the others may be, and stops at a page that meets no such extent.
+func ReadSnapshotWithin(r io.Reader, head Index, size func(head *Store) ([]Extent, error)) (*Store, error) {
+	s, extents := New(), []Extent{{0, head}}
+	buffer := make([]byte, maxPageBytes)
+	for next, pages := Index(0), 0; ; pages++ {
+		if _, err := io.ReadFull(r, buffer[:8]); err != nil {
+			return nil, fmt.Errorf("%w: after %d pages: %w", ErrSnapshot, pages, err)
+		}
+		first := Index(binary.LittleEndian.Uint64(buffer))
+		if first == endOfPages {
+			return s, nil
+		}
+		if first < next || first > Cells || first%pageCells != 0 {
+			return nil, fmt.Errorf("%w: page %d starts at cell %#x", ErrSnapshot, pages, uint64(first))
+		}
+		if first >= head && next <= head {
+			var err error
+			if extents, err = size(s); err != nil {
+				return nil, err
+			}
+		}
+		if !slices.ContainsFunc(extents, func(e Extent) bool { return max(first, e.First) < min(first+pageCells, e.End) }) {
+			return nil, fmt.Errorf("%w: page %d starts at cell %#x, where the state has nothing", ErrSnapshot, pages, uint64(first))
+		}
+		if err := s.readPage(r, first, buffer[8:]); err != nil {
+			return nil, fmt.Errorf("%w: page %d: %w", ErrSnapshot, pages, err)
+		}
+		next = first + pageCells
+	}
+}
+
+func (s *Store) readPage(r io.Reader, first Index, buffer []byte) error {
+	masks, size := buffer[:pageCells], 0
+	if _, err := io.ReadFull(r, masks); err != nil {
+		return err
+	}
+	for _, mask := range masks {
+		size += 8 * bits.OnesCount8(mask)
+	}
+	if size == 0 {
+		return errors.New("it is empty")
+	}
+	words := buffer[pageCells:][:size]
+	if _, err := io.ReadFull(r, words); err != nil {
+		return err
+	}
+	c := s.chunkAt(first)
+	if c == nil {
+		c = s.addChunk(first)
+	}
+	for i, mask := range masks {
+		if mask == 0 {
+			continue
+		}
+		cell := c.edit(first + Index(i))
+		for ; mask != 0; mask &= mask - 1 {
+			binary.LittleEndian.PutUint64(cell[8*bits.TrailingZeros8(mask):], binary.LittleEndian.Uint64(words))
+			words = words[8:]
+		}
+	}
+	return nil
+}

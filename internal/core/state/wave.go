@@ -1,0 +1,116 @@
+package state
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"unsafe"
+)
+
+// placeBits is what a sort key has left beside an index.
+const placeBits = 64 - Depth
+
+// Wave is what some writers changed between two cuts, as they left it. Any
+// goroutine may turn it into a journal, which is most of the work.
+type Wave struct{ parts []part }
+
+// part is a run of one writer's edits. No cell is in two parts of a wave. Of two entries for a cell, the first counts.
+type part struct {
+	*edits
+	first, end int
+}
+
+func xorCell(to, from *Cell) {
+	t, f := (*[cellWords]uint64)(unsafe.Pointer(to)), (*[cellWords]uint64)(unsafe.Pointer(from))
+	t[0] ^= f[0]
+	t[1] ^= f[1]
+	t[2] ^= f[2]
+	t[3] ^= f[3]
+	t[4] ^= f[4]
+	t[5] ^= f[5]
+	t[6] ^= f[6]
+	t[7] ^= f[7]
+}
+
+// Discard frees a wave that is not wanted.
+func (w *Wave) Discard() {
+	for _, p := range w.parts {
+		p.release()
+	}
+	w.parts = nil
+}
+
+// AppendTo adds the wave's net change to a journal, and frees the wave.
+func (w *Wave) AppendTo(j Journal) Journal {
+	defer w.Discard()
+	s := keySorters.Get().(*keySorter)
+	defer keySorters.Put(s)
+	s.indexes, s.cells = s.indexes[:0], s.cells[:0]
+	for _, p := range w.parts {
+		s.indexes = append(s.indexes, p.indexes[p.first:p.end]...)
+		for n := p.first; n < p.end; n++ {
+			s.cells = append(s.cells, &p.cells[n])
+		}
+	}
+	if len(s.cells) > 1<<placeBits {
+		panic("state: a wave has over 2^24 cells")
+	}
+	const ahead = 16
+	out, last, keys := journalWriter{out: j}, Index(Cells), s.sort(s.indexes)
+	var wanted [ahead]*Cell
+	for n, key := range keys {
+		if n%ahead == 0 && n+2*ahead <= len(keys) {
+			for k, later := range keys[n+ahead:][:ahead] {
+				wanted[k] = s.cells[later%(1<<placeBits)]
+			}
+			prefetch(wanted[:])
+		}
+		if i := Index(key >> placeBits); last != i {
+			last = i
+			out.add(i, s.cells[key%(1<<placeBits)])
+		}
+	}
+	return out.close()
+}
+
+// keySorter is the working memory of a radix sort.
+type keySorter struct {
+	indexes     []Index
+	cells       []*Cell
+	keys, spare []uint64
+}
+
+var keySorters = sync.Pool{New: func() any { return new(keySorter) }}
+
+// sort returns index ‖ place for each of some indexes, in rising order.
+func (s *keySorter) sort(indexes []Index) []uint64 {
+	const digitBits, fewKeys = 11, 256
+	keys, spare := slices.Grow(s.keys[:0], len(indexes))[:len(indexes)], slices.Grow(s.spare[:0], len(indexes))[:len(indexes)]
+	s.keys, s.spare = keys, spare
+	var varying uint64
+	for n, i := range indexes {
+		keys[n], varying = uint64(i)<<placeBits|uint64(n), varying|uint64(i^indexes[0])<<placeBits
+	}
+	if len(keys) < fewKeys {
+		slices.Sort(keys)
+		return keys
+	}
+	for varying != 0 {
+		shift := bits.TrailingZeros64(varying) % 64
+		var starts [1 << digitBits]uint32
+		for _, key := range keys {
+			starts[key>>shift%(1<<digitBits)]++
+		}
+		sum := uint32(0)
+		for digit, count := range &starts {
+			starts[digit], sum = sum, sum+count
+		}
+		for _, key := range keys {
+			at := &starts[key>>shift%(1<<digitBits)]
+			spare[*at] = key
+			*at++
+		}
+		keys, spare, varying = spare, keys, varying&^((1<<digitBits-1)<<shift)
+	}
+	return keys
+}

@@ -1,0 +1,237 @@
+package state
+
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/tidewell/quayside/internal/core/parallel"
+)
+
+// recentCells is how many of a wave's cells a writer remembers that it has kept.
+// One that it forgets is kept again, which costs less than a table that misses the first-level cache.
+const (
+	recentBits  = 11
+	recentCells = 1 << recentBits
+)
+
+// Writer is one goroutine's way to read a store's cells and edit them in place.
+type Writer struct {
+	slabs  directory // empty, unless this is a lane
+	store  *Store
+	isLane bool
+	// These are nil unless it records. recent holds the tags of some cells that the open part of edits has kept.
+	edits  *edits
+	recent *[recentCells]uint32
+	spare  chan *edits
+	wave   int  // that its edits now belong to
+	undoes bool // it records only so that it can undo
+}
+
+// directory finds a cell with no lock: by region, and then by chunk.
+type directory [Regions][]atomic.Pointer[slab]
+
+// lanes is what the lanes of one store share.
+type lanes struct {
+	mu    sync.Mutex // guards the store's chunks, and all of the outbox
+	slabs atomic.Pointer[directory]
+}
+
+// Writer returns a writer that goes through the store's own methods, and records nothing.
+func (s *Store) Writer() *Writer {
+	if s.via != nil {
+		return s.via
+	}
+	return &Writer{store: s}
+}
+
+// Store returns the writer in the form of a store, which serves only to read and write cells. Its Writer is w.
+func (w *Writer) Store() *Store { return &Store{via: w} }
+
+// Lane returns a writer that goes straight to the cells, and records waves. It
+// counts as a write to the store, which must not be a branch or have one.
+//
+// The lanes of a store may run at once. One may read a cell that another has
+// written only after the two have synchronised, and may write it only after the
+// other's next [Writer.Fold]. The store's own methods need all lanes to be still,
+// and those that write need them cut.
+//
+// Lanes mark nothing, so from now on Root hashes every cell, and Clone and Branch
+// copy every cell. It is cheaper to [Store.Patch] a second store with the waves.
+func (s *Store) Lane() *Writer {
+	return s.asLane(s.Recorder())
+}
+
+// UnrecordedLane is [Store.Lane] for a caller that has no use for waves. Its Cut returns nil.
+func (s *Store) UnrecordedLane() *Writer { return s.asLane(&Writer{store: s}) }
+
+// UndoableLane is [Store.UnrecordedLane] that can [Writer.Undo].
+func (s *Store) UndoableLane() *Writer {
+	w := s.Lane()
+	w.undoes = true
+	return w
+}
+
+func (s *Store) asLane(w *Writer) *Writer {
+	if s.lanes == nil {
+		s.openToLanes()
+	}
+	w.isLane, w.slabs = true, *s.lanes.slabs.Load()
+	return w
+}
+
+// Recorder returns a writer that goes through the store's own methods, and records waves. The store must not be a branch.
+func (s *Store) Recorder() *Writer {
+	w := &Writer{store: s, recent: new([recentCells]uint32), spare: make(chan *edits, spareEdits)}
+	w.renew()
+	return w
+}
+
+func (s *Store) openToLanes() {
+	if s.isBranch || s.trial != nil || s.family != nil && s.family.branched.Load() {
+		panic("state: a store with lanes cannot be a branch or have one")
+	}
+	s.lanes, s.family = new(lanes), nil
+	s.lanes.slabs.Store(new(directory))
+	parallel.For(len(s.chunks), func(n int) { s.chunks[n].open(s.isLarge()) })
+	for _, c := range s.chunks {
+		s.lanes.list(c)
+	}
+}
+
+// open gives a chunk cells of its own, in one piece. The outbox is left in pages, which are freed as it is cleared.
+func (c *chunk) open(large bool) {
+	if c.fork = nil; c.first >= Outbox {
+		return
+	}
+	if c.slab == nil || c.cloned {
+		cells := newSlab(large)
+		for p, from := range &c.pages {
+			if from != &zeroPage {
+				cells[p] = *from
+			}
+			if c.sharers[p] != nil {
+				c.sharers[p].Add(-1)
+			}
+			c.pages[p], c.sharers[p] = &cells[p], nil
+		}
+		c.slab = cells
+	}
+	clear(c.trees[:])
+	c.nodes, c.cloned, c.unmarked = nil, false, true
+}
+
+// list needs mu, once lanes run.
+func (l *lanes) list(c *chunk) {
+	if !c.unmarked {
+		return
+	}
+	slabs, region, n := *l.slabs.Load(), c.first>>RegionBits, int(c.first>>chunkLevel%regionChunks)
+	if old := slabs[region]; n >= len(old) {
+		slabs[region] = make([]atomic.Pointer[slab], n+n/2+1)
+		for k := range old {
+			slabs[region][k].Store(old[k].Load())
+		}
+	}
+	slabs[region][n].Store(c.slab)
+	l.slabs.Store(&slabs)
+}
+
+// find returns nil for a cell that needs the slow way.
+func (d *directory) find(i Index) *Cell {
+	if slabs, n := d[i>>RegionBits%Regions], int(i>>chunkLevel%regionChunks); n < len(slabs) {
+		if cells := slabs[n].Load(); cells != nil {
+			return (*Cell)(unsafe.Add(unsafe.Pointer(cells), int(uint16(i))*CellBytes))
+		}
+	}
+	return nil
+}
+
+// Get returns the cell at i, which the caller must not change. Once that cell has
+// been edited or set, the pointer may show either value, so get it again.
+func (w *Writer) Get(i Index) *Cell {
+	if cell := w.slabs.find(i); cell != nil {
+		return cell
+	}
+	return w.getSlowly(i)
+}
+
+// Find is the part of Get that a caller can inline. It returns nil if the rest is needed.
+func (w *Writer) Find(i Index) *Cell { return w.slabs.find(i) }
+
+func (w *Writer) getSlowly(i Index) *Cell {
+	if !w.isLane {
+		return w.store.Get(i)
+	}
+	l := w.store.lanes
+	if i >= Outbox {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return w.store.cell(i)
+	}
+	slabs := l.slabs.Load()
+	if cell := slabs.find(i); cell != nil {
+		w.slabs = *slabs
+		return cell
+	}
+	return &zeroPage[0]
+}
+
+// Edit returns the cell at i, for the caller to change in place. The pointer is good
+// through any other calls of Get and Edit, and until the next Cut.
+func (w *Writer) Edit(i Index) *Cell {
+	cell := w.slabs.find(i)
+	if cell == nil {
+		cell = w.editSlowly(i)
+	}
+	if w.edits == nil {
+		return cell
+	}
+	if seen, tag := w.recentAt(i); *seen != tag {
+		*seen = tag
+		w.edits.keep(i, cell)
+	}
+	return cell
+}
+
+// recentAt returns a cell's place in recent, and its tag, which is never 0. Together they name no other cell.
+func (w *Writer) recentAt(i Index) (place *uint32, tag uint32) {
+	tag = uint32(i>>recentBits) + 1
+	return &w.recent[(uint32(i)+tag*uint32(spreader>>32)>>(32-recentBits))%recentCells], tag
+}
+
+func (w *Writer) editSlowly(i Index) *Cell {
+	if !w.isLane {
+		return w.store.Edit(i)
+	}
+	s := w.store
+	s.lanes.mu.Lock()
+	defer s.lanes.mu.Unlock()
+	if i >= Outbox {
+		return s.Edit(i)
+	}
+	if s.chunkAt(i) == nil {
+		s.addChunk(i)
+	}
+	w.slabs = *s.lanes.slabs.Load()
+	return w.slabs.find(i)
+}
+
+// Set copies value into the cell at i. Unlike Edit, it frees the outbox's pages as they are cleared.
+func (w *Writer) Set(i Index, value *Cell) {
+	if w.edits == nil && !w.isLane {
+		w.store.Set(i, value)
+		return
+	}
+	if copyCell(w.Edit(i), value); i < Outbox {
+		return
+	}
+	if w.isLane {
+		w.store.lanes.mu.Lock()
+		defer w.store.lanes.mu.Unlock()
+	}
+	w.store.Set(i, value)
+}
+
+// Prefetch asks for some cells to be brought into the cache, and does not wait for them.
+func Prefetch(cells []*Cell) { prefetch(cells) }

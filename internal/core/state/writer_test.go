@@ -1,0 +1,93 @@
+package state
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Lanes own every fourth cell, so they share pages and make the same chunks at once.
+func TestLanesAndTheirWavesEqualWritingInOrder(t *testing.T) {
+	const count = 4
+	model := New()
+	for i := range Index(chunkCells + 5) {
+		model.Set(At(1, 0)+i, &Cell{byte(i), 1})
+	}
+	start, follower := model.Root(), model.Clone()
+	store := model.Clone()
+	edit := func(w *Writer, lane, wave int) {
+		random := rand.New(rand.NewPCG(uint64(lane), uint64(wave)))
+		for range []int{40_000, 0, 30, 3000}[wave] { // the first is more than a writer remembers
+			region := []uint64{1, 1, 3, OutboxRegion}[random.IntN(4)]
+			i := At(region, random.Uint64N(1<<random.IntN(17))*count+uint64(lane))
+			w.Edit(i)[random.IntN(CellBytes)] += w.Get(i)[0] + byte(random.Uint32())
+		}
+	}
+	var lanes [count]*Writer
+	for n := range lanes {
+		lanes[n] = store.Lane()
+	}
+	var journals []Journal
+	for wave := range 4 {
+		var running sync.WaitGroup
+		var cut [count]*Wave
+		for n, lane := range lanes {
+			running.Go(func() {
+				edit(lane, n, wave)
+				cut[n] = lane.Cut()
+			})
+			edit(model.Writer(), n, wave)
+		}
+		running.Wait()
+		var journal Journal
+		for _, w := range cut {
+			journal = w.AppendTo(journal)
+		}
+		require.NoError(t, follower.Patch(journal))
+		journals = append(journals, journal)
+		for _, s := range []*Store{store, follower, store.Clone(), store.Branch()} {
+			require.Equal(t, model.Root(), s.Root())
+		}
+	}
+	require.NoError(t, store.Patch(journals...))
+	require.Equal(t, start, store.Root())
+	require.Equal(t, Cell{}, *lanes[0].Get(At(3, 0)))
+}
+
+func TestALaneFreesTheOutboxAsItIsCleared(t *testing.T) {
+	store := New()
+	lane := store.Lane()
+	for _, value := range []Cell{{1}, {}} {
+		for i := range Index(pageCells) {
+			lane.Set(Outbox+i, &value)
+		}
+	}
+	require.Empty(t, lane.Cut().AppendTo(nil))
+	require.Same(t, &zeroPage, store.chunkAt(Outbox).pages[0])
+}
+
+func TestUndoPutsBackFoldedAndOpenEdits(t *testing.T) {
+	for _, newLane := range []func(*Store) *Writer{(*Store).Lane, (*Store).UndoableLane} {
+		store, random := New(), rand.New(rand.NewPCG(1, 2))
+		w := newLane(store)
+		scribble := func(wave int) {
+			w.Enter(wave)
+			for range 4 * recentCells { // so that some are kept twice
+				w.Edit(Index(random.IntN(3 * recentCells)))[random.IntN(CellBytes)]++
+			}
+			w.Set(Outbox+Index(wave), &Cell{byte(random.Uint32()) | 1})
+		}
+		scribble(0)
+		w.Cut().Discard()
+		before := store.Root()
+		for wave := range 3 {
+			scribble(wave)
+		}
+		require.NotEqual(t, before, store.Root())
+		w.Undo()
+		require.Equal(t, before, store.Root())
+		require.Empty(t, w.Cut().AppendTo(nil))
+	}
+}

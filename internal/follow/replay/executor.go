@@ -1,0 +1,94 @@
+package replay
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/execute"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// executor runs blocks on the head state, for one goroutine.
+type executor struct {
+	authenticator *authenticator
+	store         *state.Store
+	rules         *execute.Executor
+}
+
+func newExecutor(chain frame.ChainID, cores *cores, store *state.Store) *executor {
+	checks := &authenticator{chain: chain, cores: cores, begun: make(chan struct{}, 1)}
+	x := &executor{authenticator: checks, rules: execute.NewLaned(store), store: store}
+	x.learnKeys()
+	return x
+}
+
+// apply runs a block's frames, each stretch once it has its verdicts. cut says how many of those left
+// make each wave of the next stretch, and ran is given those waves, with what each changed.
+func (x *executor) apply(b *Block, recorder *exchange.Recorder, cut func([]frame.Placed) []int, ran func([]*wave, [][]*state.Wave)) {
+	cores, checked := x.authenticator.cores, x.finishChecks(b)
+	x.rules.Cores = x.rules.Useful(cores.begin(b.turn))
+	giveBack := cores.lend(x.rules.Cores)
+	verdicts := make([]bool, len(b.Frames))
+	for first, end := 0, 0; first < len(b.Frames); first = end {
+		if b.Frames[first].First && first > 0 { // several ledger blocks were given as one
+			x.learnKeys()
+			checked = x.finishChecks(b)
+		}
+		counts := cut(b.Frames[first:])
+		waves := make([]*wave, len(counts))
+		for i, count := range counts {
+			waves[i], end = &wave{frames: b.Frames[end:][:count], authentic: verdicts[end:][:count]}, end+count
+		}
+		if b.firstUnchecked(first, end) < end {
+			giveBack()
+			b.await(first, end, checked)
+			giveBack = cores.lend(x.rules.Cores)
+		}
+		if first == 0 && recorder != nil {
+			b.makeRoom(recorder)
+		}
+		for i := first; i < end; i++ {
+			verdicts[i] = b.verdict(i) == authentic
+		}
+		ran(waves, x.rules.RunWaves(b.Frames[first:end], verdicts[first:end], counts, recorder))
+	}
+	giveBack()
+	<-checked
+	x.learnKeys()
+}
+
+// makeRoom grows a recorder once, to what the block usually needs.
+func (b *Block) makeRoom(r *exchange.Recorder) {
+	const usualEvents, usualWork = 2, 6 // for a transaction
+	const orderEvents = 3               // with its crowd fee, which is the most for a unit of work
+	txs, work := 0, 0
+	for i, f := range b.Frames {
+		if signatures, declared := frame.Cost(f.Kind, f.Bytes); b.verdict(i) != rejected && declared > 0 {
+			txs, work = txs+int(signatures), work+int(min(declared, frame.MaxFrameWork))
+		}
+	}
+	events := usualEvents*txs + max(work-usualWork*txs, 0)/exchange.OrderWork*orderEvents
+	r.Txs, r.Outcomes, r.Events = withRoom(r.Txs, txs), withRoom(r.Outcomes, txs), withRoom(r.Events, events)
+}
+
+// withRoom leaves a quarter to spare, for a larger block. Unlike slices.Grow it neither copies nor touches what is unused.
+func withRoom[T any](items []T, more int) []T {
+	if cap(items)-len(items) >= more {
+		return items
+	}
+	return append(make([]T, 0, len(items)+more+more/4), items...)
+}
+
+func (x *executor) finishChecks(b *Block) (ended <-chan struct{}) {
+	return x.authenticator.finish(b, exchange.NewView(x.store))
+}
+
+// learnKeys copies new keys out of the state, for checks that run beside execution.
+func (x *executor) learnKeys() {
+	a, view := x.authenticator, exchange.NewView(x.store)
+	if count := view.KeyCount(); count > a.keys.count { // only this goroutine writes a.keys
+		keys := a.keys.grown(count, view.PublicKey)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.keys = keys
+	}
+}

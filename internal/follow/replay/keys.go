@@ -1,0 +1,51 @@
+package replay
+
+import (
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/core/sig"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// keyTable holds the keys by index, expanded, in pages so that growing copies none. It only
+// grows, so a run can keep a copy of this struct.
+type keyTable struct {
+	pages [][]sig.Key
+	count uint64
+}
+
+const (
+	keysPerPage = 1 << 16
+	// largeKeyCount is worth huge pages, which take their memory all at once.
+	largeKeyCount = 8 * keysPerPage
+	// keysPerTask take about a millisecond to expand.
+	keysPerTask = 1 << 11
+)
+
+// read copies out some keys. In a loop of their own, the cache misses overlap.
+func (t keyTable) read(indexes []uint64, to []sig.Key) {
+	for n, index := range indexes {
+		to[n] = t.pages[index/keysPerPage][index%keysPerPage]
+	}
+}
+
+// grown returns the table with that many keys. It calls read on all cores.
+func (t keyTable) grown(count uint64, read func(index uint64) *[32]byte) keyTable {
+	for uint64(len(t.pages))*keysPerPage < count {
+		page := make([]sig.Key, keysPerPage)
+		if t.pages = append(t.pages, page); count >= largeKeyCount {
+			state.UseHugePages(page)
+		}
+	}
+	firstTask, tasks := t.count/keysPerTask, (count+keysPerTask-1)/keysPerTask
+	parallel.For(int(tasks-firstTask), func(n int) {
+		start := (firstTask + uint64(n)) * keysPerTask
+		first, end := max(start, t.count), min(start+keysPerTask, count)
+		keys := t.pages[start/keysPerPage][first%keysPerPage:][:end-first]
+		for i := range keys {
+			keys[i].Public = *read(first + uint64(i))
+		}
+		sig.Expand(keys)
+	})
+	t.count = count
+	return t
+}

@@ -1,0 +1,194 @@
+package replay
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// To survey a batch is to work out the root after each of its waves, which the first
+// two splits of any duel need. That costs about as much as checking its signatures,
+// and an attacker can dispute a whole window of batches at once. So it is done ahead of need.
+//
+// The mirror surveys each block as it takes it, unless a later block or a move is
+// waiting: an operator must not be able to slow either with it. A block that is
+// passed over leaves a gap, which the cursor fills from the files when there is time.
+// That goes on between the moves of a dispute, or else a trickle of them would leave
+// every new batch unsurveyed for a larger attack.
+
+// gap is the frames of a batch from first up to end, which no survey has covered.
+type gap struct{ first, end int }
+
+// maxUnsurveyedBytes of parts are about 25 million operations, which take 8 cores a few blocks to survey.
+const maxUnsurveyedBytes = 2 << 30
+
+// surveysNow decides for the block that has just run. Past the limit on gaps, a verifier that
+// has no time to survey falls behind, which its brake can see and mend.
+func (e *Engine) surveysNow(b *Block) bool {
+	if !e.disk.defends(e.open.Batch) || e.pace.held.Load() {
+		return false
+	}
+	return e.unapplied.Load() == b || e.unsurveyedBytes() > cmp.Or(e.disk.unsurveyedBytes, maxUnsurveyedBytes)
+}
+
+func (e *Engine) unsurveyedBytes() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	bytes := e.open.bytesInGaps()
+	for n := e.decided + 1; e.batches[n] != nil; n++ {
+		if e.disk.defends(n) {
+			bytes += e.batches[n].bytesInGaps()
+		}
+	}
+	return bytes
+}
+
+// bytesInGaps counts each part that meets a gap.
+func (b *batch) bytesInGaps() (bytes int) {
+	first, gaps := 0, b.gaps
+	for _, p := range b.parts {
+		for len(gaps) > 0 && gaps[0].end <= first {
+			gaps = gaps[1:]
+		}
+		if first += int(p.Frames); len(gaps) > 0 && gaps[0].first < first {
+			bytes += int(p.Bytes)
+		}
+	}
+	return bytes
+}
+
+// skip is for the open batch.
+func (b *batch) skip(first, end int) {
+	if n := len(b.gaps); n > 0 && b.gaps[n-1].end == first {
+		b.gaps[n-1].end = end
+	} else {
+		b.gaps = append(b.gaps, gap{first, end})
+	}
+}
+
+func (e *Engine) learnRoot(b *batch, frame int, root merkle.Hash) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if known, ok := b.roots[uint32(frame)]; ok && known != root {
+		e.stop(fmt.Errorf("%s: %w: before frame %d of batch %d it is %v, and should be %v", e.disk.Dir, ErrWrongRoot, frame, b.Batch, root, known))
+	} else {
+		b.roots[uint32(frame)] = root
+	}
+}
+
+// learnRoots takes the root after each of some waves, which start at a frame.
+func (e *Engine) learnRoots(b *batch, frame int, waves []*wave, roots []merkle.Hash) {
+	for i, root := range roots {
+		frame += len(waves[i].frames)
+		e.learnRoot(b, frame, root)
+	}
+}
+
+// offerCursor makes a cursor at the end of a batch that has a gap. One made from the final state would have a window to cross.
+func (e *Engine) offerCursor(b *batch) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.hasCursor || len(b.gaps) == 0 || !e.disk.defends(b.Batch) || e.unapplied.Load() != nil {
+		return
+	}
+	e.offering.Store(true)
+	// The mirror is hashed and rebased, and stays so until this is done. So branching writes nothing that a reader sees.
+	e.mirror.following.Go(func() {
+		store := e.mirror.store.Branch()
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.offered.release()
+		e.hasCursor, e.offered = true, cursor{store, startOf(b.Batch + 1)}
+		e.offering.Store(false)
+		e.wakeArchivist()
+	})
+}
+
+// takeCursor takes one that is offered, once the batch before it can be read.
+func (a *archivist) takeCursor() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if b := a.batches[a.offered.at.batch-1]; a.cursor.store != nil {
+		a.offered.release()
+	} else if b != nil && b.isWritten() {
+		a.cursor, a.offered = a.offered, cursor{}
+	}
+	a.hasCursor = a.cursor.store != nil || a.offered.store != nil
+}
+
+// NeedsSurvey reports whether an undecided batch has frames that no survey has covered.
+func (e *Engine) NeedsSurvey(number uint64) bool {
+	b, err := e.undecided(number)
+	return err == nil && !e.isSurveyed(b)
+}
+
+// nextToSurvey returns the oldest undecided batch that is not surveyed, if there is time for it.
+func (a *archivist) nextToSurvey() *batch {
+	if a.final.store == nil || a.unapplied.Load() != nil || a.pace.held.Load() || a.offering.Load() {
+		return nil
+	}
+	return a.oldestWithGaps()
+}
+
+// oldestWithGaps returns nil if the cursor has nothing to do until it is asked.
+func (a *archivist) oldestWithGaps() *batch {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for n := a.decided + 1; a.batches[n] != nil && a.batches[n].isWritten(); n++ {
+		if len(a.batches[n].gaps) > 0 && a.disk.defends(n) {
+			return a.batches[n]
+		}
+	}
+	return nil
+}
+
+// surveyAhead does a small piece of a survey, so that an inquiry never waits
+// long for it. The cursor may first have to cross a window of batches, one at a time.
+func (a *archivist) surveyAhead(b *batch) error {
+	if next := max(a.cursor.at.batch, a.final.at.Batch) + 1; next < b.Batch {
+		return a.goTo(startOf(next))
+	}
+	return a.survey(b, 1)
+}
+
+func (e *Engine) isSurveyed(b *batch) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return len(b.gaps) == 0
+}
+
+// survey goes on with a batch's first gap, for up to that many parts. The root at the
+// gap's end is known already, and vouches for all those before it.
+func (a *archivist) survey(b *batch, parts int) error {
+	left := b.gaps[0]
+	if err := a.goTo(position{b.Batch, left.first}); err != nil {
+		return err
+	}
+	a.learnRoot(b, left.first, a.cursor.store.Root())
+	spans := a.spans(a.cursor.at, position{b.Batch, left.end})
+	err := a.visit(spans[:min(parts, len(spans))], func(s span, p *part) error {
+		waves := p.between(s.first, s.end)
+		roots, err := a.cursor.store.PatchRoots(journalsOf(waves))
+		a.learnRoots(b, s.offset+s.first, waves, roots)
+		a.cursor.at.frame = s.offset + s.end
+		return err
+	})
+	if left.first = a.cursor.at.frame; err == nil {
+		err = a.Err()
+	}
+	if err == nil && left.first == left.end && len(b.gaps) == 1 {
+		if err = a.list(b); err == nil {
+			err = a.saveSurvey(b)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if b.gaps[0] = left; left.first == left.end {
+		b.gaps = b.gaps[1:]
+	}
+	return nil
+}

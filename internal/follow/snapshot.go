@@ -1,0 +1,146 @@
+package follow
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+// A snapshot is a line of JSON with the sender's vouchers, and then its
+// engine's export: the ledger's state when the batch was sealed, and the cells.
+const (
+	// SnapshotPieceBytes is the most that one message of a snapshot holds.
+	SnapshotPieceBytes = 1 << 20
+	// snapshotSilence is how long a source may take over a piece, and the ledger take over a block.
+	snapshotSilence = 30 * time.Second
+)
+
+var errNotFinal = errors.New("the ledger does not vouch for the snapshot")
+
+// Voucher shows that a root was the last final one after a block.
+type Voucher struct {
+	Height uint64            `json:"height"`
+	Proof  ledger.FinalProof `json:"proof"`
+}
+
+// Verifiers returns the verifiers at addresses as sources. Nothing that they send is trusted.
+func Verifiers(g *genesis.Genesis, up *ledgerclient.Client, addresses []string) (sources []Source) {
+	for _, address := range addresses {
+		sources = append(sources, verifier{genesis: g, up: up, address: address})
+	}
+	return sources
+}
+
+type verifier struct {
+	genesis *genesis.Genesis
+	up      *ledgerclient.Client
+	address string
+}
+
+func (v verifier) String() string { return v.address }
+
+func (v verifier) Snapshot(ctx context.Context, after uint64) (Start, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(snapshotSilence, cancel)
+	defer silence.Stop()
+	http := serve.NewClient()
+	defer http.CloseIdleConnections()
+
+	client := apiconnect.NewVerifierServiceClient(v.up.Identified(http), serve.URL(v.address), connect.WithReadMaxBytes(2*SnapshotPieceBytes))
+	stream, err := client.DownloadSnapshot(ctx, &api.DownloadSnapshotRequest{})
+	if err != nil {
+		return Start{}, err
+	}
+	defer func() {
+		cancel() // or closing would first read the rest of a snapshot that was refused
+		_ = stream.Close()
+	}()
+	r := bufio.NewReaderSize(&snapshotReader{stream: stream, heard: func() { silence.Reset(snapshotSilence) }}, SnapshotPieceBytes)
+	var vouchers []Voucher
+	line, err := r.ReadSlice('\n')
+	if err == nil {
+		err = json.Unmarshal(line, &vouchers)
+	}
+	if err != nil {
+		return Start{}, fmt.Errorf("reading the snapshot: %w", err)
+	}
+	start := Start{Source: v.address}
+	start.Cells, _, err = replay.ReadExport(r, v.genesis.ID(), func(at replay.Checkpoint) (err error) {
+		if at.Height <= after {
+			return fmt.Errorf("its last final state is of block %d, and one after block %d is needed", at.Height, after)
+		}
+		start.Batch, start.Root = at.Batch, at.Root
+		start.Ledger, err = v.check(ctx, at, vouchers)
+		silence.Reset(snapshotSilence)
+		return err
+	})
+	return start, err
+}
+
+// check makes sure, against blocks that the validators signed, that a checkpoint's
+// root is final and that its blob is the ledger's state at the seal. It returns that state.
+func (v verifier) check(ctx context.Context, at replay.Checkpoint, vouchers []Voucher) (*ledger.State, error) {
+	i := slices.IndexFunc(vouchers, func(v Voucher) bool {
+		return v.Proof.Batch == at.Batch && v.Proof.Root == at.Root && v.Proof.SealedAt == at.Height
+	})
+	if i < 0 {
+		return nil, fmt.Errorf("%w: it comes with no proof that %s is the final root of batch %d", errNotFinal, at.Root, at.Batch)
+	}
+	decided, err := v.up.Block(ctx, vouchers[i].Height+1)
+	if err != nil {
+		return nil, err
+	} else if !vouchers[i].Proof.Verify(decided.PriorState) {
+		return nil, fmt.Errorf("%w: its proof of the final root of batch %d is false", errNotFinal, at.Batch)
+	}
+	base, err := ledger.Unmarshal(v.genesis, at.Blob)
+	if err != nil {
+		return nil, err
+	}
+	if base.Height() != at.Height {
+		return nil, fmt.Errorf("%w: its ledger state is of block %d, and the batch was sealed in block %d", errNotFinal, base.Height(), at.Height)
+	}
+	return base, v.up.CheckState(ctx, base)
+}
+
+type snapshotReader struct {
+	stream *connect.ServerStreamForClient[api.DownloadSnapshotResponse]
+	rest   []byte
+	// heard is called for each SnapshotPieceBytes, so that a trickle cannot hold the node for ever.
+	heard   func()
+	unheard int
+}
+
+func (r *snapshotReader) Read(dst []byte) (int, error) {
+	for len(r.rest) == 0 {
+		if !r.stream.Receive() {
+			if err := r.stream.Err(); err != nil {
+				return 0, err
+			}
+			return 0, io.EOF
+		}
+		r.rest = r.stream.Msg().Data
+	}
+	n := copy(dst, r.rest)
+	r.rest, r.unheard = r.rest[n:], r.unheard+n
+	if r.unheard >= SnapshotPieceBytes {
+		r.unheard = 0
+		r.heard()
+	}
+	return n, nil
+}

@@ -1,0 +1,232 @@
+package model
+
+import (
+	"cmp"
+	"container/list"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+const maxOpenOrders = 65_535
+
+// OrderName names an order within its account.
+type OrderName struct {
+	Market uint8
+	ID     uint32
+}
+
+// Order is a resting order.
+type Order struct {
+	OrderName
+	Account     uint64
+	Sell        bool
+	Price, Lots uint64
+	place       *list.Element
+}
+
+// Trade is one fill, at the maker's price.
+type Trade struct {
+	Market                 uint8
+	TakerSells             bool
+	Price, Lots            uint64
+	Taker, Maker           uint64
+	TakerOrder, MakerOrder uint32
+}
+
+// Level is all that is open at one price.
+type Level struct{ Price, Lots uint64 }
+
+type queue struct {
+	Level
+	orders list.List // oldest first
+}
+
+// side holds one side's queues, best price first.
+type side []*queue
+
+func (x *Exchange) side(market uint8, sell bool) *side {
+	if sell {
+		return &x.books[market][1]
+	}
+	return &x.books[market][0]
+}
+
+func (s side) find(price uint64, sell bool) (int, bool) {
+	return slices.BinarySearchFunc(s, price, func(q *queue, price uint64) int {
+		if sell {
+			return cmp.Compare(q.Price, price)
+		}
+		return cmp.Compare(price, q.Price)
+	})
+}
+
+// Depth returns one side of a market's book, best price first.
+func (x *Exchange) Depth(market uint8, sell bool) (levels []Level) {
+	for _, q := range *x.side(market, sell) {
+		levels = append(levels, q.Level)
+	}
+	return levels
+}
+
+// cost returns what an order must hold for that many of its lots.
+func (x *Exchange) cost(o *Order, lots uint64) (asset uint8, amount uint64) {
+	m := x.terms.Markets[o.Market]
+	if o.Sell {
+		return m.Base, lots * m.Lot
+	}
+	return m.Quote, lots * o.Price * m.Tick
+}
+
+func (x *Exchange) rest(o *Order) {
+	s := x.side(o.Market, o.Sell)
+	at, found := s.find(o.Price, o.Sell)
+	if !found {
+		*s = slices.Insert(*s, at, &queue{Level: Level{Price: o.Price}})
+		x.used.cells += s.ownCells(at)
+	}
+	x.countOrder(o.Market, 1)
+	(*s)[at].Lots += o.Lots
+	o.place = (*s)[at].orders.PushBack(o)
+	account := &x.Accounts[o.Account]
+	if account.Orders == nil {
+		account.Orders = map[OrderName]*Order{}
+	}
+	account.Orders[o.OrderName] = o
+	asset, amount := x.cost(o, o.Lots)
+	b := x.balance(o.Account, asset)
+	b.Available, b.Held = b.Available-amount, b.Held+amount
+}
+
+// release takes lots off a resting order, and frees their hold.
+func (x *Exchange) release(o *Order, lots uint64) {
+	asset, amount := x.cost(o, lots)
+	b := x.balance(o.Account, asset)
+	b.Available, b.Held = b.Available+amount, b.Held-amount
+	s := x.side(o.Market, o.Sell)
+	at, _ := s.find(o.Price, o.Sell)
+	q := (*s)[at]
+	q.Lots -= lots
+	if o.Lots -= lots; o.Lots > 0 {
+		return
+	}
+	delete(x.Accounts[o.Account].Orders, o.OrderName)
+	x.countOrder(o.Market, -1)
+	if q.orders.Remove(o.place); q.orders.Len() == 0 {
+		x.used.cells -= s.ownCells(at)
+		*s = slices.Delete(*s, at, at+1)
+	}
+}
+
+// reached returns the first resting order that an incoming one meets, or nil.
+func (x *Exchange) reached(o *Order) *Order {
+	s := *x.side(o.Market, !o.Sell)
+	if len(s) == 0 || o.Sell && s[0].Price < o.Price || !o.Sell && s[0].Price > o.Price {
+		return nil
+	}
+	return s[0].orders.Front().Value.(*Order)
+}
+
+func overflows(factors ...uint64) bool {
+	product := uint64(1)
+	for _, factor := range factors {
+		var high uint64
+		if high, product = bits.Mul64(product, factor); high != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (x *Exchange) place(account uint64, p *op) string {
+	o := &Order{OrderName: OrderName{p.market, uint32(p.target)}, Account: account, Sell: p.flags&sellFlag != 0, Price: p.price, Lots: p.amount}
+	m, open, ioc := x.terms.Markets[o.Market], x.Accounts[account].Orders, p.flags&iocFlag != 0
+	asset, amount := x.cost(o, o.Lots)
+	fee := x.crowdFee(o.Market, ioc)
+	funds := x.checkFunds(account, asset, amount, fee)
+	switch {
+	case o.Lots == 0:
+		return "zero_amount"
+	case o.Price == 0 || o.Price > math.MaxUint32:
+		return "bad_price"
+	case overflows(o.Lots, m.Lot) || overflows(o.Lots, o.Price, m.Tick):
+		return "overflow"
+	case open[o.OrderName] != nil:
+		return "duplicate_order"
+	case !ioc && len(open) >= maxOpenOrders:
+		return "too_many_orders"
+	case !ioc && !x.roomForOrder(o.Market):
+		return outcomeFull
+	case funds != outcomeOK:
+		return funds
+	case p.flags&postOnlyFlag != 0 && x.reached(o) != nil:
+		return "would_cross"
+	case x.terms.Edition >= 1 && x.height < x.tradesFrom && x.reached(o) != nil:
+		return "reopening"
+	}
+	unpaid := "out_of_work"
+	for maker := x.reached(o); maker != nil && o.Lots > 0; maker = x.reached(o) {
+		unpaid = "cut_short"
+		switch {
+		case !x.payForMeeting():
+			return "cut_short"
+		case maker.Account == account:
+			x.release(maker, maker.Lots)
+		default:
+			x.fill(o, maker)
+		}
+	}
+	switch {
+	case ioc && o.Lots == p.amount:
+		return "unfilled"
+	case !ioc && o.Lots > 0 && !x.payForResting(o):
+		return unpaid
+	case !ioc && o.Lots > 0:
+		x.rest(o)
+		x.payCrowdFee(account, fee)
+	}
+	return outcomeOK
+}
+
+func (x *Exchange) fill(taker, maker *Order) {
+	lots, m := min(taker.Lots, maker.Lots), x.terms.Markets[taker.Market]
+	x.release(maker, lots)
+	taker.Lots -= lots
+	seller, buyer := maker.Account, taker.Account
+	if taker.Sell {
+		seller, buyer = buyer, seller
+	}
+	x.move(seller, buyer, m.Base, lots*m.Lot)
+	x.move(buyer, seller, m.Quote, lots*maker.Price*m.Tick)
+	x.trades = append(x.trades, Trade{
+		Market: taker.Market, TakerSells: taker.Sell, Price: maker.Price, Lots: lots,
+		Taker: taker.Account, Maker: maker.Account, TakerOrder: taker.ID, MakerOrder: maker.ID,
+	})
+}
+
+func (x *Exchange) cancel(account uint64, o *op) string {
+	order := x.Accounts[account].Orders[OrderName{o.market, uint32(o.target)}]
+	if order == nil {
+		return "no_such_order"
+	}
+	x.release(order, order.Lots)
+	return outcomeOK
+}
+
+func (x *Exchange) cancelAll(account uint64, market uint8) string {
+	var orders []*Order
+	for _, order := range x.Accounts[account].Orders {
+		if market == allMarkets || order.Market == market {
+			orders = append(orders, order)
+		}
+	}
+	slices.SortFunc(orders, func(a, b *Order) int { return cmp.Or(cmp.Compare(a.Market, b.Market), cmp.Compare(a.ID, b.ID)) })
+	for removed, order := range orders {
+		if !x.payForRemoval() {
+			x.Lost = x.Lost || removed > 0 && x.used.markets == nil
+			return "more"
+		}
+		x.release(order, order.Lots)
+	}
+	return outcomeOK
+}

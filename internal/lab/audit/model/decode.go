@@ -1,0 +1,197 @@
+package model
+
+import (
+	"encoding/binary"
+	"math"
+	"strings"
+)
+
+// The kinds of operation, by their number in a tag.
+const (
+	transfer = iota + 1
+	placeOrder
+	cancel
+	cancelAll
+	withdraw
+	openAccount
+	addKey
+	revokeKey
+)
+
+const (
+	moreFlag      = 0x80
+	sellFlag      = 0x10
+	tradeOnlyFlag = 0x10
+	iocFlag       = 0x20
+	postOnlyFlag  = 0x40
+	textFlag      = 0x10
+	digestFlag    = 0x20
+	lastBlockTag  = 0x89
+
+	maxText     = 36
+	digestBytes = 16
+
+	maxOps          = 256
+	maxFrameSigners = 256
+	maxFrameWork    = 8192
+	headerBytes     = 8
+	depositBytes    = 81
+	allMarkets      = 255
+	newAccount      = math.MaxUint64
+)
+
+type op struct {
+	kind, flags   byte
+	asset, market byte
+	target        uint64 // an account, a key or an order's id
+	amount        uint64 // of an asset, or of lots
+	price         uint64
+	key           [32]byte
+	reference     string
+}
+
+// Tx is a decoded transaction. It points into the bytes that it came from.
+type Tx struct {
+	Key, Sequence uint64
+	Body          []byte // what was signed, after the domain and the chain's id
+	R             [32]byte
+	ops           []op
+	lastBlock     uint64
+}
+
+// Frame is a decoded sequenced or forced frame.
+type Frame struct {
+	Count int  // transactions that it takes up in the posted order
+	Txs   []Tx // none if it is malformed
+	S     [32]byte
+	work  uint64
+}
+
+type reader struct {
+	rest []byte
+	bad  bool
+}
+
+func (r *reader) take(n int) []byte {
+	if len(r.rest) < n {
+		r.bad, r.rest = true, nil
+		return make([]byte, n)
+	}
+	taken := r.rest[:n]
+	r.rest = r.rest[n:]
+	return taken
+}
+
+func (r *reader) varint() uint64 {
+	value, size := binary.Uvarint(r.rest)
+	if size <= 0 || size > 1 && r.rest[size-1] == 0 {
+		r.bad, r.rest = true, nil
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return value
+}
+
+func (r *reader) op() (o op, more bool) {
+	tag := r.take(1)[0]
+	o.kind, o.flags = tag&0x0f, tag&0x70
+	allowed := byte(0)
+	switch o.kind {
+	case transfer:
+		o.asset, o.target, o.amount = r.take(1)[0], r.varint(), r.varint()
+		switch o.flags {
+		case textFlag:
+			o.reference, allowed = string(r.take(int(r.take(1)[0]))), textFlag
+			unprintable := strings.ContainsFunc(o.reference, func(c rune) bool { return c < 0x20 || c > 0x7e })
+			r.bad = r.bad || o.reference == "" || len(o.reference) > maxText || unprintable
+		case digestFlag:
+			o.reference, allowed = string(r.take(digestBytes)), digestFlag
+		}
+	case placeOrder:
+		o.market, o.target, o.price, o.amount = r.take(1)[0], r.varint(), r.varint(), r.varint()
+		if allowed = sellFlag | iocFlag; o.flags&iocFlag == 0 {
+			allowed |= postOnlyFlag
+		}
+	case cancel:
+		o.market, o.target = r.take(1)[0], r.varint()
+	case cancelAll:
+		o.market = r.take(1)[0]
+	case withdraw:
+		o.asset, o.key, o.amount = r.take(1)[0], [32]byte(r.take(32)), r.varint()
+	case openAccount:
+		o.key = [32]byte(r.take(32))
+	case addKey:
+		o.key, allowed = [32]byte(r.take(32)), tradeOnlyFlag
+	case revokeKey:
+		o.target = r.varint()
+	default:
+		r.bad = true
+	}
+	if o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == cancel) && o.target > math.MaxUint32 {
+		r.bad = true
+	}
+	return o, tag&moreFlag != 0
+}
+
+func (r *reader) tx() Tx {
+	start := r.rest
+	tx := Tx{Key: r.varint(), Sequence: r.varint()}
+	if len(r.rest) > 0 && r.rest[0] == lastBlockTag {
+		r.take(1)
+		tx.lastBlock = r.varint()
+		r.bad = r.bad || tx.lastBlock == 0
+	}
+	for more := true; more && !r.bad; {
+		var o op
+		o, more = r.op()
+		tx.ops = append(tx.ops, o)
+		r.bad = r.bad || len(tx.ops) > maxOps
+	}
+	tx.Body = start[:len(start)-len(r.rest)]
+	tx.R = [32]byte(r.take(32))
+	return tx
+}
+
+func (r *reader) finish(f Frame) Frame {
+	if f.S = [32]byte(r.take(32)); r.bad || len(r.rest) > 0 {
+		f.Txs = nil
+	}
+	return f
+}
+
+// DecodeSingle reads one transaction as its client signed it, which is also a forced frame.
+func DecodeSingle(data []byte) Frame {
+	r := reader{rest: data}
+	return r.finish(Frame{Count: 1, Txs: []Tx{r.tx()}, work: txWork})
+}
+
+// DecodeSequenced reads a frame that the operator posted.
+func DecodeSequenced(data []byte) Frame {
+	r := reader{rest: data}
+	header := r.take(headerBytes)
+	f := Frame{Count: int(binary.LittleEndian.Uint16(header[2:])), work: uint64(binary.LittleEndian.Uint32(header[4:]))}
+	r.bad = r.bad || int(binary.LittleEndian.Uint16(header)) != len(r.rest) || f.Count > maxFrameSigners || f.work > maxFrameWork
+	for i := 0; i < f.Count && !r.bad; i++ {
+		f.Txs = append(f.Txs, r.tx())
+	}
+	return r.finish(f)
+}
+
+// Deposit is a decoded deposit frame.
+type Deposit struct {
+	Account     uint64
+	Key, Refund [32]byte
+	Asset       uint8
+	Amount      uint64
+}
+
+// DecodeDeposit reads a deposit frame, which only the ledger can make.
+func DecodeDeposit(data []byte) (Deposit, bool) {
+	if len(data) != depositBytes {
+		return Deposit{}, false
+	}
+	return Deposit{
+		Account: binary.LittleEndian.Uint64(data), Key: [32]byte(data[8:]), Refund: [32]byte(data[40:]),
+		Asset: data[72], Amount: binary.LittleEndian.Uint64(data[73:]),
+	}, true
+}

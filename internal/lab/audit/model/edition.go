@@ -1,0 +1,133 @@
+package model
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// What edition 1 adds.
+const (
+	referenceDays  = 90
+	forgottenEach  = 2 // old references that a new one takes away
+	feeSteps       = 16
+	referenceWork  = 16   // of a transfer with a reference
+	sweepLimit     = 2048 // with a cancel_all still to come
+	youngWork      = 12   // for each signature of a frame that names a young key
+	upgradeBytes   = 48
+	outcomeNoFee   = "insufficient_fee"
+	outcomeExpired = "expired"
+)
+
+// referenceName is a reference, in the form that it has on the wire, and its payer.
+type referenceName struct {
+	account uint64
+	form    byte
+	text    string
+}
+
+type payment struct {
+	to, amount uint64
+	asset      uint8
+}
+
+type usedReference struct {
+	referenceName
+	day uint64
+}
+
+type exit struct {
+	account uint64
+	asset   uint8
+}
+
+// Upgrade runs an upgrade's frame, which only the ledger can make.
+func (x *Exchange) Upgrade(data []byte) {
+	x.terms.Edition = 0
+	if len(data) == upgradeBytes {
+		x.terms.Edition, x.tradesFrom = 1, binary.LittleEndian.Uint64(data[32:])
+		if x.used.markets == nil {
+			x.shareOut()
+			x.oldKeys = x.usableKeys
+		}
+	}
+}
+
+// Reads reports whether the edition in force can read a frame. To an earlier one it is malformed.
+func (x *Exchange) Reads(f Frame) bool {
+	return x.terms.Edition >= 1 || !slices.ContainsFunc(f.Txs, func(tx Tx) bool {
+		return tx.lastBlock != 0 || slices.ContainsFunc(tx.ops, func(o op) bool { return o.reference != "" })
+	})
+}
+
+// Affords reports whether a frame declares the work that its young keys cost. If not, it is skipped.
+func (x *Exchange) Affords(f Frame, forced bool) bool { return f.work >= x.youngKeyWork(f, forced) }
+
+func (x *Exchange) youngKeyWork(f Frame, forced bool) uint64 {
+	if forced || x.terms.Edition == 0 || !slices.ContainsFunc(f.Txs, func(tx Tx) bool { return tx.Key >= x.oldKeys }) {
+		return 0
+	}
+	return youngWork * uint64(len(f.Txs))
+}
+
+func (x *Exchange) lacksFee() string {
+	if x.terms.Edition == 0 {
+		return outcomeFunds
+	}
+	return outcomeNoFee
+}
+
+func (x *Exchange) referencedTransfer(from uint64, o *op) string {
+	var fee uint64
+	room, today := x.terms.Room.References, x.height/x.terms.DayBlocks
+	if used := uint64(len(x.remembered)); 2*used >= room {
+		fee = 1 << (2*feeSteps*used/room - feeSteps)
+	}
+	for n := 0; n < forgottenEach && len(x.remembered) > 0 && today > x.remembered[0].day+referenceDays; n++ {
+		delete(x.references, x.remembered[0].referenceName)
+		x.remembered, fee = x.remembered[1:], 0
+	}
+	name, this := referenceName{from, o.flags, o.reference}, payment{o.target, o.amount, o.asset}
+	earlier, used := x.references[name]
+	switch {
+	case used && earlier == this:
+		return "duplicate_reference"
+	case used:
+		return "reference_conflict"
+	case uint64(len(x.remembered)) == room:
+		return outcomeFull
+	}
+	if outcome := x.checkFunds(from, o.asset, o.amount, fee); outcome != outcomeOK {
+		return outcome
+	}
+	x.balance(from, feeAsset).Available -= fee // burned
+	x.move(from, o.target, o.asset, o.amount)
+	x.references[name], x.remembered = this, append(x.remembered, usedReference{name, today})
+	return outcomeOK
+}
+
+// waive lets an account that has less than the fee withdraw all of an asset, once.
+func (x *Exchange) waive(account uint64, o *op) bool {
+	if x.waived[exit{account, o.asset}] || x.balance(account, feeAsset).Available >= x.terms.WithdrawalFee ||
+		x.balance(account, o.asset).Available != o.amount {
+		return false
+	}
+	x.waived[exit{account, o.asset}] = true
+	return true
+}
+
+// openedBy returns the account that takes deposits to a public key.
+func (x *Exchange) openedBy(public [32]byte) (uint64, bool) {
+	key, ok := x.openers[public]
+	if !ok || x.terms.Edition == 0 || x.Keys[key].Revoked {
+		return 0, false
+	}
+	return x.Keys[key].Account, true
+}
+
+// openLater opens an account after genesis.
+func (x *Exchange) openLater(public [32]byte) uint64 {
+	if _, taken := x.openedBy(public); !taken && x.terms.Edition >= 1 {
+		x.openers[public] = uint64(len(x.Keys))
+	}
+	return x.Open(public)
+}

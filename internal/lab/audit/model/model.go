@@ -1,0 +1,334 @@
+// Package model is a second implementation of the exchange, for checking the first.
+//
+// It was written from docs/exchange.md and docs/signing.md alone, and imports
+// nothing of this module. It uses plain maps and lists, and has no state root.
+// Where it and a verifier disagree, the rules or their documentation are wrong.
+//
+// Under edition 0 it cannot follow a cancel_all that answers `more`, since the
+// documents do not say which orders go first: see [Exchange.Lost]. It leaves out
+// the limits of 250 million accounts and 2^35 withdrawals.
+package model
+
+import (
+	"math/bits"
+	"slices"
+)
+
+const (
+	feeAsset     = 0
+	feeAccount   = 0
+	outcomeOK    = "ok"
+	outcomeFull  = "state_full"
+	outcomeFunds = "insufficient_funds"
+)
+
+// Terms is what genesis fixes.
+type Terms struct {
+	Edition                                  int // at first
+	DayBlocks                                uint64
+	Assets                                   int
+	Markets                                  []Market
+	OpenAccountFee, AddKeyFee, WithdrawalFee uint64
+	Room                                     Room
+	// UsableKey reports whether a public key is on the curve and not of small order.
+	UsableKey func(*[32]byte) bool
+}
+
+// Market trades lots of Base for ticks of Quote.
+type Market struct {
+	Base, Quote uint8
+	Lot, Tick   uint64
+}
+
+// Balance is what an account has of one asset.
+type Balance struct {
+	Asset           uint8
+	Available, Held uint64
+}
+
+// Account is an account's money and open orders.
+type Account struct {
+	Balances []Balance // in no order, and some may be empty
+	Orders   map[OrderName]*Order
+}
+
+// Key is an entry of the key table.
+type Key struct {
+	Public             [32]byte
+	Account            uint64
+	TradeOnly, Revoked bool
+	First              bool // it opened its account
+	Next, NextForced   uint64
+}
+
+// Withdrawal is money that the ledger owes.
+type Withdrawal struct {
+	To     [32]byte
+	Asset  uint8
+	Amount uint64
+}
+
+// Result is what one transaction did.
+type Result struct {
+	Applied  bool     // it had its key's next sequence number
+	Outcomes []string // one for each operation
+	Trades   []Trade
+}
+
+// Exchange is the whole state.
+type Exchange struct {
+	Accounts    []Account
+	Keys        []Key
+	Withdrawals []Withdrawal
+	Revoked     []uint64 // keys, in the order of their revocation
+	// Lost is set once the state no longer follows from the documents.
+	Lost bool
+	// Crowded counts how often each limit of room had an effect.
+	Crowded Crowded
+	// Changed is called with each account whose money changes. It may be nil.
+	Changed func(account uint64)
+
+	terms                      Terms
+	books                      [][2]side
+	totals                     []uint64
+	usableAccounts, usableKeys uint64
+	oldKeys                    uint64
+
+	used usage
+
+	height, tradesFrom uint64
+	references         map[referenceName]payment
+	remembered         []usedReference     // oldest first
+	openers            map[[32]byte]uint64 // key numbers
+	waived             map[exit]bool
+
+	work   budget
+	trades []Trade
+}
+
+// New returns an exchange with no accounts.
+func New(terms Terms) *Exchange {
+	x := &Exchange{
+		terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets),
+		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{},
+	}
+	if terms.Edition >= 1 {
+		x.shareOut()
+	}
+	return x
+}
+
+// Open adds an account with its first key, and returns its number.
+func (x *Exchange) Open(key [32]byte) uint64 {
+	number := uint64(len(x.Accounts))
+	x.Accounts, x.Keys = append(x.Accounts, Account{}), append(x.Keys, Key{Public: key, Account: number, First: true})
+	return number
+}
+
+// Fund brings money in from outside.
+func (x *Exchange) Fund(account uint64, asset uint8, amount uint64) {
+	x.totals[asset] += amount
+	x.changed(account)
+	x.balance(account, asset).Available += amount
+}
+
+func (x *Exchange) changed(account uint64) {
+	if x.Changed != nil {
+		x.Changed(account)
+	}
+}
+
+// BeginBlock makes the accounts and keys of earlier blocks usable. The ledger has paid that many withdrawals.
+func (x *Exchange) BeginBlock(height, paid uint64) {
+	x.height, x.used.paid = height, paid
+	x.oldKeys = x.usableKeys
+	if x.oldKeys == 0 { // it is the first block
+		x.oldKeys = uint64(len(x.Keys))
+	}
+	x.usableAccounts, x.usableKeys = uint64(len(x.Accounts)), uint64(len(x.Keys))
+}
+
+// Signer returns the public key that may sign under this number in this block, or nil.
+func (x *Exchange) Signer(key uint64) *[32]byte {
+	if key >= x.usableKeys {
+		return nil
+	}
+	return &x.Keys[key].Public
+}
+
+// balance returns a pointer that is good until the next call.
+func (x *Exchange) balance(account uint64, asset uint8) *Balance {
+	a := &x.Accounts[account]
+	for i := range a.Balances {
+		if a.Balances[i].Asset == asset {
+			return &a.Balances[i]
+		}
+	}
+	a.Balances = append(a.Balances, Balance{Asset: asset})
+	return &a.Balances[len(a.Balances)-1]
+}
+
+// Credit runs a deposit, and returns its outcome.
+func (x *Exchange) Credit(d Deposit) string {
+	_, carry := bits.Add64(x.totals[d.Asset], d.Amount, 0)
+	opened, known := x.openedBy(d.Key)
+	switch {
+	case carry == 0 && d.Account == newAccount && known:
+		x.Fund(opened, d.Asset, d.Amount)
+	case carry == 0 && d.Account == newAccount && x.roomForKey() && x.terms.UsableKey(&d.Key):
+		x.used.newKeys++
+		x.Fund(x.openLater(d.Key), d.Asset, d.Amount)
+	case carry == 0 && d.Account < x.usableAccounts:
+		x.Fund(d.Account, d.Asset, d.Amount)
+	default:
+		x.clearPaid()
+		x.Withdrawals = append(x.Withdrawals, Withdrawal{d.Refund, d.Asset, d.Amount})
+		return "refunded"
+	}
+	return outcomeOK
+}
+
+// Run runs an authentic frame, and passes each transaction's result to yield.
+func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
+	left := f.work - x.youngKeyWork(f, forced)
+	for i := range f.Txs {
+		tx := &f.Txs[i]
+		next := &x.Keys[tx.Key].Next
+		if forced {
+			next = &x.Keys[tx.Key].NextForced
+		}
+		if tx.Sequence != *next {
+			yield(tx, Result{})
+			continue
+		}
+		*next++
+		if tx.lastBlock != 0 && tx.lastBlock < x.height {
+			yield(tx, Result{Applied: true, Outcomes: slices.Repeat([]string{outcomeExpired}, len(tx.ops))})
+			continue
+		}
+		x.work, x.trades, x.used.mayPassOutbox = budget{allowance: min(left, txWork)}, nil, forced
+		outcomes := make([]string, len(tx.ops))
+		for n := range tx.ops {
+			x.work.later = tx.ops[n+1:]
+			outcomes[n] = x.run(tx.Key, &tx.ops[n])
+		}
+		left -= x.work.used
+		yield(tx, Result{Applied: true, Outcomes: outcomes, Trades: x.trades})
+	}
+}
+
+func (x *Exchange) run(signer uint64, o *op) string {
+	key := x.Keys[signer]
+	trading := o.kind == placeOrder || o.kind == cancel || o.kind == cancelAll
+	switch {
+	case !x.payForOp(o):
+		return "out_of_work"
+	case key.Revoked:
+		return "key_revoked"
+	case key.TradeOnly && !trading:
+		return "not_allowed"
+	case trading && int(o.market) >= len(x.books) && (o.kind != cancelAll || o.market != allMarkets):
+		return "no_such_market"
+	case (o.kind == transfer || o.kind == withdraw) && int(o.asset) >= x.terms.Assets:
+		return "no_such_asset"
+	}
+	switch o.kind {
+	case transfer:
+		return x.transfer(key.Account, o)
+	case placeOrder:
+		return x.place(key.Account, o)
+	case cancel:
+		return x.cancel(key.Account, o)
+	case cancelAll:
+		return x.cancelAll(key.Account, o.market)
+	case withdraw:
+		return x.withdraw(key.Account, o)
+	case revokeKey:
+		return x.revoke(signer, o.target)
+	}
+	return x.register(key.Account, o)
+}
+
+func (x *Exchange) move(from, to uint64, asset uint8, amount uint64) bool {
+	source := x.balance(from, asset)
+	if source.Available < amount {
+		return false
+	}
+	source.Available -= amount
+	x.balance(to, asset).Available += amount
+	if amount > 0 {
+		x.changed(to)
+	}
+	return true
+}
+
+func (x *Exchange) transfer(from uint64, o *op) string {
+	switch {
+	case o.target >= x.usableAccounts:
+		return "no_such_account"
+	case o.amount == 0:
+		return "zero_amount"
+	case o.reference != "":
+		return x.referencedTransfer(from, o)
+	case !x.move(from, o.target, o.asset, o.amount):
+		return outcomeFunds
+	}
+	return outcomeOK
+}
+
+func (x *Exchange) withdraw(from uint64, o *op) string {
+	if o.amount == 0 {
+		return "zero_amount"
+	}
+	if x.terms.Edition >= 1 && !x.terms.UsableKey(&o.key) {
+		return "bad_address"
+	}
+	if x.clearPaid(); !x.roomForWithdrawal() {
+		return outcomeFull
+	}
+	switch funds := x.checkFunds(from, o.asset, o.amount, x.terms.WithdrawalFee); {
+	case funds == outcomeOK:
+		x.balance(from, feeAsset).Available -= x.terms.WithdrawalFee // burned
+	case funds != outcomeNoFee || !x.waive(from, o):
+		return funds
+	}
+	x.balance(from, o.asset).Available -= o.amount
+	x.totals[o.asset] -= o.amount
+	x.used.mayPassOutbox = false
+	x.Withdrawals = append(x.Withdrawals, Withdrawal{o.key, o.asset, o.amount})
+	return outcomeOK
+}
+
+// register opens an account or adds a key.
+func (x *Exchange) register(payer uint64, o *op) string {
+	fee := x.terms.AddKeyFee
+	if o.kind == openAccount {
+		fee = x.terms.OpenAccountFee
+	}
+	switch {
+	case !x.roomForKey():
+		return outcomeFull
+	case !x.terms.UsableKey(&o.key):
+		return "bad_key"
+	case !x.move(payer, feeAccount, feeAsset, fee):
+		return x.lacksFee()
+	case o.kind == openAccount:
+		x.openLater(o.key)
+	default:
+		x.Keys = append(x.Keys, Key{Public: o.key, Account: payer, TradeOnly: o.flags&tradeOnlyFlag != 0})
+	}
+	x.used.newKeys++
+	return outcomeOK
+}
+
+func (x *Exchange) revoke(signer, target uint64) string {
+	switch {
+	case target >= x.usableKeys || x.Keys[target].Account != x.Keys[signer].Account || x.Keys[target].Revoked:
+		return "no_such_key"
+	case target == signer:
+		return "own_key"
+	}
+	x.Keys[target].Revoked = true
+	x.Revoked = append(x.Revoked, target)
+	return outcomeOK
+}

@@ -1,0 +1,130 @@
+package model
+
+import (
+	"math/bits"
+	"slices"
+)
+
+const (
+	// priceDigits is the depth of a side's trie: a table for each hex digit of a price.
+	priceDigits = 8
+	// clearedEach is the paid withdrawals that a new one takes out of the outbox.
+	clearedEach = 2
+)
+
+// Room is the limits on the whole state.
+type Room struct{ NewKeys, Orders, Outbox, CrowdFee, References uint64 }
+
+// Crowded counts what was refused for each kind of room, and the crowd fees paid.
+type Crowded struct {
+	Keys   int64 `json:"keys"`
+	Books  int64 `json:"books"`
+	Outbox int64 `json:"outbox"`
+	Fees   int64 `json:"fees"`
+}
+
+// usage is how much room is taken.
+type usage struct {
+	newKeys, orders uint64
+	cells           uint64  // of the books
+	markets         []share // nil while the books have their room in common
+	cleared, paid   uint64  // withdrawals
+	mayPassOutbox   bool    // the running transaction is forced, and has made no withdrawal
+}
+
+// share is one market's room for orders.
+type share struct{ orders, limit uint64 }
+
+const maxShare = 1 << 25
+
+// shareOut gives each market its own room.
+func (x *Exchange) shareOut() {
+	for _, book := range x.books {
+		var orders uint64
+		for _, q := range slices.Concat(book[0], book[1]) {
+			orders += uint64(q.orders.Len())
+		}
+		limit := max(x.terms.Room.Orders/uint64(len(x.books)), 2*orders, 1)
+		x.used.markets = append(x.used.markets, share{orders, min(limit, maxShare)})
+	}
+}
+
+// bookRoom returns the room that a market's orders take from.
+func (x *Exchange) bookRoom(market uint8) share {
+	if x.used.markets != nil {
+		return x.used.markets[market]
+	}
+	return share{max(x.used.orders, x.used.cells), x.terms.Room.Orders}
+}
+
+func (x *Exchange) countOrder(market uint8, change int) {
+	x.used.orders += uint64(change)
+	if x.used.markets != nil {
+		x.used.markets[market].orders += uint64(change)
+	}
+}
+
+func fits(ok bool, refusals *int64) bool {
+	if !ok {
+		*refusals++
+	}
+	return ok
+}
+
+func (x *Exchange) roomForKey() bool {
+	return fits(x.used.newKeys < x.terms.Room.NewKeys, &x.Crowded.Keys)
+}
+
+func (x *Exchange) roomForOrder(market uint8) bool {
+	room := x.bookRoom(market)
+	return fits(room.orders < room.limit, &x.Crowded.Books)
+}
+
+func (x *Exchange) roomForWithdrawal() bool {
+	return fits(x.used.mayPassOutbox || uint64(len(x.Withdrawals))-x.used.cleared < x.terms.Room.Outbox, &x.Crowded.Outbox)
+}
+
+func (x *Exchange) clearPaid() {
+	x.used.cleared = max(x.used.cleared, min(x.used.cleared+clearedEach, x.used.paid, uint64(len(x.Withdrawals))))
+}
+
+// ownCells returns the cells that only the level at this place needs: its own, and a
+// table for each leading part of its price that no other level has.
+func (s side) ownCells(at int) uint64 {
+	shared := 0 // tables
+	for _, neighbour := range [...]int{at - 1, at + 1} {
+		if neighbour >= 0 && neighbour < len(s) {
+			shared = max(shared, 1+bits.LeadingZeros32(uint32(s[at].Price^s[neighbour].Price))/4)
+		}
+	}
+	return uint64(1 + priceDigits - shared)
+}
+
+func (x *Exchange) crowdFee(market uint8, ioc bool) uint64 {
+	if room := x.bookRoom(market); ioc || room.orders <= room.limit/2 {
+		return 0
+	}
+	return x.terms.Room.CrowdFee
+}
+
+// checkFunds says whether an account has an amount available, and a fee beside it.
+func (x *Exchange) checkFunds(account uint64, asset uint8, amount, fee uint64) string {
+	if x.balance(account, asset).Available < amount {
+		return outcomeFunds
+	}
+	spare := x.balance(account, feeAsset).Available
+	if asset == feeAsset {
+		spare -= amount
+	}
+	if spare < fee {
+		return x.lacksFee()
+	}
+	return outcomeOK
+}
+
+func (x *Exchange) payCrowdFee(account, fee uint64) {
+	if fee > 0 {
+		x.Crowded.Fees++
+		x.move(account, feeAccount, feeAsset, fee)
+	}
+}

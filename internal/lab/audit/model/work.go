@@ -1,0 +1,77 @@
+package model
+
+const (
+	txWork      = 4096
+	orderWork   = 4 // for each order that a cancel_all removes
+	meetingWork = 8 // and from edition 1, for resting at a price that is new or not near the best
+	nearTicks   = 1024
+)
+
+// opWork is edition 0's, and laterWork that from edition 1.
+var opWork = [...]uint64{transfer: 2, placeOrder: 4, cancel: 4, cancelAll: 1, withdraw: 2, openAccount: 16, addKey: 16, revokeKey: 1}
+
+var laterWork = [...]uint64{transfer: 4, placeOrder: 4, withdraw: 32, openAccount: 32, addKey: 32, revokeKey: 1}
+
+// budget is the running transaction's work.
+type budget struct {
+	allowance, used uint64
+	halted          bool // one of its steps did not fit
+	later           []op // the operations after the running one
+}
+
+// setAside returns what the cancels still to come will cost, and whether a cancel_all is among them.
+func (x *Exchange) setAside() (work uint64, all bool) {
+	for i := 0; i < len(x.work.later) && x.terms.Edition >= 1; i++ {
+		if kind := x.work.later[i].kind; kind == cancel || kind == cancelAll {
+			work, all = work+opWork[kind], all || kind == cancelAll
+		}
+	}
+	return work, all
+}
+
+func (x *Exchange) spend(work, leaving uint64) bool {
+	if x.work.used+work+leaving > x.work.allowance {
+		x.work.halted = true
+		return false
+	}
+	x.work.used += work
+	return true
+}
+
+func (x *Exchange) step(work uint64) bool {
+	leaving, _ := x.setAside()
+	return !x.work.halted && x.spend(work, leaving)
+}
+
+func (x *Exchange) payForOp(o *op) bool {
+	switch {
+	case x.terms.Edition == 0:
+		return x.step(opWork[o.kind])
+	case o.kind == cancel || o.kind == cancelAll:
+		return x.spend(opWork[o.kind], 0)
+	case o.reference != "":
+		return x.step(referenceWork)
+	}
+	return x.step(laterWork[o.kind])
+}
+
+func (x *Exchange) payForResting(o *Order) bool {
+	s := *x.side(o.Market, o.Sell)
+	_, found := s.find(o.Price, o.Sell)
+	if x.terms.Edition == 0 || found && max(o.Price, s[0].Price)-min(o.Price, s[0].Price) <= nearTicks {
+		return true
+	}
+	return x.payForMeeting()
+}
+
+func (x *Exchange) payForMeeting() bool {
+	if _, all := x.setAside(); all && x.work.used+meetingWork > sweepLimit {
+		x.work.halted = true
+	}
+	return x.step(meetingWork)
+}
+
+func (x *Exchange) payForRemoval() bool {
+	leaving, _ := x.setAside()
+	return (x.terms.Edition >= 1 || !x.work.halted) && x.spend(orderWork, leaving)
+}

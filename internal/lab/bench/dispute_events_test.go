@@ -1,0 +1,40 @@
+package bench
+
+import (
+	"testing"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/lab/liar"
+)
+
+func TestTheRefereeSaysSoWhenAFalseRootWins(t *testing.T) {
+	r := newReferee(NewAttack(2, 1, t.Logf))
+	r.DisputeBlocksBound = 1000
+	entry := func(root byte) game.Entry { return game.Entry{Batch: 2, Root: merkle.Hash{root}} }
+	r.truth.Store(uint64(2), entry(0).Root)
+	for _, event := range []game.Event{
+		game.Backed{Backing: game.Backing{Stake: 1, Entry: entry(0)}, Owner: game.Key{1}},
+		game.Backed{Backing: game.Backing{Stake: 2, Entry: entry(1)}, Owner: r.gangKeys[0]},
+		game.Backed{Backing: game.Backing{Stake: 3, Entry: entry(2)}, Owner: r.gangKeys[0]},
+		game.Finalized{Entry: entry(2)},
+	} {
+		r.rootEvent(event, 40)
+	}
+	f := r.finish(liar.Report{}) // the liars may have been stopped before they saw it
+	if f.FalseRootsAdmitted != 2 || f.FalseRootsRemoved != 1 || f.FalseRootsFinal != 1 || f.ValidRootsRemoved != 1 || f.err() == nil {
+		t.Errorf("%+v", f)
+	}
+}
+
+func TestARunThatIsStoppedEarlyBreaksNoPromise(t *testing.T) {
+	r := newReferee(NewAttack(1, 1, t.Logf))
+	r.truth.Store(uint64(2), merkle.Hash{})
+	r.rootEvent(game.Backed{Backing: game.Backing{Stake: 1, Entry: game.Entry{Batch: 2, Root: merkle.Hash{1}}}, Owner: r.gangKeys[0]}, 40)
+	if err := r.finish(liar.Report{}).err(); err != nil {
+		t.Error(err)
+	}
+	if r.judged = true; r.finish(liar.Report{}).err() == nil {
+		t.Error("a false root outlasted the attack, and nothing was said")
+	}
+}

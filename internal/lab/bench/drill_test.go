@@ -1,0 +1,37 @@
+package bench
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+// lateVerifier reports no challenger in its first answers.
+type lateVerifier struct {
+	apiconnect.VerifierServiceClient
+	chain  string
+	silent int
+}
+
+func (v *lateVerifier) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
+	status := &api.GetVerifierStatusResponse{ChainId: v.chain}
+	if v.silent--; v.silent < 0 {
+		status.Challenger = &api.Challenger{CanStake: true}
+	}
+	return status, nil
+}
+
+func TestADrillWaitsForItsVerifiersFirstBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := genesis.Default()
+		require.NoError(t, awaitBond(t.Context(), &lateVerifier{chain: g.ID().String(), silent: 2}, g))
+		require.ErrorContains(t, awaitBond(t.Context(), &lateVerifier{chain: g.ID().String(), silent: 100}, g), "have a bond")
+		require.ErrorContains(t, awaitBond(t.Context(), &lateVerifier{chain: "another"}, g), "follow chain")
+	})
+}

@@ -1,0 +1,77 @@
+package bench
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/lab/hostile"
+	"github.com/tidewell/quayside/internal/lab/workload"
+)
+
+const (
+	postedBatchBlocks = 15
+	// attackBlocks is enough to fill the books and empty them, twice.
+	attackBlocks   = 16
+	postedBlockTxs = 80_000 // 40,000 a second, in blocks of 2 s
+)
+
+// postedData is signed traffic as the ledger would hand it to a verifier.
+type postedData struct {
+	chain      frame.ChainID
+	population *workload.Population
+	blocks     [][]frame.Placed
+
+	forged map[*byte]bool // frames whose signatures are false, by their first byte
+
+	txs, bytes int
+	blockTxs   int // in the last block
+}
+
+func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
+	d := &postedData{population: workload.NewPopulation(cfg.Seed, cfg.Accounts)}
+	binary.LittleEndian.PutUint64(d.chain[:], cfg.Seed)
+	if cfg.Hostile.Attack != "" {
+		return d, d.addAttack(ctx, cfg)
+	}
+	generator, err := d.population.NewGenerator(workload.Config{Chain: d.chain, Mix: cfg.Mix, Skew: cfg.Skew, OpsPerTx: cfg.OpsPerTx})
+	if err != nil {
+		return nil, err
+	}
+	for d.txs < cfg.Txs && ctx.Err() == nil {
+		if len(d.blocks) == 0 || d.blockTxs >= postedBlockTxs {
+			d.startBlock()
+		}
+		d.add(generator.Frame(cfg.Txs - d.txs))
+	}
+	return d, ctx.Err()
+}
+
+func (d *postedData) addAttack(ctx context.Context, cfg ReplayConfig) error {
+	attack := cfg.Hostile
+	attack.Chain, attack.Population, attack.Seed, attack.Resting = d.chain, d.population, cfg.Seed, int(cfg.Block.Work*3/4)
+	operator, err := hostile.New(attack)
+	if err != nil {
+		return err
+	}
+	d.forged = map[*byte]bool{}
+	for (len(d.blocks) < attackBlocks || operator.Unfinished()) && ctx.Err() == nil {
+		d.startBlock()
+		for _, f := range operator.Next(cfg.Block, cfg.BlockBytes) {
+			d.add(f.Bytes)
+			d.forged[&f.Bytes[0]] = f.Forged
+		}
+	}
+	return ctx.Err()
+}
+
+func (d *postedData) startBlock() { d.blocks, d.blockTxs = append(d.blocks, nil), 0 }
+
+func (d *postedData) add(data []byte) {
+	header, _ := frame.ReadHeader(data)
+	block := &d.blocks[len(d.blocks)-1]
+	*block = append(*block, frame.Placed{Kind: frame.Sequenced, First: len(*block) == 0, Bytes: data})
+	d.txs += int(header.Signatures)
+	d.blockTxs += int(header.Signatures)
+	d.bytes += len(data)
+}

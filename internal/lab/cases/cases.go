@@ -1,0 +1,64 @@
+// Package cases is one table of what a client must say, which the Go client, the
+// TypeScript client and the command line all pass. A guard that one of them
+// gains belongs in cases.json, so that the others cannot lack it.
+package cases
+
+import (
+	"bytes"
+	_ "embed"
+	"encoding/json"
+)
+
+//go:embed cases.json
+var file []byte
+
+// Table is cases.json. Its cases are for a devnet with the sample's assets and markets.
+type Table struct {
+	Amounts   []Amount
+	Addresses []Address
+	// DevelopmentKeys must be refused as owners of money on any chain but a devnet.
+	DevelopmentKeys []string `json:"development_keys"`
+	Stories         []Story
+}
+
+// Amount is a text that reads as Units of asset 0, unless its error must contain Refused.
+type Amount struct {
+	Text, Refused string
+	Units         uint64
+}
+
+// Address is where a withdrawal goes, unless it must be refused, before anything is sent, with these words.
+type Address struct{ Name, Text, Refused string }
+
+// Story is what one new client does for a new payer, who has 100 USD, and a new payee.
+type Story struct {
+	Name string
+	// Sequencers and Verifiers are the kinds of node that the client is given: see [StandIn].
+	// By default it has the devnet's own.
+	Sequencers, Verifiers []string
+	Steps                 []Step
+	Paid                  uint64 // cents that the payee has gained at the end
+}
+
+// Step is one call, with the word for how it must end.
+//
+//	transfer   pays the payee Amount, under Reference if there is one
+//	order      buys one lot at one tick in market 0; if it is "ok", it must have a last block
+//	statement  reads the payer's and the payee's; the references on each must be References
+//	find       looks up the transaction with ID, or else the last transfer's
+//
+// Want is "ok", an operation's outcome, "other_chain", "not_found" or "short_history".
+type Step struct {
+	Do, Amount, Reference, ID, Want string
+	References                      []string
+}
+
+// Load returns the table.
+func Load() (t Table) {
+	decoder := json.NewDecoder(bytes.NewReader(file))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&t); err != nil {
+		panic(err) // the file is part of the build
+	}
+	return t
+}

@@ -1,0 +1,223 @@
+package chaos
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/lab/audit"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+// The first accounts are kept from the load. Account 0 takes the fees, and is a user too (fault X1).
+const (
+	users         = 8
+	leaver        = users // gets out with no sequencer
+	firstFlooder  = leaver + 1
+	flooders      = 8
+	reserved      = firstFlooder + flooders
+	userPace      = 100 * time.Millisecond
+	submitTimeout = time.Second
+	orderIDs      = 24 // few, so that they collide and cancels find them
+	userMarkets   = 2
+)
+
+// signer is one key with the transactions that it has signed and not seen taken.
+type signer struct {
+	*run
+	random  *rand.Rand
+	private ed25519.PrivateKey
+	key     uint64
+	next    uint64
+	waiting [][]byte
+	former  []uint64 // its earlier keys
+	revoked bool     // a sequencer has said so of key
+	// A sequencer judges each connection by what it has sent, so each signer has its own.
+	http *http.Client
+}
+
+func (r *run) newSigner(account uint64) *signer {
+	return r.signerWith(account, r.population.PrivateKey(account))
+}
+
+func (r *run) signerWith(account uint64, private ed25519.PrivateKey) *signer {
+	client := serve.NewClient()
+	context.AfterFunc(r.ctx, client.CloseIdleConnections)
+	return &signer{run: r, http: client, random: rand.New(rand.NewPCG(r.Seed, account)), private: private, key: account}
+}
+
+func (s *signer) sign(ops ...frame.Op) {
+	s.waiting = append(s.waiting, frame.Sign(s.private, s.chain, frame.DomainSequenced, s.key, s.next, ops))
+	s.next++
+}
+
+// anySequencer draws the address of a sequencer or a gateway.
+func (r *run) anySequencer(random *rand.Rand) string {
+	takers := r.cluster.Takers()
+	return takers[random.IntN(len(takers))]
+}
+
+func sequencerAt(client *http.Client, address string) apiconnect.SequencerServiceClient {
+	return apiconnect.NewSequencerServiceClient(client, serve.URL(address))
+}
+
+// offer sends transactions to any node, and returns how many at their front are settled.
+func (s *signer) offer(ctx context.Context, txs [][]byte, waitForPosted bool) int {
+	receipts := s.submit(ctx, s.anySequencer(s.random), txs, waitForPosted)
+	count := settled(receipts)
+	s.revoked = s.revoked || slices.ContainsFunc(receipts[:count], saysRevoked)
+	return count
+}
+
+// submit returns no receipts if the node gave no answer. It is safe for concurrent use.
+func (s *signer) submit(ctx context.Context, address string, txs [][]byte, waitForPosted bool) []*api.Receipt {
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	response, _ := audit.Ask(ctx, s.record, audit.Call{Node: address}, sequencerAt(s.http, address).Submit,
+		&api.SubmitRequest{ChainId: s.chain[:], Transactions: txs, WaitForPosted: waitForPosted})
+	return response.GetReceipts()
+}
+
+func saysRevoked(r *api.Receipt) bool { return r.GetRefusal().GetCode() == api.Refusal_REVOKED_KEY }
+
+// settled counts the receipts at the front whose transactions need not be sent again.
+func settled(receipts []*api.Receipt) int {
+	for i, receipt := range receipts {
+		if status := receipt.GetStatus(); status == api.Receipt_UNKNOWN || status == api.Receipt_REFUSED && !saysRevoked(receipt) {
+			return i
+		}
+	}
+	return len(receipts)
+}
+
+// changeKey goes on with another of the account's keys, which all have the same secret.
+// A key that it has used is revoked, so the new one has sent nothing.
+func (s *signer) changeKey(ctx context.Context, account uint64) {
+	for s.revoked && clock.Sleep(ctx, poll) {
+		call, cancel := context.WithTimeout(ctx, submitTimeout)
+		listed, _ := s.client.Account(call, account)
+		cancel()
+		for _, key := range listed.GetKeys() {
+			if !key.Revoked && !slices.Contains(s.former, key.Index) && key.Index != s.key && s.revoked {
+				s.former, s.key, s.next, s.revoked = append(s.former, s.key), key.Index, 0, false
+			}
+		}
+	}
+}
+
+// deliver sends what waits until it is all settled.
+func (s *signer) deliver(ctx context.Context) {
+	for len(s.waiting) > 0 && ctx.Err() == nil {
+		if s.waiting = s.waiting[s.offer(ctx, s.waiting, false):]; len(s.waiting) > 0 {
+			clock.Sleep(ctx, poll)
+		}
+	}
+}
+
+// trade is a modest, careless user. Its operations often fail, it sends things
+// twice, and it signs two transactions under one number.
+func (s *signer) trade(ctx context.Context, stop <-chan struct{}) {
+	for account := s.key; clock.Sleep(ctx, userPace); {
+		select {
+		case <-stop:
+			return
+		default:
+		}
+		s.changeKey(ctx, account)
+		for range 1 + s.random.IntN(3) {
+			s.sign(s.oddOps()...)
+		}
+		sent, began := s.waiting, s.record.Now()
+		s.waiting = s.waiting[s.offer(ctx, s.waiting, s.random.IntN(4) == 0):]
+		s.deliver(ctx)
+		if s.served(began); s.revoked {
+			continue // its last numbers may never be used
+		}
+		switch s.random.IntN(6) {
+		case 0:
+			s.offer(ctx, sent, s.random.IntN(2) == 0)
+		case 1:
+			s.offer(ctx, [][]byte{frame.Sign(s.private, s.chain, frame.DomainSequenced, s.key, s.random.Uint64N(s.next), s.oddOps())}, false)
+		case 2, 3:
+			address := s.anySequencer(s.random)
+			asking, cancel := context.WithTimeout(ctx, submitTimeout)
+			_, _ = audit.Ask(asking, s.record, audit.Call{Node: address}, sequencerAt(s.http, address).NextSequence, &api.NextSequenceRequest{Keys: []uint64{s.key}})
+			cancel()
+		}
+	}
+}
+
+// edge returns usual most of the time, and otherwise a value at some limit (fault X2).
+func (s *signer) edge(usual uint64) uint64 {
+	if s.random.IntN(12) > 0 {
+		return usual
+	}
+	edges := [...]uint64{0, 1, math.MaxUint32, math.MaxUint32 + 1, 1 << 40, 1<<63 - 1, 1 << 63, math.MaxUint64}
+	return edges[s.random.IntN(len(edges))]
+}
+
+func (s *signer) oddOps() []frame.Op {
+	ops := make([]frame.Op, 1+s.random.IntN(4))
+	for i := range ops {
+		ops[i] = s.oddOp()
+	}
+	return ops
+}
+
+func (s *signer) oddOp() frame.Op {
+	n := s.random.Uint64N
+	number := n(userMarkets)
+	market := workload.Markets()[number]
+	if n(2) == 0 { // the one whose credits a small account holds
+		number = n(uint64(len(workload.Markets())))
+		market = workload.Markets()[number]
+	}
+	op := frame.Op{
+		Asset: uint8(s.edge(n(2) * uint64(market.Base))), Market: uint8(s.edge(number)), OrderID: uint32(n(orderIDs)),
+		Account: s.edge(n(users)), Amount: s.edge(1 + n(1000)), Price: s.edge(market.Mid - 5 + n(11)), Lots: s.edge(1 + n(20)),
+		Side: frame.Side(n(2)), TimeInForce: frame.TimeInForce(n(3)), TradeOnly: n(2) == 0,
+		Key: [...]uint64{s.key, n(users), uint64(s.population.Size()) + n(200)}[n(3)],
+	}
+	if n(4) > 0 { // otherwise it is zero, which has small order (fault E2)
+		op.PublicKey = keyfile.Public(s.private)
+	}
+	kinds := [...]frame.OpKind{
+		frame.PlaceOrder, frame.PlaceOrder, frame.PlaceOrder, frame.PlaceOrder, frame.PlaceOrder, frame.Cancel, frame.Cancel,
+		frame.Transfer, frame.Transfer, frame.CancelAll, frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.RevokeKey,
+	}
+	op.Kind = kinds[n(uint64(len(kinds)))]
+	return op
+}
+
+// served notes how long a user waited.
+func (r *run) served(began time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.longestWait = max(r.longestWait, r.record.Now()-began)
+}
+
+// takeLongestWait returns the longest that a user has waited since the last call.
+func (r *run) takeLongestWait() (longest time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	longest, r.longestWait = r.longestWait, 0
+	return longest
+}
+
+// problem reports a failure that is not one of the audit's.
+func (r *run) problem(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.result.Problems = append(r.result.Problems, fmt.Sprintf(format, args...))
+}

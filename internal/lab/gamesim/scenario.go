@@ -1,0 +1,177 @@
+package gamesim
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/lab/liar/cast"
+)
+
+// Scenario is a ledger, its honest verifiers and an attack on them.
+type Scenario struct {
+	Seed    uint64
+	Params  game.Params
+	Ledger  game.Ledger
+	Faulty  int // validators that leave out honest transactions and put in old ones
+	Batches int // sealed, one every Ledger.BatchBlocks
+	// Verifiers[0] is the one that the promises rest on. The others may crash for good.
+	Verifiers []Verifier
+	Attack    cast.Attack
+	Lies      int  // distinct false stories; 0 gives each liar its own
+	Chained   bool // liars build on their own false roots, not on the true ones
+
+	// These are for the open game.
+	Pools     int  // separate ones, which the validators use in turn; 0 means 1
+	Partial   bool // liars send each transaction to only some pools
+	Siege     bool // every bond that is left tries to keep the first verifier's backing out
+	SiegeLies bool // with false roots, of which it wins half back
+	Pace      *Pace
+}
+
+// Verifier is an honest player.
+type Verifier struct {
+	Stake           uint64
+	Chartered       bool
+	Lag             uint64 // blocks from a batch's sealing to the end of its replay
+	DownAt, DownFor uint64 // one outage
+}
+
+func (v Verifier) down(height uint64) bool { return height >= v.DownAt && height < v.DownAt+v.DownFor }
+
+// Standard returns the production game with one verifier that has one bond, under an attack by count prompt liars.
+func Standard(count int) Scenario {
+	p := game.DefaultParams()
+	return Scenario{
+		Params: p, Ledger: game.Ledger{Slots: 200, Validators: 7, BatchBlocks: 15}, Batches: 24,
+		Verifiers: []Verifier{{Stake: p.MinBond}},
+		Attack:    cast.Attack{Count: count, Stake: p.MinBond, Batch: 1},
+	}
+}
+
+// Random returns a scenario of the open game that meets its assumptions, often with no
+// block to spare. Most are small games, where block space is just as scarce and a run
+// takes a few milliseconds. One seed in 250 gives the production game.
+func Random(seed uint64) Scenario {
+	r := rand.New(rand.NewPCG(seed, 4))
+	sc := Standard(1 + r.IntN(100))
+	sc.Batches = 1 + r.IntN(8)
+	sc.Seed = seed
+	if seed%250 != 0 {
+		sc.Params, sc.Ledger = smallOpenGame(r)
+		sc.Attack.Count, sc.Attack.Stake = 1+r.IntN(1<<r.IntN(5)*sc.Params.Tables.Seats/2+1), sc.Params.MinBond
+		sc.Siege, sc.SiegeLies = r.IntN(2) == 0, r.IntN(2) == 0
+	}
+	p, t := sc.Params, &sc.Params.Tables
+	sc.Faulty, sc.Pools, sc.Partial = r.IntN(2)*((sc.Ledger.Validators-1)/3), sc.Ledger.Validators, r.IntN(4) == 0
+
+	// The backing must reach the pools with Calm blocks of the window left, and outlive an outage.
+	spare := p.Window - t.Calm - (game.Reaction - 1)
+	first := Verifier{Stake: p.MinBond, DownAt: r.Uint64N(p.Window + p.Grace())}
+	first.DownFor = r.Uint64N(min(p.Clock-p.ClockNeeded(sc.Ledger), t.Life-1, spare) + 1)
+	first.Lag = pick(r, []uint64{0, r.Uint64N(spare - first.DownFor + 1), spare - first.DownFor})
+	sc.Verifiers = []Verifier{first}
+	for range r.IntN(2) * r.IntN(4) {
+		sc.Verifiers = append(sc.Verifiers, Verifier{Stake: 2 * p.MinBond, DownAt: r.Uint64N(p.Window), DownFor: r.Uint64N(2 * p.Grace())})
+	}
+	sc.drawAttack(r, cast.Styles())
+	if seed%250 != 0 {
+		t.Stakes = int(sc.bonds()) + r.IntN(20*t.Backings)
+	}
+	return sc
+}
+
+// bonds returns how many the verifiers and the liars have.
+func (sc Scenario) bonds() uint64 {
+	funds := sc.Attack.Funds()
+	for _, v := range sc.Verifiers {
+		funds += v.Stake
+	}
+	return funds / sc.Params.MinBond
+}
+
+func smallOpenGame(r *rand.Rand) (game.Params, game.Ledger) {
+	l := game.Ledger{Validators: pick(r, []int{1, 5, 7, 7}), BatchBlocks: 3 + r.Uint64N(13)}
+	t := game.Tables{Seats: 3 + r.IntN(8), SideDuels: 1 + r.IntN(3), Moves: 8 + r.IntN(24), Backings: 1 + r.IntN(4)}
+	t.Duels, t.Calm = t.Seats-1+r.IntN(t.Seats), uint64(l.Validators-1)/3+1
+	t.Life, l.Slots = game.Reaction+t.Calm+r.Uint64N(8), t.Backings+1
+	p := game.Params{Parts: 2 + r.IntN(3), Splits: 1 + r.IntN(4), Open: 2 + r.IntN(7), MinBond: 100, Tables: t}
+	p.Clock = p.ClockNeeded(l) + r.Uint64N(2)*r.Uint64N(8)
+	p.Window = 8 + r.Uint64N(2*p.Clock)
+	return p, l
+}
+
+// drawAttack picks how the liars play, and what they go for.
+func (sc *Scenario) drawAttack(r *rand.Rand, styles []cast.Style) {
+	a := &sc.Attack
+	for range 1 + r.IntN(2)*r.IntN(6) {
+		a.Styles = append(a.Styles, pick(r, styles))
+	}
+	a.Arrival = pick(r, cast.Arrivals())
+	a.Batch = 1 + r.Uint64N(uint64(sc.Batches))*r.Uint64N(2)
+	a.Batches = 1 + r.IntN(2)*r.IntN(sc.Batches-int(a.Batch)+1)
+	a.Spread = r.IntN(4) == 0
+	sc.Lies, sc.Chained = r.IntN(2)*r.IntN(4), r.IntN(4) == 0
+}
+
+// StandardRanked returns the ranked game with one verifier that has no charter,
+// under an attack by count prompt liars, richer of which outrank it.
+func StandardRanked(count, richer int) Scenario {
+	p := game.RankedParams()
+	return Scenario{
+		Params: p, Ledger: game.Ledger{Slots: 200, Validators: 7, BatchBlocks: 15}, Batches: 24,
+		Verifiers: []Verifier{{Stake: 10 * p.MinBond}},
+		Attack:    cast.Attack{Count: count, Stake: p.MinBond, Richer: richer, RichStake: 20 * p.MinBond, Batch: 1},
+	}
+}
+
+// RandomRanked is Random for the ranked game.
+func RandomRanked(seed uint64) Scenario {
+	r := rand.New(rand.NewPCG(seed, 1))
+	sc := StandardRanked(0, 0)
+	sc.Seed = seed
+	if seed%250 != 0 {
+		sc.Params, sc.Ledger = smallGame(r)
+		sc.Batches = 1 + r.IntN(8)
+	}
+	p, bond := sc.Params, sc.Params.MinBond
+	sc.Faulty = r.IntN(2) * ((sc.Ledger.Validators - 1) / 3)
+
+	// An outage holds up every move for its length, so it may take only the clock's slack.
+	slack := p.Clock - uint64(p.MovesPerSide())*(game.Reaction+p.MaxWait(sc.Ledger))
+	first := Verifier{Stake: 10 * bond, Chartered: r.IntN(8) == 0, DownAt: r.Uint64N(p.Bound()), DownFor: r.Uint64N(slack + 1)}
+	if spare := p.Window - game.Reaction - 3; spare > first.DownFor {
+		first.Lag = r.Uint64N(2) * r.Uint64N(spare-first.DownFor)
+	} else {
+		first.DownFor = 0
+	}
+	sc.Verifiers = []Verifier{first}
+	for range r.IntN(2) * r.IntN(min(p.Cover, 4)) {
+		sc.Verifiers = append(sc.Verifiers, Verifier{Stake: bond + r.Uint64N(20*bond), DownAt: r.Uint64N(p.Window), DownFor: r.Uint64N(2 * p.Bound())})
+	}
+
+	a := &sc.Attack
+	a.Count = 1 + r.IntN(1<<r.IntN(4)*p.Heard)
+	a.Stake, a.RichStake = bond, first.Stake+r.Uint64N(2)*bond
+	a.Richer = p.Cover - len(sc.Verifiers)
+	if first.Chartered {
+		a.Richer = a.Count
+	} else if r.IntN(3) == 0 {
+		a.Richer = r.IntN(a.Richer + 1)
+	}
+	sc.drawAttack(r, slices.DeleteFunc(cast.Styles(), func(s cast.Style) bool { return s == cast.Crowd }))
+	return sc
+}
+
+func smallGame(r *rand.Rand) (game.Params, game.Ledger) {
+	p := game.Params{Cover: 2 + r.IntN(7), Parts: 2 + r.IntN(3), Splits: 1 + r.IntN(5), MinBond: 100}
+	p.Heard = p.Cover + r.IntN(3*p.Cover)
+	l := game.Ledger{Slots: p.Cover + 1 + r.IntN(2*p.Cover), Validators: pick(r, []int{1, 5, 7}), BatchBlocks: 3 + r.Uint64N(13)}
+	p.Clock = uint64(p.MovesPerSide())*(game.Reaction+p.MaxWait(l)) + r.Uint64N(2)*r.Uint64N(8)
+	p.Window = 8 + r.Uint64N(2*p.Clock+20)
+	l.BatchBlocks = max(l.BatchBlocks, p.Bound()/game.MaxEntries+1)
+	p.Open = int(p.Bound()/l.BatchBlocks) + 1
+	return p, l
+}
+
+func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }

@@ -1,0 +1,42 @@
+package cast
+
+import "github.com/tidewell/quayside/internal/core/dispute/game"
+
+// chain is entries for the open game, where a stake must back every undecided
+// batch before the one that it is after. A liar backs the true roots of those.
+func (g *Gang) chain(s *game.State, m *member, backed []game.Backing) (entries []game.Entry, done bool) {
+	first, last := g.attack.Span(m.index)
+	done = last <= s.LastOpen() && m.style != Churn
+	parent, astray, wanted := s.Final().Root, false, 0
+	for batch := s.Final().Batch + 1; batch <= min(last, s.LastOpen()); batch++ {
+		truth, known := g.truth.Claim(batch)
+		if len(backed) > 0 {
+			parent, backed = backed[0].Root, backed[1:]
+			astray = astray || known && parent != truth.Root
+			continue
+		}
+		entry, own := truth, batch >= first && (astray || s.CanBack(batch, parent) == nil)
+		if own {
+			entry, known = m.story.Claim(batch)
+		}
+		if !known || own && !astray && !g.due(s, m, batch, parent) || wanted > 0 && m.style.trickles() {
+			done = false
+			break
+		}
+		entries = append(entries, game.Entry{Batch: batch, Parent: parent, Root: entry.Root})
+		parent, astray = entry.Root, astray || entry.Root != truth.Root
+		if own {
+			wanted, done = len(entries), false
+		}
+	}
+	return entries[:wanted], done
+}
+
+// crowdBudget returns how many Crowd stakes back after this block. Just enough
+// to crowd one block in every calm stretch makes them last the longest.
+func crowdBudget(s *game.State) int {
+	if t := s.Params().Tables; t.Calm == 0 || s.Height()%t.Calm == 0 {
+		return max(t.Backings, s.Params().Cover)
+	}
+	return 0
+}

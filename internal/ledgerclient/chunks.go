@@ -1,0 +1,140 @@
+package ledgerclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell/quayside/internal/core/ledger"
+)
+
+const (
+	// MaxOffered is how many labels one offer may have.
+	MaxOffered = 128
+	// fetchingBytes bounds the chunks that are fetched side by side. It counts bytes and not chunks,
+	// or a node that took its time over each of a block's 300 could hold a reader up for long.
+	fetchingBytes = 24 << 20
+	// ChunkTimeout bounds the passage of one chunk.
+	ChunkTimeout = 30 * time.Second
+)
+
+// Answer is what a ledger node says of a chunk that it is offered or sent.
+type Answer struct {
+	// Code is one of those below, or a refusal's.
+	Code    string `json:"code"`
+	Message string `json:"message,omitempty"`
+}
+
+// The answers that are not refusals.
+const (
+	Held   = "held"   // it is on the node's disk, and has a receipt
+	Wanted = "wanted" // send it now; others are told to wait
+	Coming = "coming" // someone else is sending it
+	Later  = "later"  // offer it again, after sending those that are wanted
+)
+
+// Nodes returns how many nodes the client has. They are numbered in the order of their addresses.
+func (c *Client) Nodes() int { return len(c.nodes) }
+
+// Offer asks one node which of these chunks it wants.
+func (c *Client) Offer(ctx context.Context, node int, labels []ledger.Label) ([]Answer, error) {
+	var body []byte
+	for _, label := range labels {
+		body = label.Append(body)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var answers []Answer
+	err := c.postFor(ctx, c.nodes[node], "/v1/offers", bytes.NewReader(body), len(body), &answers)
+	if err == nil && len(answers) != len(labels) {
+		return nil, fmt.Errorf("%s: it gave %d answers for %d chunks", c.nodes[node].url, len(answers), len(labels))
+	}
+	return answers, err
+}
+
+// Upload sends one node a chunk's bytes.
+func (c *Client) Upload(ctx context.Context, node int, label ledger.Label, data *ledger.Data) (Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, ChunkTimeout)
+	defer cancel()
+	body := append(net.Buffers{label.Append(nil)}, data.Pieces()...)
+	var answer Answer
+	err := c.postFor(ctx, c.nodes[node], "/v1/chunks", &body, ledger.LabelSize+data.Bytes, &answer)
+	return answer, err
+}
+
+func (c *Client) postFor(ctx context.Context, n *node, path string, body io.Reader, size int, answer any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.url+path, body)
+	if err != nil {
+		return err
+	}
+	request.ContentLength = int64(size)
+	response, err := do(c.http, request)
+	if err == nil {
+		defer response.Body.Close()
+		err = json.NewDecoder(io.LimitReader(response.Body, maxAnswerBytes)).Decode(answer)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrUnreachable, n.url, err)
+	}
+	return nil
+}
+
+// ChunkFrom fetches a chunk from one node, and checks it.
+func (c *Client) ChunkFrom(ctx context.Context, node int, of ledger.Summary) (*ledger.Data, error) {
+	return c.chunkFrom(ctx, c.nodes[node], of)
+}
+
+func (c *Client) chunkFrom(ctx context.Context, n *node, of ledger.Summary) (*ledger.Data, error) {
+	ctx, cancel := context.WithTimeout(ctx, ChunkTimeout)
+	defer cancel()
+	frames, err := download(ctx, c.http, fmt.Sprintf("%s/v1/chunks/%d/%s", n.url, of.Number, of.Hash), of.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	return of.Open(frames)
+}
+
+// Chunk fetches a chunk from whichever node has it, and asks each at most once.
+func (c *Client) Chunk(ctx context.Context, of ledger.Summary) (*ledger.Data, error) {
+	if err := c.fetching.Acquire(ctx, int64(of.Bytes)); err != nil {
+		return nil, err
+	}
+	defer c.fetching.Release(int64(of.Bytes))
+	// Patience doubles with each download in progress, since it may be our own link that is slow.
+	patience := max(c.genesis.BlockTime()/4, minPatience)
+	began := time.Now()
+	hedge := func(ctx context.Context) <-chan struct{} { return every(patience + time.Since(began))(ctx) }
+	order := c.ranking.order(began)
+	d, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (*ledger.Data, error) { return c.chunkFrom(ctx, n, of) })
+	// A node that only just outruns the hedge must not get to do so for every chunk of a block.
+	if err == nil && time.Since(began) > max(patience/4, minPatience)+time.Duration(of.Bytes)*bytePatience {
+		c.ranking.replace(order[0], order[1%len(order)], time.Now())
+	}
+	return d, err
+}
+
+// Reuse keeps the client from downloading chunks that its owner has. From now on it fetches
+// blocks without their data, and then only those chunks for which atHand returns nil.
+func (c *Client) Reuse(atHand func(ledger.Summary) *ledger.Data) { c.atHand.Store(&atHand) }
+
+func (c *Client) gather(ctx context.Context, labels []ledger.Label, atHand func(ledger.Summary) *ledger.Data) ([]*ledger.Data, error) {
+	data := make([]*ledger.Data, len(labels))
+	fetches, ctx := errgroup.WithContext(ctx)
+	for i, label := range labels {
+		data[i] = atHand(label.Summary)
+		if data[i] == nil {
+			fetches.Go(func() (err error) {
+				data[i], err = c.Chunk(ctx, label.Summary)
+				return err
+			})
+		}
+	}
+	return data, fetches.Wait()
+}

@@ -1,0 +1,42 @@
+package ledgerclient_test
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+)
+
+// A validator cannot go on until it has a block's chunks. A peer that gives each
+// one just before another would be asked must not get to do that for all of them.
+func TestAPeerThatIsSlowWithOneChunkIsNotAskedFirstForTheNext(t *testing.T) { // assumption A2
+	g := validatortest.Genesis(validatortest.Keys(4))
+	g.BlockMillis = 2000
+	d := (&ledger.Chunk{Number: 1, Frames: [][]byte{append(frame.Header{Length: 1, Signatures: 1, Work: 1}.Append(nil), 0)}}).Data()
+	var slow, delayed atomic.Int32
+	var addresses []string
+	for node := range int32(4) {
+		addresses = append(addresses, mockNode(t, func(w http.ResponseWriter, _ *http.Request) {
+			if slow.CompareAndSwap(0, node+1); slow.Load() == node+1 { // whichever the client favours
+				delayed.Add(1)
+				time.Sleep(g.BlockTime() / 6)
+			}
+			_, _ = w.Write(slices.Concat(d.Pieces()...))
+		}))
+	}
+	client := must(ledgerclient.New(g, addresses))
+	defer client.Close()
+	for range 4 {
+		_, err := client.Chunk(t.Context(), d.Summary)
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 1, delayed.Load())
+}

@@ -1,0 +1,164 @@
+// Package ledgerclient is how every other part of Quayside talks to the base ledger.
+//
+// A [Client] knows the genesis and the addresses of some ledger nodes, and
+// trusts none of them. Blocks, headers, the final root and the opening file are
+// checked against the validators' signatures or the genesis. So a node that
+// lies, stalls or refuses costs only time, as long as one node is honest.
+//
+// A typical reader keeps the ledger's state beside the blocks:
+//
+//	up, _ := ledgerclient.New(g, addresses)
+//	defer up.Close()
+//	err := up.FollowState(ctx, state, func(b ledgerclient.Block, effects *ledger.Effects) error { ... })
+//
+// A typical writer calls [Client.Submit], and again each block until it has
+// seen the transaction in one. Only inclusion is success.
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient/light"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+)
+
+const (
+	maxAnswerBytes = light.MaxAnswerBytes
+	// callTimeout bounds a call that a node should answer at once.
+	callTimeout = 5 * time.Second
+	// pollTimeout bounds a call that a node may hold for 20 s.
+	pollTimeout = time.Minute
+	// retryPause follows a try in which every node failed.
+	retryPause = 50 * time.Millisecond
+)
+
+// ErrUnreachable means that no ledger node gave a usable answer. Try again.
+var ErrUnreachable = light.ErrUnreachable
+
+// Client talks to a chain's ledger nodes. It is safe for concurrent use.
+type Client struct {
+	*light.Client // the reads that need no block
+
+	genesis    *genesis.Genesis
+	validators *signed.Validators
+	http       *http.Client
+	identity   identity
+	nodes      []*node
+	ranking    *ranking
+	tip        tipTracker
+	inBlocks   held
+	fetching   *semaphore.Weighted // bytes of chunks
+	atHand     atomic.Pointer[func(ledger.Summary) *ledger.Data]
+
+	// blockTimeout bounds the first try at a block.
+	blockTimeout time.Duration
+
+	// life ends the sends that outlast a call to Submit.
+	life context.Context
+	end  context.CancelFunc
+}
+
+type node struct {
+	url    string
+	api    apiconnect.LedgerServiceClient
+	outbox outbox
+	held   held
+}
+
+// New returns a client for the nodes at addresses, each "host:port" or a URL.
+// It does no I/O.
+func New(g *genesis.Genesis, addresses []string) (*Client, error) {
+	c := &Client{genesis: g, validators: signed.NewValidators(g), http: call.NewClient(), inBlocks: newHeld()}
+	c.fetching, c.blockTimeout = semaphore.NewWeighted(fetchingBytes), pollTimeout
+	c.identity.Transport, c.http.Transport = c.http.Transport.(*http.Transport), &c.identity
+	var err error
+	if c.Client, err = light.New(g, c.http, addresses); err != nil {
+		return nil, err
+	}
+	c.life, c.end = context.WithCancel(context.Background())
+	for _, address := range addresses {
+		url := call.URL(address)
+		api := apiconnect.NewLedgerServiceClient(c.http, url, call.Bounded(maxAnswerBytes))
+		c.nodes = append(c.nodes, &node{url: url, api: api, held: newHeld()})
+	}
+	c.ranking = newRanking(len(c.nodes), g.BlockTime())
+	return c, nil
+}
+
+// Close abandons the transactions that have not gone out, and frees the connections.
+func (c *Client) Close() {
+	c.end()
+	c.http.CloseIdleConnections()
+}
+
+// faulty returns how many validators may lie without harm.
+func (c *Client) faulty() int { return (len(c.genesis.Validators) - 1) / 3 }
+
+// first returns the first good answer. It asks the favourite node, and one more
+// whenever a node fails or the channel from hedge closes.
+func first[T any](ctx context.Context, c *Client, hedge func(context.Context) <-chan struct{},
+	ask func(context.Context, *node) (T, error),
+) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		from  int
+		value T
+		err   error
+	}
+	var (
+		none     T
+		failures []error
+		answers  = make(chan answer, len(c.nodes))
+		order    = c.ranking.order(time.Now())
+	)
+	for asked := 0; len(failures) < len(c.nodes); {
+		var impatient <-chan struct{}
+		if asked < len(c.nodes) {
+			i := order[asked]
+			go func() {
+				value, err := ask(ctx, c.nodes[i])
+				answers <- answer{i, value, err}
+			}()
+			asked++
+			if asked < len(c.nodes) {
+				impatient = hedge(ctx)
+			}
+		}
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				c.ranking.replace(order[0], a.from, time.Now())
+				return a.value, nil
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", c.nodes[a.from].url, a.err))
+		case <-impatient:
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	return none, fmt.Errorf("%w: %w", ErrUnreachable, errors.Join(failures...))
+}
+
+// every is a hedge for [first] that asks another node at a steady interval.
+func every(interval time.Duration) func(context.Context) <-chan struct{} {
+	return func(context.Context) <-chan struct{} {
+		due := make(chan struct{})
+		time.AfterFunc(interval, func() { close(due) })
+		return due
+	}
+}

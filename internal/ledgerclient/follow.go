@@ -1,0 +1,188 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const (
+	// A reader that is behind fetches blocks side by side, as many as fit in
+	// prefetchBytes at the last block's size, and at most maxPrefetch. Large
+	// blocks come one at a time, so that they do not starve each other on a thin link.
+	maxPrefetch   = 8
+	prefetchBytes = 16 << 20
+	// minPatience is the least time that a node gets before another is asked too.
+	minPatience = 50 * time.Millisecond
+	// bytePatience is what a node gets for each byte of an old block: 1 s for 100 MB.
+	bytePatience = 10 * time.Nanosecond
+)
+
+// ErrPruned means that the nodes no longer keep a block. Start from a snapshot,
+// or from a node that keeps all blocks.
+var ErrPruned = errors.New("the ledger nodes have pruned the block")
+
+// Follow passes each block to fn, in order from the height from, as soon as it
+// commits. The first block is 1. Follow rides out any trouble with the nodes,
+// and returns only fn's error, the context's, or [ErrPruned].
+func (c *Client) Follow(ctx context.Context, from uint64, fn func(Block) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+
+	ready := make(chan fetched, 1) // fetching goes on while fn runs
+	workers.Go(func() { c.watchTip(ctx) })
+	workers.Go(func() { c.prefetch(ctx, max(from, 1), ready) })
+	for ctx.Err() == nil {
+		select {
+		case next := <-ready:
+			if next.err == nil {
+				next.err = fn(next.block)
+			}
+			if next.err != nil {
+				return next.err
+			}
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+type fetched struct {
+	block Block
+	err   error
+}
+
+// prefetch sends the blocks from height on to ready, until one fails.
+func (c *Client) prefetch(ctx context.Context, height uint64, ready chan<- fetched) {
+	var pending []chan fetched
+	for width := 1; ; {
+		for len(pending) == 0 || len(pending) < width && height <= c.Tip().Height {
+			result := make(chan fetched, 1)
+			go func(height uint64) {
+				block, err := c.Block(ctx, height)
+				result <- fetched{block, err}
+			}(height)
+			pending, height = append(pending, result), height+1
+		}
+		next := <-pending[0]
+		pending = pending[1:]
+		select {
+		case ready <- next:
+		case <-ctx.Done():
+			return
+		}
+		if next.err != nil {
+			return
+		}
+		width = min(maxPrefetch, prefetchBytes/next.block.Size())
+	}
+}
+
+// Block returns the block at height, and waits for it if need be. It fails only
+// with the context's error or [ErrPruned].
+func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
+	for timeout := c.blockTimeout; ; {
+		block, err := c.tryBlock(ctx, height, timeout)
+		if err == nil {
+			c.tip.raise(height)
+			c.landed(block)
+			return block, nil
+		}
+		if errors.Is(err, ErrPruned) {
+			return Block{}, err
+		}
+		if errors.Is(err, errThinLink) {
+			timeout *= 2
+		}
+		if !clock.Sleep(ctx, retryPause) {
+			return Block{}, ctx.Err()
+		}
+	}
+}
+
+// errThinLink means that more downloads ran out of time than faulty nodes can explain. With no more time, the block would never come.
+var errThinLink = errors.New("the block did not arrive in time")
+
+// tryBlock asks each node at most once.
+func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Duration) (Block, error) {
+	var (
+		blockTime = c.genesis.BlockTime()
+		arriving  atomic.Int32 // answers whose bytes have begun
+		cutShort  atomic.Int32 // of those, the ones that ran out of time
+		gone      atomic.Int32
+		began     = time.Now()
+		existed   = height <= c.Tip().Height
+		atHand    = c.atHand.Load()
+		path      = fmt.Sprintf("/v1/blocks/%d", height)
+	)
+	if atHand != nil {
+		path += "?" + WithoutData
+	}
+	// Waiting is fine until the block is known to exist. Then a node must begin
+	// at once, and be quicker than the ledger. Patience grows with each download
+	// in progress, since it may be our own link that is slow.
+	hedge := func(ctx context.Context) <-chan struct{} {
+		due := make(chan struct{})
+		go func() {
+			defer close(due)
+			if c.tip.await(ctx, height) == nil && clock.Sleep(ctx, max(blockTime/8, minPatience)) {
+				clock.Sleep(ctx, time.Duration(arriving.Load())*blockTime*5/8)
+			}
+		}()
+		return due
+	}
+	block, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (Block, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		response, err := open(ctx, c.http, n.url+path)
+		if err != nil {
+			if refusal, ok := errors.AsType[*statusError](err); ok && refusal.status == http.StatusGone {
+				gone.Add(1)
+			}
+			return Block{}, err
+		}
+		defer response.Body.Close()
+		arriving.Add(1)
+		defer func() {
+			arriving.Add(-1)
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				cutShort.Add(1)
+			}
+		}()
+		if atHand != nil {
+			return readRecord(c.validators, response.Body, response.ContentLength, height)
+		}
+		return ReadBlock(c.validators, response.Body, response.ContentLength, height)
+	})
+	if err != nil && int(cutShort.Load()) >= min(len(c.nodes), c.faulty()+1) {
+		return Block{}, errThinLink
+	} else if err != nil {
+		return Block{}, c.orPruned(err, height, int(gone.Load()))
+	}
+	if atHand != nil {
+		if block.Data, err = c.gather(ctx, ledger.References(block.Txs), *atHand); err != nil {
+			return Block{}, err
+		}
+	}
+	if existed && time.Since(began) > max(blockTime/4, minPatience)+time.Duration(block.Size())*bytePatience {
+		c.Rotate() // so that no node can make catching up crawl
+	}
+	return block, nil
+}
+
+// orPruned believes that a block is gone once no node has given it, and more have said so than may lie.
+func (c *Client) orPruned(err error, height uint64, saidGone int) error {
+	if errors.Is(err, ErrUnreachable) && saidGone >= min(len(c.nodes), c.faulty()+1) {
+		return fmt.Errorf("block %d: %w", height, ErrPruned)
+	}
+	return err
+}

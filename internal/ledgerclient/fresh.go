@@ -1,0 +1,61 @@
+package ledgerclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+// Fresh is a height that the ledger had not passed when it was asked for. A node
+// that has reached it knows all that any earlier life of it can have known.
+type Fresh struct {
+	Height uint64
+	// Proven is false if the client lists too few validators to outweigh those
+	// that may lie. The height then rests on the word of all that it lists.
+	Proven bool
+}
+
+// FreshHeight calls the roll of the nodes once, and fails with [ErrUnreachable]
+// if too few can vouch for the tip. It waits for a silent node until ctx ends.
+//
+// A quorum signed the last block, and each of them had the block before. So if
+// more validators answer than those outside a quorum plus those that may lie, an
+// honest one shows that block or a later one. Validators are counted by key, since
+// one may have several addresses. One that is behind, or does not vote yet, may
+// have lost its disk and forgotten what it signed, and so does not count.
+func (c *Client) FreshHeight(ctx context.Context) (Fresh, error) {
+	statuses := c.Statuses(ctx)
+	return freshHeight(c.genesis, statuses, c.Tip().Height)
+}
+
+// InStep reports whether the node answered, votes, and knows of no block that it lacks.
+func (n NodeStatus) InStep() bool {
+	return n.Err == nil && n.Status.Voting && n.Status.Condition != api.LedgerCondition_LEDGER_CONDITION_BEHIND
+}
+
+// freshHeight takes the highest signed block that anyone has shown.
+func freshHeight(g *genesis.Genesis, statuses []NodeStatus, tip uint64) (Fresh, error) {
+	keys, inStep := map[string]bool{}, 0
+	for _, node := range statuses {
+		if !node.InStep() {
+			continue
+		}
+		inStep++
+		if slices.ContainsFunc(g.Validators, func(key genesis.Address) bool { return bytes.Equal(key[:], node.Status.Validator) }) {
+			keys[string(node.Status.Validator)] = true
+		}
+	}
+	validators := len(g.Validators)
+	needed := validators - g.Quorum() + (validators-1)/3 + 1
+	switch {
+	case len(keys) == validators: // whoever served the last block is among them
+		return Fresh{Height: tip, Proven: true}, nil
+	case len(keys) >= needed || inStep == len(statuses):
+		return Fresh{Height: tip + 1, Proven: len(keys) >= needed}, nil
+	}
+	return Fresh{}, fmt.Errorf("%w: %d validators can vouch for the tip, and it takes %d", ErrUnreachable, len(keys), needed)
+}

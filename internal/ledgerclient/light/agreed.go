@@ -1,0 +1,99 @@
+package light
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+)
+
+// Account returns an address's balances and next sequence number, as more nodes
+// give them than may lie (or all, if the client knows fewer). The answer may be
+// a block or two old.
+func (c *Client) Account(ctx context.Context, address genesis.Address) (*api.LedgerGetAccountResponse, error) {
+	return agreed(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetAccountResponse, error) {
+		return n.pinned.GetAccount(ctx, &api.LedgerGetAccountRequest{Address: address[:]})
+	})
+}
+
+// Cursors says how far chunks, the inbox, batches and payouts have come. Nodes
+// must agree on it as for [Client.Account].
+func (c *Client) Cursors(ctx context.Context) (*api.LedgerGetCursorsResponse, error) {
+	return agreed(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetCursorsResponse, error) {
+		return n.pinned.GetCursors(ctx, &api.LedgerGetCursorsRequest{})
+	})
+}
+
+// Forced returns the transactions in the inbox that name a key. Nodes must agree on it as for [Client.Account].
+func (c *Client) Forced(ctx context.Context, key uint64) (*api.LedgerListForcedResponse, error) {
+	return agreed(ctx, c, func(ctx context.Context, n node) (*api.LedgerListForcedResponse, error) {
+		return n.pinned.ListForced(ctx, &api.LedgerListForcedRequest{Key: key})
+	})
+}
+
+// agreed asks every node, again and again for up to callTimeout, until enough of
+// them have given the very same answer. Nodes that are a block apart soon do.
+func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, node) (T, error)) (none T, _ error) {
+	type told struct {
+		answer[T]
+		from int
+	}
+	limited, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	answers := make(chan told)
+	for i, n := range c.nodes {
+		go func() {
+			for again := true; again; again = clock.Sleep(limited, retryPause) {
+				value, err := ask(limited, n)
+				select {
+				case answers <- told{answer[T]{value, err}, i}:
+				case <-limited.Done():
+				}
+			}
+		}()
+	}
+	var (
+		need    = min(len(c.nodes), c.faulty()+1)
+		given   = map[[32]byte]map[int]bool{}
+		strays  = map[int]bool{}
+		problem = fmt.Errorf("fewer than %d gave the same answer", need)
+	)
+	for {
+		select {
+		case a := <-answers:
+			var encoded []byte
+			if a.err == nil {
+				encoded, a.err = proto.Marshal(a.value)
+			}
+			if errors.Is(a.err, call.ErrOtherChain) {
+				strays[a.from] = true
+				if len(c.nodes)-len(strays) < need {
+					return none, fmt.Errorf("ledger node %s: %w", c.nodes[a.from].url, a.err)
+				}
+			}
+			if a.err != nil {
+				if limited.Err() == nil {
+					problem = fmt.Errorf("fewer than %d gave the same answer; %s: %s", need, c.nodes[a.from].url, a.err.Error())
+				}
+				continue
+			}
+			key := sha256.Sum256(encoded)
+			if given[key] == nil {
+				given[key] = map[int]bool{}
+			}
+			given[key][a.from] = true
+			if len(given[key]) >= need {
+				return a.value, nil
+			}
+		case <-limited.Done():
+			return none, errors.Join(ctx.Err(), fmt.Errorf("%w: %w", ErrUnreachable, problem))
+		}
+	}
+}

@@ -1,0 +1,85 @@
+// Package light reads the base ledger without its blocks, for whoever only sends
+// a transaction now and then or checks a proof. It links nothing of a node.
+//
+// It trusts no node. What the validators signed is checked against the genesis,
+// and the rest is believed once more nodes say it than may lie.
+package light
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+)
+
+const (
+	// MaxAnswerBytes bounds an answer to anything but a block or a file.
+	MaxAnswerBytes = 1 << 20
+	// callTimeout bounds a call that a node should answer at once.
+	callTimeout = 5 * time.Second
+	// retryPause follows a node's answer that settled nothing.
+	retryPause = 50 * time.Millisecond
+)
+
+// ErrUnreachable means that no ledger node gave a usable answer. Try again.
+var ErrUnreachable = errors.New("no ledger node answered")
+
+// Client talks to a chain's ledger nodes. It is safe for concurrent use.
+type Client struct {
+	Validators *Validators
+	nodes      []node
+}
+
+type node struct {
+	url string
+	// An answer that is signed needs no word of its chain, so it may come from a node of any release.
+	signed, pinned apiconnect.LedgerServiceClient
+}
+
+// New returns a client for the nodes at addresses, each "host:port" or a URL. It does no I/O.
+func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Client, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no ledger address was given")
+	}
+	c, pinned := &Client{Validators: NewValidators(g)}, call.Pin(http, g.ID())
+	for _, address := range addresses {
+		url := call.URL(address)
+		c.nodes = append(c.nodes, node{
+			url:    url,
+			signed: apiconnect.NewLedgerServiceClient(http, url, call.Bounded(MaxAnswerBytes)),
+			pinned: apiconnect.NewLedgerServiceClient(pinned, url, call.Bounded(MaxAnswerBytes)),
+		})
+	}
+	return c, nil
+}
+
+// faulty returns how many validators may lie without harm.
+func (c *Client) faulty() int { return (len(c.Validators.keys) - 1) / 3 }
+
+type answer[T any] struct {
+	value T
+	err   error
+}
+
+// askAll asks each node once. The channel has room for every answer, so it need not be drained.
+func askAll[T any](ctx context.Context, c *Client, ask func(context.Context, node) (T, error)) <-chan answer[T] {
+	answers := make(chan answer[T], len(c.nodes))
+	for _, n := range c.nodes {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			value, err := ask(ctx, n)
+			if err != nil {
+				err = fmt.Errorf("%s: %w", n.url, err)
+			}
+			answers <- answer[T]{value, err}
+		}()
+	}
+	return answers
+}

@@ -1,0 +1,90 @@
+package light
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+)
+
+// patience is how long a silent node can delay a sender.
+const patience = 300 * time.Millisecond
+
+// RefusedBlocks is how long the ledger must refuse a transaction before that is
+// believed. A node a block behind can refuse what the others would take.
+const RefusedBlocks = 3
+
+// Tip returns the highest signed block that the nodes show at once, or 0.
+func (c *Client) Tip(ctx context.Context) (height uint64) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answers := askAll(ctx, c, func(ctx context.Context, n node) (uint64, error) {
+		status, err := n.signed.GetStatus(ctx, &api.LedgerGetStatusRequest{})
+		if err != nil {
+			return 0, err
+		}
+		return c.Validators.commit(decode(status.Commit))
+	})
+	for range c.nodes {
+		height = max(height, (<-answers).value)
+	}
+	return height
+}
+
+// Offer sends tx to every node. It returns a refusal if there was one and no node took tx.
+// Neither result is proof: offer it again each block, until an [Outline] has it.
+func (c *Client) Offer(ctx context.Context, tx []byte) (refusal *api.LedgerRefusal) {
+	answers := askAll(ctx, c, func(ctx context.Context, n node) (*api.LedgerSubmitResponse, error) {
+		return n.pinned.Submit(ctx, &api.LedgerSubmitRequest{Transactions: [][]byte{tx}})
+	})
+	impatient := time.After(patience)
+	for range c.nodes {
+		select {
+		case a := <-answers:
+			if a.err != nil {
+				continue
+			}
+			if len(a.value.Refusals) == 0 {
+				return nil
+			}
+			refusal = a.value.Refusals[0]
+		case <-impatient:
+			return refusal
+		}
+	}
+	return refusal
+}
+
+// Outline is the hashes of the transactions in a signed block.
+type Outline struct {
+	told *api.LedgerGetOutlineResponse
+}
+
+// CheckOutline returns the outline that a node told, if it is that of the signed block at height.
+func (v *Validators) CheckOutline(told *api.LedgerGetOutlineResponse, height uint64) (Outline, error) {
+	header, err := v.Header(told.SignedHeader)
+	if err != nil {
+		return Outline{}, err
+	}
+	root := treeRoot(told.Hashes)
+	if header.Height != height || !bytes.Equal(root[:], header.dataHash) || len(told.InboxItems) != len(told.Hashes) {
+		return Outline{}, fmt.Errorf("its outline is not that of block %d", height)
+	}
+	return Outline{told}, nil
+}
+
+// Find reports whether the block has tx. It also counts the items that joined the inbox
+// before tx, or in the whole block if it is not there. That count is one node's word.
+func (o Outline) Find(tx []byte) (found bool, inboxItems uint64) {
+	wanted := sha256.Sum256(tx)
+	for i, hash := range o.told.Hashes {
+		if bytes.Equal(hash, wanted[:]) {
+			return true, inboxItems
+		}
+		inboxItems += uint64(o.told.InboxItems[i])
+	}
+	return false, inboxItems
+}

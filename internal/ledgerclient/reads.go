@@ -1,0 +1,37 @@
+package ledgerclient
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/tidewell/quayside/api"
+)
+
+// NodeStatus is what one node says of itself, or why it said nothing.
+type NodeStatus struct {
+	Address string
+	Status  *api.LedgerGetStatusResponse
+	Err     error
+}
+
+// Statuses asks every node at once, and refreshes [Client.Tip].
+func (c *Client) Statuses(ctx context.Context) []NodeStatus {
+	statuses := make([]NodeStatus, len(c.nodes))
+	var calls sync.WaitGroup
+	for i, n := range c.nodes {
+		calls.Go(func() {
+			status, err := c.status(ctx, n)
+			statuses[i] = NodeStatus{Address: n.url, Status: status, Err: err}
+		})
+	}
+	calls.Wait()
+	return statuses
+}
+
+func (c *Client) sameChain(id []byte) error {
+	if got := fmt.Sprintf("%x", id); got != c.validators.ChainName {
+		return fmt.Errorf("it serves chain %.40s, not %s", got, c.validators.ChainName)
+	}
+	return nil
+}

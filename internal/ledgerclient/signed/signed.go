@@ -1,0 +1,176 @@
+// Package signed checks what a ledger node says against the validators' signatures.
+//
+// A chain's validators are fixed at genesis, so a light client has no trust to
+// carry from header to header: anything that more than two thirds of them
+// signed for this chain is true, and can be checked alone.
+//
+// A block travels, and is stored, as one record:
+//
+//	u32 length of the commit | tendermint.types.Commit | tendermint.types.Block
+//
+// The commit is the block's own, so a reader need not wait for the next block.
+package signed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+const (
+	lengthBytes = 4
+	// commitBytes is room for a commit, which for 100 validators takes 11 KB.
+	commitBytes = 64 << 10
+	// txPrefixBytes is the most that protobuf adds to a transaction.
+	txPrefixBytes = 6
+)
+
+// Validators is a chain's validator set. It is safe for concurrent use.
+type Validators struct {
+	// ChainName is the chain's id as CometBFT signs it.
+	ChainName string
+	// MaxBlockBytes bounds an encoded block. It leaves room for a block whose
+	// transactions fill the genesis's cap exactly.
+	MaxBlockBytes int
+	set           *types.ValidatorSet
+}
+
+// NewValidators returns the validators of g.
+func NewValidators(g *genesis.Genesis) *Validators {
+	members := make([]*types.Validator, len(g.Validators))
+	for i, key := range g.Validators {
+		members[i] = types.NewValidator(ed25519.PubKey(key[:]), 1)
+	}
+	id := g.ID()
+	// CometBFT sets aside room for a header and a commit, with signatures far longer than ours.
+	reserved := types.MaxBlockSizeBytes - int(types.MaxDataBytes(types.MaxBlockSizeBytes, 0, len(members)))
+	return &Validators{
+		ChainName:     hex.EncodeToString(id[:]),
+		MaxBlockBytes: g.ConsensusBytes() + g.Limits.BlockTxs*txPrefixBytes + reserved,
+		set:           types.NewValidatorSet(members),
+	}
+}
+
+// Set returns a copy of the set, with the proposer of block 1 chosen.
+func (v *Validators) Set() *types.ValidatorSet { return v.set.Copy() }
+
+// MaxRecordBytes bounds a record.
+func (v *Validators) MaxRecordBytes() int { return v.MaxBlockBytes + commitBytes }
+
+// CheckCommit returns nil if a quorum signed the commit and no signature in it is false.
+func (v *Validators) CheckCommit(commit *types.Commit) error {
+	if commit.Height < 1 {
+		return errors.New("the commit is for no block")
+	}
+	if err := v.set.VerifyCommit(v.ChainName, commit.BlockID, commit.Height, commit); err != nil {
+		return fmt.Errorf("the validators did not sign block %d: %w", commit.Height, err)
+	}
+	return nil
+}
+
+// Record decodes a record, and checks that it is the signed block at height.
+func (v *Validators) Record(encoded []byte, height uint64) (*Record, error) {
+	r, err := DecodeRecord(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if uint64(r.Block.Height) != height {
+		return nil, fmt.Errorf("got block %d in place of block %d", r.Block.Height, height)
+	}
+	// The block's hash leaves out some of its encoding, such as the round of the commit before. The hash of its parts does not.
+	if !r.Parts().HasHeader(r.Commit.BlockID.PartSetHeader) {
+		return nil, fmt.Errorf("block %d is not encoded as it was signed", height)
+	}
+	return r, v.CheckCommit(r.Commit)
+}
+
+// Record is a block with the commit that decided it.
+type Record struct {
+	Block  *types.Block
+	Commit *types.Commit
+	Body   []byte // the block as it was encoded, which the commit's parts cover
+}
+
+// Parts cuts the block as consensus sends it.
+func (r *Record) Parts() *types.PartSet {
+	return types.NewPartSetFromData(r.Body, types.BlockPartSizeBytes)
+}
+
+// EncodeRecord joins a commit and the parts of its block.
+func EncodeRecord(commit *types.Commit, parts *types.PartSet) []byte {
+	signatures := EncodeCommit(commit)
+	out := make([]byte, 0, lengthBytes+len(signatures)+int(parts.ByteSize()))
+	out = append(binary.LittleEndian.AppendUint32(out, uint32(len(signatures))), signatures...)
+	for i := range int(parts.Total()) {
+		out = append(out, parts.GetPart(i).Bytes...)
+	}
+	return out
+}
+
+// DecodeRecord checks that a record's commit names its block, but no signature.
+func DecodeRecord(encoded []byte) (*Record, error) {
+	if len(encoded) < lengthBytes {
+		return nil, errors.New("the block's record is cut short")
+	}
+	size, rest := binary.LittleEndian.Uint32(encoded), encoded[lengthBytes:]
+	if uint64(size) > uint64(len(rest)) {
+		return nil, errors.New("the block's record is cut short")
+	}
+	commit, err := DecodeCommit(rest[:size])
+	if err != nil {
+		return nil, err
+	}
+	var message cmtproto.Block
+	if err := message.Unmarshal(rest[size:]); err != nil {
+		return nil, fmt.Errorf("decode a block: %w", err)
+	}
+	if len(message.Evidence.Evidence) > 0 {
+		return nil, errors.New("the block holds evidence, which this ledger never admits")
+	}
+	block, err := types.BlockFromProto(&message) // compares the transactions with the header's hash of them
+	if err != nil {
+		return nil, fmt.Errorf("decode a block: %w", err)
+	}
+	if commit.Height != block.Height || commit.BlockID.IsZero() || !bytes.Equal(commit.BlockID.Hash, block.Hash()) {
+		return nil, fmt.Errorf("the commit is not for this block %d", block.Height)
+	}
+	return &Record{Block: block, Commit: commit, Body: rest[size:]}, nil
+}
+
+// EncodeCommit returns a tendermint.types.Commit.
+func EncodeCommit(commit *types.Commit) []byte { return Marshal(commit.ToProto()) }
+
+// DecodeCommit reads a tendermint.types.Commit, and checks no signature.
+func DecodeCommit(encoded []byte) (*types.Commit, error) {
+	var message cmtproto.Commit
+	if err := message.Unmarshal(encoded); err != nil {
+		return nil, fmt.Errorf("decode a commit: %w", err)
+	}
+	commit, err := types.CommitFromProto(&message)
+	if err != nil {
+		return nil, fmt.Errorf("decode a commit: %w", err)
+	}
+	return commit, nil
+}
+
+// EncodeHeader returns a tendermint.types.SignedHeader.
+func EncodeHeader(header *types.Header, commit *types.Commit) []byte {
+	return Marshal((&types.SignedHeader{Header: header, Commit: commit}).ToProto())
+}
+
+// Marshal encodes a CometBFT message that is known to be valid.
+func Marshal(message interface{ Marshal() ([]byte, error) }) []byte {
+	encoded, err := message.Marshal()
+	if err != nil {
+		panic(fmt.Sprintf("signed: encode a valid %T: %v", message, err))
+	}
+	return encoded
+}

@@ -1,0 +1,120 @@
+package ledgerclient
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// minTipInterval keeps the watch on the tip cheap when blocks are short.
+const minTipInterval = 100 * time.Millisecond
+
+// Tip is the highest block that a client knows the validators to have signed.
+type Tip struct {
+	Height uint64
+	// Advanced is when Height last rose, by this machine's clock, or zero if no
+	// block is known. If that is many blocks ago, the ledger has halted or this
+	// machine is cut off from it, and Height may be far too low.
+	Advanced time.Time
+}
+
+type tipTracker struct {
+	mu   sync.Mutex
+	tip  Tip
+	rose clock.Signal
+}
+
+// Tip returns the highest signed block seen so far. While [Client.Follow] runs
+// it is kept fresh, however slow the reader is.
+func (c *Client) Tip() Tip {
+	tip, _ := c.tip.read()
+	return tip
+}
+
+func (t *tipTracker) read() (Tip, <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.tip, t.rose.Next()
+}
+
+func (t *tipTracker) raise(height uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if height <= t.tip.Height {
+		return
+	}
+	t.tip = Tip{Height: height, Advanced: time.Now()}
+	t.rose.Notify()
+}
+
+// await returns once the block at height is known to exist.
+func (t *tipTracker) await(ctx context.Context, height uint64) error {
+	for {
+		tip, rose := t.read()
+		if tip.Height >= height {
+			return nil
+		}
+		select {
+		case <-rose:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// watchTip asks the nodes in turn for their last commit. Without it, a node that
+// served true blocks ever more slowly could hold a reader back unnoticed.
+// The answers also show which nodes are near.
+func (c *Client) watchTip(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	asking := make([]atomic.Bool, len(c.nodes))
+	ask := func(i int) {
+		if asking[i].CompareAndSwap(false, true) {
+			calls.Go(func() {
+				defer asking[i].Store(false)
+				began, trip := time.Now(), time.Duration(0)
+				status, _ := c.status(ctx, c.nodes[i]) // a node that is down tells nothing, and the next is asked
+				if status != nil && status.Condition != api.LedgerCondition_LEDGER_CONDITION_BEHIND {
+					trip = time.Since(began)
+				}
+				c.ranking.timed(i, trip, time.Now())
+			})
+		}
+	}
+	for i := range c.nodes {
+		ask(i)
+	}
+	for turn := 0; clock.Sleep(ctx, max(c.genesis.BlockTime()/4, minTipInterval)); turn++ {
+		ask(turn % len(c.nodes))
+	}
+}
+
+// status asks one node, and learns the tip from its answer.
+func (c *Client) status(ctx context.Context, n *node) (*api.LedgerGetStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := n.api.GetStatus(ctx, &api.LedgerGetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if err := c.sameChain(status.ChainId); err != nil {
+		return nil, err
+	}
+	if status.Height > c.Tip().Height {
+		commit, err := signed.DecodeCommit(status.Commit)
+		if err == nil {
+			err = c.validators.CheckCommit(commit)
+		}
+		if err != nil {
+			return nil, err
+		}
+		c.tip.raise(uint64(commit.Height))
+	}
+	return status, nil
+}

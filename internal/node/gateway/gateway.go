@@ -1,0 +1,211 @@
+// Package gateway is a sequencer with no vote. It takes clients' connections and
+// checks their signatures, so that admission grows with the number of machines.
+//
+// It serves the sequencers' API with their own code: packages front, intake and relay.
+// It runs no blocks, has no posting key and writes nothing to disk. Whatever it knows comes
+// from the sequencers by package news, and none of that can make an answer wrong by being old:
+//
+//	a public key   never changes; one that has not come yet is refused for now
+//	a revocation   is not kept here, but looked up by the leader
+//	a posted mark  stays true
+//	the leader     decides everything else, and a deposed one decides nothing
+//
+// The sequencers do trust its word that a signature holds, as they do each other's.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/front"
+	"github.com/tidewell/quayside/internal/node/sequencer/intake"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/news"
+	"github.com/tidewell/quayside/internal/node/sequencer/peer"
+	"github.com/tidewell/quayside/internal/node/sequencer/relay"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+// redialAfter is the pause before a sequencer is dialled again.
+const redialAfter = 100 * time.Millisecond
+
+type node struct {
+	cfg      Config
+	chain    frame.ChainID
+	network  *peer.Network
+	router   *relay.Router
+	gate     *intake.Gate
+	desk     *front.Desk
+	stopping context.Context // ends when the node takes nothing new
+
+	telling  sync.Mutex // held while outlook is replaced
+	outlook  atomic.Pointer[outlook]
+	marked   clock.Signal
+	failures sync.Map // by sequencer, why its last link ended
+}
+
+// Run runs a gateway until ctx ends, answers what it has begun, and returns nil.
+func Run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) error {
+	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	cfg.MaxConnections, cfg.ClientMiB = cmp.Or(cfg.MaxConnections, defaultConnections), cmp.Or(cfg.ClientMiB, defaultClientMiB)
+	n, blockTime, err := open(homeDir, cfg)
+	if err != nil {
+		return err
+	}
+	var leave context.CancelFunc
+	n.stopping, leave = context.WithCancel(running)
+	defer context.AfterFunc(ctx, leave)()
+
+	server := serve.New(n.chain, n.ready)
+	server.Paced, server.Drain = true, front.DrainTime
+	n.desk = front.New(front.Options{
+		Chain: n.chain, BlockTime: blockTime, Gate: n.gate, Node: n, Stopping: n.stopping,
+		Ready: n.ready, Metrics: n.registerMetrics(server.Metrics),
+	})
+	feeds := serve.NewClient()
+	defer feeds.CloseIdleConnections()
+	server.Service(apiconnect.NewSequencerServiceHandler(service{n.desk, n, feeds}, serve.HandlerOptions(job.MaxBytes)))
+	log.Info("gateway started", "name", cfg.Name, "listen", cfg.Listen, "chain", n.chain.String())
+
+	var parts sync.WaitGroup
+	serving, closePort := context.WithCancel(running)
+	parts.Go(func() { stop(server.Run(serving, cfg.Config)) })
+	parts.Go(func() {
+		defer closePort()
+		<-n.stopping.Done()
+		n.desk.TurnAway(running)
+	})
+	for _, sequencer := range cfg.Sequencers {
+		parts.Go(func() { n.listenTo(running, sequencer.Name) })
+	}
+	parts.Go(func() { n.router.Run(running, n.network, relay.GatewayProtocol, n.leader) })
+	parts.Go(func() { n.gate.Run(running) })
+	parts.Go(func() { front.LogProblems(running, log, n.problems) })
+	parts.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+func open(homeDir string, cfg Config) (n *node, blockTime time.Duration, err error) {
+	g, genesisErr := home.LoadGenesis(filepath.Join(homeDir, genesis.FileName))
+	key, keyErr := keyfile.Read(filepath.Join(homeDir, home.KeyFile))
+	if err := errors.Join(genesisErr, keyErr); err != nil {
+		return nil, 0, err
+	}
+	if err := cfg.validate(); err != nil {
+		return nil, 0, fmt.Errorf("gateway configuration: %w", err)
+	}
+	n = &node{cfg: cfg, chain: g.ID(), router: relay.NewRouter()}
+	n.outlook.Store(newOutlook())
+	n.gate = intake.New(n, n.chain)
+	var members []peer.Member
+	for _, s := range cfg.Sequencers {
+		members = append(members, peer.Member{Name: s.Name, Address: s.Address, Key: s.Key})
+	}
+	n.network, err = peer.New(cfg.Name, key, members, n.chain.String())
+	return n, g.BlockTime(), err
+}
+
+// listenTo keeps a link for news to one sequencer, until ctx ends.
+func (n *node) listenTo(ctx context.Context, name string) {
+	ask := func() news.Ask { return n.outlook.Load().ask() }
+	for ; ctx.Err() == nil; clock.Sleep(ctx, redialAfter) {
+		conn, err := n.network.Dial(ctx, name, news.Protocol)
+		if err == nil {
+			err = news.Follow(ctx, conn, ask, func(asked news.Ask, r *news.Report) { n.hear(name, asked, r) })
+		}
+		n.failures.Store(name, err)
+	}
+}
+
+func (n *node) hear(name string, asked news.Ask, r *news.Report) {
+	n.telling.Lock()
+	defer n.telling.Unlock()
+	last := n.outlook.Load()
+	next := last.with(name, asked, r, time.Now())
+	n.outlook.Store(next)
+	if next.log != last.log {
+		n.marked.Notify()
+	}
+}
+
+func (n *node) leader() string { return n.outlook.Load().leading(time.Now()) }
+
+// Closed implements [intake.Node].
+func (n *node) Closed() job.Verdict {
+	switch {
+	case n.stopping.Err() != nil:
+		return job.Stopping
+	case n.router.Hopeless():
+		return job.NoLeader
+	}
+	return job.NoRefusal
+}
+
+// Pressure implements [intake.Node].
+func (n *node) Pressure() float64 { return n.outlook.Load().lead.Pressure }
+
+// Capacity implements [intake.Node].
+func (n *node) Capacity() int { return max(1, n.outlook.Load().lead.Capacity) }
+
+// Route implements [intake.Node].
+func (n *node) Route(j *job.Job) { n.router.Route(j) }
+
+// Signers implements [intake.Node].
+func (n *node) Signers(txs []job.Tx, signers []intake.Signer) {
+	o := n.outlook.Load()
+	unlessBehind := func(refusal job.Verdict) job.Verdict {
+		if o.hasAllKeys(time.Now()) {
+			return refusal
+		}
+		return job.CatchingUp
+	}
+	for i := range txs {
+		switch {
+		case txs[i].Key >= uint64(len(o.keys)):
+			signers[i].Refusal = unlessBehind(job.UnknownKey)
+		case txs[i].Edition > o.edition:
+			signers[i].Refusal = unlessBehind(job.OldRules)
+		default:
+			signers[i].Key = o.keys[txs[i].Key]
+		}
+	}
+}
+
+// Log implements [front.Node].
+func (n *node) Log() (*backlog.Log, bool) {
+	log := n.outlook.Load().log
+	return log, log.ID != 0
+}
+
+// Marked implements [front.Node].
+func (n *node) Marked() <-chan struct{} { return n.marked.Next() }
+
+// Leaderless implements [front.Node].
+func (n *node) Leaderless() bool { return n.router.Hopeless() }
+
+// Head implements [front.Node].
+func (n *node) Head() (height uint64, edition uint32) {
+	o := n.outlook.Load()
+	return o.height, o.edition
+}
+
+// Slowed implements [front.Node].
+func (n *node) Slowed() string { return n.outlook.Load().lead.Slowed }

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/node/sequencer/front"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+)
+
+// feedSilence is when a sequencer's feed, which speaks every second while it is current, is given up.
+const feedSilence = 3 * time.Second
+
+var errNoFeed = errors.New("this node has lost the provisional feed; try again, or try another node")
+
+// service is the node's API.
+type service struct {
+	*front.Desk
+	node  *node
+	feeds *http.Client
+}
+
+// WatchProvisional passes on a sequencer's feed, since a gateway runs nothing.
+func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisionalRequest, out *connect.ServerStream[api.ProvisionalUpdate]) error {
+	leave, err := s.Feeds.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	address, found := s.node.feedSource()
+	if !found {
+		return connect.NewError(connect.CodeUnavailable, errNoFeed)
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	defer context.AfterFunc(s.node.stopping, hangUp)()
+	silence := time.AfterFunc(feedSilence, hangUp)
+	defer silence.Stop()
+	in, err := apiconnect.NewSequencerServiceClient(call.Pin(s.feeds, s.node.chain), call.URL(address)).WatchProvisional(ctx, request)
+	if err != nil {
+		return connect.NewError(connect.CodeUnavailable, errNoFeed)
+	}
+	defer in.Close()
+	defer hangUp() // first, since Close reads what is left
+	for ; in.Receive(); silence.Reset(feedSilence) {
+		silence.Stop() // the reader's time is not the sequencer's
+		if err := out.Send(in.Msg()); err != nil {
+			return err
+		}
+	}
+	refusal, _ := errors.AsType[*connect.Error](in.Err())
+	if refusal != nil && (refusal.Code() == connect.CodeInvalidArgument || refusal.Code() == connect.CodeResourceExhausted) {
+		return connect.NewError(refusal.Code(), errors.New(refusal.Message()))
+	}
+	return connect.NewError(connect.CodeUnavailable, errNoFeed)
+}
+
+// feedSource draws the client address of a sequencer that is ready. It spares the leader if it can.
+func (n *node) feedSource() (address string, found bool) {
+	o, now := n.outlook.Load(), time.Now()
+	for _, i := range rand.Perm(len(n.cfg.Sequencers)) {
+		s := n.cfg.Sequencers[i]
+		if heard := o.heard[s.Name]; heard.fresh(now) && heard.Ready && (!found || !heard.Leading) {
+			address, found = s.API, true
+		}
+	}
+	return address, found
+}

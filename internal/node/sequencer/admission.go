@@ -1,0 +1,118 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/intake"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+// The ledger is out of reach once it has made no block, or taken no chunk, for
+// both of these.
+const (
+	patienceBlocks = 5
+	minPatience    = 10 * time.Second
+)
+
+func (n *node) patience() time.Duration {
+	return max(minPatience, patienceBlocks*n.genesis.BlockTime())
+}
+
+// ledgerSilent reports whether this node has seen no block for too long.
+func (n *node) ledgerSilent() bool {
+	head := n.view.Head()
+	return head != nil && time.Since(head.Seen) > n.patience()
+}
+
+// closed returns why a leader must accept nothing more, or job.NoRefusal.
+func (n *node) closed() job.Verdict {
+	switch {
+	case !n.view.Synced():
+		return job.CatchingUp
+	case n.view.Head().Pausing:
+		return job.Paused
+	case n.ledgerSilent() || n.poster.Waited() > n.patience():
+		return job.NoLedger
+	case n.replica.Log().Size.Pressure(n.view.Room().Block) >= 1:
+		return job.Overloaded
+	}
+	return job.NoRefusal
+}
+
+// admission is the node as its gate and its desk see it.
+type admission struct{ *node }
+
+// Closed leaves the ledger to the leader, since a follower that cannot reach it
+// can still pass transactions on.
+func (a admission) Closed() job.Verdict {
+	switch {
+	case a.stopping.Err() != nil:
+		return job.Stopping
+	case a.view.Ran() == nil:
+		return job.CatchingUp
+	case a.router.Hopeless():
+		return job.NoLeader
+	}
+	return job.NoRefusal
+}
+
+func (a admission) Pressure() float64 {
+	return a.replica.Pressure(a.view.Room().Block, a.genesis.BlockTime())
+}
+
+func (a admission) Capacity() int { return a.view.Room().Block.Signatures }
+
+func (a admission) Route(j *job.Job) { a.router.Route(j) }
+
+func (a admission) Signers(txs []job.Tx, signers []intake.Signer) {
+	if len(txs) == 0 {
+		return
+	}
+	missing, tooNew := job.UnknownKey, job.OldRules
+	if !a.view.Synced() || a.ledgerSilent() {
+		missing, tooNew = job.CatchingUp, job.CatchingUp
+	}
+	a.view.Read(func(posted exchange.View) {
+		edition := posted.Edition()
+		posted.WarmKeys(len(txs), func(i int) uint64 { return txs[i].Key })
+		for i := range txs {
+			switch key, ok := posted.Key(txs[i].Key); {
+			case !ok:
+				signers[i].Refusal = missing
+			case txs[i].Edition > edition:
+				signers[i].Refusal = tooNew
+			case barred(&key, &txs[i]):
+				signers[i].Refusal = job.RevokedKey
+			default:
+				signers[i].Key = key.PublicKey
+			}
+		}
+	})
+}
+
+// Log is not sure while the node replays it, since the id may be one that has been replaced.
+func (a admission) Log() (*backlog.Log, bool) {
+	log := a.replica.Log()
+	return log, log.ID != 0 && a.member.Doubt() == ""
+}
+
+func (a admission) Marked() <-chan struct{} { return a.replica.Marked.Next() }
+
+func (a admission) Leaderless() bool { return a.router.Hopeless() }
+
+func (a admission) Head() (height uint64, edition uint32) {
+	if a.view.Ran() == nil {
+		return 0, 0
+	}
+	a.view.Read(func(posted exchange.View) { edition = posted.Edition() })
+	return a.view.Head().Height, edition
+}
+
+func (a admission) Slowed() string {
+	if head := a.view.Head(); head != nil {
+		return head.Slowed.String()
+	}
+	return ""
+}

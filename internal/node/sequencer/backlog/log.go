@@ -1,0 +1,216 @@
+// Package backlog is the state that the sequencers replicate: what has been
+// accepted and is not yet posted. It holds no accounts, so it stays a few
+// blocks large however old the chain is.
+//
+// It is a queue of steps, each a frame or an inbox marker, divided by cuts:
+//
+//	Head = chunk 7 │ frame frame │ inbox 12, frame │ frame frame
+//	   posted      │   chunk 8   │     chunk 9     │    open
+//
+// The cuts are in the Raft log too, so every node builds the same chunks, and
+// it does not matter who posts them or how often. When the leader sees chunk 8
+// in a ledger block it writes that down, and every node drops the chunk and
+// reports its tickets as posted.
+//
+// If the ledger's chunk 8 is another, someone else has the posting key, or the
+// log was lost and this is a new one. Then the log adopts the ledger's last
+// chunk as its head, and its own chunks get new numbers behind that. Their
+// frames stay the same, and so whatever was accepted is still posted, in order.
+package backlog
+
+import (
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+const (
+	// keptMarks is how many blocks' marks are remembered for clients who reconnect.
+	keptMarks = 1024
+	// keptSteps stay after they are posted. A follower that has lagged learns of a step and
+	// of its block together, and running this many costs it less than a new preview.
+	keptSteps = 512
+)
+
+// Link names a chunk. The zero value comes before a chain's first.
+type Link struct {
+	Number uint64
+	Hash   merkle.Hash
+}
+
+// Step is a sequenced frame or, with no Frame, a marker for the inbox.
+type Step struct {
+	Frame  []byte
+	Inbox  uint64
+	Ticket uint64 // of the frame's first transaction, or the next after a marker
+}
+
+// Chunk is a chunk that is ready to post.
+type Chunk struct {
+	Link
+	Body       *ledger.Chunk
+	Data       *ledger.Data // of Body
+	Size       Size
+	end        uint64 // the position after its last step
+	lastTicket uint64
+}
+
+// Mark says that tickets through Ticket are in blocks through Height.
+type Mark struct{ Ticket, Height uint64 }
+
+// Log is the backlog. The zero value is a new one. Its slices are only ever
+// appended to or replaced, so a copy stays good while the original moves on.
+type Log struct {
+	ID        uint64 // 0 until the first entry
+	Tickets   uint64 // the last ticket given
+	Inbox     uint64 // the highest marker
+	Head      Link   // the last chunk known to be on the ledger
+	Marks     []Mark // oldest first
+	Chunks    []Chunk
+	Size      Size   // of all the steps
+	Adoptions uint64 // how often Head was a stranger's
+
+	steps           []Step
+	first           uint64 // the position of steps[0], among all steps ever
+	dropped         []Step // the last ones before first
+	adopted         uint64 // chunks above this number, through Head, were the log's own
+	session, serial uint64
+}
+
+// Start returns the position of the first unposted step.
+func (l *Log) Start() uint64 { return l.first }
+
+// End returns the position that the next step will have.
+func (l *Log) End() uint64 { return l.first + uint64(len(l.steps)) }
+
+// From returns the steps from a position between Start and End.
+func (l *Log) From(position uint64) []Step { return l.steps[position-l.first:] }
+
+// At returns some steps from a position below End on, or none if that was posted long ago.
+func (l *Log) At(position uint64) []Step {
+	switch {
+	case position >= l.first:
+		return l.From(position)
+	case l.first-position <= uint64(len(l.dropped)):
+		return l.dropped[uint64(len(l.dropped))-(l.first-position):]
+	}
+	return nil
+}
+
+// After returns the position that follows a chunk, if that is Head or one of Chunks.
+func (l *Log) After(chunk Link) (position uint64, ok bool) {
+	if chunk == l.Head {
+		return l.first, true
+	}
+	if i := chunk.Number - l.Head.Number - 1; i < uint64(len(l.Chunks)) && l.Chunks[i].Link == chunk {
+		return l.Chunks[i].end, true
+	}
+	return 0, false
+}
+
+// LastChunk returns the number of the last chunk that has been cut.
+func (l *Log) LastChunk() uint64 { return l.Head.Number + uint64(len(l.Chunks)) }
+
+// Made reports whether a chunk that the ledger holds is known to have come from this log.
+func (l *Log) Made(chunk Link) bool {
+	_, listed := l.After(chunk)
+	return chunk.Number > l.adopted && (listed || chunk.Number < l.Head.Number)
+}
+
+// Posted returns the newest mark.
+func (l *Log) Posted() Mark {
+	if len(l.Marks) == 0 {
+		return Mark{}
+	}
+	return l.Marks[len(l.Marks)-1]
+}
+
+// MarksFrom returns the marks that cover ticket. The first has its height, or
+// a later one if the ticket is older than the marks that are kept.
+func (l *Log) MarksFrom(ticket uint64) []Mark {
+	i, _ := slices.BinarySearchFunc(l.Marks, ticket, func(m Mark, ticket uint64) int {
+		if m.Ticket < ticket {
+			return -1
+		}
+		return 1
+	})
+	return l.Marks[i:]
+}
+
+func (l *Log) add(step Step) {
+	step.Ticket = l.Tickets + 1
+	l.steps, l.Inbox = append(l.steps, step), max(l.Inbox, step.Inbox)
+	if step.Frame != nil {
+		size := SizeOf(step.Frame)
+		l.Size, l.Tickets = l.Size.Plus(size), l.Tickets+uint64(size.Signatures)
+	}
+}
+
+// tip returns the last chunk, and the position after it.
+func (l *Log) tip() (Link, uint64) {
+	if len(l.Chunks) == 0 {
+		return l.Head, l.first
+	}
+	last := &l.Chunks[len(l.Chunks)-1]
+	return last.Link, last.end
+}
+
+func (l *Log) cut() {
+	_, start := l.tip()
+	if start == l.End() {
+		return
+	}
+	chunk := Chunk{Body: &ledger.Chunk{Inbox: l.From(start)[0].Inbox}, end: l.End(), lastTicket: l.Tickets}
+	for _, step := range l.From(start) {
+		if step.Frame != nil {
+			chunk.Body.Frames, chunk.Size = append(chunk.Body.Frames, step.Frame), chunk.Size.Plus(SizeOf(step.Frame))
+		}
+	}
+	l.attach(chunk)
+}
+
+func (l *Log) attach(chunk Chunk) {
+	before, _ := l.tip()
+	chunk.Body = &ledger.Chunk{Number: before.Number + 1, Prev: before.Hash, Inbox: chunk.Body.Inbox, Frames: chunk.Body.Frames}
+	chunk.Data = chunk.Body.Data()
+	chunk.Link = Link{chunk.Body.Number, chunk.Data.Hash}
+	l.Chunks = append(l.Chunks, chunk)
+}
+
+func (l *Log) drop(through Link, height uint64) {
+	end, ok := l.After(through)
+	if !ok || through == l.Head {
+		return
+	}
+	count := through.Number - l.Head.Number
+	if ticket := l.Chunks[count-1].lastTicket; ticket > l.Posted().Ticket {
+		l.Marks = append(l.Marks[max(0, len(l.Marks)+1-keptMarks):], Mark{ticket, height})
+	}
+	// Copies, so that the dropped frames can be freed.
+	dropped := slices.Concat(l.dropped, l.steps[:end-l.first])
+	l.dropped = slices.Clone(dropped[max(0, len(dropped)-keptSteps):])
+	l.Chunks, l.steps = slices.Clone(l.Chunks[count:]), slices.Clone(l.From(end))
+	l.Head, l.first, l.Size = through, end, Size{}
+	for _, step := range l.steps {
+		if step.Frame != nil {
+			l.Size = l.Size.Plus(SizeOf(step.Frame))
+		}
+	}
+}
+
+// Adopted returns the number of the last chunk that was a stranger's, or 0.
+func (l *Log) Adopted() uint64 { return l.adopted }
+
+func (l *Log) adopt(head Link, id uint64) {
+	if head == l.Head {
+		l.ID = id
+		return
+	}
+	unposted := l.Chunks
+	l.ID, l.Head, l.adopted, l.Chunks = id, head, head.Number, nil
+	l.Adoptions++
+	for _, chunk := range unposted {
+		l.attach(chunk)
+	}
+}

@@ -1,0 +1,373 @@
+package sequencer
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+const (
+	accounts = 2000
+	// reserved accounts are left alone by the load, for a test's own transactions.
+	reserved = 20
+	patience = validatortest.Patience
+)
+
+// cluster is three sequencers and a ledger in the test's process, with real
+// sockets and files, and a proxy on every link that a sequencer dials.
+type cluster struct {
+	t          *testing.T
+	genesis    *genesis.Genesis
+	population *workload.Population
+	ledger     *validatortest.Cluster
+	members    []*member
+	record     *record
+	pruned     bool // the ledger has dropped the blocks that an audit needs
+}
+
+type member struct {
+	apiconnect.SequencerServiceClient
+	home     string
+	disk     *disktest.Disk
+	cfg      Config
+	toPeer   map[int]*proxy
+	toLedger *proxy
+	stop     context.CancelFunc
+	done     chan error
+}
+
+func (m *member) log() string {
+	text, _ := os.ReadFile(filepath.Join(m.home, "log")) // a node that never ran has none
+	return string(text)
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// startCluster returns a cluster that is ready, and audits its record when the test ends.
+func startCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
+	t.Helper()
+	return startClusterWith(t, 0, adjust...)
+}
+
+// startSteadyCluster is for a test that an election would spoil. A pause of a busy machine causes none.
+func startSteadyCluster(t *testing.T) *cluster {
+	t.Helper()
+	return startClusterWith(t, 3*time.Second)
+}
+
+func startClusterWith(t *testing.T, leastTimeout time.Duration, adjust ...func(*genesis.Genesis)) *cluster {
+	t.Helper()
+	c := &cluster{t: t, population: workload.NewPopulation(1, accounts)}
+	var opening bytes.Buffer
+	summary := must(exchange.WriteOpening(&opening, len(workload.Assets()), c.population.Opening()))
+	validators := validatortest.Keys(1)
+	g := validatortest.Genesis(validators)
+	g.BlockMillis, g.Assets = 100, nil
+	for _, asset := range workload.Assets() {
+		g.Assets = append(g.Assets, genesis.Asset{Symbol: asset.Symbol, Decimals: asset.Decimals, Supply: genesis.MaxSupply})
+	}
+	for _, m := range workload.Markets() {
+		g.Markets = append(g.Markets, genesis.Market{Name: m.Name, Base: m.Base, Quote: m.Quote, Lot: m.Lot, Tick: m.Tick})
+	}
+	g.Opening.Hash, g.Opening.Accounts, g.Opening.Totals = sha256.Sum256(opening.Bytes()), summary.Accounts, summary.Totals
+	for _, change := range adjust {
+		change(g)
+	}
+	opened := state.New()
+	must(exchange.Open(opened, g.Setup(), c.population.Opening()))
+	g.Opening.Root = opened.Root()
+	c.genesis, c.record = g, newRecord(g.ID())
+	c.ledger = validatortest.Start(t, g, validators, opening.Bytes())
+
+	for i := range 3 {
+		m := &member{home: t.TempDir(), toPeer: map[int]*proxy{}, toLedger: newProxy(t, c.ledger.Addresses[0])}
+		m.cfg = Config{Config: serve.Config{Listen: must(serve.FreeAddress())}, Name: fmt.Sprint("s", i),
+			PeerListen: must(serve.FreeAddress()), Ledger: []string{m.toLedger.address}, keptEntries: 256,
+			abrupt: true, leastTimeout: leastTimeout, saves: follow.Saves{Transactions: 20_000, Blocks: 20}}
+		m.cfg.GatewayKeys = []genesis.Address{keyfile.Public(validatortest.Key("gateway"))}
+		m.SequencerServiceClient, m.disk = c.dial(m), disktest.Mount(t, filepath.Join(m.home, home.DataDir))
+		check(os.Mkdir(filepath.Join(m.home, home.DataDir), 0o700))
+		check(os.WriteFile(filepath.Join(m.home, genesis.FileName), must(g.Marshal()), 0o600))
+		check(keyfile.Write(filepath.Join(m.home, home.KeyFile), validatortest.Key(m.cfg.Name)))
+		check(keyfile.Write(filepath.Join(m.home, OperatorKeyFile), validatortest.Key("operator")))
+		c.members = append(c.members, m)
+	}
+	for _, m := range c.members {
+		for j, other := range c.members {
+			m.toPeer[j] = newProxy(t, other.cfg.PeerListen)
+			m.cfg.Peers = append(m.cfg.Peers, Peer{other.cfg.Name, m.toPeer[j].address, keyfile.Public(validatortest.Key(other.cfg.Name))})
+		}
+	}
+	t.Cleanup(c.finish)
+	c.start(0, 1, 2)
+	c.awaitReady(0, 1, 2)
+	return c
+}
+
+// dial returns a client with a connection of its own.
+func (c *cluster) dial(m *member) apiconnect.SequencerServiceClient {
+	client := serve.NewClient()
+	c.t.Cleanup(client.CloseIdleConnections)
+	return apiconnect.NewSequencerServiceClient(client, serve.URL(m.cfg.Listen))
+}
+
+func (c *cluster) finish() {
+	defer func() {
+		for i, m := range c.members {
+			c.stop(i)
+			if log := m.log(); c.t.Failed() {
+				c.t.Logf("the end of s%d's log:\n%s", i, log[max(0, len(log)-4000):])
+			}
+		}
+	}()
+	if !c.t.Failed() && !c.pruned {
+		c.audit()
+	}
+}
+
+func (c *cluster) start(nodes ...int) {
+	for _, i := range nodes {
+		m := c.members[i]
+		ctx, stop := context.WithCancel(context.Background())
+		done := make(chan error, 1)
+		m.stop, m.done = stop, done
+		log := must(os.OpenFile(filepath.Join(m.home, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+		go func() {
+			defer log.Close()
+			done <- Run(ctx, m.home, m.cfg, slog.New(slog.NewTextHandler(log, nil)))
+		}()
+	}
+}
+
+// stop cuts the power of nodes, which lose all that they have not synced.
+func (c *cluster) stop(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.members[i].disk.PowerOff()
+	}
+	for _, i := range nodes {
+		c.members[i].stop()
+	}
+	for _, i := range nodes {
+		if c.members[i].done != nil {
+			if err := c.exit(i); err != nil && !errors.Is(err, disktest.ErrOff) {
+				c.t.Errorf("s%d: %v", i, err)
+			}
+		}
+		c.members[i].disk.PowerOn(nil)
+	}
+}
+
+// exit waits for a node to end.
+func (c *cluster) exit(i int) error {
+	c.t.Helper()
+	m := c.members[i]
+	select {
+	case err := <-m.done:
+		m.done = nil
+		return err
+	case <-time.After(patience):
+		c.t.Fatalf("s%d did not stop", i)
+		return nil
+	}
+}
+
+func (c *cluster) data(i int) string { return filepath.Join(c.members[i].home, "data") }
+
+func (c *cluster) wipe(nodes ...int) {
+	for _, i := range nodes {
+		check(errors.Join(os.RemoveAll(c.data(i)), os.Mkdir(c.data(i), 0o700)))
+	}
+}
+
+// backUp copies a stopped node's disk, and returns a function that puts the copy back.
+func (c *cluster) backUp(i int) (restore func()) {
+	copied := filepath.Join(c.t.TempDir(), "data")
+	check(os.CopyFS(copied, os.DirFS(c.data(i))))
+	return func() {
+		c.wipe(i)
+		check(os.CopyFS(c.data(i), os.DirFS(copied)))
+	}
+}
+
+func (c *cluster) status(i int) *api.SequencerStatus {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	status, err := c.members[i].Status(ctx, &api.SequencerStatusRequest{})
+	if err != nil {
+		return &api.SequencerStatus{Problems: []string{err.Error()}}
+	}
+	return status
+}
+
+func (c *cluster) await(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("gave up waiting until %s:\n%v\n%v\n%v", what, c.status(0), c.status(1), c.status(2))
+		}
+	}
+}
+
+func (c *cluster) awaitReady(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.await(fmt.Sprint("s", i, " is ready"), func() bool {
+			if len(c.members[i].done) > 0 {
+				c.t.Fatalf("s%d stopped: %v", i, c.exit(i))
+			}
+			return c.status(i).Ready
+		})
+	}
+}
+
+// roles waits for one of the nodes, or of all, to lead, and returns it and the two others.
+func (c *cluster) roles(among ...int) (leader, a, b int) {
+	c.t.Helper()
+	if len(among) == 0 {
+		among = []int{0, 1, 2}
+	}
+	c.await("there is a leader", func() bool {
+		for _, leader = range among {
+			if status := c.status(leader); status.Role == "leader" && status.Ready {
+				return true
+			}
+		}
+		return false
+	})
+	return leader, (leader + 1) % 3, (leader + 2) % 3
+}
+
+// link sets what happens between two nodes, both ways.
+func (c *cluster) link(i, j int, to condition) {
+	c.members[i].toPeer[j].set(to)
+	c.members[j].toPeer[i].set(to)
+}
+
+func (c *cluster) isolate(i int, to condition) {
+	c.link(i, (i+1)%3, to)
+	c.link(i, (i+2)%3, to)
+}
+
+func (c *cluster) ledgerLinks(to condition) {
+	for _, m := range c.members {
+		m.toLedger.set(to)
+	}
+}
+
+type condition int
+
+const (
+	passing condition = iota
+	severed           // connections are closed
+	frozen            // bytes wait, and arrive late
+	deaf              // only the answers wait
+)
+
+type proxy struct {
+	address string
+	mu      sync.Mutex
+	state   condition
+	conns   map[net.Conn]bool
+}
+
+func newProxy(t *testing.T, target string) *proxy {
+	p := &proxy{address: must(serve.FreeAddress()), conns: map[net.Conn]bool{}}
+	listener := must(net.Listen("tcp", p.address))
+	t.Cleanup(func() {
+		_ = listener.Close()
+		p.set(severed)
+	})
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			go p.carry(in, target)
+		}
+	}()
+	return p
+}
+
+func (p *proxy) set(state condition) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.state = state; state == severed {
+		for conn := range p.conns {
+			_ = conn.Close()
+		}
+	}
+}
+
+func (p *proxy) get() condition {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.state
+}
+
+func (p *proxy) carry(in net.Conn, target string) {
+	p.mu.Lock()
+	p.conns[in] = true
+	p.mu.Unlock()
+	defer func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.conns, in)
+		_ = in.Close()
+	}()
+	if p.get() == severed {
+		return
+	}
+	out, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	pipe := func(to, from net.Conn) {
+		_, _ = io.Copy(gated{to, p, to == in}, from)
+		_ = to.Close()
+	}
+	go pipe(out, in)
+	pipe(in, out)
+}
+
+type gated struct {
+	io.Writer
+	proxy   *proxy
+	answers bool
+}
+
+func (g gated) Write(data []byte) (int, error) {
+	for g.proxy.get() == frozen || g.answers && g.proxy.get() == deaf {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return g.Writer.Write(data)
+}

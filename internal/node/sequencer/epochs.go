@@ -1,0 +1,51 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const (
+	horizonRetry = 250 * time.Millisecond
+	endTimeout   = 2 * time.Second
+)
+
+// epochs is the ledger's count of rotations, as [replication.Epochs]. A rotation of
+// the posting key to itself is free, and changes nothing but that count.
+type epochs struct{ *node }
+
+func (e epochs) Epoch() (count uint64, current bool) {
+	horizon, head := e.horizon.Load(), e.view.Head()
+	if head == nil {
+		return 0, false
+	}
+	return head.Rotations, horizon != 0 && head.Height >= horizon
+}
+
+func (e epochs) End(ctx context.Context, epoch uint64) {
+	head := e.view.Head()
+	if head == nil || head.Rotations != epoch {
+		return
+	}
+	key, err := e.poster.Key(head.Operator)
+	if err != nil {
+		return // which the poster reports
+	}
+	ctx, cancel := context.WithTimeout(ctx, endTimeout)
+	defer cancel()
+	_ = e.ledger.Submit(ctx, ledger.Sign(key, e.chain, &ledger.Rotate{Serial: epoch, Key: head.Operator})) // only a block is an answer
+}
+
+// findHorizon finds a height that the ledger had not passed when this process began.
+func (e epochs) findHorizon(ctx context.Context) {
+	for ctx.Err() == nil {
+		if fresh, err := e.ledger.FreshHeight(ctx); err == nil && fresh.Proven {
+			e.horizon.Store(max(1, fresh.Height))
+			return
+		}
+		clock.Sleep(ctx, horizonRetry)
+	}
+}

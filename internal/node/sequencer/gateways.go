@@ -1,0 +1,95 @@
+package sequencer
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/news"
+	"github.com/tidewell/quayside/internal/node/sequencer/relay"
+)
+
+// admitGateways opens two protocols to the gateways' keys, and no other.
+func (n *node) admitGateways() {
+	for _, key := range n.cfg.GatewayKeys {
+		n.network.AdmitGuest(key)
+	}
+	n.network.HandleGuests(news.Protocol, func(ctx context.Context, conn net.Conn) { news.Serve(ctx, conn, n.report) })
+	n.network.HandleGuests(relay.GatewayProtocol, n.serveGateway)
+}
+
+// serveGateway orders a gateway's jobs. Revocations are looked up here, so no gateway can be behind on them.
+func (n *node) serveGateway(_ context.Context, conn net.Conn) {
+	s := n.session.Load()
+	if s == nil {
+		return
+	}
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	relay.Serve(ctx, conn, relay.Screen(ctx, s.orderer, n.refuseRevoked))
+}
+
+func (n *node) refuseRevoked(jobs []*job.Job) {
+	n.view.Read(func(posted exchange.View) {
+		for _, j := range jobs {
+			posted.WarmKeys(len(j.Txs), func(i int) uint64 { return j.Txs[i].Key })
+			for i := range j.Txs {
+				tx := &j.Txs[i]
+				if key, _ := posted.Key(tx.Key); len(tx.Bytes) > 0 && barred(&key, tx) {
+					j.Answers[i].Verdict = job.RevokedKey
+				}
+			}
+		}
+	})
+}
+
+// barred reports whether a revocation keeps tx from having any effect. A spent number still goes to
+// the leader, so this refusal always means that the transaction has had none, and settles an unknown.
+func barred(key *exchange.Key, tx *job.Tx) bool {
+	return key.Revoked && tx.Sequence >= key.NextSequence
+}
+
+// report answers a gateway at once if it lacks keys or marks, and otherwise after a while.
+func (n *node) report(ask news.Ask) *news.Report {
+	marked := n.replica.Marked.Next()
+	if r := n.reportNow(ask); len(r.Keys) > 0 || r.Leading && len(r.Marks) > 0 {
+		return r
+	}
+	select {
+	case <-marked:
+	case <-time.After(news.Every):
+	}
+	return n.reportNow(ask)
+}
+
+func (n *node) reportNow(ask news.Ask) *news.Report {
+	self := admission{n}
+	log, sure := self.Log()
+	r := &news.Report{Pressure: self.Pressure(), Capacity: self.Capacity(), Slowed: self.Slowed(), Tickets: log.Tickets}
+	r.Problems, r.Ready = n.problems()
+	r.Unposted.Bytes, r.Unposted.Chunks = uint64(log.Size.Bytes), uint64(len(log.Chunks))
+	if raft := n.member.Raft(); raft != nil {
+		r.Term = raft.CurrentTerm()
+		r.Leading = n.session.Load() != nil && n.member.Leads(r.Term)
+	}
+	if sure {
+		r.LogID, r.Marks = log.ID, log.Marks
+	}
+	sameLog := sure && log.ID == ask.LogID
+	if sameLog {
+		r.Marks = log.MarksFrom(ask.Posted + 1)
+	}
+	if n.view.Ran() == nil {
+		return r
+	}
+	r.Current, r.Height = n.view.Synced() && !n.ledgerSilent(), n.view.Head().Height
+	n.view.Read(func(posted exchange.View) {
+		r.Edition, r.KeyCount = posted.Edition(), posted.KeyCount()
+		for index := ask.Keys; sameLog && index < r.KeyCount && index-ask.Keys < news.MaxKeys; index++ {
+			r.Keys = append(r.Keys, posted.PublicKey(index)[:]...)
+		}
+	})
+	return r
+}

@@ -1,0 +1,302 @@
+// Package intake decides which requests are worth ordering.
+//
+// Checks go from cheap to dear: the form of each transaction, the sender's
+// share, the key, and last the signature. So a refusal under overload costs a
+// small part of what an acceptance does.
+//
+// Signatures are checked in batches across requests, which is ten times cheaper
+// than one by one, but only while all of a batch hold. So connections are kept
+// in three lanes, each with its own queue and cores: those that have proved
+// honest, those that are new, and those that have just sent a bad signature.
+package intake
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// Bytes that each lane may hold, from the gate until the answer.
+const (
+	// Half of provenBytes is a second of a third of 200,000 transactions.
+	// With fewer cores it shrinks to coreBytes each, or a full lane would take many seconds.
+	provenBytes = 32 << 20
+	coreBytes   = 4 << 20
+	// Counting what is checked and with the leader, that lane may hold capacityBytes for each transaction
+	// of a block, if that is more. Pressure then begins at a seventh of a block, whatever the caps.
+	capacityBytes = 64
+	newBytes      = 16 << 20
+	suspectBytes  = 2 << 20
+	questionBytes = 4 << 20
+	// What a transaction and a request weigh, beyond their own bytes.
+	txWeight      = 160
+	requestWeight = 512
+	usualWeight   = txWeight + 75
+)
+
+const probeEvery = 50 * time.Millisecond
+
+// Signer is what the posted state says of a key.
+type Signer struct {
+	Key     [32]byte
+	Refusal job.Verdict // job.NoRefusal if the key may sign
+}
+
+// Node is the rest of the sequencer, as the gate needs it.
+type Node interface {
+	// Closed returns why every transaction is refused now, or job.NoRefusal.
+	Closed() job.Verdict
+	// Pressure is how full the backlog is, as in [backlog.Size.Pressure].
+	Pressure() float64
+	// Capacity is how many transactions the next block can post.
+	Capacity() int
+	// Signers looks up the key of each of txs.
+	Signers(txs []job.Tx, signers []Signer)
+	// Route has a job ordered. It does not block, and the job always ends settled.
+	Route(*job.Job)
+}
+
+// Request has the answers to a client's transactions, once Done is closed.
+type Request struct {
+	Answers []job.Answer
+	Flaws   map[int]error // why each malformed transaction is
+	LogID   uint64
+	Done    chan struct{}
+
+	job     job.Job // the transactions that are still in the running
+	places  []int   // where each of them is in the request
+	signers []Signer
+	source  *source
+	lane    *lane
+	weight  int64
+	count   int64 // of the transactions that entered the lane
+}
+
+// Gate admits requests.
+type Gate struct {
+	node                   Node
+	sources                sources
+	shares                 *shares
+	proven, fresh, suspect *lane
+	leader                 leaderNews
+	advice, reconnections  advice
+	queue                  *queue
+	checked                atomic.Uint64
+	unanswered             atomic.Int64 // transactions in all lanes
+	asked                  atomic.Int64 // the weight of the unanswered questions
+}
+
+// New returns the gate of a chain.
+func New(node Node, chain frame.ChainID) *Gate {
+	g := &Gate{node: node, shares: newShares(node.Capacity), queue: newQueue()}
+	prefix, cores := frame.AppendMessage(nil, chain, frame.DomainSequenced, nil), runtime.GOMAXPROCS(0)
+	g.advice.spacing = time.Second / time.Duration(refusalsPerCore*cores)
+	g.reconnections.spacing = time.Second / time.Duration(reconnectionsPerCore*cores)
+	g.proven = newLane(g, prefix, min(provenBytes, coreBytes*int64(max(2, cores))), cores)
+	g.fresh = newLane(g, prefix, newBytes, max(1, cores/4))
+	g.suspect = newLane(g, prefix, suspectBytes, 1)
+	return g
+}
+
+// Run checks signatures until ctx ends.
+func (g *Gate) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for _, l := range []*lane{g.proven, g.fresh, g.suspect} {
+		for range l.workers {
+			workers.Go(func() { l.work(ctx) })
+		}
+	}
+	workers.Go(func() { g.probe(ctx) })
+	g.shares.fade(ctx)
+}
+
+// Pressure is how close the node is to refusing everyone, from 0 to 1.
+func (g *Gate) Pressure() float64 { return min(1, max(0, g.pressure(g.proven, time.Now()))) }
+
+func (g *Gate) pressure(l *lane, now time.Time) float64 {
+	limit := l.limit
+	if l == g.proven {
+		limit = max(limit, capacityBytes*int64(g.node.Capacity()))
+	}
+	limit *= g.leader.room(now, g.queue.silence(now))
+	full := max(float64(l.held.Load())/float64(limit), l.queued())
+	return max(g.node.Pressure()+g.shares.pressureOf(g.unanswered.Load()), 2*full-1, g.queue.pressure(g.proven.unchecked.Load()/usualWeight, now))
+}
+
+// probe asks the leader a question whenever the queue looks long, until ctx ends. The answer shows how much of
+// it is only waiting for missing numbers. Otherwise those could keep everyone out, and nobody would find out.
+func (g *Gate) probe(ctx context.Context) {
+	for clock.Sleep(ctx, probeEvery) {
+		if g.LeaderIsSlow() {
+			at, question := g.queue.join(1, time.Now()), &job.Job{Txs: make([]job.Tx, 1), Answers: make([]job.Answer, 1)}
+			question.Arrived, question.Done = at.at, func(bool) { g.queue.answered(at, time.Now()) }
+			g.node.Route(question)
+		}
+	}
+}
+
+// Unchecked returns how full the fullest queue for signature checks is, leaving out the suspects'. Pressure begins at a half.
+func (g *Gate) Unchecked() float64 {
+	return max(g.proven.queued(), g.fresh.queued())
+}
+
+// LeaderIsSlow reports whether there is pressure because the leader is offered more than it can order.
+func (g *Gate) LeaderIsSlow() bool { return g.queue.pressure(0, time.Now()) > 0 }
+
+// RetryAfter returns how long the sender of a request that was refused for now should wait. Call it once for each.
+func (g *Gate) RetryAfter() time.Duration { return g.advice.draw(time.Now()) }
+
+// Reconnection paces a client that will reconnect once it is refused, given when its connection
+// was opened and its request arrived. It returns when to answer, and the wait to advise. Call it once for each.
+func (g *Gate) Reconnection(opened, arrived time.Time) (answerAt time.Time, retryAfter time.Duration) {
+	line := g.reconnections.join(time.Now())
+	return holdUntil(line, opened, arrived), spread(line)
+}
+
+// Checked returns how many signatures the gate has checked.
+func (g *Gate) Checked() uint64 { return g.checked.Load() }
+
+// Admit starts a request that came over the connection from address. It does
+// not block, and keeps the order of one connection's requests as far as it can.
+func (g *Gate) Admit(address string, transactions [][]byte) *Request {
+	r := &Request{
+		Answers: make([]job.Answer, len(transactions)), Done: make(chan struct{}),
+		source: g.sources.of(address), lane: g.fresh,
+	}
+	if r.source.suspect() {
+		r.lane = g.suspect
+	} else if r.source.proven() {
+		r.lane = g.proven
+	}
+	now, full := time.Now(), r.lane.refusal()
+	refusal := cmp.Or(g.node.Closed(), g.leader.refusal(now))
+	r.job.Arrived = now
+	if refusal != job.NoRefusal {
+		return r.refuse(refusal)
+	}
+	r.parse(transactions, g.shares.ration(g.pressure(r.lane, now), len(transactions)), full)
+	r.signers = make([]Signer, len(r.job.Txs))
+	g.node.Signers(r.job.Txs, r.signers)
+	r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
+	r.count = int64(len(r.job.Txs))
+	r.lane.held.Add(r.weight)
+	g.unanswered.Add(r.count)
+	if len(r.job.Txs) == 0 || !r.lane.enqueue(r) {
+		r.sift(func(int) job.Verdict { return full })
+		r.finish()
+	}
+	return r
+}
+
+// parse keeps the transactions that are well formed and within their sender's share.
+func (r *Request) parse(transactions [][]byte, ration *ration, full job.Verdict) {
+	r.weight = requestWeight
+	r.source.mu.Lock()
+	defer r.source.mu.Unlock()
+	holes := &r.source.holes
+	defer r.source.sweepLater()
+	for i, data := range transactions {
+		tx, err := frame.ParseTx(data)
+		switch {
+		case err != nil:
+			if r.Flaws == nil {
+				r.Flaws = map[int]error{}
+			}
+			r.Answers[i].Verdict, r.Flaws[i] = job.Malformed, err
+		case holes.precede(tx.Key, tx.Sequence):
+			r.Answers[i].Verdict = full
+		case !ration.grants(tx.Key, data):
+			r.Answers[i].Verdict = full
+			holes.add(tx.Key, tx.Sequence)
+		default:
+			holes.fill(tx.Key)
+			if left := len(transactions) - i; r.places == nil {
+				r.job.Txs, r.places = make([]job.Tx, 0, left), make([]int, 0, left)
+			}
+			r.job.Txs = append(r.job.Txs, job.Tx{Bytes: data, Key: tx.Key, Sequence: tx.Sequence, Edition: tx.Edition})
+			r.places = append(r.places, i)
+			r.weight += int64(len(data) + txWeight)
+		}
+	}
+}
+
+// sift answers and removes each remaining transaction for which refusal returns one.
+func (r *Request) sift(refusal func(i int) job.Verdict) {
+	kept := 0
+	for i := range r.job.Txs {
+		if verdict := refusal(i); verdict != job.NoRefusal {
+			r.Answers[r.places[i]].Verdict = verdict
+			continue
+		}
+		if kept != i {
+			r.job.Txs[kept], r.places[kept], r.signers[kept] = r.job.Txs[i], r.places[i], r.signers[i]
+		}
+		kept++
+	}
+	r.job.Txs = r.job.Txs[:kept]
+}
+
+// pass sends on what is left of a request whose signatures have been checked.
+func (g *Gate) pass(r *Request) {
+	if len(r.job.Txs) == 0 {
+		r.finish()
+		return
+	}
+	g.shares.charge(r.job.Txs)
+	r.job.Answers = make([]job.Answer, len(r.job.Txs))
+	at := g.queue.join(len(r.job.Txs), time.Now())
+	r.job.Done = func(bool) {
+		now := time.Now()
+		g.leader.answered(r.job.Answers, now)
+		g.queue.answered(at, now)
+		r.finish()
+	}
+	g.node.Route(&r.job)
+}
+
+func (r *Request) finish() {
+	for i, answer := range r.job.Answers {
+		r.Answers[r.places[i]] = answer
+	}
+	r.LogID, r.job, r.places, r.signers = r.job.LogID, job.Job{}, nil, nil
+	r.lane.held.Add(-r.weight)
+	r.lane.gate.unanswered.Add(-r.count)
+	close(r.Done)
+}
+
+// Ask starts a request for the next sequence numbers of keys.
+func (g *Gate) Ask(keys []uint64) *Request {
+	r := &Request{Answers: make([]job.Answer, len(keys)), Done: make(chan struct{})}
+	if closed := g.node.Closed(); closed == job.NoLeader || closed == job.Stopping {
+		return r.refuse(closed)
+	} else if g.asked.Load() >= questionBytes {
+		return r.refuse(job.Overloaded)
+	}
+	weight := int64(requestWeight + txWeight*len(keys))
+	g.asked.Add(weight)
+	r.job = job.Job{Txs: make([]job.Tx, len(keys)), Answers: r.Answers, Arrived: time.Now(), Done: func(bool) {
+		g.asked.Add(-weight)
+		close(r.Done)
+	}}
+	for i, key := range keys {
+		r.job.Txs[i].Key = key
+	}
+	g.node.Route(&r.job)
+	return r
+}
+
+func (r *Request) refuse(verdict job.Verdict) *Request {
+	for i := range r.Answers {
+		r.Answers[i].Verdict = verdict
+	}
+	close(r.Done)
+	return r
+}

@@ -1,0 +1,150 @@
+package intake
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/sig"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+const (
+	// A batch starts a [job.Gather] after the last, unless a full one is waiting. Beyond provenBatch signatures,
+	// a larger one saves little and delays all. In the other lanes any stranger can spoil a batch, so theirs are smaller.
+	provenBatch, otherBatch = 2048, 512
+	// suspectRest is how many times as long as it worked the suspects' lane rests.
+	suspectRest = 3
+)
+
+// lane checks the signatures of one class of connections.
+type lane struct {
+	gate      *Gate
+	prefix    []byte
+	limit     int64
+	workers   int
+	held      atomic.Int64 // the weight of the unanswered requests
+	unchecked atomic.Int64 // and of those that are still in the queue
+	queue     chan *Request
+
+	turn   sync.Mutex    // held by the worker who is gathering a batch
+	due    time.Time     // when the next batch may start
+	passed chan struct{} // closed once the last batch gathered has been passed on
+}
+
+func newLane(gate *Gate, prefix []byte, limit int64, workers int) *lane {
+	l := &lane{gate: gate, prefix: prefix, limit: limit, workers: workers,
+		queue: make(chan *Request, limit/requestWeight), passed: make(chan struct{})}
+	close(l.passed)
+	return l
+}
+
+// queued returns how full its queue is.
+func (l *lane) queued() float64 { return float64(l.unchecked.Load()) / float64(l.limit) }
+
+// refusal is the answer to what the lane has no room or time for.
+func (l *lane) refusal() job.Verdict {
+	if l == l.gate.suspect {
+		return job.Throttled
+	}
+	return job.Overloaded
+}
+
+func (l *lane) enqueue(r *Request) bool {
+	l.unchecked.Add(r.weight)
+	select {
+	case l.queue <- r:
+		return true
+	default:
+		l.unchecked.Add(-r.weight)
+		return false
+	}
+}
+
+// work checks batches beside the other workers, and passes them on in the
+// order that they were gathered, so that a key's transactions stay in sequence.
+func (l *lane) work(ctx context.Context) {
+	var checker sig.Checker
+	var batch []*Request
+	for ctx.Err() == nil {
+		mine := make(chan struct{})
+		l.turn.Lock()
+		batch = l.gather(ctx, batch[:0])
+		earlier := l.passed
+		l.passed = mine
+		l.turn.Unlock()
+
+		began := time.Now()
+		l.check(&checker, batch)
+		<-earlier
+		for _, r := range batch {
+			l.gate.pass(r)
+		}
+		clear(batch)
+		close(mine)
+		if l == l.gate.suspect {
+			time.Sleep(suspectRest * time.Since(began))
+		}
+	}
+}
+
+func (l *lane) gather(ctx context.Context, batch []*Request) []*Request {
+	select {
+	case r := <-l.queue:
+		batch = append(batch, r)
+	case <-ctx.Done():
+		return batch
+	}
+	size, full := len(batch[0].job.Txs), otherBatch
+	if l == l.gate.proven {
+		full = provenBatch
+	}
+	for paced := false; size < full; {
+		if len(l.queue) > 0 {
+			r := <-l.queue
+			batch, size = append(batch, r), size+len(r.job.Txs)
+			continue
+		}
+		if paced {
+			break
+		}
+		time.Sleep(time.Until(l.due))
+		paced = true
+	}
+	l.due = time.Now().Add(job.Gather(len(batch)))
+	return batch
+}
+
+func (l *lane) check(checker *sig.Checker, batch []*Request) {
+	checker.Reset()
+	tooOld := time.Now().Add(-job.CheckWithin)
+	for _, r := range batch {
+		l.unchecked.Add(-r.weight)
+		if r.job.Arrived.Before(tooOld) { // serving it late would make every later request late too
+			r.sift(func(int) job.Verdict { return l.refusal() })
+		}
+		if l != l.gate.suspect && r.source.suspect() { // it fell under suspicion while this request waited
+			r.sift(func(int) job.Verdict { return job.Throttled })
+		}
+		for i := range r.job.Txs {
+			data, body := r.job.Txs[i].Bytes, r.job.Txs[i].Body()
+			checker.AddSingle(&r.signers[i].Key, (*[frame.SignatureSize]byte)(data[len(body):]), l.prefix, body)
+		}
+	}
+	valid, first := checker.Check(), 0
+	l.gate.checked.Add(uint64(len(valid)))
+	for _, r := range batch {
+		count := len(r.job.Txs)
+		r.sift(func(i int) job.Verdict {
+			if !valid[first+i] {
+				return job.BadSignature
+			}
+			r.job.Txs[i].Challenge = checker.Challenge(first + i)
+			return job.NoRefusal
+		})
+		r.source.record(len(r.job.Txs), count-len(r.job.Txs))
+		first += count
+	}
+}

@@ -1,0 +1,166 @@
+package leader_test
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/gctune"
+)
+
+var (
+	benchAccounts = flag.Int("accounts", 3_000_000, "how many accounts the benchmark has")
+	benchTxs      = flag.Int("txs", 20_000_000, "how many transactions it sends")
+	benchRate     = flag.Int("rate", 0, "how many a second; 0 is as fast as they are accepted")
+	benchSeed     = flag.Uint64("seed", 1, "the seed of its accounts and traffic")
+	benchAllRun   = flag.Bool("all", false, "have its followers run the rules too, on the same cores")
+	benchProfile  = flag.String("profile", "", "a file for a processor profile of the timed part")
+)
+
+const (
+	shards      = 8
+	txsPerJob   = 128
+	jobsAtOnce  = 512
+	challengeOf = 64 // the rig checks no signatures, so any bytes of a transaction serve as its challenge
+)
+
+// request is a job's transactions, with no pointer to each for the collector to follow.
+type request struct {
+	data []byte
+	txs  []requestTx
+}
+
+type requestTx struct {
+	key, sequence uint64
+	end           int
+}
+
+func makeRequests(population *workload.Population, chain frame.ChainID, edition uint32, txs int) []request {
+	requests := make([]request, txs/txsPerJob)
+	parallel.For(shards, func(shard int) {
+		generator := must(population.NewGenerator(
+			workload.Config{Chain: chain, Mix: workload.Exchange, Edition: edition, Shard: shard, Shards: shards}))
+		var data, buffer []byte
+		for i := shard; i < len(requests); i += shards {
+			r := request{txs: make([]requestTx, txsPerJob)}
+			data = data[:0]
+			for j := range r.txs {
+				tx := generator.Next(buffer[:0])
+				buffer, data = tx.Bytes, append(data, tx.Bytes...)
+				r.txs[j] = requestTx{tx.Key, tx.Sequence, len(data)}
+			}
+			r.data = slices.Clone(data)
+			requests[i] = r
+		}
+	})
+	return requests
+}
+
+// job copies the request, as a link from a follower would.
+func (r request) job() *job.Job {
+	j := &job.Job{Txs: make([]job.Tx, len(r.txs)), Answers: make([]job.Answer, len(r.txs)), First: true, Arrived: time.Now()}
+	data, start := slices.Clone(r.data), 0
+	for i, tx := range r.txs {
+		j.Txs[i] = job.Tx{Bytes: data[start:tx.end], Key: tx.key, Sequence: tx.sequence}
+		copy(j.Txs[i].Challenge[:], data[tx.end-challengeOf:tx.end])
+		start = tx.end
+	}
+	return j
+}
+
+// offer sends the requests in order, and returns how long each took to be accepted, in rising order.
+func (r *rig) offer(t testing.TB, requests []request, rate int) []time.Duration {
+	var answered sync.WaitGroup
+	began, room, waits := time.Now(), make(chan struct{}, jobsAtOnce), make([]time.Duration, len(requests))
+	for i, next := range requests {
+		room <- struct{}{}
+		j := next.job()
+		if rate > 0 {
+			j.Arrived = began.Add(time.Duration(i*txsPerJob) * time.Second / time.Duration(rate))
+			time.Sleep(time.Until(j.Arrived))
+		}
+		answered.Add(1)
+		j.Done = func(settled bool) {
+			waits[i] = time.Since(j.Arrived)
+			if !settled || slices.ContainsFunc(j.Answers, func(a job.Answer) bool { return a.Verdict != job.Accepted }) {
+				t.Errorf("request %d: settled %v, with answers %v", i, settled, j.Answers[:4])
+			}
+			<-room
+			answered.Done()
+		}
+		if t.Failed() || !r.orderer.Order(j) {
+			t.Fatal("the leader has stopped")
+		}
+	}
+	answered.Wait()
+	var slowest []int64
+	for part := range slices.Chunk(waits, len(waits)/20+1) {
+		slowest = append(slowest, slices.Max(part).Milliseconds())
+	}
+	t.Logf("the longest wait in each twentieth of the run, in ms: %v", slowest)
+	slices.Sort(waits)
+	return waits
+}
+
+// awaitPosted returns once every node has marked that ticket as posted, and those that run blocks have run it.
+func (r *rig) awaitPosted(ticket uint64) {
+	for _, n := range r.nodes {
+		for n.replica.Log().Posted().Ticket < ticket || n.view.Ran() != nil && n.view.Ran().Height < n.replica.Log().Posted().Height {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkLeader orders, previews, replicates and posts the exchange mix. It runs once, for as long as its flags say:
+//
+//	go test ./internal/node/sequencer/leader -run '^$' -bench Leader -benchtime 1x -args -rate 1000000
+func BenchmarkLeader(b *testing.B) {
+	gctune.Keep(b.Context())
+	g, population := roomyGenesis(), workload.NewPopulation(*benchSeed, *benchAccounts)
+	requests := makeRequests(population, g.ID(), g.Setup().Edition, *benchTxs)
+	r, count := startRig(b, g, population, *benchAllRun), float64(len(requests)*txsPerJob)
+	runtime.GC()
+	if *benchProfile != "" {
+		file := must(os.Create(*benchProfile))
+		defer file.Close()
+		check(pprof.StartCPUProfile(file))
+		defer pprof.StopCPUProfile()
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	began, used := time.Now(), processorTime()
+	waits := r.offer(b, requests, *benchRate)
+	accepting := time.Since(began)
+	r.awaitPosted(uint64(count))
+	runtime.ReadMemStats(&after)
+
+	var rebuilds uint64
+	for _, n := range r.nodes {
+		rebuilds += max(1, n.preview.Rebuilds()) - 1
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(count/accepting.Seconds(), "accepted/s")
+	b.ReportMetric((time.Since(began) - accepting).Seconds(), "s-to-post-last")
+	b.ReportMetric(float64(processorTime()-used)/count, "cpu-ns/tx")
+	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/count, "garbage-B/tx")
+	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
+	b.ReportMetric(waits[len(waits)-1].Seconds()*1000, "max-ms")
+	b.ReportMetric(float64(rebuilds), "rebuilds")
+}

@@ -1,0 +1,191 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
+	"github.com/tidewell/quayside/internal/node/sequencer/preview"
+)
+
+const (
+	// entryBytes is the size at which an entry is sent without waiting for its batch to end.
+	entryBytes = 256 << 10
+	// otherRecordBytes is room in an entry for a few cuts and a mark.
+	otherRecordBytes = 64
+	// minCutInterval keeps short blocks from meaning very many chunks, each of which costs every validator
+	// a sync and some signatures. Even so, a block has room for minCuts.
+	minCutInterval, minCuts = 50 * time.Millisecond, 3
+	// A chunk that is cut long before a block gets into it no sooner. So chunks are cut often only for the last 3/8
+	// of a block time, and at least minRunUp. That covers their way to the proposer, and the block's way back, between distant sites.
+	minRunUp = 750 * time.Millisecond
+)
+
+// batch is what one turn of the session decided.
+type batch struct {
+	posted  []posted.Taken
+	room    *backlog.Room // if a block has come
+	inbox   uint64        // the last item that has joined it, or 0
+	drafts  *drafts       // or nil
+	oldKeys uint64        // a frame that names a later key pays for that
+	jobs    []*job.Job    // which rest on these drafts and earlier ones
+	hurry   bool          // the leader is behind, so the drafts may take more than one core
+}
+
+// flight is an entry that has not committed yet, and the jobs that wait for it.
+type flight struct {
+	result <-chan error
+	jobs   []*job.Job
+}
+
+// builder runs drafts to learn their work, and writes them as frames, chunks and entries.
+type builder struct {
+	writer  *writer
+	pen     *preview.Pen
+	replica *backlog.Replica
+	flights chan<- flight
+	margins margins
+	work    []uint32 // of each transaction of a batch
+	entry   backlog.Entry
+	tickets uint64 // the last one framed
+	inbox   uint64 // the last marker
+
+	// The chunk in progress.
+	open      bool
+	size      backlog.Size
+	lastCut   time.Time
+	runUp     time.Time // when the next block's begins
+	room      backlog.Room
+	blockTime time.Duration
+}
+
+func newBuilder(blockTime time.Duration, room backlog.Room, replica *backlog.Replica, w *writer, pen *preview.Pen, flights chan<- flight) *builder {
+	log := replica.Log()
+	return &builder{
+		writer: w, pen: pen, replica: replica, flights: flights, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
+		margins: margins{blockTime: blockTime}, room: room, blockTime: blockTime,
+	}
+}
+
+// run builds until batches is closed, and then closes flights.
+func (b *builder) run(batches <-chan batch) {
+	defer close(b.flights)
+	for timer := time.NewTimer(0); ; {
+		select {
+		case next, more := <-batches:
+			if !more {
+				return
+			}
+			next.hurry = next.hurry || len(batches) > 0
+			b.build(next)
+		case <-ringAt(timer, b.cutDue()):
+			b.build(batch{})
+		}
+	}
+}
+
+func (b *builder) build(next batch) {
+	if next.drafts != nil {
+		next.drafts.completing.Wait()
+	}
+	b.pen.Begin()
+	defer b.pen.End()
+	if next.room != nil {
+		b.room, b.runUp = *next.room, time.Now().Add(b.blockTime-max(minRunUp, b.blockTime*3/8))
+	}
+	for _, taken := range next.posted {
+		b.entry.Posted(taken.Link, taken.Height)
+	}
+	if next.inbox > b.inbox {
+		b.entry.Inbox(next.inbox)
+		b.pen.Marker(backlog.Step{Inbox: next.inbox, Ticket: b.tickets + 1})
+		b.inbox, b.open, b.size = next.inbox, true, backlog.Size{}
+	}
+	if next.drafts != nil {
+		b.measure(next)
+		next.drafts.release()
+	}
+	if now := time.Now(); b.open && !now.Before(b.cutDue()) {
+		b.cut(now)
+	}
+	if len(next.jobs) > 0 || !b.entry.Empty() {
+		b.send(next.jobs)
+	}
+}
+
+// measure runs a batch's drafts and writes them: each as it is, unless its work is too much for one frame.
+func (b *builder) measure(next batch) {
+	d := next.drafts
+	b.work = b.pen.Try(b.work[:0], d.parsed, next.hurry)
+	for _, f := range d.frames {
+		if len(b.entry) >= entryBytes {
+			b.send(nil)
+		}
+		if cap(b.entry)-len(b.entry) <= f.size { // grown once, so that no frame is copied twice
+			b.entry = slices.Grow(b.entry, min(d.size-f.at, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
+		}
+		var surcharge uint32
+		if f.newestKey >= next.oldKeys {
+			surcharge = exchange.YoungKeyWork
+		}
+		first, work := f.first, uint32(0)
+		for i := f.first; i < f.end; i++ {
+			if work+b.work[i]+surcharge+maxMargin > frame.MaxFrameWork {
+				b.write(appendFrame(nil, d.txs[first:i]), work)
+				first, work = i, 0
+			}
+			work += b.work[i] + surcharge
+		}
+		if first == f.first {
+			b.write(d.data(f), work)
+		} else {
+			b.write(appendFrame(nil, d.txs[first:f.end]), work)
+		}
+	}
+}
+
+// write declares the work of the next frame that has been run, and adds it to the entry.
+func (b *builder) write(data []byte, work uint32) {
+	now := time.Now()
+	header, _ := frame.ReadHeader(data)
+	header.Work = work + b.margins.grant(work, b.room.Block.Work, now)
+	header.Append(data[:0])
+	size := backlog.SizeOf(data)
+	if b.size.Frames > 0 && b.size.Plus(size).Per(b.room.Chunk) > 1 {
+		b.cut(now)
+	}
+	b.entry.Frame(data)
+	b.pen.Frame(backlog.Step{Frame: b.entry[len(b.entry)-len(data):], Ticket: b.tickets + 1}, int(header.Signatures))
+	b.open, b.size, b.tickets = true, b.size.Plus(size), b.tickets+uint64(header.Signatures)
+}
+
+func (b *builder) cut(now time.Time) {
+	b.entry.Cut()
+	b.open, b.size, b.lastCut = false, backlog.Size{}, now
+}
+
+// cutDue returns when to cut the open chunk though it is not full, or zero.
+// A lone transaction is cut at once. When a block is late, cuts grow rarer, so
+// that what has gathered still fits the slots of one block.
+func (b *builder) cutDue() time.Time {
+	slots, interval := b.room.Slots, max(min(minCutInterval, b.blockTime/minCuts), b.blockTime/time.Duration(b.room.Cuts))
+	switch unposted := len(b.replica.Log().Chunks); {
+	case !b.open:
+		return time.Time{}
+	case unposted >= 2*slots:
+		return b.lastCut.Add(time.Duration(slots) * interval)
+	case unposted > slots*5/6:
+		return b.lastCut.Add(4 * interval)
+	default:
+		return b.lastCut.Add(max(interval, min(b.blockTime/4, b.runUp.Sub(b.lastCut))))
+	}
+}
+
+func (b *builder) send(jobs []*job.Job) {
+	b.flights <- flight{b.writer.send(b.entry), jobs}
+	b.entry = b.writer.begin()
+}

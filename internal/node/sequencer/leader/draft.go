@@ -1,0 +1,119 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/core/sig"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+const (
+	// draftsPerCore take long enough to aggregate that it pays to wake another core.
+	draftsPerCore = 4
+	// maxDraftCores keep ahead of the rules, and leave those their own.
+	maxDraftCores = 2
+)
+
+// drafts are the transactions of one batch, in ticket order, and in frames that are complete but for their work.
+type drafts struct {
+	txs    []*job.Tx
+	parsed []frame.Tx // of txs
+	frames []draft
+	bytes  []byte // of all the frames
+	size   int    // which that will have
+	// completing is waited for before parsed and bytes are read.
+	completing sync.WaitGroup
+}
+
+// draft is a frame of txs[first:end], in bytes[at:at+size].
+type draft struct {
+	first, end, at, size int
+	newestKey            uint64
+}
+
+// idleDrafts holds the memory of those that have been written.
+var idleDrafts = sync.Pool{New: func() any { return new(drafts) }}
+
+func (d *drafts) release() {
+	clear(d.txs)
+	clear(d.parsed)
+	d.txs, d.parsed, d.frames, d.bytes, d.size = d.txs[:0], d.parsed[:0], d.frames[:0], d.bytes[:0], 0
+	idleDrafts.Put(d)
+}
+
+func (d *drafts) data(f draft) []byte { return d.bytes[f.at : f.at+f.size : f.at+f.size] }
+
+// drafter gathers transactions into drafts.
+type drafter struct {
+	drafts *drafts // nil until there is a transaction
+	open   bool    // the last frame may take more
+	most   int     // transactions in a frame
+}
+
+func (d *drafter) add(tx *job.Tx) {
+	if d.drafts == nil {
+		d.drafts = idleDrafts.Get().(*drafts)
+	}
+	all, size := d.drafts, frame.PostedSize(tx.Bytes)
+	if !d.open || !all.frames[len(all.frames)-1].takes(size, d.most) {
+		all.frames = append(all.frames, draft{first: len(all.txs), end: len(all.txs), at: all.size, size: frame.Overhead})
+		all.size, d.open = all.size+frame.Overhead, true
+	}
+	last := &all.frames[len(all.frames)-1]
+	last.end, last.size, last.newestKey = last.end+1, last.size+size, max(last.newestKey, tx.Key)
+	all.txs, all.size = append(all.txs, tx), all.size+size
+}
+
+func (f *draft) takes(size, most int) bool {
+	return f.end-f.first < most && f.size+size <= frame.MaxFrameSize
+}
+
+// endFrame has the next transaction begin a frame.
+func (d *drafter) endFrame() { d.open = false }
+
+// take returns the drafts of all that has been added since the last call, or nil.
+func (d *drafter) take() *drafts {
+	all := d.drafts
+	if all == nil {
+		return nil
+	}
+	d.drafts, d.open = nil, false
+	all.bytes, all.parsed = slices.Grow(all.bytes, all.size)[:all.size], slices.Grow(all.parsed, len(all.txs))[:len(all.txs)]
+	cores := min(1+len(all.frames)/draftsPerCore, maxDraftCores, parallel.Cores())
+	complete := func() { parallel.ForOn(cores, len(all.frames), func(i int) { all.complete(all.frames[i]) }) }
+	if cores == 1 {
+		complete()
+	} else {
+		all.completing.Go(complete)
+	}
+	return all
+}
+
+func (d *drafts) complete(f draft) {
+	appendFrame(d.data(f)[:0], d.txs[f.first:f.end])
+	for i := f.first; i < f.end; i++ {
+		var err error
+		d.parsed[i], err = frame.ParseTx(d.txs[i].Bytes)
+		if err != nil {
+			panic(fmt.Sprintf("leader: the gate passed a transaction that does not parse: %v", err))
+		}
+	}
+}
+
+// appendFrame appends a frame of txs that declares no work.
+func appendFrame(dst []byte, txs []*job.Tx) []byte {
+	var (
+		signed     [frame.MaxSignatures][]byte
+		challenges [frame.MaxSignatures]sig.Challenge
+		scalars    [frame.MaxSignatures][frame.ScalarSize]byte
+	)
+	for i, tx := range txs {
+		signed[i], challenges[i], scalars[i] = tx.Bytes, tx.Challenge, [frame.ScalarSize]byte(tx.Bytes[frame.PostedSize(tx.Bytes):])
+	}
+	s := sig.Aggregate(challenges[:len(txs)], scalars[:len(txs)])
+	return frame.AppendFrame(dst, signed[:len(txs)], &s, 0)
+}

@@ -1,0 +1,33 @@
+package leader
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+)
+
+// A frame declares a margin of work for fills that the preview did not foresee.
+// It counts against the block's cap, used or not, so it shrinks from maxMargin to
+// minMargin as the load grows from roomyShare of that cap to tightShare.
+const (
+	maxMargin  = 16 * exchange.FillWork
+	minMargin  = exchange.FillWork
+	roomyShare = 0.5
+	tightShare = 0.85
+)
+
+type margins struct {
+	blockTime time.Duration
+
+	recent float64 // work in about the last block time
+	at     time.Time
+}
+
+// grant returns the margin for a frame that uses work, while a block takes blockWork.
+func (m *margins) grant(work uint32, blockWork uint64, now time.Time) uint32 {
+	m.recent = m.recent*math.Exp(-float64(now.Sub(m.at))/float64(m.blockTime)) + float64(work)
+	m.at = now
+	room := min(1, max(0, (tightShare-m.recent/float64(blockWork))/(tightShare-roomyShare)))
+	return minMargin + uint32(room*(maxMargin-minMargin))
+}

@@ -1,0 +1,192 @@
+package leader_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/leader"
+	"github.com/tidewell/quayside/internal/node/sequencer/peer"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
+	"github.com/tidewell/quayside/internal/node/sequencer/preview"
+	"github.com/tidewell/quayside/internal/node/sequencer/replication"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+)
+
+// blocksPerSave is about how often a node that is at the highest caps writes a checkpoint.
+const blocksPerSave = 10
+
+// rig is three sequencers from the leader's queue on, with real Raft, sockets and files.
+// It has no gates, and its ledger is a clock that puts the waiting chunks in a block.
+type rig struct {
+	genesis *genesis.Genesis
+	nodes   []*rigNode
+	leader  *rigNode
+	orderer job.Orderer
+}
+
+type rigNode struct {
+	member  *replication.Member
+	replica *backlog.Replica
+	view    *posted.View
+	preview *preview.Preview
+	blocks  chan []*ledger.Data
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// roomyGenesis has caps that a leader cannot reach.
+func roomyGenesis() *genesis.Genesis {
+	g := validatortest.Genesis(validatortest.Keys(1))
+	g.BlockMillis, g.Assets = 2000, nil
+	for _, asset := range workload.Assets() {
+		g.Assets = append(g.Assets, genesis.Asset{Symbol: asset.Symbol, Decimals: asset.Decimals, Supply: genesis.MaxSupply})
+	}
+	for _, m := range workload.Markets() {
+		g.Markets = append(g.Markets, genesis.Market{Name: m.Name, Base: m.Base, Quote: m.Quote, Lot: m.Lot, Tick: m.Tick})
+	}
+	g.Opening.Totals = make([]uint64, len(g.Assets))
+	l := &g.Limits
+	l.BlockSignatures, l.BlockWork, l.Floor = 4_000_000, 25_000_000, genesis.Floor{}
+	l.ChunkBytes, l.DataLane.Bytes, l.BlockBytes = 8<<20, 200<<20, 220<<20
+	return g
+}
+
+type noEpochs struct{}
+
+func (noEpochs) Epoch() (uint64, bool)       { return 0, true }
+func (noEpochs) End(context.Context, uint64) {}
+
+// atTip is a ledger that is never ahead of its reader.
+type atTip struct{ posted.Ledger }
+
+func (atTip) Tip() ledgerclient.Tip { return ledgerclient.Tip{Height: 1} }
+
+// startRig returns a rig whose leader takes jobs. Unless allRun is set, its followers only keep the log.
+func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population, allRun bool) *rig {
+	r, dir, log := &rig{genesis: g}, t.TempDir(), slog.New(slog.DiscardHandler)
+	ctx, stop := context.WithCancel(context.Background())
+	var parts sync.WaitGroup
+	t.Cleanup(func() {
+		stop()
+		parts.Wait()
+		for _, n := range r.nodes {
+			check(n.member.Close())
+		}
+	})
+	var peers []peer.Member
+	var listeners []net.Listener
+	for i := range 3 {
+		name, listener := fmt.Sprint("s", i), must(net.Listen("tcp", "127.0.0.1:0"))
+		peers = append(peers, peer.Member{Name: name, Address: listener.Addr().String(), Key: keyfile.Public(validatortest.Key(name))})
+		listeners = append(listeners, listener)
+	}
+	for i, p := range peers {
+		network := must(peer.New(p.Name, validatortest.Key(p.Name), peers, "rig"))
+		n := &rigNode{replica: backlog.NewReplica(check), blocks: make(chan []*ledger.Data, 64)}
+		n.member = must(replication.Open(replication.Options{Dir: filepath.Join(dir, p.Name), Network: network, Machine: n.replica,
+			KeptEntries: replication.DefaultKeptEntries, Fitness: func() uint64 { return 1 }, Epochs: noEpochs{}, Stop: check, Log: log}))
+		n.view = posted.New(posted.Options{Genesis: g, Ledger: atTip{}, Replica: n.replica,
+			Path: filepath.Join(dir, p.Name, "checkpoint"), Stop: check, Log: log})
+		n.preview = preview.New(g.ID(), n.view, n.replica)
+		parts.Go(func() { network.Serve(ctx, listeners[i]) })
+		parts.Go(func() { check(n.member.Run(ctx, func() {})) })
+		r.nodes = append(r.nodes, n)
+	}
+	opened := state.New()
+	must(exchange.Open(opened, g.Setup(), population.Opening()))
+	for ; r.leader == nil; time.Sleep(10 * time.Millisecond) {
+		for _, n := range r.nodes {
+			if consensus := n.member.Raft(); consensus != nil && consensus.State() == raft.Leader {
+				r.leader = n
+			}
+		}
+	}
+	var running []*rigNode
+	for _, n := range r.nodes {
+		if n == r.leader || allRun {
+			base := must(ledger.New(g))
+			check(n.view.Adopt(ctx, follow.Start{Ledger: base, Cells: opened.Copy()}))
+			parts.Go(func() { n.follow(ctx, base) })
+			parts.Go(func() { n.preview.Run(ctx) })
+			running = append(running, n)
+		}
+	}
+	parts.Go(func() { r.makeBlocks(ctx, running) })
+
+	ready, n := make(chan job.Orderer), r.leader
+	parts.Go(func() {
+		err := leader.Lead(ctx, leader.Options{Genesis: g, Raft: n.member.Raft(), Term: n.member.Raft().CurrentTerm(), Unbroken: true,
+			Replica: n.replica, View: n.view, Preview: n.preview, Standby: new(leader.Standby),
+			Closed: func() job.Verdict { return job.NoRefusal }, Log: log,
+			Ready: func(_ context.Context, orderer job.Orderer) { ready <- orderer }})
+		if ctx.Err() == nil {
+			panic(err)
+		}
+	})
+	r.orderer = <-ready
+	return r
+}
+
+func (n *rigNode) follow(ctx context.Context, base *ledger.State) {
+	operator, validator := validatortest.Key("operator"), validatortest.Keys(1)[0]
+	for chunks := range n.blocks {
+		var txs [][]byte
+		for _, d := range chunks {
+			txs = append(txs, d.Sign(operator, base.ID()).Reference([]ledger.Receipt{d.Receipt(validator, base.ID(), 0, base.Height())}))
+		}
+		effects := must(base.Apply(txs, chunks...))
+		check(n.view.Execute(ctx, &follow.Block{State: base, Effects: effects, Save: effects.Height%blocksPerSave == 0}))
+	}
+	n.view.Wait()
+}
+
+func (r *rig) makeBlocks(ctx context.Context, readers []*rigNode) {
+	var taken uint64
+	for tick := time.Tick(r.genesis.BlockTime()); ctx.Err() == nil; {
+		var chunks []*ledger.Data
+		var size backlog.Size
+		room := r.leader.view.Room()
+		for _, chunk := range r.leader.replica.Log().Chunks {
+			if chunk.Number == taken+1 && size.Plus(chunk.Size).Per(room.Block) <= 1 && len(chunks) < room.Slots {
+				chunks, size, taken = append(chunks, chunk.Data), size.Plus(chunk.Size), chunk.Number
+			}
+		}
+		for _, n := range readers {
+			n.blocks <- chunks
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+	for _, n := range readers {
+		close(n.blocks)
+	}
+}

@@ -1,0 +1,154 @@
+package leader
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+// keysPerPage keeps the table of a session that sees few of many keys small.
+const keysPerPage = 1 << 12
+
+// sequences knows each key's next number, and the tickets of recent transactions.
+type sequences struct {
+	pages   []*[keysPerPage]keyState
+	tickets *tickets
+	// dropped is the last ticket that the log had dropped when the session began.
+	dropped uint64
+	warm    []*keyState
+	sum     uint64 // keeps the loads of [sequences.fetch] from being optimised away
+}
+
+// keyState is what a session knows of one key.
+type keyState struct {
+	next uint64
+	// last holds the key's newest ticket, or 0, and the flag lookedUp.
+	last uint64
+}
+
+// lookedUp says that next allows for the posted state. Until then it is what the log alone implies.
+const lookedUp = 1 << 63
+
+func (k *keyState) known() bool        { return k != nil && k.last&lookedUp != 0 }
+func (k *keyState) lastTicket() uint64 { return k.last &^ lookedUp }
+
+func newSequences(nextTicket uint64) *sequences { return &sequences{tickets: newTickets(nextTicket)} }
+
+// read accepts the transactions of the log's next steps.
+func (s *sequences) read(steps []backlog.Step) {
+	var txs []frame.Entry
+	for _, step := range steps {
+		txs = txs[:0]
+		reader := frame.NewReader(frame.Sequenced, step.Frame)
+		for tx := (frame.Entry{}); reader.Next(&tx); {
+			txs = append(txs, tx)
+		}
+		s.fetch(len(txs), func(i int) uint64 { return txs[i].Key })
+		for i := range txs {
+			tx := &txs[i]
+			s.accept(slot{tx.Key, tx.Sequence}, step.Frame[tx.Start:tx.End+frame.PointSize])
+		}
+	}
+}
+
+// find returns nil if no key near this one has been seen.
+func (s *sequences) find(key uint64) *keyState {
+	if page := key / keysPerPage; page < uint64(len(s.pages)) && s.pages[page] != nil {
+		return &s.pages[page][key%keysPerPage]
+	}
+	return nil
+}
+
+// state is for keys that exist, since the table grows to hold them.
+func (s *sequences) state(key uint64) *keyState {
+	if k := s.find(key); k != nil {
+		return k
+	}
+	page := int(key / keysPerPage)
+	if page >= len(s.pages) {
+		s.pages = append(s.pages, make([]*[keysPerPage]keyState, page+1-len(s.pages))...)
+	}
+	s.pages[page] = new([keysPerPage]keyState)
+	return s.find(key)
+}
+
+func (s *sequences) next(key uint64) (sequence uint64, known bool) {
+	if k := s.find(key); k.known() {
+		return k.next, true
+	}
+	return 0, false
+}
+
+func (s *sequences) fetchFor(j *job.Job) []*keyState {
+	return s.fetch(len(j.Txs), func(i int) uint64 { return j.Txs[i].Key })
+}
+
+// fetch returns the states of some keys, having brought them into the cache
+// in a loop short enough for the misses to overlap. The result is good until the next call.
+func (s *sequences) fetch(count int, key func(i int) uint64) []*keyState {
+	s.warm = s.warm[:0]
+	for i := range count {
+		s.warm = append(s.warm, s.find(key(i)))
+	}
+	var sum uint64
+	for _, k := range s.warm {
+		if k != nil {
+			sum += k.last
+		}
+	}
+	s.sum = sum
+	return s.warm
+}
+
+// lacks appends the batch's keys that have not been looked up.
+func (s *sequences) lacks(keys []uint64, batch []*job.Job) []uint64 {
+	for _, j := range batch {
+		for i, k := range s.fetchFor(j) {
+			if !k.known() {
+				keys = append(keys, j.Txs[i].Key)
+			}
+		}
+	}
+	return keys
+}
+
+// learn looks up keys. The posted state must hold every chunk that the log had dropped when the session began.
+func (s *sequences) learn(keys []uint64, posted exchange.View) {
+	posted.WarmKeys(len(keys), func(i int) uint64 { return keys[i] })
+	for _, index := range keys {
+		if key, ok := posted.Key(index); ok {
+			k := s.state(index)
+			if !k.known() && k.lastTicket() <= s.dropped && k.next > key.NextSequence {
+				*k = keyState{} // what a standby read was posted, and had no effect
+			}
+			s.skip(index, k, key.NextSequence)
+			k.last |= lookedUp
+		}
+	}
+}
+
+// skip moves a key past numbers that were spent outside this session's sight.
+func (s *sequences) skip(key uint64, k *keyState, to uint64) {
+	if to > k.next {
+		if k.lastTicket() != 0 {
+			s.tickets.endGroup(slot{key, k.next - 1}, k.lastTicket())
+		}
+		k.next = to
+	}
+}
+
+// accept gives the next ticket to a transaction, of which posted is the body and R.
+func (s *sequences) accept(at slot, posted []byte) (ticket uint64) {
+	k := s.state(at.key)
+	s.skip(at.key, k, at.sequence)
+	ticket = s.tickets.add(at, posted, k.lastTicket())
+	k.next, k.last = max(k.next, at.sequence+1), k.last&lookedUp|ticket
+	return ticket
+}
+
+// ticketOf is for a key that is known.
+func (s *sequences) ticketOf(tx *job.Tx) (uint64, bool) {
+	k := s.find(tx.Key)
+	return s.tickets.find(slot{tx.Key, tx.Sequence}, tx.Posted(), k.lastTicket(), k.next)
+}

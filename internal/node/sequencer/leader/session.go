@@ -1,0 +1,185 @@
+package leader
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
+	"github.com/tidewell/quayside/internal/node/sequencer/preview"
+)
+
+const (
+	// A batch starts a [job.Gather] after the last, unless batchTxs are waiting.
+	// Each ends a frame, so this bounds the frames in a block and their overhead.
+	batchTxs = 4096
+	// maxBatchTxs are taken at once when that many wait. Each batch waits for the posted state's lock and
+	// for lanes to wake, so a leader that is behind gets faster.
+	maxBatchTxs = 16384
+	// maxQueued transactions may wait to be ordered: as many as come during an election at the highest rate.
+	// Gates refuse fairly, and should do so first, since this limit refuses whoever comes next.
+	maxQueued = 1 << 21
+	// maxDrafted batches may wait to be run, and maxInFlight entries to commit.
+	maxDrafted  = 2
+	maxInFlight = 96
+)
+
+// session is the leader's state beyond the committed log.
+type session struct {
+	Options
+	logID      uint64
+	drafter    drafter
+	sequences  *sequences
+	parking    parking
+	head       *posted.Head // the last that was acted on
+	refusal    job.Verdict  // for this batch's new transactions
+	lastTicket uint64       // that it may give, which bounds the backlog with the entries in flight
+	decided    []*job.Job   // in this turn
+	lacking    []uint64     // keys, in this turn
+
+	mu      sync.Mutex
+	queue   []*job.Job
+	queued  int // transactions
+	over    bool
+	arrived chan struct{}
+}
+
+func newSession(options Options, known *sequences) *session {
+	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1)}
+}
+
+// Order implements [job.Orderer].
+func (s *session) Order(j *job.Job) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.over {
+		return false
+	}
+	if s.queued >= maxQueued {
+		j.Fill(job.Overloaded)
+		j.Done(true)
+		return true
+	}
+	s.queue, s.queued = append(s.queue, j), s.queued+len(j.Txs)
+	s.nudge()
+	return true
+}
+
+func (s *session) nudge() {
+	select {
+	case s.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// take removes a batch from the queue, and reports whether it is a full one.
+func (s *session) take() (jobs []*job.Job, full bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	count, txs := 0, 0
+	for ; count < len(s.queue) && txs < maxBatchTxs; count++ {
+		txs += len(s.queue[count].Txs)
+	}
+	jobs, s.queue, s.queued = s.queue[:count:count], s.queue[count:], s.queued-txs
+	if len(s.queue) > 0 {
+		s.nudge()
+	}
+	return jobs, txs >= batchTxs
+}
+
+func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *writer, pen *preview.Pen) {
+	batches, flights := make(chan batch, maxDrafted), make(chan flight, maxInFlight)
+	var stages sync.WaitGroup
+	stages.Go(func() { newBuilder(s.Genesis.BlockTime(), s.View.Head().Room, s.Replica, w, pen, flights).run(batches) })
+	stages.Go(func() { s.answer(ctx, end, flights) })
+	for timer := time.NewTimer(0); ctx.Err() == nil; {
+		began, block := time.Now(), s.View.Advanced.Next()
+		var next batch
+		if !s.follow(&next) {
+			end(errForeign)
+			break
+		}
+		jobs, full := s.take()
+		gather := job.Gather(len(jobs))
+		s.turn(&next, jobs, full, began)
+		batches <- next
+		select {
+		case <-s.arrived:
+		case <-block:
+		case <-ringAt(timer, s.parking.deadline()):
+		case <-ctx.Done():
+		}
+		if !full {
+			time.Sleep(gather - time.Since(began))
+		}
+	}
+	close(batches)
+	stages.Wait()
+
+	s.mu.Lock()
+	s.over = true
+	s.mu.Unlock()
+	for _, j := range append(s.queue, s.parking.jobs()...) {
+		j.Done(false)
+	}
+}
+
+// turn decides the jobs that have come and those that have waited long enough.
+// Full says that they are as many as a batch takes.
+func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
+	s.lacking = s.sequences.lacks(s.lacking[:0], jobs)
+	if len(s.lacking) > 0 {
+		s.View.Read(func(keys exchange.View) { s.sequences.learn(s.lacking, keys) })
+	}
+	s.refusal = s.Closed()
+	s.lastTicket = s.Replica.Log().Posted().Ticket + uint64(backlog.MaxBlocks*s.head.Room.Block.Signatures)
+	next.oldKeys = s.View.OldKeys()
+	s.orderAll(jobs, next.oldKeys, now)
+	clear(jobs)
+	if full { // what they wait for may be in the queue
+		now = now.Add(-earlyWait / 2)
+	}
+	s.expire(now)
+	next.drafts, next.jobs, s.decided = s.drafter.take(), s.decided, nil
+	next.hurry = next.drafts != nil && len(next.drafts.txs) > batchTxs
+}
+
+// follow acts on a new ledger block. It returns false if that holds a stranger's chunk.
+func (s *session) follow(next *batch) (own bool) {
+	head, log := s.View.Head(), s.Replica.Log()
+	if head == s.head {
+		return true
+	}
+	var recorded uint64
+	if s.head != nil {
+		recorded = s.head.Chunk.Number
+	}
+	s.head, next.room = head, &head.Room
+	// A frame larger than a chunk would leave much of a small block empty.
+	s.drafter.most = min(frame.MaxSignatures, head.Room.Chunk.Signatures)
+	if len(head.Inbox) > 0 && !head.Pausing {
+		next.inbox = head.Inbox[len(head.Inbox)-1].Number
+	}
+	s.sequences.tickets.forget(log.Posted().Ticket)
+	next.posted, own = newlyPosted(log, head, recorded)
+	return own
+}
+
+func (s *session) answer(ctx context.Context, end context.CancelCauseFunc, flights <-chan flight) {
+	var err error
+	for f := range flights {
+		if err == nil {
+			if err = await(ctx, f.result); err != nil {
+				end(err)
+			}
+		}
+		for _, j := range f.jobs {
+			j.LogID = s.logID
+			j.Done(err == nil)
+		}
+	}
+}

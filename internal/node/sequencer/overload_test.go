@@ -1,0 +1,90 @@
+package sequencer
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+// The link to the leader takes requests and gives no answer, while its heartbeats still come.
+func TestARequestThatIsStuckIsAnsweredUnknown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	leader, follower, _ := c.roles()
+	c.post(follower, c.pay(1, 0))
+	c.members[follower].toPeer[leader].set(deaf)
+	began := time.Now()
+	response := c.record.submit(c.members[follower], false, c.pay(1, 1))
+	require.Equal(t, api.Receipt_UNKNOWN, response.Receipts[0].Status)
+	require.Less(t, time.Since(began), 4*time.Second, "it waited until the link was given up")
+	c.members[follower].toPeer[leader].set(passing)
+	c.post(follower, c.pay(1, 1))
+}
+
+func TestAStoppingNodeAnswersWhatItHasTaken(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.stop(0, 1, 2)
+	for _, m := range c.members {
+		m.cfg.abrupt = false
+	}
+	c.start(0, 1, 2)
+	c.awaitReady(0, 1, 2)
+	leader, follower, _ := c.roles()
+	for account, node := range []int{follower, leader} {
+		// The request is at the leader, which holds it for the number before.
+		early, answer := c.pay(uint64(account), 1), make(chan *api.SubmitResponse)
+		checked := c.metric(node, "signatures_total")
+		go func() { answer <- c.record.submit(c.members[node], false, early) }()
+		c.await("the node has taken it", func() bool { return c.metric(node, "signatures_total") > checked })
+		c.members[node].stop()
+		c.accept((node+1)%3, c.pay(uint64(account), 0))
+		require.NotZero(t, (<-answer).LogId, "the call was cut off")
+		require.NoError(t, c.exit(node))
+		c.post((node+1)%3, early)
+		c.start(node)
+		c.awaitReady(0, 1, 2)
+	}
+}
+
+// One key sends in turn through every node, and one way is half a second slower.
+func TestOnlyATrueGapIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startSteadyCluster(t)
+	gap := c.record.submit(c.members[0], false, c.pay(1, 1)).Receipts[0]
+	require.Equal(t, api.Refusal_SEQUENCE_GAP, gap.Refusal.GetCode())
+
+	var senders sync.WaitGroup
+	var refused atomic.Int64
+	for sequence := range uint64(30) {
+		senders.Go(func() {
+			if sequence%3 == 0 {
+				time.Sleep(400 * time.Millisecond)
+			}
+			if !taken(c.record.submit(c.members[sequence%3], false, c.pay(1, sequence)).Receipts[0]) {
+				refused.Add(1)
+			}
+		})
+	}
+	senders.Wait()
+	require.Zero(t, refused.Load())
+}
+
+func (c *cluster) metric(node int, name string) (value float64) {
+	response, err := http.Get(serve.URL(c.members[node].cfg.Listen) + "/metrics")
+	check(err)
+	defer response.Body.Close()
+	_, line, _ := strings.Cut(string(must(io.ReadAll(response.Body))), "\n"+metricPrefix+name+" ")
+	must(fmt.Sscan(line, &value))
+	return value
+}

@@ -1,0 +1,70 @@
+package posted
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/execute"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// Lanes take more processor time in all than one core does, so a runner uses them only when it is in a hurry,
+// and leaves most of the machine to the checking of signatures.
+const (
+	hurriedCores = 3
+	coresPerLane = 2
+)
+
+// A store with lanes takes some hundreds of megabytes however little it holds, and so does each copy.
+// So it gets them only once it has lanedKeys, or has run lanedTxs.
+const lanedKeys, lanedTxs = 1 << 16, 1 << 20
+
+// Runner runs the rules on a store that is never hashed. It is for one goroutine at a time.
+type Runner struct {
+	Store *state.Store
+	// Record is of the last call.
+	Record exchange.Recorder
+
+	executor *execute.Executor
+	laned    bool
+	txs      int // that it has run
+}
+
+// NewRunner takes over a store.
+func NewRunner(store *state.Store) *Runner {
+	r := &Runner{Store: store, Record: exchange.Recorder{NoEvents: true}, executor: execute.New(store)}
+	r.laneIfLarge()
+	return r
+}
+
+func (r *Runner) laneIfLarge() {
+	if !r.laned && (r.txs >= lanedTxs || exchange.NewView(r.Store).KeyCount() >= lanedKeys) {
+		r.executor, r.laned = execute.NewUnrecorded(r.Store), true
+	}
+}
+
+// Run applies frames, and appends the [Fingerprint] of each to prints.
+func (r *Runner) Run(prints []uint64, frames []frame.Placed, authentic []bool, hurry bool) []uint64 {
+	r.begin(hurry)
+	r.executor.Run(frames, authentic, &r.Record)
+	for i, result := range r.Record.Frames {
+		prints = append(prints, Fingerprint(frames[i].Bytes, &r.Record, r.Record.TxsOf(result)))
+	}
+	return prints
+}
+
+// Try is [execute.Executor.Try].
+func (r *Runner) Try(txs []frame.Tx, height uint64, hurry bool) {
+	r.begin(hurry)
+	r.executor.Try(txs, height, &r.Record)
+}
+
+func (r *Runner) begin(hurry bool) {
+	r.txs += len(r.Record.Txs)
+	r.laneIfLarge()
+	r.Record.Reset()
+	r.executor.Cores = 1
+	if hurry {
+		r.executor.Cores = min(hurriedCores, parallel.Cores()/coresPerLane)
+	}
+}

@@ -1,0 +1,36 @@
+package posted
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// A roll call waits this long for a silent validator at first, and twice as long after each failure.
+const (
+	firstRollCall, lastRollCall = 100 * time.Millisecond, 2 * time.Second
+	rollCallPause               = 50 * time.Millisecond
+)
+
+// learnTip asks until a validator that is in step has answered. Before that, the highest block seen is only
+// the last one fetched, or the last on a disk that may be old. A view that took it for the tip would be
+// synced with a state of long ago, and refuse keys and rules that the ledger has had since.
+func (v *View) learnTip(ctx context.Context) {
+	for patience := firstRollCall; ; patience = min(2*patience, lastRollCall) {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		statuses := v.Ledger.Statuses(asking)
+		cancel()
+		if slices.ContainsFunc(statuses, ledgerclient.NodeStatus.InStep) {
+			break
+		}
+		if !clock.Sleep(ctx, rollCallPause) {
+			return
+		}
+	}
+	v.tipUnknown.Store(false)
+	v.Advanced.Notify()
+	v.Executed.Notify()
+}

@@ -1,0 +1,168 @@
+package preview
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const (
+	// keptRecords is some four seconds of frames. Readers share them, so one that
+	// stops reading costs no memory; it is told that it has missed some.
+	keptRecords = 4096
+	// recordsPerRead bounds one message to a reader.
+	recordsPerRead = 16
+)
+
+// Cause is why a reader must forget what it has been told.
+type Cause uint8
+
+// The causes.
+const (
+	Opened Cause = iota + 1
+	Rebuilt
+	Skipped
+)
+
+// Reset says that the feed starts again from Ticket.
+type Reset struct {
+	Cause         Cause
+	Ticket, LogID uint64
+}
+
+// Record is the provisional result of one frame. It is never changed.
+type Record struct {
+	Ticket uint64 // of the first transaction
+	Txs    []Tx   // nil if the feed had no reader when the frame was run
+	count  int
+}
+
+// Tx is the provisional result of one transaction.
+type Tx struct {
+	Key, Sequence, Account uint64
+	Outcomes               []exchange.Outcome
+	Fills                  []exchange.Event
+}
+
+func newRecord(ticket uint64, from *exchange.Recorder, txs []exchange.TxResult) *Record {
+	record := &Record{Ticket: ticket, count: len(txs)}
+	if from.NoEvents || len(txs) == 0 {
+		return record
+	}
+	record.Txs = make([]Tx, len(txs))
+	first, last := txs[0].FirstOutcome, &txs[len(txs)-1]
+	outcomes := slices.Clone(from.Outcomes[first : last.FirstOutcome+last.Ops])
+	var fills []exchange.Event
+	for i := range txs {
+		tx, earlier := &txs[i], len(fills)
+		events := from.EventsOf(tx)
+		for j := range events {
+			if events[j].Kind == exchange.Filled {
+				fills = append(fills, events[j])
+			}
+		}
+		record.Txs[i] = Tx{tx.Key, tx.Sequence, tx.Account, outcomes[tx.FirstOutcome-first:][:tx.Ops], fills[earlier:]}
+	}
+	return record
+}
+
+// Feed is the records of committed frames, in ticket order.
+type Feed struct {
+	// Grew fires when there is more to read.
+	Grew clock.Signal
+
+	mu      sync.Mutex
+	current bool
+	ring    [keptRecords]*Record
+	count   uint64 // of all records ever
+	next    uint64 // the ticket after the last record
+	build   uint64 // counts resets
+	built   uint64 // count at the last reset
+	first   uint64 // next at the last reset
+	logID   uint64
+	readers int
+	unread  uint64 // a ticket of the last frame that was run for no reader
+}
+
+// wants reports whether anyone will read the frame that has this ticket, which is about to be run.
+func (f *Feed) wants(ticket uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.readers == 0 {
+		f.unread = max(f.unread, ticket)
+	}
+	return f.readers > 0
+}
+
+// Open returns a place that starts at the present. The reader must call leave.
+func (f *Feed) Open() (c *Cursor, leave func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.readers++
+	return new(Cursor), func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.readers--
+	}
+}
+
+func (f *Feed) publish(record *Record) {
+	if record == nil {
+		return
+	}
+	f.mu.Lock()
+	f.ring[f.count%keptRecords] = record
+	f.count, f.next = f.count+1, record.Ticket+uint64(record.count)
+	f.mu.Unlock()
+	f.Grew.Notify()
+}
+
+func (f *Feed) reset(ticket, logID uint64) {
+	f.mu.Lock()
+	f.build, f.built, f.first, f.next, f.logID = f.build+1, f.count, ticket, ticket, logID
+	f.unread = 0 // what was run and not published is run again
+	f.mu.Unlock()
+	f.Grew.Notify()
+}
+
+func (f *Feed) setCurrent(current bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.current = current
+}
+
+// Current reports whether the feed is keeping up with this node's log.
+func (f *Feed) Current() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.current
+}
+
+// Cursor is a reader's place.
+type Cursor struct{ build, count uint64 }
+
+// Read returns a reset or the next records, or neither if there is nothing new.
+func (f *Feed) Read(c *Cursor) (*Reset, []*Record) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case f.build == 0, c.build == 0 && f.next <= f.unread:
+		return nil, nil
+	case c.build == 0:
+		*c = Cursor{f.build, f.count}
+		return &Reset{Opened, f.next, f.logID}, nil
+	case c.build != f.build:
+		*c = Cursor{f.build, f.built}
+		return &Reset{Rebuilt, f.first, f.logID}, nil
+	case f.count-c.count > keptRecords:
+		c.count = f.count
+		return &Reset{Skipped, f.next, f.logID}, nil
+	}
+	var records []*Record
+	for ; c.count < f.count && len(records) < recordsPerRead; c.count++ {
+		records = append(records, f.ring[c.count%keptRecords])
+	}
+	return nil, records
+}

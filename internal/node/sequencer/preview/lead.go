@@ -1,0 +1,84 @@
+package preview
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
+)
+
+// Pen is a leader's right to run steps before they commit. Its methods, apart
+// from Resign, are for use between Begin and End, and what is tried must be framed before End.
+type Pen struct {
+	p      *Preview
+	tried  []exchange.TxResult // and in no frame yet
+	ticket uint64              // the last that was tried
+}
+
+// Lead returns the pen if the preview has run exactly the steps of log, and otherwise nil.
+func (p *Preview) Lead(log *backlog.Log) *Pen {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.run == nil || p.run.logID != log.ID || p.run.position != log.End() {
+		return nil
+	}
+	p.leading = true
+	return &Pen{p: p, ticket: log.Tickets}
+}
+
+// Resign gives up the pen. Steps that are still held back may never commit.
+func (pen *Pen) Resign() {
+	p := pen.p
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.ahead) > 0 || p.run.stale {
+		p.replace(nil)
+		p.Feed.setCurrent(false)
+	}
+	p.leading, p.ahead = false, nil
+}
+
+// Begin locks the preview.
+func (pen *Pen) Begin() { pen.p.mu.Lock() }
+
+// End unlocks the preview.
+func (pen *Pen) End() { pen.p.mu.Unlock() }
+
+// Try runs the next transactions, and appends the work to declare for each. Hurry asks for more than one core.
+func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
+	r := pen.p.run
+	pen.ticket += uint64(len(txs))
+	r.recordFor(pen.ticket)
+	r.Try(txs, pen.p.view.Head().Height+1, hurry)
+	pen.tried = r.Record.Txs
+	for i := range pen.tried {
+		switch result := &pen.tried[i]; {
+		case result.Status != exchange.Executed: // the preview lacks a key or a number that the ledger has
+			work = append(work, min(frame.TxWork, uint32(txs[i].Ops)*exchange.KeyWork))
+		case r.stale: // it is known to be wrong about something
+			work = append(work, min(frame.TxWork, result.Work+exchange.FillWork))
+		default:
+			work = append(work, result.Work)
+		}
+	}
+	return work
+}
+
+// Frame says which frame holds the next count of the transactions that were last tried.
+func (pen *Pen) Frame(step backlog.Step, count int) {
+	r, txs := pen.p.run, pen.tried[:count]
+	r.prints = append(r.prints, posted.Fingerprint(step.Frame, &r.Record, txs))
+	pen.p.ahead = append(pen.p.ahead, held{r.position, step, newRecord(step.Ticket, &r.Record, txs)})
+	r.position++
+	pen.tried = pen.tried[count:]
+}
+
+// Marker runs the inbox items that a marker asks for.
+func (pen *Pen) Marker(step backlog.Step) {
+	r := pen.p.run
+	pen.p.ahead = append(pen.p.ahead, held{position: r.position, step: step})
+	if len(r.take([]backlog.Step{step}, pen.p.view.Head())) == 0 {
+		r.stale = true
+		r.position++
+	}
+}

@@ -1,0 +1,113 @@
+package preview
+
+import (
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
+)
+
+// framesAtOnce are some 16 ms of the busiest log. A preview that is further behind uses lanes.
+const framesAtOnce = 64
+
+// run is the posted state at some block, plus the steps that followed it in the log.
+type run struct {
+	*posted.Runner
+	chain    frame.ChainID
+	logID    uint64
+	position uint64   // of the next step
+	height   uint64   // blocks through this one went as foreseen
+	prints   []uint64 // of the frames run that no block has confirmed yet
+	stale    bool     // a block went otherwise
+
+	inboxPlaced uint64
+	feed        *Feed
+}
+
+// markerOrFrames returns the first of steps if it is a marker, or else the frames that they start with.
+func markerOrFrames(steps []backlog.Step) []backlog.Step {
+	if end := slices.IndexFunc(steps, func(s backlog.Step) bool { return s.Frame == nil }); end >= 0 {
+		return steps[:max(1, end)]
+	}
+	return steps
+}
+
+// take runs the first few of steps, and returns a record for each, which is nil for a marker.
+// It runs none if the first is a marker whose items are not in hand.
+func (r *run) take(steps []backlog.Step, head *posted.Head) []*Record {
+	hurry := len(steps) > framesAtOnce
+	steps = markerOrFrames(steps[:min(len(steps), framesAtOnce)])
+	records := make([]*Record, len(steps))
+	if steps[0].Frame == nil {
+		if !r.placeInbox(steps[0].Inbox, head) {
+			return nil
+		}
+		r.position++
+		return records
+	}
+	frames := make([]frame.Placed, len(steps))
+	for i, step := range steps {
+		frames[i].Bytes = step.Frame
+	}
+	r.recordFor(steps[len(steps)-1].Ticket)
+	r.place(frames, slices.Repeat([]bool{true}, len(frames)), head, hurry)
+	for i, step := range steps {
+		records[i] = newRecord(step.Ticket, &r.Record, r.Record.TxsOf(r.Record.Frames[i]))
+	}
+	r.position += uint64(len(steps))
+	return records
+}
+
+// recordFor readies the record for frames of which the last has this ticket.
+// Events are for the feed, and cost too much to record for nobody.
+func (r *run) recordFor(ticket uint64) { r.Record.NoEvents = !r.feed.wants(ticket) }
+
+// place has the frames begin a block, since it cannot know where blocks
+// will end. Most clients name a new account only once it is posted.
+func (r *run) place(frames []frame.Placed, authentic []bool, head *posted.Head, hurry bool) {
+	for i := range frames {
+		frames[i].First, frames[i].Paid, frames[i].Height = i == 0, head.Paid, head.Height+1
+	}
+	r.prints = r.Run(r.prints, frames, authentic, hurry)
+}
+
+func (r *run) placeInbox(through uint64, head *posted.Head) bool {
+	if through <= r.inboxPlaced {
+		return true
+	}
+	items, ok := head.Items(r.inboxPlaced, through)
+	if !ok {
+		return false
+	}
+	frames := make([]frame.Placed, len(items))
+	for i := range frames {
+		frames[i] = frame.Placed{Kind: items[i].Kind, Bytes: items[i].Bytes}
+	}
+	r.Record.NoEvents = true
+	r.place(frames, replay.Authenticate(r.chain, r.Store, frames), head, false)
+	r.inboxPlaced = through
+	return true
+}
+
+// confirm compares the blocks through ran with what was foreseen. A follower
+// can hear of a block before Raft brings it the block's chunks, and then that block waits.
+func (r *run) confirm(blocks []posted.Block, ran uint64, log *backlog.Log) {
+	for _, block := range blocks {
+		if block.Height != r.height+1 || block.Height > ran {
+			continue
+		}
+		if len(block.Frames) > len(r.prints) && block.Chunk > log.LastChunk() {
+			return
+		}
+		for i, actual := range block.Frames {
+			if i >= len(r.prints) || r.prints[i] != actual {
+				r.stale = true
+				return
+			}
+		}
+		r.height, r.prints = block.Height, r.prints[len(block.Frames):]
+	}
+	r.stale = r.stale || r.height < ran
+}

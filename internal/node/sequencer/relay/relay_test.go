@@ -1,0 +1,80 @@
+package relay
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+type stub struct{ jobs []*job.Job }
+
+func (s *stub) Order(j *job.Job) bool {
+	s.jobs = append(s.jobs, j)
+	return true
+}
+
+func TestLostJobsGoToTheNextLeaderInOrder(t *testing.T) {
+	r, first, second := NewRouter(), new(stub), new(stub)
+	detach := r.Attach(first)
+	var jobs []*job.Job
+	done := 0
+	route := func() {
+		j := &job.Job{Arrived: time.Now(), Txs: []job.Tx{{Bytes: []byte{1}, Sequence: uint64(len(jobs))}}, Answers: make([]job.Answer, 1), Done: func(bool) { done++ }}
+		jobs = append(jobs, j)
+		r.Route(j)
+	}
+	route()
+	route()
+	detach()
+	route()
+	first.jobs[1].Done(false)
+	first.jobs[0].Done(false)
+	r.Attach(second)
+	for i, j := range second.jobs {
+		if j.Txs[0].Sequence != uint64(i) {
+			t.Errorf("job %d came in place %d", j.Txs[0].Sequence, i)
+		}
+		j.Fill([]job.Verdict{job.Accepted, job.Overloaded, job.Overloaded}[i])
+		j.Done(true)
+	}
+	// The first leader may have taken the second job, so it cannot be called refused.
+	for i, want := range []job.Verdict{job.Accepted, job.Unknown, job.Overloaded} {
+		if got := jobs[i].Answers[0].Verdict; got != want || done != 3 {
+			t.Errorf("job %d: %v, want %v; %d are done", i, got, want, done)
+		}
+	}
+}
+
+func TestAJobSentTwiceIsNotCalledUsed(t *testing.T) {
+	for losses, want := range []job.Verdict{job.Used, job.Unknown} {
+		r, leader := NewRouter(), new(stub)
+		r.Attach(leader)
+		j := &job.Job{Arrived: time.Now(), Txs: []job.Tx{{Bytes: []byte{1}}}, Answers: make([]job.Answer, 1), Done: func(bool) {}}
+		r.Route(j)
+		for i := range losses {
+			leader.jobs[i].Done(false)
+			r.retry()
+		}
+		leader.jobs[losses].Fill(job.Used)
+		leader.jobs[losses].Done(true)
+		if got := j.Answers[0].Verdict; got != want {
+			t.Errorf("after %d lost attempts: %v, want %v", losses, got, want)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(appendJob(nil, []job.Tx{{Bytes: []byte("tx"), Key: 1, Sequence: 2}, {Key: 3}}))
+	f.Add(appendReply(nil, &job.Job{LogID: 1, Answers: []job.Answer{{Verdict: job.Gap, Number: 4}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if txs, err := decodeJob(data); err == nil && !bytes.Equal(appendJob(nil, txs), data) {
+			t.Fatal("a job does not encode back")
+		}
+		j := &job.Job{Answers: make([]job.Answer, 1)}
+		if decodeReply(data, j) == nil && !bytes.Equal(appendReply(nil, j), data) {
+			t.Fatal("a reply does not encode back")
+		}
+	})
+}

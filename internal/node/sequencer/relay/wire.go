@@ -1,0 +1,124 @@
+package relay
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/tidewell/quayside/internal/core/sig"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+// A link opens with one byte from the leader, once it is ready. Then:
+//
+//	message = u32 length ‖ u64 id ‖ (job | reply)
+//	job     = (u64 key ‖ u64 sequence ‖ challenge ‖ u16 length ‖ transaction)*
+//	reply   = u64 log id ‖ (u8 verdict ‖ u64 number)*
+const (
+	idSize     = 8
+	txHeadSize = 8 + 8 + len(sig.Challenge{}) + 2
+	answerSize = 1 + 8
+	maxMessage = idSize + job.MaxTxs*txHeadSize + job.MaxBytes
+	bufferSize = 256 << 10
+
+	// firstAttempt is the bit of an id that carries [job.Job.First].
+	firstAttempt = 1 << 63
+)
+
+var (
+	le         = binary.LittleEndian
+	errGarbled = errors.New("garbled message from a peer")
+)
+
+func appendJob(dst []byte, txs []job.Tx) []byte {
+	for i := range txs {
+		tx := &txs[i]
+		dst = append(le.AppendUint64(le.AppendUint64(dst, tx.Key), tx.Sequence), tx.Challenge[:]...)
+		dst = append(le.AppendUint16(dst, uint16(len(tx.Bytes))), tx.Bytes...)
+	}
+	return dst
+}
+
+// decodeJob returns transactions that point into data.
+func decodeJob(data []byte) ([]job.Tx, error) {
+	count := 0
+	for at := 0; at != len(data); count++ {
+		if at+txHeadSize > len(data) || count == job.MaxTxs {
+			return nil, errGarbled
+		}
+		at += txHeadSize + int(le.Uint16(data[at+txHeadSize-2:]))
+	}
+	txs := make([]job.Tx, count)
+	for i := range txs {
+		end := txHeadSize + int(le.Uint16(data[txHeadSize-2:]))
+		txs[i] = job.Tx{Key: le.Uint64(data), Sequence: le.Uint64(data[8:]), Challenge: sig.Challenge(data[16:]), Bytes: data[txHeadSize:end]}
+		data = data[end:]
+	}
+	return txs, nil
+}
+
+func appendReply(dst []byte, j *job.Job) []byte {
+	dst = le.AppendUint64(dst, j.LogID)
+	for _, answer := range j.Answers {
+		dst = le.AppendUint64(append(dst, byte(answer.Verdict)), answer.Number)
+	}
+	return dst
+}
+
+func decodeReply(data []byte, j *job.Job) error {
+	if len(data) != 8+answerSize*len(j.Answers) {
+		return errGarbled
+	}
+	j.LogID = le.Uint64(data)
+	for i := range j.Answers {
+		answer := data[8+answerSize*i:]
+		if job.Verdict(answer[0]) >= job.Verdicts {
+			return errGarbled
+		}
+		j.Answers[i] = job.Answer{Verdict: job.Verdict(answer[0]), Number: le.Uint64(answer[1:])}
+	}
+	return nil
+}
+
+// message is a job or its reply, waiting to be written.
+type message struct {
+	id  uint64
+	job *job.Job
+	txs []job.Tx
+}
+
+// writeMessages writes the queue until stop, with one write for all that is waiting.
+func writeMessages(w io.Writer, queue <-chan message, stop <-chan struct{}, encode func([]byte, message) []byte) {
+	var buffer []byte
+	for {
+		select {
+		case m := <-queue:
+			start := len(buffer)
+			buffer = encode(le.AppendUint64(le.AppendUint32(buffer, 0), m.id), m)
+			le.PutUint32(buffer[start:], uint32(len(buffer)-start-4))
+		case <-stop:
+			return
+		}
+		if len(queue) == 0 || len(buffer) >= bufferSize {
+			if _, err := w.Write(buffer); err != nil {
+				return
+			}
+			buffer = buffer[:0]
+		}
+	}
+}
+
+func readMessage(r *bufio.Reader) (id uint64, body []byte, err error) {
+	var head [4 + idSize]byte
+	if _, err := io.ReadFull(r, head[:]); err != nil {
+		return 0, nil, err
+	}
+	size := int(le.Uint32(head[:]))
+	if size < idSize || size > maxMessage {
+		return 0, nil, errGarbled
+	}
+	body = make([]byte, size-idSize)
+	_, err = io.ReadFull(r, body)
+	return le.Uint64(head[4:]), body, err
+}

@@ -1,0 +1,147 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/internal/node/sequencer/replication/pledge"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const (
+	// A node asks each peer for a report every peerRound. It pledges itself to one
+	// once that has answered for absentRounds with no word from the other.
+	peerRound    = 400 * time.Millisecond
+	absentRounds = 4
+)
+
+var errPledged = errors.New("this node is pledged to its other peer")
+
+// Epochs is a counter on the ledger, by which a node can end its pledge to a peer
+// that has gone silent, in a way that no disk can forget.
+type Epochs interface {
+	// Epoch returns the last count seen. It is current if it is no lower than any
+	// that was on the ledger when this process began.
+	Epoch() (count uint64, current bool)
+	// End asks the ledger to move past epoch. Only Epoch tells whether it has.
+	End(ctx context.Context, epoch uint64)
+}
+
+// contact is what a member knows of one peer.
+type contact struct {
+	heard atomic.Uint64 // counts reports, given and taken
+
+	mu     sync.Mutex
+	holder pledge.Holder // of the peer's pledge to this node
+}
+
+// visit returns the pledge that the peer has left here, and a function by which it can leave another, or none.
+func (c *contact) visit() (held pledge.Pledge, leave func(pledge.Pledge)) {
+	c.heard.Add(1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held, visit := c.holder.Visit()
+	return held, func(p pledge.Pledge) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.holder.Leave(visit, p)
+	}
+}
+
+// word is this node's own pledge, for concurrent use.
+type word struct {
+	mu    sync.Mutex
+	maker pledge.Maker
+}
+
+func (w *word) step(change func(*pledge.Maker)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change(&w.maker)
+}
+
+func (w *word) now() pledge.Maker {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.maker
+}
+
+// speaksWith reports whether this node's pledge, if it has one, allows Raft with a peer.
+func (m *Member) speaksWith(name string) bool { return m.word.now().Allows(name) }
+
+// keepPledge has this node pledged to partner for as long as third is absent.
+// It chooses only when to take each step, and package pledge is safe under any choice.
+func (m *Member) keepPledge(ctx context.Context, partner, third string) {
+	var heard uint64
+	var held pledge.Pledge // by partner, when it last answered
+	for alone := 0; ctx.Err() == nil; clock.Sleep(ctx, peerRound) {
+		now := m.contacts[third].heard.Load()
+		present := now != heard
+		heard = now
+		m.expirePledge(partner)
+		if !present && alone >= absentRounds {
+			m.makePledge(partner)
+		}
+		answered := m.entrust(ctx, partner, third, present, &held)
+		alone++
+		if present || !answered {
+			alone = 0
+		}
+		if epoch, end := m.word.now().Miss(partner, present); !answered && end {
+			m.Epochs.End(ctx, epoch)
+		}
+	}
+}
+
+func (m *Member) expirePledge(partner string) {
+	epoch, _ := m.Epochs.Epoch()
+	var freed bool
+	m.word.step(func(maker *pledge.Maker) { freed = maker.Expire(partner, epoch) })
+	if freed {
+		m.Log.Info("the ledger has ended this node's pledge to a peer", "peer", partner)
+	}
+}
+
+func (m *Member) makePledge(partner string) {
+	epoch, _ := m.Epochs.Epoch()
+	var bound bool
+	m.word.step(func(maker *pledge.Maker) { bound = maker.Bind(partner, epoch, m.Doubt() != "") })
+	if !bound {
+		return
+	}
+	sure := m.lineage.sure.Load()
+	if term, end, err := m.store.standing(); err == nil { // or else the log changed under the read, and the round ends the pledge
+		m.word.step(func(maker *pledge.Maker) { maker.Stand(pledge.Standing{Term: term, End: end, Sure: sure}) })
+	}
+}
+
+// entrust has partner hold what it should, and reports whether it answered. It keeps held up to date.
+func (m *Member) entrust(ctx context.Context, partner, third string, present bool, held *pledge.Pledge) (answered bool) {
+	var wanted pledge.Pledge
+	hear := func(holds pledge.Pledge) pledge.Pledge {
+		var freed bool
+		m.word.step(func(maker *pledge.Maker) { wanted, freed = maker.Hear(partner, holds, present) })
+		if freed {
+			m.Log.Info("a peer is back", "peer", third)
+		}
+		if wanted.Made() && holds == wanted && holds != *held {
+			m.Log.Info("a peer is absent, and this node can now restart without it", "peer", third, "witness", partner)
+		}
+		*held = holds
+		return wanted
+	}
+	_, err := m.ask(ctx, partner, hear)
+	if err != nil || *held == wanted {
+		return err == nil
+	}
+	_, err = m.ask(ctx, partner, hear) // only the next report tells whether it has acted
+	return err == nil
+}
+
+// entrustment may follow a report, from the node that asked for it.
+type entrustment struct {
+	Pledge pledge.Pledge `json:",omitzero"`
+}

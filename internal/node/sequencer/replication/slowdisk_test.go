@@ -1,0 +1,64 @@
+package replication
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tidewell/quayside/internal/node/sequencer/peer"
+)
+
+func startGroup(t *testing.T) []*Member { return startGroupWith(t, func(int) {}) }
+
+// startGroupWith calls before with each member's number, when it already answers its peers and has yet to ask them.
+func startGroupWith(t *testing.T, before func(int)) (members []*Member) {
+	var group []peer.Member
+	var listeners []net.Listener
+	key := func(i int) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(i))) }
+	for i := range 3 {
+		listeners = append(listeners, must(net.Listen("tcp", "127.0.0.1:0")))
+		group = append(group, peer.Member{Name: fmt.Sprint(i), Address: listeners[i].Addr().String(), Key: [32]byte(key(i)[32:])})
+	}
+	for i := range group {
+		network := must(peer.New(group[i].Name, key(i), group, "test"))
+		m := must(Open(Options{Dir: t.TempDir(), Network: network, Machine: &raft.MockFSM{}, KeptEntries: DefaultKeptEntries,
+			Epochs: bulky{}, Fitness: func() uint64 { return 0 }, Stop: func(err error) { t.Error(err) }, Log: slog.New(slog.DiscardHandler)}))
+		ctx, stop := context.WithCancel(t.Context())
+		var parts sync.WaitGroup
+		parts.Go(func() { network.Serve(ctx, listeners[i]) })
+		parts.Go(func() {
+			before(i)
+			_ = m.Run(ctx, func() {})
+		})
+		t.Cleanup(func() {
+			stop()
+			parts.Wait()
+			check(m.Close())
+		})
+		members = append(members, m)
+	}
+	return members
+}
+
+func TestLeaderWithASlowDiskStandsAside(t *testing.T) {
+	members, slow := startGroup(t), -1
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		switch leader := slices.IndexFunc(members, func(m *Member) bool { return m.store.leading() }); {
+		case slow < 0:
+			slow = leader
+		case leader >= 0 && leader != slow:
+			return
+		default:
+			members[slow].store.lastSync.Store(int64(time.Minute))
+		}
+	}
+	t.Fatalf("node %d kept the lead", slow)
+}

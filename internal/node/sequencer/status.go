@@ -1,0 +1,90 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/sequencer/front"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+const slowDisk = time.Second
+
+// problems says what is stuck and why, and whether the node takes transactions all the same.
+func (n *node) problems() (problems []string, ready bool) {
+	note := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
+	doubt, leader, connected := n.member.Doubt(), n.member.Leader(), n.router.Connected()
+	switch {
+	case n.stopping.Err() != nil:
+		return []string{"this node is stopping"}, false
+	case doubt != "":
+		note("%s", doubt)
+	case leader == "":
+		note("there is no leader: a majority of the %d sequencers must be up and able to reach each other", len(n.cfg.Peers))
+	case !connected:
+		note("the leader, %s, is not taking transactions yet; it must first catch up with the ledger", leader)
+	}
+	if stall := n.member.Stall(); stall > slowDisk {
+		note("a write to the disk has taken %v so far", stall.Round(time.Second))
+	}
+	switch ran, tip := n.view.Ran(), n.ledger.Tip(); {
+	case n.view.Stuck() != nil:
+		note("cannot follow the ledger: %v", n.view.Stuck())
+	case ran == nil:
+		note("the posted state is loading, from this disk, a verifier, or the ledger at %s", strings.Join(n.cfg.Ledger, ", "))
+	case n.ledgerSilent():
+		note("no ledger block has come since block %d, %v ago: the ledger has halted, or this node cannot reach %s",
+			ran.Height, time.Since(ran.Seen).Round(time.Second), strings.Join(n.cfg.Ledger, ", "))
+	case !n.view.Synced():
+		note("catching up with the ledger: block %d of %d", ran.Height, tip.Height)
+	case ran.Pausing:
+		note("the ledger takes no data until its upgrade of the rules is done")
+	case n.poster.Waited() > n.patience():
+		note("the ledger makes blocks, but has not taken chunk %d for %v", ran.Chunk.Number+1, n.poster.Waited().Round(time.Second))
+	}
+	if err := n.poster.Problem(); err != nil {
+		note("cannot post: %v", err)
+	}
+	if n.gate.LeaderIsSlow() {
+		note("overloaded, since the leader cannot order all that it is offered: the heaviest senders are refused")
+	} else if n.gate.Pressure() > 0 {
+		note("overloaded, with %.1f blocks of data unposted: the heaviest senders are refused", n.replica.Log().Size.Per(n.view.Room().Block))
+	}
+	if head := n.view.Head(); head != nil && head.Slowed != ledger.NotSlowed && n.gate.Pressure() > 0 {
+		note("%v", head.Slowed)
+	}
+	closed := n.closed()
+	return problems, doubt == "" && connected && (closed == job.NoRefusal || closed == job.Overloaded)
+}
+
+// ready backs /readyz. A node that is overloaded is still ready, since the others are too.
+func (n *node) ready() error {
+	if problems, ready := n.problems(); !ready {
+		return errors.New("not ready: " + strings.Join(problems, "; "))
+	}
+	return nil
+}
+
+func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.SequencerStatus, error) {
+	log := s.replica.Log()
+	status := &api.SequencerStatus{
+		ChainId: s.chain[:], Name: s.cfg.Name, Role: "joining", Leader: s.member.Leader(),
+		AcceptedTicket: log.Tickets, Posted: front.PostedMark(log, log.Posted()),
+		UnpostedBytes: uint64(log.Size.Bytes), UnpostedChunks: uint64(len(log.Chunks)), Pressure: s.gate.Pressure(),
+	}
+	status.Problems, status.Ready = s.problems()
+	if r := s.member.Raft(); r != nil {
+		status.Role, status.Term = strings.ToLower(r.State().String()), r.CurrentTerm()
+	}
+	if ran := s.view.Ran(); ran != nil {
+		status.LedgerHeight = ran.Height
+		s.view.Read(func(posted exchange.View) { status.Keys, status.RulesEdition = posted.KeyCount(), posted.Edition() })
+	}
+	return status, nil
+}

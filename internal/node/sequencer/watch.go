@@ -1,0 +1,133 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/front"
+	"github.com/tidewell/quayside/internal/node/sequencer/preview"
+)
+
+const (
+	// feedPatience is how many heartbeats a feed may be out of date before it ends.
+	feedPatience = 5
+	maxFiltered  = 1024
+)
+
+var errFeedStale = errors.New("this node's provisional state is not current; try another node")
+
+func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisionalRequest, stream *connect.ServerStream[api.ProvisionalUpdate]) error {
+	wanted, err := s.newFilter(request)
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	leave, err := s.Feeds.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	feed, stale := &s.preview.Feed, 0
+	cursor, unwatch := feed.Open()
+	defer unwatch()
+	for tick := time.Tick(front.Heartbeat); ctx.Err() == nil; {
+		if s.stopping.Err() != nil {
+			return connect.NewError(connect.CodeUnavailable, front.ErrStopping)
+		}
+		grew := feed.Grew.Next()
+		reset, records := feed.Read(cursor)
+		update := wanted.update(reset, records)
+		if reset == nil && len(records) == 0 {
+			select {
+			case <-grew:
+			case <-s.stopping.Done():
+			case <-ctx.Done():
+			case <-tick:
+				stale++
+				if feed.Current() && s.router.Connected() {
+					stale, update = 0, new(api.ProvisionalUpdate)
+				} else if stale >= feedPatience {
+					return connect.NewError(connect.CodeUnavailable, errFeedStale)
+				}
+			}
+		}
+		if update != nil {
+			if err := stream.Send(update); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// filter picks the transactions that a reader wants. An empty one picks all.
+type filter struct {
+	accounts map[uint64]bool
+	markets  map[uint8]bool
+}
+
+func (s service) newFilter(request *api.WatchProvisionalRequest) (*filter, error) {
+	if len(request.Accounts) > maxFiltered {
+		return nil, fmt.Errorf("a feed follows at most %d accounts, not %d", maxFiltered, len(request.Accounts))
+	}
+	f := &filter{accounts: map[uint64]bool{}, markets: map[uint8]bool{}}
+	for _, account := range request.Accounts {
+		f.accounts[account] = true
+	}
+	for _, market := range request.Markets {
+		if uint64(market) >= uint64(len(s.genesis.Markets)) {
+			return nil, fmt.Errorf("there is no market %d; the chain has %d, numbered from 0", market, len(s.genesis.Markets))
+		}
+		f.markets[uint8(market)] = true
+	}
+	return f, nil
+}
+
+func (f *filter) picks(tx *preview.Tx) bool {
+	return len(f.accounts)+len(f.markets) == 0 || f.accounts[tx.Account] ||
+		slices.ContainsFunc(tx.Fills, func(fill exchange.Event) bool { return f.accounts[fill.Account] || f.markets[fill.Market] })
+}
+
+var resetReasons = map[preview.Cause]api.ProvisionalReset_Reason{
+	preview.Opened: api.ProvisionalReset_START, preview.Rebuilt: api.ProvisionalReset_REBUILT, preview.Skipped: api.ProvisionalReset_TOO_SLOW,
+}
+
+// update returns what to tell the reader, or nil.
+func (f *filter) update(reset *preview.Reset, records []*preview.Record) *api.ProvisionalUpdate {
+	if reset != nil {
+		return &api.ProvisionalUpdate{Reset_: &api.ProvisionalReset{Reason: resetReasons[reset.Cause], NextTicket: reset.Ticket, LogId: reset.LogID}}
+	}
+	var picked []*api.ProvisionalTransaction
+	for _, record := range records {
+		for i := range record.Txs {
+			if tx := &record.Txs[i]; f.picks(tx) {
+				picked = append(picked, provisional(record.Ticket+uint64(i), tx))
+			}
+		}
+	}
+	if len(picked) == 0 {
+		return nil
+	}
+	return &api.ProvisionalUpdate{Transactions: picked}
+}
+
+func provisional(ticket uint64, tx *preview.Tx) *api.ProvisionalTransaction {
+	out := &api.ProvisionalTransaction{Ticket: ticket, Key: tx.Key, Sequence: tx.Sequence, Account: tx.Account}
+	for _, outcome := range tx.Outcomes {
+		out.Outcomes = append(out.Outcomes, outcome.String())
+	}
+	for _, fill := range tx.Fills {
+		out.Fills = append(out.Fills, &api.ProvisionalFill{
+			Operation: uint32(fill.Op), Market: uint32(fill.Market), Price: fill.Price, Lots: fill.Amount,
+			TakerBuys: fill.Side == frame.Sell, TakerOrder: fill.OtherOrderID, MakerAccount: fill.Account, MakerOrder: fill.OrderID,
+		})
+	}
+	return out
+}

@@ -1,0 +1,218 @@
+package validator
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/data"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// app is the state machine and its pool, as consensus and the API see them.
+type app struct {
+	timing     comet.Timing
+	keepBlocks uint64
+	metrics    *metrics
+	fail       func(error)
+	log        *slog.Logger
+	censor     func(*ledger.Tx) bool // may be nil
+	save       func(comet.Block) error
+	awaited    func() []bool // the validators whose receipts a proposal waits for
+
+	// These are for the consensus goroutine alone.
+	room       *dataRoom
+	proposedAt time.Time // when this node last began a proposal
+	mostlyGame bool      // the proposal that awaits a decision is
+
+	chunks *data.Store // nil until the blocks on disk have been replayed
+
+	mu    sync.RWMutex
+	state *ledger.State
+	pool  *ledger.Pool
+
+	// progress can be read while a block is being applied.
+	progress    atomic.Pointer[progress]
+	applied     clock.Signal
+	checkpoints chan savedState
+	unsaved     struct{ blocks, bytes int }
+}
+
+// progress describes the last block applied.
+type progress struct {
+	comet.Progress
+	// priorFinal is the final root before the block, which the block's header
+	// proves. It is nil until a block has been applied since the start.
+	priorFinal *ledger.FinalProof
+}
+
+func (a *app) begin(c ledgerclient.Checkpoint) {
+	a.state, a.pool, a.room = c.State, ledger.NewPool(c.State), newDataRoom(c.State.Genesis(), a.timing)
+	a.checkpoints = make(chan savedState, 1)
+	a.progress.Store(&progress{Progress: comet.Progress{Height: int64(c.State.Height()), Hash: c.State.Hash(), At: time.Now(), NextStart: c.NextStart}})
+}
+
+// apply runs the next block, which is already on disk with the chunks that it names.
+func (a *app) apply(txs [][]byte, headerTime time.Time, named ...*ledger.Data) (*ledger.Effects, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	before, priorFinal := a.progress.Load(), a.state.ProveFinal()
+	effects, err := a.state.Apply(txs, named...)
+	if err != nil {
+		return nil, fmt.Errorf("apply block %d: %w", before.Height+1, err)
+	}
+	a.pool.Update()
+	for lane, count := range a.pool.Len() {
+		a.metrics.waiting.WithLabelValues(ledger.Lane(lane).String()).Set(float64(count))
+	}
+	now := &progress{priorFinal: &priorFinal, Progress: comet.Progress{
+		Height: before.Height + 1, Hash: a.state.Hash(), At: time.Now(), NextStart: a.timing.NextStart(before.NextStart, headerTime),
+		Grace: graceFor(a.state),
+	}}
+	a.progress.Store(now)
+	a.applied.Notify()
+
+	a.unsaved.blocks++
+	a.unsaved.bytes += size(txs)
+	for _, d := range named {
+		a.unsaved.bytes += d.Bytes / namedDiscount
+	}
+	if (a.unsaved.blocks >= checkpointBlocks || a.unsaved.bytes >= checkpointBytes) && len(a.checkpoints) == 0 {
+		a.unsaved.blocks, a.unsaved.bytes = 0, 0
+		a.checkpoints <- savedState{keepFrom(a.state, a.keepBlocks), ledgerclient.Checkpoint{State: a.state, NextStart: now.NextStart}.Encode()}
+	}
+	return effects, nil
+}
+
+func size(txs [][]byte) (total int) {
+	for _, tx := range txs {
+		total += len(tx)
+	}
+	return total
+}
+
+// submit offers transactions to the pool, and returns a result for each.
+func (a *app) submit(raw [][]byte) []error {
+	results := make([]error, len(raw))
+	txs := make([]*ledger.Tx, len(raw))
+	for i := range raw {
+		txs[i], results[i] = a.state.Decode(raw[i]) // nearly all the work, and it needs no lock
+	}
+	var chunks []int
+	for i, tx := range txs {
+		switch {
+		case results[i] != nil:
+		case ledger.Kind(tx.Raw[0]) == ledger.KindChunk && a.state.Limits().References():
+			chunks = append(chunks, i) // last, so that no move waits for the disk
+		default:
+			a.mu.Lock() // for one at a time, so that a long request cannot hold up a block
+			results[i] = a.pool.Add(tx)
+			a.mu.Unlock()
+		}
+	}
+	for _, i := range chunks {
+		label, d := txs[i].Split()
+		results[i] = a.chunks.Put(label, d)
+		if errors.Is(results[i], data.ErrDisk) {
+			a.fail(results[i])
+		}
+	}
+	return results
+}
+
+func (a *app) Propose(round int32) [][]byte {
+	a.proposedAt = time.Now()
+	references := a.references()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closeProposal(false) // if the turn has come round again
+	room, plays := a.room.next(round), 0
+	a.metrics.room.Set(float64(room))
+	oneChunk := a.state.Limits().TxBytes
+	a.pool.Skip = func(tx *ledger.Tx) bool {
+		if a.censor != nil && a.censor(tx) {
+			return true
+		}
+		switch tx.Body.Kind() {
+		case ledger.KindPlay: // the game goes first and is never cut, so data gives way
+			plays, room = plays+len(tx.Raw), max(room-len(tx.Raw), min(room, oneChunk))
+		case ledger.KindChunk:
+			room -= len(tx.Raw)
+			return room < 0
+		}
+		return false
+	}
+	txs := a.pool.Build(references...)
+	a.room.proposed(size(txs), time.Now())
+	a.mostlyGame = plays > oneChunk && 2*plays > size(txs)
+	return txs
+}
+
+// references returns the chunks that this validator is ready to name.
+func (a *app) references() []*ledger.Tx {
+	if !a.state.Limits().References() {
+		return nil
+	}
+	ready := a.chunks.Ready(a.awaited(), time.Now())
+	txs := make([]*ledger.Tx, len(ready))
+	parallel.For(len(ready), func(i int) { txs[i], _ = a.state.Decode(ready[i]) }) // one fails only if the limits have fallen
+	return slices.DeleteFunc(txs, func(tx *ledger.Tx) bool { return tx == nil })
+}
+
+// closeProposal notes whether this node's last proposal became a block. Data can be cut to fit the links, but the
+// game's lane cannot. A validator that is slow to deliver it slows the ledger, and one that fails to endangers honest clocks.
+func (a *app) closeProposal(ours bool) {
+	switch took := time.Since(a.room.since); {
+	case !a.mostlyGame:
+	case !ours:
+		a.metrics.gameMissed.Inc()
+		a.log.Error("a proposal that was mostly a dispute's moves missed its round; this node's links may be too thin for the game",
+			"bytes", a.room.offered)
+	case took > a.timing.Block && took > time.Second:
+		a.log.Warn("a proposal that was mostly a dispute's moves took over a block time; this node's links are slowing the ledger",
+			"bytes", a.room.offered, "took", took.Round(time.Millisecond))
+	}
+	a.mostlyGame = false
+	a.room.decided(ours, time.Now())
+}
+
+func (a *app) Check(txs [][]byte) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	err := a.state.Validate(txs)
+	if errors.Is(err, ledger.ErrUnknownImage) {
+		a.fail(err)
+	}
+	return err
+}
+
+func (a *app) Save(b comet.Block) error { return a.save(b) }
+
+func (a *app) Progress() comet.Progress { return a.progress.Load().Progress }
+
+func (a *app) Apply(b comet.Decided) error {
+	a.closeProposal(b.Ours)
+	before := a.Progress()
+	var named []*ledger.Data
+	for _, label := range ledger.References(b.Txs) {
+		named = append(named, a.chunks.InMemory(label.Hash)) // saving the block has seen to that
+	}
+	effects, err := a.apply(b.Txs, b.Time, named...)
+	if err != nil {
+		return err
+	}
+	now := a.Progress().At
+	if b.Ours && a.proposedAt.After(before.At) {
+		a.metrics.decide.Observe(now.Sub(a.proposedAt).Seconds())
+	}
+	a.metrics.observe(effects, now.Sub(before.At), b.PriorRound)
+	return a.chunks.Advance(effects.Height, a.state.Cursor(), effects.Chunks)
+}

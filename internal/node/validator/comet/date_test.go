@@ -1,0 +1,53 @@
+package comet
+
+import (
+	"testing"
+	"time"
+
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+)
+
+func TestAMinorityCannotSetTheDate(t *testing.T) {
+	const past, now, year = -time.Hour, 0, 365 * 24 * time.Hour
+	for name, c := range map[string]struct {
+		validators int
+		votes      []time.Duration // from the judge's own clock
+		date       func(*types.Commit, *types.ValidatorSet) (time.Time, error)
+		taken      bool
+	}{
+		"two of five are a year ahead":     {5, []time.Duration{now, now, year, year}, sm.MedianTime, false},
+		"and the third right clock is in":  {5, []time.Duration{now, now, now, year, year}, sm.MedianTime, true},
+		"two of seven pick the low median": {7, []time.Duration{past, past, now, now, now}, sm.MedianTimeLegacy, false},
+		"an honest proposer has the same":  {7, []time.Duration{past, past, now, now, now}, sm.MedianTime, true},
+		"three of seven are a year ahead":  {7, []time.Duration{now, now, year, year, year}, sm.MedianTime, false},
+		"the judge's own clock is behind":  {5, []time.Duration{now, year, year, year}, sm.MedianTime, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, _ := testGenesis(c.validators)
+			voters, clock := signed.NewValidators(g).Set(), time.Now().UTC()
+			block := &types.Block{Header: types.Header{Height: 2}, LastCommit: new(types.Commit)}
+			for i, offset := range c.votes {
+				block.LastCommit.Signatures = append(block.LastCommit.Signatures,
+					types.CommitSig{BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: voters.Validators[i].Address, Timestamp: clock.Add(offset)})
+			}
+			block.Time = must(c.date(block.LastCommit, voters))
+			err := checkDate(block, voters, clock)
+			require.Equal(t, c.taken, err == nil, "%v", err)
+		})
+	}
+}
+
+func TestWrongDatesCannotSpeedUpTheSchedule(t *testing.T) {
+	const blocks = 100
+	pace, zero := NewTiming(2*time.Second), time.Unix(1e9, 0)
+	own, now := floor{timing: pace}, zero
+	for range blocks {
+		now = now.Add(50 * time.Millisecond)
+		now = now.Add(max(own.pause(now), 0))
+	}
+	require.InDelta(t, 0.98, now.Sub(zero).Seconds()/(blocks*pace.Block.Seconds()), 0.02)
+}

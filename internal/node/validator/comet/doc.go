@@ -1,0 +1,41 @@
+// Package comet runs CometBFT's consensus for a validator. It is the only package that knows
+// CometBFT's insides; package signed knows its public formats.
+//
+// It takes the consensus state machine and the authenticated links, and none of the stock node:
+// there is no RPC port, mempool, indexer or database. The validator is an [App], and sees only
+// transactions, encoded blocks and heights. An [Engine] adds what stock CometBFT lacks:
+//
+//	schedule.go  keeps blocks to a fixed pace, and does not wait for a proposer that is away
+//	curtain.go   keeps a minority from speeding that pace up, and date.go from setting the date
+//	rollcall.go  tells who is up, and how far the ledger is
+//	guard.go     keeps a key whose disk has forgotten from contradicting itself
+//	relay.go     lets a proposer send its block once to each peer
+//	lull.go      keeps gossip from spending the processor between blocks
+//
+// # Assumptions
+//
+// A new version of CometBFT could break any of these with no compile error. Each has a test, in
+// this package or the validator's, that would then fail.
+//
+//  1. With fixed validators, its state follows from the last block and the application's hash:
+//     TestDerivedStateIsWhatCometBFTComputes.
+//  2. Proposers take turns in one order, over heights and rounds alike: TestProposersTakeTurnsInOneOrder.
+//  3. It sets aside no more of a block than the ledger allows for: TestEveryLegalBlockFitsCometBFTsCap.
+//  4. It waits only through its ticker, and takes a timeout whenever that gives it: TestAllWaitsGoThroughTheTicker.
+//  5. It calls the application on one goroutine, with its round and proposal readable, and saves a
+//     block before it applies it. Of its stores it calls only the methods here: TestTheAppIsCalledInOrder.
+//  6. It votes for a proposal as soon as it has one, even in the pause: TestAMinorityCannotSpeedUpTheLedger.
+//  7. It accepts a lower median of the votes' times as a block's date: TestAMinorityCannotSetTheDate.
+//  8. Its gossip sends block parts through Peer.Send, and repeats one that fails: TestGossipSendsPartsThroughTheLateRelay.
+//  9. It hangs up on a peer that announces a commit before block 1: TestACommitBeforeBlock1IsNotPassedOn.
+//  10. It counts prevotes only when one arrives at that step: TestANodeThatIsGivenItsOwnPrevoteEarlyIsUnstuck.
+//  11. Its log is a run of rotated files with a mark after each block: TestTheLogKeepsJustTheOpenHeight.
+//  12. An accepted connection comes wrapped, with the socket in a field named Conn: TestOnlyValidatorsOfThisChainAreLetIn.
+//  13. It only logs a failure of the disk: TestOnlyDiskErrorsInCometBFTsLogStopTheNode.
+//  14. It only logs a panic in consensus, in certain words: TestAPanicInConsensusStopsTheNode.
+//  15. It takes a signed block from outside at any step, but not while it stops:
+//     TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers.
+//  16. Its gossip asks whether a peer is running before each look, and it broadcasts each vote that it counts:
+//     TestGossipSleepsUntilConsensusStirs.
+//  17. Only the last part of a block may be short, and that one may be empty: TestABlockMustBeCutAsAReaderWouldCutIt.
+package comet

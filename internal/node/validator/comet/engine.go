@@ -1,0 +1,266 @@
+package comet
+
+import (
+	"context"
+	stded25519 "crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	abcicli "github.com/cometbft/cometbft/abci/client"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// WatchInterval is how often a node looks at what its peers have reported.
+const WatchInterval = 20 * time.Millisecond
+
+// Config is what an engine is made of.
+type Config struct {
+	Genesis *genesis.Genesis
+	Key     stded25519.PrivateKey
+	Listen  string
+	Peers   map[genesis.Address]string // the address of each other validator
+	Dir     string                     // for the last step signed, and the messages of the open height
+	// Last is the last block that App has applied, or nil before block 1.
+	Last *signed.Record
+	App  App
+	Side SideChannel
+	Log  *slog.Logger
+	// Fail stops the node, and DiskFailed picks the errors in CometBFT's log that must.
+	Fail       func(error)
+	DiskFailed func(error) bool
+	// SignedTwice is called for each pair of contradicting votes that is seen.
+	SignedTwice func()
+
+	// For tests, and each may be nil: Signed is told of each signature, Hasty says when to skip
+	// the pause between blocks, and Links may wrap the reactors.
+	Signed func(height int64, round int32, step int)
+	Hasty  func() bool
+	Links  func(*Reactors)
+}
+
+// Reactors send and receive the proposals and votes, and the messages of the [SideChannel].
+type Reactors struct{ Consensus, Side p2p.Reactor }
+
+// Engine is CometBFT's consensus, joined to this package's parts.
+type Engine struct {
+	Config
+	validators *signed.Validators
+	timing     Timing
+	store      *blockStore
+	consensus  *consensus.State
+	executor   *sm.BlockExecutor
+	signer     *signer
+	rollCall   *rollCall
+	links      *links
+	trimmer    walTrimmer
+	curtain    *curtain
+	schedule   *schedule
+	floor      floor
+	evidence   *slog.Logger  // for contradicting votes
+	ingesting  chan struct{} // holds a token while a block is ingested, and for good once the engine stops
+}
+
+// New returns an engine that listens for peers, and lives until ctx ends. [Engine.Run] must follow.
+func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
+	g, key, wal := cfg.Genesis, ed25519.PrivKey(cfg.Key), filepath.Join(cfg.Dir, "wal")
+	e := &Engine{
+		Config: cfg, validators: signed.NewValidators(g), timing: NewTiming(g.BlockTime()), evidence: spare(cfg.Log),
+		store: &blockStore{save: cfg.App.Save}, trimmer: walTrimmer{path: wal}, ingesting: make(chan struct{}, 1),
+	}
+	if last := cfg.Last; last != nil {
+		e.store.add(last.Block, last.Parts(), last.Commit)
+	}
+	if err := disk.MkdirAll(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if e.signer, err = openSigner(filepath.Join(cfg.Dir, "signed"), key, e.validators.ChainName); err != nil {
+		return nil, err
+	}
+	e.signer.observer = cfg.Signed
+	if err := resetWAL(wal, e.store.Height(), cfg.Log); err != nil {
+		return nil, err
+	}
+	log := logger{life: ctx, log: spare(cfg.Log), fail: cfg.Fail, diskFailed: cfg.DiskFailed}
+	reactor, err := e.newConsensus(ctx, wal, log)
+	if err != nil {
+		return nil, err
+	}
+
+	e.rollCall = &rollCall{
+		validators: e.validators, timing: e.timing, store: e.store, signer: e.signer, consensus: e.consensus,
+		fail: cfg.Fail, log: cfg.Log, started: time.Now(), links: map[p2p.ID]*link{}, quorum: g.Quorum(),
+	}
+	grace := func() time.Duration { return e.App.Progress().Grace }
+	away := func(proposer p2p.ID, height int64) bool { return e.rollCall.away(proposer, height, grace()) }
+	e.rollCall.BaseReactor = *p2p.NewBaseReactor("RollCall", e.rollCall)
+	e.floor.timing = e.timing
+	e.schedule = &schedule{timing: e.timing, proposers: proposersInTurn(e.validators), away: away, grace: grace}
+	e.consensus.SetTimeoutTicker(newTicker(consensus.NewTimeoutTicker(), e.schedule.deadline))
+	e.curtain = &curtain{
+		deliver: reactor.Receive, faulty: len(g.Validators) - g.Quorum(),
+		most: e.validators.MaxBlockBytes/int(types.BlockPartSizeBytes) + 2,
+	}
+	e.curtain.lower(e.store.Height()+1, 0)
+	reactors := Reactors{
+		Consensus: &lateRelay{
+			Reactor: reactor, wait: e.timing.relay, fetch: e.timing.Block / 4, store: e.store, curtain: e.curtain,
+			lull: lull{longest: 2 * e.timing.beat},
+		},
+		Side: newSideReactor(g, cfg.Side, min(e.timing.beat, e.timing.Block/8), func() p2p.ID { return e.schedule.next(e.store.Height() + 1) }),
+	}
+	if cfg.Links != nil {
+		cfg.Links(&reactors)
+	}
+	e.links, err = openLinks(g, e.validators.ChainName, key, cfg.Listen,
+		map[string]p2p.Reactor{"CONSENSUS": reactors.Consensus, "ROLLCALL": e.rollCall, "SIDE": reactors.Side}, log)
+	return e, err
+}
+
+func (e *Engine) newConsensus(ctx context.Context, wal string, log logger) (*consensus.Reactor, error) {
+	noPool, evidence := &mempool.NopMempool{}, witness{report: e.signedTwice}
+	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, application{Engine: e}), proxy.NopMetrics())
+	e.executor = sm.NewBlockExecutor(derivedStore{validators: e.validators}, log, app, noPool, evidence, e.store)
+	state := stateAfter(e.Genesis, e.validators, e.store.LoadBlockMeta(e.store.Height()), e.App.Progress().Hash)
+	e.consensus = consensus.NewState(e.timing.consensusConfig(wal), state, e.executor, e.store, noPool, evidence)
+	e.consensus.SetLogger(log)
+	e.consensus.SetPrivValidator(e.signer)
+
+	// Consensus tells its reactor of new steps only if it has a bus. Nobody subscribes.
+	bus := types.NewEventBus()
+	if err := bus.Start(); err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = bus.Stop() }) // publishing to a stopped bus does nothing
+	reactor := consensus.NewReactor(e.consensus, false)
+	reactor.SetLogger(log)
+	reactor.SetEventBus(bus)
+	return reactor, nil
+}
+
+// Run takes part in consensus until ctx ends. It calls started once it has replayed
+// the open height, which may decide a block, and only then may blocks be ingested.
+func (e *Engine) Run(ctx context.Context, started func()) error {
+	defer e.signer.close()
+	if err := e.links.start(); err != nil {
+		return fmt.Errorf("start consensus: %w", err)
+	}
+	defer e.links.close()
+	started()
+	for key, address := range e.Peers {
+		go e.links.dial(ctx, peerID(key), address) // not waited for: a greeting to a frozen peer takes seconds
+	}
+	if err := e.rejoin(ctx); err != nil {
+		e.Fail(err) // first, since consensus may be waiting for the node to stop
+	}
+	<-ctx.Done()
+	e.awaitIngest()
+	return nil
+}
+
+// awaitIngest keeps consensus from stopping in the middle of an ingest, which CometBFT
+// would answer on a channel that it has closed. If consensus has failed, no answer will come.
+func (e *Engine) awaitIngest() {
+	failed := make(chan struct{})
+	go func() {
+		e.consensus.Wait()
+		close(failed)
+	}()
+	select {
+	case e.ingesting <- struct{}{}:
+	case <-failed:
+	}
+}
+
+// Ingest hands consensus the next block, which a quorum has signed. It may get it by gossip meanwhile.
+func (e *Engine) Ingest(ctx context.Context, r *signed.Record) error {
+	select {
+	case e.ingesting <- struct{}{}:
+		defer func() { <-e.ingesting }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if r.Block.Height <= e.store.Height() {
+		return nil
+	}
+	candidate, err := consensus.NewIngestCandidate(r.Block, r.Parts(), r.Commit, nil, e.executor.ValidateBlock)
+	if err == nil {
+		err = candidate.Verify(e.consensus.GetState())
+	}
+	if err == nil {
+		err = e.consensus.IngestVerifiedBlock(candidate)
+	}
+	if err != nil && r.Block.Height > e.store.Height() {
+		return fmt.Errorf("block %d: %w", r.Block.Height, err)
+	}
+	return nil
+}
+
+// planNext sets when the next height starts, and drops the log of those before.
+func (e *Engine) planNext(p Progress) error {
+	decided, err := sm.MedianTime(e.store.last().commit, validatorsAt(e.validators, p.Height))
+	if err != nil {
+		return err
+	}
+	// Blocks that come in a rush, because this node is behind, say nothing of the pace.
+	// Counting them would make it late with each proposal for minutes afterwards.
+	if e.Tip() > p.Height || !e.signer.signsAt(p.Height) {
+		e.floor = floor{timing: e.timing}
+	}
+	now := time.Now()
+	pause := min(max(p.NextStart.Sub(decided), e.floor.pause(now)), e.timing.Block)
+	if e.Hasty != nil && e.Hasty() {
+		pause = 0
+	}
+	e.schedule.start.Store(new(now.Add(pause)))
+	e.curtain.lower(p.Height+1, pause-e.timing.early)
+	return e.trimmer.blockEnded()
+}
+
+func (e *Engine) signedTwice(a, b *types.Vote) {
+	e.SignedTwice()
+	e.evidence.Error("a validator signed two different votes for one step", "first", a.String(), "second", b.String())
+}
+
+// Tip returns the highest block that this node has, or has seen proof of.
+func (e *Engine) Tip() int64 { return e.rollCall.knownTip() }
+
+// TipRose returns a channel that is closed when a peer next proves a block that this node lacks.
+func (e *Engine) TipRose() <-chan struct{} { return e.rollCall.tipRose.Next() }
+
+// InStep says which validators, by their places in the genesis, have just reported that they vote and have the last blocks.
+func (e *Engine) InStep() []bool { return e.rollCall.inStep(e.Genesis.Validators) }
+
+// Standing is a node's place among the validators.
+type Standing struct {
+	Heard  int // validators, this one included
+	Voting bool
+	// AwaitsAll is why the node will not vote until every validator has reported, if that is so.
+	AwaitsAll string
+}
+
+// Standing judges by what the peers have just reported, for the block at height.
+func (e *Engine) Standing(height int64) Standing {
+	peers, all := e.rollCall.count(height), len(e.Genesis.Validators)
+	s := Standing{Heard: peers.heard + 1, Voting: e.signer.signsAt(height)}
+	switch tip := e.Tip(); {
+	case s.Voting || s.Heard == all:
+	case tip == 0 && time.Now().After(e.foundBy()):
+		s.AwaitsAll = fmt.Sprintf("none of the %d validators heard has a block, and the others may; start all %d", s.Heard, all)
+	case tip > 0 && peers.blank >= overlap(all, e.Genesis.Quorum()):
+		s.AwaitsAll = fmt.Sprintf("%d of the %d validators heard have empty disks, and the others may hold later blocks; start all %d",
+			peers.blank, s.Heard, all)
+	}
+	return s
+}

@@ -1,0 +1,103 @@
+package comet
+
+import "time"
+
+// rollCallGrace is how long a starting node that has heard a quorum still waits
+// for the other validators. Dials are repeated many times within it.
+const rollCallGrace = 2 * time.Second
+
+// foundingPeriod is how long after the genesis's date a bare quorum may make the
+// first block. With the default window, no root can be final that soon.
+const foundingPeriod = 10 * time.Minute
+
+// guard decides when a node that has started may sign again.
+//
+// No node can tell a plain restart from an old copy of its disk, or a first
+// start from a lost disk. So every start is in doubt, and asks the peers.
+//
+// To sign at height h, a validator must have held the commit of h-1, so a quorum
+// had finished h-2. Any other quorum shares a member with that one. So if the
+// highest block that a quorum can show is the tip, this key has signed nothing
+// above tip+2: the fence. While the ledger moves, the node just sits out
+// those two blocks.
+//
+// If the ledger cannot move without it, the node votes below the fence too, but
+// only at the tip, and only after the last vote that its disk or any peer
+// remembers. It can then contradict itself only if its disk is old and its last
+// votes reached none but validators that are now away.
+//
+// A quorum of lost disks looks like a new chain, and would sign a second block 1.
+// So once the founding period is over, that block needs word from every validator.
+// So does any block, if there are so many empty disks that two quorums may share no
+// other member: the validators that are away may then be alone in holding later blocks.
+type guard struct {
+	peers, quorum int
+	overdue       time.Duration
+	foundBy       time.Time // the end of the founding period
+
+	quorumSince time.Time
+	settled     bool
+	founding    bool // it settled when nobody had a block, so there was nothing to forget
+	fence       int64
+}
+
+// survey is what a node knows of the others at one moment.
+type survey struct {
+	now      time.Time
+	height   int64         // its own last block
+	tip      int64         // the highest block known to be signed, at least height
+	idle     time.Duration // since its own last block
+	answered int           // connected peers that have told what they remember of this key
+	voting   int           // peers that are heard, and vote
+	blank    int           // of this node and those that answered, how many started with an empty disk
+}
+
+// A verdict is what the guard allows.
+type verdict int
+
+const (
+	holdAll    verdict = iota // sign nothing
+	aboveFence                // sign above the fence
+	needed                    // sign at the tip as well
+)
+
+// mayBeLost reports whether a validator that has not answered may hold blocks, where nobody else does.
+func (g *guard) mayBeLost(s survey) bool {
+	if g.settled || s.answered >= g.peers {
+		return false
+	}
+	if s.tip == 0 {
+		return s.now.After(g.foundBy)
+	}
+	return s.blank >= overlap(g.peers+1, g.quorum)
+}
+
+// overlap returns how many members any two quorums share.
+func overlap(validators, quorum int) int { return 2*quorum - validators }
+
+func (g *guard) decide(s survey) verdict {
+	if g.mayBeLost(s) {
+		return holdAll
+	}
+	if s.answered+1 < g.quorum {
+		if !g.settled {
+			g.quorumSince = time.Time{}
+			return holdAll
+		}
+		return aboveFence
+	}
+	if !g.settled {
+		if g.quorumSince.IsZero() {
+			g.quorumSince = s.now
+		}
+		if s.answered < g.peers && s.now.Sub(g.quorumSince) < rollCallGrace {
+			return holdAll
+		}
+		g.settled, g.founding, g.fence = true, s.tip == 0, s.tip+2
+	}
+	// The second test covers peers that claim to vote and do not, or cannot hear each other.
+	if s.height == s.tip && (s.voting < g.quorum || s.idle >= g.overdue && s.now.Sub(g.quorumSince) >= g.overdue) {
+		return needed
+	}
+	return aboveFence
+}

@@ -1,0 +1,112 @@
+package comet
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// rejoin sees a node that has started through the heights at which its key may have signed before.
+func (e *Engine) rejoin(ctx context.Context) error {
+	g := &guard{peers: len(e.Genesis.Validators) - 1, quorum: e.Genesis.Quorum(), overdue: e.timing.Overdue, foundBy: e.foundBy()}
+	for !e.signer.signsAt(e.App.Progress().Height + 1) {
+		if err := e.askGuard(g); err != nil || !clock.Sleep(ctx, WatchInterval) {
+			return err
+		}
+	}
+	e.Log.Info("voting", "height", e.store.Height()+1)
+
+	var before *position
+	for e.store.Height() < g.fence && clock.Sleep(ctx, e.timing.Propose) {
+		stuck := e.stuckAt()
+		if stuck != nil && before != nil && *stuck == *before {
+			e.Log.Info("this node's prevote is from before it started; giving up the round", "height", stuck.Height, "round", stuck.Round)
+			if err := e.unstick(*stuck); err != nil {
+				return err
+			}
+			stuck = nil
+		}
+		before = stuck
+	}
+	return nil
+}
+
+func (e *Engine) foundBy() time.Time { return e.Genesis.Created.Add(foundingPeriod) }
+
+func (e *Engine) askGuard(g *guard) error {
+	p := e.App.Progress()
+	// The tip is read last, so that it covers every report that was counted.
+	peers := e.rollCall.count(p.Height + 1)
+	from, round := p.Height+1, peers.round
+	switch g.decide(survey{
+		now: time.Now(), height: p.Height, tip: e.rollCall.knownTip(), idle: time.Since(p.At),
+		answered: peers.answered, voting: peers.voting, blank: peers.blank,
+	}) {
+	case holdAll:
+		return nil
+	case aboveFence:
+		from, round = g.fence+1, noRound
+	case needed:
+		e.Log.Info("the ledger needs this node's vote", "height", from, "peers_answered", peers.answered, "peers_voting", peers.voting)
+	}
+	if g.founding {
+		e.signer.blankUntil.Store(0)
+	} else if e.signer.blankAt(g.fence) {
+		e.signer.blankUntil.Store(g.fence)
+	}
+	votes, err := e.signer.allow(from, round)
+	if err != nil {
+		return err
+	}
+	return e.cast(votes...)
+}
+
+// cast gives consensus votes of this node's that it did not get by asking.
+func (e *Engine) cast(votes ...*types.Vote) error {
+	for _, vote := range votes {
+		if _, err := e.consensus.AddVote(vote, ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stuckAt returns the precommit that is due, if a quorum has prevoted and consensus
+// has not noticed.
+//
+// CometBFT counts prevotes only when one arrives while it is at that step, and
+// relies on its own to do so. But a peer may have given it its own from before
+// the start, while it was still waiting for the proposal.
+func (e *Engine) stuckAt() *position {
+	state := e.consensus.GetRoundState()
+	if state.Step != cstypes.RoundStepPrevote || !state.Votes.Prevotes(state.Round).HasTwoThirdsAny() {
+		return nil
+	}
+	return &position{state.Height, state.Round, int(cmtproto.PrecommitType)}
+}
+
+// unstick precommits to no block, which is safe whatever was prevoted, and lets the round end.
+func (e *Engine) unstick(at position) error {
+	address := e.signer.key.PubKey().Address()
+	index, _ := e.consensus.GetRoundState().Validators.GetByAddress(address)
+	message := &cmtproto.Vote{
+		Type: cmtproto.PrecommitType, Height: at.Height, Round: at.Round,
+		Timestamp: time.Now().UTC(), ValidatorAddress: address, ValidatorIndex: index,
+	}
+	if err := e.signer.SignVote("", message); errors.Is(err, errWithheld) {
+		return nil // it has precommitted already
+	} else if err != nil {
+		return err
+	}
+	vote, err := decodeVote(message)
+	if err != nil {
+		return err
+	}
+	return e.cast(vote)
+}

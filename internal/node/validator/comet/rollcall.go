@@ -1,0 +1,299 @@
+package comet
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const (
+	reportChannel  = 0x70
+	maxReportBytes = 64 << 10
+	// maxSilence is how long a link may carry no report before it is cut and dialled
+	// again. Until then a peer that has lost power would find its place taken.
+	maxSilence = 6 * time.Second
+	// settleBlocks is time enough for a node that has caught up to see a block decided.
+	settleBlocks = 2
+)
+
+// A report is what validators tell each other several times a second.
+type report struct {
+	Height int64
+	Commit []byte // proves Height
+	// SignsFrom is the lowest height at which the sender's guard lets it sign.
+	SignsFrom int64
+	// Blank is set from a start with an empty disk until the sender has passed its fence.
+	Blank bool `json:",omitempty"`
+	// Clock is the sender's uptime, and Echo the last Clock that it got from the
+	// receiver. So a node that wakes from a pause knows which reports are old.
+	Clock, Echo time.Duration
+	// Memory is sent while the receiver is not known to vote.
+	Memory *memory `json:",omitempty"`
+}
+
+func (r report) voting() bool { return r.SignsFrom > 0 && r.SignsFrom <= r.Height+1 }
+
+// memory is what a node has seen of one validator at the height that it is deciding.
+type memory struct {
+	Height int64
+	Round  int32
+	Vote   []byte // that validator's latest, if any
+}
+
+// rollCall is the reactor that exchanges reports. From them a node learns whether
+// it is behind, whether there is a quorum, and what its key may have signed.
+type rollCall struct {
+	p2p.BaseReactor
+	validators *signed.Validators
+	timing     Timing
+	store      *blockStore
+	signer     *signer
+	consensus  *consensus.State
+	fail       func(error)
+	log        *slog.Logger
+	started    time.Time
+	quorum     int
+
+	mu    sync.Mutex
+	links map[p2p.ID]*link
+	tip   int64
+
+	tipRose clock.Signal
+}
+
+// link is what has come over one connection.
+type link struct {
+	peer    p2p.Peer
+	heardAt time.Time
+	last    report
+	memory  *memory
+	// settled is when a peer that was catching up can be counted on again. It times the next block from when
+	// it fetched the last, so it would propose late, and it has yet to fetch the chunks that wait.
+	settled time.Time
+}
+
+func (r *rollCall) GetChannels() []*p2p.ChannelDescriptor {
+	return []*p2p.ChannelDescriptor{{
+		ID: reportChannel, Priority: 10, SendQueueCapacity: 2,
+		RecvMessageCapacity: maxReportBytes, MessageType: &gogotypes.BytesValue{},
+	}}
+}
+
+func (r *rollCall) AddPeer(peer p2p.Peer) {
+	l := &link{peer: peer, heardAt: time.Now()}
+	r.mu.Lock()
+	r.links[peer.ID()] = l
+	r.mu.Unlock()
+	r.log.Info("validator connected", "peer", peer.NodeInfo().(p2p.DefaultNodeInfo).Moniker)
+	go r.keep(l)
+}
+
+// keep sends reports on a link for as long as it lives.
+func (r *rollCall) keep(l *link) {
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.links[l.peer.ID()] == l {
+			delete(r.links, l.peer.ID())
+		}
+	}()
+	for {
+		r.mu.Lock()
+		last, silence := l.last, time.Since(l.heardAt)
+		r.mu.Unlock()
+		if silence > maxSilence {
+			r.Switch.StopPeerForError(l.peer, fmt.Errorf("silent for %v", silence.Round(time.Second)))
+			return
+		}
+		l.peer.TrySend(p2p.Envelope{ChannelID: reportChannel, Message: &gogotypes.BytesValue{Value: r.compose(l.peer.ID(), last)}})
+		select {
+		case <-time.After(untilMultiple(r.timing.beat)):
+		case <-l.peer.Quit():
+			return
+		}
+	}
+}
+
+func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
+	ours := report{Clock: time.Since(r.started), Echo: theirs.Clock, SignsFrom: r.signer.from.Load()}
+	if !theirs.voting() {
+		ours.Memory = r.remember(to) // first, so that it is never ahead of the commit
+	}
+	if b := r.store.last(); b != nil {
+		ours.Height, ours.Commit = b.commit.Height, signed.EncodeCommit(b.commit)
+	}
+	ours.Blank = r.signer.blankAt(ours.Height + 1)
+	encoded, _ := json.Marshal(ours) // numbers and bytes always encode
+	return encoded
+}
+
+func (r *rollCall) remember(peer p2p.ID) *memory {
+	state := r.consensus.GetRoundState()
+	m := &memory{Height: state.Height, Round: state.Round}
+	for index, validator := range state.Validators.Validators {
+		if p2p.PubKeyToID(validator.PubKey) != peer {
+			continue
+		}
+		for round := state.Round + 1; round >= 0; round-- {
+			for _, votes := range []*types.VoteSet{state.Votes.Precommits(round), state.Votes.Prevotes(round)} {
+				if vote := votes.GetByIndex(int32(index)); vote != nil {
+					m.Vote = signed.Marshal(vote.ToProto())
+					return m
+				}
+			}
+		}
+	}
+	return m
+}
+
+func (r *rollCall) Receive(e p2p.Envelope) {
+	var theirs report
+	err := json.Unmarshal(e.Message.(*gogotypes.BytesValue).Value, &theirs)
+	if err == nil {
+		err = r.learnTip(theirs)
+	}
+	if err != nil {
+		r.Switch.StopPeerForError(e.Src, fmt.Errorf("bad report: %w", err))
+		return
+	}
+	if theirs.Memory != nil && theirs.Memory.Vote != nil {
+		if err := r.signer.remind(theirs.Memory.Vote); err != nil {
+			r.fail(err)
+			return
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l := r.links[e.Src.ID()]; l != nil && l.peer == e.Src {
+		l.heardAt, l.last = time.Now(), theirs
+		if r.lags(l, r.store.Height()+1) {
+			l.settled = l.heardAt.Add(settleBlocks * r.timing.Block)
+		}
+		if theirs.Memory != nil {
+			l.memory = theirs.Memory
+		}
+	}
+}
+
+func (r *rollCall) learnTip(theirs report) error {
+	if theirs.Height <= r.knownTip() {
+		return nil
+	}
+	commit, err := signed.DecodeCommit(theirs.Commit)
+	if err != nil {
+		return err
+	}
+	if commit.Height != theirs.Height {
+		return errors.New("its commit is for another height")
+	}
+	if err := r.validators.CheckCommit(commit); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tip = max(r.tip, commit.Height)
+	r.tipRose.Notify()
+	return nil
+}
+
+// knownTip returns the highest block that this node has, or has seen proof of.
+func (r *rollCall) knownTip() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(r.tip, r.store.Height())
+}
+
+func (r *rollCall) fresh(l *link) bool { return r.freshWithin(l, r.timing.Fresh) }
+
+func (r *rollCall) freshWithin(l *link, age time.Duration) bool {
+	return l.last.Echo > 0 && time.Since(r.started)-l.last.Echo < age
+}
+
+// attendance counts the peers.
+type attendance struct {
+	heard    int   // whose last report is fresh
+	voting   int   // of those, who vote
+	answered int   // who have told their memory on the present connection
+	blank    int   // of those and this node, who started with an empty disk
+	round    int32 // the highest round in those memories, at the height asked for
+}
+
+func (r *rollCall) count(height int64) attendance {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var a attendance
+	if r.signer.blankAt(height) {
+		a.blank++
+	}
+	for _, l := range r.links {
+		if r.fresh(l) {
+			a.heard++
+			if l.last.voting() {
+				a.voting++
+			}
+		}
+		// Only a report with an echo shows whether its sender is heard, and so can count as voting.
+		if l.memory != nil && l.last.Echo > 0 {
+			a.answered++
+			if l.last.Blank {
+				a.blank++
+			}
+			if l.memory.Height == height {
+				a.round = max(a.round, l.memory.Round)
+			}
+		}
+	}
+	return a
+}
+
+// away reports whether a validator is in no position to propose at height: it is silent, is not free
+// to sign, or is catching up. A node that hears no quorum may itself be at fault, and judges nobody.
+// Reports may be late by grace, since they wait on the link behind a large proposal.
+func (r *rollCall) away(proposer p2p.ID, height int64, grace time.Duration) bool {
+	if proposer == p2p.PubKeyToID(r.signer.key.PubKey()) {
+		return !r.signer.signsAt(height)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	hears := func(l *link) bool {
+		return l != nil && r.freshWithin(l, r.timing.Fresh+grace) && time.Since(l.heardAt) < r.timing.silence+grace
+	}
+	heard := 1
+	for _, l := range r.links {
+		if hears(l) {
+			heard++
+		}
+	}
+	l := r.links[proposer]
+	return heard >= r.quorum && (!hears(l) || l.last.SignsFrom > height || r.lags(l, height) || time.Now().Before(l.settled))
+}
+
+// lags reports whether a peer is catching up. One block short, it may be fetching that block's chunks, and has until its time is up.
+func (r *rollCall) lags(l *link, height int64) bool {
+	return l.last.Height+2+int64(r.timing.silence/r.timing.Block) < height
+}
+
+// inStep says which of the validators have just reported that they vote and have the last blocks.
+func (r *rollCall) inStep(validators []genesis.Address) []bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	found := make([]bool, len(validators))
+	for i, key := range validators {
+		l := r.links[peerID(key)]
+		found[i] = l != nil && time.Since(l.heardAt) < 2*r.timing.beat && l.last.voting() && l.last.Height+1 >= r.store.Height() &&
+			!time.Now().Before(l.settled)
+	}
+	return found
+}

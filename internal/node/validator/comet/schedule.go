@@ -1,0 +1,76 @@
+package comet
+
+import (
+	"sync/atomic"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+)
+
+// schedule says when each wait of consensus ends. No choice of its can make consensus unsafe.
+//
+// A round whose proposer is away cannot be left out, but it needs only two exchanges of empty
+// votes. So such rounds are run ahead of time, and the first proposer that is there starts when the
+// height is due. Say that it is due at 2.0 s, and the proposers of rounds 0 and 1 are away:
+//
+//	1.6 s  round 0    1.8 s  round 1    2.0 s  round 2, which decides the block
+//
+// Who is away is asked anew all the time. One that is found so only in its turn costs the time until then.
+type schedule struct {
+	timing    Timing
+	proposers []p2p.ID // of round 0, from height 1
+	away      func(proposer p2p.ID, height int64) bool
+	start     atomic.Pointer[time.Time] // when the open height is due; nil for the first after a start
+	grace     func() time.Duration      // see [Progress]
+}
+
+func proposersInTurn(v *signed.Validators) []p2p.ID {
+	proposers := make([]p2p.ID, v.Set().Size())
+	for i := range proposers {
+		proposers[i] = p2p.PubKeyToID(validatorsAt(v, int64(i+1)).GetProposer().PubKey)
+	}
+	return proposers
+}
+
+func (s *schedule) proposer(height int64, round int32) p2p.ID {
+	return s.proposers[(height-1+int64(round))%int64(len(s.proposers))]
+}
+
+// skipped counts the rounds from this one on whose proposers are away. Once each validator
+// has had a turn, all are waited for, so that wrong opinions cannot halt the ledger.
+func (s *schedule) skipped(height int64, round int32) (count int32) {
+	for int(round+count) < len(s.proposers) && s.away(s.proposer(height, round+count), height) {
+		count++
+	}
+	return count
+}
+
+// next returns the first proposer of a height that is not away.
+func (s *schedule) next(height int64) p2p.ID { return s.proposer(height, s.skipped(height, 0)) }
+
+func (s *schedule) deadline(t timeout, began time.Time) time.Time {
+	due := began
+	if start := s.start.Load(); start != nil {
+		due = *start
+	}
+	roundStart := func(round int32) time.Time {
+		return due.Add(-time.Duration(s.skipped(t.Height, round)) * s.timing.vote)
+	}
+	inVain := s.skipped(t.Height, t.Round) > 0
+	switch {
+	case t.Step == cstypes.RoundStepNewHeight:
+		return roundStart(0)
+	case t.Step == cstypes.RoundStepPropose && inVain:
+		return began.Add(s.timing.vote / 10)
+	case t.Step == cstypes.RoundStepPropose && began.Before(due):
+		return due.Add(t.Duration + s.grace())
+	case t.Step == cstypes.RoundStepPropose:
+		return began.Add(t.Duration + s.grace())
+	case t.Step == cstypes.RoundStepPrecommitWait && inVain:
+		return roundStart(t.Round + 1)
+	}
+	return began.Add(t.Duration)
+}

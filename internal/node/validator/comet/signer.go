@@ -1,0 +1,238 @@
+package comet
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cometbft/cometbft/crypto"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// maxUnseenRounds caps how many rounds past its last known vote a node refrains
+// from proposing on a peer's word, so that a lying peer cannot stop all proposals.
+const maxUnseenRounds = 16
+
+var (
+	signerFormat = disk.Format{Name: "ledgersigned", Version: 1}
+	errWithheld  = errors.New("this key may have signed that step already")
+)
+
+// A position is a step of consensus. A key signs each at most once, in order.
+type position struct {
+	Height int64
+	Round  int32
+	Step   int // stepProposal, or 1 for a prevote and 2 for a precommit
+}
+
+const (
+	stepProposal = 0
+	noRound      = -1
+)
+
+func votePosition(vote *cmtproto.Vote) position {
+	return position{vote.Height, vote.Round, int(vote.Type)}
+}
+
+func (p position) after(q position) bool {
+	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Round, q.Round), cmp.Compare(p.Step, q.Step)) > 0
+}
+
+// lastSigned is the content of the signer's file.
+type lastSigned struct {
+	Position   position
+	Vote       []byte // if that was a vote: a tendermint.types.Vote
+	BlankUntil int64  `json:",omitempty"` // see [signer]
+}
+
+// signer holds the validator's key. It records a position on disk before it
+// lets the signature out, and signs nothing below the height that the guard allows.
+type signer struct {
+	key       crypto.PrivKey
+	chainName string
+	path      string
+	observer  func(height int64, round int32, step int) // may be nil
+	from      atomic.Int64                              // the lowest height at which it signs
+	// blankUntil is the last height of which an empty disk may have forgotten something.
+	// Every record carries it, so that a restart does not make the disk look whole.
+	blankUntil atomic.Int64
+
+	mu     sync.Mutex
+	last   lastSigned
+	closed bool
+	// mayHaveProposed is the last proposal that is not to be signed, though no vote follows it.
+	mayHaveProposed position
+	// withheld holds the refused votes of the latest round. Consensus asks for
+	// a vote once, and would wait for ever if the ledger needed that one.
+	withheld []cmtproto.Vote
+}
+
+func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, error) {
+	s := &signer{key: key, chainName: chainName, path: path}
+	s.from.Store(math.MaxInt64)
+	content, err := signerFormat.ReadBytes(path)
+	if errors.Is(err, os.ErrNotExist) {
+		s.blankUntil.Store(math.MaxInt64)
+		return s, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(content, &s.last); err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", path, disk.ErrDamaged, err)
+	}
+	s.blankUntil.Store(s.last.BlankUntil)
+	return s, nil
+}
+
+// close leaves the file to the node's next run. CometBFT stops without waiting for its links, which may still call remind.
+func (s *signer) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+}
+
+func (s *signer) signsAt(height int64) bool { return height >= s.from.Load() }
+
+func (s *signer) blankAt(height int64) bool { return height <= s.blankUntil.Load() }
+
+func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
+
+func (s *signer) SignProposal(_ string, proposal *cmtproto.Proposal) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at := position{proposal.Height, proposal.Round, stepProposal}
+	if !s.signsAt(at.Height) || !at.after(s.last.Position) || !at.after(s.mayHaveProposed) {
+		return errWithheld
+	}
+	if err := s.spend(lastSigned{Position: at}); err != nil {
+		return err
+	}
+	var err error
+	proposal.Signature, err = s.key.Sign(types.ProposalSignBytes(s.chainName, proposal))
+	return err
+}
+
+func (s *signer) SignVote(_ string, vote *cmtproto.Vote) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.signsAt(vote.Height) {
+		return s.signVote(vote)
+	}
+	if len(s.withheld) > 0 && (s.withheld[0].Height != vote.Height || s.withheld[0].Round != vote.Round) {
+		s.withheld = nil
+	}
+	s.withheld = append(s.withheld, *vote)
+	return errWithheld
+}
+
+func (s *signer) signVote(vote *cmtproto.Vote) error {
+	if !votePosition(vote).after(s.last.Position) {
+		return errWithheld
+	}
+	done := *vote
+	var err error
+	if done.Signature, err = s.key.Sign(types.VoteSignBytes(s.chainName, vote)); err != nil {
+		return err
+	}
+	if err := s.spend(lastSigned{Position: votePosition(vote), Vote: signed.Marshal(&done)}); err != nil {
+		return err
+	}
+	vote.Signature = done.Signature
+	return nil
+}
+
+// spend uses up a position for a new signature.
+func (s *signer) spend(last lastSigned) error {
+	err := s.record(last)
+	if at := last.Position; err == nil && s.observer != nil {
+		s.observer(at.Height, at.Round, at.Step)
+	}
+	return err
+}
+
+// record also syncs the file's directory, which the consensus log shares. So the
+// log's files are on disk by name too, before anything is signed on their strength.
+func (s *signer) record(last lastSigned) error {
+	if s.closed {
+		return os.ErrClosed
+	}
+	last.BlankUntil = s.blankUntil.Load()
+	content, err := json.Marshal(last)
+	if err == nil {
+		err = signerFormat.WriteBytes(s.path, content)
+	}
+	if err == nil {
+		s.last = last
+	}
+	return err
+}
+
+// remind takes in a vote that a peer says this key has signed. A false one is ignored.
+func (s *signer) remind(encoded []byte) error {
+	var vote cmtproto.Vote
+	if vote.Unmarshal(encoded) != nil {
+		return nil
+	}
+	if _, err := decodeVote(&vote); err != nil || !s.key.PubKey().VerifySignature(types.VoteSignBytes(s.chainName, &vote), vote.Signature) {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !votePosition(&vote).after(s.last.Position) {
+		return nil
+	}
+	return s.record(lastSigned{Position: votePosition(&vote), Vote: encoded})
+}
+
+// allow lets the key sign from height on, but propose at that height only after
+// the given round. It returns the votes that consensus must now be given: the
+// last one signed, which a crash may have kept from going out, and those withheld.
+func (s *signer) allow(height int64, peersRound int32) ([]*types.Vote, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.from.Store(min(height, s.from.Load()))
+	var known int32
+	var due []cmtproto.Vote
+	if s.last.Position.Height == height {
+		known = s.last.Position.Round
+		if last := new(cmtproto.Vote); s.last.Vote != nil && last.Unmarshal(s.last.Vote) == nil {
+			due = append(due, *last)
+		}
+	}
+	s.mayHaveProposed = position{height, min(peersRound, known+maxUnseenRounds), stepProposal}
+	for _, vote := range s.withheld {
+		if !s.signsAt(vote.Height) {
+			continue
+		}
+		if err := s.signVote(&vote); err == nil {
+			due = append(due, vote)
+		} else if !errors.Is(err, errWithheld) {
+			return nil, err
+		}
+	}
+	votes := make([]*types.Vote, len(due))
+	for i := range due {
+		var err error
+		if votes[i], err = decodeVote(&due[i]); err != nil {
+			return nil, err
+		}
+	}
+	return votes, nil
+}
+
+func decodeVote(message *cmtproto.Vote) (*types.Vote, error) {
+	vote, err := types.VoteFromProto(message)
+	if err != nil {
+		return nil, err
+	}
+	return vote, vote.ValidateBasic()
+}

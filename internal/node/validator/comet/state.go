@@ -1,0 +1,83 @@
+package comet
+
+import (
+	abci "github.com/cometbft/cometbft/abci/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+)
+
+// CometBFT normally keeps a database of its own state. Here validators and
+// parameters never change and transactions have no results, so that state follows
+// from the last block and the application's hash. Nothing is stored that
+// could disagree with the blocks after a crash.
+
+// stateAfter returns CometBFT's state after the block last, which is nil at genesis.
+func stateAfter(g *genesis.Genesis, v *signed.Validators, last *types.BlockMeta, appHash merkle.Hash) sm.State {
+	params := *types.DefaultConsensusParams()
+	params.Block.MaxBytes = int64(v.MaxBlockBytes)
+	params.Evidence.MaxBytes = 0
+	s := sm.State{
+		Version:                          sm.InitStateVersion,
+		ChainID:                          v.ChainName,
+		InitialHeight:                    1,
+		LastBlockTime:                    g.Created.UTC(),
+		LastValidators:                   types.NewValidatorSet(nil),
+		LastHeightValidatorsChanged:      1,
+		ConsensusParams:                  params,
+		LastHeightConsensusParamsChanged: 1,
+		LastResultsHash:                  sm.TxResultsHash(nil),
+		AppHash:                          appHash[:],
+	}
+	if last != nil {
+		s.LastBlockHeight, s.LastBlockID, s.LastBlockTime = last.Header.Height, last.BlockID, last.Header.Time
+		s.LastValidators = validatorsAt(v, s.LastBlockHeight)
+		s.LastResultsHash = sm.TxResultsHash(emptyResults(last.NumTxs))
+	}
+	s.Validators, s.NextValidators = validatorsAt(v, s.LastBlockHeight+1), validatorsAt(v, s.LastBlockHeight+2)
+	return s
+}
+
+// validatorsAt returns the set with its proposer for round 0 of height. With equal
+// votes, the turns repeat after every validator has had one.
+func validatorsAt(v *signed.Validators, height int64) *types.ValidatorSet {
+	set := v.Set()
+	for range (height - 1) % int64(set.Size()) {
+		set.IncrementProposerPriority(1)
+	}
+	return set
+}
+
+func emptyResults(count int) []*abci.ExecTxResult {
+	results := make([]*abci.ExecTxResult, count)
+	for i := range results {
+		results[i] = &abci.ExecTxResult{}
+	}
+	return results
+}
+
+// derivedStore stands in for the database of CometBFT's state.
+type derivedStore struct {
+	sm.Store   // nil: executing a block calls nothing but the methods below
+	validators *signed.Validators
+}
+
+func (s derivedStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
+	return validatorsAt(s.validators, height), nil
+}
+
+func (derivedStore) Save(sm.State) error { return nil }
+
+func (derivedStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
+
+// witness reports a validator that signs twice. The ledger has no stake to slash,
+// so the evidence goes to the operator and not into blocks.
+type witness struct {
+	sm.EmptyEvidencePool
+	report func(a, b *types.Vote)
+}
+
+func (w witness) ReportConflictingVotes(a, b *types.Vote) { w.report(a, b) }

@@ -1,0 +1,85 @@
+package validator
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/data"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+// Config is a ledger node's node.toml.
+type Config struct {
+	serve.Config
+	PeerListen string `toml:"peer_listen" comment:"Address on which the other validators connect."`
+	KeepBlocks uint64 `toml:"keep_blocks,omitempty" comment:"Turns pruning on: keep this many blocks from before the last final batch. 0 keeps all."`
+	Peers      []Peer `toml:"peers" comment:"The other validators."`
+}
+
+// Peer says how this node reaches another validator. Only the key says who it is.
+type Peer struct {
+	Key     genesis.Address `toml:"key"`
+	Address string          `toml:"address" comment:"Its peer_listen, as seen from here."`
+	API     string          `toml:"api" comment:"Its client port, from which missed blocks are fetched."`
+}
+
+// Hooks lets Go code change how a validator behaves, to show that the system bears it.
+// No configuration file reaches them.
+type Hooks struct {
+	// Censor reports whether this validator leaves a transaction out of the
+	// blocks that it proposes. It still votes for others' blocks.
+	Censor func(*ledger.Tx) bool
+	// Signed is told of each signature: step 0 is a proposal, 1 a prevote and 2 a precommit.
+	Signed func(height int64, round int32, step int)
+	// Tamper changes each receipt that the validator tells a peer of.
+	Tamper func(*data.Note)
+	// Hasty reports whether the validator skips the pause after this block.
+	Hasty func() bool
+	// Links may wrap the reactors that talk to the other validators, and Serve the handler of the client port.
+	Links func(*comet.Reactors)
+	Serve func(http.Handler) http.Handler
+	// Machines replaces the guest images of this build, as another release would.
+	Machines ledger.Machines
+}
+
+// minKeepWindows is the least history, in challenge windows, that pruning leaves
+// before the last final batch. A verifier that has been down for longer than
+// one window has lost its promise anyway, and can start again from a snapshot.
+const minKeepWindows = 1
+
+func (c Config) validate(g *genesis.Genesis, self genesis.Address) error {
+	if !slices.Contains(g.Validators, self) {
+		return fmt.Errorf("the key in %s, %s, is not a validator of this genesis", home.KeyFile, self)
+	}
+	if _, _, err := net.SplitHostPort(c.PeerListen); err != nil {
+		return fmt.Errorf("peer_listen must be host:port: %w", err)
+	}
+	if least := minKeepWindows * g.Game.Window; c.KeepBlocks != 0 && c.KeepBlocks < least {
+		return fmt.Errorf("keep_blocks is %d; use at least %d, or 0 to keep every block", c.KeepBlocks, least)
+	}
+	listed := map[genesis.Address]bool{self: true}
+	for _, peer := range c.Peers {
+		if !slices.Contains(g.Validators, peer.Key) {
+			return fmt.Errorf("peer %s is not a validator of this genesis", peer.Key)
+		}
+		if _, _, err := net.SplitHostPort(peer.Address); err != nil {
+			return fmt.Errorf("the address of peer %s must be host:port: %w", peer.Key.Short(), err)
+		}
+		if peer.API == "" {
+			return fmt.Errorf("peer %s has no api address", peer.Key.Short())
+		}
+		listed[peer.Key] = true
+	}
+	for _, key := range g.Validators {
+		if !listed[key] {
+			return fmt.Errorf("validator %s is missing from peers", key)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,271 @@
+package validator
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/data"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/budget"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+// replayReports is how often a node that is starting says how far it has got.
+const replayReports = 5 * time.Second
+
+// Run is a validator with its files in home. It returns nil once ctx has ended,
+// or else the error that stopped it.
+func Run(ctx context.Context, home string, cfg Config, log *slog.Logger) error {
+	return RunWithHooks(ctx, home, cfg, Hooks{}, log)
+}
+
+// RunWithHooks is [Run] for a validator that behaves as hooks say.
+func RunWithHooks(ctx context.Context, home string, cfg Config, hooks Hooks, log *slog.Logger) error {
+	s, err := loadSetup(home, cfg, hooks, log)
+	if err != nil {
+		return err
+	}
+	unlock, err := disk.LockDir(string(s.disk))
+	if err != nil {
+		return s.disk.explain(err)
+	}
+	defer unlock()
+	for ctx.Err() == nil {
+		err := (&node{setup: s}).run(ctx)
+		if leap, ok := errors.AsType[*leapError](err); ok {
+			err = s.disk.save(s.id, leap.to)
+		}
+		if err != nil {
+			return s.disk.explain(err)
+		}
+	}
+	return nil
+}
+
+// setup is what a node knows before it opens its data.
+type setup struct {
+	cfg         Config
+	hooks       Hooks
+	log         *slog.Logger
+	genesis     *genesis.Genesis
+	genesisText []byte
+	id          frame.ChainID
+	timing      comet.Timing
+	key         ed25519.PrivateKey
+	self        genesis.Address
+	opening     string
+	disk        storage
+}
+
+func loadSetup(homeDir string, cfg Config, hooks Hooks, log *slog.Logger) (*setup, error) {
+	g, err := home.LoadGenesis(filepath.Join(homeDir, genesis.FileName))
+	if err != nil {
+		return nil, err
+	}
+	key, err := keyfile.Read(filepath.Join(homeDir, home.KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	if hooks.Machines == nil {
+		hooks.Machines = ledger.BuiltIn()
+	}
+	s := &setup{
+		cfg: cfg, hooks: hooks, log: log, genesis: g, id: g.ID(),
+		timing: comet.NewTiming(g.BlockTime()),
+		key:    key, self: keyfile.Public(key),
+		opening: filepath.Join(homeDir, home.OpeningFile), disk: storage(filepath.Join(homeDir, home.DataDir)),
+	}
+	if s.genesisText, err = g.Marshal(); err != nil {
+		return nil, err
+	}
+	if err := cfg.validate(g, s.self); err != nil {
+		return nil, err
+	}
+	return s, s.checkOpening()
+}
+
+func (s *setup) checkOpening() error {
+	file, err := os.Open(s.opening)
+	if err != nil {
+		return fmt.Errorf("a ledger node serves the opening balances: %w", err)
+	}
+	defer file.Close()
+	digest := sha256.New()
+	if _, err := io.Copy(digest, file); err != nil {
+		return err
+	}
+	if [sha256.Size]byte(digest.Sum(nil)) != s.genesis.Opening.Hash {
+		return fmt.Errorf("%s does not have the hash that the genesis gives; copy it again from another ledger node", s.opening)
+	}
+	return nil
+}
+
+// node is one run of a validator, from opening its data to stopping.
+type node struct {
+	*setup
+	fail    func(error)
+	metrics *metrics
+	store   *blockStore
+	chunks  *data.Store
+	peers   *peers
+	app     *app
+	engine  *comet.Engine
+	files   *budget.Seats
+}
+
+func (n *node) run(outer context.Context) error {
+	ctx, stop := context.WithCancelCause(outer)
+	defer stop(nil)
+	n.fail = stop
+	server := serve.New(n.genesis.ID(), n.ready)
+	n.metrics = newMetrics(server.Metrics)
+	var err error
+	if n.peers, err = n.newPeers(); err != nil {
+		return err
+	}
+	defer n.peers.close()
+	last, err := n.open(ctx)
+	if err == nil {
+		n.engine, err = comet.New(ctx, n.engineConfig(last))
+	}
+	if err != nil {
+		if outer.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	n.mount(server)
+
+	var tasks sync.WaitGroup
+	start := func(task func(context.Context) error) {
+		tasks.Go(func() {
+			if err := task(ctx); err != nil {
+				stop(err)
+			}
+		})
+	}
+	// Serving comes first. Consensus may begin by deciding a block whose chunks it must
+	// fetch, from a peer that is starting too and waits for chunks that are here.
+	start(func(ctx context.Context) error { return server.Run(ctx, n.cfg.Config) })
+	stop(n.engine.Run(ctx, func() {
+		n.log.Info("ledger node started", "validator", n.self.Short(), "height", n.store.Height(), "listen", n.cfg.Listen)
+		start(n.saveCheckpoints)
+		start(n.catchUp)
+		start(n.fetchReported)
+	}))
+	tasks.Wait()
+	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(outer)) {
+		return cause
+	}
+	return nil
+}
+
+func (n *node) engineConfig(last *signed.Record) comet.Config {
+	peers := map[genesis.Address]string{}
+	for _, peer := range n.cfg.Peers {
+		if peer.Key != n.self {
+			peers[peer.Key] = peer.Address
+		}
+	}
+	return comet.Config{
+		Genesis: n.genesis, Key: n.key, Listen: n.cfg.PeerListen, Peers: peers, Dir: n.disk.consensus(), Last: last,
+		App: n.app, Side: receiptPost{n.chunks, n.hooks.Tamper}, Log: n.log, Fail: n.fail, DiskFailed: diskFailed, SignedTwice: n.metrics.doubleSigns.Inc,
+		Signed: n.hooks.Signed, Hasty: n.hooks.Hasty, Links: n.hooks.Links,
+	}
+}
+
+// open brings the state up to the last block on disk, and returns that. A crash at any write
+// leaves a checkpoint, an unbroken run of blocks after it, and all the chunks that they name.
+func (n *node) open(ctx context.Context) (*signed.Record, error) {
+	checkpoint, oldest, err := n.disk.restore(n.genesis, n.hooks.Machines)
+	if err != nil {
+		return nil, err
+	}
+	n.store = newBlockStore(n.disk.blocks(), oldest)
+	n.app = &app{timing: n.timing, keepBlocks: n.cfg.KeepBlocks, metrics: n.metrics, log: n.log, fail: n.fail, censor: n.hooks.Censor}
+	n.app.save = func(b comet.Block) error { return n.save(ctx, b) }
+	n.app.awaited = func() []bool { return n.engine.InStep() }
+	n.app.begin(checkpoint)
+
+	files := data.NewFiles(n.disk.chunks())
+	last, err := n.replay(ctx, files)
+	if err != nil {
+		return nil, err
+	}
+	if last != nil {
+		block, err := comet.Encode(last)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+		}
+		n.store.publish(block)
+	}
+	n.chunks, err = data.Open(files, n.app.state, n.key, n.log)
+	n.app.chunks = n.chunks
+	return last, err
+}
+
+// replay applies the blocks after the checkpoint, and returns the last on the disk.
+func (n *node) replay(ctx context.Context, files *data.Files) (last *signed.Record, err error) {
+	height := n.app.Progress().Height
+	if height > 0 {
+		if last, err = n.store.load(height); err != nil {
+			return nil, n.store.explain(height, err)
+		}
+	}
+	n.log.Info("replaying the blocks after the last checkpoint; the ports open when that is done", "checkpoint", height)
+	report := time.Tick(replayReports)
+	for height++; ctx.Err() == nil; height++ {
+		select {
+		case <-report:
+			n.log.Info("still replaying", "height", height)
+		default:
+		}
+		record, err := n.store.load(height)
+		if errors.Is(err, os.ErrNotExist) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		block := ledgerclient.NewBlock(record)
+		if block.PriorState != n.app.Progress().Hash {
+			return nil, fmt.Errorf("%s: %w", n.store.path(height), ledgerclient.ErrStateMismatch)
+		}
+		if block.Data, err = files.Load(ledger.References(block.Txs)); err != nil {
+			return nil, err
+		}
+		if _, err := n.app.apply(block.Txs, block.Time, block.Data...); err != nil {
+			return nil, err
+		}
+		last = record
+	}
+	return last, ctx.Err()
+}
+
+// save first waits for the chunks that a block names, so that nobody hears of it from a node that lacks them.
+func (n *node) save(ctx context.Context, b comet.Block) error {
+	if err := n.secure(ctx, ledger.References(b.Txs)); err != nil {
+		return err
+	}
+	if err := n.store.write(b); err != nil {
+		return err
+	}
+	n.store.publish(b)
+	return nil
+}

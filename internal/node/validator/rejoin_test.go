@@ -1,0 +1,393 @@
+package validator_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+)
+
+func cometKey(key ed25519.PrivateKey) cmted25519.PrivKey { return cmted25519.PrivKey(key) }
+
+// copyDisk stops node i and copies its data. The function that it returns stops the node and puts the copy back.
+func (w *world) copyDisk(i int) (restore func()) {
+	w.Stop(i)
+	saved := filepath.Join(w.t.TempDir(), "data")
+	check(os.CopyFS(saved, os.DirFS(w.Data(i))))
+	return func() {
+		w.Wipe(i)
+		check(os.CopyFS(w.Data(i), os.DirFS(saved)))
+	}
+}
+
+// keyWatch fails the test if a node signs a step twice, even if no peer sees it.
+type keyWatch struct {
+	mu    sync.Mutex
+	last  time.Time
+	steps []signedStep
+}
+
+type signedStep struct {
+	height int64
+	round  int32
+	step   int
+}
+
+func (w *world) watchKey(i int) *keyWatch {
+	k := new(keyWatch)
+	w.Nodes[i].Hooks.Signed = func(height int64, round int32, step int) {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		at := signedStep{height, round, step}
+		if slices.Contains(k.steps, at) {
+			w.t.Errorf("node %d signed twice at %+v", i, at)
+		}
+		k.steps, k.last = append(k.steps, at), time.Now()
+	}
+	return k
+}
+
+// quiet tells how long ago the node last signed.
+func (k *keyWatch) quiet() time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return time.Since(k.last)
+}
+
+// excuseUnsent forgets up to two last signatures, if they are past the block that a surviving disk holds.
+// A node that is stopped in mid-round may have sent them to nobody, and then no program could know of them.
+func (k *keyWatch) excuseUnsent(held uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for range 2 {
+		if last := len(k.steps) - 1; k.steps[last].height > int64(held) {
+			k.steps = k.steps[:last]
+		}
+	}
+}
+
+func TestGenesisNeedsOnlyAQuorum(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.Restart(0)
+	w.Restart(1)
+	w.eventually("two nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 2 })
+	if s := w.status(0); s.Condition != api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM || s.Voting {
+		t.Errorf("with two of four, status = %v", s)
+	}
+	if _, err := w.api(0).GetCursors(t.Context(), &api.LedgerGetCursorsRequest{}); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a node with no quorum answered a read: %v", err)
+	}
+	if code, body := w.get(0, "/readyz"); code != http.StatusServiceUnavailable || !strings.Contains(body, "no quorum") {
+		t.Errorf("/readyz = %d %q", code, body)
+	}
+	w.Restart(2)
+	w.advance(5)
+	w.Restart(3)
+	w.agree(0, 1, 2, 3)
+}
+
+func TestAQuorumOfEmptyDisksDoesNotFoundTheChainAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, func(g *genesis.Genesis) { g.Created = g.Created.Add(-time.Hour) })
+	w.StartAll()
+	w.advance(5)
+	w.StopAll()
+	for i := range 3 {
+		w.Wipe(i)
+		w.Restart(i)
+	}
+	w.eventually("the empty nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 3 })
+	time.Sleep(4 * time.Second) // twice what a quorum waits for the rest
+	if s := w.status(0); s.Height != 0 || s.Voting || !strings.Contains(s.Problem, "start all 4") {
+		t.Fatalf("with three empty disks of four, status = %v", s)
+	}
+	w.Restart(3)
+	w.advance(5)
+	w.agree(0, 1, 2, 3)
+}
+
+// Two empty disks and one that stopped long ago are a quorum, and know of no later block.
+func TestEmptyDisksDoNotSignAgainWhatAnAbsentValidatorHolds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	first, second := w.watchKey(0), w.watchKey(1)
+	w.StartAll()
+	w.advance(5)
+	w.Stop(2)
+	w.advance(10)
+	w.Stop(0)
+	w.Stop(1)
+	held := w.status(3).GetHeight()
+	w.StopAll()
+	first.excuseUnsent(held)
+	second.excuseUnsent(held)
+	w.Wipe(0)
+	w.Wipe(1)
+	for start := range 2 { // by the second, the disks have files
+		w.StopAll()
+		for i := range 3 {
+			w.Restart(i)
+		}
+		w.eventually("three nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 3 })
+		time.Sleep(4 * time.Second) // twice what a quorum waits for the rest
+		for i := range 3 {
+			if s := w.status(i); s.Voting || !strings.Contains(s.Problem, "start all 4") {
+				t.Fatalf("start %d: with two empty disks and a validator away, node %d has the status %v", start, i, s)
+			}
+		}
+	}
+	w.Restart(3)
+	w.advance(5)
+	w.agree(0, 1, 2, 3)
+}
+
+func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.watchKey(0)
+	w.StartAll()
+	finish := w.post(2, 50_000)
+	w.advance(5)
+	restore := w.copyDisk(0)
+	w.StartAll()
+	for _, lose := range []func(){restore, func() { w.Wipe(0) }} {
+		w.advance(40) // more than peers keep in memory
+		lose()
+		w.advance(2)
+		floor := w.state.Height()
+		w.Restart(0)
+		w.eventually("the node votes", func() bool {
+			if cursors, err := w.api(0).GetCursors(t.Context(), &api.LedgerGetCursorsRequest{}); err == nil && cursors.Height+1 < floor {
+				t.Fatalf("the node answered from block %d, with the ledger past %d", cursors.Height, floor)
+			}
+			s := w.status(0)
+			if s.GetVoting() && s.Height < floor {
+				t.Fatalf("the node votes after block %d, with the ledger past %d", s.Height, floor)
+			}
+			return s.GetVoting()
+		})
+	}
+	for range 3 { // and back at once, while the height that it voted at may still be open
+		w.Wipe(0)
+		w.StartAll()
+	}
+	finish()
+	w.agree(0, 1, 2, 3)
+	if log := w.Log(1); strings.Contains(log, "invalid msg") {
+		t.Errorf("a peer hung up on the node while it caught up:\n%s", log)
+	}
+}
+
+// The ledger halts in the middle of a height at which node 0 has voted. Node 0 then
+// forgets that vote, and the ledger cannot go on without it.
+func TestANeededNodeThatForgotItsVoteDoesNotContradictIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	quiet := w.watchKey(0).quiet
+	w.StartAll()
+	restore := w.copyDisk(0)
+	w.StartAll()
+	w.Stop(3)
+	for turn := range 6 {
+		w.advance(uint64(2 + turn%4))
+		w.Stop(2)
+		w.eventually("the ledger has halted", func() bool { return w.status(1).GetIdleMillis() > 600 && quiet() > 600*time.Millisecond })
+		if turn%2 == 0 {
+			restore()
+		} else {
+			w.Wipe(0)
+		}
+		w.Restart(0)
+		w.Restart(2)
+		w.advance(3)
+		w.agree(0)
+	}
+}
+
+func TestTheLedgerSurvivesOnOneDisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.StartAll()
+	w.land((&chunker{id: w.state.ID()}).next(1000))
+	w.advance(5)
+	w.StopAll()
+	for i := range 3 {
+		w.Wipe(i)
+	}
+	w.StartAll()
+	w.agree(0, 1, 2, 3)
+}
+
+// shortWindow lets a root become final within a second or two.
+func shortWindow(g *genesis.Genesis) {
+	g.BlockMillis, g.Game.Window, g.Limits.InboxBlocks, g.Limits.BatchBlocks = 30, 20, 10, 5
+}
+
+func TestPruningKeepsWhatDisputesNeedAndAnEmptyDiskStillRejoins(t *testing.T) {
+	t.Parallel()
+	const keep = 25
+	w := newWorld(t, 4, shortWindow)
+	for _, n := range w.Nodes {
+		n.Config.KeepBlocks = keep
+	}
+	w.StartAll()
+	c := chunker{id: w.state.ID()}
+	w.advance(2 * keep)
+	w.land(w.back(0, w.sealBatch(&c), merkle.Hash{2}))
+	w.followUntil("a final root", func(ledgerclient.Block, *ledger.Effects) bool { return w.state.Final().Batch == 1 })
+	w.sealBatch(&c) // nobody backs this one, so it stays undecided
+	w.advance(120)
+	sealed := w.state.Final().SealedAt
+	for i := range w.Nodes {
+		w.eventually("a node has pruned", func() bool { return w.status(i).GetOldestHeight() == sealed-keep })
+	}
+	if code, _ := w.get(1, fmt.Sprint("/v1/blocks/", sealed-keep)); code != http.StatusOK {
+		t.Errorf("the oldest block gave %d", code)
+	}
+	w.eventually("the pruned files are gone", func() bool {
+		_, err := os.Stat(filepath.Join(w.Data(1), "blocks", "0", "1"))
+		return os.IsNotExist(err)
+	})
+	_, err := w.up.Block(t.Context(), sealed-keep-1)
+	wantError(t, err, ledgerclient.ErrPruned.Error())
+
+	w.Wipe(0)
+	w.Restart(0)
+	w.agree(0)
+	if code, _ := w.get(0, fmt.Sprint("/v1/blocks/", sealed+1)); code != http.StatusOK {
+		t.Errorf("the node that rejoined answers %d for an undecided batch's block", code)
+	}
+	w.Restart(0)
+	w.Stop(1) // so that it must vote and propose from the state that it derived
+	w.advance(8)
+	w.agree(0)
+	if root := must(w.up.FinalRoot(t.Context())); root.Final != w.state.Final() {
+		t.Errorf("the proved root is %+v, want %+v", root, w.state.Final())
+	}
+}
+
+func TestANodeRefusesWhatItCannotRun(t *testing.T) {
+	t.Parallel()
+	for want, spoil := range map[string]func(*world){
+		"lacks the chain's guest image": func(w *world) { w.Nodes[0].Hooks.Machines = ledger.Machines{} },
+		"is missing from peers":         func(w *world) { w.Nodes[0].Config.Peers = nil },
+		"keep_blocks is 5":              func(w *world) { w.Nodes[0].Config.KeepBlocks = 5 },
+		"does not have the hash":        func(w *world) { check(os.WriteFile(filepath.Join(w.Nodes[0].Home, "opening.bin"), nil, 0o600)) },
+		"in use by another node": func(w *world) {
+			w.Restart(1)
+			w.eventually("the other node runs", func() bool { return w.status(1) != nil })
+			check(os.Symlink(w.Data(1), w.Data(0)))
+		},
+		"this data is of chain": func(w *world) {
+			other := newWorld(w.t, 1)
+			other.StartAll()
+			other.StopAll()
+			check(os.Symlink(other.Data(0), w.Data(0)))
+		},
+	} {
+		w := newWorld(t, 4)
+		spoil(w)
+		w.Restart(0)
+		wantError(t, w.AwaitExit(0), want)
+		w.StopAll()
+	}
+}
+
+func TestANodeStopsAtAnUpgradeThatItLacks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, shortWindow)
+	w.StartAll()
+	w.advance(1)
+	upgrade := ledger.Upgrade{Image: merkle.Hash{7}, Height: w.state.Height() + 150}
+	decree := &ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: upgrade}
+	decree.Votes = []ledger.Vote{decree.Vote(validatortest.Keys(1)[0], w.state.ID())}
+	w.land(w.sign(rich, decree))
+	wantError(t, w.AwaitExit(0), "lacks the chain's guest image")
+
+	machines := ledger.BuiltIn()
+	machines[upgrade.Image] = machines[w.Genesis.Image]
+	w.Nodes[0].Hooks.Machines = machines
+	w.Restart(0)
+	w.eventually("the new release goes on", func() bool { return w.status(0).GetHeight() > upgrade.Height+5 })
+}
+
+func flipByte(path string) {
+	content := must(os.ReadFile(path))
+	content[len(content)/2] ^= 1
+	check(os.WriteFile(path, content, 0o600))
+}
+
+func TestADamagedFileStopsTheNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, func(g *genesis.Genesis) { g.BlockMillis = 10 })
+	w.StartAll()
+	w.advance(130) // past a checkpoint
+	restore := w.copyDisk(0)
+	newest := 0
+	for fileExists(filepath.Join(w.Data(0), "blocks", "0", fmt.Sprint(newest+1))) {
+		newest++
+	}
+	for _, name := range []string{"checkpoint", "consensus/signed", fmt.Sprint("blocks/0/", newest)} {
+		flipByte(filepath.Join(w.Data(0), name))
+		w.Restart(0)
+		wantError(t, w.AwaitExit(0), name, "damaged", "start the node again")
+		restore()
+	}
+	for _, spoil := range []func(string){flipByte, func(path string) { check(os.Remove(path)) }} {
+		w.StartAll()
+		spoil(filepath.Join(w.Data(0), "blocks/0/3"))
+		if code, _ := w.get(0, "/v1/blocks/3"); code == http.StatusOK {
+			t.Error("a damaged block was served")
+		}
+		wantError(t, w.AwaitExit(0), "blocks/0/3", "damaged")
+		restore()
+	}
+}
+
+func fileExists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// CometBFT recovers from a panic in consensus, logs it, and keeps its ports open.
+func TestAPanicInConsensusStopsTheNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	w.Nodes[0].Hooks.Censor = func(*ledger.Tx) bool { panic("broken invariant") }
+	w.StartAll()
+	_ = w.up.Submit(t.Context(), (&chunker{id: w.state.ID()}).next(1000)) // the node may stop before it answers
+	wantError(t, w.AwaitExit(0), "consensus stopped", "broken invariant")
+}
+
+func TestBlocksKeepTheirPaceAndDoNotBurstAfterAHalt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	w.StartAll()
+	w.advance(3)
+	w.Stop(0)
+	time.Sleep(20 * w.Genesis.BlockTime())
+	began := time.Now()
+	w.Restart(0)
+	w.advance(20)
+	// A busy machine only makes this longer.
+	if took, least := time.Since(began), 14*w.Genesis.BlockTime(); took < least {
+		t.Errorf("20 blocks took %v, want at least %v", took, least)
+	}
+}

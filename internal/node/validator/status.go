@@ -1,0 +1,72 @@
+package validator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+)
+
+// status judges the node by what its peers have just reported. CometBFT's own
+// flag says "caught up" for ever once it has said so.
+func (n *node) status() *api.LedgerGetStatusResponse {
+	p := n.app.progress.Load()
+	standing, tip, idle := n.engine.Standing(p.Height+1), n.engine.Tip(), time.Since(p.At)
+	s := &api.LedgerGetStatusResponse{
+		ChainId: n.id[:], Validator: n.self[:], StateHash: p.Hash[:],
+		Height: uint64(p.Height), Tip: uint64(tip), OldestHeight: uint64(n.store.oldestHeight()),
+		IdleMillis:      uint64(idle.Milliseconds()),
+		ValidatorsHeard: uint32(standing.Heard), Quorum: uint32(n.genesis.Quorum()),
+		Voting: standing.Voting,
+	}
+	switch {
+	case tip > p.Height+1: // one block behind is where every node is for a moment
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_BEHIND
+		s.Problem = fmt.Sprintf("this node is behind: it has block %d, and the ledger has %d", p.Height, tip)
+	case s.ValidatorsHeard < s.Quorum:
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
+		s.Problem = fmt.Sprintf("no quorum: this node hears %d of %d validators, itself included, and a block needs %d",
+			s.ValidatorsHeard, len(n.genesis.Validators), s.Quorum)
+	case standing.AwaitsAll != "":
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
+		s.Problem = "no quorum: " + standing.AwaitsAll
+	case idle > n.timing.Overdue:
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_STALLED
+		s.Problem = fmt.Sprintf("stalled: no block for %v, though %d validators are heard", idle.Round(time.Second), s.ValidatorsHeard)
+	default:
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_CURRENT
+	}
+	return s
+}
+
+// lastCommit returns the encoded commit of a block that was just applied.
+func (n *node) lastCommit(height uint64) []byte {
+	if b := n.store.cached(int64(height)); b != nil {
+		return b.Commit
+	}
+	return nil
+}
+
+// current returns an error unless the node's state is the ledger's, within a block.
+func (n *node) current() error {
+	switch s := n.status(); s.Condition {
+	case api.LedgerCondition_LEDGER_CONDITION_BEHIND, api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM:
+		return errors.New(s.Problem)
+	default:
+		return nil
+	}
+}
+
+// ready is /readyz. Once it passes, another validator may be restarted.
+func (n *node) ready() error {
+	switch s := n.status(); {
+	case s.Problem != "":
+		return errors.New(s.Problem)
+	case !s.Voting:
+		return errors.New("this node has just started, and does not vote yet")
+	case s.Height == 0:
+		return errors.New("the ledger has no block yet")
+	}
+	return nil
+}

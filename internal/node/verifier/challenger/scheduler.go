@@ -1,0 +1,219 @@
+package challenger
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/dispute/player"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
+)
+
+// Block is the event of a block having been applied.
+type Block struct {
+	State   *ledger.State // after the block; it is read only during the call
+	Effects *ledger.Effects
+	Roots   player.Roots
+	Tip     uint64 // the highest block known to exist
+	// MayBack, if set, says which batches the key may back.
+	MayBack func(batch uint64) bool
+	Share   Share
+}
+
+// Turn names one move of one duel.
+type Turn struct {
+	Duel  game.DuelID
+	Depth int
+}
+
+// Work asks for [player.Answer]. Its result goes to [Scheduler.Worked].
+type Work struct {
+	Params game.Params
+	Duel   game.Duel
+	By     uint64 // the block that the move should be in
+}
+
+// Turn returns the move that the work is for.
+func (w Work) Turn() Turn { return Turn{w.Duel.ID, w.Duel.Depth} }
+
+// Actions is what a block asks of the shell.
+type Actions struct {
+	Start   []Work // the most urgent first
+	Abandon []Turn
+	Landed  []Landed
+}
+
+// Landed measures one of the key's moves, in blocks from the start of its turn.
+type Landed struct {
+	Waited   uint64 // until it was in a block
+	Answered uint64 // until the first block after it was ready; 0 if it came from elsewhere
+}
+
+// Scheduler decides what a challenger does next. It is for one goroutine.
+type Scheduler struct {
+	key   ed25519.PrivateKey
+	owner game.Key
+	chain frame.ChainID
+	limit uint64
+
+	due          []*move // the most urgent first
+	moves        map[Turn]*move
+	awaitsReplay bool     // some other move is due in a batch that is not replayed yet
+	others       [][]byte // the backing and releases that the last block called for, until they are flushed
+	trouble      string
+
+	plannedTip uint64 // the tip when a block was last acted on
+	behind     uint64 // how many blocks that one was behind it
+	falling    bool   // it was far behind the tip before too, and has gained nothing since
+	sendBlocks uint64 // how long the last moves took to reach a ledger node
+	// slowestSend is the most since the last status, which a quick repeat would otherwise hide.
+	slowestSend uint64
+	fuse        fuse
+}
+
+// move is one that is due. It is being worked out until signed is set.
+type move struct {
+	Work
+	answer  *game.Move
+	signed  []byte
+	readyAt uint64 // the tip when it was signed
+	flushed bool   // since the last block
+}
+
+// NewScheduler returns the scheduler of a key that locks at most limit in one stake. A limit of 0 is none.
+func NewScheduler(key ed25519.PrivateKey, chain frame.ChainID, limit uint64) *Scheduler {
+	return &Scheduler{
+		key: key, owner: game.Key(key.Public().(ed25519.PublicKey)), chain: chain, limit: limit,
+		moves: map[Turn]*move{}, fuse: fuse{made: map[game.DuelID]int{}},
+	}
+}
+
+// Observe takes the next block. Call [Scheduler.Flush] after it.
+func (s *Scheduler) Observe(b Block) Actions {
+	actions := Actions{Landed: s.notice(b)}
+	// While old blocks stream past, most of what they call for has been overtaken.
+	// But a node that stays behind must still play, once for each new block.
+	if b.Tip > b.State.Height()+game.Reaction && b.Tip == s.plannedTip {
+		return actions
+	}
+	if b.Tip != s.plannedTip {
+		behind := b.Tip - min(b.Tip, b.State.Height())
+		s.plannedTip, s.behind, s.falling = b.Tip, behind, s.behind > game.Reaction && behind >= s.behind
+	}
+	actions.Start, actions.Abandon = s.planMoves(b)
+	s.others = nil
+	if backing := s.backing(b); backing != nil {
+		s.others = append(s.others, s.sign(backing))
+	}
+	for _, release := range s.releases(b.State) {
+		s.others = append(s.others, s.sign(release))
+	}
+	return actions
+}
+
+// notice finds the key's own moves and defeats in a block.
+func (s *Scheduler) notice(b Block) (landed []Landed) {
+	land := func(turn Turn, waited uint64, isSame func(*game.Move) bool) {
+		l := Landed{Waited: waited}
+		if m := s.moves[turn]; m != nil && m.answer != nil && isSame(m.answer) {
+			s.fuse.made[turn.Duel]++
+			l.Answered = min(max(m.readyAt, m.Duel.Since)+1-m.Duel.Since, waited)
+		}
+		landed = append(landed, l)
+	}
+	for _, event := range b.Effects.Game {
+		switch e := event.(type) {
+		case game.Split:
+			if e.Duel.Splitter().Owner == s.owner {
+				land(Turn{e.Duel.ID, e.Duel.Depth - 1}, e.Waited, func(m *game.Move) bool { return slices.Equal(m.Hashes, e.Duel.Cuts[1:]) })
+			}
+		case game.Stepped:
+			if e.Duel.Mover().Owner == s.owner {
+				land(Turn{e.Duel.ID, e.Duel.Depth}, e.Waited, func(m *game.Move) bool { return slices.Equal(m.Proof, e.Proof) })
+			}
+		case game.DuelEnded:
+			s.fuse.ended(e, s.owner)
+		}
+	}
+	return landed
+}
+
+// planMoves keeps the moves that are still due, and adds those that newly are.
+func (s *Scheduler) planMoves(b Block) (start []Work, abandon []Turn) {
+	g := b.State.Game()
+	params, before := g.Params(), s.due
+	known := s.moves
+	s.due, s.moves, s.awaitsReplay = nil, make(map[Turn]*move, len(known)), false
+	for _, duel := range player.Due(g, s.owner) {
+		if duel.Deadline(params) <= b.Tip {
+			continue // it is over, one way or the other
+		}
+		if b.Share.Elsewhere(duel.Batch) {
+			continue
+		}
+		if _, replayed := b.Roots(duel.Batch); !replayed {
+			s.awaitsReplay = true
+			continue
+		}
+		work := Work{Params: params, Duel: duel, By: player.LandBy(params, duel)}
+		m := known[work.Turn()]
+		if m == nil {
+			m, start = &move{Work: work}, append(start, work)
+		}
+		m.flushed = false
+		s.due, s.moves[work.Turn()] = append(s.due, m), m
+	}
+	for _, m := range before {
+		if m.signed == nil && s.moves[m.Turn()] == nil {
+			abandon = append(abandon, m.Turn())
+		}
+	}
+	return start, abandon
+}
+
+// Worked takes the result of some work. Call [Scheduler.Flush] after it. A nil
+// answer means that the work failed, and the next block starts it again.
+func (s *Scheduler) Worked(turn Turn, answer *game.Move, tip uint64) {
+	m := s.moves[turn]
+	if m == nil {
+		return
+	}
+	if answer == nil {
+		delete(s.moves, turn)
+		s.due = slices.DeleteFunc(s.due, func(other *move) bool { return other == m })
+		return
+	}
+	m.answer, m.signed, m.readyAt = answer, s.sign(answer), tip
+}
+
+// Flush returns all that is ready and has not been flushed since the last block, the most urgent first.
+// Pools forget, so each block offers the same transactions again until they have landed.
+func (s *Scheduler) Flush() (txs [][]byte) {
+	txs, s.others = s.others, nil
+	for _, m := range s.due {
+		if m.signed != nil && !m.flushed {
+			txs, m.flushed = append(txs, m.signed), true
+		}
+	}
+	return txs
+}
+
+// Sent says how many blocks some flushed transactions took to reach a ledger node.
+func (s *Scheduler) Sent(blocks uint64) {
+	s.sendBlocks, s.slowestSend = blocks, max(s.slowestSend, blocks)
+}
+
+func (s *Scheduler) sign(tx game.Tx) []byte { return ledger.Sign(s.key, s.chain, &ledger.Play{Tx: tx}) }
+
+// Pressure says why the node's other work should give way, if it should.
+type Pressure struct {
+	Late         bool // a move is still being worked out in the last of its [game.Reaction] blocks, or after it
+	AwaitsReplay bool // a move cannot be started, since replay has not got back to its batch
+}
+
+// Pressure returns the pressure as of a tip.
+func (s *Scheduler) Pressure(tip uint64) Pressure {
+	late := slices.ContainsFunc(s.due, func(m *move) bool { return m.signed == nil && m.Duel.Since+game.Reaction <= tip+1 })
+	return Pressure{Late: late, AwaitsReplay: s.awaitsReplay}
+}

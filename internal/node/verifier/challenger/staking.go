@@ -1,0 +1,126 @@
+package challenger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/dispute/player"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// funds returns what the key may lock as one stake. The open game takes one bond of it. In ranked
+// duels a larger stake is safer, so with no limit the first is the whole balance. That one
+// then sets the limit, so that money which arrives later stays free.
+func (s *Scheduler) funds(state *ledger.State) uint64 {
+	balance, limit := state.Balance(genesis.Address(s.owner), genesis.BondAsset), s.limit
+	if stakes := state.Game().StakesOf(s.owner); limit == 0 && len(stakes) > 0 && state.Game().Params().Ranked() {
+		limit = stakes[0].Amount
+	}
+	return min(balance, cmp.Or(limit, balance))
+}
+
+// shortOfNextBond says why the key could not stake after a decree that is pending, if it could not.
+// Its stakes come back at the switch, so they count.
+func (s *Scheduler) shortOfNextBond(state *ledger.State) string {
+	next, pending := state.Amendment()
+	if !pending || next.Game == state.Game().Params() {
+		return ""
+	}
+	wealth := state.Balance(genesis.Address(s.owner), genesis.BondAsset)
+	for _, stake := range state.Game().StakesOf(s.owner) {
+		if !stake.Forfeited {
+			wealth += stake.Amount
+		}
+	}
+	return s.shortOf(next.Game.MinBond, wealth, fmt.Sprintf("this node will not be able to back the true roots after block %d", next.Height))
+}
+
+// shortOf explains why wealth does not buy a bond, if it does not.
+func (s *Scheduler) shortOf(bond, wealth uint64, what string) string {
+	if s.limit != 0 && s.limit < bond {
+		return fmt.Sprintf("%s: a bond is %d units, and its `stake` setting allows %d", what, bond, s.limit)
+	} else if wealth < bond {
+		return fmt.Sprintf("%s: a bond is %d units, and its key %s has %d", what, bond, s.owner, wealth)
+	}
+	return ""
+}
+
+// backing returns the backing that is due, if one is, and notes what keeps the key from backing.
+func (s *Scheduler) backing(b Block) *game.Back {
+	if s.fuse.blown {
+		s.trouble = "a step proof beat this node, so its replay and the ledger's machine disagree; " +
+			"it will lock no more stakes until it is restarted"
+		return nil
+	}
+	g, funds := b.State.Game(), s.funds(b.State)
+	backing, err := player.Backing(g, s.owner, funds, b.backable)
+	const cannot = "this node cannot back the true roots"
+	if errors.Is(err, player.ErrUnfunded) {
+		s.trouble = s.shortOf(g.Params().MinBond, funds, cannot)
+		return nil
+	} else if err != nil {
+		s.trouble = cannot + ": " + err.Error()
+		return nil
+	}
+	s.trouble = ""
+	if g.Crowded() && outpaced(b) {
+		return nil
+	}
+	return player.AtTip(g, cmp.Or(player.Raise(g, s.owner, funds, b.backable), backing), b.Tip)
+}
+
+// releases returns the stakes to take back. While the key could lock a new stake, they wait until it has. A new
+// stake's tag follows from the old ones', so a backing on its way and one signed after a release would lock two bonds.
+func (s *Scheduler) releases(state *ledger.State) []*game.Release {
+	g := state.Game()
+	if _, staked := player.Current(g, s.owner); !staked && !s.fuse.blown && s.funds(state) >= g.Params().MinBond {
+		return nil
+	}
+	return player.Releases(g, s.owner)
+}
+
+// backable returns the node's root of a batch that is final, or that it may back.
+func (b Block) backable(batch uint64) (merkle.Hash, bool) {
+	if b.MayBack != nil && batch > b.State.Final().Batch && !b.MayBack(batch) {
+		return merkle.Hash{}, false
+	}
+	return b.Roots(batch)
+}
+
+// outpaced reports whether the node lacks a root that it is too late to defend. In a crowd it
+// then signs no backing. Another machine with its key may have a longer one waiting, and a faulty
+// proposer could land each short one in its place, which sends the stake to the back of the queue.
+func outpaced(b Block) bool {
+	g, lacksFrom := b.State.Game(), b.State.Height()
+	for number := g.Final().Batch + 1; number <= g.LastOpen(); number++ {
+		if _, replayed := b.Roots(number); !replayed {
+			batch, _ := b.State.Batch(number)
+			lacksFrom = batch.Height
+			break
+		}
+	}
+	return lacksFrom+g.Params().Window <= b.Tip+game.Reaction
+}
+
+// fuse keeps a damaged node from losing one bond after another. A sound node
+// never loses to a step proof. But its key may have, in an earlier life whose
+// blocks it replays. So only a duel in which it made all its side's moves counts.
+type fuse struct {
+	made  map[game.DuelID]int // landed moves that are the ones that this node worked out
+	blown bool
+}
+
+func (f *fuse) ended(e game.DuelEnded, owner game.Key) {
+	made := f.made[e.Duel.ID]
+	delete(f.made, e.Duel.ID)
+	for i, side := range e.Duel.Sides {
+		// Side i moves at depths i, i+2 and so on, through the proof's.
+		if e.Reason == game.ByProof && side.Stake == e.Loser && side.Owner == owner && made == (e.Duel.Depth-i)/2+1 {
+			f.blown = true
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package verifier
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/follow/delta"
+	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+const (
+	// maxQueuedCheckpoints may wait for the disk: as many batches as can be open.
+	maxQueuedCheckpoints = 64
+	// quietBlocks is how often a checkpoint is renewed while no frames come, so
+	// that a restart need not fetch all the empty blocks since the last batch.
+	quietBlocks = 256
+)
+
+var checkpointFormat = disk.Format{Name: "verifier", Version: 1}
+
+// checkpoint is all but the exchange's state, at a block after which there has
+// been no frame since Batch was sealed.
+//
+// Three things are saved in turn: history, this, and the engine's state. Each
+// needs the ones before it, and the engine's says which batch a restart uses.
+// So a crash between any two leaves the last checkpoint whole.
+type checkpoint struct {
+	Batch uint64
+	// Chain is the ledger's state. The engine saves it at each seal, so on disk there is only Change, a delta from that.
+	Chain, Change []byte
+	Chronicle     []byte
+	Truth         disputelog.Truth
+	Agreed        uint64
+
+	sealed bool // the block sealed Batch, so the engine has not saved it yet
+}
+
+func (n *node) checkpointPath(batch uint64) string {
+	return filepath.Join(n.data, fmt.Sprintf("checkpoint-%d", batch))
+}
+
+func (n *node) writeCheckpoint(c *checkpoint) error {
+	return checkpointFormat.Write(n.checkpointPath(c.Batch), func(w io.Writer) error { return gob.NewEncoder(w).Encode(c) })
+}
+
+// writeFirstCheckpoint saves a final state, such as the opening one, before its engine is made.
+func (n *node) writeFirstCheckpoint(start follow.Start) error {
+	empty, err := disputelog.New(start.Batch).Marshal()
+	if err != nil {
+		return err
+	}
+	truth := disputelog.Truth{First: start.Batch, Roots: []merkle.Hash{start.Root}}
+	return n.writeCheckpoint(&checkpoint{Batch: start.Batch, Chronicle: empty, Truth: truth, Agreed: start.Batch})
+}
+
+// readCheckpoint returns the one that goes with the engine's. It also deletes any other that a crash left.
+func (n *node) readCheckpoint(at replay.Checkpoint) (*checkpoint, error) {
+	c, path := new(checkpoint), n.checkpointPath(at.Batch)
+	err := checkpointFormat.Read(path, func(r *bufio.Reader) error { return gob.NewDecoder(r).Decode(c) })
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil, fmt.Errorf("%s: %w: it is missing", path, disk.ErrDamaged)
+	case err != nil:
+		return nil, err
+	case c.Change != nil:
+		if c.Chain, err = delta.Apply(at.Blob, c.Change); err != nil {
+			return nil, fmt.Errorf("%s: %w: %w", path, disk.ErrDamaged, err)
+		}
+	case c.Chain == nil: // the released format has it whole
+		c.Chain = at.Blob
+	}
+	entries, err := os.ReadDir(n.data)
+	for _, entry := range entries {
+		if stale, _ := filepath.Match("checkpoint-*", entry.Name()); stale && entry.Name() != filepath.Base(path) {
+			err = errors.Join(err, disk.Remove(filepath.Join(n.data, entry.Name())))
+		}
+	}
+	return c, err
+}
+
+// save is the last stage.
+func (n *node) save(ctx context.Context) error {
+	atSeal := n.engine.Resumed().Blob
+	return each(ctx, n.toSave, func(c *checkpoint) error {
+		if c.sealed {
+			atSeal = c.Chain
+		} else {
+			c.Change = delta.Make(atSeal, c.Chain)
+		}
+		c.Chain = nil
+		n.pause("save", c.Batch)
+		if err := n.history.Sync(); err != nil {
+			return err
+		}
+		if err := n.writeCheckpoint(c); err != nil || !c.sealed {
+			return err
+		}
+		n.pause("checkpoint written", c.Batch)
+		if err := n.engine.Checkpoint(c.Batch, atSeal); err != nil {
+			return err
+		}
+		n.pause("engine saved", c.Batch)
+		return disk.Remove(n.checkpointPath(c.Batch - 1))
+	})
+}

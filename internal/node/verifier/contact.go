@@ -1,0 +1,132 @@
+package verifier
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const (
+	// An answer is stale if the node is over staleBlocks behind, or has heard of
+	// no new block for that long. With short blocks, minSilence is allowed instead.
+	staleBlocks = 3
+	minSilence  = 2 * time.Second
+
+	contactInterval = 50 * time.Millisecond
+	// A roll call waits this long for all nodes at first, and twice as long after each failure.
+	firstRollCall = 250 * time.Millisecond
+	lastRollCall  = 4 * time.Second
+)
+
+// contact knows whether the node can believe its idea of the ledger's tip.
+//
+// A new block is not enough to show that: a node that wakes from a pause finds
+// old ones waiting in its sockets. So after any silence, and at the start, it
+// believes nothing until it has called the roll of the ledger's nodes.
+type contact struct {
+	genesis *genesis.Genesis
+	up      *ledgerclient.Client
+	silence time.Duration
+	started time.Time
+
+	// assured is when the tip was last known to be right.
+	assured atomic.Pointer[time.Time]
+	// floor is the height that no earlier life of this node can have answered
+	// beyond. It counts once called is set.
+	floor  atomic.Uint64
+	called atomic.Bool
+}
+
+func newContact(g *genesis.Genesis, up *ledgerclient.Client) *contact {
+	return &contact{genesis: g, up: up, silence: max(staleBlocks*g.BlockTime(), minSilence), started: time.Now()}
+}
+
+// since also counts time that the machine spent asleep, which the monotonic clock does not.
+func since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }
+
+func (c *contact) keep(ctx context.Context) error {
+	for patience := firstRollCall; ; {
+		tip := c.up.Tip()
+		if assured := c.assured.Load(); assured != nil && since(*assured) <= c.silence {
+			if tip.Advanced.After(*assured) {
+				c.assured.Store(&tip.Advanced)
+			}
+		} else if assured == nil || tip.Advanced.After(*assured) {
+			if c.callRoll(ctx, patience) {
+				patience = firstRollCall
+			} else {
+				patience = min(2*patience, lastRollCall)
+			}
+		}
+		if !clock.Sleep(ctx, contactInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// callRoll asks every ledger node for its tip, and reports whether enough answered.
+func (c *contact) callRoll(ctx context.Context, patience time.Duration) bool {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	fresh, err := c.up.FreshHeight(ctx)
+	if err != nil {
+		return false
+	}
+	if !c.called.Load() {
+		c.raiseFloor(fresh.Height)
+		c.called.Store(true)
+	}
+	c.assured.Store(&began)
+	return true
+}
+
+func (c *contact) raiseFloor(height uint64) {
+	for floor := c.floor.Load(); floor < height && !c.floor.CompareAndSwap(floor, height); {
+		floor = c.floor.Load()
+	}
+}
+
+// notReached says why the node may not answer from a height, or returns "".
+func (c *contact) notReached(height uint64) string {
+	if !c.called.Load() {
+		return "it has not heard from enough ledger nodes since it started"
+	} else if floor := c.floor.Load(); height < floor {
+		return fmt.Sprintf("it is catching up after a start, and is at block %d of %d", height, max(floor, c.up.Tip().Height))
+	}
+	return ""
+}
+
+// likelyTip is the highest block known, plus those that a silence may be hiding.
+func (c *contact) likelyTip() uint64 { return c.up.Tip().Height + c.unseen() }
+
+// unseen returns how many blocks a silence may be hiding.
+func (c *contact) unseen() uint64 {
+	if silent := since(*cmp.Or(c.assured.Load(), &c.started)); silent > c.silence {
+		return uint64(silent / c.genesis.BlockTime())
+	}
+	return 0
+}
+
+// freshness describes an answer from a height.
+func (c *contact) freshness(height uint64) *api.Freshness {
+	f := &api.Freshness{BlocksBehind: max(c.up.Tip().Height, height) - height}
+	switch assured := c.assured.Load(); {
+	case assured == nil:
+		f.Reason = "the node has not heard from the ledger yet"
+	case since(*assured) > c.silence:
+		f.Reason = fmt.Sprintf("the node has heard of no new block for %v: it was paused or cut off, or the ledger has halted",
+			since(*assured).Round(time.Second))
+	case time.Duration(f.BlocksBehind)*c.genesis.BlockTime() > c.silence:
+		f.Reason = fmt.Sprintf("the position is %d blocks behind the ledger", f.BlocksBehind)
+	}
+	f.Stale = f.Reason != ""
+	return f
+}

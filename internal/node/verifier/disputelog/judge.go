@@ -1,0 +1,217 @@
+package disputelog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// Truth is the roots that a node has computed itself, for a run of batches.
+// It is a value, so one judgement sees one set of roots.
+type Truth struct {
+	First uint64
+	Roots []merkle.Hash
+}
+
+// Root returns a batch's true root, if it is known.
+func (t Truth) Root(batch uint64) (merkle.Hash, bool) {
+	if batch < t.First || batch > t.Last() {
+		return merkle.Hash{}, false
+	}
+	return t.Roots[batch-t.First], true
+}
+
+// Last returns the last batch that has been replayed.
+func (t Truth) Last() uint64 { return t.First + uint64(len(t.Roots)) - 1 }
+
+// With returns t with the next batch's root.
+func (t Truth) With(root merkle.Hash) Truth {
+	return Truth{First: t.First, Roots: append(slices.Clip(t.Roots), root)}
+}
+
+// From returns t without the batches before number, which must be known.
+func (t Truth) From(number uint64) Truth {
+	return Truth{First: max(number, t.First), Roots: t.Roots[max(number, t.First)-t.First:]}
+}
+
+// Judge gives verdicts as of one ledger height.
+type Judge struct {
+	Params game.Params
+	Truth  Truth
+	Height uint64
+}
+
+func (j Judge) verdict(batch uint64, parent, root merkle.Hash) api.Verdict {
+	trueRoot, checked := j.Truth.Root(batch)
+	switch {
+	case j.falseParent(batch, parent):
+		return api.Verdict_VERDICT_INVALID
+	case !checked:
+		return api.Verdict_VERDICT_NOT_YET_CHECKED
+	case root == trueRoot:
+		return api.Verdict_VERDICT_VALID
+	}
+	return api.Verdict_VERDICT_INVALID
+}
+
+func (j Judge) falseParent(batch uint64, parent merkle.Hash) bool {
+	trueParent, known := j.Truth.Root(batch - 1)
+	return known && parent != trueParent
+}
+
+// fork sums up the claims of a batch that do not build on a false parent.
+type fork struct {
+	valid      bool   // the true root has been backed
+	defended   uint64 // and has a backer that cannot be out before this height, or 0
+	closes     uint64 // when the first window with a live root closes, or 0
+	last       uint64 // the last backing
+	contenders int    // live roots not known to be valid
+}
+
+func (j Judge) fork(o *Outline) (f fork) {
+	for i := range o.Claims {
+		c := &o.Claims[i]
+		if c.Removed || j.falseParent(o.Number, c.Parent) {
+			continue
+		}
+		valid := j.verdict(o.Number, c.Parent, c.Root) == api.Verdict_VERDICT_VALID
+		f.valid, f.last = f.valid || valid, max(f.last, c.Last)
+		if c.Live == 0 {
+			continue
+		}
+		if closes := c.Opened + j.Params.Window; f.closes == 0 || closes < f.closes {
+			f.closes = closes
+		}
+		if valid {
+			f.defended = cmp.Or(o.Falls[i], j.Height+j.Params.Clock)
+		} else {
+			f.contenders++
+		}
+	}
+	return f
+}
+
+// State returns how far a batch has come. It is final only if this node agrees.
+func (j Judge) State(o *Outline) api.PostedState {
+	if root, checked := j.Truth.Root(o.Number); checked && o.decided() && root == o.Final.Root {
+		return api.PostedState_POSTED_STATE_FINAL
+	} else if checked && j.fork(o).valid {
+		return api.PostedState_POSTED_STATE_CLAIMED
+	}
+	return api.PostedState_POSTED_STATE_POSTED
+}
+
+// BlocksToFinal returns the fewest blocks in which a batch can be final.
+func (j Judge) BlocksToFinal(o *Outline) uint64 {
+	if o.decided() {
+		return 0
+	}
+	if closes := j.fork(o).closes; closes != 0 {
+		return max(closes, j.Height+1) - j.Height
+	}
+	return j.Params.Window + 1
+}
+
+// Safety is how near a root that a node does not accept is to becoming final.
+type Safety struct {
+	// Until is the first height at which one can be.
+	Until              uint64
+	Invalid, Unchecked int // roots with a backer that is not out
+}
+
+// Safety weighs all the recorded batches.
+func (j Judge) Safety(outlines []Outline) Safety {
+	// A root in a block that the node has not seen yet needs a whole window.
+	s := Safety{Until: j.Height + j.Params.Window}
+	for i := range outlines {
+		o := &outlines[i]
+		if o.decided() {
+			if j.State(o) != api.PostedState_POSTED_STATE_FINAL {
+				s.Until = min(s.Until, o.Final.Height)
+			}
+			continue
+		}
+		for k := range o.Claims {
+			if c := &o.Claims[k]; c.Live > 0 && !c.Removed {
+				switch j.verdict(o.Number, c.Parent, c.Root) {
+				case api.Verdict_VERDICT_INVALID:
+					s.Invalid++
+				case api.Verdict_VERDICT_NOT_YET_CHECKED:
+					s.Unchecked++
+				}
+			}
+		}
+		f := j.fork(o)
+		if f.contenders == 0 {
+			continue
+		}
+		// The ledger waits for the duels, but only while the true root has a backer.
+		// In ranked duels it does not wait for long.
+		waits := f.defended
+		if j.Params.Ranked() {
+			waits = min(waits, f.last+j.Params.Grace())
+		}
+		s.Until = min(s.Until, max(f.closes, waits))
+	}
+	return s
+}
+
+// Batch describes a batch with up to limit of its roots.
+func (j Judge) Batch(o *Outline, limit int) *api.Batch {
+	out := &api.Batch{
+		Number: o.Number, State: j.State(o), SealedHeight: o.Height, Frames: o.Count,
+		FirstTransaction: o.First, Transactions: o.Posted - o.First,
+		RootCount: uint32(len(o.Claims)), WindowCloses: j.fork(o).closes, BlocksToFinal: j.BlocksToFinal(o),
+		Overtime: o.WaitsFor.Tell(),
+	}
+	if root, checked := j.Truth.Root(o.Number); checked {
+		out.TrueRoot = root.String()
+	}
+	if o.decided() {
+		out.FinalHeight, out.FinalRoot = o.Final.Height, o.Final.Root.String()
+	}
+	for i := range o.Claims {
+		c := &o.Claims[i]
+		verdict := j.verdict(o.Number, c.Parent, c.Root)
+		if verdict == api.Verdict_VERDICT_INVALID {
+			out.InvalidRoots++
+		}
+		if c.Removed {
+			out.RemovedRoots++
+		}
+		if len(out.Roots) < limit || verdict == api.Verdict_VERDICT_VALID {
+			out.Roots = append(out.Roots, &api.RootClaim{
+				Root: c.Root.String(), Parent: c.Parent.String(), Verdict: verdict, Standing: o.standing(c),
+				ClaimedHeight: c.First, Backers: c.Backers, LiveBackers: c.Live,
+			})
+		}
+	}
+	slices.SortStableFunc(out.Roots, func(a, b *api.RootClaim) int { return validFirst(a.Verdict, b.Verdict) })
+	out.Roots = out.Roots[:min(limit, len(out.Roots))]
+	return out
+}
+
+func (o *Outline) standing(c *Claim) api.Standing {
+	switch {
+	case c.Removed:
+		return api.Standing_STANDING_REMOVED
+	case o.decided():
+		return api.Standing_STANDING_FINAL
+	case c.Live == 0:
+		return api.Standing_STANDING_BEATEN
+	}
+	return api.Standing_STANDING_LIVE
+}
+
+func validFirst(a, b api.Verdict) int {
+	rank := func(v api.Verdict) int {
+		if v == api.Verdict_VERDICT_VALID {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Compare(rank(a), rank(b))
+}

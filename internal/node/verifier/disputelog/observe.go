@@ -1,0 +1,240 @@
+package disputelog
+
+import (
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+)
+
+// Observe records a block. The game is as the block left it. It returns the
+// batches that the block decided, and an outline of all that are recorded.
+// Neither changes afterwards.
+func (c *Chronicle) Observe(e *ledger.Effects, g *game.State) (decided []*Story, outlines []Outline) {
+	c.Height, c.Overtime = e.Height, OvertimeOf(g)
+	for _, placed := range e.Frames {
+		c.OpenCounts = append(c.OpenCounts, uint16(history.Count(placed)))
+	}
+	if e.Sealed != nil {
+		b := &batch{Outline: Outline{Batch: *e.Sealed, First: e.Sealed.Posted, Game: g.Params()}, Counts: c.OpenCounts}
+		for _, count := range b.Counts {
+			b.First -= uint64(count)
+		}
+		c.Batches, c.OpenCounts = append(c.Batches, b), nil
+	}
+	var cause uint64 // the batch of the last defeat or removal, which comes just before its Out
+	for _, event := range e.Game {
+		switch event := event.(type) {
+		case game.DuelEnded:
+			cause = event.Duel.Batch
+		case game.Removed:
+			cause = event.Batch
+		case game.Out:
+			c.putOut(event.Stake, e.Height, cause)
+		}
+		c.observe(event, e, g)
+	}
+	for _, b := range c.Batches {
+		if b.Final.Height == e.Height {
+			decided = append(decided, c.Story(b.Number))
+		}
+	}
+	return decided, c.Outlines()
+}
+
+// Outlines returns the recorded batches in order. Like Observe, it needs the chronicle to itself.
+func (c *Chronicle) Outlines() []Outline {
+	outlines := make([]Outline, len(c.Batches))
+	for i, b := range c.Batches {
+		outlines[i], b.shared = c.outline(b), true
+	}
+	c.noteFalls(outlines)
+	return outlines
+}
+
+// noteFalls looks only at the stakes that are in duels, of which there are few.
+func (c *Chronicle) noteFalls(outlines []Outline) {
+	outAt := map[game.StakeID]uint64{}
+	for _, d := range c.duels {
+		for side, id := range d.Stakes {
+			runsFrom := c.Height // its rival may move at once
+			if side == d.mover() {
+				runsFrom = d.Since
+			}
+			if at := runsFrom + c.Clock - d.Used[side]; outAt[id] == 0 || at < outAt[id] {
+				outAt[id] = at
+			}
+		}
+	}
+	type tally struct{ backers, last uint64 }
+	dueling := map[place]tally{}
+	for id, at := range outAt {
+		if s := c.Stakes[id]; s != nil && s.Out == game.NotOut {
+			for _, claim := range s.Backed {
+				dueling[claim] = tally{dueling[claim].backers + 1, max(dueling[claim].last, at)}
+			}
+		}
+	}
+	for claim, t := range dueling {
+		if o := &outlines[claim.Batch-c.Floor-1]; t.backers == uint64(o.Claims[claim.Claim].Live) {
+			if o.Falls == nil {
+				o.Falls = map[int]uint64{}
+			}
+			o.Falls[claim.Claim] = t.last
+		}
+	}
+}
+
+func (c *Chronicle) observe(event game.Event, block *ledger.Effects, g *game.State) {
+	height := block.Height
+	switch e := event.(type) {
+	case game.Backed:
+		if !e.Late { // a late entry is only a link in its stake's chain
+			c.back(e, g)
+		}
+	case game.Dealt:
+		if b := c.batch(e.Batch); b != nil {
+			b.deal(e, height)
+		}
+	case game.Forfeited:
+		if s := c.Stakes[e.Stake.ID]; s != nil {
+			s.Forfeited, s.PaidTo = true, e.To
+		}
+	case game.Finalized:
+		if b := c.batch(e.Batch); b != nil {
+			b.Final = game.Final{Batch: e.Batch, Root: e.Root, Height: height}
+		}
+	case game.Removed:
+		if i, ok := c.claims[e.Entry]; ok && !e.Late {
+			claim := &c.batch(e.Batch).edit()[i]
+			claim.Thrown++
+			claim.Removed = claim.Thrown >= claim.Backers
+		}
+	default:
+		c.observeDuel(event, height, block.Image)
+	}
+}
+
+func (c *Chronicle) back(e game.Backed, g *game.State) {
+	b := c.batch(e.Batch)
+	if b == nil {
+		return
+	}
+	c.Clock = g.Params().Clock
+	i, known := c.claims[e.Entry]
+	if !known {
+		i, b.Claims = len(b.Claims), append(b.edit(), Claim{Parent: e.Parent, Root: e.Root, First: e.At})
+		c.claims[e.Entry] = i
+	}
+	claim := &b.edit()[i]
+	claim.Last, claim.Opened, claim.Removed = e.At, e.Opened, false
+	claim.Backers++
+	claim.Live++
+	b.Backings = append(b.Backings, backing{Stake: e.Stake, Claim: i, At: e.At})
+
+	s := c.Stakes[e.Stake]
+	if s == nil {
+		// If the stake is gone by the end of the block, its Out event fills this in.
+		now, _ := g.Stake(e.Stake)
+		s = &stake{Facts: Facts{Stake: game.Stake{ID: e.Stake, Owner: e.Owner, Amount: now.Amount, Chartered: now.Chartered}}}
+		c.Stakes[e.Stake] = s
+	}
+	s.Backed = append(s.Backed, place{Batch: e.Batch, Claim: i})
+}
+
+func (b *batch) deal(e game.Dealt, height uint64) {
+	b.Dealt++
+	b.Rounds = b.Rounds[max(0, len(b.Rounds)+1-maxRounds):]
+	b.Rounds = append(b.Rounds, round{Height: height, Number: b.Dealt, Stakes: e.Stakes, Tables: e.Tables, Duels: e.Duels})
+}
+
+func (c *Chronicle) putOut(out game.Stake, height, batch uint64) {
+	s := c.Stakes[out.ID]
+	if s == nil || s.Out != game.NotOut {
+		return
+	}
+	s.Stake, s.OutAt, s.OutIn = out, height, batch
+	for _, at := range s.Backed {
+		// A batch that was decided in an earlier block stays as it was told.
+		if b := c.batch(at.Batch); !b.decided() || b.Final.Height == height {
+			b.edit()[at.Claim].Live--
+		}
+	}
+}
+
+func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Hash) {
+	switch e := event.(type) {
+	case game.DuelStarted:
+		b, sides := c.batch(e.Duel.Batch), e.Duel.Sides
+		if b == nil {
+			return
+		}
+		b.Started++
+		if b.Duels == nil {
+			b.Duels = map[game.DuelID]*duel{}
+		}
+		d := &duel{
+			ID: e.Duel.ID, Parent: e.Duel.Parent, Started: height, Round: b.Dealt, Since: e.Duel.Since,
+			Stakes: [2]game.StakeID{sides[0].Stake, sides[1].Stake}, Roots: [2]merkle.Hash{sides[0].Root, sides[1].Root},
+		}
+		b.Duels[d.ID], c.duels[d.ID] = d, d
+	case game.Split:
+		if d := c.duels[e.Duel.ID]; d != nil {
+			d.move(move{Height: height, Start: e.Duel.Start, Steps: e.Duel.Span * uint64(len(e.Duel.Cuts)-1), Waited: e.Waited})
+		}
+	case game.Stepped:
+		if d := c.duels[e.Duel.ID]; d != nil {
+			d.move(move{Height: height, Start: e.Position, Steps: 1, Waited: e.Waited})
+			d.Step = &step{Position: e.Position, ProofBytes: len(e.Proof), Post: e.Post, Claimed: e.Claimed}
+			d.Step.Description, _ = machine.Named(image).Describe(e.Position, e.Proof) // the ledger ran this proof, so it reads
+		}
+	case game.DuelEnded:
+		if d := c.duels[e.Duel.ID]; d != nil {
+			d.Ended, d.Reason, d.Loser = height, e.Reason, e.Loser
+			delete(c.duels, d.ID)
+			if b := c.batch(e.Duel.Batch); b != nil && d.Reason == game.NotOut {
+				c.drop(b, d)
+			}
+		}
+	}
+}
+
+// drop keeps a duel that ended with no winner, if it had a move and there is room.
+func (c *Chronicle) drop(b *batch, d *duel) {
+	if len(d.Moves) == 0 {
+		delete(b.Duels, d.ID)
+		return
+	}
+	kept := 0
+	for _, other := range c.Batches {
+		kept += other.Dropped
+	}
+	if kept < maxDropped {
+		b.Dropped++
+		return
+	}
+	delete(b.Duels, d.ID)
+	if b.Unlisted == nil {
+		b.Unlisted = map[game.Entry]played{}
+	}
+	for side, root := range d.Roots {
+		entry := game.Entry{Batch: b.Number, Parent: d.Parent, Root: root}
+		b.Unlisted[entry] = b.Unlisted[entry].plus(d.played(side))
+	}
+}
+
+func (d *duel) played(side int) (sum played) {
+	for i := side; i < len(d.Moves); i += 2 {
+		sum = sum.plus(played{1, d.Moves[i].Waited})
+	}
+	return sum
+}
+
+// mover returns the side whose turn it is: 0 for the one that split first.
+func (d *duel) mover() int { return len(d.Moves) % 2 }
+
+func (d *duel) move(m move) {
+	d.Used[d.mover()] += m.Waited
+	d.Moves, d.Since = append(d.Moves, m), m.Height
+}

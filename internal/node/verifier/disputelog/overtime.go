@@ -1,0 +1,58 @@
+package disputelog
+
+import (
+	"fmt"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+)
+
+// Overtime is a batch that is next to be final, and is undecided after its window. All later batches wait for it.
+type Overtime struct {
+	game.Fork
+	Since     uint64 // the block that would have decided it with no dispute
+	DecidedBy uint64 // the last block that can
+}
+
+// OvertimeOf returns nil unless the game is in overtime.
+func OvertimeOf(g *game.State) *Overtime {
+	fork, over := g.Overtime()
+	if !over {
+		return nil
+	}
+	params := g.Params()
+	return &Overtime{Fork: fork, Since: fork.Opened + params.Window, DecidedBy: max(fork.Opened, g.Final().Height) + params.Bound()}
+}
+
+// Blocks returns how long the overtime has lasted at a height. It is 0 for nil.
+func (o *Overtime) Blocks(height uint64) uint64 {
+	if o == nil {
+		return 0
+	}
+	return height - o.Since
+}
+
+// Tell describes the overtime for users who wait. It returns nil for nil.
+func (o *Overtime) Tell() *api.Overtime {
+	if o == nil {
+		return nil
+	}
+	why := fmt.Sprintf("%d stakes still back %d different roots for it, and it is final once duels have left one", o.Live, o.LiveRoots)
+	if o.LiveRoots < 2 {
+		why = "a crowd of backings is holding its window open, so that none of them is shut out"
+	}
+	return &api.Overtime{
+		Batch: o.Batch, SinceHeight: o.Since, DecidedByHeight: o.DecidedBy,
+		LiveRoots: uint32(o.LiveRoots), LiveStakes: uint32(o.Live), Duels: uint32(o.Duels),
+		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest.",
+			o.Batch, o.Since, why, o.DecidedBy),
+	}
+}
+
+// Edition returns the API's number for a game.
+func Edition(p game.Params) uint32 {
+	if p.Ranked() {
+		return 1
+	}
+	return 2
+}

@@ -1,0 +1,133 @@
+package history
+
+import (
+	"encoding/hex"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// Side returns a side of a book as the API names it.
+func Side(s frame.Side) api.OrderSide { return api.OrderSide(s + 1) }
+
+func route(k frame.Kind) api.Route { return api.Route(k + 1) }
+
+// transaction describes the page's i'th transaction in full.
+func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
+	tx := &p.txs[i]
+	out := &api.Transaction{
+		Number: p.first + uint64(i), Height: p.height, Batch: p.batch,
+		Route: route(tx.kind), Effect: tx.effect, Account: tx.account, Key: tx.key, Sequence: tx.sequence,
+		SignatureTag: hex.EncodeToString(tx.signatureTag), InboxNumber: tx.inboxNumber,
+	}
+	var deposit frame.DepositItem
+	if tx.kind == frame.Deposit && deposit.Decode(tx.body) {
+		out.Operations = []*api.Operation{describeDeposit(&deposit)}
+	} else if body, err := frame.ParseBody(tx.body); err == nil {
+		out.Id, out.LastBlock = tx.id(chain).String(), body.LastBlock
+		ops := body.OpReader()
+		for op := (frame.Op{}); ops.Next(&op); {
+			out.Operations = append(out.Operations, describeOp(&op))
+		}
+	}
+	for j, outcome := range tx.outcomes[:min(len(tx.outcomes), len(out.Operations))] {
+		out.Operations[j].Outcome = exchange.Outcome(outcome).String()
+	}
+	events := p.eventsOf(tx)
+	for j := range events {
+		v := &events[j]
+		if int(v.Op) >= len(out.Operations) {
+			continue
+		}
+		switch op := out.Operations[v.Op]; v.Kind {
+		case exchange.Filled:
+			op.Trades = append(op.Trades, p.trade(v))
+		case exchange.Withdrew:
+			op.Withdrawal = &api.Payout{Number: v.After, To: op.PublicKey, Asset: uint32(v.Asset), Amount: v.Amount}
+			if tx.kind == frame.Deposit {
+				op.Withdrawal.To = hex.EncodeToString(deposit.Refund[:])
+			}
+		case exchange.AccountOpened:
+			op.NewAccount, op.NewKey = new(v.Account), new(v.After)
+		case exchange.KeyAdded:
+			op.NewKey = new(v.After)
+		}
+	}
+	return out
+}
+
+func describeDeposit(d *frame.DepositItem) *api.Operation {
+	op := &api.Operation{Kind: "deposit", Asset: uint32(d.Asset), Amount: d.Amount}
+	if d.Account == frame.NewAccount {
+		op.PublicKey = hex.EncodeToString(d.PublicKey[:])
+	} else {
+		op.To = d.Account
+	}
+	return op
+}
+
+func describeOp(op *frame.Op) *api.Operation {
+	out := &api.Operation{
+		Kind: op.Kind.String(), Asset: uint32(op.Asset), Amount: op.Amount, To: op.Account,
+		Market: uint32(op.Market), Price: op.Price, Lots: op.Lots, OrderId: op.OrderID, TradeOnly: op.TradeOnly, Key: op.Key,
+		Reference: op.Reference.String(),
+	}
+	switch op.Kind {
+	case frame.PlaceOrder:
+		out.Side, out.TimeInForce = Side(op.Side), op.TimeInForce.String()
+	case frame.Withdraw, frame.OpenAccount, frame.AddKey:
+		out.PublicKey = hex.EncodeToString(op.PublicKey[:])
+	}
+	return out
+}
+
+// trade describes a Filled event, which is told from the maker's side.
+func (p *page) trade(v *event) *api.Trade {
+	return &api.Trade{
+		Transaction: p.number(v), Height: p.height, Market: uint32(v.Market), Price: v.Price, Lots: v.Amount,
+		TakerSide: Side(v.Side.Opposite()), Taker: v.Other, TakerOrder: v.OtherOrderID, Maker: v.Account, MakerOrder: v.OrderID,
+	}
+}
+
+// decodedTx keeps one transaction's operations, since a statement may have a line for each of 256.
+type decodedTx struct {
+	number uint64
+	ops    []frame.Op
+}
+
+func (d *decodedTx) reference(body []byte, number uint64, op int) string {
+	if len(d.ops) == 0 || d.number != number {
+		tx, _ := frame.ParseBody(body)
+		d.number, d.ops = number, tx.AppendOps(d.ops[:0])
+	}
+	if op >= len(d.ops) {
+		return ""
+	}
+	return d.ops[op].Reference.String()
+}
+
+// line describes a Credited or Debited event.
+func (p *page) line(chain frame.ChainID, v *event, before []*api.StatementLine, last *decodedTx) *api.StatementLine {
+	line := &api.StatementLine{
+		Transaction: p.number(v), Operation: uint32(v.Op), Height: p.height, TimeMs: p.timeMs,
+		Reason: v.Reason.String(), Asset: uint32(v.Asset), Balance: v.After,
+	}
+	if n := len(before); n > 0 && before[n-1].Transaction == line.Transaction { // spares hashing 256 payments 256 times
+		line.TransactionId = before[n-1].TransactionId
+	} else if tx := &p.txs[v.tx]; tx.signed() {
+		line.TransactionId = tx.id(chain).String()
+	}
+	if v.Kind == exchange.Credited {
+		line.Credit = v.Amount
+	} else {
+		line.Debit = v.Amount
+	}
+	if v.Other != exchange.NoAccount {
+		line.Counterparty = new(v.Other)
+	}
+	if v.Reason == exchange.ByTransfer {
+		line.Reference = last.reference(p.txs[v.tx].body, line.Transaction, int(v.Op))
+	}
+	return line
+}

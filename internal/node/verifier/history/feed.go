@@ -1,0 +1,149 @@
+package history
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
+)
+
+// Each method here returns a feed's next message, from a transaction number.
+// A message takes a bounded time to make, and stays well under the 4 MiB that
+// gRPC clients accept: it reads this many bytes of pages, and one page more.
+const (
+	fullStepBytes    = 64 << 10
+	compactStepBytes = 1 << 20
+)
+
+// step passes pages to take until it refuses one, the budget is spent or there
+// are no more. It returns how far that has covered the posted order.
+func (v View) step(all iter.Seq2[*page, error], from uint64, budget int, take func(*page) bool) (next, height uint64, _ error) {
+	for p, err := range all {
+		if err != nil {
+			return 0, 0, err
+		}
+		if budget <= 0 || !take(p) {
+			return p.first, p.height - 1, nil
+		}
+		budget -= p.bytes
+	}
+	return max(from, v.End().Transactions), v.End().Height, nil
+}
+
+// involving is a scan of the pages that an account has a part in, or of all if it is nil.
+func (v View) involving(account *uint64, from uint64) iter.Seq2[*segmentlog.Record, error] {
+	if account == nil {
+		return v.Scan(from)
+	}
+	return v.Find(accountTerm(*account, 0), accountTerm(*account, signerSlot), from)
+}
+
+// Transactions returns transactions in full: all, or those that an account
+// signed or that changed its balances.
+func (v View) Transactions(from uint64, account *uint64) (*api.WatchTransactionsResponse, error) {
+	out := new(api.WatchTransactionsResponse)
+	var err error
+	out.Next, out.Height, err = v.step(pages(v.involving(account, from)), from, fullStepBytes, func(p *page) bool {
+		for i := p.indexFrom(from); i < len(p.txs); i++ {
+			tx := &p.txs[i]
+			if account == nil || tx.signed() && tx.account == *account ||
+				slices.ContainsFunc(p.eventsOf(tx), func(e event) bool { return e.changesBalance() && e.Account == *account }) {
+				out.Transactions = append(out.Transactions, p.transaction(v.chain, i))
+			}
+		}
+		return true
+	})
+	return out, err
+}
+
+// Outcomes returns the outcomes of a run of one block's transactions.
+func (v View) Outcomes(from uint64, ids bool) (*api.WatchOutcomesResponse, error) {
+	const maxTransactions = 32 << 10 // skipped ones take more room here than in a page
+	out := &api.WatchOutcomesResponse{First: from}
+	var err error
+	out.Next, out.Height, err = v.step(pagesBy((*page).decodeTransactions, v.Scan(from)), from, compactStepBytes, func(p *page) bool {
+		if out.PostedHeight != 0 && out.PostedHeight != p.height || len(out.Keys) >= maxTransactions {
+			return false
+		}
+		if out.PostedHeight == 0 {
+			reserve(out, int(min(v.End().Transactions-p.first, maxTransactions+pageTransactions)), ids)
+		}
+		out.PostedHeight = p.height
+		for i := p.indexFrom(from); i < len(p.txs); i++ {
+			tx := &p.txs[i]
+			out.Routes, out.Effects = append(out.Routes, byte(route(tx.kind))), append(out.Effects, byte(tx.effect))
+			out.Keys, out.Sequences = append(out.Keys, tx.key), append(out.Sequences, tx.sequence)
+			out.OperationCounts, out.Outcomes = append(out.OperationCounts, uint32(len(tx.outcomes))), append(out.Outcomes, tx.outcomes...)
+			if ids {
+				id := tx.id(v.chain)
+				out.Ids = append(out.Ids, id[:]...)
+			}
+		}
+		out.Trades += p.tradesFrom(from)
+		return true
+	})
+	return out, err
+}
+
+// reserve makes room for so many transactions, since growing would copy them several times.
+func reserve(out *api.WatchOutcomesResponse, count int, ids bool) {
+	out.Routes, out.Effects, out.Outcomes = make([]byte, 0, count), make([]byte, 0, count), make([]byte, 0, count)
+	out.Keys, out.Sequences, out.OperationCounts = make([]uint64, 0, count), make([]uint64, 0, count), make([]uint32, 0, count)
+	if ids {
+		out.Ids = make([]byte, 0, count*len(merkle.Hash{}))
+	}
+}
+
+// Trades returns trades: all, or those of a market, of an account, or both.
+func (v View) Trades(from uint64, market *uint32, account *uint64) (*api.WatchTradesResponse, error) {
+	records := v.involving(account, from)
+	if account == nil && market != nil {
+		term := tradedMarkets.term(uint64(*market))
+		records = v.Find(term, term, from)
+	}
+	out := new(api.WatchTradesResponse)
+	var err error
+	out.Next, out.Height, err = v.step(pages(records), from, compactStepBytes, func(p *page) bool {
+		events := p.eventsFrom(from)
+		for i := range events {
+			e := &events[i]
+			if e.Kind == exchange.Filled && (market == nil || *market == uint32(e.Market)) &&
+				(account == nil || *account == e.Account || *account == e.Other) {
+				out.Trades = append(out.Trades, p.trade(e))
+			}
+		}
+		return true
+	})
+	return out, err
+}
+
+// Book returns the levels of a market that changed, each as it was left.
+func (v View) Book(from uint64, market uint8) (*api.WatchBookResponse, error) {
+	type level struct {
+		side  frame.Side
+		price uint64
+	}
+	out, changed := new(api.WatchBookResponse), map[level]*api.LevelChange{}
+	var err error
+	out.Next, out.Height, err = v.step(pages(v.Scan(from)), from, compactStepBytes, func(p *page) bool {
+		events := p.eventsFrom(from)
+		for i := range events {
+			e := &events[i]
+			if !e.changesBook() || e.Market != market {
+				continue
+			}
+			change := changed[level{e.Side, e.Price}]
+			if change == nil {
+				change = &api.LevelChange{Side: Side(e.Side), Price: e.Price}
+				changed[level{e.Side, e.Price}], out.Changes = change, append(out.Changes, change)
+			}
+			change.Lots = e.After
+		}
+		return true
+	})
+	return out, err
+}

@@ -1,0 +1,162 @@
+// Package history remembers what replay did, for lookups, statements and feeds.
+//
+// The state says what is, and history says how it came to be. None of it is
+// needed to check a root or win a duel, and all of it can be made again from
+// the ledger's blocks. So it is written after replay and apart from it, and
+// only as much is kept as fits a budget of disk.
+//
+// A block becomes a few records in a [segmentlog.Log]:
+//
+//	pages     up to 256 transactions each: bodies, outcomes and events, but no signatures
+//	batches   the story of each batch that the block made final
+//	summary   the block's rates and slots
+//
+// A page is indexed by its transactions' ids and sequence numbers, and by the
+// balances that it changed. To find a transaction is to look a short hash of
+// its id up in each segment, read the one page that matches, and hash its bodies.
+// Feeds read the same pages in order, so a feed holds no queue: its whole state
+// is the number of the next transaction, which means the same on every node.
+package history
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
+)
+
+// Position is a point between two ledger blocks.
+type Position = segmentlog.Position
+
+// ErrDropped means that what was asked for is older than the oldest block kept.
+var ErrDropped = segmentlog.ErrDropped
+
+// The kinds of record, besides [segmentlog.BlockEnd], which holds the summary.
+const (
+	pageRecord segmentlog.Kind = iota + 1
+	batchRecord
+	disputeRecord
+)
+
+// ListedRoots is the most roots that a batch has in a list of batches.
+const ListedRoots = 16
+
+// Block is one replayed ledger block.
+type Block struct {
+	// Summary has the height, the time and the run of transaction numbers.
+	// [Store.Append] fills in its counts of operations and trades.
+	Summary *api.BlockSummary
+	Batch   uint64 // that its frames belong to
+	Frames  []frame.Placed
+	Results *exchange.Recorder // of running Frames; nil if there are none
+	Decided []*api.GetDisputeResponse
+}
+
+// Store is the writing end of history, for one goroutine. Any may call View and Sync.
+type Store struct {
+	log     *segmentlog.Log
+	chain   frame.ChainID
+	encoder blockEncoder
+}
+
+// Open recovers the history in dir, which may take budget bytes. It ends
+// at start or later: if it did not reach so far, there is a gap.
+func Open(dir string, chain frame.ChainID, budget int64, start Position) (*Store, error) {
+	log, err := segmentlog.Open(dir, budget, start, termsOf(chain))
+	if err != nil {
+		return nil, err
+	}
+	return &Store{log: log, chain: chain}, nil
+}
+
+// LeaveFree makes history drop its oldest part, whatever its budget, while the disk has fewer bytes free.
+func (s *Store) LeaveFree(bytes int64) { s.log.LeaveFree(bytes) }
+
+// Append adds the next block, unless it is already there.
+func (s *Store) Append(b *Block) error {
+	if end := s.log.View().End(); b.Summary.Height <= end.Height {
+		return nil
+	} else if end != b.before() {
+		return fmt.Errorf("history ends at %+v, and cannot go on from %+v", end, b.before())
+	}
+	records, err := s.encoder.encode(b)
+	if err != nil {
+		return err
+	}
+	return s.log.Append(records)
+}
+
+func (b *Block) before() Position {
+	return Position{Height: b.Summary.Height - 1, Transactions: b.Summary.FirstTransaction}
+}
+
+// encode returns all of a block's records, which last until the next call.
+func (e *blockEncoder) encode(b *Block) ([]segmentlog.Record, error) {
+	summary, before := b.Summary, b.before()
+	records, next := e.pages(b)
+	after := segmentlog.Record{Height: summary.Height, First: before.Transactions + uint64(summary.Transactions)}
+	if next != after.First {
+		return nil, fmt.Errorf("block %d has %d transactions by the ledger's count and %d by replay's",
+			summary.Height, summary.Transactions, next-before.Transactions)
+	}
+	var err error
+	add := func(kind segmentlog.Kind, prefix []byte, message proto.Message) {
+		if record := after; err == nil {
+			record.Kind = kind
+			record.Payload, err = proto.MarshalOptions{}.MarshalAppend(prefix, message)
+			records = append(records, record)
+		}
+	}
+	for _, story := range b.Decided {
+		add(batchRecord, batchPrefix(story.Batch), Listed(story.Batch))
+		add(disputeRecord, batchPrefix(story.Batch), story)
+	}
+	add(segmentlog.BlockEnd, nil, summary)
+	return records, err
+}
+
+// Skip passes over the blocks up to a position, unless they are already there.
+// Views then start there, until a [Filler] has closed the gap.
+func (s *Store) Skip(to Position) error {
+	if to.Height <= s.log.View().End().Height {
+		return nil
+	}
+	return s.log.Skip(to)
+}
+
+// A batch's records start with its number and its count of invalid roots, for the indexer.
+const batchPrefixBytes = 12
+
+func batchPrefix(b *api.Batch) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, b.Number), b.InvalidRoots)
+}
+
+// Listed returns a copy of b with no more than [ListedRoots] roots.
+func Listed(b *api.Batch) *api.Batch {
+	listed := proto.CloneOf(b)
+	listed.Roots = listed.Roots[:min(len(listed.Roots), ListedRoots)]
+	return listed
+}
+
+// Mend repairs what a read found damaged, or cuts it out and leaves a gap. Any goroutine may call it.
+func (s *Store) Mend(found error) error { return s.log.Mend(found) }
+
+// Sync makes every block appended so far survive a power loss.
+func (s *Store) Sync() error { return s.log.Sync() }
+
+// Close closes the store and all its views.
+func (s *Store) Close() error { return s.log.Close() }
+
+// View is history at one moment. It never changes, and any goroutine may read it.
+type View struct {
+	*segmentlog.View
+	chain frame.ChainID
+}
+
+// View returns history as it is now.
+func (s *Store) View() View { return View{s.log.View(), s.chain} }

@@ -1,0 +1,165 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// ErrNotFound means that no block in the view has what was asked for.
+var ErrNotFound = errors.New("not in this node's history")
+
+// LacksTransactions reports whether any was posted before the view starts.
+func (v View) LacksTransactions() bool { return v.Start().Transactions > 0 }
+
+// ByNumber returns the transaction at a place in the posted order.
+func (v View) ByNumber(number uint64) (*api.Transaction, error) {
+	for p, err := range pages(v.Scan(number)) {
+		if err != nil {
+			return nil, err
+		}
+		return p.transaction(v.chain, p.indexFrom(number)), nil
+	}
+	return nil, ErrNotFound
+}
+
+// BySequence returns the transaction that used up a key's sequence number.
+func (v View) BySequence(key, sequence uint64, forced bool) (*api.Transaction, error) {
+	return v.newest(sequenceTerm(key, sequence), func(tx *entry) bool {
+		return tx.signed() && tx.effect == api.Effect_EFFECT_APPLIED &&
+			tx.key == key && tx.sequence == sequence && (tx.kind == frame.Forced) == forced
+	})
+}
+
+// Deposit returns the deposit that had a number in the ledger's inbox.
+func (v View) Deposit(inboxNumber uint64) (*api.Transaction, error) {
+	return v.newest(deposits.term(inboxNumber), func(tx *entry) bool { return tx.inboxNumber == inboxNumber })
+}
+
+// ByID returns the transaction with an id: the copy that was applied if there
+// is one, and otherwise the newest.
+func (v View) ByID(id merkle.Hash) (*api.Transaction, error) {
+	tx, err := v.newest(idTerm(id), func(tx *entry) bool { return tx.signed() && tx.id(v.chain) == id })
+	if err != nil || tx.Effect == api.Effect_EFFECT_APPLIED {
+		return tx, err
+	}
+	// An operator can post any number of copies, so they are not searched one by one.
+	applied, err := v.BySequence(tx.Key, tx.Sequence, tx.Route == api.Route_ROUTE_FORCED)
+	if errors.Is(err, ErrNotFound) || err == nil && applied.Id != tx.Id {
+		return tx, nil
+	}
+	return applied, err
+}
+
+func (v View) newest(term segmentlog.Term, match func(*entry) bool) (*api.Transaction, error) {
+	for p, err := range pages(v.WithOlder().FindNewest(term, term)) {
+		if err != nil {
+			return nil, err
+		}
+		for i := len(p.txs) - 1; i >= 0; i-- {
+			if match(&p.txs[i]) {
+				return p.transaction(v.chain, i), nil
+			}
+		}
+	}
+	return nil, ErrNotFound
+}
+
+// Withdrawal returns a withdrawal and the batch that made it.
+func (v View) Withdrawal(number uint64) (*api.Payout, uint64, error) {
+	for p, err := range pages(v.WithOlder().FindNewest(withdrawals.term(number), withdrawals.term(number))) {
+		if err != nil {
+			return nil, 0, err
+		}
+		for i := range p.events {
+			if e := &p.events[i]; e.Kind == exchange.Withdrew && e.After == number {
+				return p.transaction(v.chain, e.tx).Operations[e.Op].Withdrawal, p.batch, nil
+			}
+		}
+	}
+	return nil, 0, ErrNotFound
+}
+
+// LatestTrades returns up to limit of a market's newest trades, oldest first.
+func (v View) LatestTrades(market uint8, limit int) (trades []*api.Trade, _ error) {
+	term := tradedMarkets.term(uint64(market))
+	for p, err := range pages(v.FindNewest(term, term)) {
+		if err != nil {
+			return nil, err
+		}
+		for i := len(p.events) - 1; i >= 0 && len(trades) < limit; i-- {
+			if e := &p.events[i]; e.Kind == exchange.Filled && e.Market == market {
+				trades = append(trades, p.trade(e))
+			}
+		}
+		if len(trades) == limit {
+			break
+		}
+	}
+	slices.Reverse(trades)
+	return trades, nil
+}
+
+// Blocks returns the summaries that are kept of the blocks from first to last.
+func (v View) Blocks(first, last uint64) ([]*api.BlockSummary, error) {
+	return messages[api.BlockSummary](v.numbered(heights, first, last), 0, int(last-first+1))
+}
+
+// Batches returns the newest limit of the final batches from first to last
+// that are kept, oldest first. If disputed is set, it takes only those that had an invalid root.
+func (v View) Batches(first, last uint64, disputed bool, limit int) ([]*api.Batch, error) {
+	s := batches
+	if disputed {
+		s = disputedBatches
+	}
+	return messages[api.Batch](v.numbered(s, first, last), batchPrefixBytes, limit)
+}
+
+// Dispute returns the story of a final batch.
+func (v View) Dispute(batch uint64) (*api.GetDisputeResponse, error) {
+	found, err := messages[api.GetDisputeResponse](v.numbered(disputes, batch, batch), batchPrefixBytes, 1)
+	if err != nil {
+		return nil, err
+	} else if len(found) == 0 {
+		return nil, ErrNotFound
+	}
+	return found[0], nil
+}
+
+func (v View) numbered(s series, first, last uint64) iter.Seq2[*segmentlog.Record, error] {
+	if last = min(last, 1<<32-1); first > last {
+		return func(func(*segmentlog.Record, error) bool) {}
+	}
+	return v.FindNewest(s.term(first), s.term(last))
+}
+
+// messages decodes up to limit records that come newest first, and returns them oldest first.
+func messages[T any, M interface {
+	*T
+	proto.Message
+}](records iter.Seq2[*segmentlog.Record, error], prefix, limit int) (found []M, _ error) {
+	for r, err := range records {
+		if len(found) >= limit {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		message := M(new(T))
+		if err := proto.Unmarshal(r.Payload[prefix:], message); err != nil {
+			return nil, fmt.Errorf("history of block %d: %w: %w", r.Height, disk.ErrDamaged, err)
+		}
+		found = append(found, message)
+	}
+	slices.Reverse(found)
+	return found, nil
+}

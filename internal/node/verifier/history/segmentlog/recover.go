@@ -1,0 +1,150 @@
+package segmentlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// load opens the segments on disk, and mends what a crash or damage can leave:
+// a torn block, an unsealed segment, or files of one that was being dropped.
+func (l *Log) load(start Position) error {
+	found, err := l.openAll()
+	slices.SortFunc(found, func(a, b segment) int {
+		return cmp.Or(cmp.Compare(a.start.Height, b.start.Height), cmp.Compare(b.end.Height, a.end.Height))
+	})
+	var kept []segment
+	for _, s := range found {
+		if err == nil && (s.isEmpty() || len(kept) > 0 && isNeedless(&kept[len(kept)-1], &s, start)) {
+			err = errors.Join(s.close(), remove(s.path))
+		} else {
+			kept = append(kept, s)
+		}
+	}
+	goesOn := false // in the last segment
+	for i := range kept {
+		s := &kept[i]
+		goesOn = s.sealed == nil && i == len(kept)-1 && s.end.Height >= start.Height
+		if err == nil && s.sealed == nil && !goesOn {
+			err = s.seal()
+		}
+	}
+	l.view.Store(newView(kept))
+	if err != nil || goesOn {
+		return err
+	}
+	if len(kept) > 0 && l.View().End().Height >= start.Height {
+		start = l.View().End()
+	}
+	return l.begin(start)
+}
+
+// isNeedless reports whether s overlaps the segment before it, or follows one
+// that a power loss tore after start. The caller will append those blocks again.
+func isNeedless(before, s *segment, start Position) bool {
+	isTorn := before.sealed == nil && before.end != s.start
+	return s.start.Height < before.end.Height || isTorn && before.end.Height >= start.Height
+}
+
+func (l *Log) openAll() (segments []segment, _ error) {
+	numbers, err := sweep(l.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range numbers {
+		l.numbers.Store(number + 1)
+		s, err := l.open(number)
+		if errors.Is(err, disk.ErrDamaged) { // not even its start is known
+			err = remove(s.path)
+		} else if err == nil {
+			segments = append(segments, s)
+		}
+		if err != nil {
+			return segments, err
+		}
+	}
+	return segments, nil
+}
+
+// sweep removes files that belong to no log, and lists the segments by number.
+func sweep(dir string) (numbers []uint64, err error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		var number uint64
+		var kind string
+		if _, err := fmt.Sscanf(entry.Name(), "%d.%s", &number, &kind); err != nil {
+			continue
+		}
+		if kind == "log" {
+			numbers = append(numbers, number)
+		} else if _, err := os.Stat(segmentPath(dir, number) + ".log"); errors.Is(err, os.ErrNotExist) || filepath.Ext(kind) == ".tmp" {
+			if err := disk.Remove(filepath.Join(dir, entry.Name())); err != nil {
+				return nil, err
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+// Mend repairs the segment in which a read found damage. It makes the index
+// anew, and cuts the segment before its first damaged block, which leaves a gap.
+// Any goroutine may call it. After an error the log may only be closed.
+func (l *Log) Mend(found error) error {
+	damage, ok := errors.AsType[*damageError](found)
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if !ok || l.closed {
+		return nil
+	}
+	hasIt := func(s segment) bool { return s.log == damage.file || s.sealed != nil && s.sealed.file == damage.file }
+	if v := l.View(); hasIt(*v.last()) {
+		if err := l.roll(v.End()); err != nil {
+			return err
+		}
+	}
+	if err := l.awaitSeal(); err != nil {
+		return err
+	}
+	all := l.View().all
+	i := slices.IndexFunc(all, hasIt)
+	if i < 0 { // another reader found it first
+		return nil
+	}
+	old := all[i]
+	if err := unseal(old.path); err != nil {
+		return err
+	}
+	s, err := l.open(old.number)
+	switch {
+	case errors.Is(err, disk.ErrDamaged):
+		return l.drop(old)
+	case err != nil:
+		return err
+	case s.isEmpty():
+		return errors.Join(s.close(), l.drop(old))
+	}
+	if err := s.seal(); err != nil {
+		return errors.Join(err, s.close())
+	}
+	l.put(s)
+	return old.close()
+}
+
+// unseal makes sure that no restart finds a meta file that is of a longer log.
+func unseal(path string) error {
+	if err := disk.Remove(path + ".meta"); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(path))
+}

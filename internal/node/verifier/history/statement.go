@@ -1,0 +1,96 @@
+package history
+
+import (
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+)
+
+// Holdings is what an account owns, held or not, before transaction number At.
+// It anchors a statement, since history does not reach back to genesis.
+type Holdings struct {
+	Account uint64
+	At      uint64   // no later than the view's end
+	Amounts []uint64 // by asset
+}
+
+// Statement returns the account's lines from transaction number from, up to
+// h.At or a little over limit of them.
+func (v View) Statement(h Holdings, from uint64, limit int) (*api.GetStatementResponse, error) {
+	from = min(from, h.At)
+	out := &api.GetStatementResponse{From: from, Next: h.At}
+	var last decodedTx
+	err := v.balanceEvents(h.Account, 0, exchange.MaxAssets-1, from, func(p *page, e *event) bool {
+		if p.number(e) >= h.At {
+			return false
+		}
+		if n := len(out.Lines); n >= limit && out.Lines[n-1].Transaction != p.number(e) {
+			out.Next, out.More = p.number(e), true
+			return false
+		}
+		out.Lines = append(out.Lines, p.line(v.chain, e, out.Lines, &last))
+		return true
+	})
+	if err == nil {
+		out.Opening, err = v.amountsAt(h, from)
+	}
+	if err == nil {
+		out.Closing, err = v.amountsAt(h, out.Next)
+	}
+	return out, err
+}
+
+// StartOfLatest returns the transaction number from which the account has its last limit lines before h.At.
+func (v View) StartOfLatest(h Holdings, limit int) (uint64, error) {
+	for p, err := range pages(v.FindNewest(accountTerm(h.Account, 0), accountTerm(h.Account, exchange.MaxAssets-1))) {
+		if err != nil {
+			return 0, err
+		}
+		for i := len(p.events) - 1; i >= 0; i-- {
+			if e := &p.events[i]; e.changesBalance() && e.Account == h.Account && p.number(e) < h.At {
+				if limit--; limit <= 0 {
+					return p.number(e), nil
+				}
+			}
+		}
+	}
+	return v.Start().Transactions, nil
+}
+
+// amountsAt returns what the account owned before transaction number. Of each
+// asset, that is what its next line started from, or if it has none, what it owns still.
+func (v View) amountsAt(h Holdings, number uint64) (amounts []*api.AssetAmount, _ error) {
+	for asset, amount := range h.Amounts {
+		if number < h.At {
+			err := v.balanceEvents(h.Account, uint8(asset), uint8(asset), number, func(_ *page, e *event) bool {
+				if amount = e.After + e.Amount; e.Kind == exchange.Credited {
+					amount = e.After - e.Amount
+				}
+				return false
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+		if amount > 0 {
+			amounts = append(amounts, &api.AssetAmount{Asset: uint32(asset), Amount: amount})
+		}
+	}
+	return amounts, nil
+}
+
+// balanceEvents visits the changes to an account's assets low to high, in order, until visit returns false.
+func (v View) balanceEvents(account uint64, low, high uint8, from uint64, visit func(*page, *event) bool) error {
+	for p, err := range pages(v.Find(accountTerm(account, low), accountTerm(account, high), from)) {
+		if err != nil {
+			return err
+		}
+		events := p.eventsFrom(from)
+		for i := range events {
+			e := &events[i]
+			if e.changesBalance() && e.Account == account && low <= e.Asset && e.Asset <= high && !visit(p, e) {
+				return nil
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package verifier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// A full disk would stop a defender, so history leaves this much of it free:
+// room for a few batches' journals, and for a snapshot beside the one that it replaces.
+const reserveBytes, reserveBytesPerAccount = 1 << 30, 100
+
+// historyChainFormat is a file among history's that says whose it is. History outlives the state.
+var historyChainFormat = disk.Format{Name: "history of", Version: 1}
+
+func (n *node) diskReserve() int64 {
+	return reserveBytes + reserveBytesPerAccount*int64(n.genesis.Opening.Accounts)
+}
+
+func (n *node) engineConfig() replay.Config {
+	return replay.Config{Dir: filepath.Join(n.data, "replay"), Chain: n.id, Watcher: n.key == nil, Elsewhere: n.cfg.share().Elsewhere}
+}
+
+func (n *node) historyDir() string { return filepath.Join(n.data, "history") }
+
+func (n *node) historyChainPath() string { return filepath.Join(n.historyDir(), "chain") }
+
+func isDamage(err error) bool {
+	return errors.Is(err, disk.ErrDamaged) || errors.Is(err, ledger.ErrDamaged) || errors.Is(err, replay.ErrWrongRoot)
+}
+
+// Resume implements [follow.Machine]. If the node's files are damaged, it goes back to what is left of them.
+func (f *follower) Resume(ctx context.Context) (*ledger.State, error) {
+	if f.rebuild == nil {
+		engine, err := replay.Open(f.engineConfig())
+		if errors.Is(err, replay.ErrEmpty) {
+			return nil, follow.ErrEmpty
+		} else if err == nil {
+			var base *ledger.State
+			if base, err = f.open(engine); err == nil {
+				return base, nil
+			}
+		}
+		switch {
+		case errors.Is(err, replay.ErrLean):
+			f.log.Warn("replaying the undecided batches again, so that this node can defend them", "reason", err)
+		case isDamage(err):
+			f.log.Warn("a file is damaged; going back to the last final state", "error", err)
+		default:
+			return nil, err
+		}
+		f.rebuild = &rebuild{start: f.salvaged(replay.Salvage(f.engineConfig()))}
+	}
+	start := f.rebuild.start
+	f.rebuild = nil
+	if start == nil {
+		return nil, follow.ErrEmpty
+	}
+	return start.Ledger, f.Adopt(ctx, *start)
+}
+
+// salvaged returns nil if there is nothing left to start from.
+func (n *node) salvaged(cells *state.Store, at replay.Checkpoint, err error) *follow.Start {
+	var base *ledger.State
+	if err == nil {
+		base, err = ledger.Unmarshal(n.genesis, at.Blob)
+	}
+	if err != nil {
+		n.log.Warn("no final state is left on this disk; starting from a snapshot or from genesis", "error", err)
+		return nil
+	}
+	return &follow.Start{Ledger: base, Cells: cells, Batch: at.Batch, Root: at.Root}
+}
+
+// Adopt implements [follow.Machine].
+func (f *follower) Adopt(_ context.Context, start follow.Start) error {
+	if f.engine != nil {
+		return &rebuild{start: &start}
+	}
+	if chain, err := historyChainFormat.ReadBytes(f.historyChainPath()); err == nil && string(chain) != string(f.id[:]) {
+		return fmt.Errorf("%s is of another chain: delete it", f.historyDir())
+	}
+	if err := replay.Remove(f.engineConfig()); err != nil {
+		return err
+	}
+	if err := f.writeFirstCheckpoint(start); err != nil {
+		return err
+	}
+	at := replay.Checkpoint{Batch: start.Batch, Height: start.Ledger.Height(), Root: start.Root, Blob: start.Ledger.Marshal()}
+	engine, err := replay.Create(f.engineConfig(), start.Cells, at)
+	if err == nil {
+		_, err = f.open(engine)
+	}
+	return err
+}
+
+// open brings the rest of the node to the engine's checkpoint, publishes that and
+// starts the later stages. It returns the ledger's state there, or closes the engine.
+func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
+	saved, base, err := f.load(engine.Resumed())
+	if err != nil {
+		return nil, errors.Join(err, engine.Close())
+	}
+	f.engine = engine
+	recorded := f.history.View()
+	f.contact.raiseFloor(recorded.End().Height)
+	f.engine.Finalize(base.Final().Batch)
+
+	f.recorded.set(&recorded)
+	f.ledger.set(&ledgerView{facts: factsOf(base), outlines: f.chronicle.Outlines(), floor: f.chronicle.Floor, vouchers: vouch(nil, base)})
+	f.head.set(&head{facts: factsOf(base), truth: saved.Truth, agreed: saved.Agreed})
+	f.log.Info("replaying", "from_block", base.Height()+1, "batch", saved.Batch, "challenger", f.key != nil)
+	if f.key != nil {
+		f.defender = newDefender(f.node)
+	}
+	f.opened()
+	return base, nil
+}
+
+func (n *node) load(at replay.Checkpoint) (*checkpoint, *ledger.State, error) {
+	saved, err := n.readCheckpoint(at)
+	if err != nil {
+		return nil, nil, err
+	}
+	base, err := ledger.Unmarshal(n.genesis, saved.Chain)
+	if err != nil {
+		return nil, nil, err
+	}
+	if n.chronicle, err = disputelog.Unmarshal(saved.Chronicle); err != nil {
+		return nil, nil, err
+	}
+	if n.history, err = history.Open(n.historyDir(), n.id, n.cfg.historyBytes(), factsOf(base).Position); err != nil {
+		return nil, nil, err
+	}
+	n.history.LeaveFree(n.diskReserve())
+	return saved, base, historyChainFormat.WriteBytes(n.historyChainPath(), n.id[:])
+}

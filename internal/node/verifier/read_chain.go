@@ -1,0 +1,45 @@
+package verifier
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+)
+
+func describeChain(g *genesis.Genesis) (*api.GetChainResponse, error) {
+	text, err := g.Marshal()
+	out := &api.GetChainResponse{
+		ChainId: g.ID().String(), BlockTimeMs: uint64(g.BlockMillis), BlockSlots: uint32(g.Limits.BlockTxs), BatchBlocks: g.Limits.BatchBlocks,
+		ImageHash: g.Image.String(), GenesisJson: string(text),
+		FeeAsset: exchange.FeeAsset, OpenAccountFee: g.Fees.OpenAccount, AddKeyFee: g.Fees.AddKey, WithdrawalFee: g.Fees.Withdrawal,
+	}
+	for id, asset := range g.Assets {
+		out.Assets = append(out.Assets, &api.Asset{Id: uint32(id), Symbol: asset.Symbol, Decimals: uint32(asset.Decimals)})
+	}
+	for id, m := range g.Markets {
+		out.Markets = append(out.Markets, &api.Market{Id: uint32(id), Name: m.Name, Base: uint32(m.Base), Quote: uint32(m.Quote), Lot: m.Lot, Tick: m.Tick})
+	}
+	for outcome := range exchange.Outcomes {
+		out.OutcomeNames = append(out.OutcomeNames, outcome.String())
+	}
+	return out, err
+}
+
+// GetChain implements the API.
+func (s *service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChainResponse, error) {
+	out := proto.CloneOf(s.chain)
+	if s.head.get() == nil {
+		return nil, refuse(connect.CodeUnavailable, "this node is loading its state; retry, or ask another verifier")
+	}
+	s.readHead(func(v exchange.View) { out.RulesEdition = v.Edition() })
+	params := s.ledger.get().params
+	out.GameEdition, out.WindowBlocks, out.ClockBlocks = disputelog.Edition(params), params.Window, params.Clock
+	out.Cover, out.MinimumBond = uint32(params.Cover), params.MinBond
+	return out, nil
+}

@@ -1,0 +1,106 @@
+package verifier
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+)
+
+// A batch is told from the chronicle until history has it, and from history after that.
+
+// ListBatches implements the API.
+func (s *service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
+	limit, err := limitOf(r.Limit, 100, 1000)
+	if err == nil {
+		err = s.awaitLedger(ctx, r.AtLeast)
+	}
+	if err != nil {
+		return nil, err
+	}
+	out := new(api.ListBatchesResponse)
+	return out, s.heavy(ctx, func() (err error) {
+		judge, _, view := s.judge()
+		first, last := window(r.From, limit, view.sealed)
+		stored := limit
+		if r.Disputed { // they may be anywhere
+			first, last = max(r.From, 1), view.sealed
+			if r.From != 0 {
+				stored = math.MaxInt
+			}
+		}
+		recorded := s.recorded.get()
+		if out.Batches, err = recorded.Batches(first, min(last, view.floor), r.Disputed, stored); err != nil {
+			return err
+		}
+		if first <= min(last, view.floor) {
+			oldest, err := recorded.Batches(first, first, false, 1)
+			if err != nil {
+				return err
+			}
+			out.Partial = len(oldest) == 0 || !r.Disputed && uint64(len(out.Batches)) <= min(last, view.floor)-first
+		}
+		for number := max(first, view.floor+1); number <= last; number++ {
+			if b := judge.Batch(view.outline(number), history.ListedRoots); b.InvalidRoots > 0 || !r.Disputed {
+				out.Batches = append(out.Batches, b)
+			}
+		}
+		if extra := len(out.Batches) - limit; extra > 0 && r.From == 0 {
+			out.Batches = out.Batches[extra:]
+		} else if extra > 0 {
+			out.Batches = out.Batches[:limit]
+		}
+		out.FinalBatch = view.final.Batch
+		out.Position, out.Freshness = s.stamp(view.Position)
+		out.Partial = out.Partial && (r.From != 0 || len(out.Batches) < limit)
+		return allowPartial(out.Partial, r.Partial || r.From == 0 && !r.Disputed) // the latest show by their numbers where they start
+	})
+}
+
+// GetDispute implements the API.
+func (s *service) GetDispute(ctx context.Context, r *api.GetDisputeRequest) (out *api.GetDisputeResponse, _ error) {
+	limit, err := limitOf(r.Limit, 256, disputelog.MaxListed)
+	if err == nil {
+		err = s.awaitLedger(ctx, r.AtLeast)
+	}
+	if err == nil {
+		err = s.heavy(ctx, func() (err error) {
+			out, err = s.dispute(r.Batch, r.Stake)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.Stake != nil {
+		out.Duels = slices.DeleteFunc(out.Duels, func(d *api.Duel) bool { return d.Higher != *r.Stake && d.Lower != *r.Stake })
+	}
+	out.Rivals, out.Duels = out.Rivals[:min(limit, len(out.Rivals))], out.Duels[:min(limit, len(out.Duels))]
+	return out, nil
+}
+
+func (s *service) dispute(batch uint64, stake *uint64) (out *api.GetDisputeResponse, err error) {
+	s.chronicleMu.RLock()
+	judge, _, view := s.judge()
+	story := s.chronicle.Story(batch)
+	s.chronicleMu.RUnlock()
+
+	if story != nil && stake != nil {
+		out = judge.DisputeOf(story, game.StakeID(*stake))
+	} else if story != nil {
+		out = judge.Dispute(story)
+	} else if batch == 0 || batch > view.sealed {
+		return nil, s.notFound(view.Height, "there is no batch %d: as of block %d, batches 1 to %d are sealed", batch, view.Height, view.sealed)
+	} else if out, err = s.recorded.get().Dispute(batch); errors.Is(err, history.ErrNotFound) {
+		return nil, history.ErrDropped
+	} else if err != nil {
+		return nil, err
+	}
+	out.Position, out.Freshness = s.stamp(view.Position)
+	return out, nil
+}

@@ -1,0 +1,73 @@
+package verifier
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// Limits of one FindReferences.
+const (
+	maxReferences      = 1024
+	maxReferencesBytes = 64 << 10
+)
+
+// roomForReferences lets that one request be larger than the others.
+func roomForReferences(spec connect.Spec) []connect.HandlerOption {
+	if spec.Procedure != apiconnect.VerifierServiceFindReferencesProcedure {
+		return nil
+	}
+	return []connect.HandlerOption{connect.WithReadMaxBytes(maxReferencesBytes)}
+}
+
+// FindReferences implements the API.
+func (s *service) FindReferences(ctx context.Context, r *api.FindReferencesRequest) (*api.FindReferencesResponse, error) {
+	if len(r.References) > maxReferences {
+		return nil, refuse(connect.CodeInvalidArgument, "%d references are past the limit of %d", len(r.References), maxReferences)
+	}
+	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
+		return nil, err
+	}
+	out := new(api.FindReferencesResponse)
+	err := s.heavy(ctx, func() error {
+		var exists bool
+		h := s.readHead(func(v exchange.View) {
+			exists = r.Account < v.AccountCount()
+			out.RulesEdition, out.Used = v.Edition(), usedReferences(v, r)
+			_, out.Fee = v.References()
+			if from := v.TradesFrom(); from != 0 {
+				out.UpgradedHeight = from - s.genesis.Limits.ReopeningBlocks()
+			}
+		})
+		if !exists {
+			return s.noAccount(r.Account, h.Position)
+		}
+		out.Position, out.Freshness = s.stamp(h.Position)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func usedReferences(v exchange.View, r *api.FindReferencesRequest) (used []*api.UsedReference) {
+	references := make([]frame.Reference, len(r.References))
+	for i, text := range r.References {
+		references[i] = frame.NewReference(text)
+	}
+	v.FindReferences(r.Account, references, func(i int, paid exchange.Payment) {
+		used = append(used, &api.UsedReference{
+			Index: uint32(i), Reference: references[i].String(), To: paid.To, Asset: uint32(paid.Asset), Amount: paid.Amount,
+		})
+	})
+	slices.SortFunc(used, func(a, b *api.UsedReference) int { return cmp.Compare(a.Index, b.Index) })
+	return used
+}

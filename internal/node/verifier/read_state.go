@@ -1,0 +1,270 @@
+package verifier
+
+import (
+	"context"
+	"encoding/hex"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const (
+	maxAccountKeys = 64
+	maxFoundKeys   = 100
+	maxListed      = 100_000 // orders, or levels of a side
+)
+
+// readHead calls read with the head state, and returns its position. Read must be quick.
+func (s *service) readHead(read func(exchange.View)) (h *head) {
+	s.stateReads.Add(1)
+	s.engine.Read(func(_ uint64, store *state.Store) {
+		h = s.head.get()
+		read(exchange.NewView(store))
+	})
+	return h
+}
+
+func (s *service) noAccount(number uint64, at history.Position) error {
+	return s.notFound(at.Height, "there is no account %d as of block %d", number, at.Height)
+}
+
+func describeKey(k exchange.Key) *api.Key {
+	return &api.Key{
+		Index: k.Index, PublicKey: hex.EncodeToString(k.PublicKey[:]), Account: k.Account,
+		OpenedAccount: k.First, TradeOnly: k.TradeOnly, Revoked: k.Revoked, NextSequence: k.NextSequence, NextForcedSequence: k.NextForced,
+	}
+}
+
+func describeBalance(b exchange.Balance) *api.Balance {
+	return &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held}
+}
+
+// GetAccount implements the API.
+func (s *service) GetAccount(ctx context.Context, r *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
+		return nil, err
+	}
+	var account exchange.Account
+	var keys []exchange.Key
+	var exists bool
+	h := s.readHead(func(v exchange.View) {
+		account, exists = v.Account(r.Account)
+		keys = v.Keys(r.Account, maxAccountKeys+1)
+	})
+	if !exists {
+		return nil, s.noAccount(r.Account, h.Position)
+	}
+	out := &api.GetAccountResponse{Account: r.Account, OpenOrders: uint64(account.OpenOrders), MoreKeys: len(keys) > maxAccountKeys}
+	out.Position, out.Freshness = s.stamp(h.Position)
+	for _, balance := range account.Balances {
+		out.Balances = append(out.Balances, describeBalance(balance))
+	}
+	for _, key := range keys[max(0, len(keys)-maxAccountKeys):] {
+		out.Keys = append(out.Keys, describeKey(key))
+	}
+	return out, nil
+}
+
+// GetKey implements the API.
+func (s *service) GetKey(ctx context.Context, r *api.GetKeyRequest) (*api.GetKeyResponse, error) {
+	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
+		return nil, err
+	}
+	var key exchange.Key
+	var exists bool
+	h := s.readHead(func(v exchange.View) { key, exists = v.Key(r.Index) })
+	if !exists {
+		return nil, s.notFound(h.Height, "there is no key %d as of block %d", r.Index, h.Height)
+	}
+	out := &api.GetKeyResponse{Key: describeKey(key)}
+	out.Position, out.Freshness = s.stamp(h.Position)
+	return out, nil
+}
+
+// FindKeys implements the API.
+func (s *service) FindKeys(ctx context.Context, r *api.FindKeysRequest) (*api.FindKeysResponse, error) {
+	public, err := genesis.ParseAddress(r.PublicKey)
+	if err != nil {
+		return nil, refuse(connect.CodeInvalidArgument, "public_key is not 64 hex digits")
+	}
+	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
+		return nil, err
+	}
+	out := new(api.FindKeysResponse)
+	return out, s.heavy(ctx, func() error {
+		keys, h := s.keys.find(s.readHead, public, r.FromIndex, maxFoundKeys+1)
+		for _, key := range keys[:min(len(keys), maxFoundKeys)] {
+			out.Keys = append(out.Keys, describeKey(key))
+		}
+		out.More = len(keys) > maxFoundKeys
+		out.Position, out.Freshness = s.stamp(h.Position)
+		return nil
+	})
+}
+
+// ListOrders implements the API.
+func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*api.ListOrdersResponse, error) {
+	limit, err := limitOf(r.Limit, 1000, maxListed)
+	market := uint8(frame.AllMarkets)
+	if err == nil && r.Market != nil {
+		market, err = uint8(*r.Market), s.checkMarket(*r.Market)
+	}
+	if err == nil {
+		_, err = s.awaitHead(ctx, r.AtLeast)
+	}
+	if err != nil {
+		return nil, err
+	}
+	out := new(api.ListOrdersResponse)
+	return out, s.heavy(ctx, func() error {
+		var orders []exchange.Order
+		var exists bool
+		h := s.readHead(func(v exchange.View) {
+			exists, orders = r.Account < v.AccountCount(), v.OrdersFrom(r.Account, market, 0, 0, limit+1)
+		})
+		if !exists {
+			return s.noAccount(r.Account, h.Position)
+		}
+		for _, o := range orders[:min(limit, len(orders))] {
+			out.Orders = append(out.Orders, &api.Order{Id: o.ID, Market: uint32(o.Market), Side: history.Side(o.Side), Price: o.Price, Lots: o.Lots})
+		}
+		out.More = len(orders) > limit
+		out.Position, out.Freshness = s.stamp(h.Position)
+		return nil
+	})
+}
+
+// GetBook implements the API.
+func (s *service) GetBook(ctx context.Context, r *api.GetBookRequest) (*api.GetBookResponse, error) {
+	depth, err := limitOf(r.Depth, 50, maxListed)
+	if err == nil {
+		err = s.checkMarket(r.Market)
+	}
+	if err == nil {
+		_, err = s.awaitHead(ctx, r.AtLeast)
+	}
+	if err != nil {
+		return nil, err
+	}
+	out := new(api.GetBookResponse)
+	side := func(levels []exchange.Level) (told []*api.Level) {
+		for _, level := range levels[:min(depth, len(levels))] {
+			told = append(told, &api.Level{Price: level.Price, Lots: level.Lots})
+		}
+		out.More = out.More || len(levels) > depth
+		return told
+	}
+	return out, s.heavy(ctx, func() error {
+		var bids, asks []exchange.Level
+		h := s.readHead(func(v exchange.View) {
+			bids, asks = v.Depth(uint8(r.Market), frame.Buy, depth+1), v.Depth(uint8(r.Market), frame.Sell, depth+1)
+		})
+		out.Bids, out.Asks = side(bids), side(asks)
+		out.Position, out.Freshness = s.stamp(h.Position)
+		return nil
+	})
+}
+
+// readFinal calls read with the engine's final state, which may trail the head's by a moment.
+func (s *service) readFinal(read func(replay.Checkpoint, exchange.View)) error {
+	if h := s.head.get(); h.diverged() {
+		return refuse(connect.CodeUnavailable, "%s; ask another verifier", divergence(h))
+	}
+	if err := s.engine.ReadFinal(func(at replay.Checkpoint, store *state.Store) { read(at, exchange.NewView(store)) }); err != nil {
+		return refuse(connect.CodeUnavailable, "this node is stopping; ask another verifier")
+	}
+	return nil
+}
+
+// ProveBalance implements the API.
+func (s *service) ProveBalance(ctx context.Context, r *api.ProveBalanceRequest) (*api.ProveBalanceResponse, error) {
+	if count := len(s.genesis.Assets); int(r.Asset) >= count {
+		return nil, refuse(connect.CodeInvalidArgument, "there is no asset %d: this chain has %d, numbered from 0", r.Asset, count)
+	}
+	out, exists := new(api.ProveBalanceResponse), false
+	var proof []exchange.ProvedCell
+	h, err := s.atFinal(ctx, r.AtLeast, func(at replay.Checkpoint, v exchange.View) {
+		var account exchange.Account
+		account, exists = v.Account(r.Account)
+		out.Batch, out.Root, out.Balance = at.Batch, at.Root.String(), describeBalance(account.Balance(uint8(r.Asset)))
+		proof = v.ProveAccount(r.Account)
+	})
+	if err != nil {
+		return nil, err
+	} else if !exists {
+		return nil, s.notFound(h.Height, "there is no account %d at the final root, which is batch %d's; a new account gets there after the window", r.Account, out.Batch)
+	}
+	for _, cell := range proof {
+		told := &api.CellProof{Index: uint64(cell.Index), Cell: hex.EncodeToString(cell.Cell[:])}
+		for _, sibling := range cell.Siblings {
+			told.Siblings = append(told.Siblings, sibling.String())
+		}
+		out.Cells = append(out.Cells, told)
+	}
+	out.Position, out.Freshness = s.stamp(h.Position)
+	return out, nil
+}
+
+// atFinal calls read with the state at the head's final root, and returns that head.
+func (s *service) atFinal(ctx context.Context, atLeast *api.Position, read func(replay.Checkpoint, exchange.View)) (*head, error) {
+	const tries, pause = 100, positionPatience / 100
+	for range tries {
+		h, err := s.awaitHead(ctx, atLeast)
+		if err != nil {
+			return nil, err
+		}
+		var done bool
+		err = s.readFinal(func(at replay.Checkpoint, v exchange.View) {
+			done = at.Batch == h.final.Batch
+			if done {
+				read(at, v)
+			}
+		})
+		if done || err != nil {
+			return h, err
+		} else if !clock.Sleep(ctx, pause) {
+			return nil, ctx.Err()
+		}
+	}
+	return nil, refuse(connect.CodeUnavailable, "this node is still bringing its state up to the final root; retry, or ask another verifier")
+}
+
+// GetEscrow implements the API.
+func (s *service) GetEscrow(ctx context.Context, r *api.GetEscrowRequest) (*api.GetEscrowResponse, error) {
+	out := new(api.GetEscrowResponse)
+	h, err := s.outbox(ctx, r.AtLeast, func(v exchange.View, final uint64) {
+		_, out.Withdrawals = v.Outbox()
+		out.WithdrawalsFinal = final
+	})
+	if err != nil {
+		return nil, err
+	}
+	for asset, e := range h.escrows {
+		out.Assets = append(out.Assets, &api.Escrow{Asset: uint32(asset), Escrow: e.Held, Deposited: e.Deposited, PaidOut: e.Paid})
+	}
+	out.WithdrawalsPaid = h.paid
+	out.Position, out.Freshness = s.stamp(h.Position)
+	return out, nil
+}
+
+// outbox calls read with the head state and the count of withdrawals under its final root.
+func (s *service) outbox(ctx context.Context, atLeast *api.Position, read func(v exchange.View, final uint64)) (*head, error) {
+	for {
+		var final uint64
+		then, err := s.atFinal(ctx, atLeast, func(_ replay.Checkpoint, v exchange.View) { _, final = v.Outbox() })
+		if err != nil {
+			return nil, err
+		}
+		if now := s.readHead(func(v exchange.View) { read(v, final) }); now.final.Batch == then.final.Batch {
+			return now, nil
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package verifier
+
+import (
+	"context"
+	"time"
+	"unsafe"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const (
+	// historyQueueBytes of replayed blocks may wait to be recorded: about three million transactions.
+	historyQueueBytes = 768 << 20
+	// historyPatience is how often replay, while it waits for history, checks that it still may.
+	historyPatience = 50 * time.Millisecond
+)
+
+// historyAllowance is how long replay may wait for history while something is
+// at risk: a thirtieth of a window at a stretch, which rides out a slow sync,
+// and half of its time in all.
+func historyAllowance(g *genesis.Genesis) *rate.Limiter {
+	stretch := time.Duration(g.Game.Window) * g.BlockTime() / 30
+	return rate.NewLimiter(rate.Every(2*historyPatience), int(stretch/historyPatience))
+}
+
+// handToHistory queues a replayed block. If there is no room it waits, but not
+// for long while something is at risk: it gives up history sooner than safety.
+func (n *node) handToHistory(ctx context.Context, b *block, allowance *rate.Limiter) error {
+	b.historyBytes = int64(b.Summary.Bytes)
+	if r := b.Results; r != nil {
+		b.historyBytes += int64(uintptr(len(r.Txs))*unsafe.Sizeof(exchange.TxResult{}) + uintptr(len(r.Events))*unsafe.Sizeof(exchange.Event{}))
+	}
+	b.historyBytes = min(b.historyBytes, n.historyRoomBytes)
+	for !n.historyRoom.TryAcquire(b.historyBytes) {
+		if n.atRisk() && !allowance.Allow() {
+			b.shed, b.historyBytes, b.Frames, b.Results, b.Decided = true, 0, nil, nil, nil
+			break
+		}
+		if !clock.Sleep(ctx, historyPatience) {
+			return ctx.Err()
+		}
+	}
+	return send(ctx, n.toRecord, b)
+}
+
+// atRisk reports whether a root that the node has not checked or beaten is in
+// the second half of its window, or a move waits for replay, or the game is no
+// longer being followed promptly while it has a duel.
+func (n *node) atRisk() bool {
+	s := n.assess()
+	return s.blocksLeft < int64(s.view.params.Window/2) || n.pressed().AwaitsReplay ||
+		s.view.challenger != nil && s.view.challenger.Duels > 0 && s.view.Height+staleBlocks < n.up.Tip().Height
+}
+
+// record is the third stage.
+func (n *node) record(ctx context.Context) error {
+	return each(ctx, n.toRecord, func(b *block) error {
+		n.pause("record", b.Height)
+		if err := n.append(b); err != nil {
+			return err
+		}
+		n.historyRoom.Release(b.historyBytes)
+		n.publishHistory()
+		n.storedBatch.Store(b.final.Batch)
+		if b.checkpoint == nil {
+			return nil
+		}
+		return send(ctx, n.toSave, b.checkpoint)
+	})
+}
+
+// publishHistory shows readers history as it is now. Any goroutine may call it.
+func (n *node) publishHistory() {
+	n.publishing.Lock()
+	defer n.publishing.Unlock()
+	n.recorded.set(new(n.history.View()))
+}
+
+func (n *node) append(b *block) error {
+	if b.shed {
+		n.metrics.shedBlocks.Inc()
+		n.log.Warn("history fell too far behind replay, and will be refilled later; the disk is too slow", "block", b.Height)
+		return n.history.Skip(b.Position)
+	}
+	if err := n.history.Append(&b.Block); err != nil {
+		return err
+	}
+	if b.Results != nil {
+		n.recorders.put(b.Results)
+	}
+	n.metrics.count(b.Summary)
+	return nil
+}

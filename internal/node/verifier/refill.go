@@ -1,0 +1,286 @@
+package verifier
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// A start from a snapshot, a slow disk and damage all leave gaps in history. What
+// a transaction did depends on all that came before it, so they are filled by a
+// second follower, which replays the chain from its opening on a state of its own.
+const (
+	// coresPerRefiller leaves most of the cores to replay and duels.
+	coresPerRefiller = 4
+	// refillRetryBlocks pass before a refill that failed is tried again.
+	refillRetryBlocks = 15
+)
+
+// refillSaves keep what a restart loses to a few minutes' work.
+var refillSaves = follow.Saves{Transactions: 20_000_000, Blocks: 50_000}
+
+var (
+	errFilled = errors.New("the gaps are filled")
+	errFinal  = errors.New("the batches are final")
+)
+
+// refillProgress is how far a refill has come, or what holds it up.
+type refillProgress struct {
+	height, target uint64
+	problem        error
+}
+
+// refill fills the gaps in history whenever there are any. Nothing that goes wrong in it stops the node.
+func (n *node) refill(ctx context.Context) error {
+	path := filepath.Join(n.data, "refill")
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
+		pause = n.genesis.BlockTime()
+		gaps := n.history.Gaps()
+		if len(gaps) == 0 {
+			n.refilled.Store(nil)
+			continue
+		}
+		r := &refiller{node: n, gaps: gaps, filler: n.history.Filler()}
+		r.Replica = follow.Replica{Genesis: n.genesis, Path: path, Cores: max(1, parallel.Cores()/coresPerRefiller)}
+		if err := errors.Join(r.run(ctx), r.filler.Flush()); err != nil && ctx.Err() == nil {
+			if last := n.refilled.Swap(&refillProgress{problem: err}); last == nil || last.problem == nil {
+				n.log.Warn("history cannot be refilled for now", "error", err)
+			}
+			pause *= refillRetryBlocks
+		}
+		n.publishHistory()
+	}
+	return ctx.Err()
+}
+
+// refiller is one pass over the chain, as a [follow.Machine].
+type refiller struct {
+	follow.Replica
+	node   *node
+	gaps   []history.Gap // that are left
+	filler *history.Filler
+
+	chronicle *disputelog.Chronicle
+	truth     disputelog.Truth
+	results   exchange.Recorder
+}
+
+// refillNote is what a refiller saves beside its replica.
+type refillNote struct {
+	Chronicle []byte
+	Truth     disputelog.Truth
+}
+
+func (r *refiller) run(ctx context.Context) error {
+	n := r.node
+	if err := r.giveWay(ctx, 0); err != nil {
+		return err
+	}
+	if _, err := os.Stat(r.Path); err != nil { // asking costs less than loading the opening state in vain
+		if _, err := n.up.Block(ctx, 1); err != nil {
+			return err
+		}
+	}
+	n.log.Info("refilling history from the ledger", "from_block", r.gaps[0].From.Height+1, "to_block", r.target())
+	n.refilled.Store(&refillProgress{target: r.target()})
+	err := follow.Run(ctx, follow.Config{
+		Genesis: n.genesis, Data: n.up, Machine: r, Saves: refillSaves, Log: n.log,
+		Stuck: func(why error) error { return why },
+	})
+	if errors.Is(err, errFilled) {
+		n.log.Info("history is refilled", "from_block", n.history.View().Start().Height+1)
+		err = nil
+	} else if !errors.Is(err, ledgerclient.ErrPruned) {
+		return err
+	}
+	return errors.Join(err, disk.RemoveAll(r.Path))
+}
+
+func (r *refiller) target() uint64 { return r.gaps[len(r.gaps)-1].To.Height }
+
+// giveWay waits while the node has more urgent work.
+func (r *refiller) giveWay(ctx context.Context, height uint64) error {
+	n := r.node
+	n.pause("refill", height)
+	for n.ready() != nil || n.atRisk() || n.pressed().Late || n.recorded.get().End().Height+staleBlocks < n.head.get().Height {
+		if !clock.Sleep(ctx, historyPatience) {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *refiller) Resume(ctx context.Context) (*ledger.State, error) {
+	base, err := r.Replica.Resume(ctx)
+	if err != nil || base.Height() > r.gaps[0].From.Height {
+		return nil, follow.ErrEmpty // whatever is wrong with it, the opening state will do
+	}
+	var note refillNote
+	if gob.NewDecoder(bytes.NewReader(r.Note)).Decode(&note) != nil {
+		return nil, follow.ErrEmpty
+	}
+	r.truth = note.Truth
+	r.chronicle, err = disputelog.Unmarshal(note.Chronicle)
+	return base, err
+}
+
+func (r *refiller) Adopt(ctx context.Context, start follow.Start) error {
+	r.chronicle, r.truth = disputelog.New(start.Batch), disputelog.Truth{First: start.Batch, Roots: []merkle.Hash{start.Root}}
+	return r.Replica.Adopt(ctx, start)
+}
+
+func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
+	if err := r.giveWay(ctx, followed.Height); err != nil {
+		return err
+	}
+	b := newBlock(followed)
+	if b.Height > r.gaps[0].From.Height && len(b.Frames) > 0 {
+		b.Results = &r.results
+		b.Results.Reset()
+	}
+	r.Run(followed, b.Results)
+	if b.seals {
+		r.truth = r.truth.From(r.chronicle.Floor).With(r.Root())
+	}
+	decided := r.observe(r.chronicle, followed.Effects, followed.State)
+	if b.Height > r.gaps[0].From.Height {
+		if err := r.record(ctx, b, decided, followed.State); err != nil {
+			return err
+		}
+	}
+	if len(r.gaps) == 0 {
+		return errFilled
+	}
+	r.node.refilled.Store(&refillProgress{height: b.Height, target: r.target()})
+	if followed.Save {
+		return r.save(followed)
+	}
+	return nil
+}
+
+// observe returns the stories of the batches that a block made final.
+func (r *refiller) observe(chronicle *disputelog.Chronicle, effects *ledger.Effects, base *ledger.State) (told []*api.GetDisputeResponse) {
+	decided, _ := chronicle.Observe(effects, base.Game())
+	judge := disputelog.Judge{Params: base.Game().Params(), Truth: r.truth, Height: base.Height()}
+	for _, story := range decided {
+		told = append(told, judge.Dispute(story))
+	}
+	chronicle.Forget(base.Final().Batch)
+	return told
+}
+
+func (r *refiller) record(ctx context.Context, b *block, decided []*api.GetDisputeResponse, base *ledger.State) error {
+	if b.Height == r.gaps[0].To.Height {
+		later, err := r.decidedLater(ctx, base)
+		if err != nil {
+			return err
+		}
+		decided, r.gaps = append(decided, later...), r.gaps[1:]
+	}
+	for _, story := range decided {
+		if has, err := r.node.history.HasDispute(story.Batch.Number); err != nil {
+			return err
+		} else if !has {
+			b.Decided = append(b.Decided, story)
+		}
+	}
+	return r.filler.Append(&b.Block)
+}
+
+// decidedLater returns the stories of batches that were sealed in a gap and have
+// become final since. A node that started from a snapshot never knew how they began.
+func (r *refiller) decidedLater(ctx context.Context, base *ledger.State) (told []*api.GetDisputeResponse, _ error) {
+	last := min(base.Sealed(), r.node.ledger.get().floor)
+	if base.Final().Batch >= last {
+		return nil, nil
+	}
+	ahead, err := ledger.Unmarshal(r.Genesis, base.Marshal())
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := r.chronicle.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	chronicle, err := disputelog.Unmarshal(encoded)
+	if err != nil {
+		return nil, err
+	}
+	err = r.node.up.FollowState(ctx, ahead, func(_ ledgerclient.Block, effects *ledger.Effects) error {
+		for _, story := range r.observe(chronicle, effects, ahead) {
+			if story.Batch.Number <= last {
+				told = append(told, story)
+			}
+		}
+		if ahead.Final().Batch >= last {
+			return errFinal
+		}
+		return nil
+	})
+	if errors.Is(err, errFinal) {
+		return told, nil
+	}
+	return nil, err
+}
+
+func (r *refiller) save(b *follow.Block) error {
+	chronicle, err := r.chronicle.Marshal()
+	if err != nil {
+		return err
+	}
+	var note bytes.Buffer
+	if err := errors.Join(gob.NewEncoder(&note).Encode(refillNote{Chronicle: chronicle, Truth: r.truth}), r.filler.Flush()); err != nil {
+		return err
+	}
+	r.Note = note.Bytes()
+	return r.Save(b)
+}
+
+// isRefilling reports whether history has gaps that it can hope to fill.
+func (n *node) isRefilling() bool {
+	progress := n.refilled.Load()
+	return len(n.history.Gaps()) > 0 && (progress == nil || !errors.Is(progress.problem, ledgerclient.ErrPruned))
+}
+
+// historyNote says how far back history reaches and why, or returns "" if it is whole.
+func (n *node) historyNote(recorded *history.View) string {
+	start := recorded.Start()
+	if start.Height == 0 {
+		return ""
+	}
+	note := fmt.Sprintf("history starts at block %d (transaction %d)", start.Height+1, start.Transactions)
+	switch progress := n.refilled.Load(); {
+	case len(n.history.Gaps()) == 0:
+		return note + ": there is no room for more; raise history_mib or free some disk, and a restart refills it"
+	case progress == nil:
+		return note + ": it will be refilled from the ledger once the node has time"
+	case progress.problem != nil:
+		return fmt.Sprintf("%s: it cannot be refilled for now: %v", note, progress.problem)
+	default:
+		return fmt.Sprintf("%s: it is being refilled from the ledger, at block %d of %d", note, progress.height, progress.target)
+	}
+}
+
+// historyNeedsRoom reports whether the disk is about to cost history that no setting gave up.
+func (n *node) historyNeedsRoom() bool {
+	free, err := disk.FreeBytes(n.data)
+	const warningShare = 10 // of history's size
+	return err == nil && free < n.diskReserve()+max(n.diskReserve(), n.recorded.get().Bytes()/warningShare)
+}

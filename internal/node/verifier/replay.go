@@ -1,0 +1,104 @@
+package verifier
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+)
+
+// head is what replay publishes: the position of the engine's state, and its opinions.
+type head struct {
+	facts
+	truth disputelog.Truth
+	// agreed is the last final batch whose root is this node's too.
+	agreed uint64
+}
+
+// diverged reports whether the ledger has made a root final that is not this node's.
+func (h *head) diverged() bool { return h.agreed < h.final.Batch }
+
+// busyReads of the state between two blocks make replay leave cores to readers, as long as it keeps pace.
+const busyReads = 1000
+
+// replay is the second stage. It checks signatures some blocks ahead of
+// execution, and publishes each block while the next one runs.
+func (n *node) replay(ctx context.Context) error {
+	prepared, ran, allowance := make(chan *block, replay.MaxAhead), make(chan *block), historyAllowance(n.genesis)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		return each(ctx, n.toReplay, func(b *block) error {
+			if err := n.engine.AwaitRoom(ctx); err != nil {
+				return err
+			}
+			n.pause("replay", b.Height)
+			n.replayAfterMoves(ctx, b.Height)
+			if err := n.refetch(ctx, b); err != nil {
+				return err
+			}
+			n.engine.Yield(n.stateReads.Swap(0) >= busyReads)
+			b.prepared = n.engine.Prepare(b.Height, b.Frames)
+			return send(ctx, prepared, b)
+		})
+	})
+	tasks.Go(func() error {
+		return each(ctx, prepared, func(b *block) error {
+			if len(b.Frames) > 0 {
+				b.Results = n.recorders.get()
+			}
+			n.engine.Run(b.prepared, b.Batch, b.Results)
+			return send(ctx, ran, b)
+		})
+	})
+	tasks.Go(func() error {
+		return each(ctx, ran, func(b *block) error {
+			if err := n.apply(b); err != nil {
+				return err
+			}
+			n.frameRoom.Release(b.frameBytes)
+			n.replayRoom.Release(b.replayBytes)
+			return n.handToHistory(ctx, b, allowance)
+		})
+	})
+	return tasks.Wait()
+}
+
+func (n *node) apply(b *block) error {
+	before := n.head.get()
+	h := head{facts: b.facts, truth: before.truth.From(min(n.ledger.get().floor, before.truth.Last())), agreed: before.agreed}
+	// A batch is sealed a whole window before it is final, so its root is known by now.
+	if own, ok := h.truth.Root(b.final.Batch); ok && own == b.final.Root {
+		h.agreed = b.final.Batch
+	} else if ok { // a node that went back to its own final state took that for agreed
+		h.agreed = min(h.agreed, b.final.Batch-1)
+	}
+	if err := n.engine.Publish(b.prepared, func() { n.head.set(new(h)) }); err != nil {
+		return err
+	}
+	b.prepared = nil
+	b.Summary.ReplayMs, b.Summary.LagBlocks = uint32(time.Since(b.received).Milliseconds()), n.contact.freshness(b.Height).BlocksBehind
+	if b.seals {
+		root, err := n.engine.Seal(b.sealed)
+		if err != nil {
+			return err
+		}
+		h.truth = h.truth.With(root)
+		n.head.set(new(h))
+		n.log.Debug("checked a batch", "batch", b.sealed, "root", root)
+	}
+	n.engine.Finalize(b.final.Batch)
+	if b.checkpoint != nil {
+		b.checkpoint.Truth, b.checkpoint.Agreed = h.truth, h.agreed
+	}
+	judge := disputelog.Judge{Params: b.params, Truth: h.truth, Height: b.Height}
+	for _, story := range b.decided {
+		told := judge.Dispute(story)
+		b.Decided = append(b.Decided, told)
+		n.noteDecision(told)
+	}
+	b.decided = nil
+	return nil
+}

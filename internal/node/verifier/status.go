@@ -1,0 +1,167 @@
+package verifier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const alertInterval = time.Second
+
+// assessment is the node's opinion of the ledger's roots, at one moment.
+type assessment struct {
+	disputelog.Safety
+	head       *head
+	view       *ledgerView
+	blocksLeft int64
+}
+
+// judge returns the latest view of the ledger with a judge for it. The head
+// comes first, since it drops a true root only after the view has dropped its batch.
+func (n *node) judge() (disputelog.Judge, *head, *ledgerView) {
+	h := n.head.get()
+	view := n.ledger.get()
+	return disputelog.Judge{Params: view.params, Truth: h.truth, Height: view.Height}, h, view
+}
+
+// assess needs a published head.
+func (n *node) assess() assessment {
+	judge, h, view := n.judge()
+	safety := judge.Safety(view.outlines)
+	left := int64(safety.Until) - int64(max(n.contact.likelyTip(), view.Height))
+	if h.diverged() {
+		left = min(left, 0)
+	}
+	return assessment{Safety: safety, head: h, view: view, blocksLeft: left}
+}
+
+// ready returns why the node should get no clients, if it should not.
+func (n *node) ready() error {
+	h := n.head.get()
+	if h == nil {
+		return errors.New("it is loading its state")
+	} else if reason := n.contact.notReached(h.Height); reason != "" {
+		return errors.New(reason)
+	} else if fresh := n.contact.freshness(h.Height); fresh.Stale {
+		return errors.New(fresh.Reason)
+	} else if h.diverged() {
+		return errors.New(divergence(h))
+	}
+	return nil
+}
+
+func divergence(h *head) string {
+	return fmt.Sprintf("the ledger has made a root final that this node did not compute, after batch %d", h.agreed)
+}
+
+func position(h *facts) *api.Position {
+	return &api.Position{Height: h.Height, Transactions: h.Transactions}
+}
+
+func (n *node) status() *api.GetVerifierStatusResponse {
+	out := &api.GetVerifierStatusResponse{ChainId: n.id.String(), LedgerHeight: n.up.Tip().Height, OpenFeeds: uint32(n.metrics.feeds.Load())}
+	if err := n.ready(); err != nil {
+		out.NotReady = err.Error()
+	}
+	if n.head.get() == nil {
+		out.Freshness = &api.Freshness{Stale: true, BlocksBehind: out.LedgerHeight, Reason: out.NotReady}
+		return out
+	}
+	recorded, a := n.recorded.get(), n.assess()
+	out.Position, out.Freshness = position(&a.head.facts), n.contact.freshness(a.head.Height)
+	out.FollowedHeight, out.SealedBatch, out.CheckedBatch = a.view.Height, a.view.sealed, a.head.truth.Last()
+	out.FinalBatch, out.FinalRoot = a.view.final.Batch, a.view.final.Root.String()
+	out.Diverged, out.AgreedBatch = a.head.diverged(), a.head.agreed
+	out.SafetyBlocks, out.InvalidRoots, out.UncheckedRoots = a.blocksLeft, uint32(a.Invalid), uint32(a.Unchecked)
+	a.view.tellGame(out)
+	out.HistoryFrom, out.HistoryTo = position(&facts{Position: recorded.Start()}), position(&facts{Position: recorded.End()})
+	out.HistoryNote = n.historyNote(recorded)
+	for _, alert := range n.alerts(a) {
+		out.Alerts = append(out.Alerts, alert.text)
+	}
+	return out
+}
+
+// alert is something that an operator should look at. Its name is stable.
+type alert struct{ name, text string }
+
+var alertNames = []string{
+	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_cover", "low_clock", "slow_link", "low_memory",
+	"short_history", "low_disk", "braking", "barred",
+}
+
+func (n *node) alerts(a assessment) (alerts []alert) {
+	add := func(when bool, name, format string, args ...any) {
+		if when {
+			alerts = append(alerts, alert{name, fmt.Sprintf(format, args...)})
+		}
+	}
+	params, fresh := a.view.params, n.contact.freshness(a.head.Height)
+	add(a.head.diverged(), "diverged", "%s", divergence(a.head))
+	add(a.blocksLeft < int64(params.Window/4), "low_safety",
+		"a root that this node has not checked or beaten could be final in %d blocks", max(a.blocksLeft, 0))
+	add(a.Invalid > 0, "invalid_root", "invalid roots that are not beaten yet: %d", a.Invalid)
+	add(n.braking.Load(), "braking", "replay is %d blocks behind, so this node is braking the ledger to its floor, which adds to its stake's debt",
+		fresh.BlocksBehind)
+	add(fresh.Stale, "stale", "%s", fresh.Reason)
+	if note := n.historyNote(n.recorded.get()); note != "" {
+		add(n.isRefilling(), "short_history", "%s", note)
+	}
+	add(n.historyNeedsRoom(), "low_disk", "the disk is nearly full: the oldest history is dropped once under %d MiB is free", n.diskReserve()>>20)
+	if c := a.view.challenger; c != nil {
+		add(c.Trouble != "", "unstaked", "%s", c.Trouble)
+		add(c.BarredFrom != 0, "barred", "a decree bars this node's stake from braking after block %d; it then needs a second bond to brake", c.BarredFrom)
+		add(c.Shortage != "", "low_memory", "%s", c.Shortage)
+		// The challenger speaks only after a block, so it cannot say that none comes.
+		unseen := n.contact.unseen()
+		if c.Duels > 0 && unseen > 0 {
+			add(true, "slow_link", "this node is in a dispute, and has probably missed %d blocks of it: "+
+				"its link from the ledger is down or too thin for this dispute, unless the ledger has halted", unseen)
+		} else {
+			add(c.RecentDelay != "", "slow_link", "%s", c.RecentDelay)
+		}
+		add(params.Ranked() && c.OutrankedBy >= params.Cover/2, "low_cover",
+			"%d stakes outrank this node's, and at %d it is no longer sure to win", c.OutrankedBy, params.Cover)
+		left := c.ClockLeft - min(c.ClockLeft, unseen)
+		add(c.Duels > 0 && left < params.Clock/4, "low_clock", "a duel's clock may have only %d blocks left", left)
+	}
+	return alerts
+}
+
+// reportAlerts logs and counts each alert when it starts, and logs when it ends.
+// It looks at least once a block, since a whole duel can take just eight.
+func (n *node) reportAlerts(ctx context.Context) error {
+	var raised []alert
+	for clock.Sleep(ctx, min(alertInterval, n.genesis.BlockTime())) {
+		now := n.alerts(n.assess())
+		for _, a := range now {
+			if !slices.ContainsFunc(raised, func(b alert) bool { return a.name == b.name }) {
+				n.log.Warn(a.text, "alert", a.name)
+				n.metrics.alertsRaised.WithLabelValues(a.name).Inc()
+			}
+		}
+		for _, a := range raised {
+			if !slices.ContainsFunc(now, func(b alert) bool { return a.name == b.name }) {
+				n.log.Info("the alert is over", "alert", a.name)
+			}
+		}
+		raised = now
+	}
+	return ctx.Err()
+}
+
+func (n *node) noteDecision(told *api.GetDisputeResponse) {
+	b := told.Batch
+	switch n.metrics.rootsRemoved.Add(float64(b.RemovedRoots)); {
+	case b.FinalRoot != b.TrueRoot:
+		n.log.Error("a false root is final", "batch", b.Number, "root", b.FinalRoot, "true_root", b.TrueRoot)
+	case b.InvalidRoots > 0:
+		n.log.Info("the true root is final", "batch", b.Number, "false_roots_removed", b.RemovedRoots, "step_proofs", told.StepProofs)
+	}
+}

@@ -1,0 +1,158 @@
+# Prometheus alert rules for one Quayside chain, scraped as the job "quayside".
+# docs/watching.md says what to do about each. A lone watcher can use them as they are.
+groups:
+  - name: quayside-safety
+    rules:
+      - alert: FalseRootFinal
+        expr: quayside_verifier_alert{name="diverged"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "A root that {{ $labels.instance }} did not compute is final."
+      - alert: InvalidRoot
+        # A duel can begin and end between two scrapes, so its alerts also go by a counter.
+        expr: quayside_verifier_alert{name="invalid_root"} == 1 or increase(quayside_verifier_alerts_raised_total{name="invalid_root"}[1m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Someone has backed a root that {{ $labels.instance }} finds invalid."
+      - alert: SafetyLow
+        expr: quayside_verifier_safety_blocks < quayside_verifier_window_blocks / 4
+        labels: {severity: page}
+        annotations:
+          summary: "A root that {{ $labels.instance }} has not checked or beaten could be final in {{ $value }} blocks."
+      - alert: VerifierBehind
+        expr: quayside_verifier_lag_blocks > quayside_verifier_window_blocks / 10
+        for: 10s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} blocks behind the ledger."
+      - alert: CoverLow
+        expr: quayside_verifier_alert{name="low_cover"} == 1 or increase(quayside_verifier_alerts_raised_total{name="low_cover"}[1m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Larger stakes are halfway to uncovering the stake of {{ $labels.instance }}."
+      - alert: ClockLow
+        expr: quayside_verifier_alert{name="low_clock"} == 1 or increase(quayside_verifier_alerts_raised_total{name="low_clock"}[1m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of time in a duel."
+      - alert: HistoryAtRisk
+        expr: quayside_verifier_alert{name="low_disk"} == 1
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} is short of disk, and drops its oldest history to make room."
+      - alert: SlowLink
+        expr: >-
+          quayside_verifier_alert{name="slow_link"} == 1 or increase(quayside_verifier_alerts_raised_total{name="slow_link"}[1m]) > 0
+          or increase(quayside_ledger_game_proposals_missed_total[1m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The moves of {{ $labels.instance }} are slower than the game allows for. A link is too thin."
+      - alert: Braking
+        expr: quayside_verifier_alert{name="braking"} == 1
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} is behind, and holds the ledger to its floor at its stake's cost."
+      - alert: Barred
+        expr: quayside_verifier_alert{name="barred"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "A decree bars the stake of {{ $labels.instance }} from braking."
+      - alert: LedgerSlowed
+        expr: max(quayside_verifier_slowed) == 1
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "The ledger has been held to its floor for 10 minutes. `quayside status` says why."
+      - alert: DuelWouldNotFit
+        expr: quayside_verifier_alert{name="low_memory"} == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} would run out of memory in a duel."
+      - alert: Overtime
+        expr: max(quayside_verifier_overtime_blocks) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "A batch is undecided {{ $value }} blocks after its window, and withdrawals wait for it."
+      - alert: ChainExposed
+        expr: min(quayside_verifier_exposed) == 1
+        labels: {severity: warn}
+        annotations:
+          summary: "The chain plays ranked duels, in which enough money can make a false root final. Move it to the open game."
+      - alert: ChallengerUnstaked
+        expr: quayside_verifier_alert{name="unstaked"} == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has a key, and cannot back the true roots."
+      # A sequencer that starts reports 0 until it has read its log. So the highest number is remembered here.
+      - record: quayside:foreign_chunk:max
+        expr: max(quayside_sequencer_foreign_chunk or last_over_time(quayside:foreign_chunk:max[1d]))
+      - alert: ForeignChunk
+        expr: quayside:foreign_chunk:max > min_over_time(quayside:foreign_chunk:max[10m])
+        labels: {severity: page}
+        annotations:
+          summary: "The ledger took a chunk that the sequencers did not make. The posting key may be stolen."
+      - alert: DoubleSign
+        expr: increase(quayside_ledger_double_signs_total[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} saw a validator vote twice. Two nodes may share a key."
+
+  - name: quayside-service
+    rules:
+      - alert: LedgerHalted
+        expr: max(quayside_ledger_current) == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "The ledger makes no blocks. Run quayside status."
+      - alert: NoSequencer
+        expr: max(quayside_sequencer_ready) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "No sequencer takes transactions. Run quayside status."
+      - alert: RoleDown
+        expr: max by (role) (up{job="quayside"}) == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "No {{ $labels.role }} node answers."
+      - alert: PostingStalled
+        expr: max(quayside_sequencer_unposted_seconds) > 30
+        labels: {severity: page}
+        annotations:
+          summary: "Accepted transactions have waited {{ $value | humanizeDuration }} to be posted."
+      - alert: Overloaded
+        expr: min_over_time(quayside_sequencer_pressure[30s]) > 0 or min_over_time(quayside_gateway_pressure[30s]) > 0
+        for: 30s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing the heaviest senders."
+
+  - name: quayside-nodes
+    rules:
+      - alert: NodeDown
+        expr: up{job="quayside"} == 0
+        for: 15s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: NodeNotReady
+        expr: quayside_ready == 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} is up and not ready. Its /readyz says why."
+      - alert: DiskFilling
+        expr: predict_linear(quayside_disk_free_bytes[1h], 12 * 3600) < 0
+        for: 15m
+        labels: {severity: warn}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 12 hours."
+      - alert: CertificateExpiring
+        expr: quayside_tls_expiry_seconds - time() < 30 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run quayside configure."

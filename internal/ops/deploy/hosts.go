@@ -1,0 +1,88 @@
+package deploy
+
+import (
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// Hosts lists the machines of a cluster, one entry for each node. An entry is a
+// name or an IP address, with a client port unless the role's usual one will do.
+// The port for peers is always the next one.
+type Hosts struct{ Ledger, Sequencers, Verifiers, Gateways []string }
+
+const httpsPrefix = "https://"
+
+var (
+	usualPort = map[Role]int{Ledger: 7100, Sequencer: 7200, Gateway: 7300, Verifier: 7400}
+	hostName  = regexp.MustCompile(`^[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?$`)
+)
+
+// Nodes returns a node for each entry. With secure, their client ports use TLS.
+func (h Hosts) Nodes(secure bool) ([]*Node, error) {
+	var nodes []*Node
+	taken := make(map[string]string) // by address, the node that listens there
+	for _, group := range []struct {
+		role    Role
+		entries []string
+	}{{Ledger, h.Ledger}, {Sequencer, h.Sequencers}, {Verifier, h.Verifiers}, {Gateway, h.Gateways}} {
+		if len(group.entries) == 0 && group.role != Gateway {
+			return nil, fmt.Errorf("a cluster needs at least one %s node", group.role)
+		}
+		for i, entry := range group.entries {
+			node := &Node{Name: group.role.Name(i), Role: group.role}
+			if err := node.place(entry, secure, taken); err != nil {
+				return nil, fmt.Errorf("%s: %w", node.Name, err)
+			}
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes, nil
+}
+
+func (n *Node) place(entry string, secure bool, taken map[string]string) error {
+	host, port, err := splitEntry(entry, usualPort[n.Role])
+	if err != nil {
+		return err
+	}
+	// A machine behind NAT does not own the address by which others know it.
+	listen := "0.0.0.0"
+	if host == "localhost" {
+		listen = "127.0.0.1"
+	} else if net.ParseIP(host).IsLoopback() {
+		listen = host
+	}
+	ports := []*Port{&n.Client, &n.Peer}
+	if !n.Role.hasPeerPort() {
+		ports = ports[:1]
+	}
+	for i, p := range ports {
+		number := strconv.Itoa(port + i)
+		*p = Port{Listen: net.JoinHostPort(listen, number), Address: net.JoinHostPort(host, number)}
+		if other, ok := taken[p.Address]; ok {
+			return fmt.Errorf("%s is also %s's; give it a port of its own, such as %s", p.Address, other, net.JoinHostPort(host, strconv.Itoa(port+10)))
+		}
+		taken[p.Address] = n.Name
+	}
+	if secure {
+		n.TLSHost, n.Client.Address = host, httpsPrefix+n.Client.Address
+	}
+	return nil
+}
+
+func splitEntry(entry string, port int) (string, int, error) {
+	entry = strings.ToLower(strings.TrimSpace(entry))
+	host := strings.Trim(entry, "[]")
+	if name, number, err := net.SplitHostPort(entry); err == nil {
+		if port, err = strconv.Atoi(number); err != nil || port < 1 || port > 65534 {
+			return "", 0, fmt.Errorf("%q is not a host, or a host and a port from 1 to 65534", entry)
+		}
+		host = name
+	}
+	if ip := net.ParseIP(host); ip.IsUnspecified() || ip == nil && !hostName.MatchString(host) {
+		return "", 0, fmt.Errorf("%q is not a name or an IP address by which other machines can reach it", entry)
+	}
+	return host, port, nil
+}

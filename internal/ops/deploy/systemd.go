@@ -1,0 +1,43 @@
+package deploy
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// A node that stops says why and is safe to start again, so systemd never gives up on it.
+// Its sockets ask for BBR, whose module it has no right to load itself.
+const unitText = `[Unit]
+Description=Quayside %[1]s
+Wants=network-online.target modprobe@tcp_bbr.service
+After=network-online.target modprobe@tcp_bbr.service
+StartLimitIntervalSec=0
+
+[Service]
+User=quayside
+ExecStart=/usr/local/bin/quayside %[2]s --json --home /var/lib/quayside/%[1]s
+Restart=always
+RestartSec=2
+LimitNOFILE=%[3]d
+UMask=0077
+NoNewPrivileges=yes
+PrivateDevices=yes
+PrivateTmp=yes
+ProtectHome=yes
+ProtectSystem=strict
+ReadWritePaths=/var/lib/quayside/%[1]s
+
+[Install]
+WantedBy=multi-user.target
+`
+
+func writeUnit(home string, node *Node) error {
+	files := 1 << 16
+	if node.Role == Gateway {
+		files = 1 << 18
+	}
+	unit := fmt.Appendf(nil, unitText, node.Name, node.Role, files)
+	return disk.ReplaceBytes(filepath.Join(home, "quayside-"+node.Name+".service"), 0o644, unit)
+}

@@ -1,0 +1,286 @@
+package health
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+)
+
+// Condition sums up a cluster.
+type Condition string
+
+// The conditions.
+const (
+	Healthy  Condition = "healthy"
+	Degraded Condition = "degraded" // every job is being done, but something needs attention
+	Stuck    Condition = "stuck"    // a job is not being done, or a false root may become final
+)
+
+// pauseLead covers the few blocks by which sequencers close before an upgrade's pause.
+const pauseLead = 8
+
+// rankedGame is the API's number for ranked duels.
+const rankedGame = 1
+
+// Report is a diagnosis.
+type Report struct {
+	Condition Condition `json:"condition"`
+	Chain     string    `json:"chain_id"`
+	Height    uint64    `json:"height"`
+	// These are empty if no ledger node is current.
+	SealedBatch   uint64 `json:"sealed_batch"`
+	FinalBatch    uint64 `json:"final_batch"`
+	Operator      string `json:"operator"`
+	Image         string `json:"image"`
+	UpgradeImage  string `json:"upgrade_image,omitempty"`
+	UpgradeHeight uint64 `json:"upgrade_height,omitempty"`
+	// Exposed is set while the chain plays ranked duels, in which enough money can make a false root final.
+	Exposed        bool   `json:"exposed"`
+	GameMoveHeight uint64 `json:"game_move_height,omitempty"` // from which data pauses for the move to the open game
+	Slowed         string `json:"slowed,omitempty"`           // why the ledger is held to its floor
+
+	Nodes    []Row    `json:"nodes"`
+	Stuck    []string `json:"stuck"`    // what is, and why
+	Warnings []string `json:"warnings"` // what else needs attention
+}
+
+// Row is one node in a report.
+type Row struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	State   string `json:"state"` // ok, waiting or down
+	Release string `json:"release"`
+	Height  uint64 `json:"height"`
+	Detail  string `json:"detail"`
+}
+
+// Diagnose says what is stuck and why.
+func (s Survey) Diagnose() Report {
+	r := Report{Chain: s.Genesis.ID().String(), Stuck: []string{}, Warnings: []string{}}
+	var cursors *api.LedgerGetCursorsResponse
+	for _, a := range s.Nodes {
+		r.Nodes = append(r.Nodes, a.row())
+		if a.Err == nil && a.Role == deploy.Ledger {
+			r.Height = max(r.Height, a.Ledger.Height)
+			if a.Cursors.GetHeight() > cursors.GetHeight() {
+				cursors = a.Cursors
+			}
+		}
+	}
+	r.SealedBatch, r.FinalBatch, r.UpgradeHeight = cursors.GetSealedBatch(), cursors.GetFinalBatch(), cursors.GetUpgradeHeight()
+	r.Operator, r.Image = hex.EncodeToString(cursors.GetOperator()), hex.EncodeToString(cursors.GetImage())
+	r.UpgradeImage = hex.EncodeToString(cursors.GetUpgradeImage())
+	r.Exposed, r.GameMoveHeight = cursors.GetGameEdition() == rankedGame, cursors.GetGameMoveHeight()
+
+	halted := s.halted()
+	if halted != "" {
+		r.Stuck = append(r.Stuck, halted)
+	} else {
+		r.Stuck = slices.DeleteFunc([]string{s.closed(r, cursors), cmp.Or(s.diverged(), s.unguarded(), s.endangered())}, func(why string) bool { return why == "" })
+	}
+	r.Slowed = cursors.GetSlowed()
+	if r.Slowed != "" && halted == "" {
+		r.Warnings = append(r.Warnings, "the chain takes fewer transactions than usual: "+r.Slowed)
+	}
+	if why := s.overtime(); why != "" && halted == "" {
+		r.Warnings = append(r.Warnings, why)
+	}
+	for _, a := range s.Nodes {
+		for _, problem := range a.problems(r.UpgradeImage) {
+			if halted == "" || a.Err != nil {
+				r.Warnings = append(r.Warnings, a.Name+": "+problem)
+			}
+		}
+	}
+	switch {
+	case len(r.Stuck) > 0:
+		r.Condition = Stuck
+	case len(r.Warnings) > 0:
+		r.Condition = Degraded
+	default:
+		r.Condition = Healthy
+	}
+	return r
+}
+
+// waiting returns why a node that answered is not doing its job, if it is not.
+func (a *Answer) waiting() string {
+	switch {
+	case a.Role == deploy.Ledger && a.Ledger.Problem == "" && (!a.Ledger.Voting || a.Ledger.Height == 0):
+		return "it has just started, and does not vote yet"
+	case a.Sequencer != nil && !a.Sequencer.Ready:
+		return cmp.Or(strings.Join(a.Sequencer.Problems, "; "), "it is starting")
+	}
+	return a.Ledger.GetProblem() + a.Verifier.GetNotReady()
+}
+
+func (a *Answer) working() bool { return a.Err == nil && a.waiting() == "" }
+
+func (a *Answer) problems(upgrade string) (problems []string) {
+	switch {
+	case a.Err != nil:
+		return []string{a.Err.Error()}
+	case !a.working():
+		problems = []string{a.waiting()}
+	default:
+		problems = slices.Clone(a.Sequencer.GetProblems())
+	}
+	for _, alert := range a.Verifier.GetAlerts() {
+		if !slices.Contains(problems, alert) {
+			problems = append(problems, alert)
+		}
+	}
+	if upgrade != "" && a.Role != deploy.Gateway && !slices.ContainsFunc(a.Build.Images, func(h merkle.Hash) bool { return h.String() == upgrade }) {
+		problems = append(problems, fmt.Sprintf("its release lacks image %.8s, so it will stop at the upgrade; install one that has it", upgrade))
+	}
+	return problems
+}
+
+func (a *Answer) row() Row {
+	row := Row{Name: a.Name, Address: a.Address, State: "ok", Release: a.Build.Release}
+	if a.Err != nil {
+		row.State = "down"
+		return row
+	} else if !a.working() {
+		row.State = "waiting"
+	}
+	switch a.Role {
+	case deploy.Ledger:
+		row.Height, row.Detail = a.Ledger.Height, fmt.Sprintf("hears %d validators", a.Ledger.ValidatorsHeard)
+	case deploy.Sequencer:
+		s := a.Sequencer
+		row.Height, row.Detail = s.LedgerHeight, fmt.Sprintf("%s, %d unposted", s.Role, s.AcceptedTicket-min(s.AcceptedTicket, s.Posted.GetTicket()))
+	case deploy.Gateway:
+		row.Height, row.Detail = a.Sequencer.LedgerHeight, fmt.Sprintf("passes to %s", cmp.Or(a.Sequencer.Leader, "nobody"))
+	case deploy.Verifier:
+		v, kind := a.Verifier, "watcher"
+		if v.Challenger != nil {
+			kind = "challenger"
+		}
+		if v.Position != nil {
+			row.Height, row.Detail = v.Position.Height, fmt.Sprintf("%s, %d blocks of safety", kind, v.SafetyBlocks)
+			row.Detail += fmt.Sprintf(", history from block %d", v.HistoryFrom.GetHeight()+1)
+		}
+	}
+	return row
+}
+
+// names returns the nodes of a role that pass a test.
+func (s Survey) names(role deploy.Role, test func(*Answer) bool) (names []string) {
+	for _, a := range s.Nodes {
+		if a.Role == role && test(a) {
+			names = append(names, a.Name)
+		}
+	}
+	return names
+}
+
+func down(a *Answer) bool { return a.Err != nil }
+
+// halted returns why the ledger makes no blocks, if it makes none.
+func (s Survey) halted() string {
+	current := func(a *Answer) bool {
+		return a.Err == nil && a.Ledger.Condition == api.LedgerCondition_LEDGER_CONDITION_CURRENT && a.Ledger.Height > 0
+	}
+	if len(s.names(deploy.Ledger, current)) > 0 {
+		return ""
+	}
+	const what = "The ledger makes no blocks, so nothing is posted or made final: "
+	lost, quorum := s.names(deploy.Ledger, down), s.Genesis.Quorum()
+	up := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) })
+	hearing := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && int(a.Ledger.ValidatorsHeard) >= quorum })
+	begun := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && a.Ledger.Height > 0 })
+	switch {
+	case len(up) == 0:
+		return "No ledger node answers: the cluster is down, or this machine cannot reach it."
+	case len(up) < quorum && len(hearing) == 0:
+		return fmt.Sprintf(what+"%d validators are up, and a block needs %d. Start %s.", len(up), quorum, strings.Join(lost, ", "))
+	case len(hearing) < quorum:
+		return fmt.Sprintf(what+"%d validators are up, but too few hear each other. Check the network between their peer ports.", len(up))
+	case len(begun) == 0 && len(lost) > 0:
+		return fmt.Sprintf(what+"no validator that is up has a block, and the first one waits for the rest. Start %s.", strings.Join(lost, ", "))
+	}
+	return what + "a quorum is in touch, but has decided no block lately. If this lasts, look for a slow disk or link in their logs."
+}
+
+// closed returns why no transaction is accepted, if none is.
+func (s Survey) closed(r Report, cursors *api.LedgerGetCursorsResponse) string {
+	if cursors.GetBacklogged() {
+		return "Nothing is posted: so much data waits for a decision that the ledger takes no more. It resumes by itself once a batch is final."
+	}
+	if len(s.names(deploy.Sequencer, (*Answer).working)) > 0 {
+		return ""
+	}
+	const what = "No transaction is accepted: "
+	lost := s.names(deploy.Sequencer, down)
+	all := s.names(deploy.Sequencer, func(*Answer) bool { return true })
+	switch {
+	case r.UpgradeHeight != 0 && r.Height+pauseLead >= r.UpgradeHeight:
+		return what + "data is paused for the upgrade, until every earlier batch is final. It resumes by itself."
+	case r.GameMoveHeight != 0 && r.Height+pauseLead >= r.GameMoveHeight:
+		return what + "data is paused for the change of game, until every earlier batch is final. It resumes by itself."
+	case len(lost) > 0:
+		return fmt.Sprintf(what+"%d of %d sequencers are up, and none is ready. Start %s.", len(all)-len(lost), len(all), strings.Join(lost, ", "))
+	}
+	return what + "every sequencer is up and none is ready; each says why below."
+}
+
+// overtime returns why no batch becomes final, if a dispute has outlasted its window.
+func (s Survey) overtime() string {
+	for _, a := range s.Nodes {
+		if a.working() && a.Verifier.GetOvertime() != nil {
+			return a.Verifier.Overtime.Reason
+		}
+	}
+	return ""
+}
+
+// unguarded returns why nobody here backs the true roots, if nobody does.
+func (s Survey) unguarded() string {
+	able := func(a *Answer) bool {
+		// With no stake and no alert, it has had nothing to back yet.
+		c := a.Verifier.GetChallenger()
+		return a.working() && c != nil && (c.Staked > 0 || c.CanStake || len(a.Verifier.Alerts) == 0)
+	}
+	if len(s.names(deploy.Verifier, able)) > 0 {
+		return ""
+	}
+	why := "no verifier is ready with a stake"
+	if lost := s.names(deploy.Verifier, down); len(lost) > 0 {
+		why += ". Start " + strings.Join(lost, ", ")
+	}
+	return "Nobody here backs true roots or fights false ones: " + why + "."
+}
+
+// diverged names the verifiers that are in step with the ledger, and disagree with a final root.
+func (s Survey) diverged() string {
+	names := s.names(deploy.Verifier, func(a *Answer) bool {
+		v := a.Verifier
+		return a.Err == nil && v.NotReady != "" && v.Position != nil && !v.Freshness.GetStale() && v.SafetyBlocks <= 0
+	})
+	if len(names) == 0 {
+		return ""
+	}
+	return "A final root is false by the replay of " + strings.Join(names, ", ") + ". Either fraud has succeeded, or they run wrong rules."
+}
+
+// endangered returns why a false root is close to being final, if every ready verifier thinks so.
+func (s Survey) endangered() string {
+	ready := s.names(deploy.Verifier, (*Answer).working)
+	low := s.names(deploy.Verifier, func(a *Answer) bool { return a.working() && lowSafety(s.Genesis, a.Verifier) })
+	if len(low) == 0 || len(low) < len(ready) {
+		return ""
+	}
+	return "A root that is invalid or unchecked could soon be final: every ready verifier has under a quarter of the window left."
+}
+
+func lowSafety(g *genesis.Genesis, v *api.GetVerifierStatusResponse) bool {
+	return v.SafetyBlocks < int64(g.Game.Window/4)
+}

@@ -1,0 +1,110 @@
+package health
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/sys/home"
+)
+
+// Where each role starts in a sound survey's nodes.
+const sequencer0, verifier0 = 5, 8
+
+func sound() Survey {
+	s := Survey{Genesis: home.NewGenesis()}
+	s.Genesis.Validators = make([]genesis.Address, sequencer0)
+	for i := range sequencer0 {
+		s.Nodes = append(s.Nodes, &Answer{Name: deploy.Ledger.Name(i), Role: deploy.Ledger, Ledger: &api.LedgerGetStatusResponse{
+			Condition: api.LedgerCondition_LEDGER_CONDITION_CURRENT, Height: 9, Voting: true, ValidatorsHeard: sequencer0,
+		}})
+	}
+	for i := range verifier0 - sequencer0 {
+		s.Nodes = append(s.Nodes, &Answer{Name: deploy.Sequencer.Name(i), Role: deploy.Sequencer, Sequencer: &api.SequencerStatus{Ready: true}})
+	}
+	for i := range 2 {
+		s.Nodes = append(s.Nodes, &Answer{Name: deploy.Verifier.Name(i), Role: deploy.Verifier, Verifier: &api.GetVerifierStatusResponse{
+			Position: &api.Position{Height: 9}, SafetyBlocks: 300, Challenger: &api.Challenger{Staked: 1},
+		}})
+	}
+	return s
+}
+
+func TestDiagnosisNamesTheFirstCause(t *testing.T) {
+	for _, tc := range []struct {
+		name     string
+		from, to int
+		strike   func(*Answer)
+		want     Condition
+		says     string
+	}{
+		{"nothing", 0, 0, nil, Healthy, ""},
+		{"no way to the cluster", 0, 10, func(a *Answer) { a.Err = errors.New("refused") }, Stuck, "cannot reach it"},
+		{"no way to most validators, which go on", 1, 5, func(a *Answer) { a.Err = errors.New("refused") }, Degraded, "ledger4: refused"},
+		{"validators cut off from each other", 0, 5, func(a *Answer) {
+			a.Ledger.Condition, a.Ledger.ValidatorsHeard, a.Ledger.Problem = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 2, "no quorum"
+		}, Stuck, "too few hear each other"},
+		{"a new chain with a validator missing", 0, 5, func(a *Answer) {
+			a.Ledger.Condition, a.Ledger.Height, a.Ledger.ValidatorsHeard = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 0, 4
+			if a.Name == "ledger2" {
+				a.Err = errors.New("refused")
+			}
+		}, Stuck, "waits for the rest. Start ledger2."},
+		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
+		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
+		{"only watchers", verifier0, 10, func(a *Answer) { a.Verifier.Challenger = nil }, Stuck, "ready with a stake"},
+		{"no funds", verifier0, 10, func(a *Answer) { a.Verifier.Challenger.Staked, a.Verifier.Alerts = 0, []string{"cannot back"} }, Stuck, "ready with a stake"},
+		{"one verifier short of safety", verifier0, 9, lowOnSafety, Degraded, "verifier0: could be final"},
+		{"all of them", verifier0, 10, lowOnSafety, Stuck, "could soon be final"},
+		{"a false final root", verifier0, 10, func(a *Answer) {
+			a.Verifier.NotReady, a.Verifier.SafetyBlocks = "the ledger has made a root final that this node did not compute", -1
+		}, Stuck, "false by the replay of verifier0, verifier1"},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			s := sound()
+			for _, a := range s.Nodes[tc.from:tc.to] {
+				tc.strike(a)
+			}
+			r := s.Diagnose()
+			require.Equal(t, tc.want, r.Condition)
+			require.LessOrEqual(t, len(r.Stuck), 1)
+			require.Contains(t, strings.Join(append(r.Stuck, r.Warnings...), "\n"), tc.says)
+		})
+	}
+}
+
+func lowOnSafety(a *Answer) {
+	a.Verifier.SafetyBlocks, a.Verifier.Alerts = 10, []string{"could be final in 10 blocks"}
+}
+
+func TestTheGameShowsInADiagnosis(t *testing.T) {
+	s := sound()
+	s.Nodes[0].Cursors = &api.LedgerGetCursorsResponse{Height: 9, GameEdition: rankedGame}
+	r := s.Diagnose()
+	require.True(t, r.Exposed)
+	require.Equal(t, Healthy, r.Condition, "scripts that wait for health must be able to upgrade such a chain")
+
+	s.Nodes[0].Cursors.GameEdition = rankedGame + 1
+	for _, verifier := range s.Nodes[verifier0:] {
+		verifier.Verifier.Overtime = &api.Overtime{Reason: "why"}
+	}
+	r = s.Diagnose()
+	require.False(t, r.Exposed)
+	require.Equal(t, []string{"why"}, r.Warnings)
+
+	s.Nodes[0].Cursors.Backlogged = true
+	require.Contains(t, s.Diagnose().Stuck[0], "waits for a decision")
+}
+
+func TestAChallengerWithNothingToBackYetStillGuards(t *testing.T) {
+	s := sound()
+	for _, verifier := range s.Nodes[verifier0:] {
+		verifier.Verifier.Challenger, verifier.Verifier.Alerts = &api.Challenger{CanStake: true}, []string{"its history is short"}
+	}
+	require.Equal(t, Degraded, s.Diagnose().Condition)
+}

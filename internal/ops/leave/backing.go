@@ -1,0 +1,194 @@
+package leave
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+const (
+	// backerPatience is how many blocks others get to back a root. A running challenger takes two or three.
+	backerPatience = 30
+	// surveyed is how many undecided batches are looked at. All of these can be backed at once.
+	surveyed = 32
+	// lentMark starts the name of a file that says that a run has locked a key's money.
+	lentMark = "bond-of-"
+)
+
+// awaitOpenInbox waits out an upgrade's pause or a backlog. Both end only when roots become final.
+func (r *run) awaitOpenInbox(ctx context.Context) error {
+	return r.each(ctx, func() (bool, error) {
+		c, err := r.cursors(ctx)
+		if err != nil {
+			return false, err
+		}
+		if !c.Backlogged && (c.UpgradeHeight == 0 || c.Height+r.Network.Genesis.Limits.InboxBlocks < c.UpgradeHeight) {
+			return true, nil
+		}
+		r.remind("closed", "The ledger's inbox is closed until batch %d is final; batch %d is.", c.SealedBatch, c.FinalBatch)
+		return false, r.seeBacked(ctx, c.SealedBatch)
+	})
+}
+
+// awaitPayout waits until the ledger has paid the account's withdrawals, whichever command made them.
+func (r *run) awaitPayout(ctx context.Context, account uint64) error {
+	count, err := r.withdrawalsThroughLast(ctx, account)
+	if err != nil || count == 0 {
+		return err
+	}
+	return r.each(ctx, func() (bool, error) {
+		w, err := r.client.Withdrawal(ctx, count-1)
+		switch {
+		case client.IsDropped(err) || w.GetPaid(): // only a paid one's record is ever gone
+			return true, nil
+		case err != nil:
+			return false, err
+		case w.State == api.PostedState_POSTED_STATE_FINAL:
+			r.remind("final", "Its root is final, and the payout is on its way.")
+			return false, nil
+		case w.Overtime != nil:
+			r.remind("overtime", "%s", w.Overtime.Reason)
+		case w.State == api.PostedState_POSTED_STATE_CLAIMED:
+			r.remind("claimed", "Its root is backed, with about %v left until it is final.", r.blocks(max(1, w.BlocksToFinal)))
+		default:
+			r.remind("posted", "Waiting for somebody to back its root.")
+		}
+		return false, r.seeBacked(ctx, w.Batch)
+	})
+}
+
+// withdrawalsThroughLast counts the chain's withdrawals up to the account's last. A verifier
+// that started from a snapshot has no record of those before it, but they are all final.
+func (r *run) withdrawalsThroughLast(ctx context.Context, account uint64) (uint64, error) {
+	escrow, err := r.client.Escrow(ctx)
+	if err != nil {
+		return 0, err
+	}
+	statement, err := r.client.LatestStatement(ctx, account)
+	if err != nil {
+		return 0, err
+	}
+	count := escrow.WithdrawalsFinal
+	for _, line := range slices.Backward(statement.Lines) {
+		if line.Reason != "withdrawal" {
+			continue
+		}
+		found, err := r.client.TransactionNumbered(ctx, line.Transaction)
+		for _, op := range found.GetTransaction().GetOperations() {
+			if op.Withdrawal != nil {
+				count = max(count, op.Withdrawal.Number+1)
+			}
+		}
+		return count, err
+	}
+	return count, nil
+}
+
+// seeBacked lends a bond if the true roots up to a batch have gone without a backer, or are under attack.
+func (r *run) seeBacked(ctx context.Context, last uint64) error {
+	if r.backThrough.Load() >= last {
+		return r.checkBacker(ctx)
+	}
+	status, err := r.verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
+	if err != nil || status.SealedBatch == status.FinalBatch {
+		return nil // the watchdog ends a wait for a verifier that does not answer
+	}
+	list, err := r.client.Batches(ctx, status.FinalBatch+1, surveyed)
+	if err != nil {
+		return err
+	}
+	unbacked, attacked := survey(list.Batches, last)
+	height := list.Position.GetHeight()
+	if !unbacked || r.backedAt == 0 {
+		r.backedAt = height
+	}
+	deserted := height >= r.backedAt+backerPatience
+	if !deserted && !attacked {
+		return nil
+	}
+	if status.Challenger.GetStaked() == 0 {
+		if err := r.lend(ctx, attacked); errors.Is(err, ErrLacks) && !deserted {
+			return nil // others may well be defending it
+		} else if err != nil {
+			return err
+		}
+	}
+	r.backThrough.Store(last)
+	return nil
+}
+
+func (r *run) lend(ctx context.Context, attacked bool) error {
+	cursors, err := r.cursors(ctx)
+	if err != nil {
+		return err
+	}
+	news := "Nobody backs the true roots, and the ledger pays a withdrawal only under a root that has been backed"
+	if attacked {
+		news = "A false root is backed, and becomes final unless somebody backs the true one within its window"
+	}
+	if err := r.afford(ctx, cursors.Bond, "one bond, which comes back"); err != nil {
+		return fmt.Errorf("%s. So %w\n  have anyone who has a bond run: quayside watch --network DIR --key FILE", news, err)
+	}
+	r.Tell("%s. Locking a bond of %s to back them. Keep this command running until it is back: nothing else defends it.", news, r.money(cursors.Bond))
+	return r.Moving(func() error { return disk.ReplaceBytes(r.lentFile(), 0o644, nil) })
+}
+
+// checkBacker ends a wait for a backing that can no longer come, as when the bond's money has been spent meanwhile.
+func (r *run) checkBacker(ctx context.Context) error {
+	status, err := r.verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
+	switch height := status.GetPosition().GetHeight(); {
+	case err != nil:
+	case status.Challenger.GetStaked() > 0:
+		r.backedAt = height
+	case height > r.backedAt+3*backerPatience:
+		r.backThrough.Store(0)
+	}
+	return nil
+}
+
+func (r *run) lentFile() string {
+	return filepath.Join(r.Dir, lentMark+client.AddressOf(r.Payer).String())
+}
+
+// takeBondBack releases the payer's stakes, if a run locked one.
+func (r *run) takeBondBack(ctx context.Context) error {
+	if _, err := os.Stat(r.lentFile()); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	r.backThrough.Store(0)
+	first, err := r.cursors(ctx)
+	if err != nil {
+		return err
+	}
+	err = r.each(ctx, func() (bool, error) {
+		account, err := r.client.LedgerAccount(ctx, client.AddressOf(r.Payer))
+		if err != nil || len(account.Stakes) == 0 {
+			return true, err
+		}
+		switch stake := account.Stakes[0]; {
+		case stake.WaitsForBatch > first.SealedBatch:
+			r.Tell("Another program is staking with the paying key, so its bond stays locked; see `quayside stake show`.")
+			return true, nil
+		case stake.Releasable:
+			err = r.client.ReleaseStake(ctx, r.Payer, stake)
+			if err == nil {
+				r.Tell("The bond of %s is back.", r.money(stake.Amount))
+			}
+		default:
+			left := max(stake.ReleasableHeight, account.Height+1) - account.Height
+			r.remind("bond", "The money is on the ledger. The bond is free in about %v.", r.blocks(left))
+		}
+		return false, err
+	})
+	if err != nil {
+		return err
+	}
+	return disk.Remove(r.lentFile())
+}

@@ -1,0 +1,253 @@
+// Package leave takes all of an account's money to the base ledger, with no node of the operator's.
+//
+// It runs a verifier of its own, to learn the balances and later to prove the payout.
+// It forces the withdrawals through the ledger's inbox. If nobody backs the roots that
+// cover them, it does so with one bond, defends them until they are final, and takes the
+// bond back. Each step starts from what the chain shows, so a second run goes on where the first stopped.
+package leave
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// ErrLacks means that the account cannot leave until somebody pays for something. The error says what.
+var ErrLacks = errors.New("it cannot go on")
+
+// Config says who leaves, and who pays for it.
+type Config struct {
+	Network *client.Network
+	Key     ed25519.PrivateKey // has full rights to the account
+	Account *uint64            // by default, the one that Key opened
+	To      client.Address
+	Payer   ed25519.PrivateKey // its ledger address pays the fees, and lends any bond
+	Tip     uint64
+
+	Dir      string        // the verifier's home
+	Patience time.Duration // how long the verifier may make no progress
+	Log      *slog.Logger  // the verifier's
+	Tell     func(format string, args ...any)
+	// Moving wraps each call that may move money.
+	Moving func(func() error) error
+}
+
+// Result is what has become of the account.
+type Result struct {
+	Account   uint64        `json:"account"`
+	Withdrawn []*api.Payout `json:"withdrawn"` // by this run
+	Left      []string      `json:"left"`      // amounts that are still in the account
+}
+
+type run struct {
+	Config
+	client   *client.Client
+	ledger   *ledgerclient.Client
+	verifier apiconnect.VerifierServiceClient
+	result   Result
+
+	backThrough atomic.Uint64 // the last batch that the verifier may back
+	backedAt    uint64        // the last block at which no root was known to want a backer
+	told        string
+	toldAt      time.Time
+}
+
+// Run returns once the money is on the ledger, and any bond is back.
+func Run(ctx context.Context, cfg Config) (Result, error) {
+	r := &run{Config: cfg}
+	err := r.withVerifier(ctx, r.leave)
+	return r.result, err
+}
+
+func (r *run) leave(ctx context.Context) error {
+	if err := r.drainInbox(ctx); err != nil {
+		return err
+	}
+	entry, err := r.entry(ctx)
+	if err != nil {
+		return err
+	}
+	r.result.Account = entry.Account
+	if err := r.withdraw(ctx, entry); err != nil {
+		return err
+	}
+	if err := r.awaitPayout(ctx, entry.Account); err != nil {
+		return err
+	}
+	return r.takeBondBack(ctx)
+}
+
+func (r *run) entry(ctx context.Context) (entry *api.Key, err error) {
+	if public := client.AddressOf(r.Key); r.Account != nil {
+		entry, err = r.client.KeyIn(ctx, public, *r.Account)
+	} else {
+		entry, err = r.client.OwnKey(ctx, public)
+	}
+	if entry.GetTradeOnly() {
+		return nil, errors.New("this key can only trade; leaving takes one with full rights")
+	}
+	return entry, err
+}
+
+// each calls step once a block, until it is done.
+func (r *run) each(ctx context.Context, step func() (done bool, _ error)) error {
+	for {
+		if done, err := step(); done || err != nil {
+			return err
+		}
+		if !clock.Sleep(ctx, r.Network.Genesis.BlockTime()) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// cursors returns the ledger's, once the verifier has replayed as far.
+func (r *run) cursors(ctx context.Context) (cursors *api.LedgerGetCursorsResponse, _ error) {
+	err := r.each(ctx, func() (bool, error) {
+		if cursors == nil {
+			cursors, _ = r.ledger.Cursors(ctx) // the watchdog ends a wait for a ledger that is down
+		}
+		status, err := r.verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
+		return cursors != nil && err == nil && status.Position.GetHeight() >= cursors.Height, nil
+	})
+	return cursors, err
+}
+
+// drainInbox waits for what an earlier command may have sent, so that it is not paid for again.
+func (r *run) drainInbox(ctx context.Context) error {
+	first, err := r.cursors(ctx)
+	if err != nil || first.InboxPlaced == first.InboxAdded {
+		return err
+	}
+	r.Tell("Waiting for what is already in the ledger's inbox, at most %v.", r.blocks(r.Network.Genesis.Limits.InboxBlocks))
+	return r.each(ctx, func() (bool, error) {
+		now, err := r.cursors(ctx)
+		return now.GetInboxPlaced() >= first.InboxAdded, err
+	})
+}
+
+// withdraw forces transactions until one has done all that it set out to. One is enough,
+// unless the account has over a thousand orders, or has traded meanwhile.
+func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
+	rules, err := r.client.References(ctx, entry.Account, nil)
+	if err != nil {
+		return err
+	}
+	var failed error
+	var last plan
+	for waived, done := rules.RulesEdition > 0, false; ; {
+		account, err := r.client.Account(ctx, entry.Account)
+		if err != nil {
+			return err
+		}
+		p := emptying(account.Balances, r.To, r.Network.Genesis.Fees.Withdrawal, waived)
+		if done || len(p.ops) == 0 {
+			r.noteLeft(account.Balances)
+			return nil
+		}
+		if !client.Unfinished(failed) && p.topUp == last.topUp && slices.Equal(p.ops, last.ops) {
+			return failed // another try would only cost another fee
+		}
+		tx, err := r.force(ctx, entry, p)
+		if err != nil {
+			return err
+		}
+		for _, op := range tx.Operations {
+			waived = waived && op.Outcome != "insufficient_fee" // each asset is let off only once
+			if payout := op.Withdrawal; payout != nil {
+				r.result.Withdrawn = append(r.result.Withdrawn, payout)
+				r.Tell("Withdrawal %d, of %s, is posted in block %d.", payout.Number, r.client.FormatAmount(uint8(payout.Asset), payout.Amount), tx.Height)
+			}
+		}
+		failed, last = client.Failure(tx), p
+		done = failed == nil
+	}
+}
+
+func (r *run) noteLeft(balances []*api.Balance) {
+	for _, b := range balances {
+		if all := b.Available + b.Held; all > 0 {
+			r.result.Left = append(r.result.Left, r.client.FormatAmount(uint8(b.Asset), all))
+		}
+	}
+}
+
+func (r *run) force(ctx context.Context, entry *api.Key, p plan) (tx *api.Transaction, err error) {
+	g := r.Network.Genesis
+	fee := g.Fees.Ledger + g.Fees.InboxItem + r.Tip
+	cost, purpose := fee, "the ledger's fee for forcing the withdrawal"
+	if p.topUp > 0 {
+		cost, purpose = 2*fee+p.topUp, fmt.Sprintf("the exchange's withdrawal fee, of which the account lacks %s, and two ledger fees", r.money(p.topUp))
+	}
+	if err := r.afford(ctx, cost, purpose); err != nil {
+		return nil, err
+	}
+	if err := r.awaitOpenInbox(ctx); err != nil {
+		return nil, err
+	}
+	err = r.Moving(func() error {
+		if p.topUp == 0 {
+			return nil
+		}
+		r.Tell("Depositing %s for the withdrawal fee; it takes at most %v.", r.money(p.topUp), r.blocks(g.Limits.InboxBlocks))
+		return r.client.Deposit(ctx, r.Payer, entry.Account, genesis.BondAsset, p.topUp)
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.Tell("Forcing the withdrawal through the ledger's inbox; it takes at most %v.", r.blocks(g.Limits.InboxBlocks))
+	err = r.Moving(func() error {
+		sent, err := r.client.Force(ctx, r.Payer, r.Key, entry, p.ops...)
+		if err == nil {
+			tx, err = sent.Outcome(ctx)
+		}
+		return err
+	})
+	return tx, err
+}
+
+// afford says what the payer lacks of an amount, and how to mend that.
+func (r *run) afford(ctx context.Context, cost uint64, purpose string) error {
+	address := client.AddressOf(r.Payer)
+	account, err := r.client.LedgerAccount(ctx, address)
+	if err != nil {
+		return err
+	}
+	var has uint64
+	if len(account.Balances) > genesis.BondAsset {
+		has = account.Balances[genesis.BondAsset]
+	}
+	if has >= cost {
+		return nil
+	}
+	return fmt.Errorf("%w without %s on the ledger, for %s, and the paying key has %s. Do one of these, and give the command again:\n"+
+		"  add --from FILE, with the key of a friend who has it\n"+
+		"  have anyone run: quayside send --key FILE --to %s %s",
+		ErrLacks, r.money(cost), purpose, r.money(has), address.Checksummed(), r.money(cost-has))
+}
+
+func (r *run) money(units uint64) string { return r.client.FormatAmount(genesis.BondAsset, units) }
+
+func (r *run) blocks(n uint64) time.Duration {
+	return (time.Duration(n)*r.Network.Genesis.BlockTime() + time.Second - 1).Truncate(time.Second)
+}
+
+// remind tells of a wait when its state changes, and otherwise every ten seconds.
+func (r *run) remind(state, format string, args ...any) {
+	if state != r.told || time.Since(r.toldAt) > reminder {
+		r.told, r.toldAt = state, time.Now()
+		r.Tell(format, args...)
+	}
+}

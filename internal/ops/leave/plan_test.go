@@ -1,0 +1,53 @@
+package leave
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+)
+
+func TestEmptying(t *testing.T) {
+	const usd, lax, rtm, fee = 0, 1, 2, 10
+	var to client.Address
+	out := func(asset uint8, amount uint64) client.Op { return client.Withdraw(to, asset, amount) }
+	for name, tc := range map[string]struct {
+		usd, lax, rtm uint64
+		waived        bool
+		want          plan
+	}{
+		"the fees come out of the cash":  {100, 5, 6, true, plan{ops: []client.Op{out(lax, 5), out(rtm, 6), out(usd, 70)}}},
+		"no cash, and the fee is waived": {0, 500, 0, true, plan{ops: []client.Op{out(lax, 500)}}},
+		"cash for one fee and a bit":     {13, 5, 6, true, plan{ops: []client.Op{out(lax, 5), out(rtm, 6), out(usd, 3)}}},
+		"the old rules want every fee":   {13, 5, 6, false, plan{ops: []client.Op{out(lax, 5), out(rtm, 6)}, topUp: 7}},
+		"the fee would take it all":      {10, 0, 0, true, plan{}},
+		"nothing":                        {0, 0, 0, false, plan{}},
+	} {
+		balances := []*api.Balance{{Asset: usd, Available: tc.usd}, {Asset: lax, Available: tc.lax}, {Asset: rtm, Available: tc.rtm}}
+		require.Equal(t, tc.want, emptying(balances, to, fee, tc.waived), name)
+	}
+	held := emptying([]*api.Balance{{Asset: usd, Available: 30, Held: 20}}, to, fee, true)
+	require.Equal(t, []client.Op{client.CancelAll(client.AllMarkets), out(usd, 40)}, held.ops)
+}
+
+func TestSurvey(t *testing.T) {
+	valid := &api.RootClaim{Verdict: api.Verdict_VERDICT_VALID, Standing: api.Standing_STANDING_LIVE}
+	beaten := &api.RootClaim{Verdict: api.Verdict_VERDICT_VALID, Standing: api.Standing_STANDING_BEATEN}
+	invalid := &api.RootClaim{Verdict: api.Verdict_VERDICT_INVALID, Standing: api.Standing_STANDING_LIVE}
+	for name, tc := range map[string]struct {
+		batch              *api.Batch
+		unbacked, attacked bool
+	}{
+		"backed":            {&api.Batch{Number: 1, TrueRoot: "r", Roots: []*api.RootClaim{valid}}, false, false},
+		"no root":           {&api.Batch{Number: 1, TrueRoot: "r"}, true, false},
+		"its backer is out": {&api.Batch{Number: 1, TrueRoot: "r", Roots: []*api.RootClaim{beaten, invalid}}, true, true},
+		"disputed":          {&api.Batch{Number: 1, TrueRoot: "r", Roots: []*api.RootClaim{valid, invalid}}, false, true},
+		"not replayed":      {&api.Batch{Number: 1}, false, false},
+		"a later batch":     {&api.Batch{Number: 2, TrueRoot: "r"}, false, false},
+	} {
+		unbacked, attacked := survey([]*api.Batch{tc.batch}, 1)
+		require.Equal(t, [2]bool{tc.unbacked, tc.attacked}, [2]bool{unbacked, attacked}, name)
+	}
+}

@@ -1,0 +1,126 @@
+package leave
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/verifier"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/user/network"
+)
+
+const (
+	// homeMark is in each folder that a run made, so that none writes into another node's.
+	homeMark = "made-by-leave"
+	reminder = 10 * time.Second
+)
+
+// withVerifier runs work beside a verifier in this process, and ends it if that verifier fails or gets nowhere.
+func (r *run) withVerifier(ctx context.Context, work func(context.Context) error) (err error) {
+	g := r.Network.Genesis
+	if err := r.makeHome(); err != nil {
+		return err
+	}
+	address, err := serve.FreeAddress()
+	if err != nil {
+		return err
+	}
+	if r.client, err = client.New(&client.Network{Genesis: g, Ledger: r.Network.Ledger, Verifiers: []string{address}}); err != nil {
+		return err
+	}
+	defer r.client.Close()
+	if r.ledger, err = ledgerclient.New(g, r.Network.Ledger); err != nil {
+		return err
+	}
+	defer r.ledger.Close()
+	r.client.Tip, r.verifier = r.Tip, apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(address))
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	tasks.Go(func() { stop(r.runVerifier(ctx, address)) })
+	tasks.Go(func() { stop(r.watchdog(ctx)) })
+	r.Tell("Replaying the chain in %s, to learn the balances from the ledger alone.", r.Dir)
+	if err := work(ctx); err == nil || ctx.Err() == nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func (r *run) makeHome() error {
+	chain, mark := r.Network.Genesis.ID().String(), filepath.Join(r.Dir, homeMark)
+	entries, _ := os.ReadDir(r.Dir)
+	if marked, _ := os.ReadFile(mark); len(entries) > 0 && string(marked) != chain {
+		return fmt.Errorf("%s is not empty, and was not made by this command for this chain; choose another --dir", r.Dir)
+	}
+	if err := disk.MkdirAll(r.Dir); err != nil {
+		return err
+	}
+	return errors.Join(disk.ReplaceBytes(mark, 0o644, []byte(chain)), network.SaveGenesis(r.Dir, r.Network.Genesis))
+}
+
+func (r *run) runVerifier(ctx context.Context, address string) error {
+	var bond uint64 // left to itself, a challenger in ranked duels would lock the whole balance
+	err := r.each(ctx, func() (bool, error) {
+		cursors, err := r.ledger.Cursors(ctx)
+		bond = cmp.Or(cursors.GetBond(), r.Network.Genesis.Game.MinBond) // a node of an earlier release does not say
+		return err == nil, nil
+	})
+	if err != nil {
+		return err
+	}
+	return verifier.Run(ctx, r.Dir, verifier.Config{
+		Config: serve.Config{Listen: address}, Ledger: r.Network.Ledger, Snapshot: r.Network.Verifiers,
+		Key: r.Payer, Stake: bond, MayBack: func(batch uint64) bool { return batch <= r.backThrough.Load() },
+	}, r.Log)
+}
+
+// watchdog returns once the verifier has stood still for too long, or has seen a false root become final.
+func (r *run) watchdog(ctx context.Context) error {
+	var height uint64
+	for moved, told := time.Now(), time.Now(); clock.Sleep(ctx, r.Network.Genesis.BlockTime()); {
+		status, _ := r.verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{}) // no answer is no progress
+		if now := status.GetPosition().GetHeight(); now > height {
+			height, moved = now, time.Now()
+		}
+		trouble := cmp.Or(status.GetNotReady(), "no ledger node answers")
+		switch {
+		case status.GetDiverged():
+			return errors.New("the ledger has made a false root final, so it will not pay against the true balances")
+		case time.Since(moved) > r.Patience:
+			trouble = cmp.Or(pruned(r.ledger.Statuses(ctx), height+1), trouble)
+			return fmt.Errorf("the replay has stood at block %d for %v: %s", height, r.Patience, trouble)
+		case (status == nil || status.NotReady != "") && time.Since(told) > reminder:
+			told = time.Now()
+			r.Tell("The replay is at block %d of %d: %s.", height, status.GetLedgerHeight(), trouble)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// pruned says what to do if every ledger node that answers has pruned a block, or returns "".
+func pruned(nodes []ledgerclient.NodeStatus, block uint64) (advice string) {
+	for _, node := range nodes {
+		if node.Err != nil {
+			continue
+		}
+		if node.Status.OldestHeight <= block {
+			return ""
+		}
+		advice = "the ledger has pruned the next block, and no verifier has given a later state; name anyone's that runs with --snapshot"
+	}
+	return advice
+}

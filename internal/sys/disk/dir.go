@@ -1,0 +1,57 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// LockDir makes dir, and keeps a second node out of it until unlock is called or the process ends.
+func LockDir(dir string) (unlock func(), _ error) {
+	if err := MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	unlock = func() { _ = file.Close() } // it was only read
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		unlock()
+		return nil, fmt.Errorf("%s is in use by another node: %w", dir, err)
+	}
+	return unlock, nil
+}
+
+// FreeBytes returns the room left on the disk that holds dir.
+func FreeBytes(dir string) (int64, error) {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(dir, &disk)
+	return int64(disk.Bavail * uint64(disk.Bsize)), err
+}
+
+// SyncDir makes the creations, renames and removals in dir survive a power loss.
+func SyncDir(dir string) error {
+	file, err := OpenFile(dir, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// MkdirAll creates dir and its missing parents so that they survive a power loss.
+func MkdirAll(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(dir))
+	if err := MkdirAll(parent); err != nil {
+		return err
+	}
+	if err := holder(dir).Mkdir(dir); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return SyncDir(parent)
+}

@@ -1,0 +1,160 @@
+// Package disk writes files that survive a power loss whole or not at all.
+//
+// A file in a [Format] is a 16-byte header, the body and a checksum:
+//
+//	name (12 bytes, zero-padded) | version (u32) | body | CRC-32C of all before
+//
+// so a reader can tell a damaged file, another kind of file and a file from a
+// later release apart, and say which it is.
+package disk
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+)
+
+const (
+	nameBytes     = 12
+	headerBytes   = nameBytes + 4
+	checksumBytes = 4
+	bufferBytes   = 256 << 10
+)
+
+var (
+	// ErrDamaged means that a file is not what was written.
+	ErrDamaged = errors.New("file is damaged")
+	// ErrVersion means that this release cannot read the file's version.
+	ErrVersion = errors.New("unknown format version")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Format is one kind of stored file, at the version that this release writes.
+type Format struct {
+	Name    string // at most 12 bytes
+	Version uint32
+}
+
+func (f Format) header() []byte {
+	if len(f.Name) > nameBytes {
+		panic("disk: format name is too long: " + f.Name)
+	}
+	name := make([]byte, nameBytes, headerBytes)
+	copy(name, f.Name)
+	return binary.LittleEndian.AppendUint32(name, f.Version)
+}
+
+// Write replaces the file at path with the body that write produces.
+func (f Format) Write(path string, write func(io.Writer) error) error {
+	return Replace(path, 0o644, func(file io.Writer) error {
+		sum := crc32.New(castagnoli)
+		w := bufio.NewWriterSize(io.MultiWriter(file, sum), bufferBytes)
+		if _, err := w.Write(f.header()); err != nil {
+			return err
+		}
+		if err := write(w); err != nil {
+			return err
+		}
+		if err := w.Flush(); err != nil {
+			return err
+		}
+		return binary.Write(file, binary.LittleEndian, sum.Sum32())
+	})
+}
+
+// WriteBytes replaces the file at path with body.
+func (f Format) WriteBytes(path string, body []byte) error {
+	return f.Write(path, writing(body))
+}
+
+// Read checks the whole file at path, and only then passes its body to read.
+// A missing file gives an error that matches [os.ErrNotExist].
+func (f Format) Read(path string, read func(*bufio.Reader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	body, err := f.check(file, func(sum io.Writer, body *io.SectionReader) error {
+		_, err := io.CopyBuffer(sum, body, make([]byte, bufferBytes))
+		return err
+	})
+	if err == nil {
+		err = read(bufio.NewReaderSize(body, bufferBytes))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// ReadBytes returns the checked body of the file at path.
+func (f Format) ReadBytes(path string) ([]byte, error) { return f.ReadInto(nil, path) }
+
+// ReadInto is ReadBytes, in the memory of buffer if that is enough. It reads the file only once.
+func (f Format) ReadInto(buffer []byte, path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	_, err = f.check(file, func(sum io.Writer, body *io.SectionReader) error {
+		buffer = slices.Grow(buffer[:0], int(body.Size()))[:body.Size()]
+		for piece := range slices.Chunk(buffer, bufferBytes) { // each is summed while it is in the cache
+			if _, err := io.ReadFull(body, piece); err != nil {
+				return err
+			}
+			_, _ = sum.Write(piece) // a hash cannot fail
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return buffer, nil
+}
+
+// check has add write the body to its checksum.
+func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionReader) error) (body io.Reader, err error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	end := info.Size() - checksumBytes
+	if end < headerBytes {
+		return nil, fmt.Errorf("%w: it has only %d bytes", ErrDamaged, info.Size())
+	}
+	var header [headerBytes]byte
+	if _, err := file.ReadAt(header[:], 0); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(header[:nameBytes], f.header()[:nameBytes]) {
+		return nil, fmt.Errorf("%w: it does not start like a %s file", ErrDamaged, f.Name)
+	}
+	sum := crc32.New(castagnoli)
+	_, _ = sum.Write(f.header())
+	if err := add(sum, io.NewSectionReader(file, headerBytes, end-headerBytes)); err != nil {
+		return nil, err
+	}
+	var stored [checksumBytes]byte
+	if _, err := file.ReadAt(stored[:], end); err != nil {
+		return nil, err
+	}
+	// A checksum that fits this version shows that the version itself is what is damaged.
+	fits, version := binary.LittleEndian.Uint32(stored[:]) == sum.Sum32(), binary.LittleEndian.Uint32(header[nameBytes:])
+	if version != f.Version && !fits {
+		return nil, fmt.Errorf("%w: it is %s version %d, and this release reads version %d; run the release that wrote it, or a later one",
+			ErrVersion, f.Name, version, f.Version)
+	}
+	if version != f.Version || !fits {
+		return nil, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
+	}
+	return io.NewSectionReader(file, headerBytes, end-headerBytes), nil
+}

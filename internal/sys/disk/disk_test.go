@@ -1,0 +1,57 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+var notes = Format{Name: "notes", Version: 1}
+
+func written(t *testing.T, f Format) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	if err := f.WriteBytes(path, []byte("cargo")); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestAnyChangedOrMissingByteIsNoticed(t *testing.T) {
+	path := written(t, notes)
+	whole, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range whole {
+		changed := slices.Clone(whole)
+		changed[i] ^= 4
+		for _, content := range [][]byte{changed, whole[:i]} {
+			if err := os.WriteFile(path, content, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := notes.ReadBytes(path); !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrVersion) {
+				t.Fatalf("reading %x: %v", content, err)
+			}
+		}
+	}
+}
+
+func TestNewerVersionIsRefused(t *testing.T) {
+	if _, err := notes.ReadBytes(written(t, Format{Name: "notes", Version: 2})); !errors.Is(err, ErrVersion) {
+		t.Errorf("got %v, want %v", err, ErrVersion)
+	}
+}
+
+func TestFailedWriteKeepsTheOldFile(t *testing.T) {
+	path := written(t, notes)
+	if err := notes.Write(path, func(io.Writer) error { return io.ErrShortWrite }); !errors.Is(err, io.ErrShortWrite) {
+		t.Errorf("Write = %v, want %v", err, io.ErrShortWrite)
+	}
+	if body, err := notes.ReadBytes(path); err != nil || string(body) != "cargo" {
+		t.Errorf("ReadBytes = %q, %v", body, err)
+	}
+}

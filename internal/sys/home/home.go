@@ -1,0 +1,11 @@
+// Package home names the files in a node's folder, for those who lay it out
+// and the nodes that read it. The genesis is there too, as genesis.FileName.
+package home
+
+// Names in a node's home.
+const (
+	ConfigFile  = "node.toml"
+	KeyFile     = "node.key"
+	OpeningFile = "opening.bin" // ledger nodes only
+	DataDir     = "data"        // all that the node writes
+)

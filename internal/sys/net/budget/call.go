@@ -1,0 +1,251 @@
+package budget
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	// callBytes covers a call's goroutine, headers and buffers, and messages of a few KiB.
+	callBytes = 32 << 10
+	// A message is held as its bytes, in a buffer that has grown by doubling, and decoded.
+	expansion = 3
+	// A modest call has a request of at most modestBytes, on a connection with at most modestCalls.
+	modestBytes, modestCalls = 128 << 10, 64
+	// ReaderPatience is how long a client may take over one message that is sent to it.
+	ReaderPatience = 10 * time.Second
+)
+
+var errorWriter = connect.NewErrorWriter()
+
+// call is one request in progress. The budget's lock guards the fields up to the blank line.
+type call struct {
+	conn           *conn
+	bytes          int64
+	received       int64 // the part of bytes that is for requests
+	bodyOpen       bool
+	reading        time.Time // since when a message has been arriving, or zero
+	writing        time.Time // since when one has been leaving, or zero
+	refusalCounted bool
+
+	http.ResponseWriter
+	rejected bool // its answer blames the request
+	timer    *time.Timer
+	expired  chan struct{}
+}
+
+// Meter charges each call of next to its client, and refuses those that the budget does not allow.
+func Meter(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		k := &call{conn: connOf(r.Context()), ResponseWriter: w}
+		defer k.end()
+		refusal := k.begin(r.ContentLength != 0)
+		if refusal == nil && !k.awaitTurn(r.Context()) {
+			return // its connection has gone
+		}
+		if refusal != nil {
+			_ = errorWriter.Write(k, r, refusal) // it fails only if the client has gone
+		} else {
+			metered := *r
+			metered.Body = &body{ReadCloser: r.Body, ctx: r.Context(), call: k, enveloped: enveloped(r)}
+			next.ServeHTTP(k, &metered)
+		}
+		if r.ProtoMajor > 1 {
+			k.Flush() // or a client that never reads would keep the stream, with nothing charged for it
+		}
+	})
+}
+
+func (k *call) locked(do func()) {
+	k.conn.budget.mu.Lock()
+	defer k.conn.budget.mu.Unlock()
+	do()
+}
+
+func (k *call) charge(bytes int64) error {
+	k.bytes += bytes
+	k.conn.charge(bytes)
+	pool := k.conn.client.pool
+	if bytes <= 0 || pool.allows(k.conn, k.received <= modestBytes*expansion && len(k.conn.calls) <= modestCalls) {
+		return nil
+	}
+	if !k.refusalCounted {
+		k.refusalCounted = true
+		pool.usage.Refused++
+	}
+	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
+		"this node is short of memory for clients, and yours holds %d KiB of %d; make fewer calls at once, and try again shortly",
+		k.conn.client.bytes>>10, pool.limits.Bytes>>10))
+}
+
+func (k *call) begin(hasBody bool) (refusal error) {
+	k.locked(func() {
+		k.conn.calls[k] = struct{}{}
+		if hasBody {
+			k.bodyOpen = true
+			k.conn.openBodies++
+		}
+		if c := k.conn; !c.gone && c.crowded() && c.budget.waste.slows(c.client.name, time.Now()) {
+			c.budget.waste.add(c.client.name, hangUpWaste, time.Now())
+			c.client.pool.hangUp(c)
+		}
+		refusal = k.charge(callBytes)
+	})
+	return refusal
+}
+
+func (k *call) end() {
+	k.locked(func() {
+		if wasted := k.excess(); wasted > 0 && (k.rejected || !k.reading.IsZero()) {
+			k.conn.budget.waste.add(k.conn.client.name, wasted, time.Now())
+		}
+		k.closeBody()
+		k.conn.charge(-k.bytes)
+		delete(k.conn.calls, k)
+	})
+}
+
+func (k *call) closeBody() {
+	if k.bodyOpen {
+		k.conn.openBodies--
+	}
+	k.bodyOpen, k.reading = false, time.Time{}
+	if k.conn.openBodies == 0 {
+		k.conn.setUnread(0)
+	}
+}
+
+func (k *call) stalledAt(now time.Time) bool {
+	late := func(since time.Time) bool { return !since.IsZero() && now.Sub(since) >= stallAfter }
+	return late(k.reading) || late(k.writing)
+}
+
+func (k *call) WriteHeader(status int) {
+	k.rejected = status >= http.StatusBadRequest && status < http.StatusInternalServerError
+	k.ResponseWriter.WriteHeader(status)
+}
+
+func (k *call) Write(p []byte) (n int, err error) {
+	k.send(len(p), func() { n, err = k.ResponseWriter.Write(p) })
+	return n, err
+}
+
+func (k *call) Flush() {
+	k.send(0, func() { _ = http.NewResponseController(k.ResponseWriter).Flush() }) // the next write reports a failure
+}
+
+func (k *call) Unwrap() http.ResponseWriter { return k.ResponseWriter }
+
+// send charges for an answer while it waits to be taken. It is never refused, since its memory is
+// spent already, but it counts against the next request. The deadline is set only once a write is
+// late: setting one on every write would cost each a message to the connection's goroutine.
+func (k *call) send(bytes int, write func()) {
+	cost, now := int64(bytes)*expansion, time.Now()
+	k.locked(func() {
+		k.writing = now
+		k.conn.charge(cost)
+	})
+	if k.timer == nil {
+		k.expired = make(chan struct{}, 1)
+		k.timer = time.AfterFunc(ReaderPatience, func() {
+			_ = http.NewResponseController(k.ResponseWriter).SetWriteDeadline(time.Unix(1, 0)) // both HTTP versions support it
+			k.expired <- struct{}{}
+		})
+	} else {
+		k.timer.Reset(ReaderPatience)
+	}
+	write()
+	if !k.timer.Stop() {
+		<-k.expired // the writer may not be used after its call ends
+	}
+	k.locked(func() {
+		k.writing = time.Time{}
+		k.conn.charge(-cost)
+	})
+}
+
+// body counts a request as it arrives, so one that stalls holds only what it has really sent.
+type body struct {
+	io.ReadCloser
+	ctx       context.Context
+	call      *call
+	slow      bool
+	enveloped bool
+	envelopes envelopes
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	if b.slow {
+		p = p[:min(len(p), slowRead)]
+	}
+	n, err := b.ReadCloser.Read(p)
+	if b.slow {
+		b.call.pause(b.ctx, n)
+	}
+	k, now := b.call, time.Now()
+	begins := b.enveloped && b.envelopes.between()
+	if b.enveloped {
+		b.envelopes.pass(p[:n])
+	}
+	k.locked(func() {
+		k.conn.setUnread(k.conn.unread - int64(n))
+		if n < len(p) && k.conn.openBodies == 1 {
+			k.conn.setUnread(0)
+		}
+		// A stream is done with its earlier requests, unless their answers are held up.
+		if begins && n > 0 && k.writing.IsZero() {
+			_ = k.charge(-k.received)
+			k.received = 0
+		}
+		if b.enveloped && b.envelopes.between() {
+			k.reading = time.Time{}
+		} else if k.reading.IsZero() {
+			k.reading = now
+		}
+		k.received += int64(n) * expansion
+		refusal := k.charge(int64(n) * expansion)
+		b.slow = k.excess() > 0 && !k.reading.IsZero() && k.conn.budget.waste.slows(k.conn.client.name, now)
+		if errors.Is(err, io.EOF) {
+			k.closeBody()
+		} else if refusal != nil {
+			err = refusal
+		}
+	})
+	return n, err
+}
+
+// enveloped reports whether a request is a run of messages, each behind a flag and its length.
+func enveloped(r *http.Request) bool {
+	kind := r.Header.Get("Content-Type")
+	return strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "application/connect+")
+}
+
+// envelopes follows where a stream's messages end.
+type envelopes struct {
+	prefix [5]byte
+	seen   int // of the prefix
+	left   int // of the message
+}
+
+func (e *envelopes) between() bool { return e.seen == 0 && e.left == 0 }
+
+func (e *envelopes) pass(data []byte) {
+	for len(data) > 0 {
+		skipped := min(e.left, len(data))
+		e.left -= skipped
+		copied := copy(e.prefix[e.seen:], data[skipped:])
+		data = data[skipped+copied:]
+		e.seen += copied
+		if e.seen == len(e.prefix) {
+			e.seen, e.left = 0, int(binary.BigEndian.Uint32(e.prefix[1:]))
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package budget
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// Window is the most request data that HTTP/2 may buffer for one connection. The server must be set to it.
+const Window = 1 << 20
+
+// conn is a client's connection. The budget's lock guards its fields.
+type conn struct {
+	net.Conn
+	budget  *Budget
+	client  *client
+	pass    Pass
+	gone    bool
+	dropped chan struct{} // closed when it goes
+	heard   time.Time
+	bytes   int64
+	calls   map[*call]struct{}
+	lines   lines
+
+	// HTTP/2 buffers a request's body until its handler reads it, and does not say how
+	// much it holds. Unread is what has arrived, less what handlers have taken.
+	unread     int64
+	openBodies int
+}
+
+type listener struct {
+	net.Listener
+	budget *Budget
+}
+
+// Listener counts l's connections. It accepts every one, and drops another if it must.
+func (b *Budget) Listener(l net.Listener) net.Listener { return listener{l, b} }
+
+func (l listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: accepted, budget: l.budget, heard: time.Now(), calls: map[*call]struct{}{}, dropped: make(chan struct{})}
+	l.budget.mu.Lock()
+	defer l.budget.mu.Unlock()
+	l.budget.pools[Stranger].join(c, addressOf(accepted))
+	return c, nil
+}
+
+// addressOf names a stranger. In IPv6, one subscriber has a whole /64.
+func addressOf(c net.Conn) string {
+	remote, _ := netip.ParseAddrPort(c.RemoteAddr().String())
+	if address := remote.Addr().Unmap(); address.Is6() {
+		return netip.PrefixFrom(address, 64).Masked().String()
+	}
+	return remote.Addr().Unmap().String()
+}
+
+type connKey struct{}
+
+// ConnContext is for [net/http.Server]. Wrappers of a counted connection must have a NetConn method, as TLS does.
+func ConnContext(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, counted(c))
+}
+
+func counted(c net.Conn) *conn {
+	if wrapper, ok := c.(interface{ NetConn() net.Conn }); ok {
+		return counted(wrapper.NetConn())
+	}
+	return c.(*conn)
+}
+
+func connOf(ctx context.Context) *conn { return ctx.Value(connKey{}).(*conn) }
+
+// Pass is a key, and the host for which it was proved. Whoever runs that host can show it too.
+type Pass struct {
+	Key  [32]byte
+	Host string
+}
+
+// Identity returns the pass that a call's connection was promoted for, and its standing.
+func Identity(ctx context.Context) (Pass, Standing) {
+	c := connOf(ctx)
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	return c.pass, c.client.pool.standing
+}
+
+// Promote moves a call's connection to a higher standing. Each pair of key and host is a client there.
+func Promote(ctx context.Context, standing Standing, key [32]byte, host string) {
+	c := connOf(ctx)
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	if !c.gone && standing > c.client.pool.standing {
+		c.client.pool.leave(c)
+		c.pass = Pass{key, host}
+		c.budget.pools[standing].join(c, string(key[:])+host)
+	}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		now := time.Now()
+		c.budget.mu.Lock()
+		defer c.budget.mu.Unlock()
+		if c.gone { // closing it takes a turn of another goroutine, and until then each frame would start a call
+			return 0, net.ErrClosed
+		}
+		c.heard = now
+		c.setUnread(c.unread + int64(n))
+	}
+	return n, err
+}
+
+func (c *conn) Close() error {
+	c.budget.mu.Lock()
+	if !c.gone {
+		c.gone = true
+		close(c.dropped)
+		c.client.pool.leave(c)
+	}
+	c.budget.mu.Unlock()
+	return c.Conn.Close()
+}
+
+func (c *conn) evict() {
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	if !c.gone {
+		c.client.pool.drop(c)
+	}
+}
+
+func (c *conn) setUnread(bytes int64) {
+	bytes = min(max(bytes, 0), Window)
+	change := bytes - c.unread
+	c.unread = bytes
+	c.charge(change)
+}
+
+// charge counts memory that is already in use, or has been freed.
+func (c *conn) charge(bytes int64) {
+	if c.gone {
+		return
+	}
+	c.bytes += bytes
+	c.client.count(0, bytes)
+	if bytes > 0 {
+		c.client.pool.sweep()
+	}
+}
+
+func (c *conn) stalledAt(now time.Time) bool {
+	for k := range c.calls {
+		if k.stalledAt(now) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,44 @@
+package call
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// ChainHeader is on every answer of every node, and holds its chain's id in hex.
+const ChainHeader = "Quayside-Chain"
+
+// ErrOtherChain means that a node serves another chain than its caller's.
+var ErrOtherChain = errors.New("it serves another chain")
+
+// Pin returns a client that fails every call whose answer does not name chain.
+// Each answer is checked, since the node behind an address can change at any time.
+func Pin(client connect.HTTPClient, chain frame.ChainID) connect.HTTPClient {
+	return pinned{client, chain.String()}
+}
+
+type pinned struct {
+	client connect.HTTPClient
+	chain  string
+}
+
+func (p pinned) Do(request *http.Request) (*http.Response, error) {
+	response, err := p.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	serves := response.Header.Get(ChainHeader)
+	if serves == p.chain {
+		return response, nil
+	}
+	_ = response.Body.Close() // nothing in it is wanted
+	if serves == "" {
+		return nil, fmt.Errorf("its answer (HTTP %d) names no chain, so it is not from a node, or from one that needs an upgrade", response.StatusCode)
+	}
+	return nil, fmt.Errorf("%w, %.40q, and the genesis is that of %s", ErrOtherChain, serves, p.chain)
+}

@@ -1,0 +1,182 @@
+// Package serve is the HTTP plumbing that every role shares.
+//
+// A node has one client port. It speaks HTTP/1.1 and HTTP/2, in the clear or
+// over TLS, and carries the node's Connect service (so also gRPC and gRPC-Web),
+// gRPC reflection, /metrics, /healthz, /readyz and /version. Nothing on it
+// is administrative, and nothing rests on cookies, so any origin may call it.
+// Every connection and call is charged to its client, as package budget describes.
+package serve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	connectcors "connectrpc.com/cors"
+	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/rs/cors"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/sys/net/budget"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/tcp"
+)
+
+const (
+	headerTimeout = 10 * time.Second
+	// These bound what a connection can hold before a call is charged for it.
+	maxHeaderBytes = 16 << 10
+	maxFrameBytes  = 32 << 10
+	// maxReflectionBytes bounds a request to gRPC reflection, which names one symbol.
+	maxReflectionBytes = 4 << 10
+	// maxStreams bounds the calls in progress on one connection.
+	maxStreams = 1000
+	// A peer that is silent for pingAfter is pinged, and dropped pingTimeout later.
+	pingAfter   = 5 * time.Second
+	pingTimeout = 10 * time.Second
+)
+
+// Config says where a node takes clients.
+type Config struct {
+	Listen  string `toml:"listen" comment:"Address of the client port."`
+	TLSCert string `toml:"tls_cert,omitempty" comment:"PEM certificate chain. With tls_key, it turns on TLS."`
+	TLSKey  string `toml:"tls_key,omitempty"`
+
+	ClientMiB      uint32 `toml:"client_mib,omitempty" comment:"Memory for strangers' calls in progress. The default is 512."`
+	MaxConnections uint32 `toml:"max_connections,omitempty" comment:"Connections of strangers. The default is 32768."`
+}
+
+// Server is a node's client port. Fill it in, then call Run.
+type Server struct {
+	Mux     *http.ServeMux
+	Metrics *prometheus.Registry
+	// Standing, if set, says whose room a client may use once it has proved key.
+	Standing func(key [32]byte) budget.Standing
+	// Drain is how long calls in progress may go on once the server is told to stop.
+	Drain time.Duration
+	// Paced puts the node's own work ahead of all its clients', whatever their standing.
+	Paced bool
+
+	chain    frame.ChainID
+	services []string
+}
+
+// New returns a server whose answers name chain, and whose /readyz reports ready's error, if there is one.
+func New(chain frame.ChainID, ready func() error) *Server {
+	s := &Server{Mux: http.NewServeMux(), Metrics: prometheus.NewRegistry(), chain: chain}
+	s.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.Mux.Handle("GET /metrics", s.metricsInTurn())
+	s.Mux.Handle("GET /healthz", probe(func() error { return nil }))
+	s.Mux.Handle("GET /readyz", probe(ready))
+	s.describe(ready)
+	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(func() []string { return s.services }))
+	s.Mux.Handle(grpcreflect.NewHandlerV1(reflector, HandlerOptions(maxReflectionBytes)))
+	s.Mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, HandlerOptions(maxReflectionBytes)))
+	return s
+}
+
+func probe(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}
+}
+
+// Service mounts what a generated New...Handler function returns.
+func (s *Server) Service(path string, handler http.Handler) {
+	s.services = append(s.services, strings.Trim(path, "/"))
+	s.Mux.Handle(path, handler)
+}
+
+// Run serves until ctx ends and the calls have drained, and then returns nil.
+// No handler outlives it, so the caller may then close or unlock what they use.
+func (s *Server) Run(ctx context.Context, cfg Config) error {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	anyOrigin := cors.New(cors.Options{
+		AllowedMethods: connectcors.AllowedMethods(),
+		AllowedHeaders: connectcors.AllowedHeaders(),
+		ExposedHeaders: append(connectcors.ExposedHeaders(), call.ChainHeader),
+		MaxAge:         int(time.Hour.Seconds()),
+	})
+	var running handlers
+	defer running.await()
+	calls, endCalls := context.WithCancel(context.WithoutCancel(ctx))
+	defer endCalls()
+	handler, errorLog := running.track(s.stamp(s.admitPasses(anyOrigin.Handler(budget.Meter(s.Mux))))), s.errorLog(log.Writer())
+	// There is no IdleTimeout. HTTP/2 sets its timer again after a connection with open streams has ended,
+	// which keeps all of that connection's memory until it fires. The budget closes idle ones when it needs the room.
+	newServer := func(streams int) *http.Server {
+		return &http.Server{
+			Handler:   handler,
+			Protocols: &protocols,
+			HTTP2: &http.HTTP2Config{
+				MaxConcurrentStreams: streams, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: budget.Window,
+				SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: budget.ReaderPatience,
+			},
+			MaxHeaderBytes:    maxHeaderBytes,
+			ReadHeaderTimeout: headerTimeout,
+			ErrorLog:          errorLog,
+			BaseContext:       func(net.Listener) context.Context { return calls },
+			ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return withVisitor(budget.ConnContext(ctx, c)) },
+		}
+	}
+	server, strict := newServer(maxStreams), newServer(budget.WastefulStreams)
+	defer strict.Close()
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- s.serve(server, strict, cfg) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("client port %s: %w", cfg.Listen, err)
+	case <-ctx.Done():
+	}
+	draining, cancel := context.WithTimeout(calls, s.Drain)
+	defer cancel()
+	_ = errors.Join(server.Shutdown(draining), strict.Shutdown(draining)) // the calls that are left are cut off
+	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("client port %s: %w", cfg.Listen, err)
+	}
+	return nil
+}
+
+func (s *Server) serve(server, strict *http.Server, cfg Config) error {
+	room, err := s.newBudget(cfg)
+	if err != nil {
+		return err
+	}
+	listener, err := tcp.Listen(cfg.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	listener = room.Listener(listener)
+	if s.Paced {
+		listener = pacedListener{listener, newPacer(parallel.Cores())}
+	}
+	run := (*http.Server).Serve
+	if cfg.TLSCert != "" || cfg.TLSKey != "" {
+		if server.TLSConfig, err = s.secure(cfg); err != nil {
+			return err
+		}
+		listener = takeTurns(listener, server.TLSConfig, parallel.Cores()/2)
+		strict.TLSConfig = server.TLSConfig.Clone()
+		run = func(on *http.Server, l net.Listener) error { return on.ServeTLS(l, "", "") }
+	}
+	others, wasteful := sortWasteful(listener)
+	go func() { _ = run(strict, wasteful) }() // it ends only when it is closed
+	return run(server, others)
+}

@@ -1,0 +1,110 @@
+// Package network reads and writes network.toml, the public description of a
+// cluster: where its nodes are, with the chain's genesis.json beside it.
+package network
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+)
+
+// FileName is the name under which a cluster's description is written.
+const FileName = "network.toml"
+
+// CAFile may lie beside a genesis file. It is the authority that signed the nodes' TLS certificates.
+const CAFile = "ca.pem"
+
+// Network is all that a client needs to know of a cluster.
+type Network struct {
+	Genesis    *genesis.Genesis `toml:"-"`
+	Ledger     []string         `toml:"ledger" comment:"Client addresses of the nodes. genesis.json must lie beside this file."`
+	Sequencers []string         `toml:"sequencers"`
+	Verifiers  []string         `toml:"verifiers"`
+	Gateways   []string         `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
+}
+
+// Takers returns the addresses of all nodes that take transactions: the sequencers, and then the gateways.
+func (n *Network) Takers() []string { return slices.Concat(n.Sequencers, n.Gateways) }
+
+// Load reads the description at path, which may also be its folder, and
+// trusts the [CAFile] beside it.
+func Load(path string) (*Network, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, FileName)
+	}
+	var n Network
+	err := ReadTOML(path, &n)
+	if err == nil {
+		n.Genesis, err = home.LoadGenesis(filepath.Join(filepath.Dir(path), genesis.FileName))
+	}
+	if err == nil {
+		err = TrustCA(filepath.Dir(path))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &n, nil
+}
+
+// TrustCA makes this process's later connections to nodes trust dir's [CAFile], if it has one.
+func TrustCA(dir string) error {
+	if err := call.Trust(filepath.Join(dir, CAFile)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Save writes the description and the genesis into dir.
+func (n *Network) Save(dir string) error {
+	if err := SaveGenesis(dir, n.Genesis); err != nil {
+		return err
+	}
+	return WriteTOML(filepath.Join(dir, FileName), n)
+}
+
+// SaveGenesis writes g into dir.
+func SaveGenesis(dir string, g *genesis.Genesis) error {
+	text, err := g.Marshal()
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceBytes(filepath.Join(dir, genesis.FileName), 0o644, text)
+}
+
+// ReadTOML decodes the file at path into value. A misspelt setting is an error,
+// since it would otherwise fall back to its default unnoticed.
+func ReadTOML(path string, value any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(value)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("%s has a setting that this release does not know:\n%s", path, unknown.String())
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("%s, line %d: %w", path, line, err)
+	}
+	return err
+}
+
+// WriteTOML replaces the file at path with value.
+func WriteTOML(path string, value any) error {
+	text, err := toml.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceBytes(path, 0o644, text)
+}

@@ -1,0 +1,154 @@
+package payrun
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/user/sheet"
+)
+
+// ErrRefused means that the file did not pass its checks.
+var ErrRefused = errors.New("the file is refused")
+
+func refused(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w:\n%w", ErrRefused, cause)
+}
+
+// check gives each row the result that it has so far, and returns the rows to pay unless anything speaks against that.
+func (r *Run) check(ctx context.Context) ([]*Row, error) {
+	f := r.File
+	for payer, row := range f.payers {
+		if payer != r.Signer.Account {
+			return nil, refused(fmt.Errorf("%s, row %d: it is to be paid from account %d, and the key signs for %d", f.Path, row, payer, r.Signer.Account))
+		}
+	}
+	if err := r.settle(ctx); err != nil {
+		return nil, err
+	}
+	strays := r.journal.match(f.Rows)
+	r.owed = r.Rest || r.journal.continues(f, time.Now())
+	due, err := r.findDue(ctx)
+	if err == nil {
+		err = f.checkChanges(due, strays)
+	}
+	if err == nil && !r.owed {
+		err = cmp.Or(f.checkBare(), f.checkEdits(due, strays))
+	}
+	r.PaidBefore, r.Removed = f.Count(Paid), len(strays)
+	for _, check := range []func(context.Context, []*Row) error{r.checkAccounts, r.checkUnreferenced, r.checkRecent, r.checkFunds} {
+		if err == nil && len(due) > 0 {
+			err = check(ctx, due)
+		}
+	}
+	return due, err
+}
+
+// recheck returns the rows that are still to pay, after a round in which others may have paid some.
+func (r *Run) recheck(ctx context.Context) ([]*Row, error) {
+	if err := r.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	due, err := r.findDue(ctx)
+	if err == nil && !r.hasReferences() {
+		err = r.checkUnreferenced(ctx, due)
+	}
+	return due, err
+}
+
+// findDue asks the chain's references about the rows that no known transaction has paid.
+func (r *Run) findDue(ctx context.Context) (_ []*Row, err error) {
+	f := r.File
+	if r.rules, err = r.Client.References(ctx, r.Signer.Account, nil); err != nil || !r.hasReferences() {
+		return f.rows((*Row).unpaid), err
+	}
+	open := f.rows(func(row *Row) bool { return row.unpaid() || row.Result == Unknown })
+	used, err := r.findUses(ctx, open)
+	if err == nil {
+		err = f.place(open, used)
+	}
+	due := f.rows((*Row).unpaid)
+	if err == nil && !r.owed {
+		err = f.checkOwners(due, used)
+	}
+	return due, err
+}
+
+// checkRecent asks about a row that equals a recent payment, and has no reference or nearly that payment's.
+// A file looks like that when it has lost its column of references, or they have been typed or saved again.
+func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
+	if r.owed || !r.hasReferences() {
+		return nil
+	}
+	statement, err := r.Client.LatestStatement(ctx, r.Signer.Account)
+	if err != nil {
+		return err
+	}
+	// A later line may be a copy's, of these rows.
+	return r.File.checkLookalikes(due, statement.Lines, r.rules.Position.GetHeight())
+}
+
+// checkAccounts refuses rows for accounts that do not exist. Numbers are dense, so it needs few reads.
+func (r *Run) checkAccounts(ctx context.Context, due []*Row) (failed error) {
+	var highest uint64
+	for _, row := range due {
+		highest = max(highest, row.Account)
+	}
+	missing := func(account uint64) bool {
+		_, err := r.Client.Account(ctx, account)
+		if err != nil && !client.IsNotFound(err) {
+			failed = err
+		}
+		return err != nil
+	}
+	if !missing(highest) || failed != nil {
+		return failed
+	}
+	const beyondAny = 1 << 30
+	count := uint64(sort.Search(int(min(highest, beyondAny)), func(account int) bool { return missing(uint64(account)) }))
+	if failed != nil {
+		return failed
+	}
+	problems := &sheet.RowsError{Path: r.File.Path}
+	for _, row := range due {
+		if row.Account >= count {
+			problems.Add(row.Number, fmt.Errorf("there is no account %d; the highest is %d", row.Account, count-1))
+		}
+	}
+	return refused(problems.Err())
+}
+
+func (r *Run) checkFunds(ctx context.Context, due []*Row) error {
+	account, err := r.Client.Account(ctx, r.Signer.Account)
+	if err != nil {
+		return err
+	}
+	need, have := make([]uint64, len(r.File.Totals)), make([]uint64, len(r.File.Totals))
+	for _, row := range due {
+		need[row.Asset] += row.Amount
+	}
+	fees, withFees := r.rules.Fee*uint64(len(due)), map[uint8]string{}
+	if fees > 0 {
+		need[genesis.BondAsset] += min(fees, ^need[genesis.BondAsset])
+		withFees[genesis.BondAsset] = ", with the fee for their references"
+	}
+	for _, balance := range account.Balances {
+		have[balance.Asset] = balance.Available
+	}
+	var short []error
+	for i := range need {
+		if asset := uint8(i); need[i] > have[i] {
+			short = append(short, fmt.Errorf("the unpaid rows come to %s%s, and account %d has %s available",
+				r.File.assets.Format(asset, need[i]), withFees[asset], account.Account, r.File.assets.Format(asset, have[i])))
+		}
+	}
+	return refused(errors.Join(short...))
+}

@@ -1,0 +1,245 @@
+package payrun
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/sheet"
+)
+
+var columns = []sheet.Column{
+	{Names: []string{"account", "account number", "to"}},
+	{Names: []string{"amount"}},
+	{Names: []string{"asset", "currency"}, Optional: true},
+	{Names: []string{
+		"reference", "ref", "references", "reference number", "reference no", "ref no", "payment reference", "payment ref",
+		"invoice", "invoice number", "invoice no", "invoice nr", "invoice id", "invoice ref", "invoice reference",
+	}, Optional: true},
+	{Names: []string{"from account", "payer account"}, Optional: true},
+}
+
+// Payment is what a row asks for. Rows are known by this and not by their place,
+// so a file can be sorted, or saved another way, between runs.
+type Payment struct {
+	Account   uint64
+	Asset     uint8
+	Amount    uint64
+	Reference uint64 // a hash of the reference, or else of the run's name; 0 if there is neither
+	Repeat    int    // how many equal rows, with no reference, stand above it
+}
+
+// money is a payment as a statement or the chain's state shows it.
+func (p Payment) money() Payment {
+	return Payment{Account: p.Account, Asset: p.Asset, Amount: p.Amount}
+}
+
+// Row is one payment of a file, and what has become of it.
+type Row struct {
+	Payment
+	Number    int
+	reference string // as the file has it, or ""
+	original  string // what it was before a spreadsheet mangled it, or ""
+	onChain   string // the reference under which it is sent, once that is settled
+
+	Result  Result
+	outcome string       // the exchange's word, if it failed
+	tx      *transaction // its last attempt, if the journal has one
+}
+
+func (r *Row) unpaid() bool { return r.Result == NotSent || r.Result == Failed }
+
+// Result is how far a row has come.
+type Result uint8
+
+// The results. Running the file again tries the rows that are not sent or failed.
+const (
+	NotSent Result = iota
+	Paid
+	Failed  // posted, with an outcome that moved no money
+	Unknown // sent, and perhaps paid
+	Zero    // its amount is 0
+)
+
+func (r Result) String() string {
+	return [...]string{"not sent", "paid", "failed", "unknown", "nothing due"}[r]
+}
+
+// File is a file of payments whose every row is well formed.
+type File struct {
+	Path   string
+	Rows   []Row
+	Totals []uint64 // by asset
+	Unread []string // the headings of columns that were passed over
+	// Repeats counts rows with no reference that equal an earlier one. Each is paid.
+	Repeats int
+
+	name    string // of the run, for rows with no reference
+	version version
+	payers  map[uint64]int // the first row that names each paying account
+	assets  amount.Assets
+}
+
+// version tells a file that was left alone from one that was saved again.
+type version struct {
+	Modified int64
+	Digest   uint64
+}
+
+// invoice is what may be paid only once.
+type invoice struct {
+	account   uint64
+	reference string // folded
+}
+
+// usualRowBytes sizes the tables of a file before it is read.
+const usualRowBytes = 24
+
+// Read reads the file at path. Mark is its decimal mark, or 0 if the user has not stated one.
+// Name, if not empty, sets its rows that have no reference apart from equal ones of other runs.
+func Read(path string, mark amount.Mark, assets []genesis.Asset, name string) (*File, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{Path: path, name: Clean(name), assets: amount.Of(assets), payers: map[uint64]int{}}
+	f.version.Modified = info.ModTime().UnixNano()
+	rows := min(info.Size()/usualRowBytes, 1<<20)
+	f.Rows = make([]Row, 0, rows)
+	r := reader{
+		File: f, notation: &amount.Notation{Mark: mark}, tally: amount.NewTally(f.assets),
+		invoices: make(map[invoice]int, rows), equal: map[Payment]int{},
+	}
+	f.Totals = r.tally.Totals
+	if f.Unread, err = sheet.Read(path, columns, r.take); err == nil && len(f.Rows) == 0 {
+		err = fmt.Errorf("%s has no rows below its header", path)
+	}
+	return f, err
+}
+
+type reader struct {
+	*File
+	notation *amount.Notation
+	tally    *amount.Tally
+	invoices map[invoice]int // the row of each
+	equal    map[Payment]int // how many rows ask for each payment that has no reference
+}
+
+var scientific = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
+
+func (r *reader) take(cells sheet.Row) (err error) {
+	account, sum, asset, reference, payer := cells.Cells[0], cells.Cells[1], cells.Cells[2], cells.Cells[3], cells.Cells[4]
+	if cells.Total {
+		return r.tally.Check(r.notation, sum, asset)
+	}
+	reference = sheet.Restore(reference)
+	row := Row{Number: cells.Number, reference: Clean(reference), original: unmangled(reference)}
+	if row.Account, err = r.notation.Account(account); err != nil {
+		return err
+	}
+	if row.Asset, row.Amount, err = r.assets.Cell(r.notation, sum, asset); err != nil {
+		return err
+	}
+	if err := r.notePayer(payer, row.Number); err != nil {
+		return err
+	}
+	switch {
+	case row.Amount == 0:
+		row.Result = Zero
+	case row.reference == "":
+		r.nameRow(&row)
+	case strings.Contains(row.reference, "E+") && scientific.MatchString(row.reference):
+		return fmt.Errorf("the reference %q is a number whose digits a spreadsheet has cut off; format the column as text", row.reference)
+	default:
+		same := invoice{row.Account, fold(row.reference)}
+		if first, twice := r.invoices[same]; twice {
+			return fmt.Errorf("it repeats row %d's account and reference; delete one, add them up, or give them different references", first)
+		}
+		r.invoices[same], row.Reference = row.Number, hash(row.reference)
+	}
+	const odd = 0x9e3779b97f4a7c15
+	r.version.Digest = (((r.version.Digest+row.Account)*odd+row.Amount)*odd+row.Reference)*odd + uint64(row.Asset)
+	r.Rows = append(r.Rows, row)
+	return r.tally.Add(row.Asset, row.Amount)
+}
+
+func (r *reader) notePayer(cell string, row int) error {
+	if cell == "" {
+		return nil
+	}
+	payer, err := r.notation.Account(cell)
+	r.payers[payer] = cmp.Or(r.payers[payer], row)
+	return err
+}
+
+// nameRow makes a reference of a row's own contents, so that the chain pays it once, too.
+func (r *reader) nameRow(row *Row) {
+	if r.name != "" {
+		row.Reference = hash("\x00" + r.name)
+	}
+	first := row.Payment
+	row.Repeat = r.equal[first]
+	r.equal[first]++
+	row.onChain = fmt.Sprintf("%s:%d:%s%s", cmp.Or(r.name, "pay"), row.Account, r.assets.Unit(row.Asset).Plain(row.Amount), r.assets.Symbol(row.Asset))
+	if row.Repeat > 0 {
+		r.Repeats++
+		row.onChain += fmt.Sprint("#", row.Repeat+1)
+	}
+}
+
+func hash(text string) uint64 {
+	digest := sha256.Sum256([]byte(text))
+	return binary.LittleEndian.Uint64(digest[:])
+}
+
+// Count returns how many rows have a result.
+func (f *File) Count(result Result) (n int) {
+	for i := range f.Rows {
+		if f.Rows[i].Result == result {
+			n++
+		}
+	}
+	return n
+}
+
+func (f *File) rows(wanted func(*Row) bool) (rows []*Row) {
+	for i := range f.Rows {
+		if wanted(&f.Rows[i]) {
+			rows = append(rows, &f.Rows[i])
+		}
+	}
+	return rows
+}
+
+func (f *File) describe(p Payment) string {
+	return fmt.Sprintf("%s to account %d", f.assets.Format(p.Asset, p.Amount), p.Account)
+}
+
+// WriteResults replaces the file at path with a result for each row.
+func (f *File) WriteResults(path string) error {
+	return disk.Replace(path, 0o644, func(w io.Writer) error {
+		out := sheet.NewWriter(w, "row", "account", "asset", "amount", "reference", "result", "cause", "transaction", "block")
+		for i := range f.Rows {
+			row := &f.Rows[i]
+			var id, block string
+			if row.tx != nil {
+				id = row.tx.ID
+				if row.tx.Height != 0 {
+					block = strconv.FormatUint(row.tx.Height, 10)
+				}
+			}
+			out.Row(strconv.Itoa(row.Number), strconv.FormatUint(row.Account, 10), f.assets.Symbol(row.Asset),
+				f.assets.Unit(row.Asset).Plain(row.Amount), row.reference, row.Result.String(), row.outcome, id, block)
+		}
+		return out.Flush()
+	})
+}

@@ -1,0 +1,61 @@
+package payrun
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+const heading = "account,amount,asset,reference\n"
+
+func readNamed(t *testing.T, text, name string) (*File, error) {
+	path := filepath.Join(t.TempDir(), "pay.csv")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return Read(path, 0, []genesis.Asset{{Symbol: "USD", Decimals: 2}, {Symbol: "LAX"}}, name)
+}
+
+func read(t *testing.T, text string) *File {
+	f, err := readNamed(t, text, "")
+	require.NoError(t, err, text)
+	return f
+}
+
+func TestFilesThatAskForTheSamePayments(t *testing.T) {
+	payments := func(text string) (all []Payment) {
+		for _, row := range read(t, text).rows((*Row).unpaid) {
+			all = append(all, row.Payment)
+		}
+		return all
+	}
+	const rows = "40,100.00,USD,März 1\n41,5.00,USD,=b\n"
+	want := payments(heading + rows)
+	for _, text := range []string{
+		heading + rows + "Total,105.00,,\n",
+		heading + rows + "Total:,$105.00\n",
+		heading + rows + ",105.00,USD,Grand total\n",
+		heading + "40,100.00,USD,März 1\nSubtotal,100,,\n41,5.00,USD,=b\nSubtotal,5,,\nTOTAL,105,USD,\n",
+		heading + rows + "42,0.00,USD,c\n",
+		"account,amount,asset,Invoice #\n" + rows,
+		"name,account,amount,asset,invoice no.\nTotal,00040,100,USD,Ma\u0308rz\u00a01\u200b\nx,41,5,USD,'=b\n",
+	} {
+		require.Equal(t, want, payments(text), text)
+	}
+}
+
+func TestFilesThatAreRefused(t *testing.T) {
+	for text, cause := range map[string]string{
+		heading + "40,100.00,USD,a\nTotal,105.00,,\n":                           "row 3: the total is given as 105.00 USD, but the rows above it come to 100.00 USD",
+		heading + "40,100.00,USD,a\n,100.00,USD,b\n":                            "row 3: account: the number is missing",
+		heading + "40,1,USD,INV-1\n40,2,USD,inv-1\n":                            "row 3: it repeats row 2",
+		heading + "40,1,USD,1.23457E+11\n":                                      "format the column as text",
+		heading + "40,1,USD,\"12 inch\n41,5,USD,b\n42,6,USD,pipe\"\n43,7,USD,d": "row 2: the quote",
+		"account,amount,asset,reference,invoice\n40,1,USD,a,b\n":                "rename one",
+	} {
+		_, err := readNamed(t, text, "")
+		require.ErrorContains(t, err, cause, text)
+	}
+}

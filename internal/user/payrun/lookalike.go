@@ -1,0 +1,61 @@
+package payrun
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/user/sheet"
+)
+
+// checkLookalikes asks about the rows that may be among a statement's payments up to a height.
+func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height uint64) error {
+	type alike struct {
+		Payment
+		gist string
+	}
+	equal, similar := map[Payment]*api.StatementLine{}, map[alike]*api.StatementLine{}
+	for _, line := range lines {
+		if payment, ok := paymentIn(line); ok && line.Height <= height {
+			reference := strings.TrimSuffix(line.Reference, Qualified("", payment.Account))
+			equal[payment], similar[alike{payment, gist(reference)}] = line, line
+		}
+	}
+	bare, retyped := &sheet.RowsError{Path: f.Path}, &sheet.RowsError{Path: f.Path}
+	for _, row := range due {
+		line := equal[row.money()]
+		if line == nil {
+			continue
+		}
+		if row.Reference == 0 {
+			bare.Add(row.Number, fmt.Errorf("it has no reference, and %s was paid in block %d", f.describe(row.Payment), line.Height))
+		} else if line = similar[alike{row.money(), gist(row.reference)}]; line != nil {
+			retyped.Add(row.Number, fmt.Errorf("it has the reference %q, and %s was paid under %q in block %d",
+				row.reference, f.describe(row.Payment), line.Reference, line.Height))
+		}
+	}
+	if bare.Count > 0 {
+		return ask(bare, "If these are new payments, add --new NAME, such as 2027-02. If they are those, take the rows out, or give them their references.")
+	}
+	return ask(retyped, "If they are those payments, put their references back. If they are further ones, add --rest to make them.")
+}
+
+// gist is a reference's letters in lower case, and its numbers without their leading zeros.
+func gist(reference string) string {
+	var out []rune
+	inNumber, leading := false, false
+	for _, r := range norm.NFKC.String(reference) { // so that wide letters equal plain ones
+		digit := unicode.IsDigit(r)
+		if digit && !inNumber {
+			out, leading = append(out, '#'), true
+		}
+		inNumber, leading = digit, leading && r == '0'
+		if !leading && (digit || unicode.IsLetter(r)) {
+			out = append(out, unicode.ToLower(r))
+		}
+	}
+	return string(out)
+}

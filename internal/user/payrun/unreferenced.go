@@ -1,0 +1,136 @@
+package payrun
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/user/sheet"
+)
+
+const (
+	// memory is how long the chain is sure to remember a reference, and so how long an upgrade leaves a gap.
+	memory = 90 * 24 * time.Hour
+	// stragglerBlocks covers transfers that were signed under edition 0 and waited out the upgrade's pause.
+	stragglerBlocks = 100
+)
+
+// checkUnreferenced refuses the rows that may have been paid under edition 0, outside this file's journal.
+func (r *Run) checkUnreferenced(ctx context.Context, due []*Row) error {
+	now, until := r.rules.Position.GetHeight(), r.rules.UpgradedHeight+stragglerBlocks
+	if !r.hasReferences() {
+		until = ^uint64(0)
+	} else if r.rules.UpgradedHeight == 0 || now > until+uint64(memory/r.Client.Genesis().BlockTime()) {
+		return nil
+	}
+	vouch := fmt.Sprintf("If you know that none of the unpaid rows has been paid, and nobody else is paying them, add --since %d", r.rules.Position.GetTransactions())
+	if !r.hasReferences() && r.Since == nil {
+		if err := r.checkFirstKey(ctx, vouch); err != nil {
+			return err
+		}
+	}
+	made, err := r.madeElsewhere(ctx, until)
+	if client.IsDropped(err) {
+		return refused(fmt.Errorf("this chain has had payments under rules with no references, and no verifier keeps enough history "+
+			"to show whether these rows are among them: %w\n%s", err, vouch))
+	} else if err != nil {
+		return err
+	}
+	problems := &sheet.RowsError{Path: r.File.Path}
+	for _, row := range due {
+		if height, ok := made[row.money()]; ok {
+			problems.Add(row.Number, fmt.Errorf("%s was paid in block %d, when the rules had no references", r.File.describe(row.Payment), height))
+		}
+	}
+	if problems.Count == 0 {
+		return nil
+	}
+	return refused(fmt.Errorf("%w\nTo go on with an earlier run, name its --journal, or take its rows out. %s", problems, vouch))
+}
+
+// sendInTurn sends each transaction once the one before it is accepted, and stops at a number that another program has used.
+// With no references, only the key's sequence keeps two runs apart: one sent ahead would land even if the other run had just paid its rows.
+func (r *Run) sendInTurn(ctx context.Context, txs []*transaction, transfers [][]client.Op) (sent []*client.Sent, err error) {
+	for i, tx := range txs {
+		tx.Key, tx.Sequence = r.Signer.Key, r.checked+uint64(i)
+		tx.ID = r.Signer.IDAt(tx.Sequence, transfers[i]...)
+	}
+	r.journal.Transactions = append(r.journal.Transactions, txs...)
+	err = r.journal.save()
+	for i := 0; i < len(txs) && err == nil; i++ {
+		var one []*client.Sent
+		one, err = r.Signer.SendRecorded(ctx, transfers[i:i+1], func(signed []*client.Sent) error {
+			if signed[0].ID != txs[i].ID {
+				return client.ErrOvertaken
+			}
+			return nil
+		})
+		if err == nil {
+			sent, err = append(sent, one[0]), one[0].Accepted(ctx)
+		}
+	}
+	r.checked += uint64(len(sent))
+	for _, tx := range txs[len(sent):] {
+		tx.void = true
+	}
+	if errors.Is(err, client.ErrOvertaken) {
+		return sent, nil
+	}
+	return sent, err
+}
+
+// checkFirstKey lets only one of an account's keys pay files, since two keys' runs could not see each other.
+func (r *Run) checkFirstKey(ctx context.Context, vouch string) error {
+	account, err := r.Client.Account(ctx, r.Signer.Account)
+	if err != nil {
+		return err
+	}
+	own, err := r.Client.Key(ctx, r.Signer.Key)
+	if err != nil || own.Key.OpenedAccount {
+		return err
+	}
+	first := !account.MoreKeys
+	for _, key := range account.Keys {
+		first = first && (key.Revoked || key.TradeOnly || key.Index >= r.Signer.Key)
+	}
+	if first {
+		return nil
+	}
+	return refused(fmt.Errorf("this chain's rules have no references, so another of the account's keys could be paying these rows unseen; "+
+		"use the oldest key that has full rights.\n%s", vouch))
+}
+
+// madeElsewhere returns the block of each payment with no reference that the account made before a height, and that the journal lacks.
+func (r *Run) madeElsewhere(ctx context.Context, until uint64) (map[Payment]uint64, error) {
+	ours, made, from := map[string]bool{}, map[Payment]uint64{}, uint64(0)
+	for _, tx := range r.journal.Transactions {
+		ours[tx.ID] = !tx.void
+	}
+	if r.Since != nil {
+		from = *r.Since
+	}
+	if now := r.rules.Position.GetTransactions(); from > now {
+		return nil, refused(fmt.Errorf("--since is %d, and only %d transactions are posted", from, now))
+	}
+	for page, err := range r.Client.Statement(ctx, r.Signer.Account, &from) {
+		if err != nil {
+			return nil, err
+		}
+		for _, line := range page.Lines {
+			if line.Height >= until {
+				return made, nil
+			}
+			if payment, ok := paymentIn(line); ok && line.Reference == "" && !ours[line.TransactionId] {
+				made[payment] = line.Height
+			}
+		}
+	}
+	return made, nil
+}
+
+func paymentIn(line *api.StatementLine) (Payment, bool) {
+	return Payment{Account: line.GetCounterparty(), Asset: uint8(line.Asset), Amount: line.Debit}, line.Reason == "transfer" && line.Debit > 0
+}

@@ -1,0 +1,140 @@
+// Package statement writes an account's statement as CSV, and checks as it goes that it adds up.
+//
+//	time,block,transaction,id,reason,counterparty,asset,credit,debit,balance,reference
+//	,,,,opening balance,,USD,,,100.00,
+//	2027-01-05T10:00:02Z,31,7,5bfd...,transfer,42,USD,,12.50,87.50,INV-1001
+//	,33,,,closing balance,,USD,,,87.50,
+package statement
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/payrun"
+	"github.com/tidewell/quayside/internal/user/sheet"
+)
+
+// Summary says what a statement covers: transactions numbered from From, up to but not including Next.
+type Summary struct {
+	Lines     int               `json:"lines"`
+	From      uint64            `json:"from"`
+	Next      uint64            `json:"next"`
+	Height    uint64            `json:"height"`
+	Closing   map[string]string `json:"closing"` // by symbol
+	Freshness *api.Freshness    `json:"-"`
+}
+
+type writer struct {
+	*sheet.Writer
+	account  uint64
+	assets   amount.Assets
+	balances []uint64
+	used     []bool // the asset has an opening row
+}
+
+// Write writes the pages of one statement. It fails if they do not add up.
+func Write(w io.Writer, account uint64, assets []genesis.Asset, pages iter.Seq2[*api.GetStatementResponse, error]) (Summary, error) {
+	out := &writer{
+		Writer:  sheet.NewWriter(w, "time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance", "reference"),
+		account: account, assets: amount.Of(assets), used: make([]bool, len(assets)),
+	}
+	summary := Summary{Closing: map[string]string{}}
+	for page, err := range pages {
+		if err == nil && out.balances == nil {
+			summary.From, summary.Next = page.From, page.From
+			out.balances = out.byAsset(page.Opening)
+			for _, opening := range page.Opening {
+				out.open(uint8(opening.Asset))
+			}
+		}
+		if err == nil {
+			err = out.page(page, summary.Next)
+		}
+		if err != nil {
+			return summary, err
+		}
+		summary.Lines += len(page.Lines)
+		summary.Next, summary.Height, summary.Freshness = page.Next, page.Position.GetHeight(), page.Freshness
+	}
+	for i, used := range out.used {
+		if asset := uint8(i); used {
+			out.balanceRow("closing balance", number(summary.Height), asset)
+			summary.Closing[out.assets.Symbol(asset)] = out.assets.Unit(asset).Plain(out.balances[asset])
+		}
+	}
+	return summary, out.Flush()
+}
+
+func (w *writer) byAsset(amounts []*api.AssetAmount) []uint64 {
+	balances := make([]uint64, len(w.used))
+	for _, a := range amounts {
+		if int(a.Asset) < len(balances) {
+			balances[a.Asset] = a.Amount
+		}
+	}
+	return balances
+}
+
+func (w *writer) open(asset uint8) {
+	if int(asset) < len(w.used) && !w.used[asset] {
+		w.used[asset] = true
+		w.balanceRow("opening balance", "", asset)
+	}
+}
+
+func (w *writer) balanceRow(reason, block string, asset uint8) {
+	w.Row("", block, "", "", reason, "", w.assets.Symbol(asset), "", "", w.assets.Unit(asset).Plain(w.balances[asset]), "")
+}
+
+func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
+	wrong := func(where uint64) error {
+		return fmt.Errorf("the verifier's statement does not add up at transaction %d; do not rely on it, and ask another verifier", where)
+	}
+	if page.From != from || !slices.Equal(w.byAsset(page.Opening), w.balances) {
+		return wrong(from)
+	}
+	for _, line := range page.Lines {
+		asset := uint8(line.Asset)
+		if int(line.Asset) >= len(w.balances) || w.balances[asset]+line.Credit-line.Debit != line.Balance {
+			return wrong(line.Transaction)
+		}
+		w.open(asset)
+		w.balances[asset] = line.Balance
+		unit, counterparty := w.assets.Unit(asset), ""
+		if line.Counterparty != nil {
+			counterparty = number(*line.Counterparty)
+		}
+		credit, debit := unit.Plain(line.Credit), ""
+		if line.Debit > 0 {
+			credit, debit = "", unit.Plain(line.Debit)
+		}
+		w.Row(time.UnixMilli(line.TimeMs).UTC().Format(time.RFC3339), number(line.Height), number(line.Transaction), line.TransactionId,
+			line.Reason, counterparty, w.assets.Symbol(asset), credit, debit, unit.Plain(line.Balance), w.reference(line))
+	}
+	if !slices.Equal(w.byAsset(page.Closing), w.balances) {
+		return wrong(page.Next)
+	}
+	return nil
+}
+
+// reference returns a line's reference as its invoice has it, without the payee's number that pay may have added.
+func (w *writer) reference(line *api.StatementLine) string {
+	if line.Reference == "" {
+		return ""
+	}
+	payee := w.account
+	if line.Debit > 0 {
+		payee = line.GetCounterparty()
+	}
+	return strings.TrimSuffix(line.Reference, payrun.Qualified("", payee))
+}
+
+func number(n uint64) string { return strconv.FormatUint(n, 10) }

@@ -1,0 +1,76 @@
+# A stall of the ledger, and the storm that follows
+
+After a 30 s stall of the ledger, clients' retries and reconnections cost the sequencers their leader, and attempts went unanswered. It had been seen only on
+machines whose links dropped packets, so the network was a suspect. It is not needed: the storm reproduces on loopback.
+
+`quayside chaos --faults storm --seed 2 --accounts 20000 --block-time 1s --window 100 --hold 30s --ledger 4` runs 10,000 clients, each with a TLS connection and a transfer every 250 ms.
+They reconnect after `UNAVAILABLE`, and half of them ignore the advice to wait. Each row is one run, on a 32-core host that was busy with other work, so the waits are only indicative.
+
+| sequencers | cores each | host's load | terms lost | attempts over 2 s | all served after |
+| --- | --- | --- | --- | --- | --- |
+| as they were; the clients had only 4 cores too | 4 | 13 to 48 | 15 | 25.6% | 26.9 s |
+| deadlines, repeated refusals, growing advice | 4 | 35 to 41 | 0 | 0.07% | 8.7 s |
+| the same | 2 | 90 | 2 | 10.2% | 9.1 s |
+| and paced reads | 2 | 83 | 0 | 6.0% | 9.2 s |
+
+## What fed it
+
+- **A refusal cost a whole acceptance.** A follower leaves the ledger to the leader, so each attempt had its signature checked, crossed to the leader, and waited for a synced Raft
+  entry, only to be refused. A gate now repeats that refusal for 250 ms.
+- **Every client was told the same wait.** For a single transfer, HTTP is most of the cost, so refusing cannot be far cheaper than serving, and only fewer attempts help. The first
+  cure was a controller that scaled the wait by the rate of refusals. In a simulated crowd it oscillated, to over twice its target, since its effect comes a whole wait later. Giving each
+  refused client the next place in a line has no feedback, and needs no goroutine.
+- **Go's scheduler has no priorities.** A heartbeat is several goroutine steps at each end, and each waits behind every request that is ready to run. Longer timeouts would
+  slow every real failover, and Raft's lease cannot be changed while it runs. So reads from clients now wait in a line while over 64 goroutines a core are runnable.
+
+The 2 s limit runs from when a request is read. A node with too little processor still makes clients wait before that, as the last two rows show. Only more machines cure that.
+
+## Stopping
+
+With 400 connections of single requests, SIGTERM to a follower left 134 attempts unknown. Letting calls in progress finish still left 133, one for each connection: each client's next
+request met its connection as it closed. Refusing as `UNAVAILABLE` until the clients have gone, and closing the port only then, left none.
+
+## False gaps
+
+A transaction that was ahead of its turn waited 250 ms, and once a number had been waited for in vain, nothing waited for it again. So when a client sent the missing numbers again
+over several connections, any that overtook the first was refused at once, and made the next gap. The wait is now 1 s, and a number counts as abandoned only 2 s after it was first missed.
+The cost is that a true gap holds up the answers behind it on a stream for longer.
+
+## The tool's share, and the nodes'
+
+[The closing check](closing-check.md) failed seeds 91016 and 91003 on one 8-core machine. Two of its runs gave up, and their audits found acceptances that were never posted.
+
+**Nothing was lost.** We ran seed 91003 again, unchanged but for [a restart after the audit](closing-check/restart-after-abort.patch). It gave up likewise, with POST-2, POST-5 and POST-7 broken.
+Then every node was started again on its disk, and the same calls were judged against the longer ledger. POST-2 and POST-7 held. POST-5 did not, since the load had been stopped with 201,095 unknown answers
+that it had not settled. The first two runs' disks were gone, and POST-6, which one of them also flagged, did not recur.
+A run that gives up now lets the backlog be posted first, and a storm that does not end is a failure and no longer stops the run.
+
+**The test was wrong in two ways.** Its clients shared a Go scheduler with the proxies that carry heartbeats. And 10,000 of them need more processor than the machine had, so they measured their own queues:
+a reconnection costs the client more than it does the node. They now have a process of their own, and can be shared among machines. Their number, pace, seeds and manners, and all four limits, are as they were.
+Their collector runs at 400%, and each shard must meet the limits alone.
+
+On separate machines each sequencer had an 8-core AMD EPYC virtual machine and `GOMAXPROCS` 4, links had no proxies, and the stall lasted 30 s. The first row is seed 91003's own command, which stalls for 12 s. Each row is one run.
+
+| seed | load | clients | attempts | reconnections | elections | over 2 s | no answer | all served after |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 91003 | 20,000 | in their own process, on the nodes' 8 cores | 233,452 | 126,746 | 1 | 71.48% | 12,491 | 65.1 s |
+| 91003 | 20,000 | on one machine of their own, with the load | 345,494 | 63,874 | 0 | 11.20% | 0 | 12.6 s |
+| 91003 | 20,000 | on three | 782,020 | 82,089 | 0 | 0.00% | 0 | 9.0 s |
+| 91016 | 1,000 | on three | 772,312 | 81,602 | 0 | 0.00% | 0 | 8.8 s |
+| 40417, new | 20,000 | on three | 766,360 | 83,388 | 0 | 0.00% | 0 | 9.1 s |
+
+In the first row the clients took 3.6 cores and each sequencer 0.9. In the second, their machine was 86% busy and answers took 0.5 s before the ledger had stalled, while the sequencers used 1.3 to 2 cores.
+On three machines they took 12 to 14 cores with the tunnels, and each sequencer 2 to 2.8.
+
+Two changes to the system came between the second row and the third, and we did not measure them apart from the machines. Our clients resume their TLS sessions.
+And a handshake waits 1 s for its turn, where it waited 2. That is when its client gives up, so a crowded node could spend every turn on someone who was leaving.
+The last row also has [paced reads in batches](gateways.md#on-separate-machines).
+
+The audit held in full in the first, second and last rows. In the other two it held for the later shards, and the first shard was stopped before its batch was final.
+In the last row 10% of the load was refused as `OVERLOADED`. We take that to be when it sent what the stall had held up, all at once.
+
+**On one 8-core machine both seeds still fail,** with all of these changes, though with no election. Seed 91016 had 22.73% over 2 s and 8 attempts unanswered, and served all after 11.1 s.
+Seed 91003 had 63.69% and 15,949, and one client was still unserved after two minutes. There the storm outlasts the stall: a client that fails reconnects at once, and reconnections fill the machine.
+We did not find why those attempts got no answer. So a node whose own cores are filled by handshakes has not been shown to recover.
+
+A stalled ledger could be answered with a code that does not send clients to another node. We kept `UNAVAILABLE`: programs rely on it, and clients reconnect for other reasons too.

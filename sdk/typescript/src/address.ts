@@ -1,0 +1,40 @@
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { isUsableKey } from "./curve.js";
+import { InputError } from "./errors.js";
+
+const ADDRESS = /^[\da-f]{64}$/i;
+
+/** Writes an address or a public key for people. Which of its letters are capitals is a checksum. */
+export function formatAddress(address: string): string {
+  const plain = address.toLowerCase();
+  const sum = sha256(hexToBytes(plain));
+  return plain.replace(/[a-f]/g, (digit, i: number) =>
+    ((sum[i >> 3] ?? 0) << (i % 8)) & 0x80 ? digit.toUpperCase() : digit,
+  );
+}
+
+/**
+ * Reads an address or a public key as plain hex. In mixed case, a typing error is refused.
+ * The error leaves the text out, since a secret may have been passed by mistake.
+ */
+export function parseAddress(text: string, name = "address"): string {
+  if (!ADDRESS.test(text)) {
+    throw new InputError(`${name} must be 64 hex digits`);
+  }
+  if (![text.toLowerCase(), text.toUpperCase(), formatAddress(text)].includes(text)) {
+    throw new InputError(
+      `${name} has a typing error: its capital letters are a checksum, which does not match; copy it again`,
+    );
+  }
+  return text.toLowerCase();
+}
+
+/** Reads a key that is to own money, and refuses one for which no one, or anyone, can sign. */
+export function parseOwner(text: string, name: string): Uint8Array {
+  const key = hexToBytes(parseAddress(text, name));
+  if (!isUsableKey(key)) {
+    throw new InputError(`${bytesToHex(key)} is not a public key that can own money`);
+  }
+  return key;
+}

@@ -1,0 +1,106 @@
+/** What is checked of every answer before it is decoded: its chain and its size. */
+import type { DescMessage, DescService } from "@bufbuild/protobuf";
+import { BinaryReader } from "@bufbuild/protobuf/wire";
+import { concatBytes } from "@noble/hashes/utils.js";
+import { OtherChainError } from "./errors.js";
+
+const CHAIN_HEADER = "Quayside-Chain";
+/** The longest honest message, a page of a statement, has about 10 MB. */
+const MAX_BYTES = 32 << 20;
+/** An empty message within another takes two bytes to send, and hundreds to hold. A book has 200,000 at most. */
+const MAX_PARTS = 1 << 19;
+/** On a feed, a byte of flags and four of length come before each message. */
+const PREFIX_BYTES = 5;
+
+/** The chain whose answers a client takes. While it connects, it may not know the id yet. */
+export interface Pin {
+  chainId?: string;
+}
+
+/** Returns a fetch that fails on an answer from another chain, or on one that is too large. */
+export function checkedFetch(service: DescService, pin: Pin, fetch?: typeof globalThis.fetch): typeof globalThis.fetch {
+  const methods = new Map(service.methods.map((method) => [method.name, method]));
+  return async (url, init) => {
+    const response = await (fetch ?? globalThis.fetch)(url, init);
+    const wrong = wrongChain(response, pin);
+    if (wrong) {
+      void response.body?.cancel().catch(() => undefined);
+      throw wrong;
+    }
+    const method = methods.get((url instanceof Request ? url.url : String(url)).split("/").at(-1) ?? "");
+    const output = response.ok ? method?.output : undefined;
+    const body = response.body?.pipeThrough(bounded(output, response.ok && method?.methodKind !== "unary"));
+    return new Response(body, { status: response.status, headers: [...response.headers] });
+  };
+}
+
+function wrongChain({ headers, status }: Response, { chainId }: Pin): Error | undefined {
+  const serves = headers.get(CHAIN_HEADER);
+  if (serves === null) {
+    return new Error(
+      `its answer (HTTP ${status}) names no chain, so it is not from a node, or from one that needs an upgrade`,
+    );
+  }
+  if (chainId !== undefined && serves !== chainId) {
+    return new OtherChainError(`the nodes serve chain ${serves.slice(0, 40)}, not ${chainId}`);
+  }
+  return undefined;
+}
+
+/** Passes on whole messages: a feed's one by one, and otherwise the body as one. */
+function bounded(output: DescMessage | undefined, feed: boolean): TransformStream<Uint8Array, Uint8Array> {
+  let held: Uint8Array[] = [];
+  let size = 0;
+  let wanted = feed ? PREFIX_BYTES : Infinity;
+  const checkSize = (bytes: number) => {
+    if (bytes > MAX_BYTES) {
+      throw new Error(`its answer has over ${MAX_BYTES} bytes`);
+    }
+  };
+  const checkParts = (message: Uint8Array) => {
+    if (output && message.length > 2 * MAX_PARTS && parts(output, message) > MAX_PARTS) {
+      throw new Error(`its answer has over ${MAX_PARTS} parts`);
+    }
+  };
+  const join = () => (held.length === 1 && held[0] ? held[0] : concatBytes(...held));
+  return new TransformStream({
+    transform(chunk, next) {
+      held.push(chunk);
+      size += chunk.length;
+      while (size >= wanted) {
+        const bytes = join();
+        held = [bytes];
+        wanted = PREFIX_BYTES + new DataView(bytes.buffer, bytes.byteOffset).getUint32(1);
+        checkSize(wanted);
+        if (size >= wanted) {
+          checkParts(bytes.subarray(PREFIX_BYTES, wanted));
+          next.enqueue(bytes.subarray(0, wanted));
+          [held, size, wanted] = [[bytes.subarray(wanted)], size - wanted, PREFIX_BYTES];
+        }
+      }
+      checkSize(size);
+    },
+    flush(next) {
+      const rest = join();
+      if (!feed) {
+        checkParts(rest);
+      }
+      next.enqueue(rest);
+    },
+  });
+}
+
+/** Counts the messages within one. */
+function parts(of: DescMessage, bytes: Uint8Array): number {
+  let count = 0;
+  for (const reader = new BinaryReader(bytes); reader.pos < reader.len && count <= MAX_PARTS;) {
+    const [number, wireType] = reader.tag();
+    const inner = of.fields.find((field) => field.number === number)?.message;
+    if (inner) {
+      count += 1 + parts(inner, reader.bytes());
+    } else {
+      reader.skip(wireType, number);
+    }
+  }
+  return count;
+}

@@ -1,0 +1,59 @@
+import { whole } from "./encoding.js";
+import { InputError, OldRulesError } from "./errors.js";
+import type { Operation, Whole } from "./operations.js";
+import type { Reader } from "./reader.js";
+import type { Standing } from "./sequencers.js";
+
+type Asked = Whole | "never" | undefined;
+
+/** The share of an order's life that may have passed since the ledger's height was learnt. */
+const STALEST = 1 / 4;
+
+const hasOrder = (operations: readonly Operation[]) => operations.some(({ kind }) => kind === "place_order");
+
+function needsNewRules(operations: readonly Operation[], asked: Asked): boolean {
+  return (asked ?? "never") !== "never" || operations.some((op) => op.kind === "transfer" && Boolean(op.reference));
+}
+
+/**
+ * Chooses a transaction's last block. An order lives for `inbox_blocks` from a height that the ledger has reached,
+ * so it is dead by the time that a cancel, forced past silent sequencers, is placed.
+ */
+export class Expiry {
+  readonly #orderBlocks: number;
+
+  constructor(
+    private readonly reader: Reader,
+    public standing: Standing,
+  ) {
+    const genesis = JSON.parse(reader.chain.genesisJson || "{}") as { limits?: { inbox_blocks: number } };
+    this.#orderBlocks = genesis.limits?.inbox_blocks ?? 0;
+  }
+
+  /** Whether the standing is too old to sign these operations by. */
+  needsNews(operations: readonly Operation[], asked: Asked): boolean {
+    if (!this.standing.newRules && needsNewRules(operations, asked)) {
+      return true;
+    }
+    const lifeMs = this.#orderBlocks * Number(this.reader.chain.blockTimeMs);
+    return asked === undefined && hasOrder(operations) && performance.now() - this.standing.asked > STALEST * lifeMs;
+  }
+
+  /** Returns 0 for none. */
+  lastBlock(operations: readonly Operation[], asked: Asked): bigint {
+    const { newRules, height } = this.standing;
+    if (!newRules && needsNewRules(operations, asked)) {
+      throw new OldRulesError("this chain's rules have no references or expiry until they are upgraded");
+    }
+    if (asked === undefined && newRules && hasOrder(operations)) {
+      return (height > this.reader.height ? height : this.reader.height) + BigInt(this.#orderBlocks);
+    }
+    if (asked === undefined || asked === "never") {
+      return 0n;
+    }
+    if (whole("lastBlock", asked) === 0n) {
+      throw new InputError('lastBlock must be a block, from 1, or "never"');
+    }
+    return BigInt(asked);
+  }
+}

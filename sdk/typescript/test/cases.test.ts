@@ -1,0 +1,119 @@
+/** The table that the Go client and the command line pass too. Package internal/lab/cases explains it. */
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { copyFile, mkdtemp, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, test, type TestContext } from "node:test";
+import { stringify } from "smol-toml";
+import * as quayside from "../src/index.js";
+import { openNetwork, readKeyFile } from "../src/node.js";
+import { type Step, type Story, table } from "./cases.js";
+import { Devnet, eventually, repository, run } from "./devnet.js";
+
+const devnet = await Devnet.start("100ms");
+const honest = await openNetwork(devnet.network);
+after(async () => {
+  honest.close();
+  await devnet.close();
+});
+await run("go", ["build", "-o", devnet.folder, "./internal/lab/cases/standins"], { cwd: repository });
+await devnet.deposit(devnet.faucet, "10,000 USD");
+const bank = await honest.signer(await readKeyFile(devnet.faucet));
+await eventually(async () => (await honest.account(bank.account)).balances.length > 0);
+const amount = (text: string) => honest.catalog.parseAmount(text);
+
+async function newAccount() {
+  const key = await quayside.importKey(await quayside.generatePem());
+  const { operations } = await bank.execute(quayside.openAccount(key.publicKey));
+  return { key, account: operations[0]?.newAccount ?? -1n };
+}
+
+test("amounts", () => {
+  for (const { text, units, refused } of table.amounts) {
+    if (refused) {
+      assert.throws(() => amount(text), { name: "InputError", message: new RegExp(refused) }, text);
+    } else {
+      assert.equal(amount(text).units, BigInt(units ?? -1), text);
+    }
+  }
+});
+
+test("addresses", async () => {
+  for (const { name, text, refused } of table.addresses) {
+    const leaving = bank.execute(quayside.withdraw(text, amount("0.01 USD")));
+    if (refused) {
+      await assert.rejects(leaving, { name: "InputError", message: new RegExp(refused) }, name);
+    } else {
+      const to = (await leaving).operations[0]?.withdrawal?.to ?? "";
+      assert.equal(quayside.formatAddress(to), table.addresses[0]?.text, name);
+    }
+  }
+});
+
+async function standIns(t: TestContext, kinds: string[] | undefined, nodes: string[]): Promise<string[]> {
+  if (!kinds) {
+    return nodes;
+  }
+  const args = [honest.chain.chainId, ...kinds.map((kind) => `${kind}=${nodes[0] ?? ""}`)];
+  const child = spawn(join(devnet.folder, "standins"), args);
+  t.after(() => child.kill());
+  const [line] = (await once(createInterface(child.stdout), "line")) as [string];
+  return line.split(" ");
+}
+
+function wordFor(error: unknown): string {
+  if (error instanceof quayside.OutcomeError) {
+    return error.outcome;
+  }
+  if (error instanceof quayside.OtherChainError) {
+    return "other_chain";
+  }
+  return quayside.isNotFound(error) ? "not_found" : quayside.isDropped(error) ? "short_history" : String(error);
+}
+
+async function tell(t: TestContext, story: Story): Promise<void> {
+  const [payer, payee] = await Promise.all([newAccount(), newAccount()]);
+  await bank.execute(quayside.transfer(payer.account, amount("100 USD")));
+  const folder = await mkdtemp(join(devnet.folder, "story-"));
+  await copyFile(join(devnet.network, "genesis.json"), join(folder, "genesis.json"));
+  const sequencers = await standIns(t, story.sequencers, devnet.addresses.sequencers);
+  const verifiers = await standIns(t, story.verifiers, devnet.addresses.verifiers);
+  await writeFile(join(folder, "network.toml"), stringify({ sequencers, verifiers }));
+
+  let client: quayside.Client | undefined;
+  t.after(() => client?.close());
+  let lastId = "";
+  async function take(step: Step): Promise<string> {
+    client ??= await openNetwork(folder, { timeoutMs: 60_000 });
+    client.saw({ height: honest.height });
+    if (step.do === "transfer") {
+      const payment = quayside.transfer(payee.account, amount(step.amount ?? ""), { reference: step.reference });
+      lastId = (await (await client.signer(payer.key)).execute(payment)).id;
+    } else if (step.do === "order") {
+      const order = quayside.placeOrder({ market: 0, orderId: 1, side: "buy", price: 1, lots: 1 });
+      assert.notEqual((await (await client.signer(payer.key)).execute(order)).lastBlock, 0n);
+    } else if (step.do === "find") {
+      await client.transaction(step.id ?? lastId);
+    } else {
+      for (const { account } of [payer, payee]) {
+        const { partial, lines } = await client.statement(account);
+        if (partial) {
+          return "short_history";
+        }
+        assert.deepEqual(lines.map(({ reference }) => reference).filter(Boolean), step.references);
+      }
+    }
+    return "ok";
+  }
+  for (const [i, step] of story.steps.entries()) {
+    assert.equal(await take(step).catch(wordFor), step.want, `step ${i + 1}`);
+  }
+  await bank.execute(quayside.cancelAll()); // so that reads have seen it all
+  assert.equal((await honest.account(payee.account)).balances[0]?.available ?? 0n, BigInt(story.paid ?? 0));
+}
+
+test("stories", { concurrency: 4 }, async (t) => {
+  await Promise.all(table.stories.map((story) => t.test(story.name, (t) => tell(t, story))));
+});

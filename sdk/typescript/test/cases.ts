@@ -1,0 +1,29 @@
+import { readFileSync } from "node:fs";
+
+export interface Step {
+  do: "transfer" | "order" | "statement" | "find";
+  amount?: string;
+  reference?: string;
+  references?: string[];
+  id?: string;
+  want: string;
+}
+
+export interface Story {
+  name: string;
+  sequencers?: string[];
+  verifiers?: string[];
+  steps: Step[];
+  paid?: number;
+}
+
+interface Table {
+  amounts: { text: string; units?: number; refused?: string }[];
+  addresses: { name: string; text: string; refused?: string }[];
+  development_keys: string[];
+  stories: Story[];
+}
+
+export const table = JSON.parse(
+  readFileSync(new URL("../../../internal/lab/cases/cases.json", import.meta.url), "utf8"),
+) as Table;

@@ -1,0 +1,43 @@
+import { verifier } from "@tidewell/quayside";
+import { useChain } from "../chain.js";
+import { Badge, Card, Facts, Hash, Title } from "../parts/layout.js";
+import { Loaded } from "../parts/states.js";
+import { BatchLink, StateBadge } from "../parts/terms.js";
+import { Waiting } from "../parts/waiting.js";
+import { usePoll } from "../poll.js";
+
+export function Withdrawal({ which }: { which: bigint }) {
+  const chain = useChain();
+  const polled = usePoll(
+    (call) => chain.reader.withdrawal(which, call),
+    [],
+    (found) => (found?.paid ? Infinity : chain.blockMs),
+  );
+  const found = polled.data;
+  const badge = found && (found.paid ? <Badge tone="good">paid</Badge> : <StateBadge state={found.state} />);
+  return (
+    <>
+      <Title text={`Withdrawal ${which}`} badge={badge} />
+      <Loaded from={polled}>
+        {({ withdrawal, paid, state, batch, blocksToFinal }) => (
+          <Card title="Record">
+            <Facts
+              of={{
+                Amount: withdrawal?.to && chain.amount(withdrawal.asset, withdrawal.amount),
+                To: withdrawal?.to && <Hash of={withdrawal.to} whole />,
+                Batch: batch > 0n && <BatchLink to={batch} />,
+                Paid: paid ? (
+                  "The ledger has paid it."
+                ) : state === verifier.PostedState.FINAL ? (
+                  "It is final. The ledger pays withdrawals in order."
+                ) : (
+                  <Waiting batch={batch} blocksToFinal={blocksToFinal} />
+                ),
+              }}
+            />
+          </Card>
+        )}
+      </Loaded>
+    </>
+  );
+}

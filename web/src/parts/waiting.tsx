@@ -1,0 +1,29 @@
+import { useChain } from "../chain.js";
+import { holdupOf } from "../dispute/holdup.js";
+import { usePoll } from "../poll.js";
+import { href } from "../route.js";
+
+/** When a batch can be final or, if that is not known, what it is waiting for. */
+export function Waiting({ batch, blocksToFinal }: { batch: bigint; blocksToFinal: bigint }) {
+  const chain = useChain();
+  const { data } = usePoll(
+    async (call) => {
+      const status = await chain.reader.status(call);
+      const list = await chain.reader.batches({ ...call, from: status.agreedBatch + 1n });
+      return { holdup: holdupOf(list.batches, batch) };
+    },
+    [batch],
+    () => chain.blockMs,
+  );
+  if (!data) {
+    return null;
+  }
+  const { holdup } = data;
+  return holdup ? (
+    <>
+      {holdup.why} <a href={href("batch", holdup.batch)}>See batch {holdup.batch}</a>
+    </>
+  ) : (
+    <>In {chain.time(blocksToFinal)} at the soonest.</>
+  );
+}

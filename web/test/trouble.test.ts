@@ -1,0 +1,51 @@
+/** The explorer on a chain that is held up, and then on one that nobody defends. */
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { withdraw } from "@tidewell/quayside";
+import { createKeyFile } from "@tidewell/quayside/node";
+import { eventually } from "../../sdk/typescript/test/devnet.js";
+import { openStage } from "./stage.js";
+
+const { devnet, client, page, open, card, see, look } = await openStage("100ms");
+
+test("in overtime a withdrawal says which dispute it waits for", async () => {
+  const file = join(devnet.folder, "leaver.key");
+  const key = await createKeyFile(file);
+  await devnet.deposit(file, "100 USD");
+  const attack = devnet.quayside("liar", "halt", "--count", "3", "--style", "stall", "--arrival", "last-block");
+  const signer = await eventually(() => client.signer(key).catch(() => undefined));
+  await signer.execute(withdraw(key.publicKey, { asset: 0, units: 1234 }));
+  const { batch } = await eventually(async () => (await client.status()).overtime);
+
+  await open("withdrawal/0");
+  await page.getByRole("link", { name: `See batch ${batch}` }).click();
+  await see("In overtime for", "The rules end it by block");
+  assert.match(await card("Rounds").innerText(), /Tables/);
+  await look("overtime-batch");
+  await open("");
+  await see("Withdrawals are waiting");
+  await look("overtime-overview");
+  await attack;
+  await open("withdrawal/0");
+  await see("The ledger has paid it");
+});
+
+test("a false root that becomes final is an alarm on every page", async () => {
+  await Promise.all(devnet.addresses.verifiers.map((_, index) => devnet.kill("verifier", index)));
+  await assert.rejects(devnet.quayside("liar", "invented-withdrawal"), /got away with it/);
+  devnet.background("verifier", "--home", join(devnet.network, "verifier0")); // it will never be ready
+  await eventually(async () => (await client.status()).diverged);
+
+  await open("");
+  await page.getByRole("alert").getByText("A false root is final").waitFor();
+  await see("Blocks of safety left", "It cannot be checked");
+  await page.locator(".health.unsafe").waitFor();
+  await look("unsafe-overview");
+  await page.getByRole("alert").getByRole("link").click();
+  await see("A false root is final for this batch", "1 is final, and 0 thrown out");
+  await look("unsafe-batch");
+  await page.getByRole("link", { name: "transaction in" }).click();
+  await card("In the posted order").getByRole("link", { name: "#" }).first().click();
+  await see(/A false root is final for batch \d+, so this cannot be/);
+});
