@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
@@ -30,11 +31,18 @@ func TestAWriteToAVanishedNodeEnds(t *testing.T) {
 		frames := http2.NewFramer(conn, nil)
 		_ = frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: window})
 		_ = frames.WriteWindowUpdate(0, window)
-		<-t.Context().Done()
+		select {
+		case <-t.Context().Done():
+		case <-time.After(time.Minute): // hanging up fails the test, with another error
+		}
 	}()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, URL(listener.Addr().String()), rand.Reader)
 	require.NoError(t, err)
-	_, err = NewClient().Do(request) //nolint:bodyclose // there is no answer
+	// A ping would queue behind the write, fail with it, and race it to report the loss.
+	// Without pings, only the write's own limit can end the call.
+	client := NewClient()
+	client.Transport.(*http.Transport).HTTP2.SendPingTimeout = 0
+	_, err = client.Do(request) //nolint:bodyclose // there is no answer
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
