@@ -141,6 +141,8 @@ func (n *node) load(at replay.Checkpoint) (*checkpoint, *ledger.State, error) {
 	if n.history, err = history.Open(n.historyDir(), n.id, n.cfg.historyBytes(), factsOf(base).Position); err != nil {
 		return nil, nil, err
 	}
-	n.history.LeaveFree(n.diskReserve())
+	if err := n.history.LeaveFree(n.diskReserve()); err != nil {
+		return nil, nil, err
+	}
 	return saved, base, historyChainFormat.WriteBytes(n.historyChainPath(), n.id[:])
 }

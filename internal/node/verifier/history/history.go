@@ -75,7 +75,7 @@ func Open(dir string, chain frame.ChainID, budget int64, start Position) (*Store
 }
 
 // LeaveFree makes history drop its oldest part, whatever its budget, while the disk has fewer bytes free.
-func (s *Store) LeaveFree(bytes int64) { s.log.LeaveFree(bytes) }
+func (s *Store) LeaveFree(bytes int64) error { return s.log.LeaveFree(bytes) }
 
 // Append adds the next block, unless it is already there.
 func (s *Store) Append(b *Block) error {

@@ -26,6 +26,11 @@ func (l *Log) load(start Position) error {
 			kept = append(kept, s)
 		}
 	}
+	l.view.Store(newView(kept))
+	if err == nil { // before anything is written, since the disk may be full
+		err = l.trim()
+		kept = l.View().all
+	}
 	goesOn := false // in the last segment
 	for i := range kept {
 		s := &kept[i]

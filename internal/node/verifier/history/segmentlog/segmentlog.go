@@ -93,7 +93,12 @@ func Open(dir string, budget int64, start Position, indexer Indexer) (*Log, erro
 }
 
 // LeaveFree makes the log drop its oldest part, whatever its budget, while the disk has fewer bytes free.
-func (l *Log) LeaveFree(bytes int64) { l.reserve = bytes }
+func (l *Log) LeaveFree(bytes int64) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.reserve = bytes
+	return l.trim()
+}
 
 // Trimmed reports whether the log has dropped its oldest part for room since it was opened.
 func (l *Log) Trimmed() bool { return l.trimmed.Load() }
@@ -135,6 +140,9 @@ func without(segments []segment, number uint64) []segment {
 func (l *Log) Append(records []Record) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	if err := l.trim(); err != nil { // others may have filled the disk
+		return err
+	}
 	open := *l.View().last()
 	if err := l.writer.write(&open, records); err != nil {
 		return err
