@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
@@ -56,6 +57,9 @@ func TestAChainOfEdition0IsUpgraded(t *testing.T) {
 	require.Len(t, found.Used, 1)
 	require.Equal(t, []any{"INV-7", uint64(payee), uint64(7)}, []any{found.Used[0].Reference, found.Used[0].To, found.Used[0].Amount})
 	require.Positive(t, found.UpgradedHeight)
+	chain, err := c.verifier().GetChain(c.ctx, &api.GetChainRequest{})
+	require.NoError(t, err)
+	require.Equal(t, machine.ImageHash().String(), chain.ImageHash)
 	for _, account := range []uint64{payer.Account, payee} {
 		require.Equal(t, "INV-7", c.lastLine(account).Reference, "account %d", account)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -37,6 +38,7 @@ type facts struct {
 	excess      uint64
 	slowed      ledger.Slowdown
 	inboxPlaced uint64
+	image       merkle.Hash          // of the guest in force
 	params      game.Params          // in force
 	overtime    *disputelog.Overtime // nil unless the next batch is undecided after its window
 }
@@ -46,7 +48,7 @@ func factsOf(base *ledger.State) facts {
 		Position: history.Position{Height: base.Height(), Transactions: base.Posted()},
 		sealed:   base.Sealed(), final: base.Final(), paid: base.Paid(), escrows: base.Escrows(),
 		duels: base.Game().Counts().Duels, inboxPlaced: base.InboxPlaced(),
-		excess: base.Excess(), slowed: base.Slowed(),
+		excess: base.Excess(), slowed: base.Slowed(), image: base.Image(),
 		params: base.Game().Params(), overtime: disputelog.OvertimeOf(base.Game()),
 	}
 }

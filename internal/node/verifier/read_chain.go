@@ -16,8 +16,7 @@ func describeChain(g *genesis.Genesis) (*api.GetChainResponse, error) {
 	text, err := g.Marshal()
 	out := &api.GetChainResponse{
 		ChainId: g.ID().String(), BlockTimeMs: uint64(g.BlockMillis), BlockSlots: uint32(g.Limits.BlockTxs), BatchBlocks: g.Limits.BatchBlocks,
-		ImageHash: g.Image.String(), GenesisJson: string(text),
-		FeeAsset: exchange.FeeAsset, OpenAccountFee: g.Fees.OpenAccount, AddKeyFee: g.Fees.AddKey, WithdrawalFee: g.Fees.Withdrawal,
+		GenesisJson: string(text), FeeAsset: exchange.FeeAsset, OpenAccountFee: g.Fees.OpenAccount, AddKeyFee: g.Fees.AddKey, WithdrawalFee: g.Fees.Withdrawal,
 	}
 	for id, asset := range g.Assets {
 		out.Assets = append(out.Assets, &api.Asset{Id: uint32(id), Symbol: asset.Symbol, Decimals: uint32(asset.Decimals)})
@@ -38,7 +37,9 @@ func (s *service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 		return nil, refuse(connect.CodeUnavailable, "this node is loading its state; retry, or ask another verifier")
 	}
 	s.readHead(func(v exchange.View) { out.RulesEdition = v.Edition() })
-	params := s.ledger.get().params
+	view := s.ledger.get()
+	params := view.params
+	out.ImageHash = view.image.String()
 	out.GameEdition, out.WindowBlocks, out.ClockBlocks = disputelog.Edition(params), params.Window, params.Clock
 	out.Cover, out.MinimumBond = uint32(params.Cover), params.MinBond
 	return out, nil
