@@ -1167,7 +1167,7 @@ type GetChainResponse struct {
 	Cover uint32 `protobuf:"varint,10,opt,name=cover,proto3" json:"cover,omitempty"`
 	// In the open game every stake is exactly this.
 	MinimumBond uint64 `protobuf:"varint,11,opt,name=minimum_bond,json=minimumBond,proto3" json:"minimum_bond,omitempty"`
-	// The hash of the program that the ledger runs to settle a duel.
+	// The hash of the program that the ledger runs to settle a duel in the next block's transactions.
 	ImageHash string `protobuf:"bytes,12,opt,name=image_hash,json=imageHash,proto3" json:"image_hash,omitempty"`
 	// The genesis file, which has everything else. Its hash gives the chain's id.
 	GenesisJson string `protobuf:"bytes,13,opt,name=genesis_json,json=genesisJson,proto3" json:"genesis_json,omitempty"`
@@ -1498,7 +1498,9 @@ type GetAccountRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	// The node waits up to 2 seconds to reach this position. Either field may be 0.
-	AtLeast       *Position `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	AtLeast *Position `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// The index of one of the account's keys. If it is set, `keys` has the 1,024 before that one.
+	KeysBefore    *uint64 `protobuf:"varint,3,opt,name=keys_before,json=keysBefore,proto3,oneof" json:"keys_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1549,13 @@ func (x *GetAccountRequest) GetAtLeast() *Position {
 	return nil
 }
 
+func (x *GetAccountRequest) GetKeysBefore() uint64 {
+	if x != nil && x.KeysBefore != nil {
+		return *x.KeysBefore
+	}
+	return 0
+}
+
 type GetAccountResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1555,6 +1564,7 @@ type GetAccountResponse struct {
 	// By asset. An asset of which the account has nothing is left out.
 	Balances []*Balance `protobuf:"bytes,4,rep,name=balances,proto3" json:"balances,omitempty"`
 	// Its keys, oldest first. Past 64 only the newest are listed, and `more_keys` is set.
+	// Older ones may still work: ask for them with `keys_before`.
 	Keys          []*Key `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
 	MoreKeys      bool   `protobuf:"varint,6,opt,name=more_keys,json=moreKeys,proto3" json:"more_keys,omitempty"`
 	OpenOrders    uint64 `protobuf:"varint,7,opt,name=open_orders,json=openOrders,proto3" json:"open_orders,omitempty"`
@@ -7056,10 +7066,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\rR\x04base\x12\x14\n" +
 	"\x05quote\x18\x04 \x01(\rR\x05quote\x12\x10\n" +
 	"\x03lot\x18\x05 \x01(\x04R\x03lot\x12\x12\n" +
-	"\x04tick\x18\x06 \x01(\x04R\x04tick\"_\n" +
+	"\x04tick\x18\x06 \x01(\x04R\x04tick\"\x95\x01\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
-	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xad\x02\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12$\n" +
+	"\vkeys_before\x18\x03 \x01(\x04H\x00R\n" +
+	"keysBefore\x88\x01\x01B\x0e\n" +
+	"\f_keys_before\"\xad\x02\n" +
 	"\x12GetAccountResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x18\n" +
@@ -7888,6 +7901,7 @@ func file_quayside_v1_verifier_proto_init() {
 	if File_quayside_v1_verifier_proto != nil {
 		return
 	}
+	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[22].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[34].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -60,9 +62,32 @@ func (c *Client) Position(ctx context.Context) (*api.Position, error) {
 // IsDropped reports whether a read failed because no verifier's history reaches back far enough to know.
 func IsDropped(err error) bool { return connect.CodeOf(err) == connect.CodeOutOfRange }
 
-// Account returns an account's balances and keys.
+// Account returns an account's balances and its newest keys.
 func (c *Client) Account(ctx context.Context, account uint64) (*api.GetAccountResponse, error) {
 	return read(ctx, c, verifier.GetAccount, &api.GetAccountRequest{Account: account, AtLeast: c.atLeast()})
+}
+
+// AccountWithAllKeys is [Client.Account] with the older keys too, which may still work.
+// Those are as of the answer's position or later.
+func (c *Client) AccountWithAllKeys(ctx context.Context, account uint64) (*api.GetAccountResponse, error) {
+	out, err := c.Account(ctx, account)
+	if err != nil {
+		return nil, err
+	}
+	pages := [][]*api.Key{out.Keys}
+	for page := out; page.MoreKeys && len(page.Keys) > 0; {
+		oldest := page.Keys[0].Index
+		page, err = read(ctx, c, verifier.GetAccount, &api.GetAccountRequest{Account: account, KeysBefore: &oldest, AtLeast: c.atLeast()})
+		if err != nil {
+			return nil, err
+		} else if len(page.Keys) == 0 || page.Keys[0].Index >= oldest {
+			return nil, fmt.Errorf("the verifier does not list account %d's keys before key %d; it may need an upgrade", account, oldest)
+		}
+		pages = append(pages, page.Keys)
+	}
+	slices.Reverse(pages)
+	out.Keys, out.MoreKeys = slices.Concat(pages...), false
+	return out, nil
 }
 
 // Key returns one entry of the key table.

@@ -128,15 +128,12 @@ func (k keyListCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		account, err := c.Account(ctx, number)
+		account, err := c.AccountWithAllKeys(ctx, number)
 		if err != nil {
 			return err
 		}
 		warnIfStale(out, account.Freshness)
 		lines := []string{fmt.Sprintf("Account %d's keys, as of block %d:", number, account.Position.Height)}
-		if account.MoreKeys {
-			lines = append(lines, "  (older keys are left out)")
-		}
 		for _, key := range account.Keys {
 			state := rights(key.TradeOnly)
 			if key.Revoked {

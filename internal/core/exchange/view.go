@@ -106,8 +106,17 @@ func (v View) PublicKey(index uint64) *[32]byte {
 
 // Keys returns an account's newest keys, revoked or not, up to limit, oldest first.
 func (v View) Keys(account uint64, limit int) []Key {
+	return v.keysFrom(v.account(account).newestKey, limit)
+}
+
+// KeysBefore is [View.Keys] for the keys that an account had before one, which must exist.
+func (v View) KeysBefore(index uint64, limit int) []Key {
+	return v.keysFrom(read[keyCell](v, keyRegion|index).older, limit)
+}
+
+func (v View) keysFrom(next uint32, limit int) []Key {
 	var keys []Key
-	for next := v.account(account).newestKey; next != 0 && len(keys) < limit; {
+	for next != 0 && len(keys) < limit {
 		key := read[keyCell](v, keyRegion|uint64(next-1))
 		keys, next = append(keys, key.view(uint64(next-1))), key.older
 	}

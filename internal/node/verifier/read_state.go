@@ -18,6 +18,7 @@ import (
 
 const (
 	maxAccountKeys = 64
+	maxOlderKeys   = 1024
 	maxFoundKeys   = 100
 	maxListed      = 100_000 // orders, or levels of a side
 )
@@ -54,20 +55,30 @@ func (s *service) GetAccount(ctx context.Context, r *api.GetAccountRequest) (*ap
 	}
 	var account exchange.Account
 	var keys []exchange.Key
-	var exists bool
+	var exists, foreign bool
+	limit := maxAccountKeys
 	h := s.readHead(func(v exchange.View) {
 		account, exists = v.Account(r.Account)
-		keys = v.Keys(r.Account, maxAccountKeys+1)
+		if r.KeysBefore == nil {
+			keys = v.Keys(r.Account, limit+1)
+		} else if key, ok := v.Key(*r.KeysBefore); ok && key.Account == r.Account {
+			limit = maxOlderKeys
+			keys = v.KeysBefore(key.Index, limit+1)
+		} else {
+			foreign = true
+		}
 	})
 	if !exists {
 		return nil, s.noAccount(r.Account, h.Position)
+	} else if foreign {
+		return nil, s.notFound(h.Height, "account %d has no key %d as of block %d", r.Account, *r.KeysBefore, h.Height)
 	}
-	out := &api.GetAccountResponse{Account: r.Account, OpenOrders: uint64(account.OpenOrders), MoreKeys: len(keys) > maxAccountKeys}
+	out := &api.GetAccountResponse{Account: r.Account, OpenOrders: uint64(account.OpenOrders), MoreKeys: len(keys) > limit}
 	out.Position, out.Freshness = s.stamp(h.Position)
 	for _, balance := range account.Balances {
 		out.Balances = append(out.Balances, describeBalance(balance))
 	}
-	for _, key := range keys[max(0, len(keys)-maxAccountKeys):] {
+	for _, key := range keys[max(0, len(keys)-limit):] {
 		out.Keys = append(out.Keys, describeKey(key))
 	}
 	return out, nil

@@ -130,9 +130,10 @@ export class Reader {
     return this.#ask(options, this.#seen, (node, _, call) => node.getVerifierStatus({}, call));
   }
 
-  /** An account's balances and keys. */
-  async account(account: Whole, options?: CallOptions) {
-    const request = { account: whole("account", account) };
+  /** An account's balances and newest keys. If `moreKeys` is set, give the first key's index as `keysBefore` for older ones. */
+  async account(account: Whole, options?: CallOptions & { keysBefore?: Whole }) {
+    const before = options?.keysBefore === undefined ? {} : { keysBefore: whole("keysBefore", options.keysBefore) };
+    const request = { account: whole("account", account), ...before };
     return this.#read(options, (node, atLeast, call) => node.getAccount({ ...request, atLeast }, call));
   }
 

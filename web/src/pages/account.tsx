@@ -43,7 +43,7 @@ export function Account({ account }: { account: bigint }) {
                   ]}
                 />
               </Card>
-              <Card title="Keys" note={moreKeys && "the newest"}>
+              <Card title="Keys" note={moreKeys && "the newest only: quayside key list has all"}>
                 <Table
                   rows={keys}
                   empty="No keys"
