@@ -38,4 +38,5 @@
 //  16. Its gossip asks whether a peer is running before each look, and it broadcasts each vote that it counts:
 //     TestGossipSleepsUntilConsensusStirs.
 //  17. Only the last part of a block may be short, and that one may be empty: TestABlockMustBeCutAsAReaderWouldCutIt.
+//  18. It keeps its log in a field named wal, and leaves that running if a start fails: TestAFailedStartLeavesNoLogAtWork.
 package comet

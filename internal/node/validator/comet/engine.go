@@ -154,6 +154,7 @@ func (e *Engine) newConsensus(ctx context.Context, wal string, log logger) (*con
 func (e *Engine) Run(ctx context.Context, started func()) error {
 	defer e.signer.close()
 	if err := e.links.start(); err != nil {
+		closeWAL(walOf(e.consensus))
 		return fmt.Errorf("start consensus: %w", err)
 	}
 	defer e.links.close()

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -54,6 +55,18 @@ func resetWAL(path string, height int64, log *slog.Logger) error {
 		return err
 	}
 	return removeAll(rotated)
+}
+
+// walOf returns the log that consensus has opened, which CometBFT does not export.
+func walOf(state *consensus.State) consensus.WAL {
+	field := reflect.ValueOf(state).Elem().FieldByName("wal")
+	return *(*consensus.WAL)(field.Addr().UnsafePointer())
+}
+
+// closeWAL is for a start that has failed. CometBFT then leaves its log's goroutines at work in the folder.
+func closeWAL(wal consensus.WAL) {
+	_ = wal.Stop() // it fails only if it has stopped already
+	wal.Wait()
 }
 
 // walTail collects the unbroken run of messages after the last mark for height.
