@@ -3,23 +3,28 @@ package validator_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
@@ -70,19 +75,38 @@ func (k *keyWatch) quiet() time.Duration {
 	return time.Since(k.last)
 }
 
-// excuseUnsent forgets up to two last signatures, if they are past the block that a surviving disk holds.
-// A node that is stopped in mid-round may have sent them to nobody, and then no program could know of them.
-func (k *keyWatch) excuseUnsent(held uint64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for range 2 {
-		if last := len(k.steps) - 1; k.steps[last].height > int64(held) {
-			k.steps = k.steps[:last]
+// awaitsAll checks that nodes which hear a quorum sign nothing, and say why.
+func (w *world) awaitsAll(nodes ...int) {
+	w.t.Helper()
+	want := fmt.Sprint("start all ", len(w.Nodes))
+	waits := func(i int) bool {
+		s := w.status(i)
+		if s.GetVoting() {
+			w.t.Fatalf("node %d votes, though a validator that is away may hold later blocks: %v", i, s)
 		}
+		return int(s.GetValidatorsHeard()) == len(nodes) && strings.Contains(s.GetProblem(), want)
+	}
+	for _, pause := range []time.Duration{4 * time.Second, 0} { // twice what a quorum waits for the rest
+		for _, i := range nodes {
+			w.eventually("a node waits for every validator", func() bool { return waits(i) })
+		}
+		time.Sleep(pause)
 	}
 }
 
-func TestGenesisNeedsOnlyAQuorum(t *testing.T) {
+// deafFrom is a reactor that takes no vote from a height on.
+type deafFrom struct {
+	p2p.Reactor
+	height *atomic.Int64
+}
+
+func (d deafFrom) Receive(e p2p.Envelope) {
+	if m, ok := e.Message.(*cmtcons.Vote); !ok || m.Vote.Height < d.height.Load() {
+		d.Reactor.Receive(e)
+	}
+}
+
+func TestGenesisNeedsEveryValidator(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4)
 	w.Restart(0)
@@ -98,14 +122,14 @@ func TestGenesisNeedsOnlyAQuorum(t *testing.T) {
 		t.Errorf("/readyz = %d %q", code, body)
 	}
 	w.Restart(2)
-	w.advance(5)
+	w.awaitsAll(0, 1, 2)
 	w.Restart(3)
 	w.agree(0, 1, 2, 3)
 }
 
 func TestAQuorumOfEmptyDisksDoesNotFoundTheChainAgain(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, func(g *genesis.Genesis) { g.Created = g.Created.Add(-time.Hour) })
+	w := newWorld(t, 4)
 	w.StartAll()
 	w.advance(5)
 	w.StopAll()
@@ -113,11 +137,7 @@ func TestAQuorumOfEmptyDisksDoesNotFoundTheChainAgain(t *testing.T) {
 		w.Wipe(i)
 		w.Restart(i)
 	}
-	w.eventually("the empty nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 3 })
-	time.Sleep(4 * time.Second) // twice what a quorum waits for the rest
-	if s := w.status(0); s.Height != 0 || s.Voting || !strings.Contains(s.Problem, "start all 4") {
-		t.Fatalf("with three empty disks of four, status = %v", s)
-	}
+	w.awaitsAll(0, 1, 2)
 	w.Restart(3)
 	w.advance(5)
 	w.agree(0, 1, 2, 3)
@@ -127,35 +147,79 @@ func TestAQuorumOfEmptyDisksDoesNotFoundTheChainAgain(t *testing.T) {
 func TestEmptyDisksDoNotSignAgainWhatAnAbsentValidatorHolds(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4)
-	first, second := w.watchKey(0), w.watchKey(1)
+	// The ledger stops in a round whose every signature node 3 has seen. A vote
+	// that was stopped on its way would be on no disk, and no program could know of it.
+	var last atomic.Int64
+	var seen atomic.Bool
+	last.Store(math.MaxInt64)
+	for i := range 2 {
+		w.watchKey(i)
+		w.Nodes[i].Hooks.Links = func(r *comet.Reactors) { r.Consensus = deafFrom{r.Consensus, &last} }
+	}
+	var chosen atomic.Bool
+	w.Nodes[3].Hooks.Signed = func(height int64, _ int32, step int) {
+		if chosen.CompareAndSwap(true, false) {
+			last.Store(height + 2) // they cannot get there without this node
+		}
+		if height == last.Load() && step == 2 { // it has their prevotes, and they will not get to precommit
+			seen.Store(true)
+		}
+	}
 	w.StartAll()
 	w.advance(5)
 	w.Stop(2)
 	w.advance(10)
-	w.Stop(0)
-	w.Stop(1)
-	held := w.status(3).GetHeight()
+	chosen.Store(true)
+	w.eventually("node 3 has the last votes", seen.Load)
 	w.StopAll()
-	first.excuseUnsent(held)
-	second.excuseUnsent(held)
+	last.Store(math.MaxInt64)
 	w.Wipe(0)
 	w.Wipe(1)
-	for start := range 2 { // by the second, the disks have files
+	for range 2 { // by the second, the disks have files
 		w.StopAll()
 		for i := range 3 {
 			w.Restart(i)
 		}
-		w.eventually("three nodes hear each other", func() bool { return w.status(0).GetValidatorsHeard() == 3 })
-		time.Sleep(4 * time.Second) // twice what a quorum waits for the rest
-		for i := range 3 {
-			if s := w.status(i); s.Voting || !strings.Contains(s.Problem, "start all 4") {
-				t.Fatalf("start %d: with two empty disks and a validator away, node %d has the status %v", start, i, s)
-			}
-		}
+		w.awaitsAll(0, 1, 2)
 	}
 	w.Restart(3)
 	w.advance(5)
 	w.agree(0, 1, 2, 3)
+}
+
+// Nothing on these disks shows that they are old.
+func TestAQuorumOfOldDisksDoesNotSignAgainWhatAnAbsentValidatorHolds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5)
+	w.StartAll()
+	var restores []func()
+	for i := range 4 {
+		restores = append(restores, w.copyDisk(i))
+		w.StartAll()
+	}
+	w.land((&chunker{id: w.state.ID()}).next(1000))
+	w.advance(5)
+	w.agree(4)
+	w.StopAll()
+	for i, restore := range restores {
+		restore()
+		w.Restart(i)
+	}
+	w.awaitsAll(0, 1, 2, 3)
+	w.Restart(4)
+	w.agree(0, 1, 2, 3, 4) // with the reader, which has the blocks from before
+}
+
+func TestEachNodeCanRestartInTurnWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.StartAll()
+	w.Stop(3)
+	for i := range 3 {
+		w.Restart(i)
+		w.AwaitReady(i)
+	}
+	w.agree(0, 1, 2)
 }
 
 func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
@@ -199,7 +263,7 @@ func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
 // forgets that vote, and the ledger cannot go on without it.
 func TestANeededNodeThatForgotItsVoteDoesNotContradictIt(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4)
+	w := newWorld(t, 5) // of four, two that start while a third is away must wait for it
 	quiet := w.watchKey(0).quiet
 	w.StartAll()
 	restore := w.copyDisk(0)
@@ -218,6 +282,8 @@ func TestANeededNodeThatForgotItsVoteDoesNotContradictIt(t *testing.T) {
 		w.Restart(2)
 		w.advance(3)
 		w.agree(0)
+		w.AwaitReady(0)
+		w.AwaitReady(2)
 	}
 }
 

@@ -67,6 +67,8 @@ func (n *node) ready() error {
 		return errors.New("this node has just started, and does not vote yet")
 	case s.Height == 0:
 		return errors.New("the ledger has no block yet")
+	case n.engine.Standing(int64(s.Height) + 1).InDoubt:
+		return errors.New("this node has just started, and cannot vouch for others until it has seen two more blocks")
 	}
 	return nil
 }

@@ -184,6 +184,11 @@ func (s Survey) names(role deploy.Role, test func(*Answer) bool) (names []string
 
 func down(a *Answer) bool { return a.Err != nil }
 
+// awaitsAll reports whether a validator hears a quorum, and says that this is not enough.
+func awaitsAll(a *Answer) bool {
+	return !down(a) && a.Ledger.Condition == api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM && a.Ledger.ValidatorsHeard >= a.Ledger.Quorum
+}
+
 // halted returns why the ledger makes no blocks, if it makes none.
 func (s Survey) halted() string {
 	current := func(a *Answer) bool {
@@ -206,6 +211,9 @@ func (s Survey) halted() string {
 		return fmt.Sprintf(what+"%d validators are up, but too few hear each other. Check the network between their peer ports.", len(up))
 	case len(begun) == 0 && len(lost) > 0:
 		return fmt.Sprintf(what+"no validator that is up has a block, and the first one waits for the rest. Start %s.", strings.Join(lost, ", "))
+	case len(lost) > 0 && len(s.names(deploy.Ledger, awaitsAll)) > 0:
+		return fmt.Sprintf(what+"too many validators have just started, and those that are down may hold later blocks. "+
+			"Start %s, with the same disk if it survives.", strings.Join(lost, ", "))
 	}
 	return what + "a quorum is in touch, but has decided no block lately. If this lasts, look for a slow disk or link in their logs."
 }

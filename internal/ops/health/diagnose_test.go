@@ -55,6 +55,12 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 				a.Err = errors.New("refused")
 			}
 		}, Stuck, "waits for the rest. Start ledger2."},
+		{"a restart of all with a validator missing", 0, 5, func(a *Answer) {
+			a.Ledger.Condition, a.Ledger.ValidatorsHeard, a.Ledger.Quorum = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 4, 4
+			if a.Name == "ledger2" {
+				a.Err = errors.New("refused")
+			}
+		}, Stuck, "may hold later blocks. Start ledger2, with the same disk"},
 		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
 		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
 		{"only watchers", verifier0, 10, func(a *Answer) { a.Verifier.Challenger = nil }, Stuck, "ready with a stake"},

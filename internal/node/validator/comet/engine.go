@@ -247,6 +247,8 @@ func (e *Engine) InStep() []bool { return e.rollCall.inStep(e.Genesis.Validators
 type Standing struct {
 	Heard  int // validators, this one included
 	Voting bool
+	// InDoubt holds from its start until it has passed the heights that an old disk may have forgotten.
+	InDoubt bool
 	// AwaitsAll is why the node will not vote until every validator has reported, if that is so.
 	AwaitsAll string
 }
@@ -254,14 +256,10 @@ type Standing struct {
 // Standing judges by what the peers have just reported, for the block at height.
 func (e *Engine) Standing(height int64) Standing {
 	peers, all := e.rollCall.count(height), len(e.Genesis.Validators)
-	s := Standing{Heard: peers.heard + 1, Voting: e.signer.signsAt(height)}
-	switch tip := e.Tip(); {
-	case s.Voting || s.Heard == all:
-	case tip == 0 && time.Now().After(e.foundBy()):
-		s.AwaitsAll = fmt.Sprintf("none of the %d validators heard has a block, and the others may; start all %d", s.Heard, all)
-	case tip > 0 && peers.blank >= overlap(all, e.Genesis.Quorum()):
-		s.AwaitsAll = fmt.Sprintf("%d of the %d validators heard have empty disks, and the others may hold later blocks; start all %d",
-			peers.blank, s.Heard, all)
+	s := Standing{Heard: peers.heard + 1, Voting: e.signer.signsAt(height), InDoubt: e.signer.inDoubtAt(height)}
+	if !s.Voting && s.Heard < all && peers.inDoubt >= overlap(all, e.Genesis.Quorum()) {
+		s.AwaitsAll = fmt.Sprintf("%d of the %d validators heard have just started, so their disks may be old or empty, "+
+			"and the others may hold later blocks; start all %d, each with its own disk if that survives", peers.inDoubt, s.Heard, all)
 	}
 	return s
 }

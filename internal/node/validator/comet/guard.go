@@ -6,10 +6,6 @@ import "time"
 // for the other validators. Dials are repeated many times within it.
 const rollCallGrace = 2 * time.Second
 
-// foundingPeriod is how long after the genesis's date a bare quorum may make the
-// first block. With the default window, no root can be final that soon.
-const foundingPeriod = 10 * time.Minute
-
 // guard decides when a node that has started may sign again.
 //
 // No node can tell a plain restart from an old copy of its disk, or a first
@@ -26,18 +22,18 @@ const foundingPeriod = 10 * time.Minute
 // remembers. It can then contradict itself only if its disk is old and its last
 // votes reached none but validators that are now away.
 //
-// A quorum of lost disks looks like a new chain, and would sign a second block 1.
-// So once the founding period is over, that block needs word from every validator.
-// So does any block, if there are so many empty disks that two quorums may share no
-// other member: the validators that are away may then be alone in holding later blocks.
+// All of that needs two quorums to share a member that has forgotten nothing. A node is in doubt from
+// its start until it has passed its fence. If as many are in doubt as two quorums share, the validators
+// that are away may be alone in holding later blocks, and nobody signs without word from every one.
+// That includes a chain's first block, since a quorum of lost disks looks like a new chain.
+// A node that has had that word, and has reached the tip, is in doubt no longer.
 type guard struct {
 	peers, quorum int
 	overdue       time.Duration
-	foundBy       time.Time // the end of the founding period
 
 	quorumSince time.Time
 	settled     bool
-	founding    bool // it settled when nobody had a block, so there was nothing to forget
+	heardAll    bool // when it settled
 	fence       int64
 }
 
@@ -49,7 +45,7 @@ type survey struct {
 	idle     time.Duration // since its own last block
 	answered int           // connected peers that have told what they remember of this key
 	voting   int           // peers that are heard, and vote
-	blank    int           // of this node and those that answered, how many started with an empty disk
+	inDoubt  int           // of this node and those that answered
 }
 
 // A verdict is what the guard allows.
@@ -63,13 +59,7 @@ const (
 
 // mayBeLost reports whether a validator that has not answered may hold blocks, where nobody else does.
 func (g *guard) mayBeLost(s survey) bool {
-	if g.settled || s.answered >= g.peers {
-		return false
-	}
-	if s.tip == 0 {
-		return s.now.After(g.foundBy)
-	}
-	return s.blank >= overlap(g.peers+1, g.quorum)
+	return !g.settled && s.answered < g.peers && s.inDoubt >= overlap(g.peers+1, g.quorum)
 }
 
 // overlap returns how many members any two quorums share.
@@ -93,7 +83,7 @@ func (g *guard) decide(s survey) verdict {
 		if s.answered < g.peers && s.now.Sub(g.quorumSince) < rollCallGrace {
 			return holdAll
 		}
-		g.settled, g.founding, g.fence = true, s.tip == 0, s.tip+2
+		g.settled, g.heardAll, g.fence = true, s.answered >= g.peers, s.tip+2
 	}
 	// The second test covers peers that claim to vote and do not, or cannot hear each other.
 	if s.height == s.tip && (s.voting < g.quorum || s.idle >= g.overdue && s.now.Sub(g.quorumSince) >= g.overdue) {

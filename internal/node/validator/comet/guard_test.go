@@ -30,8 +30,7 @@ func TestGuard(t *testing.T) {
 		"no quorum, however long":     {[]step{{0, 9, 9, 0, 3, 0, holdAll}, {99 * s, 9, 9, 99 * s, 3, 0, holdAll}}, 0},
 		"a ledger that moves":         {[]step{{0, 9, 50, 0, 6, 6, aboveFence}, {s, 51, 51, 0, 6, 6, aboveFence}}, 52},
 		"all restart at once":         {[]step{{0, 9, 9, 0, 6, 0, needed}}, 11},
-		"genesis with two missing":    {[]step{{0, 0, 0, 0, 4, 0, holdAll}, {s, 0, 0, s, 4, 0, holdAll}, {2 * s, 0, 0, 2 * s, 4, 0, needed}}, 2},
-		"a late genesis needs all":    {[]step{{time.Hour, 0, 0, 0, 5, 0, holdAll}, {2 * time.Hour, 0, 0, 0, 5, 0, holdAll}, {3 * time.Hour, 0, 0, 0, 6, 0, needed}}, 2},
+		"needed, with two missing":    {[]step{{0, 9, 9, 0, 4, 4, holdAll}, {s, 9, 9, s, 4, 4, holdAll}, {2 * s, 9, 9, 2 * s, 4, 4, needed}}, 11},
 		"an old chain needs a quorum": {[]step{{time.Hour, 0, 9, 0, 4, 4, holdAll}, {time.Hour + 2*s, 9, 9, 0, 4, 4, needed}}, 11},
 		"needed, but behind":          {[]step{{0, 9, 50, 9 * s, 6, 4, aboveFence}, {s, 50, 50, 0, 6, 4, needed}}, 52},
 		"a late peer has the ledger":  {[]step{{0, 0, 0, 0, 5, 0, holdAll}, {s, 0, 50, s, 6, 0, aboveFence}}, 52},
@@ -40,7 +39,7 @@ func TestGuard(t *testing.T) {
 		"the grace starts over":       {[]step{{0, 9, 9, 0, 4, 0, holdAll}, {s, 9, 9, 0, 3, 0, holdAll}, {2 * s, 9, 9, 0, 4, 0, holdAll}}, 0},
 	} {
 		start := time.Now()
-		g := guard{peers: 6, quorum: 5, overdue: 6 * s, foundBy: start.Add(foundingPeriod)}
+		g := guard{peers: 6, quorum: 5, overdue: 6 * s}
 		for i, x := range c.steps {
 			if got := g.decide(survey{start.Add(x.at), x.height, x.tip, x.idle, x.answered, x.voting, 0}); got != x.want {
 				t.Errorf("%s, step %d: verdict %d, want %d", name, i, got, x.want)
@@ -52,20 +51,22 @@ func TestGuard(t *testing.T) {
 	}
 }
 
-func TestTooManyEmptyDisksNeedWordFromEveryValidator(t *testing.T) {
+func TestTooManyNodesInDoubtNeedWordFromEveryValidator(t *testing.T) {
 	for _, c := range []struct {
-		validators, quorum, answered, blank int
-		want                                verdict
+		validators, quorum, answered, inDoubt int
+		want                                  verdict
 	}{
 		{7, 5, 4, 2, needed}, {7, 5, 4, 3, holdAll}, {7, 5, 5, 3, holdAll}, {7, 5, 6, 6, needed},
 		{5, 4, 3, 2, needed}, {5, 4, 3, 3, holdAll}, {4, 3, 2, 1, needed}, {4, 3, 2, 2, holdAll},
 	} {
-		g := guard{peers: c.validators - 1, quorum: c.quorum}
-		s := survey{now: time.Now(), height: 9, tip: 9, answered: c.answered, blank: c.blank}
-		g.decide(s)
-		s.now = s.now.Add(time.Hour)
-		if got := g.decide(s); got != c.want {
-			t.Errorf("%+v: verdict %d", c, got)
+		for _, tip := range []int64{0, 9} {
+			g := guard{peers: c.validators - 1, quorum: c.quorum}
+			s := survey{now: time.Now(), height: tip, tip: tip, answered: c.answered, inDoubt: c.inDoubt}
+			g.decide(s)
+			s.now = s.now.Add(time.Hour)
+			if got := g.decide(s); got != c.want {
+				t.Errorf("%+v, after block %d: verdict %d", c, tip, got)
+			}
 		}
 	}
 }
@@ -118,20 +119,23 @@ func TestAKeySignsEachStepOnceAcrossRestarts(t *testing.T) {
 	}
 }
 
-func TestADiskStaysBlankAcrossRestartsUntilItsFence(t *testing.T) {
+func TestEveryStartIsInDoubtUntilItsFence(t *testing.T) {
 	s, peer := newSigner(t), newSigner(t)
 	reopen := func() { s = must(openSigner(s.path, testKey, "chain")) }
 	must(peer.allow(5, noRound))
 	must(0, peer.try(position{5, 0, 1}))
 	must(0, s.remind(peer.last.Vote))
-	if reopen(); !s.blankAt(1000) {
+	if reopen(); !s.inDoubtAt(1000) {
 		t.Error("a peer's reminder made the disk pass for a whole one")
 	}
-	s.blankUntil.Store(7)
-	must(s.allow(6, noRound))
-	must(0, s.try(position{6, 0, 1}))
-	if reopen(); !s.blankAt(7) || s.blankAt(8) {
-		t.Errorf("the disk is blank until %d, want 7", s.blankUntil.Load())
+	s.fence.Store(7)
+	if !s.inDoubtAt(7) || s.inDoubtAt(8) {
+		t.Error("the doubt must end with the fence")
+	}
+	must(s.allow(8, noRound))
+	must(0, s.try(position{8, 0, 1}))
+	if reopen(); !s.inDoubtAt(1000) {
+		t.Error("a file that may be an old copy made the disk pass for a whole one")
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 // rejoin sees a node that has started through the heights at which its key may have signed before.
 func (e *Engine) rejoin(ctx context.Context) error {
-	g := &guard{peers: len(e.Genesis.Validators) - 1, quorum: e.Genesis.Quorum(), overdue: e.timing.Overdue, foundBy: e.foundBy()}
+	g := &guard{peers: len(e.Genesis.Validators) - 1, quorum: e.Genesis.Quorum(), overdue: e.timing.Overdue}
 	for !e.signer.signsAt(e.App.Progress().Height + 1) {
 		if err := e.askGuard(g); err != nil || !clock.Sleep(ctx, WatchInterval) {
 			return err
@@ -37,29 +37,26 @@ func (e *Engine) rejoin(ctx context.Context) error {
 	return nil
 }
 
-func (e *Engine) foundBy() time.Time { return e.Genesis.Created.Add(foundingPeriod) }
-
 func (e *Engine) askGuard(g *guard) error {
 	p := e.App.Progress()
 	// The tip is read last, so that it covers every report that was counted.
 	peers := e.rollCall.count(p.Height + 1)
-	from, round := p.Height+1, peers.round
+	from, round, doubt := p.Height+1, peers.round, int64(0)
 	switch g.decide(survey{
 		now: time.Now(), height: p.Height, tip: e.rollCall.knownTip(), idle: time.Since(p.At),
-		answered: peers.answered, voting: peers.voting, blank: peers.blank,
+		answered: peers.answered, voting: peers.voting, inDoubt: peers.inDoubt,
 	}) {
 	case holdAll:
 		return nil
 	case aboveFence:
-		from, round = g.fence+1, noRound
+		from, round, doubt = g.fence+1, noRound, g.fence
 	case needed:
 		e.Log.Info("the ledger needs this node's vote", "height", from, "peers_answered", peers.answered, "peers_voting", peers.voting)
+		if !g.heardAll {
+			doubt = g.fence
+		}
 	}
-	if g.founding {
-		e.signer.blankUntil.Store(0)
-	} else if e.signer.blankAt(g.fence) {
-		e.signer.blankUntil.Store(g.fence)
-	}
+	e.signer.fence.Store(doubt)
 	votes, err := e.signer.allow(from, round)
 	if err != nil {
 		return err

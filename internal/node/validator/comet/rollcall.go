@@ -34,8 +34,8 @@ type report struct {
 	Commit []byte // proves Height
 	// SignsFrom is the lowest height at which the sender's guard lets it sign.
 	SignsFrom int64
-	// Blank is set from a start with an empty disk until the sender has passed its fence.
-	Blank bool `json:",omitempty"`
+	// InDoubt is set from the sender's start until it has passed its fence.
+	InDoubt bool `json:"Blank,omitempty"`
 	// Clock is the sender's uptime, and Echo the last Clock that it got from the
 	// receiver. So a node that wakes from a pause knows which reports are old.
 	Clock, Echo time.Duration
@@ -134,7 +134,7 @@ func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
 	if b := r.store.last(); b != nil {
 		ours.Height, ours.Commit = b.commit.Height, signed.EncodeCommit(b.commit)
 	}
-	ours.Blank = r.signer.blankAt(ours.Height + 1)
+	ours.InDoubt = r.signer.inDoubtAt(ours.Height + 1)
 	encoded, _ := json.Marshal(ours) // numbers and bytes always encode
 	return encoded
 }
@@ -226,7 +226,7 @@ type attendance struct {
 	heard    int   // whose last report is fresh
 	voting   int   // of those, who vote
 	answered int   // who have told their memory on the present connection
-	blank    int   // of those and this node, who started with an empty disk
+	inDoubt  int   // of those and this node, who may have forgotten something
 	round    int32 // the highest round in those memories, at the height asked for
 }
 
@@ -234,8 +234,8 @@ func (r *rollCall) count(height int64) attendance {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var a attendance
-	if r.signer.blankAt(height) {
-		a.blank++
+	if r.signer.inDoubtAt(height) {
+		a.inDoubt++
 	}
 	for _, l := range r.links {
 		if r.fresh(l) {
@@ -247,8 +247,8 @@ func (r *rollCall) count(height int64) attendance {
 		// Only a report with an echo shows whether its sender is heard, and so can count as voting.
 		if l.memory != nil && l.last.Echo > 0 {
 			a.answered++
-			if l.last.Blank {
-				a.blank++
+			if l.last.InDoubt {
+				a.inDoubt++
 			}
 			if l.memory.Height == height {
 				a.round = max(a.round, l.memory.Round)

@@ -49,9 +49,8 @@ func (p position) after(q position) bool {
 
 // lastSigned is the content of the signer's file.
 type lastSigned struct {
-	Position   position
-	Vote       []byte // if that was a vote: a tendermint.types.Vote
-	BlankUntil int64  `json:",omitempty"` // see [signer]
+	Position position
+	Vote     []byte // if that was a vote: a tendermint.types.Vote
 }
 
 // signer holds the validator's key. It records a position on disk before it
@@ -62,9 +61,8 @@ type signer struct {
 	path      string
 	observer  func(height int64, round int32, step int) // may be nil
 	from      atomic.Int64                              // the lowest height at which it signs
-	// blankUntil is the last height of which an empty disk may have forgotten something.
-	// Every record carries it, so that a restart does not make the disk look whole.
-	blankUntil atomic.Int64
+	// fence is the last height of which the disk may have forgotten something.
+	fence atomic.Int64
 
 	mu     sync.Mutex
 	last   lastSigned
@@ -79,9 +77,9 @@ type signer struct {
 func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, error) {
 	s := &signer{key: key, chainName: chainName, path: path}
 	s.from.Store(math.MaxInt64)
+	s.fence.Store(math.MaxInt64)
 	content, err := signerFormat.ReadBytes(path)
 	if errors.Is(err, os.ErrNotExist) {
-		s.blankUntil.Store(math.MaxInt64)
 		return s, nil
 	} else if err != nil {
 		return nil, err
@@ -89,7 +87,6 @@ func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, err
 	if err := json.Unmarshal(content, &s.last); err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", path, disk.ErrDamaged, err)
 	}
-	s.blankUntil.Store(s.last.BlankUntil)
 	return s, nil
 }
 
@@ -102,7 +99,7 @@ func (s *signer) close() {
 
 func (s *signer) signsAt(height int64) bool { return height >= s.from.Load() }
 
-func (s *signer) blankAt(height int64) bool { return height <= s.blankUntil.Load() }
+func (s *signer) inDoubtAt(height int64) bool { return height <= s.fence.Load() }
 
 func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
 
@@ -165,7 +162,6 @@ func (s *signer) record(last lastSigned) error {
 	if s.closed {
 		return os.ErrClosed
 	}
-	last.BlankUntil = s.blankUntil.Load()
 	content, err := json.Marshal(last)
 	if err == nil {
 		err = signerFormat.WriteBytes(s.path, content)

@@ -1,0 +1,19 @@
+# K1: a quorum of old disks forked the ledger
+Status: fixed
+
+**How it showed.** Four of five validators came back on old copies of their disks while the fifth was down. They signed its heights again, and a posted transfer was gone.
+
+**Cause.** The guard needs two quorums to share a member that has forgotten nothing. It counted only empty disks as forgetful, since nothing on an old disk shows its age.
+
+**Fix.** Every start counts as forgetful, or *in doubt*, until the node has passed its fence, or has heard every validator and reached the tip.
+With as many in doubt as two quorums share, nobody signs until all have reported. `/readyz` waits for the doubt to end, so restarts in turn still work while one node is down.
+
+**Tests.** `validator.TestAQuorumOfOldDisksDoesNotSignAgainWhatAnAbsentValidatorHolds`, and `TestEachNodeCanRestartInTurnWhileAnotherIsDown` for what must still work.
+
+**Cost.** After a power loss of the whole cluster, the ledger waits for every validator, or for a new machine with the missing key. So it does if three of five or seven start at once while another is down.
+No rule can avoid that: four current disks and four old ones look alike. Reports keep their field `Blank`, so an earlier release counts a restarted peer as an empty one.
+
+**Wrong guess.** At first the doubt ended only at the fence. Then one cut link between two validators kept a cluster from ever starting, which `TestRelayingCoversACutLink` does.
+A node that has heard everyone now vouches for the others.
+
+**What remains.** A node in doubt may have forgotten its lock at the one open height, so it counts as faulty there. Liars and nodes in doubt add up.
