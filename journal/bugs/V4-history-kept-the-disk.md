@@ -7,3 +7,4 @@ Status: fixed
 - **Fix.** It is also trimmed before each block is appended, when it is opened and before anything is written, and when the reserve is set.
 - **Test.** `TestRoomIsGivenBackWithoutWaitingForASegmentToFill`, for a disk that others fill, one that is full at the start, and a lowered budget.
 - **Cost.** One `statfs` for each block.
+- **First case, run again.** On a small disk that is filled under load, the node stops with its advice, and starts with `history_mib = 1`.
