@@ -17,12 +17,12 @@ import (
 type decreeCapsCmd struct {
 	draftFlags
 	At  uint64            `placeholder:"BLOCK" help:"The block from which data pauses. By default, three windows from now."`
-	Set map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=4000000. With none, the chain gets a new chain's caps."`
+	Set map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With none, the chain gets a new chain's caps."`
 }
 
 func (decreeCapsCmd) Help() string {
 	return "Every verifier must be large enough for the floor before it takes effect. See docs/brake.md.\n\n" +
-		"Example:\n\n  quayside decree caps caps.json --set limits.block_signatures=1500000"
+		"Example:\n\n  quayside decree caps caps.json --set limits.block_signatures=200000"
 }
 
 func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {

@@ -20,22 +20,23 @@ func Default() *Genesis {
 	}
 }
 
-// DefaultLimits returns the limits of docs/parameters.md.
+// DefaultLimits returns the limits of docs/parameters.md. One verifier must pass the drill of
+// docs/brake.md at them. The floor is within one amendment of the first releases' caps.
 func DefaultLimits() Limits {
 	return Limits{
 		BlockTxs:   300,
-		BlockBytes: 112 << 20,
+		BlockBytes: 20 << 20,
 		TxBytes:    512 << 10,
 		ChunkBytes: 4 << 20,
 
 		GameLane:     Lane{Slots: 200, Bytes: openLaneBytes},
-		DataLane:     Lane{Slots: 48, Bytes: 104 << 20},
+		DataLane:     Lane{Slots: 48, Bytes: 12 << 20},
 		OrdinaryLane: Lane{Slots: 52, Bytes: 2 << 20},
 
 		BlockFrames:     1 << 14,
-		BlockSignatures: 2_300_000,
-		BlockWork:       12_500_000,
-		Floor:           Floor{Frames: 9216, Signatures: 850_000, Work: 4_600_000, Bytes: 38 << 20},
+		BlockSignatures: 220_000,
+		BlockWork:       1_700_000,
+		Floor:           Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20},
 
 		BatchBlocks: 15,
 		InboxBlocks: 30,

@@ -59,6 +59,6 @@ func (l Limits) checkFloor(p *problems) {
 func (l *Limits) UseDefaultCaps() {
 	d := DefaultLimits()
 	l.BlockSignatures, l.BlockWork, l.Floor = d.BlockSignatures, d.BlockWork, d.Floor
-	l.BlockBytes, l.ChunkBytes = max(l.BlockBytes, d.BlockBytes), max(l.ChunkBytes, d.ChunkBytes)
-	l.DataLane.Bytes = min(d.DataLane.Bytes, l.BlockBytes-l.GameLane.Bytes-l.OrdinaryLane.Bytes)
+	l.ChunkBytes, l.DataLane.Bytes = max(l.ChunkBytes, d.ChunkBytes), d.DataLane.Bytes
+	l.BlockBytes = l.GameLane.Bytes + l.DataLane.Bytes + l.OrdinaryLane.Bytes
 }

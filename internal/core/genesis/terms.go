@@ -63,7 +63,7 @@ func (g *Genesis) UseOpenGame() {
 func (g *Genesis) UseRankedGame() {
 	g.Game, g.Limits.BlockBytes, g.Limits.GameLane.Bytes = game.RankedParams(), 28<<20, 2<<20
 	g.Limits.ChunkBytes, g.Limits.DataLane.Bytes, g.Limits.Floor = 0, 24<<20, Floor{}
-	g.Limits.BlockSignatures, g.Limits.BlockWork = min(g.Limits.BlockSignatures, 420_000), min(g.Limits.BlockWork, 2_800_000)
+	g.Limits.BlockSignatures, g.Limits.BlockWork = 420_000, 2_800_000
 }
 
 // InUse returns the units of the bond asset that a new chain has in accounts and in escrow.

@@ -30,6 +30,7 @@ func turns(r *dataRoom, pace comet.Timing, count int, perMB time.Duration) (lost
 
 func TestAValidatorLearnsWhatItsLinksCarry(t *testing.T) { // assumption A2
 	g := testGenesis(7)
+	g.Limits.BlockBytes = 112 << 20 // more than any of these links carries
 	pace := comet.NewTiming(2 * time.Second)
 	for _, mbits := range []int{50, 100, 300, 600} {
 		r, perMB := newDataRoom(g, pace), 6*8*time.Second/time.Duration(mbits)
