@@ -58,6 +58,7 @@ func inject(event Event) func(*Event) bool {
 
 func damages(events []Event) []damage {
 	posted := events[slices.IndexFunc(events, func(e Event) bool { return e.Submit != nil && e.receipt(0).Status == "POSTED" && e.End > e.At+inHand })]
+	chain := events[slices.IndexFunc(events, func(e Event) bool { return e.Start != nil })].Start.Chain
 	cutOff, refused, end := posted, posted, events[len(events)-1].End
 	cutOff.Failure = &Failure{Code: dropped}
 	refused.Submit = &Submit{Sent: posted.Submit.Sent[:1], Receipts: []Receipt{{Status: "REFUSED"}}}
@@ -109,6 +110,9 @@ func damages(events []Event) []damage {
 		{"ROOT-1", "a root is final before its window closes", batchDamage(func(b *Batch) { b.FinalHeight -= 100 })},
 		{"ROOT-2", "the true root is removed", batchDamage(func(b *Batch) { b.Roots[0].Standing = "STANDING_REMOVED" })},
 		{"ROOT-3", "a dispute outlasts its bound", batchDamage(func(b *Batch) { b.FinalHeight += 1 << 30 })},
+		{"ROOT-3", "one liar holds a batch for a block more than a window and a duel", batchDamage(func(b *Batch) {
+			b.FinalHeight = b.Roots[0].ClaimedHeight + rankedBound(chain) + 1
+		})},
 		{"ROOT-4", "a verifier computes another root", readDamage("", "ListBatches", func(a *Answer) bool { return set(true, &a.Batches[0].TrueRoot, "other") })},
 		{"PAY-1", "a withdrawal is paid twice", ledgerDamage("GetAccount", func(a *LedgerAnswer) bool {
 			return len(a.Balances) > 0 && set(a.Balances[0] > 0, &a.Balances[0], 2*a.Balances[0]+1<<20)
