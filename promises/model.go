@@ -21,7 +21,8 @@ type Amounts [assets]Num
 type holder struct {
 	available, held Amounts
 	orders          map[orderName]*resting
-	opened          Num // the block that made it
+	opened          Num          // the block that made it
+	leftFree        [assets]bool // it has had its one withdrawal with no fee
 }
 
 func (h *holder) total() (sum Amounts) {
@@ -144,8 +145,15 @@ func (m *Model) transfer(from *holder, o Order, height Num) string {
 func (m *Model) withdraw(from *holder, o Order) (string, *Payout) {
 	cost := Amounts{m.chain.WithdrawalFee}
 	cost[o.Asset] += o.Amount
-	if from.available[0] < cost[0] || from.available[o.Asset] < cost[o.Asset] {
+	switch {
+	case from.available[0] >= cost[0] && from.available[o.Asset] >= cost[o.Asset]:
+	case from.available[o.Asset] < o.Amount || m.chain.RulesEdition == 0:
 		return "insufficient_funds", nil
+	case from.available[0] >= m.chain.WithdrawalFee || from.available[o.Asset] > o.Amount || from.leftFree[o.Asset]:
+		return "insufficient_fee", nil
+	default:
+		from.leftFree[o.Asset] = true
+		cost[0] -= m.chain.WithdrawalFee
 	}
 	for asset := range cost {
 		from.available[asset] -= cost[asset]
