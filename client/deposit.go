@@ -48,16 +48,16 @@ func (c *Client) DepositTo(ctx context.Context, payer ed25519.PrivateKey, owner 
 
 // deposit returns the account that the deposit's own outcome names.
 func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d wallet.Deposit) (uint64, error) {
-	included, err := c.include(ctx, payer, wallet.KindInbox, func(sequence uint64) ledgerBody {
+	included, err := c.include(ctx, payer, ledgerCall{kind: wallet.KindInbox, asset: d.Asset, amount: d.Amount, body: func(sequence uint64) ledgerBody {
 		return &wallet.Inbox{Sequence: sequence, Tip: c.Tip, Deposits: []wallet.Deposit{d}}
-	})
+	}})
 	if err != nil {
 		return 0, err
 	}
 	tx, err := c.awaitTransaction(ctx, &api.GetTransactionRequest{
 		By: &api.GetTransactionRequest_Deposit{Deposit: included.inbox + 1}, AfterHeight: included.height - 1,
 	})
-	if err == nil && !records(tx, d) {
+	if err == nil && !records(tx, d, AddressOf(payer)) {
 		err = fmt.Errorf("item %d of the inbox is another", included.inbox+1)
 	}
 	if err != nil {
@@ -69,11 +69,13 @@ func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d wallet
 	return tx.Account, nil
 }
 
-func records(tx *api.Transaction, d wallet.Deposit) bool {
+// records reports whether tx can be this deposit, whose place in the inbox is one node's word.
+func records(tx *api.Transaction, d wallet.Deposit, payer Address) bool {
 	if len(tx.GetOperations()) != 1 {
 		return false
 	}
 	op := tx.Operations[0]
 	payee := op.PublicKey == "" && op.To == d.Account || op.PublicKey == Address(d.PublicKey).String()
-	return payee && op.Asset == uint32(d.Asset) && op.Amount == d.Amount
+	refundee := op.Withdrawal == nil || op.Withdrawal.To == payer.String()
+	return payee && refundee && op.Asset == uint32(d.Asset) && op.Amount == d.Amount
 }

@@ -158,25 +158,6 @@ func TestLostAnswersAndAFrozenNodePayOnce(t *testing.T) {
 	node.want(t, Transfer(1, 0, 5))
 }
 
-func TestWhatIsGivenUpNeverRuns(t *testing.T) {
-	node := &fakeSequencer{script: always(true)}
-	s := signerOf(t, among(t, handler(apiconnect.NewSequencerServiceHandler(node))))
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	sent, err := s.Send(ctx, Transfer(1, 0, 5))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := sent.Posted(t.Context()); !errors.Is(err, ErrNotTaken) {
-		t.Fatalf("a transaction that was always refused gave %v", err)
-	}
-	node.play(always(false))
-	if err := post(t.Context(), s, Transfer(2, 0, 6)); err != nil {
-		t.Fatal(err)
-	}
-	node.want(t, Nothing(), Transfer(2, 0, 6))
-}
-
 func TestWhatMayHaveBeenTakenIsNeverGivenUp(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	node := &fakeSequencer{script: func(call int) (bool, bool) {

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -31,7 +33,7 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	defer done()
 	current, waiting, err := c.forcing(ctx, entry.Index)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
+		return nil, notTaken(err)
 	}
 	if err := checkEntry(current, key); err != nil {
 		return nil, err
@@ -43,9 +45,12 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	}
 	tx := c.signTx(key, frame.DomainForced, entry.Index, sequence, lastBlock, ops)
 	sent := c.newForced(tx, entry.Index, sequence)
-	_, err = c.include(ctx, payer, wallet.KindInbox, func(sequence uint64) ledgerBody {
+	carrier, err := c.include(ctx, payer, ledgerCall{kind: wallet.KindInbox, forces: true, body: func(sequence uint64) ledgerBody {
 		return &wallet.Inbox{Sequence: sequence, Tip: c.Tip, Forced: [][]byte{tx}}
-	})
+	}})
+	if carrier != nil && errors.Is(err, ErrNotTaken) { // that is its carrier's fate, and whoever saw it can carry it again
+		err = fmt.Errorf("%w: the ledger's nodes have seen it, and it could not be offered again: %s", ErrUnknown, strings.TrimPrefix(err.Error(), ErrNotTaken.Error()+": "))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("forcing %s: %w", sent.ID, err)
 	}
@@ -90,7 +95,7 @@ func (c *Client) forcing(ctx context.Context, index uint64) (entry *api.Key, wai
 
 func (c *Client) newForced(tx []byte, key, sequence uint64) *Sent {
 	sent := c.newSent(frame.DomainForced, tx, key, sequence)
-	sent.contested = true
+	sent.left, sent.contested = true, true
 	close(sent.settled)
 	return sent
 }

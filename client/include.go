@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -29,9 +30,10 @@ type inclusion struct {
 	refusedAt uint64 // the tip when the present run of refusals began
 }
 
-// include signs a ledger transaction with key's next number, and sends it each
-// block until it finds it in a signed block.
-func (c *Client) include(ctx context.Context, key ed25519.PrivateKey, kind byte, body func(sequence uint64) ledgerBody) (*inclusion, error) {
+// include signs a ledger transaction with key's next number, and sends it each block until it finds
+// it in a signed block. A ledger transaction never expires, so once it has left, only the loss
+// of its number proves that it was not taken. The inclusion is nil if nothing was ever signed.
+func (c *Client) include(ctx context.Context, key ed25519.PrivateKey, what ledgerCall) (*inclusion, error) {
 	done, err := c.ledgerTurns.take(ctx, AddressOf(key))
 	if err != nil {
 		return nil, err
@@ -39,31 +41,42 @@ func (c *Client) include(ctx context.Context, key ed25519.PrivateKey, kind byte,
 	defer done()
 	// From an old balance we would sign under a number that a payment just made has spent.
 	c.saw(c.ledger.Tip(ctx))
+	var last *inclusion
 	for lost := 0; ; lost++ {
-		p, err := c.includeOnce(ctx, key, kind, body)
+		p, err := c.prepare(ctx, key, what)
+		if err == nil {
+			last, err = p, p.await(ctx)
+		} else {
+			err = notTaken(err)
+		}
 		switch {
 		case errors.Is(err, ErrOvertaken):
 		case err != nil && lost > 0 && ctx.Err() != nil:
-			return p, fmt.Errorf("%w. Another program is using key %s, and got ahead of this one %d times: stop it, or offer a tip",
+			return last, fmt.Errorf("%w. Another program is using key %s, and got ahead of this one %d times: stop it, or offer a tip",
 				err, AddressOf(key).Short(), lost)
 		default:
-			return p, err
+			return last, err
 		}
 	}
 }
 
-func (c *Client) includeOnce(ctx context.Context, key ed25519.PrivateKey, kind byte, body func(sequence uint64) ledgerBody) (*inclusion, error) {
+// prepare signs a transaction, unless the ledger would refuse it as things stand.
+func (c *Client) prepare(ctx context.Context, key ed25519.PrivateKey, what ledgerCall) (*inclusion, error) {
 	account, err := c.LedgerAccount(ctx, AddressOf(key))
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
+		return nil, err
 	}
-	before, err := insist(ctx, c.ledger.Cursors)
+	before, err := readLedger(ctx, c, c.ledger.Cursors)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
+		return nil, err
 	}
-	p := &inclusion{client: c, signer: AddressOf(key), sequence: account.NextSequence, height: before.Height, inbox: before.InboxAdded}
-	p.tx = c.signLedgerTx(key, kind, body(account.NextSequence))
-	return p, p.await(ctx)
+	if err := cmp.Or(c.checkOpen(what, before), c.checkFunds(what, AddressOf(key), account.Balances)); err != nil {
+		return nil, err
+	}
+	return &inclusion{
+		client: c, tx: c.signLedgerTx(key, what.kind, what.body(account.NextSequence)),
+		signer: AddressOf(key), sequence: account.NextSequence, height: before.Height, inbox: before.InboxAdded,
+	}, nil
 }
 
 // await reads the outline of each block, until one shows the transaction's fate.
@@ -73,7 +86,7 @@ func (p *inclusion) await(ctx context.Context) error {
 		refusal := p.offer(ctx)
 		outline, err := c.outline(ctx, p.height+1)
 		if err != nil {
-			return fmt.Errorf("%w; check the ledger balance before you send it again: %w", ErrUnknown, err)
+			return p.unknown(err)
 		}
 		found, items := outline.Find(p.tx)
 		p.height, p.inbox = p.height+1, p.inbox+items
@@ -82,10 +95,18 @@ func (p *inclusion) await(ctx context.Context) error {
 			return nil
 		}
 		if refusal != nil && p.height > p.refusedAt+light.RefusedBlocks {
-			return fmt.Errorf("%w by the ledger: %s", ErrNotTaken, refusal.Message)
+			return p.unknown(fmt.Errorf("the ledger refuses it for now: %s", refusal.Message))
 		}
 	}
+	if !c.ledger.OutnumbersLiars() {
+		return p.unknown(errors.New("the network lists too few ledger nodes to prove that another transaction took its number"))
+	}
 	return ErrOvertaken
+}
+
+func (p *inclusion) unknown(cause error) error {
+	return fmt.Errorf("%w: it can land until address %s has used ledger sequence number %d, so do not send it again before that: %w",
+		ErrUnknown, p.signer.Short(), p.sequence, cause)
 }
 
 // offer sends the transaction unless its number is spent. It returns a refusal that waiting will not cure.
@@ -133,6 +154,6 @@ func (t *turns[Name]) take(ctx context.Context, name Name) (done func(), _ error
 	case lock <- struct{}{}:
 		return func() { <-lock }, nil
 	case <-ctx.Done():
-		return nil, fmt.Errorf("%w: %w", ErrNotTaken, context.Cause(ctx))
+		return nil, notTaken(context.Cause(ctx))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger/wallet"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
@@ -38,18 +39,18 @@ func (c *Client) LedgerSend(ctx context.Context, from ed25519.PrivateKey, to Add
 	if err := c.checkOwner(to); err != nil {
 		return err
 	}
-	_, err := c.include(ctx, from, wallet.KindSend, func(sequence uint64) ledgerBody {
+	_, err := c.include(ctx, from, ledgerCall{kind: wallet.KindSend, asset: asset, amount: amount, body: func(sequence uint64) ledgerBody {
 		return &wallet.Send{Sequence: sequence, Tip: c.Tip, To: to, Asset: asset, Amount: amount}
-	})
+	}})
 	return err
 }
 
 // Reserve sets some of a key's bond asset aside on the ledger, so that the dispute
 // game's bond need not cover it. Only a decree of the validators can give it back.
 func (c *Client) Reserve(ctx context.Context, owner ed25519.PrivateKey, amount uint64) error {
-	_, err := c.include(ctx, owner, wallet.KindReserve, func(sequence uint64) ledgerBody {
+	_, err := c.include(ctx, owner, ledgerCall{kind: wallet.KindReserve, asset: genesis.BondAsset, amount: amount, body: func(sequence uint64) ledgerBody {
 		return &wallet.Reserve{Sequence: sequence, Tip: c.Tip, Amount: amount}
-	})
+	}})
 	return err
 }
 

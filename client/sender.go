@@ -30,7 +30,7 @@ type flight struct {
 	sent  *Sent
 	bytes []byte
 
-	doubtful bool // some attempt may have been taken
+	doubtful bool // some attempt was not plainly refused
 	ticket   uint64
 	log      uint64
 	due      time.Time
@@ -104,11 +104,7 @@ func (s *sender) abandon(cause error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range slices.Concat(s.accepted, s.waiting, s.fresh) {
-		if f.doubtful {
-			s.land(f, f.sent.unknown(cause))
-		} else {
-			s.land(f, f.sent.notTaken(cause))
-		}
+		s.land(f, f.sent.abandoned(cause))
 	}
 }
 
@@ -133,7 +129,7 @@ func (s *sender) submit(node sequencer) error {
 	}
 	if err != nil {
 		for _, f := range batch {
-			f.doubtful = f.doubtful || !final(err) && !neverSent(err)
+			f.doubtful = f.doubtful || !turnedAway(err)
 			if !f.doubtful {
 				f.sent.refused(err)
 			}
@@ -143,23 +139,27 @@ func (s *sender) submit(node sequencer) error {
 	return s.take(batch, response)
 }
 
-// giveUpIfUnwanted swaps a refused transaction whose time is up for one that does
-// nothing. Later transactions keep their numbers: signing them again under lower
-// ones would let a dishonest sequencer post both copies.
+// giveUpIfUnwanted swaps a transaction whose time is up, and that no node admits to having, for one that does
+// nothing. If it has left, only the chain can tell which of the two runs. Later transactions
+// keep their numbers: signing them again under lower ones would let a dishonest sequencer post both copies.
 func (s *sender) giveUpIfUnwanted(f *flight) {
-	if f.settled || f.doubtful {
+	if f.settled || f.doubtful || f.sent.withdrawn {
 		return
 	}
-	if err := f.sent.depart(); err != nil {
+	if f.sent.lastRefusal() != nil && f.sent.wanted.Err() != nil {
+		f.sent.withdrawn, f.sent.contested = true, true
+	} else if err := f.sent.depart(); err != nil {
 		f.settle(err)
-		f.bytes = s.sign(f.sent.Sequence, 0, []Op{Nothing()})
+	} else {
+		return
 	}
+	f.bytes = s.sign(f.sent.Sequence, 0, []Op{Nothing()})
 }
 
-// neverSent reports whether a call reached no node of this chain.
-func neverSent(err error) bool {
+// turnedAway reports whether an honest node took nothing of a call that failed so.
+func turnedAway(err error) bool {
 	failed, ok := errors.AsType[*net.OpError](err)
-	return ok && failed.Op == "dial" || errors.Is(err, ErrOtherChain)
+	return ok && failed.Op == "dial" || errors.Is(err, ErrOtherChain) || final(err)
 }
 
 var errUnsure = errors.New("the node cannot tell whether it took the transaction")
@@ -215,7 +215,7 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 func (s *sender) accept(f *flight, ticket, log uint64) {
 	f.doubtful, f.ticket, f.log = true, ticket, log
 	f.due = time.Now().Add(max(overdueBlocks*s.client.genesis.BlockTime(), time.Second))
-	if !f.accepted && !f.settled {
+	if !f.accepted && !f.settled && !f.sent.withdrawn {
 		f.accepted = true
 		close(f.sent.accepted)
 	}
@@ -245,7 +245,7 @@ func (s *sender) skipAhead() {
 	}
 }
 
-// RefusalError is a sequencer's reason for not taking a transaction.
+// RefusalError is a sequencer's reason for not taking a transaction. It is only that node's word: see [ErrNotTaken].
 type RefusalError struct{ Refusal *api.Refusal }
 
 func (e *RefusalError) Error() string {

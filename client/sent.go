@@ -16,13 +16,14 @@ import (
 )
 
 var (
-	// ErrNotTaken means that no sequencer took the transaction, and that the client has given up on it.
+	// ErrNotTaken is final: the transaction never left this process, or the chain shows that
+	// it can never take effect. A node's refusal is no such proof, since the node keeps the bytes.
 	ErrNotTaken = errors.New("the transaction was not taken")
 	// ErrOvertaken is an [ErrNotTaken]: another transaction was posted under its
 	// sequence number. It can never run, so its operations are safe to send again.
 	ErrOvertaken = fmt.Errorf("%w: another program is using the key", ErrNotTaken)
-	// ErrUnknown means that the wait ended first. The transaction may still be
-	// posted: look it up by its id before you send the same operations again.
+	// ErrUnknown means that the transaction left, and may have run or may still.
+	// Do not send its operations again until another has been posted under its sequence number.
 	ErrUnknown = errors.New("the transaction's fate is unknown")
 )
 
@@ -36,41 +37,48 @@ type Sent struct {
 	forced bool
 	tag    [api.SignatureTagBytes]byte // the start of its signature
 
-	// The signer sets err and contested before it closes a channel.
+	// The signer sets these before it closes a channel.
 	accepted, settled chan struct{}
 	err               error
 	contested         bool // only a verifier can tell whether its number went to it
+	withdrawn         bool // it left, and the signer then offered an empty transaction under its number
 
-	// Whether to give the transaction up is settled once, by the signer or by a
-	// caller whose wait has ended, whichever sees first that its time is up.
+	// Whether it leaves at all is settled once, by the signer or by a caller
+	// whose wait has ended, whichever sees first that its time is up.
 	mu      sync.Mutex
 	wanted  context.Context
-	away    bool  // a node has it now, or may have taken it
-	refusal error // why the last attempt was not taken
-	givenUp error
+	left    bool  // a node may have its bytes, whatever that node said
+	refusal error // why the last attempt failed, if none was in doubt
+	heldUp  error // why it will never leave
 }
 
-// depart marks the transaction as on its way to a node, unless it is given up.
-func (s *Sent) depart() (givenUp error) {
+// depart marks the transaction as on its way to a node, unless it is too late for a first attempt.
+func (s *Sent) depart() (heldUp error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// A caller that cancels as soon as Send returns still gets one attempt.
-	if s.refusal != nil || errors.Is(s.wanted.Err(), context.DeadlineExceeded) {
-		s.giveUpIfLate()
+	if errors.Is(s.wanted.Err(), context.DeadlineExceeded) {
+		s.holdIfLate()
 	}
-	s.away = s.givenUp == nil
-	return s.givenUp
+	s.left = s.heldUp == nil
+	return s.heldUp
 }
 
 func (s *Sent) refused(why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.away, s.refusal = false, why
+	s.refusal = why
 }
 
-func (s *Sent) giveUpIfLate() {
-	if !s.forced && !s.away && s.givenUp == nil && s.wanted.Err() != nil {
-		s.givenUp = s.notTaken(errors.Join(context.Cause(s.wanted), s.refusal))
+func (s *Sent) lastRefusal() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.refusal
+}
+
+func (s *Sent) holdIfLate() {
+	if !s.left && s.heldUp == nil && s.wanted.Err() != nil {
+		s.heldUp = notTaken(context.Cause(s.wanted))
 	}
 }
 
@@ -78,11 +86,21 @@ func (s *Sent) giveUpIfLate() {
 func (s *Sent) interrupted(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.giveUpIfLate()
-	if s.givenUp != nil {
-		return s.givenUp
+	s.holdIfLate()
+	if s.heldUp != nil {
+		return s.heldUp
 	}
-	return s.unknown(context.Cause(ctx))
+	return s.unknown(errors.Join(context.Cause(ctx), s.refusal))
+}
+
+// abandoned says what is known of the transaction once its signer has stopped.
+func (s *Sent) abandoned(cause error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.left {
+		return s.unknown(cause)
+	}
+	return notTaken(cause)
 }
 
 func (c *Client) newSent(domain frame.Domain, tx []byte, key, sequence uint64) *Sent {
@@ -132,10 +150,19 @@ func (s *Sent) settle(ctx context.Context) error {
 	case <-s.settled:
 	case <-ctx.Done():
 	}
-	if closed(s.settled) {
-		return s.err
+	if !closed(s.settled) {
+		return s.interrupted(ctx)
 	}
-	return s.interrupted(ctx)
+	if refused, ok := errors.AsType[*RefusalError](s.err); ok && refused.Refusal.GetCode() == api.Refusal_REVOKED_KEY && s.revokedFirst(ctx) {
+		return notTaken(refused)
+	}
+	return s.err
+}
+
+// revokedFirst reports whether a verifier shows the key revoked with this number unused, so that it can have no effect.
+func (s *Sent) revokedFirst(ctx context.Context) bool {
+	read, err := s.client.Key(ctx, s.Key)
+	return err == nil && read.GetKey().GetRevoked() && read.Key.NextSequence <= s.Sequence
 }
 
 // Outcome waits until the transaction is posted, and returns a verifier's record
@@ -149,11 +176,13 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 	switch {
 	case err != nil:
 		return nil, s.unknown(err)
+	case tx.GetId() != s.ID && s.withdrawn:
+		return nil, notTaken(errors.Join(context.Cause(s.wanted), s.lastRefusal()))
 	case tx.GetId() != s.ID:
 		return nil, fmt.Errorf("%w, and sequence number %d went to transaction %s", ErrOvertaken, s.Sequence, tx.GetId())
-	case tx.SignatureTag == "" && s.contested:
+	case tx.SignatureTag == "":
 		return nil, s.unknown(errors.New("it ran once, and the verifier did not record whose signature it bore"))
-	case tx.SignatureTag != "" && tx.SignatureTag != hex.EncodeToString(s.tag[:]):
+	case tx.SignatureTag != hex.EncodeToString(s.tag[:]):
 		return nil, fmt.Errorf("%w, and signed the same operations under sequence number %d", ErrOvertaken, s.Sequence)
 	}
 	return tx, nil
@@ -174,7 +203,7 @@ func (c *Client) awaitTransaction(ctx context.Context, which *api.GetTransaction
 	}
 }
 
-func (*Sent) notTaken(cause error) error { return fmt.Errorf("%w: %w", ErrNotTaken, cause) }
+func notTaken(cause error) error { return fmt.Errorf("%w: %w", ErrNotTaken, cause) }
 
 func (s *Sent) unknown(cause error) error {
 	return fmt.Errorf("%w (id %s): %w", ErrUnknown, s.ID, cause)

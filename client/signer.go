@@ -114,15 +114,22 @@ func (s *Signer) IDAt(sequence uint64, ops ...Op) string {
 // while 131,072 are in flight, and now and then to learn the ledger's height for an
 // order's expiry: see [Client.OrderBlocks]. If it returns an error, nothing was sent.
 //
-// If ctx ends while every attempt has been refused, as under overload, the
-// signer gives the transaction up and reports [ErrNotTaken]. Otherwise it
-// resends the same bytes until it knows, or until it is closed.
+// If ctx ends while every attempt has been refused, as under overload, the signer offers
+// an empty transaction under the same number. Its fate is [ErrUnknown] until one of the two
+// is posted. Otherwise the signer resends the same bytes until it knows, or until it is closed.
 func (s *Signer) Send(ctx context.Context, ops ...Op) (*Sent, error) {
-	return s.SendBy(ctx, byDefault, ops...)
+	return s.sendOne(ctx, byDefault, ops)
 }
 
 // SendBy is Send for a transaction that takes no effect after the ledger block numbered lastBlock.
 func (s *Signer) SendBy(ctx context.Context, lastBlock uint64, ops ...Op) (*Sent, error) {
+	if lastBlock == 0 {
+		return nil, errors.New("the last block must be 1 or more, or Forever")
+	}
+	return s.sendOne(ctx, lastBlock, ops)
+}
+
+func (s *Signer) sendOne(ctx context.Context, lastBlock uint64, ops []Op) (*Sent, error) {
 	sent, err := s.send(ctx, [][]Op{ops}, lastBlock, nil)
 	if err != nil {
 		return nil, err
@@ -148,7 +155,7 @@ func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func
 		}
 	}
 	if err := s.room.Acquire(ctx, int64(len(txs))); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotTaken, context.Cause(ctx))
+		return nil, notTaken(context.Cause(ctx))
 	}
 	defer func() {
 		if err != nil {
@@ -162,7 +169,7 @@ func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.life.Err() != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotTaken, context.Cause(s.life))
+		return nil, notTaken(context.Cause(s.life))
 	}
 	fresh := s.fresh
 	for i, ops := range txs {

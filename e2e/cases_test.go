@@ -142,6 +142,8 @@ func wordFor(err error) string {
 		return "ok"
 	case posted:
 		return failed.Outcome
+	case errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.ErrNotTaken):
+		return "unknown"
 	case errors.Is(err, client.ErrOtherChain):
 		return "other_chain"
 	case client.IsNotFound(err):

@@ -77,7 +77,7 @@ func (a answer) word() string {
 	} else if a.ExitCode != 4 && strings.Contains(a.Error, client.ErrOtherChain.Error()) {
 		return "other_chain"
 	}
-	return cmp.Or(map[int]string{0: "ok", 8: "not_found", 11: "short_history"}[a.ExitCode], a.Error)
+	return cmp.Or(map[int]string{0: "ok", 4: "unknown", 8: "not_found", 11: "short_history"}[a.ExitCode], a.Error)
 }
 
 func (w *world) tell(t *testing.T, story cases.Story, payer int) {

@@ -95,7 +95,7 @@ func (w *world) noSequencers(t *testing.T) {
 	// What waits in the inbox counts: a repeat waits for it, and another command takes the next number at once.
 	before := w.balance(t, carrier)
 	w.interrupt(t, 4, "transfer --key 2.key --to 4 3 USD --force", "The ledger has")
-	w.run(t, 0, "transfer --key 2.key --to 4 3 USD --force", "sending nothing more")
+	w.run(t, 4, "transfer --key 2.key --to 4 3 USD --force", "this command sent nothing") // it may be another program's
 	w.run(t, 0, "balance --key 2.key --ledger", " 0.35 USD")
 	w.run(t, 0, "send --key .quayside/faucet.key --to "+client.AddressOf(keyOf(taker)).String()+" 1 USD")
 	w.interrupt(t, 4, "transfer --key 2.key --to 4 5 USD --force", "The ledger has")

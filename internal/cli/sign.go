@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -110,7 +111,7 @@ func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops
 	for _, earlier := range waiting {
 		if slices.Equal(earlier.Ops, ops) {
 			out.Progress("The ledger already has the same from this key, as %s. Waiting for that, and sending nothing more.", earlier.Sent.ID)
-			return earlier.Sent.Outcome(ctx)
+			return adopt(ctx, c, earlier)
 		}
 	}
 	sent, err := c.Force(ctx, key.private, key.private, key.entry, ops...)
@@ -119,6 +120,20 @@ func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops
 	}
 	out.Progress("The ledger has %s, and will post it within %v.", sent.ID, blocksTime(c, c.Genesis().Limits.InboxBlocks))
 	return sent.Outcome(ctx)
+}
+
+// adopt waits for a transaction that another command forced. That may have been an interrupted try at this one,
+// or another program's equal payment, which has been reported to its own user. So a payment is not called done.
+func adopt(ctx context.Context, c *client.Client, earlier client.Waiting) (*api.Transaction, error) {
+	tx, err := earlier.Sent.Outcome(ctx)
+	pays := func(op client.Op) bool {
+		return op.Kind == frame.Transfer || op.Kind == frame.Withdraw || op.Kind == frame.PlaceOrder
+	}
+	if err != nil || failure(c, tx) != nil || !slices.ContainsFunc(earlier.Ops, pays) {
+		return tx, err
+	}
+	return nil, fmt.Errorf("%w: an equal transaction that an earlier command forced, %s, ran in block %d, and this command sent nothing. "+
+		"If that was your own first try, it is done; give the command again only for a second one", client.ErrUnknown, tx.Id, tx.Height)
 }
 
 func (k *heldKey) signer(ctx context.Context, out *Output, c *client.Client) (*client.Signer, error) {

@@ -47,7 +47,7 @@ type Story struct {
 //	statement  reads the payer's and the payee's; the references on each must be References
 //	find       looks up the transaction with ID, or else the last transfer's
 //
-// Want is "ok", an operation's outcome, "other_chain", "not_found" or "short_history".
+// Want is "ok", an operation's outcome, "unknown", "other_chain", "not_found" or "short_history".
 type Step struct {
 	Do, Amount, Reference, ID, Want string
 	References                      []string

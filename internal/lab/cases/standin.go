@@ -8,8 +8,10 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,6 +19,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
@@ -35,6 +38,11 @@ var otherChain = strings.Repeat("07", len(frame.ChainID{}))
 //	short         is a verifier that has lost its history
 //	loses_answer  is a sequencer whose answer to the first Submit is lost
 //	late          is a sequencer that takes a transaction only after its last block
+//	denies        is a sequencer that takes a transaction, and says that its signature is bad
+//	denies_key    does the same, and says that its key is revoked
+//	denies_call   does the same, and says that the request is malformed
+//	denies_chain  does the same, and answers as another chain's
+//	denies_first  does the same, and says that its number had been used by an equal one
 func StandIn(ctx context.Context, kind, chain, node string) (string, error) {
 	target, err := url.Parse(call.URL(node))
 	if err != nil {
@@ -53,6 +61,9 @@ func StandIn(ctx context.Context, kind, chain, node string) (string, error) {
 	handler, known := map[string]http.Handler{
 		"honest": s.honest, "other_chain": stray(), "turns": s.turns(), "unnamed": http.HandlerFunc(notFound),
 		"huge": stamped(chain, http.HandlerFunc(huge)), "short": s.short(), "loses_answer": s.submits(s.loseFirst), "late": s.submits(s.late),
+		"denies": s.submits(s.deny(refused(api.Refusal_BAD_SIGNATURE), nil)), "denies_key": s.submits(s.deny(refused(api.Refusal_REVOKED_KEY), nil)),
+		"denies_call": s.submits(s.deny(nil, errMalformed)), "denies_chain": s.submitsAs(otherChain, s.deny(nil, errMalformed)),
+		"denies_first": s.submits(s.deny(&api.Receipt{Status: api.Receipt_USED, Repeated: true}, nil)),
 	}[kind]
 	if !known {
 		return "", fmt.Errorf("there is no stand-in of kind %q", kind)
@@ -156,10 +167,37 @@ func relayed(err error) error {
 	return connect.NewError(connect.CodeOf(err), errors.New(err.Error()))
 }
 
-func (s *standIn) submits(with func(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)) http.Handler {
+type submit = func(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
+
+func (s *standIn) submits(with submit) http.Handler { return s.submitsAs(s.chain, with) }
+
+func (s *standIn) submitsAs(chain string, with submit) http.Handler {
 	mux := s.mostlyHonest()
-	answer(mux, s.chain, apiconnect.SequencerServiceSubmitProcedure, with)
+	answer(mux, chain, apiconnect.SequencerServiceSubmitProcedure, with)
 	return mux
+}
+
+var errMalformed = errors.New("the request is malformed")
+
+func refused(code api.Refusal_Code) *api.Receipt {
+	return &api.Receipt{Status: api.Receipt_REFUSED, Refusal: &api.Refusal{Code: code}}
+}
+
+// deny has a request's transactions accepted, and then gives each a false receipt, or fails the call.
+func (s *standIn) deny(receipt *api.Receipt, failure error) submit {
+	return func(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
+		for clock.Sleep(ctx, 10*time.Millisecond) {
+			response, err := s.sequencer.Submit(ctx, r)
+			if err != nil || slices.ContainsFunc(response.Receipts, func(r *api.Receipt) bool { return r.Status == api.Receipt_UNKNOWN || r.Status == api.Receipt_REFUSED }) {
+				continue
+			}
+			if failure != nil {
+				return nil, connect.NewError(connect.CodeInvalidArgument, failure)
+			}
+			return &api.SubmitResponse{Receipts: slices.Repeat([]*api.Receipt{receipt}, len(r.Transactions))}, nil
+		}
+		return nil, ctx.Err()
+	}
 }
 
 func (s *standIn) loseFirst(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {

@@ -62,6 +62,9 @@ func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Clie
 // faulty returns how many validators may lie without harm.
 func (c *Client) faulty() int { return (len(c.Validators.keys) - 1) / 3 }
 
+// OutnumbersLiars reports whether the client knows enough nodes for what they agree on to be true.
+func (c *Client) OutnumbersLiars() bool { return len(c.nodes) > c.faulty() }
+
 type answer[T any] struct {
 	value T
 	err   error

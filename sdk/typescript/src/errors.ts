@@ -41,7 +41,10 @@ export class RefusalError extends Error {
   }
 }
 
-/** No sequencer took the transaction, and the client has given it up. Its operations may be sent again. */
+/**
+ * The transaction never left, or the chain shows that it can never take effect. Its operations may be sent again.
+ * A node's refusal is no such proof, since the node keeps the bytes.
+ */
 export class NotTakenError extends Error {
   override readonly name = "NotTakenError";
 
@@ -50,7 +53,7 @@ export class NotTakenError extends Error {
   }
 }
 
-/** The wait ended first. The transaction may still be posted: look up its id before you send its operations again. */
+/** The transaction left, and may have run or may still. Do not send its operations again until its number is used. */
 export class UnknownFateError extends Error {
   override readonly name = "UnknownFateError";
 
@@ -63,7 +66,7 @@ export class UnknownFateError extends Error {
 }
 
 /**
- * Another program with the key signed the very same transaction, and it runs only once.
+ * Another program with the key signed the very same transaction, and a verifier shows that its copy ran.
  */
 export class TwinError extends Error {
   override readonly name = "TwinError";

@@ -11,7 +11,7 @@ export interface SigningKey {
   sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
   /**
    * Returns a valid signature that no other call returns. With it, a signer can always tell its transaction from the
-   * same one of another program that has the key. Without it, it cannot once an answer has been lost.
+   * same one of another program that has the key. Without it, a lost answer can leave that unknown.
    */
   signAfresh?(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
 }

@@ -2,7 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import type { Client } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { type Life, onDeadline, sleep, toError } from "./deadline.js";
-import { NotTakenError, RefusalError, TwinError, UnknownFateError } from "./errors.js";
+import { NotTakenError, RefusalError, UnknownFateError } from "./errors.js";
 import {
   Receipt_Status,
   type Refusal,
@@ -26,6 +26,7 @@ const BYTES_PER_FIELD = 4;
  */
 const OVERDUE_BLOCKS = 4;
 const SOONEST_OVERDUE_MS = 1000;
+const SPENT = [Receipt_Status.ACCEPTED, Receipt_Status.POSTED, Receipt_Status.USED];
 const NEVER_PASSES = [Refusal_Code.MALFORMED, Refusal_Code.BAD_SIGNATURE, Refusal_Code.REVOKED_KEY];
 
 /** A transaction between `send` and posted. */
@@ -35,9 +36,12 @@ interface Flight {
   bytes?: Uint8Array;
   /** Says why the caller no longer wants it, if so. */
   unwanted: () => Error | undefined;
-  /** Some attempt may have been taken. */
+  /** A node may have its bytes, whatever that node said. */
+  left: boolean;
+  /** Some attempt was not plainly refused. */
   doubtful: boolean;
-  refusal?: Refusal;
+  /** The log whose sequencers said that they had these bytes from this signer first. */
+  firstIn?: bigint;
   ticket: bigint;
   log: bigint;
   due: number;
@@ -79,7 +83,7 @@ export class Outbox {
   }
 
   add(sent: Tracker, signing: Promise<Uint8Array>, unwanted: Flight["unwanted"]): void {
-    const flight: Flight = { sent, unwanted, doubtful: false, ticket: 0n, log: 0n, due: 0 };
+    const flight: Flight = { sent, unwanted, left: false, doubtful: false, ticket: 0n, log: 0n, due: 0 };
     sent.lastCall = () => this.#giveUpIfUnwanted(flight);
     this.#waiting.push(flight);
     this.#fill(flight, signing);
@@ -159,8 +163,8 @@ export class Outbox {
 
   /** Tells everyone who waits what is known of their transaction. */
   #abandon(cause: Error): void {
-    for (const { sent, doubtful } of this.#accepted.concat(this.#waiting)) {
-      sent.settle(doubtful ? new UnknownFateError(sent.id, cause) : new NotTakenError(cause));
+    for (const { sent, left } of this.#accepted.concat(this.#waiting)) {
+      sent.settle(left ? new UnknownFateError(sent.id, cause) : new NotTakenError(cause));
     }
   }
 
@@ -179,15 +183,22 @@ export class Outbox {
   }
 
   /**
-   * Swaps a refused transaction whose time is up for one that does nothing. Later transactions keep their
-   * numbers: signing them again under lower ones would let a dishonest sequencer post both copies.
+   * Swaps a transaction whose time is up, and that no node admits to having, for one that does nothing. If it has
+   * left, only the chain can tell which of the two runs. Later transactions keep their numbers: signing them again
+   * under lower ones would let a dishonest sequencer post both copies.
    */
   #giveUpIfUnwanted(flight: Flight): void {
-    const cause = flight.bytes && !flight.doubtful && !flight.sent.settled ? flight.unwanted() : undefined;
-    if (cause) {
-      flight.sent.settle(new NotTakenError(flight.refusal ? new RefusalError(flight.refusal) : cause));
-      this.#fill(flight, this.owner.signNothing(flight.sent.sequence));
+    const { sent } = flight;
+    const cause = flight.bytes && !flight.doubtful && !sent.settled && !sent.withdrawn ? flight.unwanted() : undefined;
+    if (!cause) {
+      return;
     }
+    if (flight.left) {
+      sent.withdrawn = sent.refusal ?? cause;
+    } else {
+      sent.settle(new NotTakenError(cause));
+    }
+    this.#fill(flight, this.owner.signNothing(sent.sequence));
   }
 
   /** Sends the head of the queue to one node. It throws, which sends it to the next, if that node took nothing. */
@@ -201,7 +212,7 @@ export class Outbox {
     }
     // While the request is open, any of them may be taken.
     const certain = batch.filter((flight) => !flight.doubtful);
-    certain.forEach((flight) => (flight.doubtful = true));
+    certain.forEach((flight) => (flight.left = flight.doubtful = true));
     const response = await node.submit({ chainId: this.#chainId, transactions }, call).catch((error: unknown) => {
       certain.forEach((flight) => (flight.doubtful = !isFinal(error) && !otherChain(error)));
       throw error;
@@ -211,7 +222,7 @@ export class Outbox {
     }
     certain.forEach((flight) => (flight.doubtful = false));
     const { again, overtaken } = this.#take(batch, response);
-    const refusal = again[0]?.refusal;
+    const refusal = again[0]?.sent.refusal?.refusal;
     if (refusal && this.#isHopeless(refusal)) {
       this.life.end(new RefusalError(refusal));
     } else if (refusal?.code === Refusal_Code.SEQUENCE_GAP && this.#accepted[0]) {
@@ -232,27 +243,28 @@ export class Outbox {
     let overtaken = false;
     for (const [i, flight] of batch.entries()) {
       const receipt = receipts[i];
-      flight.refusal = undefined;
-      if (receipt?.repeated && !flight.doubtful && flight.sent.tag === undefined) {
-        overtaken = true;
-        flight.sent.settle(new TwinError(flight.sent.id));
-        continue;
+      const { sent } = flight;
+      sent.refusal = undefined;
+      if (receipt && SPENT.includes(receipt.status)) {
+        const first = receipt.status !== Receipt_Status.USED && !receipt.repeated;
+        flight.firstIn = first ? logId : flight.firstIn;
+        sent.mayBeTwin = !sent.unique && flight.firstIn !== logId;
+        overtaken ||= !first && !flight.doubtful;
       }
       switch (receipt?.status) {
         case Receipt_Status.ACCEPTED:
           this.#accepted.push(Object.assign(flight, { doubtful: true, ticket: receipt.ticket, log: logId, due }));
-          flight.sent.accept();
+          sent.accept();
           break;
         case Receipt_Status.POSTED:
           this.reader.saw({ height: receipt.height });
-          flight.sent.settle("posted");
+          sent.settle("posted");
           break;
         case Receipt_Status.USED:
-          overtaken ||= !flight.doubtful;
-          flight.sent.settle(flight.doubtful ? "used" : "taken");
+          sent.settle("used");
           break;
         case Receipt_Status.REFUSED:
-          flight.refusal = receipt.refusal ?? create(RefusalSchema);
+          sent.refusal = new RefusalError(receipt.refusal ?? create(RefusalSchema));
           again.push(flight);
           break;
         default:

@@ -1,5 +1,6 @@
 import { type CallOptions, type Life, onDeadline, sleep, toError } from "./deadline.js";
-import { isNotFound, NotTakenError, TwinError, UnknownFateError } from "./errors.js";
+import { isNotFound, NotTakenError, RefusalError, TwinError, UnknownFateError } from "./errors.js";
+import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { Reader } from "./reader.js";
 
@@ -18,18 +19,23 @@ export interface Sent {
   outcome(options?: CallOptions): Promise<Transaction>;
 }
 
-/**
- * How a transaction left its signer. `used`: its number is spent, maybe by an earlier attempt.
- * `taken`: its number is spent, and there was no such attempt.
- */
-export type Fate = "posted" | "used" | "taken" | NotTakenError | TwinError | UnknownFateError;
+/** How a transaction left its signer. `used`: its number is spent, and only a verifier can tell by what. */
+export type Fate = "posted" | "used" | NotTakenError | UnknownFateError;
 
 /** The caller's side of a transaction. The signer reports to it with accept and settle. */
 export class Tracker implements Sent {
   /** Lets the signer give the transaction up, if it can, just before a wait would end with no answer. */
   lastCall: (() => void) | undefined;
-  /** The start of its signature, in hex, if that is random and so tells it from a twin. */
-  tag: string | undefined;
+  /** The start of its signature, in hex. */
+  tag = "";
+  /** Whether no other program can have made the same signature. */
+  unique = false;
+  /** Its signature is not unique, and the sequencers may have had the same bytes from another program first. */
+  mayBeTwin = false;
+  /** Why its signer offered an empty transaction under its number, after it had left. */
+  withdrawn: Error | undefined;
+  /** Why its last attempt was refused. */
+  refusal: RefusalError | undefined;
   #accepted = false;
   #fate: Fate | undefined;
   #waiters: Set<() => void> | undefined;
@@ -51,13 +57,18 @@ export class Tracker implements Sent {
     return this.#fate !== undefined;
   }
 
+  /** What the sequencers say of its number may be about another transaction. */
+  get #contested(): boolean {
+    return this.mayBeTwin || this.withdrawn !== undefined;
+  }
+
   accept(): void {
-    this.#accepted ||= !this.settled; // once given up, what is accepted is its stand-in
+    this.#accepted ||= !this.settled && !this.#contested;
     this.#waiters?.forEach((check) => check());
   }
 
   settle(fate: Fate): void {
-    this.#fate ??= fate;
+    this.#fate ??= fate === "posted" && this.#contested ? "used" : fate;
     this.lastCall = undefined;
     this.#waiters?.forEach((check) => check());
   }
@@ -76,7 +87,7 @@ export class Tracker implements Sent {
 
   async #wait(enough: () => boolean, options: CallOptions = {}): Promise<void> {
     const rest = await this.#until(enough, options);
-    if (!enough() && (this.#fate === "used" || this.#fate === "taken")) {
+    if (!enough() && this.#fate === "used") {
       await this.#lookUp(rest);
     }
   }
@@ -96,7 +107,8 @@ export class Tracker implements Sent {
         waiters.add(check);
         const stop = onDeadline(timeoutMs, signal, (cause) => {
           this.lastCall?.();
-          reject(new UnknownFateError(this.id, cause));
+          const why = this.refusal ? new Error(`${cause.message}; it was ${this.refusal.message}`, { cause }) : cause;
+          reject(new UnknownFateError(this.id, why));
         });
         leave = () => {
           stop();
@@ -104,10 +116,19 @@ export class Tracker implements Sent {
         };
       }).finally(() => leave?.());
     }
+    const rest = { signal, timeoutMs: Math.max(0, Math.round(timeoutMs - (performance.now() - began))) };
     if (!enough() && this.#fate instanceof Error) {
-      throw this.#fate;
+      const fate = this.#fate;
+      const revoked = fate.cause instanceof RefusalError && fate.cause.refusal.code === Refusal_Code.REVOKED_KEY;
+      throw revoked && (await this.#revokedFirst(rest)) ? new NotTakenError(toError(fate.cause)) : fate;
     }
-    return { signal, timeoutMs: Math.max(0, Math.round(timeoutMs - (performance.now() - began))) };
+    return rest;
+  }
+
+  /** Whether a verifier shows the key revoked with this number unused, so that it can have no effect. */
+  async #revokedFirst(options: CallOptions): Promise<boolean> {
+    const key = (await this.#reader.key(this.key, options).catch(() => undefined))?.key;
+    return key !== undefined && key.revoked && key.nextSequence <= this.sequence;
   }
 
   /** Asks a verifier which transaction used up the sequence number. */
@@ -129,17 +150,18 @@ export class Tracker implements Sent {
       });
     if (found.id !== this.id) {
       const cause = `its sequence number ${this.sequence} went to transaction ${found.id}`;
-      throw new NotTakenError(new Error(`${cause}; is another program using the key?`));
+      throw new NotTakenError(this.withdrawn ?? new Error(`${cause}; is another program using the key?`));
     }
-    const tagged = this.tag !== undefined && found.signatureTag !== "";
-    if (tagged ? found.signatureTag !== this.tag : this.#fate === "taken") {
+    if (found.signatureTag === "") {
+      const cause = "it ran once, and the verifier did not record whose signature it bore";
+      throw new UnknownFateError(this.id, new Error(cause));
+    }
+    if (found.signatureTag !== this.tag) {
       throw new TwinError(this.id);
     }
-    if (!tagged && this.tag !== undefined && this.#fate === "used") {
-      throw new UnknownFateError(
-        this.id,
-        new Error("it ran once, and the verifier did not record whose signature it bore"),
-      );
+    if (this.mayBeTwin) {
+      const cause = "it ran once, and without signAfresh the key cannot tell whether another program sent it";
+      throw new UnknownFateError(this.id, new Error(cause));
     }
     return found;
   }

@@ -83,8 +83,9 @@ export class Signer {
    * Numbers 1 to 256 operations as one transaction, and queues it. It waits only while the queue is full.
    * If it fails, nothing was sent.
    *
-   * If the options' time ends while every attempt has been refused, as under overload, the signer gives the
-   * transaction up with a `NotTakenError`. Otherwise it resends the same bytes until it knows, or is closed.
+   * If the options' time ends while every attempt has been refused, as under overload, the signer offers an empty
+   * transaction under the same number. Its fate is unknown until one of the two is posted. Otherwise the signer
+   * resends the same bytes until it knows, or is closed.
    */
   async send(operations: Operation | readonly Operation[], options: SendOptions = {}): Promise<Sent> {
     const list = "kind" in operations ? [operations] : operations;
@@ -201,7 +202,8 @@ export class Signer {
     try {
       const { key } = this.#parts;
       const signature = await (key.signAfresh ? key.signAfresh(message) : key.sign(message));
-      if (sent && key.signAfresh) {
+      if (sent) {
+        sent.unique = key.signAfresh !== undefined;
         sent.tag = bytesToHex(signature.subarray(0, SIGNATURE_TAG_BYTES));
       }
       return withSignature(message, signature);

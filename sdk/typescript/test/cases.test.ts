@@ -67,6 +67,9 @@ function wordFor(error: unknown): string {
   if (error instanceof quayside.OutcomeError) {
     return error.outcome;
   }
+  if (error instanceof quayside.UnknownFateError) {
+    return "unknown";
+  }
   if (error instanceof quayside.OtherChainError) {
     return "other_chain";
   }

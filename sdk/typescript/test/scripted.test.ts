@@ -10,6 +10,7 @@ import {
   importKey,
   openAccount,
   placeOrder,
+  type Sent,
   sequencer,
   type SigningKey,
   signTransaction,
@@ -34,6 +35,11 @@ const { Receipt_Status: Status, Refusal_Code: Refused } = sequencer;
 const key = await importKey(vectorPem);
 const pay = (units: number) => transfer(9, { asset: 0, units });
 const body = (tx: Buffer) => tx.subarray(0, -64).toString("hex");
+const endOf = (wait: Promise<unknown>) =>
+  wait.then(
+    () => "paid",
+    (error: unknown) => (error as Error).name,
+  );
 const posted: Receipt = { status: Status.POSTED, height: 77n };
 const refused = (code: sequencer.Refusal_Code): Receipt => ({
   status: Status.REFUSED,
@@ -115,30 +121,81 @@ test("a lost or unknown answer is settled with the same bytes, even past the dea
   assert.equal(new Set(requests.flat().map((tx) => tx.toString("hex"))).size, 1);
 });
 
-test("a transaction refused until its deadline is swapped for nothing, and later ones keep their numbers", async (t) => {
-  let full = true;
-  const { signer, requests } = await scripted(t, { receipt: () => (full ? refused(Refused.OVERLOADED) : posted) });
-  const stop = new AbortController();
-  const first = await signer.send(pay(1), { signal: stop.signal });
-  const second = await signer.send(pay(2));
-  await eventually(() => requests.length > 1);
-  stop.abort();
-  await assert.rejects(first.posted(), { name: "NotTakenError", message: /OVERLOADED/ });
-  full = false;
-  await second.posted();
-  assert.deepEqual([...new Set(requests.flat().map(body))].sort(), ["070001000300", "070001000901", "070101000902"]);
-  await assert.rejects(first.accepted(), { name: "NotTakenError" });
+const tagOf = (tx?: Buffer) => tx?.subarray(-64, -60).toString("hex");
+
+test("a transaction refused until its deadline is swapped for nothing, and the chain tells which ran", async (t) => {
+  for (const ran of ["the payment", "nothing"]) {
+    let full = true;
+    const { signer, requests } = await scripted(t, {
+      receipt: () => (full ? refused(Refused.OVERLOADED) : posted),
+      verifier: {
+        getTransaction: () => ({
+          transaction: ran === "nothing" ? { id: "another" } : { id: first.id, signatureTag: tagOf(requests[0]?.[0]) },
+        }),
+      },
+    });
+    const stop = new AbortController();
+    const first: Sent = await signer.send(pay(1), { signal: stop.signal });
+    const second = await signer.send(pay(2));
+    await eventually(() => requests.length > 1);
+    stop.abort();
+    await eventually(() => requests.flat().map(body).includes("070001000300"));
+    await assert.rejects(first.posted({ timeoutMs: 0 }), { name: "UnknownFateError", message: /OVERLOADED/ });
+    full = false;
+    await second.posted();
+    assert.deepEqual([...new Set(requests.flat().map(body))].sort(), ["070001000300", "070001000901", "070101000902"]);
+    const ending = first.accepted();
+    await (ran === "nothing" ? assert.rejects(ending, { name: "NotTakenError", message: /OVERLOADED/ }) : ending);
+  }
 });
 
-test("execute says not taken if its time ends between two refusals", async (t) => {
+test("execute says unknown if its time ends between two refusals", async (t) => {
   const stop = new AbortController();
-  const { signer } = await scripted(t, {
-    receipt: () => ({ status: Status.REFUSED, refusal: { code: Refused.OVERLOADED, retryAfterMs: 4000 } }),
-  });
+  const { signer, requests } = await scripted(t, { receipt: () => refused(Refused.OVERLOADED) });
   const ending = signer.execute(pay(1), { signal: stop.signal });
-  await sleep(1500);
+  await eventually(() => requests.length > 1);
   stop.abort();
-  await assert.rejects(ending, { name: "NotTakenError", message: /OVERLOADED/ });
+  await assert.rejects(ending, { name: "UnknownFateError", message: /OVERLOADED/ });
+});
+
+test("only a verifier can show that a key was revoked first", async (t) => {
+  for (const [key, name] of [
+    [{}, "UnknownFateError"],
+    [{ revoked: true, nextSequence: 1n }, "UnknownFateError"],
+    [{ revoked: true }, "NotTakenError"],
+  ] as const) {
+    const verifier = { getKey: () => ({ key }) };
+    const { signer } = await scripted(t, { receipt: () => refused(Refused.REVOKED_KEY), verifier });
+    await assert.rejects(signer.execute(pay(1)), { name, message: /REVOKED_KEY/ });
+  }
+});
+
+test("a key whose signatures never differ is told that it paid only if its copy came first", async (t) => {
+  const lost = { status: Status.UNKNOWN };
+  const accepted = { status: Status.ACCEPTED, ticket: 1n };
+  const used = { status: Status.USED };
+  const stories: [Receipt[], string][] = [
+    [[posted], "paid"],
+    [[lost, posted], "paid"],
+    [[accepted, used], "paid"],
+    [[lost, { ...posted, repeated: true }], "UnknownFateError"],
+    [[lost, { ...accepted, repeated: true }, used], "UnknownFateError"],
+    [[lost, used], "UnknownFateError"],
+    // A sequencer can say these of a payment that it posts, so they must not invite a second.
+    [[used], "UnknownFateError"],
+    [[{ ...posted, repeated: true }], "UnknownFateError"],
+  ];
+  for (const [receipts, want] of stories) {
+    const { signer, requests } = await scripted(t, {
+      key: { publicKey: key.publicKey, sign: (message) => key.sign(message) },
+      receipt: (_, request) => receipts[request - 1] ?? posted,
+      verifier: { getTransaction: () => ({ transaction: { id: sent.id, signatureTag: tagOf(requests[0]?.[0]) } }) },
+    });
+    const sent: Sent = await signer.send(pay(1));
+    for (const wait of [sent.accepted(), sent.posted(), sent.outcome()].map(endOf)) {
+      assert.equal(await wait, want, `after ${receipts.map(({ status }) => status).join()}`);
+    }
+  }
 });
 
 test("a mark of another log covers nothing, so what is overdue is sent again", async (t) => {
@@ -149,7 +206,7 @@ test("a mark of another log covers nothing, so what is overdue is sent again", a
   assert.deepEqual(requests[1], requests[0]);
 });
 
-test("closing says unknown of what was accepted, and a hopeless refusal says not taken", async (t) => {
+test("closing says unknown of what was accepted, and so does a hopeless refusal", async (t) => {
   const open = await scripted(t, { receipt: () => ({ status: Status.ACCEPTED, ticket: 1n }) });
   const sent = await open.signer.send(pay(1));
   await sent.accepted();
@@ -158,8 +215,8 @@ test("closing says unknown of what was accepted, and a hopeless refusal says not
   await assert.rejects(sent.posted(), { name: "UnknownFateError", message: /closed/ });
   await assert.rejects(open.signer.send(pay(1)), { name: "NotTakenError", message: /closed/ });
 
-  const { signer } = await scripted(t, { receipt: () => refused(Refused.REVOKED_KEY) });
-  await assert.rejects(signer.execute(pay(1)), { name: "NotTakenError", message: /REVOKED_KEY/ });
+  const { signer } = await scripted(t, { receipt: () => refused(Refused.BAD_SIGNATURE) });
+  await assert.rejects(signer.execute(pay(1)), { name: "UnknownFateError", message: /BAD_SIGNATURE/ });
 });
 
 test("closing while a request is open says unknown", async (t) => {
@@ -256,7 +313,7 @@ test("a twin is told from the signer's own transaction after a lost answer", asy
           const twin = { chainId: vectors.chain, domain: "T", key: 7, sequence: 0, operations: [pay(1)] } as const;
           const { id, bytes } = await signTransaction(key, twin);
           const tx: Buffer | undefined = ran === "a twin" ? Buffer.from(bytes) : requests[0]?.[0];
-          return { transaction: { id, signatureTag: tx?.subarray(-64, -60).toString("hex") } };
+          return { transaction: { id, signatureTag: tagOf(tx) } };
         },
       },
     });

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger/wallet"
+)
+
+// rankedDuels is the edition of the dispute game that has no reserves.
+const rankedDuels = 1
+
+// ledgerCall is a ledger transaction before it is numbered and signed. What the ledger
+// would refuse is found out first, since a refusal after signing leaves its fate unknown.
+type ledgerCall struct {
+	kind   byte
+	asset  uint8
+	amount uint64 // what it takes from the signer, apart from fees
+	forces bool   // it carries a forced transaction, and no money
+	body   func(sequence uint64) ledgerBody
+}
+
+func (c *Client) checkOpen(what ledgerCall, now *api.LedgerGetCursorsResponse) error {
+	// An item must be able to wait its longest in the inbox before data pauses.
+	closes := func(pause uint64) bool { return pause != 0 && now.Height+1+c.genesis.Limits.InboxBlocks >= pause }
+	switch {
+	case what.kind == wallet.KindInbox && (closes(now.UpgradeHeight) || closes(now.GameMoveHeight)):
+		return errors.New("the ledger's inbox is paused for an upgrade or an amendment, until the batches before it are final")
+	case what.kind == wallet.KindInbox && now.Backlogged:
+		return fmt.Errorf("the ledger's inbox is paused until batch %d is decided", now.FinalBatch+1)
+	case what.kind == wallet.KindReserve && now.GameEdition == rankedDuels && now.GameMoveHeight == 0:
+		return errors.New("money can be reserved once a decree has scheduled the open game")
+	}
+	return nil
+}
+
+func (c *Client) checkFunds(what ledgerCall, payer Address, balances []uint64) error {
+	if int(what.asset) >= len(c.genesis.Assets) {
+		return fmt.Errorf("the chain has no asset %d", what.asset)
+	}
+	if what.amount == 0 && !what.forces {
+		return errors.New("the amount is 0")
+	}
+	costs := []uint64{c.genesis.Fees.Ledger, c.Tip}
+	if what.kind == wallet.KindInbox {
+		costs = append(costs, c.genesis.Fees.InboxItem)
+	}
+	need := make([]uint64, len(c.genesis.Assets))
+	need[what.asset] = what.amount
+	for _, cost := range costs {
+		need[genesis.BondAsset] += min(cost, math.MaxUint64-need[genesis.BondAsset])
+	}
+	have := append(balances, make([]uint64, len(need))...)
+	for asset := range need {
+		if need[asset] > have[asset] {
+			return fmt.Errorf("insufficient funds: %s needs %s on the ledger, fees included, and has %s",
+				payer.Short(), c.FormatAmount(uint8(asset), need[asset]), c.FormatAmount(uint8(asset), have[asset]))
+		}
+	}
+	return nil
+}
