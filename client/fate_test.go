@@ -29,21 +29,25 @@ type hoarder struct {
 	posted []byte
 }
 
+// hoarderIntake is called with no network, so that no attempt can time out and be in doubt.
 type hoarderIntake struct {
-	*fakeSequencer
+	sequencer
 	*hoarder
 }
 
 func hoarding(t *testing.T, refusal api.Refusal_Code, key *api.Key) (*hoarder, *Signer) {
-	h, mux := &hoarder{refusal: refusal, key: key, offered: make(chan []byte, 10), seen: map[string]bool{}}, http.NewServeMux()
-	mux.Handle(apiconnect.NewSequencerServiceHandler(hoarderIntake{new(fakeSequencer), h}))
+	h := &hoarder{refusal: refusal, key: key, offered: make(chan []byte, 10), seen: map[string]bool{}}
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewSequencerServiceHandler(new(fakeSequencer)))
 	mux.Handle(apiconnect.NewVerifierServiceHandler(h))
-	return h, signerOf(t, among(t, mux))
+	c := among(t, mux)
+	c.sequencers.nodes[0] = hoarderIntake{c.sequencers.nodes[0], h}
+	return h, signerOf(t, c)
 }
 
 func (h hoarderIntake) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
-	h.hoarder.mu.Lock()
-	defer h.hoarder.mu.Unlock()
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	out := new(api.SubmitResponse)
 	for _, tx := range r.Transactions {
 		if !h.seen[string(tx)] {
@@ -123,10 +127,7 @@ func TestClosingASignerDoesNotCallBackWhatWasRefused(t *testing.T) {
 	first, err := s.Send(t.Context(), Transfer(1, 0, 5))
 	require.NoError(t, err)
 	<-node.offered
-	_, err = s.Send(t.Context(), Transfer(2, 0, 6))
-	require.NoError(t, err)
-	<-node.offered // so the first has been refused
-	s.Close()
+	s.Close() // the refusal is on its way, and is read all the same
 	wantUnknown(t, first.Posted(t.Context()))
 	_, err = s.Send(t.Context(), Transfer(1, 0, 5))
 	require.ErrorIs(t, err, ErrNotTaken)

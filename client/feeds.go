@@ -134,7 +134,7 @@ func receive[Node, Request, T any](ctx context.Context, node Node,
 	defer cancel()
 	silence := time.AfterFunc(feedSilence, cancel)
 	defer silence.Stop()
-	stream, err := open(node, ctx, request)
+	stream, err := open(node, onProgress(ctx, func() { silence.Reset(feedSilence) }), request)
 	if err != nil {
 		return err
 	}

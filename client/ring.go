@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// attemptTimeout is the longest that one node may take over a call.
+	// attemptTimeout is the longest that one node may be silent in a call.
 	attemptTimeout = 20 * time.Second
 	// hedgeAfter is how long a read waits for one node before it also asks the next.
 	hedgeAfter = 500 * time.Millisecond
@@ -36,7 +36,7 @@ func (r *ring[Node]) fill(role string, h connect.HTTPClient, addresses []string,
 ) {
 	r.role, r.addresses = role, addresses
 	for _, address := range addresses {
-		r.nodes = append(r.nodes, dial(h, call.URL(address), call.Bounded(maxBytes)))
+		r.nodes = append(r.nodes, dial(reporting{h}, call.URL(address), call.Bounded(maxBytes)))
 	}
 	r.turn.Store(uint64(rand.Uint32()))
 }
@@ -128,7 +128,8 @@ type reply[T any] struct {
 
 // ask is try for a call with no effect. It keeps after each node by itself, and
 // starts on the next as soon as one fails. While all are slow it doubles their
-// number, so frozen nodes hold up little, however many there are. It settles
+// number, so frozen nodes hold up little, however many there are. Past the second it asks
+// no more while an answer is arriving, since they would share the line. It settles
 // for a stale answer only if no node soon has a better one.
 func ask[Node, T any](ctx context.Context, r *ring[Node], call func(context.Context, Node) (value T, stale bool, err error)) (none T, _ error) {
 	if len(r.nodes) == 0 {
@@ -142,14 +143,15 @@ func ask[Node, T any](ctx context.Context, r *ring[Node], call func(context.Cont
 	var stale *reply[T]
 	last := errors.New("silent")
 	lacking := unknowing{}
-	for finished, overdue := 0, false; ; {
-		if asked < len(r.nodes) {
+	var arriving atomic.Bool
+	for finished, overdue, widen := 0, false, true; ; {
+		if asked < len(r.nodes) && widen {
 			want := asked + 1
 			if overdue {
 				want = min(2*asked, len(r.nodes))
 			}
 			for ; asked < want; asked++ {
-				go pester(ctx, r, first+uint64(asked), call, replies)
+				go pester(ctx, r, first+uint64(asked), call, &arriving, replies)
 			}
 			overdue = false
 			hedge.Reset(hedgeAfter)
@@ -163,8 +165,11 @@ func ask[Node, T any](ctx context.Context, r *ring[Node], call func(context.Cont
 			}
 			return none, r.silent(ctx, last)
 		case <-hedge.C:
-			overdue = true
+			overdue = !arriving.Swap(false) || asked == 1
+			widen = overdue
+			hedge.Reset(hedgeAfter)
 		case got := <-replies:
+			widen = true
 			switch {
 			case got.usable() && !got.stale:
 				r.turn.CompareAndSwap(first, got.turn)
@@ -211,12 +216,19 @@ func (r *reply[T]) settle(lacking unknowing) (none T, _ error) {
 }
 
 // pester calls one node until it has said all that it can, and reports each attempt.
-func pester[Node, T any](ctx context.Context, r *ring[Node], turn uint64, call func(context.Context, Node) (T, bool, error), replies chan<- reply[T]) {
+func pester[Node, T any](ctx context.Context, r *ring[Node], turn uint64, call func(context.Context, Node) (T, bool, error),
+	arriving *atomic.Bool, replies chan<- reply[T],
+) {
 	for wait := (backoff{}); ; {
 		got := reply[T]{turn: turn}
-		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		got.value, got.stale, got.err = call(attempt, r.nodes[r.at(turn)])
-		cancel()
+		attempt, cancel := context.WithCancelCause(ctx)
+		silence := time.AfterFunc(attemptTimeout, func() { cancel(context.DeadlineExceeded) })
+		got.value, got.stale, got.err = call(onProgress(attempt, func() {
+			arriving.Store(true)
+			silence.Reset(attemptTimeout)
+		}), r.nodes[r.at(turn)])
+		silence.Stop()
+		cancel(nil)
 		select {
 		case replies <- got:
 		case <-ctx.Done():

@@ -17,6 +17,8 @@ const (
 	// Limits of one request, within the sequencer's 4,096 transactions and 1 MiB.
 	requestTxs   = 4096
 	requestBytes = 960 << 10
+	// leastRequestBytes is how far requests shrink on a line that is too slow for a full one.
+	leastRequestBytes = 4 << 10
 	// overdueBlocks after its acceptance, a transaction that no mark has covered
 	// is sent again. The answer settles it even if the marks come from a node that is cut off.
 	overdueBlocks = 4
@@ -52,6 +54,7 @@ type sender struct {
 	waiting  []*flight // not accepted, in sequence order
 	accepted []*flight // not posted, oldest acceptance first
 	patience time.Duration
+	maxBytes int // of a request
 }
 
 func (s *sender) run() {
@@ -113,7 +116,8 @@ func (s *sender) submit(node sequencer) error {
 	mark, _ := s.client.postedMark()
 	s.pass(mark)
 	request := &api.SubmitRequest{ChainId: s.client.chain[:]}
-	for size, i := 0, 0; i < min(len(s.waiting), requestTxs) && size < requestBytes; i++ {
+	size := 0
+	for i := 0; i < min(len(s.waiting), requestTxs) && size < s.maxBytes; i++ {
 		s.giveUpIfUnwanted(s.waiting[i])
 		request.Transactions = append(request.Transactions, s.waiting[i].bytes)
 		size += len(s.waiting[i].bytes) + 4
@@ -123,7 +127,7 @@ func (s *sender) submit(node sequencer) error {
 	defer cancel()
 	began := time.Now()
 	response, err := node.Submit(ctx, request)
-	s.patience = min(max(2*time.Since(began), leastPatience), attemptTimeout)
+	s.adapt(size, time.Since(began), err == nil)
 	if err == nil && len(response.Receipts) != len(batch) {
 		err = fmt.Errorf("%d receipts for %d transactions", len(response.Receipts), len(batch))
 	}
@@ -137,6 +141,16 @@ func (s *sender) submit(node sequencer) error {
 		return err
 	}
 	return s.take(batch, response)
+}
+
+// adapt fits the next request's time and size to how long the last one took.
+func (s *sender) adapt(size int, took time.Duration, answered bool) {
+	s.patience = min(max(2*took, leastPatience), attemptTimeout)
+	if took >= attemptTimeout {
+		s.maxBytes = max(size/4, leastRequestBytes)
+	} else if answered && size >= s.maxBytes && took < attemptTimeout/4 {
+		s.maxBytes = min(2*s.maxBytes, requestBytes)
+	}
 }
 
 // giveUpIfUnwanted swaps a transaction whose time is up, and that no node admits to having, for one that does

@@ -70,7 +70,7 @@ func (c *Client) SignerFor(ctx context.Context, key ed25519.PrivateKey, entry *a
 	}
 	s.standing.Store(at)
 	s.life, s.stop = context.WithCancelCause(c.life)
-	go (&sender{Signer: s, patience: leastPatience}).run()
+	go (&sender{Signer: s, patience: leastPatience, maxBytes: requestBytes}).run()
 	return s, nil
 }
 

@@ -11,15 +11,24 @@ const MAX_BYTES = 32 << 20;
 const MAX_PARTS = 1 << 19;
 /** On a feed, a byte of flags and four of length come before each message. */
 const PREFIX_BYTES = 5;
+/** So much of an answer shows a slow line, and not a frozen node. */
+const PROGRESS_BYTES = 16 << 10;
 
 /** The chain whose answers a client takes. While it connects, it may not know the id yet. */
 export interface Pin {
   chainId?: string;
 }
 
-/** Returns a fetch that fails on an answer from another chain, or on one that is too large. */
-export function checkedFetch(service: DescService, pin: Pin, fetch?: typeof globalThis.fetch): typeof globalThis.fetch {
-  const methods = new Map(service.methods.map((method) => [method.name, method]));
+/**
+ * Returns a fetch that fails on an answer from another chain, or on one that is too large.
+ * While a long answer arrives, it calls `progress` now and then.
+ */
+export function checkedFetch(
+  service: DescService,
+  pin: Pin,
+  fetch: typeof globalThis.fetch | undefined,
+  progress: () => void,
+): typeof globalThis.fetch {
   return async (url, init) => {
     const response = await (fetch ?? globalThis.fetch)(url, init);
     const wrong = wrongChain(response, pin);
@@ -27,9 +36,12 @@ export function checkedFetch(service: DescService, pin: Pin, fetch?: typeof glob
       void response.body?.cancel().catch(() => undefined);
       throw wrong;
     }
-    const method = methods.get((url instanceof Request ? url.url : String(url)).split("/").at(-1) ?? "");
+    const called = (url instanceof Request ? url.url : String(url)).split("/").at(-1);
+    const method = service.methods.find(({ name }) => name === called);
     const output = response.ok ? method?.output : undefined;
-    const body = response.body?.pipeThrough(bounded(output, response.ok && method?.methodKind !== "unary"));
+    const check = bounded(output, response.ok && method?.methodKind !== "unary", progress);
+    // Node's fetch can forget its signal at a garbage collection, so the pipe is what closes the connection.
+    const body = response.body?.pipeThrough(check, { signal: init?.signal ?? undefined });
     return new Response(body, { status: response.status, headers: [...response.headers] });
   };
 }
@@ -48,9 +60,14 @@ function wrongChain({ headers, status }: Response, { chainId }: Pin): Error | un
 }
 
 /** Passes on whole messages: a feed's one by one, and otherwise the body as one. */
-function bounded(output: DescMessage | undefined, feed: boolean): TransformStream<Uint8Array, Uint8Array> {
+function bounded(
+  output: DescMessage | undefined,
+  feed: boolean,
+  progress: () => void,
+): TransformStream<Uint8Array, Uint8Array> {
   let held: Uint8Array[] = [];
   let size = 0;
+  let unreported = 0;
   let wanted = feed ? PREFIX_BYTES : Infinity;
   const checkSize = (bytes: number) => {
     if (bytes > MAX_BYTES) {
@@ -67,6 +84,11 @@ function bounded(output: DescMessage | undefined, feed: boolean): TransformStrea
     transform(chunk, next) {
       held.push(chunk);
       size += chunk.length;
+      unreported += chunk.length;
+      if (unreported >= PROGRESS_BYTES) {
+        unreported = 0;
+        progress();
+      }
       while (size >= wanted) {
         const bytes = join();
         held = [bytes];

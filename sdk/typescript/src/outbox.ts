@@ -12,13 +12,14 @@ import {
   type SubmitResponse,
 } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Reader } from "./reader.js";
-import { advisedWaitMs, type Attempt, isFinal, otherChain } from "./ring.js";
+import { advisedWaitMs, type Attempt, ATTEMPT_MS, isFinal, otherChain } from "./ring.js";
 import type { Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
 
 /** Limits of one request, within the sequencer's 4,096 transactions and 1 MiB. */
 const REQUEST_TRANSACTIONS = 4096;
 const REQUEST_BYTES = 960 << 10;
+const LEAST_REQUEST_BYTES = 4 << 10;
 const BYTES_PER_FIELD = 4;
 /**
  * This many blocks after its acceptance, a transaction that no mark has covered is sent again.
@@ -64,6 +65,8 @@ export class Outbox {
   #waiting: Flight[] = [];
   /** Not posted, in sequence order. */
   #accepted: Flight[] = [];
+  /** Fetch shows no progress of an upload, so on a slow line requests shrink until they fit a node's time. */
+  #requestBytes = REQUEST_BYTES;
   #running = false;
   #wake: (() => void) | undefined;
   readonly #chainId: Uint8Array;
@@ -169,17 +172,17 @@ export class Outbox {
   }
 
   /** Returns the signed transactions at the head of the queue that fit in one request. */
-  #nextBatch(): { batch: Flight[]; transactions: Uint8Array[] } {
+  #nextBatch(): { batch: Flight[]; transactions: Uint8Array[]; size: number } {
     const transactions = [];
     let size = 0;
     for (const flight of this.#waiting) {
-      if (!flight.bytes || transactions.length === REQUEST_TRANSACTIONS || size >= REQUEST_BYTES) {
+      if (!flight.bytes || transactions.length === REQUEST_TRANSACTIONS || size >= this.#requestBytes) {
         break;
       }
       transactions.push(flight.bytes);
       size += flight.bytes.length + BYTES_PER_FIELD;
     }
-    return { batch: this.#waiting.slice(0, transactions.length), transactions };
+    return { batch: this.#waiting.slice(0, transactions.length), transactions, size };
   }
 
   /**
@@ -206,17 +209,24 @@ export class Outbox {
     call.signal.throwIfAborted();
     this.#requeueOverdue();
     this.#waiting.slice(0, REQUEST_TRANSACTIONS).forEach((flight) => this.#giveUpIfUnwanted(flight));
-    const { batch, transactions } = this.#nextBatch();
+    const { batch, transactions, size } = this.#nextBatch();
     if (batch.length === 0) {
       return { overtaken: false, pauseMs: 0 };
     }
     // While the request is open, any of them may be taken.
     const certain = batch.filter((flight) => !flight.doubtful);
     certain.forEach((flight) => (flight.left = flight.doubtful = true));
+    const began = performance.now();
     const response = await node.submit({ chainId: this.#chainId, transactions }, call).catch((error: unknown) => {
       certain.forEach((flight) => (flight.doubtful = !isFinal(error) && !otherChain(error)));
+      if (call.signal.aborted) {
+        this.#requestBytes = Math.max(size / 4, LEAST_REQUEST_BYTES);
+      }
       throw error;
     });
+    if (size >= this.#requestBytes && performance.now() - began < ATTEMPT_MS / 4) {
+      this.#requestBytes = Math.min(2 * this.#requestBytes, REQUEST_BYTES);
+    }
     if (response.receipts.length !== batch.length) {
       throw new Error(`it gave ${response.receipts.length} receipts for ${batch.length} transactions`);
     }

@@ -268,16 +268,20 @@ export class Reader {
   }
 
   /** Yields a market's whole book: now, after each change, and at least once a second. */
-  async *watchBook(name: string | number, { signal }: Pick<FeedOptions, "signal"> = {}): AsyncGenerator<Book, void> {
+  watchBook(name: string | number, { signal }: Pick<FeedOptions, "signal"> = {}): AsyncGenerator<Book, void> {
+    return this.until(signal, (ending) => this.#followBook(name, ending));
+  }
+
+  async *#followBook(name: string | number, signal: AbortSignal): AsyncGenerator<Book, void> {
     const market = this.#marketId(name);
-    const start = await this.book(name, { depth: LONGEST_LIST, signal });
+    const start = await this.book(name, { depth: LONGEST_LIST, signal, timeoutMs: Infinity });
     if (start.more) {
       throw new RangeError(`the book of ${name} has over ${LONGEST_LIST} levels on a side; poll book() for its top`);
     }
     const first = start.position?.transactions ?? 0n;
     let book: Book = { bids: start.bids, asks: start.asks, next: first, freshness: start.freshness };
     yield book;
-    const feed = this.#feed({ from: first, signal }, (node, from, call) => node.watchBook({ from, market }, call));
+    const feed = this.#resume(signal, first, (node, from, call) => node.watchBook({ from, market }, call));
     for await (const { changes, next, freshness } of feed) {
       const bids = changed(book.bids, OrderSide.BUY, changes);
       book = { bids, asks: changed(book.asks, OrderSide.SELL, changes), next, freshness };
@@ -364,7 +368,7 @@ export class Reader {
     open: (node: Verifier, from: bigint, attempt: Attempt) => AsyncIterable<T>,
   ): AsyncGenerator<T, void> {
     // The start is fixed first, so that a node that fails before its first message leaves no gap.
-    const first = from ?? (await this.escrow({ signal })).position?.transactions ?? 0n;
+    const first = from ?? (await this.escrow({ signal, timeoutMs: Infinity })).position?.transactions ?? 0n;
     let next = first;
     let height = 0n;
     const stale = (message: T) => message.freshness?.stale === true;

@@ -6,8 +6,8 @@ import { onDeadline, sleep, toError } from "./deadline.js";
 import { DeadlineError, InputError, isDropped, OtherChainError, RefusalError } from "./errors.js";
 import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 
-/** How long one node may take over a call, or be silent on a feed, before the next is asked. */
-const ATTEMPT_MS = 5000;
+/** How long one node may be silent, in a call or on a feed, before the next is asked. */
+export const ATTEMPT_MS = 5000;
 const FIRST_BACKOFF_MS = 20;
 const LONGEST_BACKOFF_MS = 500;
 /** Keeps one node from silencing a client for good. */
@@ -66,6 +66,33 @@ class Failures {
   last = "";
 }
 
+/** Ends one attempt once its node has been silent for too long, or its caller's signal fires. */
+class Patience {
+  readonly attempt = new AbortController();
+  #stop: (() => void) | undefined;
+
+  constructor(private readonly signal: AbortSignal) {
+    this.start();
+  }
+
+  start(): void {
+    this.#stop?.();
+    this.#stop = onDeadline(ATTEMPT_MS, this.signal, (cause) => this.attempt.abort(cause));
+  }
+
+  /** Gives the node its whole time again, if the time is running. */
+  renew(): void {
+    if (this.#stop) {
+      this.start();
+    }
+  }
+
+  stop(): void {
+    this.#stop?.();
+    this.#stop = undefined;
+  }
+}
+
 /** How a client reaches the nodes of its chain. */
 export interface Link {
   pin: Pin;
@@ -74,22 +101,18 @@ export interface Link {
 
 /** The nodes of one role. Callers stay with one until it fails them. */
 export class Ring<Service extends DescService> {
-  readonly #nodes: { address: string; client: Client<Service> }[];
+  readonly #nodes: { address: string; baseUrl: string }[];
   #turn: number;
 
   constructor(
     private readonly role: string,
-    service: Service,
+    private readonly service: Service,
     addresses: readonly string[],
-    { pin, fetch: plain }: Link,
+    private readonly link: Link,
     firstTurn = Math.floor(Math.random() * 2 ** 30),
   ) {
     this.#turn = firstTurn;
-    const fetch = checkedFetch(service, pin, plain);
-    this.#nodes = addresses.map((address) => ({
-      address,
-      client: createClient(service, createConnectTransport({ baseUrl: urlOf(address), useBinaryFormat: true, fetch })),
-    }));
+    this.#nodes = addresses.map((address) => ({ address, baseUrl: urlOf(address) }));
   }
 
   get size(): number {
@@ -103,17 +126,18 @@ export class Ring<Service extends DescService> {
 
   /** Calls nodes in turn until one gives an answer, or an error that another would give too. */
   async call<T>(signal: AbortSignal, ask: (node: Client<Service>, attempt: Attempt) => Promise<T>): Promise<T> {
-    for (const failures = new Failures(); ;) {
-      const turn = this.#turn;
-      const { client } = this.#node(turn);
-      const attempt = new AbortController();
-      const stop = onDeadline(ATTEMPT_MS, signal, (cause) => attempt.abort(cause));
+    const failures = new Failures();
+    // Other calls move the shared turn too. Following it could bring this one back to a node before it has tried all.
+    for (let turn = this.#turn; ;) {
+      const node = this.#node(turn);
+      const patience = new Patience(signal);
       try {
-        return await ask(client, { signal: attempt.signal });
+        return await ask(this.#dial(node, patience), { signal: patience.attempt.signal });
       } catch (error) {
         await this.#moveOn(turn, error, failures, signal);
+        turn += isCrowded(error) ? 0 : 1;
       } finally {
-        stop();
+        patience.stop();
       }
     }
   }
@@ -129,30 +153,33 @@ export class Ring<Service extends DescService> {
   ): AsyncGenerator<T, never> {
     for (let failures = new Failures(); ;) {
       const turn = this.#turn;
-      const { client } = this.#node(turn);
-      const attempt = new AbortController();
-      const watchSilence = () => onDeadline(ATTEMPT_MS, signal, (cause) => attempt.abort(cause));
-      let stop = watchSilence();
+      const node = this.#node(turn);
+      const patience = new Patience(signal);
       let failure: unknown = new Error("the feed ended");
       try {
-        for await (const message of open(client, { signal: attempt.signal })) {
-          stop(); // a slow reader is not a silent node
+        for await (const message of open(this.#dial(node, patience), { signal: patience.attempt.signal })) {
+          patience.stop(); // a slow reader is not a silent node
           yield message;
           signal.throwIfAborted();
           if (this.size > 1 && unwell(message)) {
             break;
           }
           failures = new Failures();
-          stop = watchSilence();
+          patience.start();
         }
       } catch (error) {
         failure = error;
       } finally {
-        stop();
-        attempt.abort();
+        patience.stop();
+        patience.attempt.abort();
       }
       await this.#moveOn(turn, failure, failures, signal);
     }
+  }
+
+  #dial({ baseUrl }: { baseUrl: string }, patience: Patience): Client<Service> {
+    const fetch = checkedFetch(this.service, this.link.pin, this.link.fetch, () => patience.renew());
+    return createClient(this.service, createConnectTransport({ baseUrl, useBinaryFormat: true, fetch }));
   }
 
   #node(turn: number) {

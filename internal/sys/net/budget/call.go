@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -20,8 +21,9 @@ const (
 	expansion = 3
 	// A modest call has a request of at most modestBytes, on a connection with at most modestCalls.
 	modestBytes, modestCalls = 128 << 10, 64
-	// ReaderPatience is how long a client may take over one message that is sent to it.
+	// ReaderPatience is how long a client may take over one message that is sent to it, or each pieceBytes of a long one.
 	ReaderPatience = 10 * time.Second
+	pieceBytes     = 256 << 10
 )
 
 var errorWriter = connect.NewErrorWriter()
@@ -134,7 +136,20 @@ func (k *call) WriteHeader(status int) {
 }
 
 func (k *call) Write(p []byte) (n int, err error) {
-	k.send(len(p), func() { n, err = k.ResponseWriter.Write(p) })
+	k.send(len(p), func() {
+		for {
+			var wrote int
+			wrote, err = k.ResponseWriter.Write(p[n:min(n+pieceBytes, len(p))])
+			if n += wrote; err != nil || n == len(p) {
+				return
+			}
+			if !k.timer.Reset(ReaderPatience) { // it has fired, and must not again
+				k.timer.Stop()
+				err = os.ErrDeadlineExceeded
+				return
+			}
+		}
+	})
 	return n, err
 }
 
