@@ -55,12 +55,6 @@ func (f *fakeSequencer) Submit(_ context.Context, r *api.SubmitRequest) (*api.Su
 	return out, nil
 }
 
-func (f *fakeSequencer) play(script func(int) (bool, bool)) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.script = script
-}
-
 func (f *fakeSequencer) want(t *testing.T, ops ...Op) {
 	t.Helper()
 	f.mu.Lock()

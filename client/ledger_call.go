@@ -53,7 +53,8 @@ func (c *Client) checkFunds(what ledgerCall, payer Address, balances []uint64) e
 	for _, cost := range costs {
 		need[genesis.BondAsset] += min(cost, math.MaxUint64-need[genesis.BondAsset])
 	}
-	have := append(balances, make([]uint64, len(need))...)
+	have := make([]uint64, len(need))
+	copy(have, balances)
 	for asset := range need {
 		if need[asset] > have[asset] {
 			return fmt.Errorf("insufficient funds: %s needs %s on the ledger, fees included, and has %s",

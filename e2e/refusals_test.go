@@ -75,7 +75,7 @@ func (e *exchange) refusedBy(nodes []string, code string, first func()) (*client
 
 func TestALedgerPaymentIsCalledNotTakenOnlyIfItCanNeverLand(t *testing.T) {
 	e := start(t, devnet.Options{Ledgers: 4})
-	nodes, fees := e.cluster.Network.Ledger, e.Genesis().Fees
+	nodes, fees := e.cluster.Ledger, e.Genesis().Fees
 	owner, payee := e.join("owner", usd, 100_00), client.AddressOf(keyOf("payee"))
 	entry := &api.Key{Index: owner.Key}
 	calls := map[string]func(c *client.Client, payer string) error{
