@@ -158,7 +158,7 @@ func TestABacklogSlowsTheLedgerBeforeItStopsIt(t *testing.T) { // R12
 		}
 	}
 	// The bytes' cap is 7 floors, which sets the limits, and these blocks weigh 3.
-	require.Equal(t, []int{7 * 360 / 3, 457}, []int{high, low})
+	require.Equal(t, []int{7 * 360 / 3, 500}, []int{high, low})
 	w.restart()
 	require.Empty(t, w.block().Chunks)
 }

@@ -40,7 +40,8 @@ func (s *State) OwedTo(owner Address) []Owed {
 		owed.Debt, owed.BarredFrom = stake.Debt, stake.BarredFrom
 		owed.Free = s.game.Check(s.Env(), stake.Owner, &game.Release{Stake: stake.ID}) == nil
 		for _, backing := range s.game.BackingsOf(stake.ID) {
-			owed.Batch, owed.FreeAt = backing.Batch, max(owed.FreeAt, backing.Opened+s.game.Params().Window+1)
+			fork, _ := s.game.ForkOf(stake.ID, backing.Batch)
+			owed.Batch, owed.FreeAt = backing.Batch, max(owed.FreeAt, fork.Opened+s.game.Params().Window+1)
 		}
 		all = append(all, owed)
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
@@ -15,8 +16,8 @@ type batch struct {
 	sealed      uint64
 	withdrawals int // made by its end
 
-	opened     uint64         // when the window on its true parent opened, or 0
-	backers    []game.StakeID // on that parent
+	opened     uint64         // when the window on its true parent last opened, or 0
+	backers    []game.Backing // on that parent
 	falseRoots map[merkle.Hash]bool
 	decided    uint64
 	overdue    bool
@@ -39,14 +40,14 @@ func newDisputes(g *genesis.Genesis) disputes {
 	}
 }
 
-// bound is the most blocks that a batch may take. The one that genesis states allows for every bond
+// bound is the most blocks that a batch may take from its last window's opening. The one that genesis states allows for every bond
 // in the supply. Stakes that are too few to crowd a block or to need two tables take a window and a duel.
 func (d *disputes) bound() uint64 {
 	p := d.rules
 	if p.Ranked() || d.stakes.most < min(p.Tables.Seats, p.Tables.Backings) {
 		return p.Window + 2*p.Clock + 2
 	}
-	return p.Bound()
+	return p.WindowBound()
 }
 
 func (d *disputes) valid(e game.Entry) bool {
@@ -70,6 +71,9 @@ func (j *judge) checkGame(b Block) {
 		case game.Finalized:
 			j.finalized(b.Height, e.Entry)
 		}
+	}
+	for _, undecided := range d.batches[min(d.final+1, uint64(len(d.batches))):] {
+		d.restart(undecided, b.Height)
 	}
 	j.checkHeld(b)
 	if b.Amended {
@@ -100,11 +104,17 @@ func (j *judge) backed(height uint64, backing game.Backing) {
 	if backing.Late || backing.Parent != d.batches[backing.Batch-1].root || d.offTrueChain(backing) {
 		return
 	}
-	live := false
-	for _, stake := range b.backers {
-		live = live || !d.out[stake]
+	if !slices.ContainsFunc(b.backers, d.live) {
+		b.opened = height
 	}
-	if b.backers = append(b.backers, backing.Stake); !live {
+	b.backers = append(b.backers, backing)
+}
+
+func (d *disputes) live(b game.Backing) bool { return !d.out[b.Stake] }
+
+// restart opens a batch's window again, if it has live backers and none of them came early.
+func (d *disputes) restart(b *batch, height uint64) {
+	if first := slices.IndexFunc(b.backers, d.live); first >= 0 && !d.rules.Ranked() && b.backers[first].At > b.opened+d.rules.Early() {
 		b.opened = height
 	}
 }
@@ -135,6 +145,7 @@ func (j *judge) finalized(height uint64, e game.Entry) {
 		return
 	}
 	b := d.batches[e.Batch]
+	d.restart(b, height)
 	if d.final, b.decided = e.Batch, height; height < b.opened+d.rules.Window {
 		j.violate(NoFalseFinal, "block %d decides batch %d, whose window opened only in block %d", height, e.Batch, b.opened)
 	}

@@ -94,7 +94,7 @@ func (r *referee) finalized(e game.Finalized, now uint64) {
 		r.broke("a false root of batch %d became final in block %d", e.Batch, now)
 	}
 	r.FalseRootsRemoved += len(b.falseRoots)
-	if from := max(e.Opened, r.finalAt); now > from+r.DisputeBlocksBound {
+	if from := max(b.firstRoot, r.finalAt); now > from+r.DisputeBlocksBound {
 		r.broke("batch %d took %d blocks, over the bound of %d", e.Batch, now-from, r.DisputeBlocksBound)
 	}
 	r.DisputeBlocksMax, r.finalAt = max(r.DisputeBlocksMax, now-b.firstRoot), now

@@ -66,6 +66,10 @@ func (c *checker) onTrueChain(b game.Backing) bool {
 	return b.Parent == c.toy.Root(b.Batch-1) && (c.Params.Ranked() || !lied)
 }
 
+func (c *checker) onTrueFork(e game.Restarted) bool {
+	return cmp.Or(c.firstLie[e.Stake], e.Batch) >= e.Batch
+}
+
 // sent notes that the first verifier has sent a backing for block now.
 func (c *checker) sent(back *game.Back, now uint64) {
 	c.backingSent = true
@@ -181,16 +185,24 @@ func (c *checker) rootEvent(e game.Event, now uint64) error {
 	case game.Backed:
 		if e.Owner == verifierKey(0) {
 			c.backingSent, c.opened[e.Batch] = false, e.Opened
+			c.firstOpened[e.Batch] = cmp.Or(c.firstOpened[e.Batch], e.Opened)
 		}
 		if opened, held := c.opened[e.Batch]; held && c.onTrueChain(e.Backing) && e.Opened != opened {
 			return fmt.Errorf("GAME-5: batch %d has an honest backer, and its window opened again", e.Batch)
 		}
 		if _, known := c.liars[e.Stake]; !known && !c.isTrue(e.Entry) {
-			c.liars[e.Stake] = false
+			c.liars[e.Stake], c.firstLie[e.Stake] = false, e.Batch
 			c.result.Admitted++
 		}
 		if c.Params.Ranked() && e.At >= e.Opened+c.Params.Window {
 			return fmt.Errorf("R3: a backing landed in block %d of its window", e.At-e.Opened)
+		}
+	case game.Restarted:
+		if _, held := c.opened[e.Batch]; held && c.onTrueFork(e) {
+			if c.restarted[e.Batch] {
+				return fmt.Errorf("GAME-5: batch %d has an honest backer, and its window restarted twice", e.Batch)
+			}
+			c.opened[e.Batch], c.restarted[e.Batch] = now, true
 		}
 	case game.Removed:
 		if _, lied := c.liars[e.Stake]; c.isTrue(e.Entry) && (!lied || !e.FalseParent) {
@@ -203,7 +215,7 @@ func (c *checker) rootEvent(e game.Event, now uint64) error {
 		if now < e.Opened+c.Params.Window {
 			return fmt.Errorf("R8: batch %d is final in block %d of its window", e.Batch, now-e.Opened)
 		}
-		c.result.Decided, c.finalAt = max(c.result.Decided, now-e.Opened), now
+		c.result.Decided, c.finalAt = max(c.result.Decided, now-cmp.Or(c.firstOpened[e.Batch], e.Opened)), now
 	}
 	return nil
 }

@@ -68,7 +68,7 @@ func Random(seed uint64) Scenario {
 	// The backing must reach the pools with Calm blocks of the window left, and outlive an outage.
 	spare := p.Window - t.Calm - (game.Reaction - 1)
 	first := Verifier{Stake: p.MinBond, DownAt: r.Uint64N(p.Window + p.Grace())}
-	first.DownFor = r.Uint64N(min(p.Clock-p.ClockNeeded(sc.Ledger), t.Life-1, spare) + 1)
+	first.DownFor = r.Uint64N(min(p.Clock-p.ClockNeeded(sc.Ledger), spare) + 1)
 	first.Lag = pick(r, []uint64{0, r.Uint64N(spare - first.DownFor + 1), spare - first.DownFor})
 	sc.Verifiers = []Verifier{first}
 	for range r.IntN(2) * r.IntN(4) {
@@ -94,7 +94,7 @@ func smallOpenGame(r *rand.Rand) (game.Params, game.Ledger) {
 	l := game.Ledger{Validators: pick(r, []int{1, 5, 7, 7}), BatchBlocks: 3 + r.Uint64N(13)}
 	t := game.Tables{Seats: 3 + r.IntN(8), SideDuels: 1 + r.IntN(3), Moves: 8 + r.IntN(24), Backings: 1 + r.IntN(4)}
 	t.Duels, t.Calm = t.Seats-1+r.IntN(t.Seats), uint64(l.Validators-1)/3+1
-	t.Life, l.Slots = game.Reaction+t.Calm+r.Uint64N(8), t.Backings+1
+	l.Slots = t.Backings + 1
 	p := game.Params{Parts: 2 + r.IntN(3), Splits: 1 + r.IntN(4), Open: 2 + r.IntN(7), MinBond: 100, Tables: t}
 	p.Clock = p.ClockNeeded(l) + r.Uint64N(2)*r.Uint64N(8)
 	p.Window = 8 + r.Uint64N(2*p.Clock)

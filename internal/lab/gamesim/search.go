@@ -68,7 +68,7 @@ func (s *search) visit(state *game.State, faulty int) error {
 		if stakes[0].Out != game.NotOut {
 			return fmt.Errorf("GAME-2, GAME-3: the honest stake is out by %s", stakes[0].Out)
 		}
-		if fork, _ := state.Fork(1, s.toy.Root(0)); state.Height() >= fork.Opened+s.Params.Bound() {
+		if fork, _ := state.Fork(1, s.toy.Root(0)); state.Height() >= min(fork.First+s.Params.Bound(), fork.Opened+s.Params.WindowBound()) {
 			return fmt.Errorf("GAME-5: undecided in block %d", state.Height())
 		}
 	}

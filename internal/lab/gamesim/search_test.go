@@ -20,7 +20,7 @@ func tiny(cover, heard, splits, faulty int, liars ...uint64) Tiny {
 // tinyOpen is tiny for the open game. Every backing crowds its block, and the window is as short as it can be.
 func tinyOpen(seats, splits, faulty, liars int) Tiny {
 	p := game.Params{Window: uint64(1 + faulty), Parts: 2, Splits: splits, Open: 1, MinBond: 2, Tables: game.Tables{
-		Stakes: liars + 1, Seats: seats, Duels: 2, SideDuels: 1, Moves: 16, Backings: 1, Life: 1, Calm: uint64(1 + faulty),
+		Stakes: liars + 1, Seats: seats, Duels: 2, SideDuels: 1, Moves: 16, Backings: 1, Calm: uint64(1 + faulty),
 	}}
 	p.Clock = uint64(p.MovesPerSide())*p.MaxWait(game.Ledger{Validators: 1}) + uint64(faulty)
 	return Tiny{Params: p, Slots: 1, Honest: 2, Liars: slices.Repeat([]uint64{2}, liars), Faulty: faulty}

@@ -23,9 +23,9 @@ func (m *sim) besiege(verifierWaits bool) {
 		_ = m.send(siegeKey, release)
 	}
 	back := func(tag uint32, entries []game.Entry) {
-		if at, sent := g.sentAt[tag]; len(entries) > 0 && (!sent || s.Height() >= at+m.Params.Tables.Life) {
+		if at, sent := g.sentAt[tag]; len(entries) > 0 && (!sent || s.Height() >= at+m.Params.Life()) {
 			g.sentAt[tag] = s.Height()
-			_ = m.send(siegeKey, &game.Back{Tag: tag, Amount: m.Params.MinBond, Entries: entries, Until: s.Height() + m.Params.Tables.Life})
+			_ = m.send(siegeKey, &game.Back{Tag: tag, Amount: m.Params.MinBond, Entries: entries, Until: s.Height() + m.Params.Life()})
 		}
 	}
 	if opener, _ := player.Backing(s, siegeKey, m.balances[siegeKey], m.roots(0)); opener != nil && !verifierWaits {
@@ -60,7 +60,7 @@ func (m *sim) besiege(verifierWaits bool) {
 
 func (g *siege) unlocked(s *game.State) (tags []uint32) {
 	for _, tag := range g.waiting {
-		if _, locked := s.StakeByTag(siegeKey, tag); !locked && s.Height() < g.sentAt[tag]+s.Params().Tables.Life {
+		if _, locked := s.StakeByTag(siegeKey, tag); !locked && s.Height() < g.sentAt[tag]+s.Params().Life() {
 			tags = append(tags, tag)
 		}
 	}

@@ -57,6 +57,7 @@ var openWeakenings = []weakening{
 	{"R3: chains that part meet again", "game/fork.go", "\t_, f, _ := s.follow(k, e.Batch)\n\treturn f", "\treturn s.batch(e.Batch).forks[e.Parent]", "R[34]|GAME"},
 	{"R3: a crowd holds no window open", "game/chain.go", "s.landed >= s.params.Tables.Backings", "false", "R3|R8|GAME-1"},
 	{"R3: one calm block closes a window", "game/chain.go", "s.crowdedAt+s.params.Tables.Calm", "s.crowdedAt+1", "R3|R8|GAME-1"},
+	{"R3: a late backer inherits the window", "game/restart.go", "first.at > f.opened+early", "false && early > 0", "R3"},
 	{"R4: every room is large", "game/rooms.go", "if s.fitTogether(all) {", "if true {", "GAME-6"},
 	{"R4: no room is large", "game/rooms.go", "firsts[0].load = t.largeRoom()", "", "GAME-5"},
 	{"R4: a stake may have any number of duels", "game/rooms.go", "s.params.Tables.Duels)\n", "1<<20)\n", "GAME-6"},

@@ -73,7 +73,9 @@ func (s *State) Hash() merkle.Hash {
 			scratch = in.log[in.hashed].append(appendHashes(scratch[:0], in.digest), s.format())
 			in.digest = sha256.Sum256(scratch)
 		}
-		b = appendHashes(b, in.digest)
+		if b = appendHashes(b, in.digest); s.format() == openFormat {
+			b = in.appendRestarts(b)
+		}
 	}
 	for _, d := range s.duels {
 		if !d.hashed {
@@ -96,6 +98,9 @@ func (s *State) Marshal() []byte {
 		b = appendInts(b, uint64(len(in.log)))
 		for _, backing := range in.log {
 			b = backing.append(b, s.format())
+		}
+		if s.format() == openFormat {
+			b = in.appendRestarts(b)
 		}
 	}
 	b = appendInts(b, uint64(len(s.duels)))
@@ -124,8 +129,10 @@ func Unmarshal(cfg Config, b []byte) (*State, error) {
 	}
 	s.openBatches()
 	s.readStakes(r)
-	for i := range s.batches {
-		s.readBackings(r, s.final.Batch+1+uint64(i))
+	for i, in := range s.batches {
+		if s.readBackings(r, s.final.Batch+1+uint64(i)); s.format() == openFormat {
+			in.readRestarts(r)
+		}
 	}
 	s.readDuels(r)
 	if !r.done() {
@@ -190,8 +197,8 @@ func (s *State) canFile(k *stake, b Backing) bool {
 	if s.params.Ranked() {
 		return true
 	}
-	parent, _, linked := s.follow(k, b.Batch)
-	return linked && parent == b.Parent
+	parent, f, linked := s.follow(k, b.Batch)
+	return linked && parent == b.Parent && (f != nil || !b.Late)
 }
 
 func (s *State) readDuels(r *reader) {

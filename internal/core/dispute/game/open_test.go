@@ -17,12 +17,12 @@ const bond = 100
 
 var smallOpen = game.Params{
 	Window: 30, Clock: 10, Parts: 4, Splits: 2, Open: 4, MinBond: bond,
-	Tables: game.Tables{Stakes: 8, Seats: 4, Duels: 3, SideDuels: 1, Moves: 64, Backings: 2, Life: 5, Calm: 3},
+	Tables: game.Tables{Stakes: 8, Seats: 4, Duels: 3, SideDuels: 1, Moves: 64, Backings: 2, Calm: 3},
 }
 
 // chainOf backs roots for the batches from the next to be decided. A zero root stands for the true one.
 func (g *table) chainOf(tag uint32, roots ...merkle.Hash) *game.Back {
-	back := &game.Back{Tag: tag, Amount: g.Params().MinBond, Until: g.Height() + g.Params().Tables.Life}
+	back := &game.Back{Tag: tag, Amount: g.Params().MinBond, Until: g.Height() + g.Params().Life()}
 	batch, parent := g.Final().Batch, g.Final().Root
 	for _, root := range roots {
 		if batch++; root == truth {
@@ -38,7 +38,7 @@ var truth, falseA, falseB = merkle.Hash{}, merkle.Hash{'a'}, merkle.Hash{'b'}
 func TestTheDefaultGameKeepsItsBounds(t *testing.T) {
 	p, l := game.DefaultParams(), game.Ledger{Slots: 200, Validators: 7, BatchBlocks: 15}
 	require.NoError(t, p.Validate(l))
-	require.Equal(t, []uint64{14, 68, 387, 757, 93, 30331}, []uint64{p.MaxWait(l), p.ClockNeeded(l), p.Queue(), p.LongestWindow(), p.Rounds(), p.Bound()})
+	require.Equal(t, []uint64{14, 68, 72, 113, 387, 800, 93, 30374, 60748}, []uint64{p.MaxWait(l), p.ClockNeeded(l), p.Early(), p.Life(), p.Queue(), p.LongestWindow(), p.Rounds(), p.WindowBound(), p.Bound()})
 	require.Equal(t, []int{22533, 1215}, []int{p.MaxDuels(), p.MaxOwnDuels()})
 	for window := uint64(8); window < 650; window++ {
 		require.NoError(t, p.Shortened(window, l).Validate(l))
@@ -49,7 +49,6 @@ func TestTheDefaultGameKeepsItsBounds(t *testing.T) {
 		"give only one":         func(p *game.Params) { p.Cover = 64 },
 		"none for moves":        func(p *game.Params) { p.Tables.Backings = 200 },
 		"duels for a stake":     func(p *game.Params) { p.Tables.Duels = 209 },
-		"a backing lives":       func(p *game.Params) { p.Tables.Life = 5 },
 	} {
 		p := p
 		change(&p)
@@ -156,6 +155,8 @@ func TestACrowdHoldsAWindowOpenButNotForEver(t *testing.T) { // R3, R9
 		}
 		require.Equal(t, decided, g.Final().Height)
 		if last := (&game.Release{Stake: game.StakeID(tag + 1)}); crowdUntil == 1000 {
+			stake, _ := g.Stake(last.Stake)
+			g.endThrough(stake.BackedAt + smallOpen.Tables.Calm - 1)
 			g.refuse(lia, last, game.ErrHeld)
 			g.end()
 			g.apply(lia, last)
@@ -210,7 +211,7 @@ func FuzzOpenTx(f *testing.F) {
 // BenchmarkEveryStake times what a validator does in a block when all 20,480 stakes exist.
 func BenchmarkEveryStake(b *testing.B) {
 	p := game.DefaultParams()
-	p.Window, p.Clock, p.Tables.Life = 1<<30, 1<<30, 1<<30
+	p.Window, p.Clock = 1<<30, 1<<30
 	// chains has each stake lie from one batch on, or never.
 	chains := func(liesFrom func(tag int) int) (*table, []*game.Back) {
 		g := newTable(b, p, p.Open)

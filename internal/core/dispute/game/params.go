@@ -68,9 +68,17 @@ func (p Params) Steps() uint64 {
 // game waits that long after its last backing.
 func (p Params) Grace() uint64 { return 2*p.Clock + 2 }
 
-// Bound returns the most blocks from a window's opening to its decision (GAME-5).
-// In the open game it counts from the parent's decision, if that is later.
+// Bound returns the most blocks from a fork's first window's opening to its decision (GAME-5). In the open game it
+// counts from the parent's decision, if that is later, and allows for one restart: after that the honest backer is early.
 func (p Params) Bound() uint64 {
+	if p.Ranked() {
+		return p.WindowBound()
+	}
+	return 2 * p.WindowBound()
+}
+
+// WindowBound is like Bound, for one window: by then its fork is decided, or the window has restarted.
+func (p Params) WindowBound() uint64 {
 	if p.Ranked() {
 		return p.Window + p.Grace()
 	}

@@ -129,10 +129,13 @@ func (s *State) Seal() {
 	s.openBatches()
 }
 
-// EndBlock ends the block in progress: first the clocks, then decisions, then
-// who duels (R10).
+// EndBlock ends the block in progress: first the clocks, then restarts, then
+// decisions, then who duels (R10).
 func (s *State) EndBlock() Effects {
 	s.runClocks()
+	if s.rematch && !s.params.Ranked() {
+		s.restartWindows()
+	}
 	for s.decide() {
 	}
 	if s.rematch {

@@ -17,7 +17,6 @@ type Tables struct {
 	SideDuels int    `json:"side_duels"` // each other room holds this many
 	Moves     int    `json:"moves"`      // the load of moves that a block takes
 	Backings  int    `json:"backings"`   // B: a block is sure to take this many, and is then crowded
-	Life      uint64 `json:"life"`       // how long an honest player's backing stays valid
 	Calm      uint64 `json:"calm"`       // blocks in a row that must not be crowded, for a window to close
 }
 
@@ -26,7 +25,7 @@ type Tables struct {
 func DefaultParams() Params {
 	return Params{
 		Window: 300, Clock: 159, Parts: 64, Splits: 7, Open: 64, MinBond: 100_000,
-		Tables: Tables{Stakes: 20_480, Seats: 211, Duels: 900, SideDuels: 5, Moves: 2432, Backings: 160, Life: 70, Calm: 3},
+		Tables: Tables{Stakes: 20_480, Seats: 211, Duels: 900, SideDuels: 5, Moves: 2432, Backings: 160, Calm: 3},
 	}
 }
 
@@ -71,8 +70,17 @@ func (p Params) Queue() uint64 {
 	return sound + sound/2 + p.Tables.Calm
 }
 
+// Life returns how long an honest player's backing stays valid. One that is waiting must
+// outlast any outage that the clock allows for, which is longest when no validator is faulty.
+func (p Params) Life() uint64 {
+	if p.Ranked() {
+		return 0
+	}
+	return p.Clock - min(p.Clock, p.ClockNeeded(Ledger{Validators: 1})) + Reaction + p.Tables.Calm
+}
+
 // LongestWindow returns how long a crowd can hold a window open (R3).
-func (p Params) LongestWindow() uint64 { return p.Window + p.Tables.Life + p.Queue() }
+func (p Params) LongestWindow() uint64 { return p.Window + p.Life() + p.Queue() }
 
 // Rounds returns the most rounds that a batch takes once its window has closed
 // and its parent is final (GAME-5). With n live backers, m of them not on the
@@ -135,8 +143,6 @@ func (p Params) validateTables(l Ledger) error {
 		return refuse("backings can take %d of the lane's %d slots, leaving none for moves", t.Backings, l.Slots)
 	case t.Calm <= uint64(l.faulty()) || t.Calm > p.Window:
 		return refuse("%d calm blocks close a window of %d, and %d proposers in a row may be faulty", t.Calm, p.Window, l.faulty())
-	case t.Life < Reaction+t.Calm || t.Life > maxBlocks:
-		return refuse("a backing lives %d blocks, and can take %d to land", t.Life, Reaction+t.Calm)
 	}
 	return nil
 }

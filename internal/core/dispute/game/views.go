@@ -124,7 +124,8 @@ func (s *State) Duels() iter.Seq[Duel] {
 type Fork struct {
 	Batch  uint64
 	Parent merkle.Hash
-	Opened uint64 // when its window last opened
+	First  uint64 // when its window first opened
+	Opened uint64 // and when it last did
 	Closed bool   // its window is over, so it takes a backing only if it has no live one
 	Last   uint64 // when it was last backed
 	// Live counts its backers that are not out, and LiveRoots their roots.
@@ -137,7 +138,7 @@ type Fork struct {
 
 func (s *State) viewFork(f *fork) Fork {
 	return Fork{
-		Batch: f.batch, Parent: f.parent, Opened: f.opened, Closed: s.closed(f), Last: f.last,
+		Batch: f.batch, Parent: f.parent, First: f.backings[0].opened, Opened: f.opened, Closed: s.closed(f), Last: f.last,
 		Live: f.live, LiveRoots: f.liveRoots, Duels: len(f.duels), DecidesAt: s.decidesAt(f),
 	}
 }
@@ -167,10 +168,10 @@ func (s *State) ForkOf(id StakeID, n uint64) (Fork, bool) {
 }
 
 // Overtime returns the next batch's fork, if it has a live root and is undecided after
-// a whole window. Either duels have not left one root, or a crowd holds the window open.
+// a whole window. Duels have not left one root, or the window has restarted, or a crowd holds it open.
 func (s *State) Overtime() (Fork, bool) {
 	f, ok := s.Fork(s.final.Batch+1, s.final.Root)
-	return f, ok && f.LiveRoots > 0 && s.height >= f.Opened+s.params.Window
+	return f, ok && f.LiveRoots > 0 && s.height >= f.First+s.params.Window
 }
 
 // Crowded reports whether a crowd of backings keeps windows from closing (R3).

@@ -86,7 +86,7 @@ func Backing(s *game.State, key game.Key, funds uint64, roots Roots) (*game.Back
 	}
 	back := &game.Back{Tag: NextTag(s, key), Amount: funds}
 	if !p.Ranked() {
-		back.Amount, back.Until = min(funds, p.MinBond), s.Height()+p.Tables.Life
+		back.Amount, back.Until = min(funds, p.MinBond), s.Height()+p.Life()
 	}
 	if own, ok := sound(s, key, roots); ok {
 		back.Tag, back.Amount = own.Tag, own.Amount
@@ -119,7 +119,7 @@ func AtTip(s *game.State, back *game.Back, tip uint64) *game.Back {
 		return nil
 	}
 	if p := s.Params(); !p.Ranked() {
-		back.Until = max(s.Height(), tip) + p.Tables.Life
+		back.Until = max(s.Height(), tip) + p.Life()
 	}
 	if back.Entries = InTime(s, back.Entries, tip); len(back.Entries) == 0 {
 		return nil

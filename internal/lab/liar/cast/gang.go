@@ -138,7 +138,7 @@ func (g *Gang) Backings(s *game.State) []*game.Back {
 // newBack returns a backing in the form of the game in force.
 func newBack(s *game.State, tag uint32, amount uint64, entries ...game.Entry) *game.Back {
 	if p := s.Params(); !p.Ranked() {
-		return &game.Back{Tag: tag, Amount: p.MinBond, Entries: entries, Until: s.Height() + p.Tables.Life}
+		return &game.Back{Tag: tag, Amount: p.MinBond, Entries: entries, Until: s.Height() + p.Life()}
 	}
 	return &game.Back{Tag: tag, Amount: amount, Entries: entries}
 }

@@ -93,6 +93,10 @@ func (c *Chronicle) observe(event game.Event, block *ledger.Effects, g *game.Sta
 		if !e.Late { // a late entry is only a link in its stake's chain
 			c.back(e, g)
 		}
+	case game.Restarted:
+		if b := c.batch(e.Batch); b != nil {
+			b.restart(e, height)
+		}
 	case game.Dealt:
 		if b := c.batch(e.Batch); b != nil {
 			b.deal(e, height)
@@ -141,6 +145,15 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 		c.Stakes[e.Stake] = s
 	}
 	s.Backed = append(s.Backed, place{Batch: e.Batch, Claim: i})
+}
+
+// restart moves the window of the claims that shared it. A chain that parted earlier may have the same parent, and a window of its own.
+func (b *batch) restart(e game.Restarted, height uint64) {
+	for i, claim := range b.Claims {
+		if claim.Parent == e.Parent && claim.Opened == e.Was {
+			b.edit()[i].Opened = height
+		}
+	}
 }
 
 func (b *batch) deal(e game.Dealt, height uint64) {

@@ -21,7 +21,7 @@ func OvertimeOf(g *game.State) *Overtime {
 		return nil
 	}
 	params := g.Params()
-	return &Overtime{Fork: fork, Since: fork.Opened + params.Window, DecidedBy: max(fork.Opened, g.Final().Height) + params.Bound()}
+	return &Overtime{Fork: fork, Since: fork.First + params.Window, DecidedBy: max(fork.Opened, g.Final().Height) + params.Bound()}
 }
 
 // Blocks returns how long the overtime has lasted at a height. It is 0 for nil.
@@ -38,7 +38,9 @@ func (o *Overtime) Tell() *api.Overtime {
 		return nil
 	}
 	why := fmt.Sprintf("%d stakes still back %d different roots for it, and it is final once duels have left one", o.Live, o.LiveRoots)
-	if o.LiveRoots < 2 {
+	if o.LiveRoots < 2 && o.Opened > o.First {
+		why = fmt.Sprintf("its early backers were beaten, so its window started again in block %d", o.Opened)
+	} else if o.LiveRoots < 2 {
 		why = "a crowd of backings is holding its window open, so that none of them is shut out"
 	}
 	return &api.Overtime{

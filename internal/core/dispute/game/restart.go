@@ -1,0 +1,77 @@
+package game
+
+import (
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// A root that comes late in a window cannot be beaten before the window closes, and a
+// verifier that has watched the whole window may then have left. So a late backer does not
+// inherit the window: if only such backers are left, it starts again (R3).
+
+// Restarted reports that a fork's window, which had opened in block Was, has opened again in this block.
+type Restarted struct {
+	Batch  uint64
+	Parent merkle.Hash
+	Was    uint64
+	Stake  StakeID // the fork's first live backer
+}
+
+func (Restarted) event() {}
+
+// Early returns how long after its window opened a backing can land, and be early. The rest of the window is enough
+// for a verifier to put it out. If the clocks leave a verifier no time to be early itself, a quarter of the window counts.
+func (p Params) Early() uint64 {
+	if p.Ranked() {
+		return p.Window
+	}
+	worst := Ledger{Validators: 3*int(p.Tables.Calm-1) + 1}
+	if duel := p.Clock + p.ClockNeeded(worst); p.Window > duel+Reaction+p.Tables.Calm {
+		return p.Window - duel - 1
+	}
+	return p.Window / 4
+}
+
+// restartWindows opens again the window of each fork that has live backers and no early one.
+// Age belongs to a backer and not to its root, or one liar could age a root for another.
+func (s *State) restartWindows() {
+	early := s.params.Early()
+	for _, in := range s.batches {
+		for _, f := range in.order {
+			if f.live == 0 {
+				continue
+			}
+			first := f.backings[slices.IndexFunc(f.backings, (*backing).live)]
+			if first.at > f.opened+early {
+				s.emit(Restarted{Batch: f.batch, Parent: f.parent, Was: f.opened, Stake: first.stake.ID})
+				f.opened = s.now()
+			}
+		}
+	}
+}
+
+// appendRestarts encodes what the batch's log does not tell: the windows that have restarted since their last backing.
+func (in *batch) appendRestarts(b []byte) []byte {
+	for i, f := range in.order {
+		if f.opened != f.backings[len(f.backings)-1].opened {
+			b = appendInts(b, uint64(i+1), f.opened)
+		}
+	}
+	return appendInts(b, 0)
+}
+
+func (in *batch) readRestarts(r *reader) {
+	for last := uint64(0); ; {
+		place := r.upTo(uint64(len(in.order)))
+		if place == 0 {
+			return
+		}
+		f, opened := in.order[place-1], r.uint()
+		if place <= last || opened <= f.opened {
+			r.fail()
+			return
+		}
+		f.opened, last = opened, place
+	}
+}
