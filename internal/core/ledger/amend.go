@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -87,10 +88,34 @@ func (s *State) CheckAmendment(a Amendment) error {
 	return nil
 }
 
+// FirstReleases reports whether a verifier of the first releases can still follow the chain. It exits at any transaction that they lack.
+func (s *State) FirstReleases() bool { return s.Edition() == 0 && s.game.Params().Ranked() }
+
+// checkKnown keeps later kinds of decree out until an upgrade has ended the first releases' rules. That gives their
+// verifiers two windows' notice, and stops them when every batch is final. A chain whose books cannot be moved has no such way.
+func (s *State) checkKnown(b *Decree) error {
+	if s.FirstReleases() && b.Action > CancelUpgrade && s.orderRoom() <= exchange.MaxMovedOrders {
+		return fmt.Errorf("%w: upgrade the rules first, since this decree would stop verifiers of earlier releases without notice", ErrNotice)
+	}
+	return nil
+}
+
+// checkCancel refuses a decree that would cancel nothing, whose sender would take it for a success.
+func (s *State) checkCancel(b *Decree) error {
+	if b.Action == CancelUpgrade && s.upgrade == nil || b.Action == CancelAmendment && s.amendment == nil {
+		return fmt.Errorf("%w: nothing is scheduled that it could cancel; what was may have taken effect", ErrStale)
+	}
+	return nil
+}
+
 // checkOrder checks what a decree in the block at height would schedule.
 func (s *State) checkOrder(b *Decree, height uint64) error {
 	if b.Action == ForgiveDebt || b.Action == BarStake {
 		return s.game.CheckDebtor(b.Stake, b.Action == BarStake)
+	}
+	// The first releases took such a cancel, and their blocks must replay.
+	if err := s.checkCancel(b); err != nil && (b.Action != CancelUpgrade || !s.FirstReleases()) {
+		return err
 	}
 	at := b.Upgrade.Height
 	if b.Action == ScheduleAmendment {

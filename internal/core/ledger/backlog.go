@@ -16,6 +16,9 @@ import (
 // calmBatches is how many batches beyond a window an undisputed chain can have undecided at the caps, and not be slowed.
 const calmBatches = 4
 
+// inboxReserve is the weight by which the inbox may pass the limit, so that users can still cancel and withdraw once the operator's chunks have filled it.
+const inboxReserve = 30
+
 // weights has the weight of each undecided batch, and of the frames since the last seal.
 type weights struct {
 	sealed []uint64
@@ -39,7 +42,7 @@ func weightOf(load Load, size int, l genesis.Limits) uint64 {
 // floorStretch is the weight between the two limits. It is what a crowd can add to a window, so that one slows a full chain and does not stop it.
 func floorStretch(p game.Params) uint64 { return max(p.Window, p.LongestWindow()-p.Window) }
 
-// BacklogLimit returns the weight of undecided frames, in blocks at the floor, at which a ledger takes no more. The ranked game has none.
+// BacklogLimit returns the weight of undecided frames, in blocks at the floor, at which a ledger takes no more chunks. The ranked game has none.
 func BacklogLimit(t genesis.Terms) uint64 {
 	l, window := t.Limits, t.Game.Window
 	if t.Game.Ranked() {
@@ -80,14 +83,16 @@ func (s *State) Backlog() (weight, limit uint64) {
 	return weight / game.FloorBlock, BacklogLimit(s.Terms())
 }
 
-// Backlogged reports whether the next block can take no chunk and no inbox item, until a batch is decided.
-func (s *State) Backlogged() bool {
+// Backlogged reports whether the next block can take no chunk, until a batch is decided. The inbox may be closed too.
+func (s *State) Backlogged() bool { return s.backloggedBy(0) }
+
+func (s *State) backloggedBy(reserve uint64) bool {
 	weight, limit := s.Backlog()
-	return limit > 0 && weight >= limit
+	return limit > 0 && weight >= limit+reserve
 }
 
 // checkData says why the block at height can place no new data, if it cannot.
-func (s *State) checkData(height uint64) error {
+func (s *State) checkData(height, reserve uint64) error {
 	if s.pausedAt(height) {
 		from, _ := s.PausesAt()
 		return fmt.Errorf("%w: it goes on once the batches before block %d are final", ErrPaused, from)
@@ -95,7 +100,7 @@ func (s *State) checkData(height uint64) error {
 	if s.Moving() {
 		return fmt.Errorf("%w: it goes on once the books have been moved to the new rules", ErrPaused)
 	}
-	if s.Backlogged() {
+	if s.backloggedBy(reserve) {
 		return fmt.Errorf("%w: it goes on once batch %d is decided", ErrBacklog, s.finalBatch.Number+1)
 	}
 	return nil

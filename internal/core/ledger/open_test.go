@@ -108,12 +108,22 @@ func TestDataStopsWhileTooMuchIsUndecided(t *testing.T) { // R12
 	require.True(t, w.follower.Backlogged())
 	waiting := w.chunk(0, half...)
 	w.rejects(ErrBacklog, waiting)
-	w.refuses(ErrBacklog, w.sign(bob, deposits(0, 1)))
 
 	w.submit(waiting, w.stake(carol, 0, toyHash(1)))
 	w.runUntil(func() bool { return w.Final().Batch == 1 })
 	require.Empty(t, w.InboxWaiting(), "what the inbox had taken was still placed")
 	require.Len(t, w.block().Chunks, 1)
+}
+
+func TestTheInboxOutlastsTheChunksInABacklogButNotForEver(t *testing.T) { // R12
+	w := newWorld(t, openGame, func(g *genesis.Genesis) { g.Limits.BlockFrames, g.Limits.InboxItems = 8, 1 })
+	for !w.Backlogged() {
+		w.block(w.chunk(0, slices.Repeat([][]byte{testFrame(100, 1, 1)}, 4)...))
+	}
+	for weight, limit := w.Backlog(); weight < limit+30; weight, _ = w.Backlog() {
+		require.Len(t, w.block(w.sign(bob, w.forced(w.Sequence(addressOf(bob)), 1))).Inbox, 1)
+	}
+	w.refuses(ErrBacklog, w.sign(carol, deposits(0, 1)))
 }
 
 // move returns the amendment that takes w's chain to the open game, with the least bond.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -30,8 +31,20 @@ func byPrice(a, b *Tx) int { return cmp.Compare(b.price, a.price) }
 type payingQueue struct {
 	s       *State
 	waiting []*Tx // by arrival
-	bytes   int
+	bytes   int   // of the large ones
 	money   spending
+}
+
+// room returns the bytes that large transactions may take together.
+func (q *payingQueue) room() int { return PoolBlocks * q.s.Limits().OrdinaryLane.Bytes }
+
+// bulk returns what tx takes of the room. Small ones are bounded by their count alone. A bid's signer can void it for
+// the price of locking a bond, so a few dozen large bids would otherwise keep every forced exit out for nothing.
+func (q *payingQueue) bulk(tx *Tx) int {
+	if len(tx.Raw) <= q.room()/MaxPooledPaying {
+		return 0
+	}
+	return len(tx.Raw)
 }
 
 func (q *payingQueue) add(tx *Tx) error {
@@ -64,34 +77,53 @@ func (q *payingQueue) admit(tx *Tx) error {
 		}
 	}
 	// Half of the room is kept for signers with nothing waiting, and only they may push others out.
-	count, size := MaxPooledPaying, PoolBlocks*q.s.Limits().OrdinaryLane.Bytes
+	count, size := MaxPooledPaying, q.room()
 	queued := q.money.used[tx.Signer]
 	if queued > 0 {
 		count, size = count/2, size/2
 	}
-	full := func() bool { return len(q.waiting) >= count || q.bytes+len(tx.Raw) > size }
-	if queued == MaxPooledPerSigner || full() && (queued > 0 || q.bytesUnder(tx.price) < max(1, q.bytes+len(tx.Raw)-size)) {
+	bulk := q.bulk(tx)
+	tooMany, tooLarge := func() bool { return len(q.waiting) >= count }, func() bool { return bulk > 0 && q.bytes+bulk > size }
+	cheaper, cheaperBytes := q.under(tx.price)
+	if queued == MaxPooledPerSigner || tooMany() && (queued > 0 || cheaper == 0) || tooLarge() && (queued > 0 || cheaperBytes < q.bytes+bulk-size) {
 		return fmt.Errorf("%w, or with a higher tip", errPoolFull("ordinary transactions", len(q.waiting), q.bytes))
 	}
 	if err := q.money.pay(tx); err != nil {
 		return err
 	}
-	for full() {
-		q.drop(slices.Index(q.waiting, slices.MaxFunc(q.waiting, byPrice)))
+	for tooLarge() {
+		q.dropCheapest(slices.DeleteFunc(slices.Clone(q.waiting), func(old *Tx) bool { return q.bulk(old) == 0 }))
 	}
-	q.waiting, q.bytes = append(q.waiting, tx), q.bytes+len(tx.Raw)
+	if tooMany() {
+		q.dropCheapest(q.waiting)
+	}
+	q.waiting, q.bytes = append(q.waiting, tx), q.bytes+bulk
 	q.s.pooled.keep(tx)
 	return nil
 }
 
-// bytesUnder returns the size of all that waits at a lower price.
-func (q *payingQueue) bytesUnder(price float64) (bytes int) {
+// under returns the count and the bulk of all that waits at a lower price.
+func (q *payingQueue) under(price float64) (count, bytes int) {
 	for _, tx := range q.waiting {
 		if tx.price < price {
-			bytes += len(tx.Raw)
+			count, bytes = count+1, bytes+q.bulk(tx)
 		}
 	}
-	return bytes
+	return count, bytes
+}
+
+func (q *payingQueue) dropCheapest(of []*Tx) {
+	q.drop(slices.Index(q.waiting, slices.MaxFunc(of, byPrice)))
+}
+
+// dropUnfunded removes a signer's latest transactions until its money covers the rest and its waiting backings.
+func (q *payingQueue) dropUnfunded(signer Address) {
+	h := bond(signer)
+	for at := len(q.waiting) - 1; at >= 0 && q.money.used[signer] > 0; at-- {
+		if q.waiting[at].Signer == signer && q.money.spent[h]+q.money.locked(game.Key(signer)) > q.s.bank.balance(h) {
+			q.drop(at)
+		}
+	}
 }
 
 // drop removes a transaction, and its signer's later ones.
@@ -103,7 +135,7 @@ func (q *payingQueue) drop(at int) {
 		}
 		q.money.refund(tx)
 		q.s.pooled.forget(tx)
-		q.bytes -= len(tx.Raw)
+		q.bytes -= q.bulk(tx)
 		return true
 	})
 	q.waiting = q.waiting[:at+len(kept)]

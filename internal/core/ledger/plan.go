@@ -88,7 +88,7 @@ func (s *State) checkInbox(b *Inbox) error {
 				ErrMalformed, i, tx.Edition, s.Edition())
 		}
 	}
-	return s.checkData(s.height + 1 + s.Limits().InboxBlocks)
+	return s.checkData(s.height+1+s.Limits().InboxBlocks, inboxReserve)
 }
 
 func (p *plan) addInbox(tx *Tx, b *Inbox) error {
@@ -125,7 +125,7 @@ func checkLink(c *Chunk, last merkle.Hash) error {
 }
 
 func (p *plan) addChunk(tx *Tx, c *Chunk) error {
-	if err := p.s.checkData(p.height); err != nil {
+	if err := p.s.checkData(p.height, 0); err != nil {
 		return err
 	}
 	if err := cmp.Or(p.s.checkOperator(tx.Signer), checkTurn("chunk", c.Number, p.chunks+1), checkLink(c, p.lastChunk)); err != nil {
@@ -170,7 +170,7 @@ func (p *plan) addDecree(b *Decree) error {
 	if err := checkTurn("decree", b.Serial, p.decrees); err != nil {
 		return err
 	}
-	if err := cmp.Or(p.s.checkOrder(b, p.height), p.s.checkUpgrade(b)); err != nil {
+	if err := cmp.Or(p.s.checkKnown(b), p.s.checkOrder(b, p.height), p.s.checkUpgrade(b)); err != nil {
 		return err
 	}
 	if p.decrees++; b.Action == SetOperator {

@@ -43,11 +43,16 @@ func (p *Pool) Add(tx *Tx) error {
 	switch b := tx.Body.(type) {
 	case *Play:
 		err := p.game.Add(p.s.game, p.s.Env(), game.Signed{Signer: game.Key(tx.Signer), Tx: b.Tx, Raw: tx.Raw})
-		// Not backings: one stake could renew its own until they filled the cache.
-		if _, isMove := b.Tx.(*game.Move); isMove && err == nil {
-			p.s.plays.Add(signatureOf(tx.Raw), tx)
+		if err != nil {
+			return err
 		}
-		return err
+		switch b.Tx.(type) {
+		case *game.Move: // not backings: one stake could renew its own until they filled the cache
+			p.s.plays.Add(signatureOf(tx.Raw), tx)
+		case *game.Back:
+			p.paying.dropUnfunded(tx.Signer)
+		}
+		return nil
 	case *Chunk:
 		if tx.reference != nil {
 			return fmt.Errorf("%w: only a proposer makes references; send the chunk itself", ErrMalformed)
@@ -56,6 +61,9 @@ func (p *Pool) Add(tx *Tx) error {
 	case *Payout:
 		return p.payouts.add(tx)
 	case *Decree:
+		if err := p.s.checkCancel(b); err != nil { // even where a block may hold it
+			return err
+		}
 		return p.addOnly(&p.decree, tx)
 	case *Rotate:
 		return p.addOnly(&p.rotate, tx)

@@ -9,7 +9,7 @@ import (
 // Bounds of a pool. The game's are in its own package.
 const (
 	// PoolBlocks is how many full blocks of chunks a pool keeps, by bytes. It
-	// also keeps that many ordinary lanes of sends and inbox transactions.
+	// also keeps that many ordinary lanes of large inbox transactions.
 	PoolBlocks = 4
 	// MaxPooledChunks is how far past the last chunk taken a pool looks.
 	MaxPooledChunks = 4096
@@ -86,16 +86,33 @@ func (q *payoutQueue) add(tx *Tx) error {
 		return covered
 	})
 	at, _ := slices.BinarySearchFunc(q.waiting, b.First, func(tx *Tx, n uint64) int { return cmp.Compare(payoutOf(tx).First, n) })
-	if at == MaxPooledPayouts {
-		return fmt.Errorf("%w: %d earlier payouts are waiting; send it again after a block", ErrPoolFull, at)
-	}
 	q.waiting = slices.Insert(q.waiting, at, tx)
 	q.s.pooled.keep(tx)
-	if len(q.waiting) > MaxPooledPayouts {
-		q.s.pooled.forget(q.waiting[MaxPooledPayouts])
-		q.waiting = slices.Delete(q.waiting, MaxPooledPayouts, MaxPooledPayouts+1)
+	if len(q.waiting) <= MaxPooledPayouts {
+		return nil
+	}
+	// Payouts are free, so runs that each start one later than the last could fill the queue. They go before the latest.
+	if spare := q.spare(); spare >= 0 {
+		q.drop(spare)
+	} else if q.drop(MaxPooledPayouts); at == MaxPooledPayouts {
+		return fmt.Errorf("%w: %d earlier payouts are waiting; send it again after a block", ErrPoolFull, at)
 	}
 	return nil
+}
+
+func (q *payoutQueue) drop(at int) {
+	q.s.pooled.forget(q.waiting[at])
+	q.waiting = slices.Delete(q.waiting, at, at+1)
+}
+
+// spare returns the place of a payout that the run covers without using it, or -1.
+func (q *payoutQueue) spare() int {
+	for i, tx := range q.run() {
+		if q.waiting[i] != tx {
+			return i
+		}
+	}
+	return -1
 }
 
 // run returns the fewest payouts that move the cursor furthest.

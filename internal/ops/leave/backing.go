@@ -22,14 +22,20 @@ const (
 	lentMark = "bond-of-"
 )
 
-// awaitOpenInbox waits out an upgrade's pause or a backlog. Both end only when roots become final.
+// inboxOpen reports whether no backlog, upgrade or amendment keeps items out of the inbox.
+func inboxOpen(c *api.LedgerGetCursorsResponse, inboxBlocks uint64) bool {
+	near := func(pause uint64) bool { return pause != 0 && c.Height+inboxBlocks >= pause }
+	return !c.Backlogged && !near(c.UpgradeHeight) && !near(c.GameMoveHeight)
+}
+
+// awaitOpenInbox waits out a decree's pause or a backlog. Both end only when roots become final.
 func (r *run) awaitOpenInbox(ctx context.Context) error {
 	return r.each(ctx, func() (bool, error) {
 		c, err := r.cursors(ctx)
 		if err != nil {
 			return false, err
 		}
-		if !c.Backlogged && (c.UpgradeHeight == 0 || c.Height+r.Network.Genesis.Limits.InboxBlocks < c.UpgradeHeight) {
+		if inboxOpen(c, r.Network.Genesis.Limits.InboxBlocks) {
 			return true, nil
 		}
 		r.remind("closed", "The ledger's inbox is closed until batch %d is final; batch %d is.", c.SealedBatch, c.FinalBatch)

@@ -1,0 +1,14 @@
+# LG7: bids that were never paid kept a forced exit out
+
+Status: fixed
+
+**How it showed.** 33 keys filled a pool's 8 MiB with large inbox transactions at a high tip. Each then sent a backing that locked the same money. Backings go first in a block, so the bids never paid, and an exit got `pool_full` in every block.
+
+**Cause.** The pool kept bids that a later backing had left unfunded, and all sizes shared one room.
+
+**Fix.** A backing now drops the bids that it unfunds. That alone leaves a race, since the backings can come just before the block. So transactions of up to 4 KiB are bounded only by their count, and larger ones cannot push them out.
+The same trick now needs over 1,000 new bonds in each block, each locked for a window. Refusing the backing instead was rejected: a verifier's own stuck payment could then keep it out of a window.
+
+**Test.** `ledger.TestBidsThatAreNeverPaidKeepNoExitOut`.
+
+**Cost.** A pool may hold 8 MiB more. An inbox transaction of over 4 KiB can still lose that race.
