@@ -11,12 +11,14 @@ import (
 )
 
 type header struct {
-	line, end int
-	separator rune
-	cells     int
-	width     int   // cells up to the last heading
-	places    []int // of each wanted column, or -1
-	unread    []string
+	first, line int // its first line and its last
+	end         int
+	above       []string // the lines before it
+	separator   rune
+	cells       int
+	width       int   // cells up to the last heading
+	places      []int // of each wanted column, or -1
+	unread      []string
 }
 
 func newReader(text io.Reader, separator rune) *csv.Reader {
@@ -25,18 +27,36 @@ func newReader(text io.Reader, separator rune) *csv.Reader {
 	return r
 }
 
+// recordAt returns a reader of the row that starts at a line of a file's head.
+func recordAt(lines []string, at int, separator rune) *csv.Reader {
+	const mostLines = 8 // so that an open quote on every line costs little
+	text := lines[at]
+	if strings.Contains(text, `"`) {
+		text = strings.Join(lines[at:min(at+mostLines, len(lines))], "")
+	}
+	return newReader(strings.NewReader(text), separator)
+}
+
 func findHeader(head string, columns []Column) (header, error) {
 	if strings.HasPrefix(head, "PK\x03\x04") || strings.ContainsRune(head, 0) {
 		return header{}, errors.New("this is not text; save it from the spreadsheet as CSV")
 	}
-	var h header
-	for line := range strings.Lines(head) {
-		h.line, h.end = h.line+1, h.end+len(line)
-		for _, h.separator = range ",;\t|" {
-			if cells, err := newReader(strings.NewReader(line), h.separator).Read(); err == nil {
-				if found, err := h.match(cells, columns); found {
-					return h, err
+	lines := slices.Collect(strings.Lines(head))
+	for at := range lines {
+		for _, separator := range ",;\t|" {
+			h := header{separator: separator}
+			r := recordAt(lines, at, separator)
+			cells, err := r.Read()
+			if err != nil {
+				continue
+			}
+			h.first, h.line = at+1, at+1+strings.Count(strings.Join(cells, ""), "\n")
+			if found, err := h.match(cells, columns); found {
+				h.above, h.end = lines[:at], len(strings.Join(lines[:at], ""))+int(r.InputOffset())
+				if swallowed := h.checkQuotes(cells, nil); swallowed != nil {
+					err = fmt.Errorf("row %d: %w", h.first, swallowed)
 				}
+				return h, err
 			}
 		}
 	}
@@ -46,7 +66,7 @@ func findHeader(head string, columns []Column) (header, error) {
 			needed = append(needed, column.Names[0])
 		}
 	}
-	return h, fmt.Errorf("no header row names the columns %s", strings.Join(needed, " and "))
+	return header{}, fmt.Errorf("no header row names the columns %s", strings.Join(needed, " and "))
 }
 
 // match reports whether cells has every needed heading, and notes where.
@@ -61,7 +81,7 @@ func (h *header) match(cells []string, columns []Column) (found bool, twice erro
 				continue
 			}
 			if h.places[i] >= 0 {
-				twice = fmt.Errorf("row %d: both %q and %q could be the %s; rename one", h.line, cells[h.places[i]], cell, column.Names[0])
+				twice = fmt.Errorf("row %d: both %q and %q could be the %s; rename one", h.first, cells[h.places[i]], cell, column.Names[0])
 			}
 			h.places[i] = at
 		}
@@ -79,22 +99,31 @@ func (h *header) match(cells []string, columns []Column) (found bool, twice erro
 }
 
 // checkTitles refuses a line above the header that has the shape of a row, as after a sort that took the header along.
-func (h *header) checkTitles(head string, columns []Column, problems *RowsError) {
-	for i, line := range strings.SplitN(head, "\n", h.line)[:h.line-1] {
-		cells, _ := newReader(strings.NewReader(line), h.separator).Read()
-		isRow := len(cells) >= h.width && isDigits(strings.TrimSpace(cells[h.places[0]]))
-		for c, column := range columns {
-			isRow = isRow && (column.Optional || strings.ContainsFunc(cells[h.places[c]], unicode.IsDigit))
-		}
-		if isRow {
-			problems.Add(i+1, fmt.Errorf("it looks like a row, but stands above the header in row %d; move the header to the top", h.line))
+func (h *header) checkTitles(problems *RowsError) {
+	for at := range h.above {
+		r := recordAt(h.above, at, h.separator)
+		r.LazyQuotes = true
+		if cells, _ := r.Read(); h.isRow(cells) {
+			problems.Add(at+1, fmt.Errorf("it looks like a row, but stands above the header in row %d; move the header to the top", h.first))
 		}
 	}
 }
 
-// isDigits reports whether text could be an account's number or a key.
-func isDigits(text string) bool {
-	return text != "" && strings.Trim(text, "0123456789abcdefABCDEFx") == ""
+// isRow reports whether two of the wanted columns have digits, and the first has a number or one word, as a title would not.
+func (h *header) isRow(cells []string) bool {
+	numbers := 0
+	for i, at := range h.places {
+		var cell string
+		if at >= 0 && at < len(cells) {
+			cell = strings.TrimSpace(cells[at])
+		}
+		if i == 0 && (cell == "" || strings.Contains(cell, " ") && strings.ContainsFunc(cell, unicode.IsLetter)) {
+			return false
+		} else if strings.ContainsFunc(cell, unicode.IsDigit) {
+			numbers++
+		}
+	}
+	return numbers >= 2
 }
 
 func fold(heading string) string {

@@ -59,14 +59,13 @@ func Read(path string, columns []Column, take func(Row) error) (unread []string,
 	defer file.Close()
 	text := bufio.NewReaderSize(lineFeeds{bufio.NewReader(Text(file))}, headBytes)
 	peeked, _ := text.Peek(headBytes) // an error comes up again when the rows are read
-	head := string(peeked)
-	h, err := findHeader(head, columns)
+	h, err := findHeader(string(peeked), columns)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	_, _ = text.Discard(h.end) // those bytes were peeked
 	problems := &RowsError{Path: path}
-	h.checkTitles(head, columns, problems)
+	h.checkTitles(problems)
 	if err := h.rows(text, take, problems); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -153,13 +152,18 @@ func (h *header) rows(text io.Reader, take func(Row) error, problems *RowsError)
 }
 
 // checkText refuses text that is not Unicode in a column that is read, and quotes that may have swallowed rows.
-// A note of several lines, in a column that is not read, is let through unless its lines have a row's separators.
 func (h *header) checkText(cells []string) error {
 	for at, cell := range cells {
-		read := slices.Contains(h.places, at)
-		if read && !utf8.ValidString(cell) {
+		if slices.Contains(h.places, at) && !utf8.ValidString(cell) {
 			return fmt.Errorf("%.40q is not in UTF-8; save the file as \"CSV UTF-8\"", cell)
 		}
+	}
+	return h.checkQuotes(cells, h.places)
+}
+
+// checkQuotes lets a cell of several lines through, unless it is at one of some places or its lines have a row's separators.
+func (h *header) checkQuotes(cells []string, oneLine []int) error {
+	for at, cell := range cells {
 		if !strings.Contains(cell, "\n") {
 			continue
 		}
@@ -167,7 +171,7 @@ func (h *header) checkText(cells []string) error {
 		separators := func(line string) int { return strings.Count(line, string(h.separator)) }
 		joinsTwoRows := separators(lines[0]) >= h.cells-1-at && separators(lines[len(lines)-1]) >= at
 		holdsRow := slices.ContainsFunc(lines[1:], func(line string) bool { return separators(line) >= h.cells-1 })
-		if read && strings.Contains(strings.TrimSpace(cell), "\n") || joinsTwoRows || holdsRow {
+		if slices.Contains(oneLine, at) && strings.Contains(strings.TrimSpace(cell), "\n") || joinsTwoRows || holdsRow {
 			return fmt.Errorf("the quote before %.20q is not closed until %d lines further down, so rows may be lost in it; "+
 				"remove the quote, or keep the cell on one line", lines[0], len(lines)-1)
 		}

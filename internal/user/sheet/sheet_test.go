@@ -31,6 +31,9 @@ func TestFilesAsTheyAreSaved(t *testing.T) {
 		"account,amount\r1,\"2,5\"\n3,4\r\n",
 		"account,amount,address\n1,\"2,5\",\"1 Quay St, Floor 2\nBremen\"\n3,4,caf\xe9\n",
 		"Run 7,2027\naccount,amount\n1,\"2,5\"\n3,4",
+		"account,amount,\"Carrier\r\nname\"\r\n1,\"2,5\",a\r\n3,4,b",
+		"\n\"Carrier\nname\";account;amount\na;1;2,5\nb;3;4",
+		"Date:,2027-01-05\naccount,amount\n1,\"2,5\"\n3,4",
 		wide,
 	} {
 		if rows, err := read(t, text); rows != "1|2,5| 3|4| " || err != nil {
@@ -56,6 +59,24 @@ func TestBadFilesNameTheRowAndCause(t *testing.T) {
 		"account,to,amount\n":                                     "rename one",
 		"1,2\n":                                                   "no header row names the columns account and amount",
 		"PK\x03\x04":                                              "save it from the spreadsheet as CSV",
+	} {
+		if _, err := read(t, text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q: got %v, want %q", text, err, cause)
+		}
+	}
+}
+
+func TestNoRowIsLostAboveOrInsideTheHeader(t *testing.T) {
+	for text, cause := range map[string]string{
+		"\"1,002\",5\naccount,amount\n3,4\n":                    "row 1: it looks like a row",
+		"1 002;5\naccount;amount\n3;4\n":                        "row 1: it looks like a row",
+		"title\n1.0,5\naccount,amount\n3,4\n":                   "row 2: it looks like a row",
+		"1,5\naccount,amount,note\n3,4,\n":                      "row 1: it looks like a row",
+		"\"Acme\nGmbH\",1,5\nname,account,amount\nZenith,3,4\n": "row 1: it looks like a row",
+		"12\" pipe,1,5\nname,account,amount\nZenith,3,4\n":      "row 1: it looks like a row",
+		"LAX,0,900\naccount,amount,note\nUSD,2,1000\n":          "row 1: it looks like a row",
+		"account,amount,\"other\n1,2,a\n3,4,b\"\n5,6,c\n":       "row 1: the quote",
+		"account,amount,\"a\nb\"\n1,2\n":                        "row 3: it has 2 cells",
 	} {
 		if _, err := read(t, text); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: got %v, want %q", text, err, cause)
