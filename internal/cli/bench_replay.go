@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/sys/gctune"
+	"github.com/tidewell/quayside/internal/user/outfile"
 )
 
 type benchReplayCmd struct {
@@ -54,6 +55,9 @@ func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
 	seed := seedOrDraw(c.Seed)
 	if !c.Vector {
 		vector.Best = nil
+	}
+	if err := outfile.Check(c.Profile); err != nil {
+		return usage(err)
 	}
 	g := genesis.Default()
 	if err := setParameters(g, c.Set); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -50,22 +49,21 @@ func (initCmd) Help() string {
 }
 
 func (c *initCmd) Run(ctx context.Context, out *Output) error {
-	if entries, _ := os.ReadDir(c.Dir); len(entries) > 0 {
-		return fmt.Errorf("%s is not empty; init never overwrites a chain's keys, so choose another folder", c.Dir)
+	if err := deploy.CheckEmpty(c.Dir); err != nil { // before the long work on the plan
+		return err
 	}
 	plan, err := c.plan(out)
 	if err != nil {
 		return err
 	}
-	n, err := c.found(ctx, plan)
-	if err == nil {
-		err = c.listAccounts(out, c.Dir, plan.Accounts)
-	}
-	if err != nil {
-		written, _ := os.ReadDir(c.Dir) // it was empty, so all of this is ours
-		for _, entry := range written {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(c.Dir, entry.Name())))
+	var n *network.Network
+	err = deploy.InNewFolder(c.Dir, 0o700, func() (err error) {
+		if n, err = c.found(ctx, plan); err != nil {
+			return err
 		}
+		return c.listAccounts(out, c.Dir, plan.Accounts)
+	})
+	if err != nil {
 		return err
 	}
 	g, assets := n.Genesis, amount.Of(n.Genesis.Assets)
@@ -88,6 +86,9 @@ func listHomes(nodes []*deploy.Node) string {
 
 func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 	plan.Services = true
+	if err := deploy.CheckPorts(slices.Concat(c.Ledger, c.Sequencers, c.Verifiers, c.Gateways)...); err != nil {
+		return plan, err
+	}
 	hosts := deploy.Hosts{Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers, Gateways: c.Gateways}
 	if plan.Nodes, err = hosts.Nodes(c.TLS); err != nil {
 		return plan, err
@@ -145,9 +146,6 @@ func (c *initCmd) exchange(out *Output, plan *deploy.Plan) (err error) {
 }
 
 func (c *initCmd) found(ctx context.Context, plan deploy.Plan) (*network.Network, error) {
-	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
-		return nil, err
-	}
 	name := deploy.TreasuryFile
 	if plan.Genesis.Devnet {
 		name = deploy.FaucetFile

@@ -20,6 +20,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 // Exit codes. docs/commands.md lists them for users.
@@ -39,8 +40,9 @@ type exitError struct {
 func (e exitError) Unwrap() error { return e.error }
 
 // Main runs the command that args name, and returns its exit code.
-func Main(args []string) int {
-	out := &Output{stdout: os.Stdout, stderr: os.Stderr}
+func Main(args []string) int { return run(args, &Output{stdout: os.Stdout, stderr: os.Stderr}) }
+
+func run(args []string, out *Output) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, func() {
@@ -49,25 +51,52 @@ func Main(args []string) int {
 		}
 	})
 
-	var flags root
-	if len(args) == 0 {
-		args = []string{"--help"}
-	}
-	command, err := newParser(ctx, &flags).Parse(args)
+	command, err := parse(ctx, args, out)
 	if err == nil {
-		err = checkRepeats(command)
+		err = command.Run(out)
 	}
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "quayside: %v; add --help to see an example\n", err)
-		return exitUsage
+	if err == nil {
+		err = out.lost()
 	}
-	out.JSON = flags.JSON
-	if err = command.Run(out); err == nil {
+	if err == nil {
 		return exitOK
 	}
 	code := exitCode(err, out.sent.Load(), ctx.Err() != nil)
 	out.fail(err, code)
 	return code
+}
+
+func parse(ctx context.Context, args []string, out *Output) (*kong.Context, error) {
+	out.JSON = slices.Contains(args, "--json") // until the parser knows better
+	if err := checkSecrets(args); err != nil {
+		return nil, usage(err)
+	}
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	var flags root
+	command, err := newParser(ctx, &flags).Parse(args)
+	if err == nil {
+		out.JSON, err = flags.JSON, checkRepeats(command)
+	}
+	if err != nil {
+		return nil, usage(fmt.Errorf("%w; add --help to see an example", err))
+	}
+	return command, nil
+}
+
+// checkSecrets refuses a private key in an argument or a setting. A message would quote it, and a reference would publish it.
+func checkSecrets(args []string) error {
+	const refusal = "%s holds a private key itself; give the name of its file instead"
+	if slices.ContainsFunc(args, keyfile.InText) {
+		return fmt.Errorf(refusal, "an argument")
+	}
+	for _, name := range []string{"QUAYSIDE_KEY", "QUAYSIDE_ACCOUNT", "QUAYSIDE_NETWORK"} {
+		if keyfile.InText(os.Getenv(name)) {
+			return fmt.Errorf(refusal, name)
+		}
+	}
+	return nil
 }
 
 func newParser(ctx context.Context, flags *root) *kong.Kong {

@@ -112,7 +112,7 @@ func followTrades(ctx context.Context, out *Output, c *client.Client, market uin
 			err = out.Result(update, "%s", strings.Join(describeTrades(c, update.Trades), "\n"))
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("%w; the feed stopped before transaction %d", err, next)
 		}
 		next = update.Next
 	}

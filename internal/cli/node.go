@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/gctune"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/user/network"
+	"github.com/tidewell/quayside/internal/user/outfile"
 	"github.com/tidewell/quayside/web"
 )
 
@@ -32,6 +33,9 @@ func runNode[Config any](ctx context.Context, out *Output, flags nodeFlags, run 
 		return err
 	}
 	if flags.Profile != "" {
+		if err := outfile.Check(flags.Profile); err != nil {
+			return usage(err)
+		}
 		file, err := os.Create(flags.Profile)
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ type Output struct {
 	mu             sync.Mutex
 	stdout, stderr io.Writer
 	printedResult  bool
+	failedWrite    error       // the first, on standard output
 	sent           atomic.Bool // money has moved, or may have
 }
 
@@ -43,16 +45,32 @@ func (o *Output) mayMove() {
 	o.sent.Store(true)
 }
 
-// Say prints a line of a command's story on standard output.
-func (o *Output) Say(format string, args ...any) { o.line(o.stdout, format, args...) }
-
-// Progress prints a line about a wait on standard error.
-func (o *Output) Progress(format string, args ...any) { o.line(o.stderr, format, args...) }
-
-func (o *Output) line(w io.Writer, format string, args ...any) {
+// Say prints a line of a command's story on standard output, or failing that on standard error.
+func (o *Output) Say(format string, args ...any) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	fmt.Fprintf(w, format+"\n", args...)
+	line := fmt.Sprintf(format, args...)
+	if _, err := fmt.Fprintln(o.stdout, line); err != nil {
+		o.failedWrite = cmp.Or(o.failedWrite, err)
+		fmt.Fprintf(o.stderr, "quayside: this could not be written to standard output: %s\n", line)
+	}
+}
+
+// lost returns why some output is missing. Once money has moved that is no failure, since one invites a repeat.
+func (o *Output) lost() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.sent.Load() {
+		return nil
+	}
+	return o.failedWrite
+}
+
+// Progress prints a line about a wait on standard error.
+func (o *Output) Progress(format string, args ...any) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	fmt.Fprintf(o.stderr, format+"\n", args...)
 }
 
 // Result prints a command's result: value with --json, and otherwise the text.
@@ -60,7 +78,7 @@ func (o *Output) Result(value any, format string, args ...any) error {
 	o.printedResult = true
 	if !o.JSON {
 		o.Say(format, args...)
-		return nil
+		return o.lost()
 	}
 	if message, ok := value.(proto.Message); ok {
 		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
@@ -70,10 +88,11 @@ func (o *Output) Result(value any, format string, args ...any) error {
 		value = json.RawMessage(encoded)
 	}
 	encoded, err := json.Marshal(value)
-	if err == nil {
-		o.Say("%s", encoded)
+	if err != nil {
+		return err
 	}
-	return err
+	o.Say("%s", encoded)
+	return o.lost()
 }
 
 // Log returns a structured logger on standard error, in JSON with --json.
@@ -87,6 +106,6 @@ func (o *Output) Log() *slog.Logger {
 func (o *Output) fail(err error, code int) {
 	o.Progress("quayside: %v", err)
 	if o.JSON && !o.printedResult {
-		_ = o.Result(map[string]any{"error": err.Error(), "exit_code": code}, "") // strings and numbers always encode
+		_ = o.Result(map[string]any{"error": err.Error(), "exit_code": code}, "") // standard error has it too
 	}
 }

@@ -1,18 +1,21 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/outfile"
 	"github.com/tidewell/quayside/internal/user/sheet"
 )
 
@@ -31,7 +34,7 @@ func (proofGetCmd) Help() string {
 }
 
 func (p proofGetCmd) Run(ctx context.Context, out *Output) error {
-	if err := distinctFiles(p.Key, p.Out); err != nil {
+	if err := usage(outfile.Check(p.Out)); err != nil {
 		return err
 	}
 	return p.with(ctx, func(ctx context.Context, c *client.Client) error {
@@ -45,7 +48,7 @@ func (p proofGetCmd) Run(ctx context.Context, out *Output) error {
 		}
 		text, err := json.MarshalIndent(proof, "", " ")
 		if err == nil {
-			err = disk.ReplaceBytes(p.Out, 0o644, append(text, '\n'))
+			err = outfile.WriteBytes(p.Out, append(text, '\n'))
 		}
 		if err != nil {
 			return err
@@ -72,6 +75,10 @@ func (p proofCheckCmd) genesis() (*genesis.Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
+	// That folder is hidden, and may have come with the proof.
+	if p.Network == defaultDevnet && !n.Genesis.Devnet {
+		return nil, usage(fmt.Errorf("%s holds no devnet, and is not trusted unasked; name the genesis.json that you trust with --genesis", defaultDevnet))
+	}
 	return n.Genesis, nil
 }
 
@@ -85,13 +92,56 @@ func (p proofCheckCmd) Run(out *Output) error {
 		return err
 	}
 	defer file.Close()
-	decoder := json.NewDecoder(sheet.Text(file))
-	decoder.DisallowUnknownFields() // or a "balance" added by hand would seem to be proved
-	var proof client.BalanceProof
-	if err := decoder.Decode(&proof); err != nil {
+	proof, err := readProof(sheet.Text(file))
+	if err != nil {
 		return exitError{fmt.Errorf("%s is not a proof that this release can read: %w", p.File, err), exitBadProof}
 	}
-	return showProof(out, &proof, g)
+	return showProof(out, proof, g)
+}
+
+// maxProofBytes is far more than the proof of an account with every asset takes.
+const maxProofBytes = 16 << 20
+
+// readProof refuses all that the check would pass over, since a reader of the file would take it for proved.
+func readProof(file io.Reader) (*client.BalanceProof, error) {
+	text, err := io.ReadAll(io.LimitReader(file, maxProofBytes+1))
+	if err != nil {
+		return nil, err
+	} else if len(text) > maxProofBytes {
+		return nil, fmt.Errorf("it has over %d bytes", maxProofBytes)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	proof := new(client.BalanceProof)
+	if err := decoder.Decode(proof); err != nil {
+		return nil, err
+	} else if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("there is more after its end")
+	}
+	return proof, checkNames(json.NewDecoder(bytes.NewReader(text)))
+}
+
+// checkNames reads one JSON value, and refuses a field that is repeated or in another case. The decoder keeps the last of those.
+func checkNames(decoder *json.Decoder) error {
+	token, err := decoder.Token()
+	if _, nested := token.(json.Delim); !nested {
+		return err
+	}
+	for seen := map[string]bool{}; decoder.More(); {
+		if token == json.Delim('{') {
+			field, _ := decoder.Token() // the text has been decoded once
+			name := fmt.Sprint(field)
+			if seen[name] || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_") != "" {
+				return fmt.Errorf("the field %.40q is repeated or misspelt", name)
+			}
+			seen[name] = true
+		}
+		if err := checkNames(decoder); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token()
+	return err
 }
 
 func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis) error {
@@ -102,7 +152,11 @@ func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis) erro
 		return err
 	}
 	assets, balances := amount.Of(g.Assets), []map[string]string{}
-	lines := []string{fmt.Sprintf("Proved: after block %d, account %d had", proved.AsOf, proved.Account)}
+	heading := "Proved"
+	if g.Devnet {
+		heading = "Proved on a devnet, whose money is not real"
+	}
+	lines := []string{fmt.Sprintf("%s: after block %d, account %d had", heading, proved.AsOf, proved.Account)}
 	for _, balance := range proved.Balances {
 		asset := uint8(balance.Asset)
 		lines = append(lines, describeBalance(assets, balance))
@@ -111,7 +165,7 @@ func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis) erro
 		})
 	}
 	return out.Result(map[string]any{
-		"chain_id": proof.ChainID, "account": proved.Account, "balances": balances,
+		"chain_id": proof.ChainID, "devnet": g.Devnet, "account": proved.Account, "balances": balances,
 		"batch": proved.Batch, "root": proved.Root, "as_of_height": proved.AsOf, "signed": proved.Signed,
 	}, "%s\nThe validators of chain %s signed at %s that batch %d's root, %.16s, was the newest final one.",
 		orNothing(lines), proof.ChainID, proved.Signed.Format(time.RFC3339), proved.Batch, proved.Root)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/outfile"
 	"github.com/tidewell/quayside/internal/user/statement"
 )
 
@@ -29,7 +29,7 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 	if s.Out == "" && out.JSON {
 		return usage(errors.New("with --json, name the CSV file with --out"))
 	} else if s.Out != "" {
-		if err := distinctFiles(s.Key, s.Out); err != nil {
+		if err := usage(outfile.Check(s.Out)); err != nil {
 			return err
 		}
 	}
@@ -46,7 +46,7 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		if s.Out == "" {
 			err = export(out.stdout)
 		} else {
-			err = disk.Replace(s.Out, 0o644, export)
+			err = outfile.Write(s.Out, export)
 		}
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,9 @@ func Configure(dir string, moves map[string]string, newGateways ...string) ([]*N
 	}
 	if _, err := os.Stat(filepath.Join(dir, scrapeFile)); err != nil {
 		return nil, fmt.Errorf("%s is not a folder that init wrote: %w", dir, err)
+	}
+	if err := CheckPorts(append(slices.Collect(maps.Values(moves)), newGateways...)...); err != nil {
+		return nil, err
 	}
 	secure := len(n.Ledger) > 0 && strings.HasPrefix(n.Ledger[0], httpsPrefix)
 	var names []string

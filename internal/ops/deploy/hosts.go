@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -19,6 +20,23 @@ var (
 	usualPort = map[Role]int{Ledger: 7100, Sequencer: 7200, Gateway: 7300, Verifier: 7400}
 	hostName  = regexp.MustCompile(`^[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?$`)
 )
+
+// blockedPorts are those that the Fetch standard keeps browsers and Node.js from calling.
+var blockedPorts = []int{
+	1, 7, 9, 11, 13, 15, 17, 19, 20, 21, 22, 23, 25, 37, 42, 43, 53, 69, 77, 79, 87, 95, 101, 102, 103, 104, 109, 110, 111, 113, 115, 117, 119,
+	123, 135, 137, 139, 143, 161, 179, 389, 427, 465, 512, 513, 514, 515, 526, 530, 531, 532, 540, 548, 554, 556, 563, 587, 601, 636, 989, 990,
+	993, 995, 1719, 1720, 1723, 2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697, 10080,
+}
+
+// CheckPorts refuses new entries whose client port the explorer and the TypeScript client could not call.
+func CheckPorts(entries ...string) error {
+	for _, entry := range entries {
+		if _, port, _ := splitEntry(strings.TrimPrefix(entry, httpsPrefix), 0); slices.Contains(blockedPorts, port) {
+			return fmt.Errorf("%s: browsers and Node.js refuse to call port %d, so choose another", entry, port)
+		}
+	}
+	return nil
+}
 
 // Nodes returns a node for each entry. With secure, their client ports use TLS.
 func (h Hosts) Nodes(secure bool) ([]*Node, error) {

@@ -94,7 +94,10 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 func Open(ctx context.Context, o Options) (*Cluster, error) {
 	described, err := network.Load(filepath.Join(o.Dir, network.FileName))
 	if errors.Is(err, os.ErrNotExist) {
-		described, err = found(o)
+		err = deploy.InNewFolder(o.Dir, 0o755, func() (err error) {
+			described, err = found(o)
+			return err
+		})
 	}
 	if err != nil {
 		return nil, err
@@ -129,12 +132,6 @@ func Open(ctx context.Context, o Options) (*Cluster, error) {
 }
 
 func found(o Options) (*network.Network, error) {
-	if entries, _ := os.ReadDir(o.Dir); len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty and holds no complete devnet; delete it or choose another folder", o.Dir)
-	}
-	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
-		return nil, err
-	}
 	faucet, err := keyfile.Generate(filepath.Join(o.Dir, FaucetFile))
 	if err != nil {
 		return nil, err

@@ -1,7 +1,7 @@
 // Package keyfile keeps Ed25519 private keys in files that only their owner can read.
 //
 // A key file is PKCS #8 in PEM, which OpenSSL and Node.js also read.
-// No error from this package quotes a file's content.
+// No error from this package quotes a file's content, or a key that was given in place of a file's name.
 package keyfile
 
 import (
@@ -11,8 +11,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
@@ -47,7 +49,9 @@ func Write(path string, key ed25519.PrivateKey) error {
 // Read loads the key at path. It refuses a file that other users can open.
 func Read(path string) (ed25519.PrivateKey, error) {
 	info, err := os.Stat(path)
-	if err != nil {
+	if err != nil && (InText(path) || inHex.MatchString(filepath.Base(path))) {
+		return nil, errors.New("key file: its name is wanted, and this looks like a key itself")
+	} else if err != nil {
 		return nil, fmt.Errorf("key file: %w", err)
 	}
 	if mode := info.Mode().Perm(); mode&0o077 != 0 {
@@ -67,6 +71,27 @@ func Read(path string) (ed25519.PrivateKey, error) {
 		return nil, fmt.Errorf("%s does not hold an unencrypted Ed25519 private key", path)
 	}
 	return key, nil
+}
+
+// The marks of a private key: PEM's, the start of an Ed25519 key's base64, and the base64 of a whole file.
+var (
+	keyText = regexp.MustCompile(`PRIVATE KEY-----|MC4CAQAwBQYDK2Vw|LS0tLS1CRUdJTiBQUklWQVRF`)
+	inHex   = regexp.MustCompile(`^(0x)?[[:xdigit:]]{64,}\s*$`)
+)
+
+// InText reports whether text has a private key in it, and so must not be shown.
+func InText(text string) bool { return keyText.MatchString(text) }
+
+// Holds reports whether the file at path has a private key in it.
+func Holds(path string) (bool, error) {
+	const headBytes = 64 << 10 // a key may come after a chain of certificates
+	file, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	head, err := io.ReadAll(io.LimitReader(file, headBytes))
+	return keyText.Match(head), err
 }
 
 // Public returns the public half of key, which is also its ledger address.
