@@ -8,8 +8,12 @@ import (
 	"github.com/tidewell/quayside/api"
 )
 
-// ErrNoAccount means that a key has no place in the account that was asked for.
-var ErrNoAccount = errors.New("no account")
+var (
+	// ErrNoAccount means that a key has no place in the account that was asked for.
+	ErrNoAccount = errors.New("no account")
+	// ErrRevoked means that a key has opened an account, and was revoked there. It comes with [ErrNoAccount].
+	ErrRevoked = errors.New("the key was revoked")
+)
 
 // OwnKey returns the key-table entry of the oldest account that was opened with
 // this public key, and in which it still works.
@@ -17,35 +21,54 @@ var ErrNoAccount = errors.New("no account")
 // It ignores accounts to which the key was only added. Anyone can add your public
 // key to their own account, and money sent there would be theirs to take.
 func (c *Client) OwnKey(ctx context.Context, public Address) (*api.Key, error) {
-	key, err := c.findKey(ctx, public, (*api.Key).GetOpenedAccount)
-	if key == nil && err == nil {
-		err = fmt.Errorf("%w was opened with key %s; open one with a deposit, or name the account that the key was added to", ErrNoAccount, public.Short())
+	var revoked *api.Key
+	key, err := c.FindKey(ctx, public, func(key *api.Key) bool {
+		if key.OpenedAccount && key.Revoked {
+			revoked = key
+		}
+		return key.OpenedAccount && !key.Revoked
+	})
+	switch {
+	case key != nil || err != nil:
+		return key, err
+	case revoked != nil:
+		return nil, fmt.Errorf("%w belongs to key %s any more: it opened account %d, and %w", ErrNoAccount, public.Short(), revoked.Account, ErrRevoked)
 	}
-	return key, err
+	return nil, fmt.Errorf("%w was opened with key %s; open one with a deposit, or name the account that the key was added to", ErrNoAccount, public.Short())
 }
 
 // KeyIn returns the key-table entry with which a public key signs for an account.
 func (c *Client) KeyIn(ctx context.Context, public Address, account uint64) (*api.Key, error) {
-	key, err := c.findKey(ctx, public, func(key *api.Key) bool { return key.Account == account })
+	key, err := c.FindKey(ctx, public, func(key *api.Key) bool { return key.Account == account && !key.Revoked })
 	if key == nil && err == nil {
 		err = fmt.Errorf("%w numbered %d has key %s, or the key was revoked", ErrNoAccount, account, public.Short())
 	}
 	return key, err
 }
 
-func (c *Client) findKey(ctx context.Context, public Address, wanted func(*api.Key) bool) (*api.Key, error) {
-	for from, more := uint64(0), true; more; {
+// FindKey returns the oldest of a public key's entries that is wanted, revoked or not, or nil if there is none.
+// Only a verifier that is current can say that, so it waits for one.
+func (c *Client) FindKey(ctx context.Context, public Address, wanted func(*api.Key) bool) (*api.Key, error) {
+	var doubt error
+	for from, wait := uint64(0), (backoff{}); ; {
 		page, err := read(ctx, c, verifier.FindKeys, &api.FindKeysRequest{PublicKey: public.String(), FromIndex: from, AtLeast: c.atLeast()})
 		if err != nil {
-			return nil, err
+			return nil, errors.Join(doubt, err)
 		}
 		for _, key := range page.Keys {
 			from = key.Index + 1
-			if !key.Revoked && wanted(key) {
+			if wanted(key) {
 				return key, nil
 			}
 		}
-		more = page.More
+		if page.More {
+			continue
+		} else if !page.Freshness.GetStale() {
+			return nil, nil
+		}
+		doubt = fmt.Errorf("no verifier can tell where key %s works, since those that answer are out of date: %s", public.Short(), page.Freshness.Reason)
+		if wait.after(ctx, doubt) != nil {
+			return nil, fmt.Errorf("%w (%w)", doubt, context.Cause(ctx))
+		}
 	}
-	return nil, nil
 }

@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/alecthomas/kong"
+
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // Exit codes of the commands that use a cluster.
@@ -74,10 +79,21 @@ type accountFlags struct {
 	clusterFlags
 	Key     string  `env:"QUAYSIDE_KEY" type:"path" help:"The account that this key opened."`
 	Account *uint64 `env:"QUAYSIDE_ACCOUNT" help:"The account with this number."`
+
+	onlyKeyTyped bool // so any Account is the environment's
+}
+
+// AfterApply is called by the parser.
+func (f *accountFlags) AfterApply(command *kong.Context) error {
+	typed := func(name string) bool {
+		return slices.ContainsFunc(command.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == name })
+	}
+	f.onlyKeyTyped = typed("key") && !typed("account")
+	return nil
 }
 
 func (f accountFlags) account(ctx context.Context, c *client.Client) (uint64, error) {
-	if f.Account != nil {
+	if f.Account != nil && !f.onlyKeyTyped {
 		return *f.Account, nil
 	} else if f.Key == "" {
 		return 0, usage(errors.New("say which account, with --account or --key"))
@@ -86,8 +102,30 @@ func (f accountFlags) account(ctx context.Context, c *client.Client) (uint64, er
 	if err != nil {
 		return 0, err
 	}
+	if f.Account != nil {
+		_, err := accountFromEnvironment(ctx, c, client.AddressOf(key))
+		return *f.Account, err
+	}
 	entry, err := c.OwnKey(ctx, client.AddressOf(key))
 	return entry.GetAccount(), err
+}
+
+// catchUp makes later reads include the ledger's newest block. A verifier may be a few blocks behind and not stale,
+// which is too far to conclude that a key was never added or revoked.
+func catchUp(ctx context.Context, c *client.Client, public client.Address) error {
+	ledger, err := c.LedgerAccount(ctx, public)
+	for err == nil {
+		var at *api.Position
+		if at, err = c.Position(ctx); err != nil || at.Height >= ledger.Height {
+			break
+		} else if !clock.Sleep(ctx, min(c.Genesis().BlockTime()/4, 100*time.Millisecond)) {
+			err = context.Cause(ctx)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("cannot tell where key %s works, since what the verifiers say may be out of date: %w", public.Short(), err)
+	}
+	return nil
 }
 
 // parseAddress reads a public key that can own money.

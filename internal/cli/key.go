@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
@@ -69,12 +70,34 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	return k.with(ctx, func(ctx context.Context, c *client.Client) error {
+		account, err := accountFlags{Key: k.Key, Account: k.Account}.account(ctx, c)
+		if err == nil {
+			err = k.checkRights(ctx, c, public, account)
+		}
+		if err != nil {
+			return err
+		}
 		tx, err := k.do(ctx, out, c, client.AddKey(public, !k.FullRights))
+		if err == nil {
+			err = k.checkRights(ctx, c, public, account) // another command may have added it meanwhile
+		}
 		if err != nil {
 			return err
 		}
 		return out.Result(tx, "Key %s has %s. Use it with --account %d.", public.Short(), rights(!k.FullRights), tx.Account)
 	})
+}
+
+// checkRights refuses a key that works in the account with other rights. A second entry would not end those.
+func (k keyAddCmd) checkRights(ctx context.Context, c *client.Client, public client.Address, account uint64) error {
+	other, err := c.FindKey(ctx, public, func(key *api.Key) bool {
+		return key.Account == account && !key.Revoked && key.TradeOnly == k.FullRights
+	})
+	if other == nil {
+		return err
+	}
+	return usage(fmt.Errorf("in account %d, key %s already has %s; to change that, end it with `quayside key revoke`, and then add it",
+		account, public.Short(), rights(other.TradeOnly)))
 }
 
 func rights(tradeOnly bool) string {
@@ -105,6 +128,11 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 		}
 		// A key can be added twice, and is not revoked while any entry works.
 		entry, err := c.KeyIn(ctx, public, account)
+		if errors.Is(err, client.ErrNoAccount) {
+			if err = catchUp(ctx, c, public); err == nil {
+				entry, err = c.KeyIn(ctx, public, account)
+			}
+		}
 		for err == nil {
 			tx, failed := k.do(ctx, out, c, client.RevokeKey(entry.Index))
 			if failed != nil {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/payrun"
@@ -53,6 +54,7 @@ type depositCmd struct {
 	Key     string  `required:"" env:"QUAYSIDE_KEY" type:"path" help:"Your key file."`
 	From    string  `type:"path" help:"The key file whose ledger address pays. By default, your own."`
 	Account *uint64 `help:"The account to credit. By default, $$QUAYSIDE_ACCOUNT if your key is in it, or the one that your key opened, or else a new one."`
+	Open    bool    `help:"Open an account for the key although it has been added to another. The key then has full rights over this money."`
 }
 
 func (depositCmd) Help() string {
@@ -77,6 +79,11 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 				return err
 			}
 		}
+		if d.Account == nil {
+			if err := d.checkOwner(ctx, c, client.AddressOf(key)); err != nil {
+				return err
+			}
+		}
 		payer, err := holdKey(ctx, out, cmp.Or(d.From, d.Key))
 		if err != nil {
 			return err
@@ -98,6 +105,24 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 		amount := c.FormatAmount(asset, units)
 		return out.Result(map[string]any{"account": account, "amount": amount}, "Deposited %s into account %d.", amount, account)
 	})
+}
+
+// checkOwner refuses to open an account unasked for a key that was given limited rights elsewhere, or has lost them.
+func (d depositCmd) checkOwner(ctx context.Context, c *client.Client, public client.Address) error {
+	if err := catchUp(ctx, c, public); err != nil {
+		return err
+	}
+	if _, err := c.OwnKey(ctx, public); !errors.Is(err, client.ErrNoAccount) || errors.Is(err, client.ErrRevoked) {
+		return err
+	} else if d.Open {
+		return nil
+	}
+	added, err := c.FindKey(ctx, public, func(key *api.Key) bool { return !key.OpenedAccount })
+	if added == nil {
+		return err
+	}
+	return usage(fmt.Errorf("nothing was sent: key %s has no account of its own, and was once added to account %d. If you know that account to be yours, "+
+		"give --account %[2]d. To open one that the key fully controls, add --open", public.Short(), added.Account))
 }
 
 // accountFromEnvironment returns the account that the key's other commands act for, or nil if none is set.
