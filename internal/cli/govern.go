@@ -54,10 +54,15 @@ func (c rotateCmd) Run(ctx context.Context, out *Output) error {
 	}
 	return c.govern(ctx, func(ctx context.Context, chain govern.Ledger) error {
 		next := genesis.Address(keyfile.Public(to))
-		if err := chain.Rotate(ctx, from, next); err != nil {
+		changed, err := chain.Rotate(ctx, from, next)
+		if err != nil {
 			return err
 		}
-		return out.Result(map[string]any{"operator": next}, "The posting key is now %s.", next)
+		result := map[string]any{"operator": next, "changed": changed}
+		if !changed {
+			return out.Result(result, "Nothing was sent: the posting key is %s already.", next)
+		}
+		return out.Result(result, "The posting key is now %s.", next)
 	})
 }
 
@@ -167,11 +172,11 @@ func (decreeVoteCmd) Help() string {
 }
 
 func (c decreeVoteCmd) Run(out *Output) error {
-	m, err := govern.Read(c.File)
+	g, err := home.LoadGenesis(filepath.Join(c.Home, genesis.FileName))
 	if err != nil {
 		return err
 	}
-	g, err := home.LoadGenesis(filepath.Join(c.Home, genesis.FileName))
+	m, err := readMotion(out, g, c.File)
 	if err != nil {
 		return err
 	}
@@ -198,14 +203,28 @@ func (decreeSendCmd) Help() string {
 }
 
 func (c decreeSendCmd) Run(ctx context.Context, out *Output) error {
-	m, err := govern.Read(c.Files...)
-	if err != nil {
-		return err
-	}
 	return c.govern(ctx, func(ctx context.Context, chain govern.Ledger) error {
-		if err := chain.Enact(ctx, m); err != nil {
+		m, err := readMotion(out, chain.Genesis, c.Files...)
+		if err != nil {
 			return err
+		}
+		sent, err := chain.Enact(ctx, m)
+		if err != nil {
+			return err
+		} else if !sent {
+			return out.Result(m, "Nothing was sent: the decree to %v is in force already.", m.Order)
 		}
 		return out.Result(m, "The ledger has enacted the decree to %v.", m.Order)
 	})
+}
+
+func readMotion(out *Output, g *genesis.Genesis, paths ...string) (*govern.Motion, error) {
+	m, err := govern.Read(g, paths...)
+	if err != nil {
+		return nil, err
+	}
+	for _, vote := range m.Dropped {
+		out.Progress("%s, so it is left out.", vote)
+	}
+	return m, nil
 }

@@ -90,6 +90,11 @@ func (b *Decree) Vote(validator ed25519.PrivateKey, chain frame.ChainID) Vote {
 	}
 }
 
+// Counts reports whether vote is a validator's, and for this decree.
+func (b *Decree) Counts(vote Vote, g *genesis.Genesis) bool {
+	return slices.Contains(g.Validators, vote.Validator) && verify(vote.Validator, b.ballot(g.ID()), vote.Signature)
+}
+
 func (b *Decree) ballot(chain frame.ChainID) []byte {
 	return message(chain, b.appendOrder([]byte{byte(kindVote)}))
 }

@@ -13,6 +13,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -40,62 +41,106 @@ func (l Ledger) Cursors(ctx context.Context) (*api.LedgerGetCursorsResponse, err
 	}
 }
 
-// Rotate replaces the posting key with next. It does nothing if that is the posting key already.
-func (l Ledger) Rotate(ctx context.Context, current ed25519.PrivateKey, next genesis.Address) error {
-	if err := devkeys.Check(l.Genesis, next); err != nil {
-		return err
+// Rotate replaces the posting key with next, and reports whether it had to: an earlier attempt may have.
+func (l Ledger) Rotate(ctx context.Context, current ed25519.PrivateKey, next genesis.Address) (changed bool, _ error) {
+	own := genesis.Address(keyfile.Public(current))
+	if own == next {
+		return false, errors.New("the new key is the old one, so nothing would change; make another with `quayside key new`")
+	} else if err := devkeys.Check(l.Genesis, next); err != nil {
+		return false, err
 	}
 	at, err := l.Cursors(ctx)
 	if err != nil || bytes.Equal(at.Operator, next[:]) {
-		return err
+		return false, err
+	} else if !bytes.Equal(at.Operator, own[:]) {
+		return false, fmt.Errorf("the posting key is %x, not %s; if it is lost or stolen, the validators must decree a new one", at.Operator, own)
 	}
-	if own := keyfile.Public(current); !bytes.Equal(at.Operator, own[:]) {
-		return fmt.Errorf("the posting key is %x, not %x; if it is lost or stolen, the validators must decree a new one", at.Operator, own)
+	for bytes.Equal(at.Operator, own[:]) { // a sequencer may take the serial, to end a pledge
+		serial := at.Rotations
+		tx := ledger.Sign(current, l.Genesis.ID(), &ledger.Rotate{Serial: serial, Key: next})
+		if at, err = l.include(ctx, tx, func(at *api.LedgerGetCursorsResponse) bool { return at.Rotations > serial }); err != nil {
+			return false, err
+		}
 	}
-	serial := at.Rotations
-	tx := ledger.Sign(current, l.Genesis.ID(), &ledger.Rotate{Serial: serial, Key: next})
-	at, err = l.include(ctx, tx, func(at *api.LedgerGetCursorsResponse) bool { return at.Rotations > serial })
-	if own := keyfile.Public(current); err == nil && bytes.Equal(at.Operator, own[:]) {
-		return l.Rotate(ctx, current, next) // a sequencer took the serial, to end a pledge
+	if !bytes.Equal(at.Operator, next[:]) {
+		return false, fmt.Errorf("someone else changed the posting key first, to %x", at.Operator)
 	}
-	if err == nil && !bytes.Equal(at.Operator, next[:]) {
-		return fmt.Errorf("someone else changed the posting key first, to %x", at.Operator)
-	}
-	return err
+	return true, nil
 }
 
-// Enact sends a motion that has its votes. It does nothing if the motion has just taken effect.
-func (l Ledger) Enact(ctx context.Context, m *Motion) error {
+// Enact sends a motion that has its votes, and reports whether it had to: an earlier attempt may have.
+// It fails unless the ledger then shows the motion's effect.
+func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 	decree, err := m.decree(l.Genesis)
-	if err != nil {
-		return err
-	}
-	if len(decree.Votes) < l.Genesis.Quorum() {
-		return fmt.Errorf("the decree has %d votes, and needs %d of the %d validators'", len(decree.Votes), l.Genesis.Quorum(), len(l.Genesis.Validators))
-	}
-	_, carrier, _ := ed25519.GenerateKey(nil) // any key may carry a decree, and the system's generator never fails
-	at, err := l.include(ctx, ledger.Sign(carrier, l.Genesis.ID(), decree), func(at *api.LedgerGetCursorsResponse) bool { return at.Decrees > m.Serial })
-	took := err == nil && m.inForce(at)
-	if took && (m.Action == Forgive || m.Action == Bar) {
-		took, err = l.settled(ctx, m.Order)
-	}
-	if err == nil && !took {
-		return errors.New("another decree came first, so this one has lapsed; draft it again")
-	}
-	return err
-}
-
-// settled reports whether an order about a stake's debt has taken effect. A stake that is braking may owe something again.
-func (l Ledger) settled(ctx context.Context, o Order) (bool, error) {
-	state, err := l.State(ctx)
 	if err != nil {
 		return false, err
 	}
-	stake, found := state.Game().Stake(o.Stake)
-	if o.Action == Bar {
-		return !found || stake.BarredFrom != 0, nil
+	if len(decree.Votes) < l.Genesis.Quorum() {
+		return false, fmt.Errorf("the decree has %d votes, and needs %d of the %d validators'", len(decree.Votes), l.Genesis.Quorum(), len(l.Genesis.Validators))
 	}
-	return stake.BarredFrom == 0 && stake.Debt <= stake.DebtFor(2*state.Game().Params().Window), nil
+	at, err := l.Cursors(ctx)
+	if err != nil {
+		return false, err
+	}
+	if sent = at.Decrees <= m.Serial; sent {
+		if err := m.checkNeeded(at); err != nil {
+			return false, err
+		}
+		_, carrier, _ := ed25519.GenerateKey(nil) // any key may carry a decree, and the system's generator never fails
+		at, err = l.include(ctx, ledger.Sign(carrier, l.Genesis.ID(), decree), func(at *api.LedgerGetCursorsResponse) bool { return at.Decrees > m.Serial })
+		if err != nil {
+			return false, err
+		}
+	}
+	if took, err := l.inForce(ctx, m.Order, at); took || err != nil {
+		return sent, err
+	}
+	return false, errors.New("the ledger does not show the decree's effect: it came too late, or has lapsed since another came first; see `quayside status`, and draft it again")
+}
+
+// checkNeeded refuses an order that would change nothing.
+func (o Order) checkNeeded(at *api.LedgerGetCursorsResponse) error {
+	switch {
+	case o.Action == SetOperator && bytes.Equal(at.Operator, o.Operator[:]):
+		return errSameKey
+	case o.Action == Cancel && at.UpgradeHeight == 0:
+		return errors.New("it is too late to cancel: the upgrade has taken effect")
+	case o.Action == CancelAmendment && at.GameMoveHeight == 0:
+		return errors.New("it is too late to cancel: the change of the game has taken effect")
+	case (o.Action == Cancel || o.Action == CancelAmendment) && o.Height == 0:
+		return errors.New("the draft does not say what it cancels; draft it again with this release")
+	}
+	return nil
+}
+
+// inForce reports whether the ledger shows an order's effect.
+func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsResponse) (bool, error) {
+	switch o.Action {
+	case SetOperator:
+		return bytes.Equal(at.Operator, o.Operator[:]), nil
+	case Upgrade:
+		return at.UpgradeHeight == o.Height && bytes.Equal(at.UpgradeImage, o.Image[:]) || at.UpgradeHeight == 0 && bytes.Equal(at.Image, o.Image[:]), nil
+	case Cancel:
+		return o.Height != 0 && at.UpgradeHeight == 0 && !bytes.Equal(at.Image, o.Image[:]), nil
+	default: // the cursors cannot tell
+	}
+	state, err := l.State(ctx)
+	if err != nil {
+		return false, fmt.Errorf("it may have taken effect, and is safe to send again: %w", err)
+	}
+	scheduled, pending := state.Amendment()
+	switched := state.Height() >= o.Height && state.Terms() == o.Terms
+	stake, found := state.Game().Stake(o.Stake)
+	switch o.Action {
+	case Amend:
+		return pending && scheduled.Height == o.Height && scheduled.Terms == o.Terms && slices.Equal(scheduled.Returns, o.Amendment().Returns) || !pending && switched, nil
+	case CancelAmendment:
+		return o.Height != 0 && !pending && !switched, nil
+	case Bar:
+		return !found || stake.BarredFrom != 0, nil
+	default: // a stake that is braking may owe something again
+		return stake.BarredFrom == 0 && stake.Debt <= stake.DebtFor(2*state.Game().Params().Window), nil
+	}
 }
 
 // include sends tx once a block, until the ledger is past it.

@@ -6,18 +6,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 
-	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/user/devkeys"
+	"github.com/tidewell/quayside/internal/user/outfile"
 )
 
 const motionVersion = 1
@@ -41,7 +39,9 @@ var actions = map[Action]ledger.Action{
 	Amend: ledger.ScheduleAmendment, CancelAmendment: ledger.CancelAmendment, Forgive: ledger.ForgiveDebt, Bar: ledger.BarStake,
 }
 
-// Order is what a motion's votes are for.
+var errSameKey = errors.New("that is the posting key already, so nothing would change; make another with `quayside key new`")
+
+// Order is what a motion's votes are for. One to cancel has the Height, and the Image or Terms, of what it cancels.
 type Order struct {
 	Chain    string          `json:"chain_id"`
 	Serial   uint64          `json:"serial"`
@@ -91,37 +91,23 @@ func describeCaps(l genesis.Limits) string {
 // Pauses reports whether the order stops data at its Height.
 func (o Order) Pauses() bool { return o.Action == Upgrade || o.Action == Amend }
 
-func (o Order) inForce(at *api.LedgerGetCursorsResponse) bool {
-	switch o.Action {
-	case SetOperator:
-		return bytes.Equal(at.Operator, o.Operator[:])
-	case Upgrade:
-		return at.UpgradeHeight == o.Height && bytes.Equal(at.UpgradeImage, o.Image[:]) || at.UpgradeHeight == 0 && bytes.Equal(at.Image, o.Image[:])
-	case Amend:
-		switched := at.GameMoveHeight == 0 && at.Height >= o.Height && at.Bond == o.Terms.Game.MinBond
-		return at.GameMoveHeight == o.Height || switched
-	case CancelAmendment:
-		return at.GameMoveHeight == 0
-	case Forgive, Bar:
-		return true // the cursors cannot tell: see [Ledger.settled]
-	default:
-		return at.UpgradeHeight == 0
-	}
-}
-
 // Motion is a decree that is gathering votes. The votes are its checksum.
 type Motion struct {
 	Version int `json:"version"`
 	Order
 	Votes map[genesis.Address][]byte `json:"votes"`
+	// Dropped describes each vote that [Read] left out.
+	Dropped []string `json:"-"`
 }
 
 // Draft returns a motion with no votes, for a ledger in that state.
 func Draft(state *ledger.State, o Order) (*Motion, error) {
 	o.Chain, o.Serial = state.ID().String(), state.Decrees()
-	_, upgrading := state.Upgrade()
-	_, amending := state.Amendment()
+	upgrade, upgrading := state.Upgrade()
+	amendment, amending := state.Amendment()
 	switch earliest := state.Height() + 1 + 2*state.Game().Params().Window; {
+	case o.Action == SetOperator && state.Operator() == o.Operator:
+		return nil, errSameKey
 	case o.Action == Upgrade && state.Image() == o.Image:
 		return nil, fmt.Errorf("image %s is in force already; draft the upgrade with the new release", o.Image)
 	case o.Action == Amend && o.Terms == state.Terms() && o.Return.Amount == 0:
@@ -132,6 +118,10 @@ func Draft(state *ledger.State, o Order) (*Motion, error) {
 		return nil, fmt.Errorf("no upgrade is scheduled at block %d", state.Height())
 	case o.Action == CancelAmendment && !amending:
 		return nil, fmt.Errorf("no change of the game is scheduled at block %d", state.Height())
+	case o.Action == Cancel:
+		o.Image, o.Height = upgrade.Image, upgrade.Height
+	case o.Action == CancelAmendment:
+		o.Terms, o.Height = amendment.Terms, amendment.Height
 	case o.Action == Forgive || o.Action == Bar:
 		if err := state.Game().CheckDebtor(o.Stake, o.Action == Bar); err != nil {
 			return nil, err
@@ -146,8 +136,9 @@ func Draft(state *ledger.State, o Order) (*Motion, error) {
 	return m, err
 }
 
-// Read returns the motion in one or more copies of a file, with all their votes.
-func Read(paths ...string) (*Motion, error) {
+// Read returns the motion in one or more copies of a file, with all their votes that count.
+// The ledger refuses a decree for one bad vote, and any validator can put one in the copy that it returns.
+func Read(g *genesis.Genesis, paths ...string) (*Motion, error) {
 	all := &Motion{Version: motionVersion, Votes: map[genesis.Address][]byte{}}
 	for i, path := range paths {
 		text, err := os.ReadFile(path)
@@ -167,7 +158,17 @@ func Read(paths ...string) (*Motion, error) {
 			return nil, fmt.Errorf("%s and %s are different decrees", paths[0], path)
 		}
 		all.Order = m.Order
-		maps.Copy(all.Votes, m.Votes)
+		decree, err := m.decree(g)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		for _, vote := range decree.Votes {
+			if decree.Counts(vote, g) {
+				all.Votes[vote.Validator] = vote.Signature[:]
+			} else {
+				all.Dropped = append(all.Dropped, fmt.Sprintf("%s has a vote in the name of %s that is no validator's for this decree", path, vote.Validator.Short()))
+			}
+		}
 	}
 	return all, nil
 }
@@ -178,7 +179,7 @@ func (m *Motion) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceBytes(path, 0o644, append(text, '\n'))
+	return outfile.WriteBytes(path, append(text, '\n'))
 }
 
 // Vote adds a validator's vote. It refuses an image that this build lacks,
@@ -214,7 +215,7 @@ func (m *Motion) decree(g *genesis.Genesis) (*ledger.Decree, error) {
 	d.Amendment, d.Stake = m.Amendment(), m.Stake
 	for validator, signature := range m.Votes {
 		vote := ledger.Vote{Validator: validator}
-		copy(vote.Signature[:], signature) // the ledger refuses one of the wrong length
+		copy(vote.Signature[:], signature) // one of the wrong length does not verify
 		d.Votes = append(d.Votes, vote)
 	}
 	return d, nil

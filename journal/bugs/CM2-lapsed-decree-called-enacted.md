@@ -1,0 +1,9 @@
+# CM2: a decree that changed nothing was called enacted
+
+Status: fixed
+
+- **Showed:** a cancel sent after its upgrade printed "enacted" (the command's side of OP10). So did a lapsed change of the game, if the one that came first had the same `--at`.
+- **Cause:** the command checked only that nothing was pending, or that something was pending at that height.
+- **Fix:** a draft to cancel records what it cancels. `decree send` does not send one that is too late, and succeeds only if the ledger shows the decree's own effect.
+- **Test:** `govern.TestALateCancelIsNotCalledEnacted` and `govern.TestALapsedAmendmentIsNotTakenForItsRival`.
+- **Cost:** a draft to cancel from an earlier release must be made again. Cancelling, during its pause, a change that only returns a reserve is reported as not shown, though it works.
