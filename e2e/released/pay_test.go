@@ -1,6 +1,7 @@
 package released
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api/apiconnect"
@@ -85,4 +87,51 @@ func (c *cluster) beforeSubmit(n int32, interfere func()) string {
 	server.Start()
 	c.t.Cleanup(server.Close)
 	return server.URL
+}
+
+// A transfer with no reference lands long after the upgrade, as one does that waited out an outage or comes from an earlier release.
+func TestRowsPaidAcrossTheUpgradeAreNotPaidAgain(t *testing.T) {
+	t.Parallel()
+	const payee, lateBlocks = 0, 110
+	dir, binary := t.TempDir(), devnettest.Binary(t)
+	unpack(t, "testdata/0.1.0"+archiveSuffix, dir)
+	c := open(t, dir, binary)
+	c.start(deploy.Verifier, deploy.Ledger, deploy.Sequencer)
+	payer := c.key("payer")
+	pay := func(through *client.Client, key string, cents int) error {
+		path := filepath.Join(t.TempDir(), "rows.csv")
+		c.check(os.WriteFile(path, fmt.Appendf(nil, "account,amount,asset,reference\n%d,0.%d,USD,INV-%[2]d\n", payee, cents), 0o600))
+		entry, err := through.KeyIn(c.ctx, addressOf(key), payer.Account)
+		c.check(err)
+		run := &payrun.Run{Client: through, Journal: path + ".journal"}
+		run.Signer, err = through.SignerFor(c.ctx, keyOf(key), entry)
+		c.check(err)
+		defer run.Signer.Close()
+		run.File, err = payrun.Read(path, 0, c.Genesis.Assets, "")
+		c.check(err)
+		return run.Pay(c.ctx, false)
+	}
+	c.outcome(payer, 0, client.AddKey(addressOf("colleague"), false))
+	c.check(pay(c.client, "payer", 11))
+	c.decreeUpgrade(dir, binary)
+	c.until("the upgrade is well past", func(context.Context) bool {
+		rules := c.references(payer.Account, "any")
+		return rules.RulesEdition == 1 && rules.Position.Height > rules.UpgradedHeight+lateBlocks
+	})
+	assert.ErrorContains(t, pay(c.client, "payer", 11), "0.11 USD to account 0 was paid", "before the upgrade")
+
+	c.outcome(payer, 0, client.Transfer(payee, usd, 12))
+	assert.ErrorContains(t, pay(c.client, "payer", 12), "0.12 USD to account 0 was paid", "after it")
+
+	network := *c.Network
+	network.Sequencers = []string{c.beforeSubmit(1, func() { c.submit(payer, 0, client.Transfer(payee, usd, 13)) })}
+	detour, err := client.New(&network)
+	c.check(err)
+	defer detour.Close()
+	assert.ErrorContains(t, pay(detour, "payer", 13), "0.13 USD to account 0 was paid", "after the run's checks")
+
+	assert.ErrorContains(t, pay(c.client, "colleague", 14), "use the oldest key", "unseen by another key")
+	c.check(pay(c.client, "payer", 15))
+	c.outcome(payer, 0, client.Nothing())
+	require.Equal(t, "INV-15", c.lastLine(payer.Account).Reference)
 }

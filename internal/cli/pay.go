@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/outfile"
 	"github.com/tidewell/quayside/internal/user/payrun"
 )
 
@@ -34,10 +35,15 @@ func (payCmd) Help() string {
 }
 
 func (p payCmd) Run(ctx context.Context, out *Output) error {
-	name := strings.TrimSuffix(p.File, filepath.Ext(p.File))
+	name := p.File
+	if ending := filepath.Ext(name); strings.EqualFold(ending, ".csv") { // any other may be all that tells two files apart
+		name = strings.TrimSuffix(name, ending)
+	}
 	p.Journal, p.Results = cmp.Or(p.Journal, name+".journal"), cmp.Or(p.Results, name+".results.csv")
 	if err := distinctFiles(p.File, p.Key, p.Journal, p.Results); err != nil {
 		return err
+	} else if err := cmp.Or(outfile.Check(p.Journal), outfile.Check(p.Results)); err != nil {
+		return usage(err)
 	}
 	return p.with(ctx, func(ctx context.Context, c *client.Client) error {
 		file, err := payrun.Read(p.File, p.DecimalMark, c.Genesis().Assets, p.New)
@@ -127,9 +133,9 @@ func (p payCmd) report(out *Output, c *client.Client, run *payrun.Run, failure e
 	case failure != nil:
 	case unknown > 0:
 		failure = exitError{fmt.Errorf("%s rows were sent so long ago that no verifier keeps their outcome; they will not be sent again", amount.Count(unknown)), exitUnknown}
-	case failed > 0:
+	case paid < rows:
 		out.sent.Store(false) // every row's fate is known
-		failure = exitError{fmt.Errorf("%s payments failed; give the same command again to retry those", amount.Count(failed)), exitOutcome}
+		failure = exitError{fmt.Errorf("%s payments failed or were not sent; give the same command again to retry those", amount.Count(rows-paid)), exitOutcome}
 	}
 	return errors.Join(out.Result(summary, "%s. Each row's result is in %s.", text, p.Results), failure)
 }

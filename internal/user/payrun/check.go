@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -35,13 +36,16 @@ func (r *Run) check(ctx context.Context) ([]*Row, error) {
 		return nil, err
 	}
 	strays := r.journal.match(f.Rows)
-	r.owed = r.Rest || r.journal.continues(f, time.Now())
+	r.continues = r.journal.continues(f, time.Now())
+	r.owed = r.Rest || r.continues
 	due, err := r.findDue(ctx)
 	if err == nil {
 		err = f.checkChanges(due, strays)
 	}
 	if err == nil && !r.owed {
 		err = cmp.Or(f.checkBare(), f.checkEdits(due, strays))
+	} else if err == nil && !r.continues {
+		err = f.checkRenamed(due, strays)
 	}
 	r.PaidBefore, r.Removed = f.Count(Paid), len(strays)
 	for _, check := range []func(context.Context, []*Row) error{r.checkAccounts, r.checkUnreferenced, r.checkRecent, r.checkFunds} {
@@ -58,7 +62,7 @@ func (r *Run) recheck(ctx context.Context) ([]*Row, error) {
 		return nil, err
 	}
 	due, err := r.findDue(ctx)
-	if err == nil && !r.hasReferences() {
+	if err == nil && len(due) > 0 {
 		err = r.checkUnreferenced(ctx, due)
 	}
 	return due, err
@@ -85,7 +89,10 @@ func (r *Run) findDue(ctx context.Context) (_ []*Row, err error) {
 // checkRecent asks about a row that equals a recent payment, and has no reference or nearly that payment's.
 // A file looks like that when it has lost its column of references, or they have been typed or saved again.
 func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
-	if r.owed || !r.hasReferences() {
+	if r.Rest { // it answers for a retyped reference or a further equal row, and not for a row that has lost its reference
+		due = slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return row.Reference != 0 || row.Repeat > 0 })
+	}
+	if r.continues || !r.hasReferences() || len(due) == 0 {
 		return nil
 	}
 	statement, err := r.Client.LatestStatement(ctx, r.Signer.Account)

@@ -10,10 +10,11 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/outfile"
 	"github.com/tidewell/quayside/internal/user/sheet"
 )
 
@@ -91,6 +92,7 @@ type File struct {
 
 // version tells a file that was left alone from one that was saved again.
 type version struct {
+	Name     string
 	Modified int64
 	Digest   uint64
 }
@@ -112,7 +114,7 @@ func Read(path string, mark amount.Mark, assets []genesis.Asset, name string) (*
 		return nil, err
 	}
 	f := &File{Path: path, name: Clean(name), assets: amount.Of(assets), payers: map[uint64]int{}}
-	f.version.Modified = info.ModTime().UnixNano()
+	f.version.Name, f.version.Modified = info.Name(), info.ModTime().UnixNano()
 	rows := min(info.Size()/usualRowBytes, 1<<20)
 	f.Rows = make([]Row, 0, rows)
 	r := reader{
@@ -153,6 +155,8 @@ func (r *reader) take(cells sheet.Row) (err error) {
 		return err
 	}
 	switch {
+	case strings.ContainsFunc(cmp.Or(row.original, row.reference), unicode.IsControl):
+		return fmt.Errorf("the reference %.60q has a control character in it", row.reference)
 	case row.Amount == 0:
 		row.Result = Zero
 	case row.reference == "":
@@ -226,7 +230,7 @@ func (f *File) describe(p Payment) string {
 
 // WriteResults replaces the file at path with a result for each row.
 func (f *File) WriteResults(path string) error {
-	return disk.Replace(path, 0o644, func(w io.Writer) error {
+	return outfile.Write(path, func(w io.Writer) error {
 		out := sheet.NewWriter(w, "row", "account", "asset", "amount", "reference", "result", "cause", "transaction", "block")
 		for i := range f.Rows {
 			row := &f.Rows[i]

@@ -38,7 +38,7 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 		}
 	}
 	if bare.Count > 0 {
-		return ask(bare, "If these are new payments, add --new NAME, such as 2027-02. If they are those, take the rows out, or give them their references.")
+		return ask(bare, newOrOut)
 	}
 	return ask(retyped, "If they are those payments, put their references back. If they are further ones, add --rest to make them.")
 }

@@ -103,6 +103,7 @@ const (
 	newOrRest = "Say which is meant:\n" +
 		"  --new NAME  these are new payments: pay every row that has no reference. NAME, such as 2027-02, tells this run from the others\n" +
 		"  --rest      this is the earlier run: pay only the rows that it has not paid"
+	newOrOut   = "If these are new payments, add --new NAME, such as 2027-02. If they are those, take the rows out, or give them their references or their run's --new NAME again."
 	backOrRest = "If a paid row was changed, put it back: its money has gone. If these are further payments, add --rest to make them."
 )
 
@@ -113,6 +114,21 @@ func (f *File) checkBare() error {
 		doubts.Add(row.Number, fmt.Errorf("it has no reference, and %s has been sent from a file before", f.describe(row.Payment)))
 	}
 	return ask(doubts, newOrRest)
+}
+
+// checkRenamed refuses a row with no reference that equals one which the file has paid under a reference or a run's name.
+// It looks paid, so --rest must not send it, and it may be new, so it cannot be called paid.
+func (f *File) checkRenamed(due []*Row, strays []stray) error {
+	sent, doubts := map[Payment]bool{}, &sheet.RowsError{Path: f.Path}
+	for _, s := range strays {
+		sent[s.money()] = true
+	}
+	for _, row := range due {
+		if row.Reference == 0 && sent[row.money()] {
+			doubts.Add(row.Number, fmt.Errorf("it has no reference, and this file has sent %s for a row that is now changed or gone", f.describe(row.Payment)))
+		}
+	}
+	return ask(doubts, newOrOut)
 }
 
 // checkOwners asks about a reference that has paid an account which the file does not give it:

@@ -11,7 +11,7 @@
 // first, so that a row which the user has removed cannot be paid late.
 //
 // Rules of edition 0 have no references. There the account's statement stands in for
-// them, and a run refuses whatever that cannot settle.
+// them, and a run refuses whatever that cannot settle. It does so for 90 days after an upgrade too.
 package payrun
 
 import (
@@ -52,10 +52,11 @@ type Run struct {
 	Removed    int  // payments that earlier attempts made for rows no longer in the file
 	Accepted   bool // the file passed its checks, so the rows have their results even if Pay failed
 
-	journal *journal
-	rules   *api.FindReferencesResponse
-	checked uint64 // the checks have seen all of the key's transactions below this number
-	owed    bool   // the user has said, in this run or the one that it continues, that unpaid rows are owed
+	journal   *journal
+	rules     *api.FindReferencesResponse
+	checked   uint64 // the checks have seen all of the key's transactions below this number
+	continues bool   // it is the last run again, on an untouched file
+	owed      bool   // the user has said, in this run or the one that it continues, that unpaid rows are owed
 }
 
 // Pay checks the file against the chain, and pays what is due. With checkOnly it pays nothing.
@@ -123,9 +124,9 @@ func (r *Run) send(ctx context.Context, due []*Row) (bool, error) {
 		for i, rows := range parts {
 			txs[i], transfers[i] = r.transfers(rows)
 		}
-		submit := r.sendInTurn
-		if r.hasReferences() {
-			submit = r.sendTogether
+		submit := r.sendTogether
+		if r.unguarded() {
+			submit = r.sendInTurn
 		}
 		sent, err := submit(ctx, txs, transfers)
 		overtaken.Store(len(sent) < len(txs))

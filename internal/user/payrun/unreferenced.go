@@ -11,28 +11,28 @@ import (
 	"github.com/tidewell/quayside/internal/user/sheet"
 )
 
-const (
-	// memory is how long the chain is sure to remember a reference, and so how long an upgrade leaves a gap.
-	memory = 90 * 24 * time.Hour
-	// stragglerBlocks covers transfers that were signed under edition 0 and waited out the upgrade's pause.
-	stragglerBlocks = 100
-)
+// memory is how long the chain is sure to remember a reference, and so how long an upgrade leaves a gap.
+const memory = 90 * 24 * time.Hour
 
-// checkUnreferenced refuses the rows that may have been paid under edition 0, outside this file's journal.
+// unguarded reports whether a row may have been paid, or be being paid, with no reference. A run that began under
+// edition 0 can land its transfers at any time after the upgrade, and an earlier release never sends one.
+func (r *Run) unguarded() bool {
+	upgraded := r.rules.UpgradedHeight
+	return !r.hasReferences() || upgraded != 0 && r.rules.Position.GetHeight() <= upgraded+uint64(memory/r.Client.Genesis().BlockTime())
+}
+
+// checkUnreferenced refuses the rows that may have been paid with no reference, outside this file's journal.
 func (r *Run) checkUnreferenced(ctx context.Context, due []*Row) error {
-	now, until := r.rules.Position.GetHeight(), r.rules.UpgradedHeight+stragglerBlocks
-	if !r.hasReferences() {
-		until = ^uint64(0)
-	} else if r.rules.UpgradedHeight == 0 || now > until+uint64(memory/r.Client.Genesis().BlockTime()) {
+	if !r.unguarded() {
 		return nil
 	}
 	vouch := fmt.Sprintf("If you know that none of the unpaid rows has been paid, and nobody else is paying them, add --since %d", r.rules.Position.GetTransactions())
-	if !r.hasReferences() && r.Since == nil {
+	if r.Since == nil {
 		if err := r.checkFirstKey(ctx, vouch); err != nil {
 			return err
 		}
 	}
-	made, err := r.madeElsewhere(ctx, until)
+	made, err := r.madeElsewhere(ctx)
 	if client.IsDropped(err) {
 		return refused(fmt.Errorf("this chain has had payments under rules with no references, and no verifier keeps enough history "+
 			"to show whether these rows are among them: %w\n%s", err, vouch))
@@ -42,7 +42,7 @@ func (r *Run) checkUnreferenced(ctx context.Context, due []*Row) error {
 	problems := &sheet.RowsError{Path: r.File.Path}
 	for _, row := range due {
 		if height, ok := made[row.money()]; ok {
-			problems.Add(row.Number, fmt.Errorf("%s was paid in block %d, when the rules had no references", r.File.describe(row.Payment), height))
+			problems.Add(row.Number, fmt.Errorf("%s was paid in block %d, with no reference", r.File.describe(row.Payment), height))
 		}
 	}
 	if problems.Count == 0 {
@@ -99,12 +99,12 @@ func (r *Run) checkFirstKey(ctx context.Context, vouch string) error {
 	if first {
 		return nil
 	}
-	return refused(fmt.Errorf("this chain's rules have no references, so another of the account's keys could be paying these rows unseen; "+
+	return refused(fmt.Errorf("this chain's rules have no references, or had none under 90 days ago, so another of the account's keys could be paying these rows unseen; "+
 		"use the oldest key that has full rights.\n%s", vouch))
 }
 
-// madeElsewhere returns the block of each payment with no reference that the account made before a height, and that the journal lacks.
-func (r *Run) madeElsewhere(ctx context.Context, until uint64) (map[Payment]uint64, error) {
+// madeElsewhere returns the block of each payment with no reference that the account has made, and that the journal lacks.
+func (r *Run) madeElsewhere(ctx context.Context) (map[Payment]uint64, error) {
 	ours, made, from := map[string]bool{}, map[Payment]uint64{}, uint64(0)
 	for _, tx := range r.journal.Transactions {
 		ours[tx.ID] = !tx.void
@@ -120,9 +120,6 @@ func (r *Run) madeElsewhere(ctx context.Context, until uint64) (map[Payment]uint
 			return nil, err
 		}
 		for _, line := range page.Lines {
-			if line.Height >= until {
-				return made, nil
-			}
 			if payment, ok := paymentIn(line); ok && line.Reference == "" && !ours[line.TransactionId] {
 				made[payment] = line.Height
 			}

@@ -1,0 +1,115 @@
+package jobs
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCommandsDoWhatTheyReport(t *testing.T) {
+	w := found(t)
+	t.Run("outputs spare keys", w.outputsSpareKeys)
+	t.Run("a key added again", w.keyAddedAgain)
+	t.Run("deposits for other keys", w.depositsForOtherKeys)
+	t.Run("additions to a proof", w.additionsToAProof)
+	t.Run("files named alike", w.filesNamedAlike)
+	t.Run("rows that lost their references", w.lostReferences)
+}
+
+func (w *world) outputsSpareKeys(t *testing.T) {
+	since, key := w.now(t), w.read(t, "4.key")
+	w.write(t, "one.csv", heading+"10,1,USD,one\n")
+	for _, line := range []string{"statement --account 3 --out", "proof get --account 3 --out", "pay --key 3.key one.csv --results"} {
+		w.run(t, 2, line+" 4.key", "holds a private key")
+		require.Equal(t, key, w.read(t, "4.key"))
+	}
+	w.payFile(t, 2, "escape.csv", heading+"10,1,USD,a\x1b[2Kb\n", "control character")
+	w.wantPaidOnce(t, since, nil)
+}
+
+func (w *world) keyAddedAgain(t *testing.T) {
+	bot, heir := w.run(t, 0, "key new bot.key"), w.run(t, 0, "key new heir.key")
+	w.run(t, 0, "key add --key 1.key --full-rights "+bot)
+	w.run(t, 0, "key add --key 1.key "+heir)
+	for line, cause := range map[string]string{
+		bot: "already has full rights", w.run(t, 0, "key show 1.key"): "already has full rights",
+		"--full-rights " + heir: "already has the right to trade",
+	} {
+		w.run(t, 2, "key add --key 1.key "+line, cause)
+	}
+	w.run(t, 0, "key revoke --key 1.key "+bot)
+	w.run(t, 0, "key add --key 1.key "+bot, "and no other")
+	w.run(t, 5, "transfer --key bot.key --account 1 --to 10 1 USD", "not_allowed")
+}
+
+func (w *world) depositsForOtherKeys(t *testing.T) {
+	const deposit = "deposit --from .quayside/faucet.key 7 USD --key "
+	w.run(t, 0, "key add --key 2.key "+w.run(t, 0, "key new trader.key"))
+	w.run(t, 2, deposit+"trader.key", "--account 2", "--open")
+
+	w.run(t, 0, "key add --key 4.key --full-rights "+w.run(t, 0, "key new successor.key"))
+	w.run(t, 0, "key revoke --key successor.key --account 4 "+w.run(t, 0, "key show 4.key"))
+	w.run(t, 8, deposit+"4.key --open", "was revoked")
+
+	t.Setenv("QUAYSIDE_ACCOUNT", "2")
+	w.run(t, 0, deposit+"trader.key", "into account 2.")
+	w.run(t, 0, "balance --key trader.key", "Account 2,")
+	w.run(t, 0, "balance --key 3.key --account 1", "Account 1,")
+	w.run(t, 8, "statement --key 3.key", "QUAYSIDE_ACCOUNT is set")
+	t.Setenv("QUAYSIDE_KEY", "3.key")
+	w.run(t, 0, "balance", "Account 2,")
+	check(t, os.Unsetenv("QUAYSIDE_ACCOUNT"))
+	w.run(t, 0, deposit+"trader.key --open", fmt.Sprintf("into account %d.", w.accounts))
+}
+
+func (w *world) additionsToAProof(t *testing.T) {
+	w.run(t, 0, "proof get --account 10 --out proof.json")
+	w.run(t, 0, "proof check proof.json", "on a devnet")
+	proof := w.read(t, "proof.json")
+	for _, forged := range []string{
+		proof + `{"balances": [{"asset": "USD", "available": "9000000.00"}]}`,
+		strings.Replace(proof, `"account": 10`, `"account": 3, "ACCOUNT": 10`, 1),
+		strings.Replace(proof, `"account": 10`, `"account": 3, "account": 10`, 1),
+		strings.Replace(proof, `"sealed_at": `, `"sealed_at": 99, "ſealed_at": `, 1),
+	} {
+		w.write(t, "forged.json", forged)
+		w.run(t, 9, "proof check forged.json")
+	}
+}
+
+func (w *world) filesNamedAlike(t *testing.T) {
+	since := w.now(t)
+	const rows = bare + "11,500.00,USD\n"
+	w.payFile(t, 0, "retainers.2027.01", rows)
+	results := must(filepath.Glob(filepath.Join(w.dir, "retainers.*.results.csv")))(t)
+	require.Len(t, results, 1)
+	january := must(os.ReadFile(results[0]))(t)
+
+	// Files that were unpacked together have one time.
+	w.write(t, "retainers.2027.02", rows)
+	modified := must(os.Stat(filepath.Join(w.dir, "retainers.2027.01")))(t).ModTime()
+	check(t, os.Chtimes(filepath.Join(w.dir, "retainers.2027.02"), modified, modified))
+	w.run(t, 2, "pay --key 3.key retainers.2027.02", "--new NAME")
+	w.run(t, 2, "pay --key 3.key retainers.2027.02 --journal retainers.2027.01.journal", "--new NAME")
+	w.run(t, 0, "pay --key 3.key retainers.2027.02 --new February", "1 of 1 rows are paid.")
+	require.Equal(t, january, must(os.ReadFile(results[0]))(t))
+	w.wantPaidOnce(t, since, map[uint64]uint64{11: 100_000})
+}
+
+// lostReferences answers --rest, "this is the earlier run", for rows that the earlier run paid under other names.
+func (w *world) lostReferences(t *testing.T) {
+	since := w.now(t)
+	w.payFile(t, 0, "named.csv --new March", bare+"12,5,USD\n")
+	w.run(t, 2, "pay --key 3.key named.csv", "--rest")
+	w.run(t, 2, "pay --key 3.key named.csv --rest", "this file has sent 5.00 USD")
+	w.run(t, 0, "pay --key 3.key named.csv --new March", "1 of them before")
+
+	w.payFile(t, 0, "invoices.csv", heading+"13,6,USD,INV-13\n")
+	w.payFile(t, 2, "invoices.csv --rest", bare+"13,6,USD\n", "it has no reference")
+	w.payFile(t, 2, "copy.csv --rest", bare+"13,6,USD\n", "it has no reference")
+	w.wantPaidOnce(t, since, map[uint64]uint64{12: 500, 13: 600})
+}
