@@ -19,7 +19,10 @@ import (
 
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 	"github.com/tidewell/quayside/internal/user/payrun"
@@ -92,11 +95,18 @@ func (c *cluster) beforeSubmit(n int32, interfere func()) string {
 // A transfer with no reference lands long after the upgrade, as one does that waited out an outage or comes from an earlier release.
 func TestRowsPaidAcrossTheUpgradeAreNotPaidAgain(t *testing.T) {
 	t.Parallel()
-	const payee, lateBlocks = 0, 110
-	dir, binary := t.TempDir(), devnettest.Binary(t)
-	unpack(t, "testdata/0.1.0"+archiveSuffix, dir)
-	c := open(t, dir, binary)
-	c.start(deploy.Verifier, deploy.Ledger, deploy.Sequencer)
+	const payee, window, lateBlocks = 0, 60, 110
+	g, binary := devnet.Sample(devnettest.BlockTime), devnettest.Binary(t)
+	g.Image = machine.Editions()[0].Hash()
+	g.Limits.InboxBlocks = 8
+	g.Game = g.Game.Shortened(window, game.Ledger{Slots: g.Limits.GameLane.Slots, Validators: 1, BatchBlocks: g.Limits.BatchBlocks})
+	c := &cluster{Cluster: devnettest.Start(t, patience, devnet.Options{Genesis: g, Binary: binary, Ledgers: 1, Sequencers: 1, Verifiers: 1}), t: t, http: serve.NewClient()}
+	c.ctx = c.Context()
+	var err error
+	c.client, err = client.New(c.Network)
+	c.check(err)
+	defer c.client.Close()
+	c.join("payer", usd).Close()
 	payer := c.key("payer")
 	pay := func(through *client.Client, key string, cents int) error {
 		path := filepath.Join(t.TempDir(), "rows.csv")
@@ -113,7 +123,7 @@ func TestRowsPaidAcrossTheUpgradeAreNotPaidAgain(t *testing.T) {
 	}
 	c.outcome(payer, 0, client.AddKey(addressOf("colleague"), false))
 	c.check(pay(c.client, "payer", 11))
-	c.decreeUpgrade(dir, binary)
+	c.decreeUpgrade(c.Dir, binary)
 	c.until("the upgrade is well past", func(context.Context) bool {
 		rules := c.references(payer.Account, "any")
 		return rules.RulesEdition == 1 && rules.Position.Height > rules.UpgradedHeight+lateBlocks

@@ -42,7 +42,11 @@ func (r *Run) checkUnreferenced(ctx context.Context, due []*Row) error {
 	problems := &sheet.RowsError{Path: r.File.Path}
 	for _, row := range due {
 		if height, ok := made[row.money()]; ok {
-			problems.Add(row.Number, fmt.Errorf("%s was paid in block %d, with no reference", r.File.describe(row.Payment), height))
+			how := "when the rules had no references"
+			if r.hasReferences() && height > r.rules.UpgradedHeight {
+				how = "with no reference, perhaps by a run from before the upgrade"
+			}
+			problems.Add(row.Number, fmt.Errorf("%s was paid in block %d, %s", r.File.describe(row.Payment), height, how))
 		}
 	}
 	if problems.Count == 0 {
