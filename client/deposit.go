@@ -32,12 +32,12 @@ func (c *Client) Deposit(ctx context.Context, payer ed25519.PrivateKey, account 
 }
 
 // DepositTo is Deposit into the account that owner opened. If there is none, it
-// opens one. It returns the account that was credited.
+// opens one, but not for a key that was revoked in its own: see [ErrRevoked]. It returns the account that was credited.
 func (c *Client) DepositTo(ctx context.Context, payer ed25519.PrivateKey, owner Address, asset uint8, amount uint64) (uint64, error) {
 	key, err := c.OwnKey(ctx, owner)
 	if err == nil {
 		return c.deposit(ctx, payer, wallet.Deposit{Account: key.Account, Asset: asset, Amount: amount})
-	} else if !errors.Is(err, ErrNoAccount) {
+	} else if !errors.Is(err, ErrNoAccount) || errors.Is(err, ErrRevoked) {
 		return 0, err
 	}
 	if err := c.checkOwner(owner); err != nil {

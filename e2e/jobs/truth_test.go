@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/client"
 )
 
 func TestCommandsDoWhatTheyReport(t *testing.T) {
@@ -54,6 +56,9 @@ func (w *world) depositsForOtherKeys(t *testing.T) {
 	w.run(t, 0, "key add --key 4.key --full-rights "+w.run(t, 0, "key new successor.key"))
 	w.run(t, 0, "key revoke --key successor.key --account 4 "+w.run(t, 0, "key show 4.key"))
 	w.run(t, 8, deposit+"4.key --open", "was revoked")
+	w.sync(t)
+	_, err := w.DepositTo(w.ctx, w.cluster.Faucet, client.AddressOf(keyOf(carrier)), usd, 700)
+	require.ErrorIs(t, err, client.ErrRevoked)
 
 	t.Setenv("QUAYSIDE_ACCOUNT", "2")
 	w.run(t, 0, deposit+"trader.key", "into account 2.")
