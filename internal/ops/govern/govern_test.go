@@ -29,10 +29,10 @@ type chain struct {
 	ctx context.Context
 }
 
-// start runs a chain that has an upgrade to make, and a short window.
-func start(t *testing.T) chain {
+// start runs a chain with a short window, under an edition of the rules.
+func start(t *testing.T, edition int) chain {
 	g := validatortest.Genesis(validators)
-	g.Image = machine.Editions()[0].Hash()
+	g.Image = machine.Editions()[edition].Hash()
 	g.Game.Window, g.Limits.InboxBlocks = 40, 4
 	up, err := ledgerclient.New(g, validatortest.Start(t, g, validators, validatortest.Opening).Addresses)
 	require.NoError(t, err)
@@ -81,7 +81,7 @@ func operator(name string) govern.Order {
 }
 
 func TestAKeyIsNotReplacedByItself(t *testing.T) {
-	c := start(t)
+	c := start(t, 1)
 	_, err := c.Rotate(c.ctx, validatortest.Key("operator"), address("operator"))
 	require.ErrorContains(t, err, "nothing would change")
 	_, err = c.draft(operator("operator"))
@@ -97,7 +97,7 @@ func TestAKeyIsNotReplacedByItself(t *testing.T) {
 }
 
 func TestOneBadCopyDoesNotVoidAQuorum(t *testing.T) {
-	c := start(t)
+	c := start(t, 1)
 	var paths []string
 	for i, key := range validators {
 		m, err := c.draft(operator("next"))
@@ -118,7 +118,7 @@ func TestOneBadCopyDoesNotVoidAQuorum(t *testing.T) {
 }
 
 func TestALateCancelIsNotCalledEnacted(t *testing.T) {
-	c := start(t)
+	c := start(t, 0)
 	upgrade := govern.Order{Action: govern.Upgrade, Image: machine.ImageHash()}
 	distant := upgrade
 	distant.Height = 1 << 30
@@ -136,7 +136,7 @@ func TestALateCancelIsNotCalledEnacted(t *testing.T) {
 }
 
 func TestALapsedAmendmentIsNotTakenForItsRival(t *testing.T) {
-	c := start(t)
+	c := start(t, 1)
 	state, err := c.State(c.ctx)
 	require.NoError(t, err)
 	first := govern.Order{Action: govern.Amend, Height: 1 << 30}
