@@ -101,6 +101,9 @@ type Checkpoint struct {
 	NextStart time.Time
 }
 
+// Oldest returns the first block that the state's undecided batches need.
+func (c Checkpoint) Oldest() uint64 { return max(c.State.Final().SealedAt, 1) }
+
 // Encode returns the checkpoint as a ledger node serves it.
 func (c Checkpoint) Encode() []byte {
 	return append(binary.LittleEndian.AppendUint64(nil, uint64(c.NextStart.UnixNano())), c.State.Marshal()...)
@@ -116,7 +119,7 @@ func DecodeCheckpoint(g *genesis.Genesis, machines ledger.Machines, encoded []by
 	return Checkpoint{State: state, NextStart: time.Unix(0, int64(binary.LittleEndian.Uint64(encoded)))}, err
 }
 
-// Checkpoint returns some node's saved state from after the block at height,
+// Checkpoint returns some node's saved state that needs no block up to height,
 // checked with [Client.CheckState]. It lets a reader that needs no old frames
 // start near the tip.
 func (c *Client) Checkpoint(ctx context.Context, machines ledger.Machines, height uint64) (Checkpoint, error) {
@@ -131,6 +134,9 @@ func (c *Client) Checkpoint(ctx context.Context, machines ledger.Machines, heigh
 		}
 		if checkpoint.State.Height() <= height {
 			return Checkpoint{}, fmt.Errorf("its checkpoint is at block %d, not after block %d", checkpoint.State.Height(), height)
+		}
+		if checkpoint.Oldest() <= height {
+			return Checkpoint{}, fmt.Errorf("its checkpoint needs the blocks from %d, and none up to %d is to be had", checkpoint.Oldest(), height)
 		}
 		return checkpoint, c.CheckState(ctx, checkpoint.State)
 	})

@@ -8,7 +8,9 @@ Status: fixed
 **Fix.** Every start counts as forgetful, or *in doubt*, until the node has passed its fence, or has heard every validator and reached the tip.
 With as many in doubt as two quorums share, nobody signs until all have reported. `/readyz` waits for the doubt to end, so restarts in turn still work while one node is down.
 
-**Tests.** `validator.TestAQuorumOfOldDisksDoesNotSignAgainWhatAnAbsentValidatorHolds`, and `TestEachNodeCanRestartInTurnWhileAnotherIsDown` for what must still work.
+The fifth validator had also been told to move its data away. A node whose last block differs from its peers' now says that the ledger has forked, and no message or procedure discards a ledger node's data.
+
+**Tests.** `validator.TestANodeWhoseBlocksConflictWithItsPeersSaysToKeepThem`, `validator.TestAQuorumOfOldDisksDoesNotSignAgainWhatAnAbsentValidatorHolds`, and `TestEachNodeCanRestartInTurnWhileAnotherIsDown` for what must still work.
 
 **Cost.** After a power loss of the whole cluster, the ledger waits for every validator, or for a new machine with the missing key. So it does if three of five or seven start at once while another is down.
 No rule can avoid that: four current disks and four old ones look alike. Reports keep their field `Blank`, so an earlier release counts a restarted peer as an empty one.

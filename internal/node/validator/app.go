@@ -43,7 +43,10 @@ type app struct {
 	progress    atomic.Pointer[progress]
 	applied     clock.Signal
 	checkpoints chan savedState
-	unsaved     struct{ blocks, bytes int }
+	// unproved is a checkpoint that waits for the next block. Only that one's header proves it to a peer,
+	// and the peer's vote may be needed to make it.
+	unproved *savedState
+	unsaved  struct{ blocks, bytes int }
 }
 
 // progress describes the last block applied.
@@ -85,9 +88,12 @@ func (a *app) apply(txs [][]byte, headerTime time.Time, named ...*ledger.Data) (
 	for _, d := range named {
 		a.unsaved.bytes += d.Bytes / namedDiscount
 	}
-	if (a.unsaved.blocks >= checkpointBlocks || a.unsaved.bytes >= checkpointBytes) && len(a.checkpoints) == 0 {
+	if a.unproved != nil {
+		a.checkpoints <- *a.unproved
+		a.unproved = nil
+	} else if (a.unsaved.blocks >= checkpointBlocks || a.unsaved.bytes >= checkpointBytes) && len(a.checkpoints) == 0 {
 		a.unsaved.blocks, a.unsaved.bytes = 0, 0
-		a.checkpoints <- savedState{keepFrom(a.state, a.keepBlocks), ledgerclient.Checkpoint{State: a.state, NextStart: now.NextStart}.Encode()}
+		a.unproved = &savedState{keepFrom(a.state, a.keepBlocks), ledgerclient.Checkpoint{State: a.state, NextStart: now.NextStart}.Encode()}
 	}
 	return effects, nil
 }

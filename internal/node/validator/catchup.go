@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,8 @@ const catchUpRetry = 200 * time.Millisecond
 // errEnough ends a run of blocks that has reached its goal.
 var errEnough = errors.New("no more blocks are wanted")
 
-// leapError ends a run of the node, so that the next starts from a peer's checkpoint.
-type leapError struct{ to savedState }
-
-func (*leapError) Error() string { return "starting again from a peer's checkpoint" }
+// errForked means that a quorum has signed a block which does not follow this node's.
+var errForked = errors.New("the validators have signed two different blocks for one height")
 
 // catchUp fetches blocks as any reader does, whenever the node is two or more
 // behind, or stays one behind. Gossip brings one block at a time, and from every
@@ -31,7 +30,6 @@ func (n *node) catchUp(ctx context.Context) error {
 	if peers == nil {
 		return nil
 	}
-	peers.Reuse(n.atHand)
 	for inStep := time.Now(); clock.Sleep(ctx, comet.WatchInterval); {
 		rose := n.engine.TipRose()
 		height, tip := n.store.Height(), n.engine.Tip()
@@ -46,9 +44,9 @@ func (n *node) catchUp(ctx context.Context) error {
 			continue
 		}
 		n.log.Info("behind; fetching blocks from peers", "height", height, "tip", tip)
-		err := peers.Follow(ctx, uint64(height+1), func(b ledgerclient.Block) error { return n.ingest(ctx, b) })
-		if errors.Is(err, ledgerclient.ErrPruned) {
-			err = n.prepareLeap(ctx, peers)
+		to, err := n.follow(ctx, uint64(height+1), n.ingest)
+		if to != nil {
+			err = n.prepareLeap(ctx, to)
 		}
 		if _, leap := errors.AsType[*leapError](err); leap || diskFailed(err) {
 			return err
@@ -68,8 +66,8 @@ func (n *node) ingest(ctx context.Context, b ledgerclient.Block) error {
 		return err
 	}
 	if err := n.engine.Ingest(ctx, b.Record); err != nil {
-		if p := n.app.Progress(); uint64(p.Height+1) == b.Height && p.Hash != b.PriorState {
-			n.fail(fmt.Errorf("after block %d: %w", p.Height, ledgerclient.ErrStateMismatch))
+		if err := n.conflictWith(b); err != nil {
+			n.fail(err)
 		}
 		return err
 	}
@@ -79,33 +77,23 @@ func (n *node) ingest(ctx context.Context, b ledgerclient.Block) error {
 	return nil
 }
 
-// prepareLeap is for a node whose next block has been pruned everywhere. It fetches
-// a checkpoint, and the blocks before it that undecided batches still need. Until
-// the checkpoint is saved they are stray files, so a crash loses only time.
-func (n *node) prepareLeap(ctx context.Context, peers *ledgerclient.Client) error {
-	checkpoint, err := peers.Checkpoint(ctx, n.hooks.Machines, uint64(n.store.Height()+1))
-	if err != nil {
-		return err
+// conflictWith says why a signed block cannot follow this node's last, if the fault is not in the block.
+func (n *node) conflictWith(b ledgerclient.Block) error {
+	p := n.app.Progress()
+	if uint64(p.Height+1) != b.Height {
+		return nil
 	}
-	oldest, height := max(checkpoint.State.Final().SealedAt, 1), checkpoint.State.Height()
-	n.log.Info("peers have pruned the next block; moving to a checkpoint", "checkpoint", height, "oldest", oldest)
-	err = peers.Follow(ctx, oldest, func(b ledgerclient.Block) error {
-		block, err := comet.Encode(b.Record)
+	if p.Height > 0 {
+		last, err := n.store.load(p.Height)
 		if err != nil {
-			return err
+			return n.store.explain(p.Height, err)
 		}
-		for i, label := range ledger.References(b.Txs) {
-			if err := n.chunks.Write(label, b.Data[i]); err != nil {
-				return err
-			}
+		if ours, theirs := last.Commit.BlockID.Hash, b.Record.Block.LastBlockID.Hash; !bytes.Equal(ours, theirs) {
+			return fmt.Errorf("%w: block %d is %s here, and %s at its peers", errForked, p.Height, ours, theirs)
 		}
-		if err := n.store.write(block); err != nil || b.Height < height {
-			return err
-		}
-		return errEnough
-	})
-	if !errors.Is(err, errEnough) {
-		return err
 	}
-	return &leapError{savedState{oldest: int64(oldest), encoded: checkpoint.Encode()}}
+	if p.Hash != b.PriorState {
+		return fmt.Errorf("after block %d: %w", p.Height, ledgerclient.ErrStateMismatch)
+	}
+	return nil
 }

@@ -40,7 +40,7 @@ func (d storage) chunks() string { return filepath.Join(d.blocks(), "chunks") }
 
 // savedState is what the checkpoint file holds.
 type savedState struct {
-	// oldest is the lowest block that is kept. It is saved before any is removed.
+	// oldest is the block from which all are kept. It is saved before any is removed.
 	oldest  int64
 	encoded []byte // an [ledgerclient.Checkpoint]
 }
@@ -125,6 +125,9 @@ func (n *node) saveCheckpoints(ctx context.Context) error {
 
 // prune removes chunks before their blocks, which alone say how far to go.
 func (n *node) prune(oldest int64) error {
+	if n.store.keepsAll {
+		return nil
+	}
 	n.store.keepFrom(oldest)
 	if n.app.state.Limits().References() {
 		through, err := n.store.lastChunkBelow(oldest)
@@ -150,8 +153,11 @@ func (d storage) explain(err error) error {
 	switch {
 	case disk.Full(err):
 		return fmt.Errorf("the disk is full: %w; nothing is lost, so make room in %s and start the node again", err, d)
+	case errors.Is(err, errForked):
+		return fmt.Errorf("%w; keep %s, which may be the only copy of what was posted, and stop every ledger node until their owners have chosen a chain", err, d)
 	case errors.Is(err, disk.ErrDamaged), errors.Is(err, ledger.ErrDamaged), errors.Is(err, ledgerclient.ErrStateMismatch):
-		return fmt.Errorf("%w; move %s away and start the node again, and it will fetch the ledger from its peers", err, d)
+		return fmt.Errorf("%w; keep %s, which may be the only copy of some blocks. If the other validators are making blocks, "+
+			"give it another name and start the node again, and it will fetch the ledger from them", err, d)
 	}
 	return err
 }

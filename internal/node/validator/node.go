@@ -141,6 +141,9 @@ func (n *node) run(outer context.Context) error {
 		return err
 	}
 	defer n.peers.close()
+	if n.peers.Client != nil {
+		n.peers.Reuse(n.atHand)
+	}
 	last, err := n.open(ctx)
 	if err == nil {
 		n.engine, err = comet.New(ctx, n.engineConfig(last))
@@ -168,6 +171,7 @@ func (n *node) run(outer context.Context) error {
 		n.log.Info("ledger node started", "validator", n.self.Short(), "height", n.store.Height(), "listen", n.cfg.Listen)
 		start(n.saveCheckpoints)
 		start(n.catchUp)
+		start(n.fillGap)
 		start(n.fetchReported)
 	}))
 	tasks.Wait()
@@ -198,7 +202,7 @@ func (n *node) open(ctx context.Context) (*signed.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.store = newBlockStore(n.disk.blocks(), oldest)
+	n.store = newBlockStore(n.disk.blocks(), oldest, n.cfg.KeepBlocks == 0)
 	n.app = &app{timing: n.timing, keepBlocks: n.cfg.KeepBlocks, metrics: n.metrics, log: n.log, fail: n.fail, censor: n.hooks.Censor}
 	n.app.save = func(b comet.Block) error { return n.save(ctx, b) }
 	n.app.awaited = func() []bool { return n.engine.InStep() }

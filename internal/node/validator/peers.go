@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -81,6 +82,13 @@ func (n *node) secure(ctx context.Context, labels []ledger.Label) error {
 		n.log.Warn("the next block names chunks that are not here; waiting for a peer or a sequencer to send them", "first", lacking[0].Number)
 	})
 	defer warning.Stop()
+	if n.peers.Client != nil {
+		ctx, stop := context.WithCancel(ctx)
+		var search sync.WaitGroup
+		defer search.Wait()
+		defer stop()
+		search.Go(func() { n.leapIfPruned(ctx) })
+	}
 	return n.chunks.Secure(ctx, lacking, func(ctx context.Context, of ledger.Summary) (*ledger.Data, error) {
 		if n.peers.Client == nil {
 			return nil, errors.New("this validator has no peer")

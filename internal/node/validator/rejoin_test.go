@@ -259,6 +259,41 @@ func TestAnEmptyOrOldDiskCatchesUpBeforeItVotesOrAnswers(t *testing.T) {
 	}
 }
 
+// The ledger goes on while a node catches up, so the node reaches its fence long before the tip.
+func TestANodeThatIsPastItsFenceAndStillBehindDoesNotVote(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, func(g *genesis.Genesis) { g.BlockMillis = 30 })
+	var withheld atomic.Uint64
+	for _, n := range w.Nodes {
+		n.Hooks.Serve = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if r.RequestURI == fmt.Sprintf("/v1/blocks/%d?%s", withheld.Load(), ledgerclient.WithoutData) {
+					http.Error(out, "not now", http.StatusServiceUnavailable)
+					return
+				}
+				next.ServeHTTP(out, r)
+			})
+		}
+	}
+	w.StartAll()
+	w.Wipe(0)
+	w.advance(40) // more than gossip reaches
+	withheld.Store(1)
+	w.Restart(0)
+	w.eventually("the node hears all", func() bool { return w.status(0).GetValidatorsHeard() == 4 })
+	w.advance(10)
+	reached := w.state.Height()
+	w.advance(40)
+	withheld.Store(reached + 1)
+	w.eventually("the node has what it can get", func() bool { return w.status(0).GetHeight() >= reached })
+	w.advance(10)
+	if s := w.status(0); s.GetVoting() {
+		t.Errorf("it votes while it is behind: %v", s)
+	}
+	withheld.Store(0)
+	w.agree(0)
+}
+
 // The ledger halts in the middle of a height at which node 0 has voted. Node 0 then
 // forgets that vote, and the ledger cannot go on without it.
 func TestANeededNodeThatForgotItsVoteDoesNotContradictIt(t *testing.T) {

@@ -40,9 +40,14 @@ var (
 // blockStore keeps each block in a file of its own, as the very bytes that
 // readers are sent. Nothing is compacted, and pruning frees space at once.
 type blockStore struct {
-	dir    string
+	dir string
+	// keepsAll is set if it never prunes. It may then hold blocks below oldest, from before a gap.
+	keepsAll bool
+	folders  sync.Mutex     // held until a new folder is synced
+	writers  [64]sync.Mutex // a path has one writer at a time
+
 	mu     sync.RWMutex
-	oldest int64
+	oldest int64          // it has every block from this one on
 	recent []*storedBlock // consecutive, and empty only before block 1
 	grew   clock.Signal
 }
@@ -52,8 +57,8 @@ type storedBlock struct {
 	labels []ledger.Label // of the chunks that it names
 }
 
-func newBlockStore(dir string, oldest int64) *blockStore {
-	return &blockStore{dir: dir, oldest: oldest}
+func newBlockStore(dir string, oldest int64, keepsAll bool) *blockStore {
+	return &blockStore{dir: dir, oldest: oldest, keepsAll: keepsAll}
 }
 
 func (s *blockStore) path(height int64) string {
@@ -64,9 +69,15 @@ func (s *blockStore) path(height int64) string {
 // list of their labels come first, so that it can be served without being decoded.
 func (s *blockStore) write(b comet.Block) error {
 	height, record, labels := b.Height, b.Record, ledger.References(b.Txs)
-	if err := disk.MkdirAll(filepath.Dir(s.path(height))); err != nil {
+	s.folders.Lock()
+	err := disk.MkdirAll(filepath.Dir(s.path(height)))
+	s.folders.Unlock()
+	if err != nil {
 		return err
 	}
+	writer := &s.writers[height%int64(len(s.writers))]
+	writer.Lock()
+	defer writer.Unlock()
 	return blockFormat.Write(s.path(height), func(w io.Writer) error {
 		var head []byte
 		if len(labels) > 0 {
@@ -140,7 +151,7 @@ func (s *blockStore) stream(height int64, use func(storedRecord) error) error {
 	if b := s.cached(height); b != nil {
 		return use(storedRecord{bytes.NewReader(b.Record), len(b.Record), b.labels})
 	}
-	if height < s.oldestHeight() {
+	if s.pruned(height) {
 		return errPruned
 	}
 	return s.explain(height, s.read(height, use))
@@ -151,7 +162,7 @@ func (s *blockStore) signedHeader(height int64) ([]byte, error) {
 	if b := s.cached(height); b != nil {
 		return b.Header, nil
 	}
-	if height < s.oldestHeight() {
+	if s.pruned(height) {
 		return nil, errPruned
 	}
 	record, err := s.load(height)
@@ -205,6 +216,8 @@ func (s *blockStore) await(ctx context.Context, height int64) error {
 	}
 }
 
+func (s *blockStore) pruned(height int64) bool { return !s.keepsAll && height < s.oldestHeight() }
+
 func (s *blockStore) oldestHeight() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -229,11 +242,11 @@ func (s *blockStore) lastChunkBelow(height int64) (number uint64, _ error) {
 	return number, nil
 }
 
-// keepFrom stops serving the blocks below oldest.
+// keepFrom sets the block from which the store has them all. One that prunes stops serving those below.
 func (s *blockStore) keepFrom(oldest int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.oldest = max(s.oldest, oldest)
+	s.oldest = oldest
 }
 
 // prune removes every block that is no longer served, also those that a crash left over.

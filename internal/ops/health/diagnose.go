@@ -154,6 +154,9 @@ func (a *Answer) row() Row {
 	switch a.Role {
 	case deploy.Ledger:
 		row.Height, row.Detail = a.Ledger.Height, fmt.Sprintf("hears %d validators", a.Ledger.ValidatorsHeard)
+		if a.Ledger.OldestHeight > 1 {
+			row.Detail += fmt.Sprintf(", history from block %d", a.Ledger.OldestHeight)
+		}
 	case deploy.Sequencer:
 		s := a.Sequencer
 		row.Height, row.Detail = s.LedgerHeight, fmt.Sprintf("%s, %d unposted", s.Role, s.AcceptedTicket-min(s.AcceptedTicket, s.Posted.GetTicket()))

@@ -41,14 +41,18 @@ func (e *Engine) askGuard(g *guard) error {
 	p := e.App.Progress()
 	// The tip is read last, so that it covers every report that was counted.
 	peers := e.rollCall.count(p.Height + 1)
+	tip := e.rollCall.knownTip()
 	from, round, doubt := p.Height+1, peers.round, int64(0)
 	switch g.decide(survey{
-		now: time.Now(), height: p.Height, tip: e.rollCall.knownTip(), idle: time.Since(p.At),
+		now: time.Now(), height: p.Height, tip: tip, idle: time.Since(p.At),
 		answered: peers.answered, voting: peers.voting, inDoubt: peers.inDoubt,
 	}) {
 	case holdAll:
 		return nil
 	case aboveFence:
+		if p.Height+1 < tip { // the ledger has moved on since the fence was set
+			return nil
+		}
 		from, round, doubt = g.fence+1, noRound, g.fence
 	case needed:
 		e.Log.Info("the ledger needs this node's vote", "height", from, "peers_answered", peers.answered, "peers_voting", peers.voting)
