@@ -10,7 +10,6 @@ import (
 	"time"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
-	"github.com/cometbft/cometbft/crypto/merkle"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -150,13 +149,7 @@ func (p *proposal) add(encoded cmtproto.Part) {
 func miscut(block []byte) *types.PartSet {
 	const unknownField, prefixBytes = 15, 4
 	padding := make([]byte, int(types.BlockPartSizeBytes)-len(block)-prefixBytes)
-	pieces := [][]byte{protowire.AppendBytes(protowire.AppendTag(block, unknownField, protowire.BytesType), padding), nil}
-	root, proofs := merkle.ProofsFromByteSlices(pieces)
-	parts := types.NewPartSetFromHeader(types.PartSetHeader{Total: uint32(len(pieces)), Hash: root})
-	for i, piece := range pieces {
-		_, _ = parts.AddPart(&types.Part{Index: uint32(i), Bytes: piece, Proof: *proofs[i]}) // it has its proof
-	}
-	return parts
+	return signed.PartsOf(protowire.AppendBytes(protowire.AppendTag(block, unknownField, protowire.BytesType), padding), nil)
 }
 
 // audience is a peer, as the honest consensus sends to it.

@@ -17,8 +17,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/crypto/merkle"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -40,6 +42,7 @@ type Validators struct {
 	// MaxBlockBytes bounds an encoded block. It leaves room for a block whose
 	// transactions fill the genesis's cap exactly.
 	MaxBlockBytes int
+	maxTxs        int
 	set           *types.ValidatorSet
 }
 
@@ -55,6 +58,7 @@ func NewValidators(g *genesis.Genesis) *Validators {
 	return &Validators{
 		ChainName:     hex.EncodeToString(id[:]),
 		MaxBlockBytes: g.ConsensusBytes() + g.Limits.BlockTxs*txPrefixBytes + reserved,
+		maxTxs:        g.Limits.BlockTxs,
 		set:           types.NewValidatorSet(members),
 	}
 }
@@ -77,19 +81,26 @@ func (v *Validators) CheckCommit(commit *types.Commit) error {
 }
 
 // Record decodes a record, and checks that it is the signed block at height.
+// It decodes only bytes that a quorum has signed, since others could take gigabytes.
 func (v *Validators) Record(encoded []byte, height uint64) (*Record, error) {
-	r, err := DecodeRecord(encoded)
+	r, err := splitRecord(encoded)
 	if err != nil {
 		return nil, err
 	}
-	if uint64(r.Block.Height) != height {
-		return nil, fmt.Errorf("got block %d in place of block %d", r.Block.Height, height)
+	if uint64(r.Commit.Height) != height {
+		return nil, fmt.Errorf("got block %d in place of block %d", r.Commit.Height, height)
+	}
+	if err := v.CheckCommit(r.Commit); err != nil {
+		return nil, err
 	}
 	// The block's hash leaves out some of its encoding, such as the round of the commit before. The hash of its parts does not.
 	if !r.Parts().HasHeader(r.Commit.BlockID.PartSetHeader) {
 		return nil, fmt.Errorf("block %d is not encoded as it was signed", height)
 	}
-	return r, v.CheckCommit(r.Commit)
+	if err := r.decodeBlock(); err != nil {
+		return nil, err
+	}
+	return r, nil
 }
 
 // Record is a block with the commit that decided it.
@@ -99,9 +110,24 @@ type Record struct {
 	Body   []byte // the block as it was encoded, which the commit's parts cover
 }
 
-// Parts cuts the block as consensus sends it.
+// Parts cuts the block as consensus sent it. Earlier releases took a block
+// whose last part was empty, and only the commit's count of parts shows that.
 func (r *Record) Parts() *types.PartSet {
-	return types.NewPartSetFromData(r.Body, types.BlockPartSizeBytes)
+	const size = int(types.BlockPartSizeBytes)
+	if len(r.Body) != (int(r.Commit.BlockID.PartSetHeader.Total)-1)*size {
+		return types.NewPartSetFromData(r.Body, types.BlockPartSizeBytes)
+	}
+	return PartsOf(append(slices.Collect(slices.Chunk(r.Body, size)), nil)...)
+}
+
+// PartsOf returns the set of exactly these parts.
+func PartsOf(pieces ...[]byte) *types.PartSet {
+	root, proofs := merkle.ProofsFromByteSlices(pieces)
+	parts := types.NewPartSetFromHeader(types.PartSetHeader{Total: uint32(len(pieces)), Hash: root})
+	for i, piece := range pieces {
+		_, _ = parts.AddPart(&types.Part{Index: uint32(i), Bytes: piece, Proof: *proofs[i]}) // it has its proof
+	}
+	return parts
 }
 
 // EncodeRecord joins a commit and the parts of its block.
@@ -115,8 +141,20 @@ func EncodeRecord(commit *types.Commit, parts *types.PartSet) []byte {
 	return out
 }
 
-// DecodeRecord checks that a record's commit names its block, but no signature.
+// DecodeRecord checks that a record's commit names its block, but no signature. It is for a node's own files.
 func DecodeRecord(encoded []byte) (*Record, error) {
+	r, err := splitRecord(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.decodeBlock(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// splitRecord returns a record whose Block is yet to be decoded.
+func splitRecord(encoded []byte) (*Record, error) {
 	if len(encoded) < lengthBytes {
 		return nil, errors.New("the block's record is cut short")
 	}
@@ -125,24 +163,24 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 		return nil, errors.New("the block's record is cut short")
 	}
 	commit, err := DecodeCommit(rest[:size])
-	if err != nil {
-		return nil, err
-	}
+	return &Record{Commit: commit, Body: rest[size:]}, err
+}
+
+func (r *Record) decodeBlock() (err error) {
 	var message cmtproto.Block
-	if err := message.Unmarshal(rest[size:]); err != nil {
-		return nil, fmt.Errorf("decode a block: %w", err)
+	if err := message.Unmarshal(r.Body); err != nil {
+		return fmt.Errorf("decode a block: %w", err)
 	}
 	if len(message.Evidence.Evidence) > 0 {
-		return nil, errors.New("the block holds evidence, which this ledger never admits")
+		return errors.New("the block holds evidence, which this ledger never admits")
 	}
-	block, err := types.BlockFromProto(&message) // compares the transactions with the header's hash of them
-	if err != nil {
-		return nil, fmt.Errorf("decode a block: %w", err)
+	if r.Block, err = types.BlockFromProto(&message); err != nil { // compares the transactions with the header's hash of them
+		return fmt.Errorf("decode a block: %w", err)
 	}
-	if commit.Height != block.Height || commit.BlockID.IsZero() || !bytes.Equal(commit.BlockID.Hash, block.Hash()) {
-		return nil, fmt.Errorf("the commit is not for this block %d", block.Height)
+	if id := r.Commit.BlockID; r.Commit.Height != r.Block.Height || id.IsZero() || !bytes.Equal(id.Hash, r.Block.Hash()) {
+		return fmt.Errorf("the commit is not for this block %d", r.Block.Height)
 	}
-	return &Record{Block: block, Commit: commit, Body: rest[size:]}, nil
+	return nil
 }
 
 // EncodeCommit returns a tendermint.types.Commit.
@@ -150,6 +188,9 @@ func EncodeCommit(commit *types.Commit) []byte { return Marshal(commit.ToProto()
 
 // DecodeCommit reads a tendermint.types.Commit, and checks no signature.
 func DecodeCommit(encoded []byte) (*types.Commit, error) {
+	if len(encoded) > commitBytes {
+		return nil, fmt.Errorf("decode a commit: it has %d bytes, and may have %d", len(encoded), commitBytes)
+	}
 	var message cmtproto.Commit
 	if err := message.Unmarshal(encoded); err != nil {
 		return nil, fmt.Errorf("decode a commit: %w", err)
