@@ -56,6 +56,9 @@ func (r *dataRoom) decided(ours bool, now time.Time) {
 		// All of the time is put down to size, so this errs on the small side.
 		fits := float64(r.offered) * float64(r.target) / float64(max(now.Sub(r.since), 1))
 		r.bytes = r.bounded(max(r.bytes, int(min(fits, float64(r.bytes*roomStep)))))
+		if fits < float64(r.offered)/2 && r.offered > r.bytes/2 { // the round was kept open for it, which slows the ledger
+			r.bytes = r.bounded(int(fits))
+		}
 	case r.offered > r.genesis.Limits.TxBytes: // or else size was not the cause
 		r.bytes = r.bounded(r.offered / roomStep)
 	}

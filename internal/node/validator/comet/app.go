@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -51,14 +52,22 @@ type Progress struct {
 type application struct {
 	abci.BaseApplication
 	*Engine
+	offered *offered
+}
+
+// offered is this validator's last proposal. A block's header does not show whose it is, since a proposer can put any name there.
+type offered struct {
+	height int64
+	txs    [][]byte
 }
 
 func (a application) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	return &abci.ResponsePrepareProposal{Txs: a.App.Propose(a.consensus.Round)}, nil
+	a.offered.height, a.offered.txs = a.consensus.Height, a.App.Propose(a.consensus.Round)
+	return &abci.ResponsePrepareProposal{Txs: a.offered.txs}, nil
 }
 
 func (a application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	err := errors.Join(checkCut(a.consensus.ProposalBlockParts), checkDate(a.consensus.ProposalBlock, a.validators.Set(), time.Now()), a.App.Check(r.Txs))
+	err := errors.Join(checkDate(a.consensus.ProposalBlock, a.validators.Set(), time.Now()), a.App.Check(r.Txs))
 	if err != nil {
 		a.Log.Warn("refused a proposed block", "height", r.Height, "cause", err)
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
@@ -67,7 +76,9 @@ func (a application) ProcessProposal(_ context.Context, r *abci.RequestProcessPr
 }
 
 func (a application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	ours := bytes.Equal(r.ProposerAddress, a.signer.key.PubKey().Address())
+	ours := bytes.Equal(r.ProposerAddress, a.signer.key.PubKey().Address()) &&
+		r.Height == a.offered.height && slices.EqualFunc(r.Txs, a.offered.txs, bytes.Equal)
+	*a.offered = offered{}
 	if err := a.App.Apply(Decided{Txs: r.Txs, Time: r.Time, Ours: ours, PriorRound: r.DecidedLastCommit.Round}); err != nil {
 		a.Fail(err) // CometBFT's panic would keep only its text
 		return nil, err

@@ -21,7 +21,6 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
-	cmtmerkle "github.com/cometbft/cometbft/crypto/merkle"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/mock"
@@ -185,6 +184,8 @@ func (p partSink) Send(e p2p.Envelope) bool {
 	return true
 }
 
+func admitAll(p2p.Envelope) bool { return true }
+
 // startGossip runs one of four validators, with no peer yet, in a height that lasts an hour.
 func startGossip(t *testing.T, lullFor time.Duration) (*lateRelay, *consensus.State, *signed.Validators, []ed25519.PrivKey) {
 	g, keys := testGenesis(4)
@@ -193,7 +194,9 @@ func startGossip(t *testing.T, lullFor time.Duration) (*lateRelay, *consensus.St
 	state := consensus.NewState(cfg, stateAfter(g, v, nil, merkle.Hash{}), sm.NewBlockExecutor(nil, quietLog(), nil, nil, nil, nil),
 		store, &mempool.NopMempool{}, witness{})
 	relay := &lateRelay{Reactor: consensus.NewReactor(state, false), wait: 300 * time.Millisecond, store: store, lull: lull{longest: lullFor}}
-	relay.curtain = &curtain{deliver: relay.Reactor.Receive, height: math.MaxInt64}
+	gate := &gate{deliver: relay.Reactor.Receive, arrived: relay.arrived, validators: v, state: state.GetRoundState, log: quiet}
+	gate.decided(0)
+	relay.admits, relay.curtain = admitAll, &curtain{deliver: gate.receive, height: math.MaxInt64}
 	bus := types.NewEventBus()
 	must(0, bus.Start())
 	relay.SetEventBus(bus)
@@ -379,25 +382,23 @@ func TestOnlyDiskErrorsInCometBFTsLogStopTheNode(t *testing.T) {
 
 func TestABlockMustBeCutAsAReaderWouldCutIt(t *testing.T) {
 	const full = int(types.BlockPartSizeBytes)
+	g, _ := testGenesis(4)
 	check := func(sizes ...int) error {
 		var pieces [][]byte
 		for _, size := range sizes {
 			pieces = append(pieces, make([]byte, size))
 		}
-		root, proofs := cmtmerkle.ProofsFromByteSlices(pieces)
-		parts := types.NewPartSetFromHeader(types.PartSetHeader{Total: uint32(len(pieces)), Hash: root})
-		for i, piece := range pieces {
-			part := &types.Part{Index: uint32(i), Bytes: piece, Proof: *proofs[i]}
-			if err := part.ValidateBasic(); err != nil {
+		for i := range pieces {
+			if err := signed.PartsOf(pieces...).GetPart(i).ValidateBasic(); err != nil {
 				return err
 			}
-			must(parts.AddPart(part))
 		}
-		return checkCut(parts)
+		_, _, err := signed.NewValidators(g).Proposed(pieces, 1)
+		return err
 	}
 	for _, sizes := range [][]int{{1}, {full}, {full, 1}, {full, full}} {
-		require.NoError(t, check(sizes...))
+		require.ErrorContains(t, check(sizes...), "decode a block", "the cut passes, and zeros are no block")
 	}
 	require.ErrorIs(t, check(full-1, 1), types.ErrPartInvalidSize)
-	require.ErrorContains(t, check(full, 0), "cut into 2 parts")
+	require.ErrorContains(t, check(full, 0), "last part is empty")
 }

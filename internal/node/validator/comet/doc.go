@@ -6,9 +6,12 @@
 // transactions, encoded blocks and heights. An [Engine] adds what stock CometBFT lacks:
 //
 //	schedule.go  keeps blocks to a fixed pace, and does not wait for a proposer that is away
+//	             (stragglers.go says who is late, and is waited for)
 //	curtain.go   keeps a minority from speeding that pace up, and date.go from setting the date
 //	rollcall.go  tells who is up, and how far the ledger is
 //	guard.go     keeps a key whose disk has forgotten from contradicting itself
+//	gate.go      keeps false blocks from consensus, and ration.go floods
+//	settle.go    brings a commit that a faulty validator has hidden together with its block
 //	relay.go     lets a proposer send its block once to each peer
 //	lull.go      keeps gossip from spending the processor between blocks
 //
@@ -39,4 +42,7 @@
 //     TestGossipSleepsUntilConsensusStirs.
 //  17. Only the last part of a block may be short, and that one may be empty: TestABlockMustBeCutAsAReaderWouldCutIt.
 //  18. It keeps its log in a field named wal, and leaves that running if a start fails: TestAFailedStartLeavesNoLogAtWork.
+//  19. It uses a log that it finds in that field: TestTheConsensusLogDeletesNothingByItself.
+//  20. It reads nothing of a block until it has the last part, and keeps the others over a restart: TestNoOrderOfPartsGetsATwinIn.
+//  21. It counts a validator's second precommit once a peer has claimed a quorum for it: TestAValidatorThatPrecommitsTwiceHaltsNothing.
 package comet

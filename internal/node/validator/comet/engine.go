@@ -65,7 +65,9 @@ type Engine struct {
 	rollCall   *rollCall
 	links      *links
 	trimmer    walTrimmer
+	relay      *lateRelay
 	curtain    *curtain
+	gate       *gate
 	schedule   *schedule
 	floor      floor
 	evidence   *slog.Logger  // for contradicting votes
@@ -77,7 +79,11 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	g, key, wal := cfg.Genesis, ed25519.PrivKey(cfg.Key), filepath.Join(cfg.Dir, "wal")
 	e := &Engine{
 		Config: cfg, validators: signed.NewValidators(g), timing: NewTiming(g.BlockTime()), evidence: spare(cfg.Log),
-		store: &blockStore{save: cfg.App.Save}, trimmer: walTrimmer{path: wal}, ingesting: make(chan struct{}, 1),
+		store: new(blockStore), trimmer: walTrimmer{path: wal}, ingesting: make(chan struct{}, 1),
+	}
+	e.store.save = func(b Block) error {
+		e.gate.decided(b.Height)
+		return cfg.App.Save(b)
 	}
 	if last := cfg.Last; last != nil {
 		e.store.add(last.Block, last.Parts(), last.Commit)
@@ -100,25 +106,19 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 
 	e.rollCall = &rollCall{
 		validators: e.validators, timing: e.timing, store: e.store, signer: e.signer, consensus: e.consensus,
-		fail: cfg.Fail, log: cfg.Log, started: time.Now(), links: map[p2p.ID]*link{}, quorum: g.Quorum(),
+		fail: cfg.Fail, log: spare(cfg.Log), started: time.Now(), links: map[p2p.ID]*link{}, quorum: g.Quorum(), turns: len(g.Validators),
 	}
 	grace := func() time.Duration { return e.App.Progress().Grace }
 	away := func(proposer p2p.ID, height int64) bool { return e.rollCall.away(proposer, height, grace()) }
 	e.rollCall.BaseReactor = *p2p.NewBaseReactor("RollCall", e.rollCall)
 	e.floor.timing = e.timing
-	e.schedule = &schedule{timing: e.timing, proposers: proposersInTurn(e.validators), away: away, grace: grace}
-	e.consensus.SetTimeoutTicker(newTicker(consensus.NewTimeoutTicker(), e.schedule.deadline))
-	e.curtain = &curtain{
-		deliver: reactor.Receive, faulty: len(g.Validators) - g.Quorum(),
-		most: e.validators.MaxBlockBytes/int(types.BlockPartSizeBytes) + 2,
-	}
-	e.curtain.lower(e.store.Height()+1, 0)
+	e.schedule = &schedule{timing: e.timing, proposers: proposersInTurn(e.validators), away: away, grace: grace, onItsWay: e.onItsWay}
+	ticker := newTicker(consensus.NewTimeoutTicker(), e.schedule.deadline)
+	e.consensus.SetTimeoutTicker(ticker)
+	e.screen(reactor, ticker.round)
 	reactors := Reactors{
-		Consensus: &lateRelay{
-			Reactor: reactor, wait: e.timing.relay, fetch: e.timing.Block / 4, store: e.store, curtain: e.curtain,
-			lull: lull{longest: 2 * e.timing.beat},
-		},
-		Side: newSideReactor(g, cfg.Side, min(e.timing.beat, e.timing.Block/8), func() p2p.ID { return e.schedule.next(e.store.Height() + 1) }),
+		Consensus: e.relay,
+		Side:      newSideReactor(g, cfg.Side, min(e.timing.beat, e.timing.Block/8), func() p2p.ID { return e.schedule.next(e.store.Height() + 1) }),
 	}
 	if cfg.Links != nil {
 		cfg.Links(&reactors)
@@ -128,9 +128,34 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	return e, err
 }
 
+// screen builds what a peer's messages pass on their way to consensus.
+func (e *Engine) screen(reactor *consensus.Reactor, round func() (int64, int32)) {
+	count, self := len(e.Genesis.Validators), p2p.PubKeyToID(e.signer.key.PubKey())
+	e.gate = &gate{
+		deliver: reactor.Receive, validators: e.validators, founded: e.Genesis.Created, state: e.consensus.GetRoundState, log: e.Log,
+		arrived: func(height int64, round int32) {
+			if e.schedule.proposer(height, round) != self { // it never holds back its own block
+				e.relay.arrived(height, round)
+			}
+		},
+	}
+	e.gate.decided(e.store.Height())
+	e.curtain = &curtain{
+		deliver: e.gate.receive, faulty: count - e.Genesis.Quorum(),
+		most: e.validators.MaxBlockBytes/int(types.BlockPartSizeBytes) + 2,
+	}
+	e.curtain.lower(e.store.Height()+1, 0)
+	ration := &ration{share: rationPerValidator * count, round: round}
+	e.relay = &lateRelay{
+		Reactor: reactor, wait: e.timing.relay, fetch: e.timing.Block / 4, store: e.store, curtain: e.curtain,
+		admits: func(m p2p.Envelope) bool { return wellFormed(m, count) && ration.allows(m) },
+		lull:   lull{longest: 2 * e.timing.beat},
+	}
+}
+
 func (e *Engine) newConsensus(ctx context.Context, wal string, log logger) (*consensus.Reactor, error) {
 	noPool, evidence := &mempool.NopMempool{}, witness{report: e.signedTwice}
-	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, application{Engine: e}), proxy.NopMetrics())
+	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, application{Engine: e, offered: new(offered)}), proxy.NopMetrics())
 	e.executor = sm.NewBlockExecutor(derivedStore{validators: e.validators}, log, app, noPool, evidence, e.store)
 	state := stateAfter(e.Genesis, e.validators, e.store.LoadBlockMeta(e.store.Height()), e.App.Progress().Hash)
 	e.consensus = consensus.NewState(e.timing.consensusConfig(wal), state, e.executor, e.store, noPool, evidence)
@@ -153,12 +178,17 @@ func (e *Engine) newConsensus(ctx context.Context, wal string, log logger) (*con
 // the open height, which may decide a block, and only then may blocks be ingested.
 func (e *Engine) Run(ctx context.Context, started func()) error {
 	defer e.signer.close()
+	if err := openWAL(e.consensus, e.trimmer.path); err != nil {
+		e.links.close()
+		return fmt.Errorf("open the consensus log: %w", err)
+	}
 	if err := e.links.start(); err != nil {
 		closeWAL(walOf(e.consensus))
 		return fmt.Errorf("start consensus: %w", err)
 	}
 	defer e.links.close()
 	started()
+	go e.settle(ctx) // not waited for: a consensus that has stopped may never take its votes
 	for key, address := range e.Peers {
 		go e.links.dial(ctx, peerID(key), address) // not waited for: a greeting to a frozen peer takes seconds
 	}

@@ -114,7 +114,7 @@ func TestACommitBeforeBlock1IsNotPassedOn(t *testing.T) {
 		return must(consensus.MsgFromProto(announced)).(*consensus.NewRoundStepMessage).ValidateHeight(1)
 	}
 	require.Error(t, valid(), "CometBFT bears it now, so the relay need not mend it")
-	(&lateRelay{curtain: &curtain{deliver: func(p2p.Envelope) {}}}).Receive(p2p.Envelope{Message: announced})
+	(&lateRelay{admits: admitAll, curtain: &curtain{deliver: func(p2p.Envelope) {}}}).Receive(p2p.Envelope{Message: announced})
 	require.NoError(t, valid())
 }
 

@@ -28,6 +28,7 @@ type lateRelay struct {
 	// Gossip would bring it the block from every validator at once.
 	fetch   time.Duration
 	store   *blockStore
+	admits  func(p2p.Envelope) bool
 	curtain *curtain
 	lull    lull
 
@@ -42,21 +43,34 @@ func (r *lateRelay) SetSwitch(links p2p.Switcher) {
 	r.Reactor.SetSwitch(stirringSwitch{links, &r.lull})
 }
 
+// Receive leads to consensus by way of the ration, the curtain and the gate.
 func (r *lateRelay) Receive(e p2p.Envelope) {
-	defer r.lull.stir()
-	if part, ok := e.Message.(*cmtcons.BlockPart); ok && part.Height == r.store.Height()+1 {
-		r.mu.Lock()
-		if part.Height > r.height || part.Round > r.round {
-			r.height, r.round, r.first = part.Height, part.Round, time.Now()
-		}
-		r.latest = time.Now()
-		r.mu.Unlock()
+	if !r.admits(e) {
+		return
 	}
+	defer r.lull.stir()
 	// A peer that has fetched block 1 announces a commit before it, and CometBFT would hang up.
 	if step, ok := e.Message.(*cmtcons.NewRoundStep); ok && step.Height == 1 {
 		step.LastCommitRound = noRound
 	}
 	r.curtain.receive(e)
+}
+
+// arrived notes a part that consensus wanted in that round. Nothing else may start a wait, or junk could hold back any block.
+func (r *lateRelay) arrived(height int64, round int32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.latest = time.Now()
+	if height != r.height || round != r.round {
+		r.height, r.round, r.first = height, round, r.latest
+	}
+}
+
+// arriving reports whether a part of that round's block has come within so long.
+func (r *lateRelay) arriving(height int64, round int32, within time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return height == r.height && round == r.round && time.Since(r.latest) < within
 }
 
 func (r *lateRelay) holds(part *cmtcons.BlockPart) bool {
@@ -103,9 +117,10 @@ func (p *latePeer) IsRunning() bool {
 
 func (p *latePeer) Send(e p2p.Envelope) bool {
 	defer p.relay.lull.stir()
-	if part, ok := e.Message.(*cmtcons.BlockPart); ok && (p.relay.holds(part) || p.fetching(part.Height)) {
+	part, isPart := e.Message.(*cmtcons.BlockPart)
+	if isPart && (p.relay.holds(part) || p.fetching(part.Height)) || !p.Peer.Send(e) {
 		time.Sleep(relayRetry)
 		return false
 	}
-	return p.Peer.Send(e)
+	return true
 }

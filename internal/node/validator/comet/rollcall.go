@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 
@@ -32,6 +34,8 @@ const (
 type report struct {
 	Height int64
 	Commit []byte // proves Height
+	// Ahead is the commit of a later block, which the sender lacks. See [Engine.settle].
+	Ahead []byte `json:",omitempty"`
 	// SignsFrom is the lowest height at which the sender's guard lets it sign.
 	SignsFrom int64
 	// InDoubt is set from the sender's start until it has passed its fence.
@@ -65,10 +69,11 @@ type rollCall struct {
 	log        *slog.Logger
 	started    time.Time
 	quorum     int
+	turns      int // how many validators take them
 
 	mu    sync.Mutex
 	links map[p2p.ID]*link
-	tip   int64
+	tip   *types.Commit // the highest that came without its block
 
 	tipRose clock.Signal
 }
@@ -82,6 +87,7 @@ type link struct {
 	// settled is when a peer that was catching up can be counted on again. It times the next block from when
 	// it fetched the last, so it would propose late, and it has yet to fetch the chunks that wait.
 	settled time.Time
+	progress
 }
 
 func (r *rollCall) GetChannels() []*p2p.ChannelDescriptor {
@@ -96,8 +102,18 @@ func (r *rollCall) AddPeer(peer p2p.Peer) {
 	r.mu.Lock()
 	r.links[peer.ID()] = l
 	r.mu.Unlock()
-	r.log.Info("validator connected", "peer", peer.NodeInfo().(p2p.DefaultNodeInfo).Moniker)
+	r.log.Info("validator connected", "peer", r.nameOf(peer.ID()))
 	go r.keep(l)
+}
+
+// nameOf goes by a validator's key, and not by what it calls itself.
+func (r *rollCall) nameOf(peer p2p.ID) string {
+	for _, v := range r.validators.Set().Validators {
+		if p2p.PubKeyToID(v.PubKey) == peer {
+			return genesis.Address(v.PubKey.Bytes()).Short()
+		}
+	}
+	return string(peer)
 }
 
 // keep sends reports on a link for as long as it lives.
@@ -134,6 +150,9 @@ func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
 	if b := r.store.last(); b != nil {
 		ours.Height, ours.Commit = b.commit.Height, signed.EncodeCommit(b.commit)
 	}
+	if tip := r.tipCommit(); tip != nil && tip.Height > max(ours.Height, theirs.Height) {
+		ours.Ahead = signed.EncodeCommit(tip)
+	}
 	ours.InDoubt = r.signer.inDoubtAt(ours.Height + 1)
 	encoded, _ := json.Marshal(ours) // numbers and bytes always encode
 	return encoded
@@ -168,7 +187,7 @@ func (r *rollCall) Receive(e p2p.Envelope) {
 		r.Switch.StopPeerForError(e.Src, fmt.Errorf("bad report: %w", err))
 		return
 	}
-	if theirs.Memory != nil && theirs.Memory.Vote != nil {
+	if theirs.Memory != nil && r.namesThisNode(theirs.Memory.Vote) {
 		if err := r.signer.remind(theirs.Memory.Vote); err != nil {
 			r.fail(err)
 			return
@@ -178,41 +197,72 @@ func (r *rollCall) Receive(e p2p.Envelope) {
 	defer r.mu.Unlock()
 	if l := r.links[e.Src.ID()]; l != nil && l.peer == e.Src {
 		l.heardAt, l.last = time.Now(), theirs
-		if r.lags(l, r.store.Height()+1) {
-			l.settled = l.heardAt.Add(settleBlocks * r.timing.Block)
-		}
+		r.track(l, r.store.Height())
 		if theirs.Memory != nil {
 			l.memory = theirs.Memory
 		}
 	}
 }
 
+// namesThisNode checks the fields of a vote that its signature does not cover.
+func (r *rollCall) namesThisNode(encoded []byte) bool {
+	var vote cmtproto.Vote
+	if encoded == nil || vote.Unmarshal(encoded) != nil || len(vote.Extension)+len(vote.ExtensionSignature) > 0 {
+		return false
+	}
+	self := r.signer.key.PubKey().Address()
+	index, _ := r.validators.Set().GetByAddress(self)
+	return vote.ValidatorIndex == index && bytes.Equal(vote.ValidatorAddress, self)
+}
+
 func (r *rollCall) learnTip(theirs report) error {
-	if theirs.Height <= r.knownTip() {
+	if theirs.Height > r.knownTip() {
+		if err := r.learnCommit(theirs.Commit); err != nil {
+			return err
+		}
+		if theirs.Height > r.knownTip() {
+			return errors.New("its commit is for another height")
+		}
+	}
+	if theirs.Ahead == nil {
 		return nil
 	}
-	commit, err := signed.DecodeCommit(theirs.Commit)
-	if err != nil {
+	return r.learnCommit(theirs.Ahead)
+}
+
+func (r *rollCall) learnCommit(encoded []byte) error {
+	commit, err := signed.DecodeCommit(encoded)
+	if err != nil || commit.Height <= r.knownTip() {
 		return err
-	}
-	if commit.Height != theirs.Height {
-		return errors.New("its commit is for another height")
 	}
 	if err := r.validators.CheckCommit(commit); err != nil {
 		return err
 	}
+	r.raiseTip(commit)
+	return nil
+}
+
+func (r *rollCall) raiseTip(commit *types.Commit) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.tip = max(r.tip, commit.Height)
-	r.tipRose.Notify()
-	return nil
+	if r.tip == nil || commit.Height > r.tip.Height {
+		r.tip = commit
+		r.tipRose.Notify()
+	}
+}
+
+func (r *rollCall) tipCommit() *types.Commit {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.tip
 }
 
 // knownTip returns the highest block that this node has, or has seen proof of.
 func (r *rollCall) knownTip() int64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return max(r.tip, r.store.Height())
+	if tip := r.tipCommit(); tip != nil {
+		return max(tip.Height, r.store.Height())
+	}
+	return r.store.Height()
 }
 
 func (r *rollCall) fresh(l *link) bool { return r.freshWithin(l, r.timing.Fresh) }
@@ -277,7 +327,7 @@ func (r *rollCall) away(proposer p2p.ID, height int64, grace time.Duration) bool
 		}
 	}
 	l := r.links[proposer]
-	return heard >= r.quorum && (!hears(l) || l.last.SignsFrom > height || r.lags(l, height) || time.Now().Before(l.settled))
+	return heard >= r.quorum && (!hears(l) || l.last.SignsFrom > height || !l.follows && (r.lags(l, height) || time.Now().Before(l.settled)))
 }
 
 // lags reports whether a peer is catching up. One block short, it may be fetching that block's chunks, and has until its time is up.

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,12 +20,18 @@ import (
 //	1.6 s  round 0    1.8 s  round 1    2.0 s  round 2, which decides the block
 //
 // Who is away is asked anew all the time. One that is found so only in its turn costs the time until then.
+//
+// Round 0 is its proposer's turn, which an honest one must not lose: faulty validators would take it, and could then
+// keep a dispute's moves out. They need only withhold their votes while one honest validator is late. So that round
+// goes on while the proposal or a vote is still on its way. The game counts blocks, so the delay harms nobody.
 type schedule struct {
 	timing    Timing
 	proposers []p2p.ID // of round 0, from height 1
 	away      func(proposer p2p.ID, height int64) bool
 	start     atomic.Pointer[time.Time] // when the open height is due; nil for the first after a start
 	grace     func() time.Duration      // see [Progress]
+	// onItsWay reports whether what a wait of round 0 is for may yet come. It may be nil.
+	onItsWay func(timeout) bool
 }
 
 func proposersInTurn(v *signed.Validators) []p2p.ID {
@@ -56,6 +63,14 @@ func (s *schedule) deadline(t timeout, began time.Time) time.Time {
 	if start := s.start.Load(); start != nil {
 		due = *start
 	}
+	end := s.usualEnd(t, began, due)
+	if t.Round > 0 || s.onItsWay == nil || time.Now().Before(end) || !s.onItsWay(t) {
+		return end
+	}
+	return slices.MaxFunc([]time.Time{began, due.Add(s.timing.straggle)}, time.Time.Compare).Add(s.timing.Propose + s.grace())
+}
+
+func (s *schedule) usualEnd(t timeout, began, due time.Time) time.Time {
 	roundStart := func(round int32) time.Time {
 		return due.Add(-time.Duration(s.skipped(t.Height, round)) * s.timing.vote)
 	}

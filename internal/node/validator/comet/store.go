@@ -38,15 +38,6 @@ func Encode(r *signed.Record) (Block, error) {
 	return encode(r.Block, parts, r.Commit), nil
 }
 
-// checkCut refuses a proposal whose last part is empty, which CometBFT allows. The votes are for the parts too, and a record
-// has only their bytes. So no node could restart on such a block, or catch up past it.
-func checkCut(parts *types.PartSet) error {
-	if parts.ByteSize() <= int64(parts.Total()-1)*int64(types.BlockPartSizeBytes) {
-		return fmt.Errorf("its %d bytes are cut into %d parts", parts.ByteSize(), parts.Total())
-	}
-	return nil
-}
-
 // blockStore is the store as CometBFT sees it. It shows only the blocks in memory, so gossip
 // never waits for the disk. A peer that is further behind fetches over the client port.
 type blockStore struct {

@@ -66,6 +66,13 @@ func (t *ticker[T]) ScheduleTimeout(wait T) {
 	}
 }
 
+// round returns the one that consensus has reached, without waiting for its lock. It times a wait in each.
+func (t *ticker[T]) round() (height int64, round int32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.last.Height, t.last.Round
+}
+
 func (t *ticker[T]) run() {
 	for {
 		due, left, pending := t.check()

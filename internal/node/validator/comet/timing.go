@@ -19,6 +19,8 @@ type Timing struct {
 	Propose time.Duration
 	// vote is how long they wait for the last votes of a split round.
 	vote time.Duration
+	// straggle is how much longer round 0 may last for a validator that is there, but late. A link of 60 Mbit/s fetches 112 MiB in it.
+	straggle time.Duration
 	// relay is how long a node leaves it to the proposer to send a block.
 	relay time.Duration
 	// beat is the interval of reports to peers.
@@ -35,15 +37,16 @@ type Timing struct {
 func NewTiming(block time.Duration) Timing {
 	propose := max(block, 200*time.Millisecond)
 	return Timing{
-		Block:   block,
-		early:   block / 25,
-		Propose: propose,
-		vote:    max(block/10, 20*time.Millisecond),
-		relay:   max(block*3/10, 120*time.Millisecond),
-		beat:    min(max(block/8, 100*time.Millisecond), 250*time.Millisecond),
-		silence: max(block/2, time.Second),
-		Fresh:   min(max(block*3/2, 2*time.Second), 4*time.Second),
-		Overdue: max(3*block, 3*time.Second),
+		Block:    block,
+		early:    block / 25,
+		Propose:  propose,
+		vote:     max(block/10, 20*time.Millisecond),
+		straggle: max(8*block, 4*time.Second),
+		relay:    max(block*3/10, 120*time.Millisecond),
+		beat:     min(max(block/8, 100*time.Millisecond), 250*time.Millisecond),
+		silence:  max(block/2, time.Second),
+		Fresh:    min(max(block*3/2, 2*time.Second), 4*time.Second),
+		Overdue:  max(3*block, 3*time.Second),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/autofile"
 
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
@@ -57,10 +58,26 @@ func resetWAL(path string, height int64, log *slog.Logger) error {
 	return removeAll(rotated)
 }
 
-// walOf returns the log that consensus has opened, which CometBFT does not export.
-func walOf(state *consensus.State) consensus.WAL {
-	field := reflect.ValueOf(state).Elem().FieldByName("wal")
-	return *(*consensus.WAL)(field.Addr().UnsafePointer())
+// walField returns where consensus keeps its log, which CometBFT does not export.
+func walField(state *consensus.State) *consensus.WAL {
+	return (*consensus.WAL)(reflect.ValueOf(state).Elem().FieldByName("wal").Addr().UnsafePointer())
+}
+
+func walOf(state *consensus.State) consensus.WAL { return *walField(state) }
+
+// openWAL gives consensus, before it starts, a log that deletes nothing by itself. The one that
+// it would open drops its oldest files at a gigabyte, though they may hold the open height's lock.
+func openWAL(state *consensus.State, path string) error {
+	wal, err := consensus.NewWAL(path, autofile.GroupTotalSizeLimit(0))
+	if err != nil {
+		return err
+	}
+	wal.SetLogger(state.Logger)
+	if err := wal.Start(); err != nil {
+		return err
+	}
+	*walField(state) = wal
+	return nil
 }
 
 // closeWAL is for a start that has failed. CometBFT then leaves its log's goroutines at work in the folder.
