@@ -24,7 +24,7 @@ type decreeGameCmd struct {
 }
 
 func (decreeGameCmd) Help() string {
-	return "Install this release on every node and watcher first: an older one stops at the decree. See docs/operating.md.\n\n" +
+	return "A chain founded before 0.2.0 must first upgrade its rules, with `quayside decree upgrade`. See docs/operating.md.\n\n" +
 		"Example:\n\n  quayside decree game move.json"
 }
 

@@ -96,6 +96,9 @@ func (g *Genesis) CheckTerms(from, to Terms, inUse uint64) error {
 	fixed.BlockSignatures, fixed.BlockWork, fixed.Floor = from.Limits.BlockSignatures, from.Limits.BlockWork, from.Limits.Floor
 	p.need(to.Limits.ChunkBytes >= from.Limits.ChunkBytes, "chunk_bytes can only rise, since sequencers may hold chunks of that size")
 	p.need(fixed == from.Limits, "of the limits, only the lanes, chunk_bytes, block_bytes, block_signatures, block_work and the floor can be amended")
+	was, next := from.Limits.AtFloor(), to.Limits.AtCaps()
+	p.need(to.Limits.HasFloor() || next.Signatures <= was.Signatures && next.Work <= was.Work,
+		"without a floor no verifier can brake, so block_signatures and block_work cannot pass %d and %d", was.Signatures, was.Work)
 	p.need(to.Game == from.Game || !to.Game.Ranked(), "the game can be amended only to the open game")
 	p.need(to.Limits.BlockBytes <= g.ConsensusBytes() || to.Limits.References(),
 		"block_bytes can pass %d only with chunk_bytes, since the chain's blocks carry no more than that", g.ConsensusBytes())

@@ -72,6 +72,9 @@ func (s *State) pausedAt(height uint64) bool {
 // CheckAmendment says why the chain could not run under a. What passes now still
 // will at the switch, since reserves can only grow and the money in use only fall.
 func (s *State) CheckAmendment(a Amendment) error {
+	if err := s.checkKnown(&Decree{Action: ScheduleAmendment}); err != nil {
+		return err
+	}
 	inUse, named := s.InUse(), map[Address]bool{}
 	for _, back := range a.Returns {
 		if held := s.ReserveOf(back.Address); back.Amount == 0 || back.Amount > held || named[back.Address] {

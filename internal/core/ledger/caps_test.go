@@ -189,3 +189,17 @@ func TestADecreeSetsCaps(t *testing.T) {
 	bad.Limits.Floor = bad.Limits.AtCaps()
 	ranked.refuses(ErrTerms, ranked.amend(bad))
 }
+
+func TestNoDecreeRaisesTheCapsOfAChainThatCannotBeBraked(t *testing.T) {
+	ranked := newWorld(t)
+	move := ranked.move(700)
+	move.Limits.BlockSignatures++
+	ranked.refuses(ErrTerms, ranked.amend(move))
+
+	w := newWorld(t, floored)
+	a := Amendment{Height: 700, Terms: w.Terms()}
+	a.Limits.Floor = genesis.Floor{}
+	w.refuses(ErrTerms, w.amend(a))
+	a.Limits.BlockWork = w.Limits().Floor.Work
+	w.block(w.amend(a))
+}

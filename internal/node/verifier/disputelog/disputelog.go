@@ -79,7 +79,7 @@ type Outline struct {
 type Claim struct {
 	Parent, Root  merkle.Hash
 	First, Last   uint64 // the heights of its first and last backings
-	Opened        uint64 // when the window of its last backing opened
+	Opened        uint64 // when its window last opened; the earliest, if its backers have several
 	Backers, Live uint32
 	// A root is Removed once all its backings have been. In the open game a liar's chain
 	// can come back to the true roots, and is then thrown out without them.

@@ -251,14 +251,3 @@ func TestDroppedDuelsAreCountedButNotAllKept(t *testing.T) {
 		t.Errorf("%d duels, with %d honest moves of which the slowest took %d", got.DuelCount, got.HonestMoves, got.HonestWaitMaxBlocks)
 	}
 }
-
-func TestAWindowThatRestartsClosesLater(t *testing.T) {
-	s := newScript(t)
-	s.block(10, game.Backed{Backing: backing1(1, first, 10)})
-	s.block(300, game.Backed{Backing: backing1(2, lie, 300)})
-	outlines := s.block(460, game.Out{Stake: game.Stake{ID: 1, Out: game.ByClock}}, game.Restarted{Batch: 1, Parent: opening, Was: 10, Stake: 2})
-	judge := Judge{Params: game.DefaultParams(), Truth: checked, Height: 500}
-	if closes, until := judge.Batch(&outlines[0], 2).WindowCloses, judge.Safety(outlines).Until; closes != 760 || until != 760 {
-		t.Errorf("the window closes in block %d, and the node is safe until %d; want 760 for both", closes, until)
-	}
-}

@@ -1,6 +1,8 @@
 package disputelog
 
 import (
+	"cmp"
+
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/machine"
@@ -23,13 +25,16 @@ func (c *Chronicle) Observe(e *ledger.Effects, g *game.State) (decided []*Story,
 		}
 		c.Batches, c.OpenCounts = append(c.Batches, b), nil
 	}
-	var cause uint64 // the batch of the last defeat or removal, which comes just before its Out
+	var cause uint64           // the batch of the last defeat or removal, which comes just before its Out
+	moved := map[uint64]bool{} // batches in which a claim's window may have
 	for _, event := range e.Game {
 		switch event := event.(type) {
 		case game.DuelEnded:
 			cause = event.Duel.Batch
 		case game.Removed:
-			cause = event.Batch
+			cause, moved[event.Batch] = event.Batch, true
+		case game.Restarted:
+			moved[event.Batch] = true
 		case game.Out:
 			c.putOut(event.Stake, e.Height, cause)
 		}
@@ -38,6 +43,8 @@ func (c *Chronicle) Observe(e *ledger.Effects, g *game.State) (decided []*Story,
 	for _, b := range c.Batches {
 		if b.Final.Height == e.Height {
 			decided = append(decided, c.Story(b.Number))
+		} else if moved[b.Number] {
+			c.readWindows(b, g)
 		}
 	}
 	return decided, c.Outlines()
@@ -93,10 +100,6 @@ func (c *Chronicle) observe(event game.Event, block *ledger.Effects, g *game.Sta
 		if !e.Late { // a late entry is only a link in its stake's chain
 			c.back(e, g)
 		}
-	case game.Restarted:
-		if b := c.batch(e.Batch); b != nil {
-			b.restart(e, height)
-		}
 	case game.Dealt:
 		if b := c.batch(e.Batch); b != nil {
 			b.deal(e, height)
@@ -132,7 +135,10 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 		c.claims[e.Entry] = i
 	}
 	claim := &b.edit()[i]
-	claim.Last, claim.Opened, claim.Removed = e.At, e.Opened, false
+	if claim.Live == 0 || e.Opened < claim.Opened {
+		claim.Opened = e.Opened
+	}
+	claim.Last, claim.Removed = e.At, false
 	claim.Backers++
 	claim.Live++
 	b.Backings = append(b.Backings, backing{Stake: e.Stake, Claim: i, At: e.At})
@@ -147,12 +153,20 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 	s.Backed = append(s.Backed, place{Batch: e.Batch, Claim: i})
 }
 
-// restart moves the window of the claims that shared it. A chain that parted earlier may have the same parent, and a window of its own.
-func (b *batch) restart(e game.Restarted, height uint64) {
-	for i, claim := range b.Claims {
-		if claim.Parent == e.Parent && claim.Opened == e.Was {
-			b.edit()[i].Opened = height
+// readWindows gives each claim the earliest window of its live backers. They can differ, since a
+// chain that has parted from the others can come back to their roots, and has windows of its own.
+func (c *Chronicle) readWindows(b *batch, g *game.State) {
+	opened := map[int]uint64{}
+	for _, backing := range b.Backings {
+		if stake, held := g.Stake(backing.Stake); !held || stake.Out != game.NotOut {
+			continue
 		}
+		if fork, ok := g.ForkOf(backing.Stake, b.Number); ok {
+			opened[backing.Claim] = min(fork.Opened, cmp.Or(opened[backing.Claim], fork.Opened))
+		}
+	}
+	for i, at := range opened {
+		b.edit()[i].Opened = at
 	}
 }
 

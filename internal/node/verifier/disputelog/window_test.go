@@ -1,0 +1,73 @@
+package disputelog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// A match feeds a chronicle from a real game, in which nobody moves. Its first three blocks seal a batch each.
+type match struct {
+	t *testing.T
+	*game.State
+	chronicle *Chronicle
+	events    []game.Event
+	outlines  []Outline
+}
+
+func newMatch(t *testing.T) *match {
+	m := &match{t: t, State: game.New(game.Config{Params: game.DefaultParams(), Opening: opening}), chronicle: New(0)}
+	m.endThrough(9)
+	return m
+}
+
+func (m *match) endThrough(height uint64) {
+	for m.Height() < height {
+		e := &ledger.Effects{Height: m.Height() + 1}
+		if e.Height <= 3 {
+			m.Seal()
+			e.Sealed = &ledger.Batch{Number: e.Height, Height: e.Height}
+		}
+		e.Game, m.events = append(m.events, m.EndBlock().Events...), nil
+		_, m.outlines = m.chronicle.Observe(e, m.State)
+	}
+}
+
+func (m *match) back(height uint64, tag uint32, roots ...merkle.Hash) {
+	m.endThrough(height - 1)
+	back, parent := &game.Back{Tag: tag, Amount: m.Params().MinBond, Until: height}, opening
+	for i, root := range roots {
+		back.Entries, parent = append(back.Entries, game.Entry{Batch: uint64(i + 1), Parent: parent, Root: root}), root
+	}
+	effects, err := m.Apply(game.Env{Balance: func(game.Key) uint64 { return back.Amount }}, game.Key{}, back)
+	require.NoError(m.t, err)
+	m.events = effects.Events
+	m.endThrough(height)
+}
+
+func (m *match) judge() Judge {
+	return Judge{Params: m.Params(), Truth: checked.With(merkle.Hash{4}), Height: m.Height()}
+}
+
+func TestAWindowThatRestartsClosesLater(t *testing.T) {
+	m := newMatch(t)
+	m.back(10, 0, first)
+	m.back(300, 1, lie)
+	m.endThrough(500) // the first to split has been out since block 459
+	require.EqualValues(t, 759, m.judge().Batch(&m.outlines[0], 2).WindowCloses)
+	require.EqualValues(t, 759, m.judge().Safety(m.outlines).Until)
+	require.Contains(t, m.outlines[0].WaitsFor.Tell().GetReason(), "started again in block 459")
+	m.endThrough(759)
+	require.EqualValues(t, 759, m.Final().Height)
+}
+
+func TestAChainThatHasPartedDoesNotPutOffAnothersWindow(t *testing.T) {
+	m := newMatch(t)
+	m.back(10, 0, first, second, lie)
+	m.back(100, 1, lie, second, lie)
+	require.EqualValues(t, 310, m.judge().Batch(&m.outlines[2], 2).WindowCloses)
+}
