@@ -190,7 +190,7 @@ func (c decreeVoteCmd) Run(out *Output) error {
 	if err := m.Write(c.File); err != nil {
 		return err
 	}
-	return out.Result(m, "Voted to %v.\nVotes in this copy: %d. Needed: %d.", m.Order, len(m.Votes), g.Quorum())
+	return out.Result(m, "Voted to %v.\n%s\nVotes in this copy: %d. Needed: %d.", m.Order, m.Validity(), len(m.Votes), g.Quorum())
 }
 
 type decreeSendCmd struct {

@@ -97,7 +97,7 @@ func (s *State) FirstReleases() bool { return s.Edition() == 0 && s.game.Params(
 // checkKnown keeps later kinds of decree out until an upgrade has ended the first releases' rules. That gives their
 // verifiers two windows' notice, and stops them when every batch is final. A chain whose books cannot be moved has no such way.
 func (s *State) checkKnown(b *Decree) error {
-	if s.FirstReleases() && b.Action > CancelUpgrade && s.orderRoom() <= exchange.MaxMovedOrders {
+	if s.FirstReleases() && (b.Until != 0 || b.Action > CancelUpgrade && s.orderRoom() <= exchange.MaxMovedOrders) {
 		return fmt.Errorf("%w: upgrade the rules first, since this decree would stop verifiers of earlier releases without notice", ErrNotice)
 	}
 	return nil
@@ -113,6 +113,9 @@ func (s *State) checkCancel(b *Decree) error {
 
 // checkOrder checks what a decree in the block at height would schedule.
 func (s *State) checkOrder(b *Decree, height uint64) error {
+	if b.Until != 0 && height > b.Until {
+		return fmt.Errorf("%w: it was for block %d at the latest, and the next is %d; draft it again", ErrExpired, b.Until, height)
+	}
 	if b.Action == ForgiveDebt || b.Action == BarStake {
 		return s.game.CheckDebtor(b.Stake, b.Action == BarStake)
 	}

@@ -19,6 +19,7 @@ var (
 	// ErrBrokenLink means that a chunk does not name the hash of the one before.
 	ErrBrokenLink = errors.New("chunk does not follow the last one")
 	ErrNotice     = errors.New("an upgrade or an amendment needs two windows of notice")
+	ErrExpired    = errors.New("the decree has expired")
 	ErrTerms      = errors.New("the chain could not run safely on the amended terms")
 )
 
@@ -57,6 +58,7 @@ var codes = []struct {
 	{ErrStale, "used"},
 	{ErrBrokenLink, "broken_link"},
 	{ErrNotice, "short_notice"},
+	{ErrExpired, "expired"},
 	{ErrGap, "gap"},
 	{ErrFunds, "insufficient_funds"},
 	{ErrNotOperator, "not_operator"},

@@ -52,6 +52,9 @@ const (
 	BarStake          Action = 7 // Stake, which may not brake after two windows
 )
 
+// expires is set in a decree's action byte if its last block follows.
+const expires Action = 0x80
+
 // Upgrade is a change of the guest image. From Height on, no frame is placed
 // until all earlier batches are final. Later batches are judged by Image.
 type Upgrade struct {
@@ -64,7 +67,9 @@ type Upgrade struct {
 type Decree struct {
 	// Serial is [State.Decrees]. It is apart from the serial of rotations, or a
 	// thief with the operator's key could keep voiding the votes against it.
-	Serial    uint64
+	Serial uint64
+	// Until is the last block that may take it, or 0 for any. Votes that were never sent could otherwise be used years later.
+	Until     uint64
 	Action    Action
 	Operator  Address
 	Upgrade   Upgrade
@@ -100,7 +105,11 @@ func (b *Decree) ballot(chain frame.ChainID) []byte {
 }
 
 func (b *Decree) appendOrder(dst []byte) []byte {
-	dst = append(appendU64(dst, b.Serial), byte(b.Action))
+	if dst = appendU64(dst, b.Serial); b.Until == 0 {
+		dst = append(dst, byte(b.Action))
+	} else {
+		dst = appendU64(append(dst, byte(b.Action|expires)), b.Until)
+	}
 	switch b.Action {
 	case SetOperator:
 		return append(dst, b.Operator[:]...)
@@ -125,6 +134,11 @@ func (b *Decree) appendTo(dst []byte) []byte {
 
 func decodeDecree(r *reader, g *genesis.Genesis, chain frame.ChainID) (Body, error) {
 	b := &Decree{Serial: r.u64(), Action: Action(r.u8())}
+	if b.Action&expires != 0 {
+		if b.Action, b.Until = b.Action&^expires, r.u64(); b.Until == 0 {
+			return nil, fmt.Errorf("%w: a decree whose last block is 0", ErrMalformed)
+		}
+	}
 	switch b.Action {
 	case SetOperator:
 		b.Operator = r.address()

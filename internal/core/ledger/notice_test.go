@@ -22,6 +22,7 @@ func TestNothingStopsAnEarlierReleasesVerifierBeforeAnUpgradeDoes(t *testing.T) 
 		w.rejects(ErrMalformed, bundleOf())
 		w.rejects(ErrMalformed, bundleOf(w.back(alice, w.genesis.Game.MinBond, 1, toyHash(1))))
 		w.refuses(ErrNotice, w.amend(w.move(w.height+700)))
+		w.refuses(ErrNotice, w.decree(Decree{Serial: w.decrees, Until: w.height + 9, Action: SetOperator, Operator: addressOf(bob)}, 5))
 		for _, action := range []Action{CancelAmendment, ForgiveDebt, BarStake} {
 			w.rejects(ErrNotice, w.decree(Decree{Serial: w.decrees, Action: action}, 5))
 		}
@@ -36,6 +37,22 @@ func TestNothingStopsAnEarlierReleasesVerifierBeforeAnUpgradeDoes(t *testing.T) 
 	w.block(w.amend(w.move(w.height + 700)))
 	_, pending := w.Amendment()
 	require.True(t, pending)
+}
+
+func TestVotesThatWereNeverSentExpire(t *testing.T) {
+	w := newWorld(t)
+	order := func(until uint64) []byte {
+		return w.decree(Decree{Until: until, Action: SetOperator, Operator: addressOf(bob)}, 5)
+	}
+	w.runUntil(func() bool { return w.height == 9 })
+	w.refuses(ErrExpired, order(9))
+	for _, until := range []uint64{0, 10} {
+		prolonged := mustDecode(t, w, order(9)).Body.(*Decree)
+		prolonged.Until = until
+		w.refuses(ErrSignature, w.sign(bob, prolonged))
+	}
+	w.block(order(10))
+	require.Equal(t, addressOf(bob), w.Operator())
 }
 
 func TestACancelThatComesTooLateIsRefused(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
@@ -148,4 +149,30 @@ func TestALapsedAmendmentIsNotTakenForItsRival(t *testing.T) {
 	c.enact(c.voted(first))
 	c.refuses(lapsed, "lapsed")
 	c.enact(c.voted(govern.Order{Action: govern.CancelAmendment}))
+}
+
+func TestADraftHoldsForADayOrTwo(t *testing.T) {
+	for _, firstReleases := range []bool{false, true} {
+		g := validatortest.Genesis(validators)
+		if firstReleases {
+			g.UseRankedGame()
+			g.Image = machine.Editions()[0].Hash()
+		}
+		state, err := ledger.New(g)
+		require.NoError(t, err)
+		m, err := govern.Draft(state, operator("next"))
+		require.NoError(t, err)
+		if firstReleases {
+			require.Zero(t, m.Until, "their verifiers could not read it")
+			continue
+		}
+		require.EqualValues(t, 2*g.Setup().DayBlocks, m.Until)
+		require.NoError(t, m.Vote(g, validators[0]))
+		m.Until++
+		path := filepath.Join(t.TempDir(), "prolonged")
+		require.NoError(t, m.Write(path))
+		prolonged, err := govern.Read(g, path)
+		require.NoError(t, err)
+		require.Empty(t, prolonged.Votes, "the vote covers the last block")
+	}
 }

@@ -45,6 +45,7 @@ var errSameKey = errors.New("that is the posting key already, so nothing would c
 type Order struct {
 	Chain    string          `json:"chain_id"`
 	Serial   uint64          `json:"serial"`
+	Until    uint64          `json:"until,omitzero"` // the last block that may take it
 	Action   Action          `json:"action"`
 	Operator genesis.Address `json:"operator,omitzero"`
 	Image    merkle.Hash     `json:"image,omitzero"`
@@ -88,6 +89,14 @@ func describeCaps(l genesis.Limits) string {
 	return "caps of " + describe(l.AtCaps()) + " over a floor of " + describe(l.AtFloor())
 }
 
+// Validity tells a voter when its vote can be used.
+func (o Order) Validity() string {
+	if o.Until == 0 {
+		return fmt.Sprintf("The vote is for decree number %d, and holds until the ledger has one of that number.", o.Serial)
+	}
+	return fmt.Sprintf("The vote is for decree number %d, and holds through block %d.", o.Serial, o.Until)
+}
+
 // Pauses reports whether the order stops data at its Height.
 func (o Order) Pauses() bool { return o.Action == Upgrade || o.Action == Amend }
 
@@ -103,6 +112,9 @@ type Motion struct {
 // Draft returns a motion with no votes, for a ledger in that state.
 func Draft(state *ledger.State, o Order) (*Motion, error) {
 	o.Chain, o.Serial = state.ID().String(), state.Decrees()
+	if day := state.Genesis().Setup().DayBlocks; !state.FirstReleases() {
+		o.Until = (state.Height()/uint64(day) + 2) * uint64(day) // the end of the next day, so that drafts of one day agree
+	}
 	upgrade, upgrading := state.Upgrade()
 	amendment, amending := state.Amendment()
 	switch earliest := state.Height() + 1 + 2*state.Game().Params().Window; {
@@ -211,7 +223,7 @@ func (m *Motion) decree(g *genesis.Genesis) (*ledger.Decree, error) {
 			return nil, err
 		}
 	}
-	d := &ledger.Decree{Serial: m.Serial, Action: actions[m.Action], Operator: m.Operator, Upgrade: ledger.Upgrade{Image: m.Image, Height: m.Height}}
+	d := &ledger.Decree{Serial: m.Serial, Until: m.Until, Action: actions[m.Action], Operator: m.Operator, Upgrade: ledger.Upgrade{Image: m.Image, Height: m.Height}}
 	d.Amendment, d.Stake = m.Amendment(), m.Stake
 	for validator, signature := range m.Votes {
 		vote := ledger.Vote{Validator: validator}
