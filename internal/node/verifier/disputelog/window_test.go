@@ -32,7 +32,8 @@ func (m *match) endThrough(height uint64) {
 			m.Seal()
 			e.Sealed = &ledger.Batch{Number: e.Height, Height: e.Height}
 		}
-		e.Game, m.events = append(m.events, m.EndBlock().Events...), nil
+		m.events = append(m.events, m.EndBlock().Events...)
+		e.Game, m.events = m.events, nil
 		_, m.outlines = m.chronicle.Observe(e, m.State)
 	}
 }
