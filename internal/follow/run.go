@@ -78,6 +78,8 @@ type Config struct {
 	Applying sync.Locker
 	// Stuck, if set, is told why before each pause. An error from it ends the run.
 	Stuck func(why error) error
+	// SourcePatience, if set, says how long to go on asking the sources before the opening state will do.
+	SourcePatience func(context.Context) time.Duration
 	// Sleep is [clock.Sleep] if it is nil.
 	Sleep func(context.Context, time.Duration) bool
 }
@@ -104,8 +106,9 @@ func Run(ctx context.Context, cfg Config) error {
 type shell struct {
 	Config
 	core   *Core
-	why    error // the last block, or the opening file, could not be had
-	rounds int   // pauses since the last block
+	why    error         // the last block, or the opening file, could not be had
+	rounds int           // pauses since the last block
+	waited time.Duration // in all pauses
 }
 
 // perform does an action, tells the core, and returns the next.
@@ -123,6 +126,10 @@ func (s *shell) perform(ctx context.Context, action Action) (Action, error) {
 		}
 		return s.core.Step(Missed{}), nil
 	case Open:
+		if len(s.Sources) > 0 && s.SourcePatience != nil && s.waited < s.SourcePatience(ctx) {
+			s.why = errors.New("no verifier listed under `snapshot` has given one yet")
+			return s.core.Step(Missed{}), nil
+		}
 		return s.open(ctx)
 	case Fetch:
 		return s.stream(ctx, a.Height)
@@ -218,7 +225,8 @@ func (s *shell) wait(ctx context.Context) (Action, error) {
 	if s.rounds%quietRounds == unremarkable {
 		s.Log.Warn("cannot follow the ledger yet", "error", s.why)
 	}
-	s.Sleep(ctx, min(firstPause<<min(s.rounds, 8), lastPause))
-	s.rounds++
+	pause := min(firstPause<<min(s.rounds, 8), lastPause)
+	s.Sleep(ctx, pause)
+	s.rounds, s.waited = s.rounds+1, s.waited+pause
 	return s.core.Step(Done{}), nil
 }

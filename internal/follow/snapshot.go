@@ -28,9 +28,15 @@ const (
 	SnapshotPieceBytes = 1 << 20
 	// snapshotSilence is how long a source may take over a piece, and the ledger take over a block.
 	snapshotSilence = 30 * time.Second
+	// firstDeadline is what a source has for a whole snapshot, since a false one shows only at its end.
+	// It doubles each time that it runs out, so that a large one on a thin link arrives in the end.
+	firstDeadline = 3 * time.Minute
 )
 
-var errNotFinal = errors.New("the ledger does not vouch for the snapshot")
+var (
+	errNotFinal = errors.New("the ledger does not vouch for the snapshot")
+	errTooSlow  = errors.New("the source is too slow")
+)
 
 // Voucher shows that a root was the last final one after a block.
 type Voucher struct {
@@ -41,20 +47,32 @@ type Voucher struct {
 // Verifiers returns the verifiers at addresses as sources. Nothing that they send is trusted.
 func Verifiers(g *genesis.Genesis, up *ledgerclient.Client, addresses []string) (sources []Source) {
 	for _, address := range addresses {
-		sources = append(sources, verifier{genesis: g, up: up, address: address})
+		sources = append(sources, &verifier{genesis: g, up: up, address: address, deadline: firstDeadline})
 	}
 	return sources
 }
 
 type verifier struct {
-	genesis *genesis.Genesis
-	up      *ledgerclient.Client
-	address string
+	genesis  *genesis.Genesis
+	up       *ledgerclient.Client
+	address  string
+	deadline time.Duration
 }
 
-func (v verifier) String() string { return v.address }
+func (v *verifier) String() string { return v.address }
 
-func (v verifier) Snapshot(ctx context.Context, after uint64) (Start, error) {
+func (v *verifier) Snapshot(ctx context.Context, after uint64) (Start, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, v.deadline, errTooSlow)
+	defer cancel()
+	start, err := v.download(ctx, after)
+	if err != nil && errors.Is(context.Cause(ctx), errTooSlow) {
+		err = fmt.Errorf("%w: it did not finish within %v", errTooSlow, v.deadline)
+		v.deadline *= 2
+	}
+	return start, err
+}
+
+func (v *verifier) download(ctx context.Context, after uint64) (Start, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(snapshotSilence, cancel)
@@ -95,7 +113,7 @@ func (v verifier) Snapshot(ctx context.Context, after uint64) (Start, error) {
 
 // check makes sure, against blocks that the validators signed, that a checkpoint's
 // root is final and that its blob is the ledger's state at the seal. It returns that state.
-func (v verifier) check(ctx context.Context, at replay.Checkpoint, vouchers []Voucher) (*ledger.State, error) {
+func (v *verifier) check(ctx context.Context, at replay.Checkpoint, vouchers []Voucher) (*ledger.State, error) {
 	i := slices.IndexFunc(vouchers, func(v Voucher) bool {
 		return v.Proof.Batch == at.Batch && v.Proof.Root == at.Root && v.Proof.SealedAt == at.Height
 	})

@@ -217,6 +217,7 @@ func (s *State) back(k *stake, signer Key, tx *Back) {
 			b.Opened = f.opened
 		}
 		s.insert(k, b)
+		s.rank(k)
 		s.emit(Backed{Backing: b, Owner: k.Owner})
 	}
 	if !s.params.Ranked() {
@@ -255,6 +256,10 @@ func (s *State) insert(k *stake, from Backing) {
 	if b.live() {
 		c.addLive(1)
 	}
+}
+
+// rank puts a stake in the ranking at its first backing.
+func (s *State) rank(k *stake) {
 	if k.Out != NotOut || len(k.backings) > 1 {
 		return
 	}

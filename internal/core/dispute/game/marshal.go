@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -134,6 +135,12 @@ func Unmarshal(cfg Config, b []byte) (*State, error) {
 			in.readRestarts(r)
 		}
 	}
+	for k := range s.stakes.all() {
+		if k.inPlay() {
+			s.ranking = append(s.ranking, k)
+		}
+	}
+	slices.SortFunc(s.ranking, byRank) // once, since a stranger chooses their order
 	s.readDuels(r)
 	if !r.done() {
 		return nil, ErrDamaged
