@@ -18,7 +18,7 @@ import (
 	"github.com/tidewell/quayside/internal/ops/health"
 )
 
-func TestAChainGetsHighCapsByDecreeAndIsBraked(t *testing.T) {
+func TestAnOlderChainGetsTheDefaultCapsByDecreeAndIsBraked(t *testing.T) {
 	devnettest.Parallel(t)
 	g := load.Genesis(blockTime)
 	g.UseRankedGame() // for the first releases' limits

@@ -192,5 +192,5 @@ func (c *DrillConfig) run(ctx context.Context, cluster *devnet.Cluster, populati
 		return err
 	})
 	err = tasks.Wait()
-	return &w.DrillResult, errors.Join(err, w.err())
+	return &w.DrillResult, errors.Join(err, w.err(g.Game.Clock))
 }

@@ -37,11 +37,12 @@ type nextBlock struct {
 	bytes, chunkBytes int
 }
 
-func (o *drillOperator) observe(s *ledger.State) {
+// observe takes the state after a block, and the bytes of its other lanes. Data may have all that they leave.
+func (o *drillOperator) observe(s *ledger.State, others int) {
 	next := &nextBlock{height: s.Height() + 1, chunkBytes: s.Limits().LargestChunk()}
 	next.lastChunk, _ = s.LastChunk()
 	next.caps, next.bytes = s.NextCaps()
-	next.bytes = min(next.bytes, s.Limits().DataLane.Bytes)
+	next.bytes = min(next.bytes, s.Limits().BlockBytes-others)
 	o.next.Store(next)
 	o.changed.Notify()
 }

@@ -35,3 +35,10 @@ func TestADrillWaitsForItsVerifiersFirstBlock(t *testing.T) {
 		require.ErrorContains(t, awaitBond(t.Context(), &lateVerifier{chain: "another"}, g), "follow chain")
 	})
 }
+
+func TestADrillFailsWithUnderAThirdOfTheClockToSpare(t *testing.T) {
+	r := DrillResult{DisputeFigures: &DisputeFigures{HonestClockMaxBlocks: 106}, Fill: 1, Restarts: 1}
+	require.NoError(t, r.err(159))
+	r.HonestClockMaxBlocks++
+	require.ErrorContains(t, r.err(159), "used 107 blocks")
+}

@@ -20,6 +20,7 @@ import (
 
 const (
 	// To pass, the verifier must keep within drillMaxLag blocks, and the blocks must be drillMinFill full.
+	// It must also leave a third of each clock.
 	drillMaxLag, drillMinFill = 100, 0.9
 	drillReportBlocks         = 15
 )
@@ -62,8 +63,11 @@ func (r *DrillResult) String() string {
 		r.Restarts, r.LagMaxBlocks, r.VerifierRSSMB, r.VerifierDiskMB)
 }
 
-func (r *DrillResult) err() error {
+func (r *DrillResult) err(clock uint64) error {
 	var failures []error
+	if most := clock * 2 / 3; r.DisputeFigures != nil && r.HonestClockMaxBlocks > most {
+		failures = append(failures, fmt.Errorf("the verifier used %d blocks of a clock of %d, and may use %d", r.HonestClockMaxBlocks, clock, most))
+	}
 	if r.LagMaxBlocks > drillMaxLag {
 		failures = append(failures, fmt.Errorf("the verifier fell %d blocks behind, and must keep within %d", r.LagMaxBlocks, drillMaxLag))
 	}
@@ -94,7 +98,7 @@ type drillWatch struct {
 
 func (w *drillWatch) block(r *referee, v *ledgerView) {
 	had, now := w.operator.next.Load(), v.effects.Height
-	w.operator.observe(v.State)
+	w.operator.observe(v.State, v.effects.Lanes[ledger.GameLane].Bytes+v.effects.Lanes[ledger.OrdinaryLane].Bytes)
 	if r.decided(v.Game()) {
 		return
 	}
