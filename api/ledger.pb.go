@@ -1010,12 +1010,10 @@ type LedgerSwapHeartbeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The challenger's ledger address. It must hold a stake, or the money for one.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The share of the batches that the machine defends, such as "2/3", or empty for all.
-	Share string `protobuf:"bytes,2,opt,name=share,proto3" json:"share,omitempty"`
 	// The ledger's height, at which the machine keeps up. 0 only asks.
-	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	// The key's, over "quayside/heartbeat/1", the chain's id, the height in 8 little-endian bytes, and the share.
-	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// The key's, over "quayside/heartbeat/1", the chain's id, and the height in 8 little-endian bytes.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,13 +1055,6 @@ func (x *LedgerSwapHeartbeatRequest) GetKey() []byte {
 	return nil
 }
 
-func (x *LedgerSwapHeartbeatRequest) GetShare() string {
-	if x != nil {
-		return x.Share
-	}
-	return ""
-}
-
 func (x *LedgerSwapHeartbeatRequest) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
@@ -1080,7 +1071,7 @@ func (x *LedgerSwapHeartbeatRequest) GetSignature() []byte {
 
 type LedgerSwapHeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest heartbeat of that key and share, or 0 if this node has none.
+	// The newest heartbeat of that key, or 0 if this node has none.
 	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1554,12 +1545,11 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x16LedgerGetHeaderRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\">\n" +
 	"\x17LedgerGetHeaderResponse\x12#\n" +
-	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\"z\n" +
+	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\"d\n" +
 	"\x1aLedgerSwapHeartbeatRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\tR\x05share\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"S\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"S\n" +
 	"\x1bLedgerSwapHeartbeatResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"+\n" +

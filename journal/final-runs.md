@@ -60,7 +60,7 @@ The first rehearsal, on one machine, called READ-2 broken. The audit had asked o
 
 ## Old and new in turn
 
-On Zen 3, three times each. [Performance](../docs/performance.md#on-one-machine) has the pairs against b792e2f.
+On Zen 3, three times each. Against b792e2f, whose caps allowed 205,000, this build served 598,587, 596,569 and 597,234 a second of 600,000, with p99 to `posted` of 2.91, 2.17 and 2.17 s.
 
 | | bb7b518 | 5ba2f81 |
 | --- | --- | --- |

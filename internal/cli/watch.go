@@ -30,13 +30,11 @@ type watchCmd struct {
 	Ledger  []string `placeholder:"ADDRESS" help:"Ledger nodes. Give all that you can reach: one honest node is enough."`
 	Network string   `type:"path" xor:"chain" help:"A network.toml or its folder, in place of those two."`
 
-	Key          string   `type:"path" help:"A key with funds on the ledger. It makes the watcher a challenger, which locks a bond."`
-	Stake        string   `placeholder:"AMOUNT" help:"The most to lock as one stake, such as '50,000 USD'. By default, one bond, or in ranked duels the balance at its first stake."`
-	Share        string   `placeholder:"N/M" help:"This machine's place among several with the same key, such as 2/3. They then split a dispute's work."`
-	ShareBatches bool     `help:"With --share, defend only this machine's turn of the batches. That saves disk and time, but every place must then be up."`
-	Dir          string   `type:"path" help:"Where to keep the state. By default, a folder here that is named for the chain."`
-	Listen       string   `default:"127.0.0.1:7400" help:"Where to serve the explorer, the API and the metrics."`
-	Snapshot     []string `placeholder:"ADDRESS" help:"Verifiers to take a final state from, in place of a replay from genesis. They need not be trusted."`
+	Key      string   `type:"path" help:"A key with funds on the ledger. It makes the watcher a challenger, which locks a bond."`
+	Stake    string   `placeholder:"AMOUNT" help:"The most to lock as one stake, such as '50,000 USD'. By default, one bond, or in ranked duels the balance at its first stake."`
+	Dir      string   `type:"path" help:"Where to keep the state. By default, a folder here that is named for the chain."`
+	Listen   string   `default:"127.0.0.1:7400" help:"Where to serve the explorer, the API and the metrics."`
+	Snapshot []string `placeholder:"ADDRESS" help:"Verifiers to take a final state from, in place of a replay from genesis. They need not be trusted."`
 }
 
 func (watchCmd) Help() string {
@@ -147,7 +145,6 @@ func (c *watchCmd) writeHome(g *genesis.Genesis, stake uint64) (err error) {
 	}
 	config := verifier.Config{
 		Config: serve.Config{Listen: c.Listen}, Ledger: c.Ledger, Stake: stake, Snapshot: c.Snapshot,
-		Share: c.Share, ShareBatches: c.ShareBatches,
 	}
 	return errors.Join(err, network.SaveGenesis(c.Dir, g), network.WriteTOML(filepath.Join(c.Dir, home.ConfigFile), config))
 }

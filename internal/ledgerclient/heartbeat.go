@@ -19,13 +19,12 @@ const heartbeatDomain = "quayside/heartbeat/1"
 type Heartbeat struct {
 	Chain     frame.ChainID
 	Key       ledger.Address
-	Share     string // of the batches that the machine defends, or "" for all
 	Height    uint64
 	Signature []byte
 }
 
 func (h Heartbeat) message() []byte {
-	return slices.Concat([]byte(heartbeatDomain), h.Chain[:], binary.LittleEndian.AppendUint64(nil, h.Height), []byte(h.Share))
+	return slices.Concat([]byte(heartbeatDomain), h.Chain[:], binary.LittleEndian.AppendUint64(nil, h.Height))
 }
 
 // Signed returns the heartbeat for a height.
@@ -39,9 +38,9 @@ func (h Heartbeat) Signed(key ed25519.PrivateKey, height uint64) Heartbeat {
 func (h Heartbeat) Authentic() bool { return ed25519.Verify(h.Key[:], h.message(), h.Signature) }
 
 // SwapHeartbeat gives every node a heartbeat, which need not be signed. It returns the height of the newest that they
-// have of that key and share, or 0, and whether most of the honest ones answered. It waits for a silent node until ctx ends.
+// have of that key, or 0, and whether most of the honest ones answered. It waits for a silent node until ctx ends.
 func (c *Client) SwapHeartbeat(ctx context.Context, own Heartbeat) (newest uint64, reached bool) {
-	request := &api.LedgerSwapHeartbeatRequest{Key: own.Key[:], Share: own.Share, Height: own.Height, Signature: own.Signature}
+	request := &api.LedgerSwapHeartbeatRequest{Key: own.Key[:], Height: own.Height, Signature: own.Signature}
 	answers := make([]*api.LedgerSwapHeartbeatResponse, len(c.nodes))
 	var calls sync.WaitGroup
 	for i, n := range c.nodes {

@@ -12,15 +12,14 @@ import (
 
 func TestAFaultyNodeCannotMakeUpAHeartbeat(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	own := Heartbeat{Key: keyfile.Public(key), Share: "1/2"}
+	own := Heartbeat{Key: keyfile.Public(key)}
 	heard := func(from Heartbeat, claimed uint64) uint64 {
 		return own.newer(&api.LedgerSwapHeartbeatResponse{Height: claimed, Signature: from.Signed(key, 7).Signature})
 	}
-	otherShare, otherChain := own, own
-	otherShare.Share, otherChain.Chain[0] = "2/2", 1
+	otherChain := own
+	otherChain.Chain[0] = 1
 	require.EqualValues(t, 7, heard(own, 7))
 	require.Zero(t, heard(own, 8))
-	require.Zero(t, heard(otherShare, 7))
 	require.Zero(t, heard(otherChain, 7))
 	require.Zero(t, own.newer(nil))
 }

@@ -14,3 +14,10 @@ tests:
       - {eval_time: 8s, expr: count(ALERTS), exp_samples: []}
       - {eval_time: 14s, expr: 'count(ALERTS{alertstate="firing", alertname=~"InvalidRoot|CoverLow|ClockLow"})', exp_samples: [{labels: "{}", value: 3}]}
       - {eval_time: 100s, expr: count(ALERTS), exp_samples: []}
+  # A challenger owes surveys for three minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_verifier_alert{instance="a", name="unsurveyed"}', values: 1x3 0x5}
+    promql_expr_test:
+      - {eval_time: 3m, expr: 'count(ALERTS{alertstate="firing", alertname="SurveysOwed"})', exp_samples: [{labels: "{}", value: 1}]}
+      - {eval_time: 6m, expr: count(ALERTS), exp_samples: []}

@@ -29,6 +29,8 @@ type archivist struct {
 	cursor cursor
 	probe  probe
 	oldest uint64 // batches before it have been deleted
+
+	finalRested time.Time // see [finalRestFactor]
 }
 
 // inquiry is a question about one batch, which is answered by moving the cursor or the probe through it.
@@ -56,8 +58,9 @@ func (e *Engine) inquire(b *batch, answer func(*archivist) error) error {
 func (a *archivist) run() error {
 	defer a.probe.release()
 	var pause <-chan time.Time // not nil during a dispute
+	a.finalRested = time.Now().Add(a.disk.finalRest)
 	for {
-		if err := cmp.Or(a.advanceFinal(), a.Err()); err != nil {
+		if err := a.Err(); err != nil {
 			return err
 		}
 		if err := a.prune(); err != nil {
@@ -65,13 +68,13 @@ func (a *archivist) run() error {
 		}
 		a.takeCursor()
 		var err error
-		if q := a.nextInquiry(); q != nil {
+		if wait, due := a.finalWait(); due && wait == 0 {
+			err = a.stepFinal()
+		} else if q := a.nextInquiry(); q != nil {
 			a.pace.urgent.Store(true)
 			err, pause = a.serve(q), time.After(duelPause)
 		} else if a.pace.expected.Swap(false) {
 			a.readyProbe()
-		} else if a.final.store == nil && !a.pace.held.Load() {
-			err = a.rebuildFinal()
 		} else if b := a.nextToSurvey(); b != nil {
 			a.pace.urgent.Store(pause != nil || a.batch(b.Batch+1) != nil)
 			err = a.surveyAhead(b)
@@ -81,8 +84,13 @@ func (a *archivist) run() error {
 				a.cursor.release()
 				a.takeCursor()
 			}
+			var rested <-chan time.Time
+			if due {
+				rested = time.After(wait)
+			}
 			select {
 			case <-a.wake:
+			case <-rested:
 			case <-a.Done():
 			case <-a.probe.expired:
 				a.probe.release()

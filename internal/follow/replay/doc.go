@@ -22,8 +22,8 @@
 // The head is the only state that runs whole batches, and does nothing else. The mirror
 // takes its journals a block at a time. It serves reads, and surveys each block for the
 // root after every wave. Three more are branches of the mirror, which hold how they differ.
-// The final state serves proofs. The cursor surveys the blocks that the mirror had no time
-// for. In a dispute the probe goes to whichever wave is in question, and runs it again.
+// The final state serves proofs. The cursor surveys the blocks that the mirror
+// did not. In a dispute the probe goes to whichever wave is in question, and runs it again.
 //
 // A restart loads the latest snapshot, redoes the few batches after it, and is
 // ready; the final state is then rebuilt in the background by undoing. The roots

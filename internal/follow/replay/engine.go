@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -36,17 +37,16 @@ type Config struct {
 	// Watcher says that the caller will not duel. The engine then saves
 	// time by not working out the roots within a batch before they are asked for.
 	Watcher bool
-	// Elsewhere, if set, says which batches another machine defends. They are not surveyed, and their frames are not kept.
-	Elsewhere func(batch uint64) bool
+	// Held is as if [Engine.Hold] were called before all else.
+	Held bool
 
 	// Tests set these to reach every path with little data.
 	partBytes       int
-	unsurveyedBytes int
 	maxWholeBytes   int
 	watcherBytes    int
 	stretchFrames   int
 	snapshotBatches uint64
-	held            bool // from the start
+	finalRest       time.Duration // the least, while it is held
 }
 
 // Checkpoint is the end of a batch. Batch 0 is the opening state.
@@ -72,6 +72,8 @@ type Engine struct {
 	pace      pace
 	cores     *cores
 	offering  atomic.Bool // a cursor is being made for the archivist
+
+	unsurveyedThrough atomic.Uint64 // see [Engine.SkipSurveysThrough]
 
 	cutter waveCutter // belongs to the goroutine that calls Run
 
@@ -140,7 +142,6 @@ func (e *Engine) Run(b *Block, batch uint64, recorder *exchange.Recorder) {
 		e.cutter = waveCutter{batch: batch}
 	}
 	b.batch, b.first = batch, e.cutter.frames
-	defends := e.disk.defends(batch)
 	cut := func(frames []frame.Placed) []int { return e.cutter.nextStretch(frames, e.disk.stretch()) }
 	e.head.apply(b, recorder, cut, func(waves []*wave, pieces [][]*state.Wave) {
 		b.waves = append(b.waves, waves...)
@@ -148,7 +149,7 @@ func (e *Engine) Run(b *Block, batch uint64, recorder *exchange.Recorder) {
 			e.cores.await(now)
 			defer e.cores.release()
 			for i, w := range waves {
-				if w.pack(pieces[i]); defends {
+				if w.pack(pieces[i]); !e.disk.Watcher {
 					w.hashFrames()
 				}
 			}
@@ -231,7 +232,7 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 	e.mirror.following.Wait()
 	b.Height, b.Root = e.mirror.height, e.mirror.store.Root()
 	e.learnRoot(b, b.frames(), b.Root)
-	surveyed := len(b.gaps) == 0 && e.disk.defends(number)
+	surveyed := len(b.gaps) == 0 && !e.disk.Watcher
 	e.queue(func() error {
 		if surveyed {
 			if err := e.saveSurvey(b); err != nil {

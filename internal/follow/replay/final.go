@@ -2,6 +2,7 @@ package replay
 
 import (
 	"sync"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/state"
 )
@@ -59,8 +60,8 @@ func (a *archivist) rebuildFinal() (err error) {
 
 func (a *archivist) advanceFinal() (err error) {
 	target := a.finalTarget()
-	if a.final.store == nil || target <= a.final.at.Batch || a.pace.held.Load() {
-		return nil
+	if a.pace.held.Load() {
+		target = a.final.at.Batch + 1
 	}
 	a.final.mu.Lock()
 	defer a.final.mu.Unlock()
@@ -70,5 +71,28 @@ func (a *archivist) advanceFinal() (err error) {
 	if err != nil {
 		a.stop(err) // before any reader sees a state that is half moved
 	}
+	return err
+}
+
+// finalRestFactor is how many times as long as a step of the final state took the next must wait, while
+// the engine is held. Moves then lose a fifth of the archivist at most, and no liar can stop proofs and payouts.
+const finalRestFactor = 4
+
+// finalWait returns how long the final state's next step must wait, if it has one to take.
+func (a *archivist) finalWait() (wait time.Duration, due bool) {
+	if a.pace.held.Load() {
+		wait = max(0, time.Until(a.finalRested))
+	}
+	return wait, a.final.store == nil || a.finalTarget() > a.final.at.Batch
+}
+
+// stepFinal takes the final state nearer to the last final batch.
+func (a *archivist) stepFinal() error {
+	began, step := time.Now(), a.advanceFinal
+	if a.final.store == nil {
+		step = a.rebuildFinal
+	}
+	err := step()
+	a.finalRested = time.Now().Add(max(finalRestFactor*time.Since(began), a.disk.finalRest))
 	return err
 }

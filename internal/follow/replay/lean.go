@@ -18,16 +18,8 @@ var ErrLean = errors.New("its frames were not kept, since this node was not to d
 
 func lean(b *batch) error { return fmt.Errorf("batch %d: %w", b.Batch, ErrLean) }
 
-// defends reports whether the engine must be ready for a duel over a batch.
-func (d folder) defends(batch uint64) bool {
-	return !d.Watcher && (d.Elsewhere == nil || !d.Elsewhere(batch))
-}
-
 func (e *Engine) dropsFrames() bool {
-	if !e.disk.Watcher {
-		return !e.disk.defends(e.open.Batch)
-	}
-	return e.open.bytes()+e.undecidedBytes() > cmp.Or(e.disk.watcherBytes, maxWatcherBytes)
+	return e.disk.Watcher && e.open.bytes()+e.undecidedBytes() > cmp.Or(e.disk.watcherBytes, maxWatcherBytes)
 }
 
 // dropFrames leaves only their number.

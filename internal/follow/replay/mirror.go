@@ -29,7 +29,7 @@ func (e *Engine) Read(read func(height uint64, store *state.Store)) {
 func (e *Engine) advance(b *Block, waves []*wave, publish func()) error {
 	m, first, journals := &e.mirror, b.first, journalsOf(waves)
 	m.following.Wait()
-	surveys := len(waves) > 0 && e.surveysNow(b)
+	surveys := len(waves) > 0 && e.surveys(b.batch)
 	if surveys {
 		e.learnRoot(e.open, first, m.store.Root())
 	} else if len(waves) > 0 {

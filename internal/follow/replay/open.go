@@ -110,7 +110,7 @@ func (d folder) recover(onDisk uint64) (map[uint64]*batch, Checkpoint, error) {
 		}
 	}
 	for n := last.final + 1; n <= last.Batch; n++ {
-		if batches[n].lean && d.defends(n) {
+		if batches[n].lean && !d.Watcher {
 			return nil, Checkpoint{}, lean(batches[n])
 		}
 		d.readSurvey(batches[n])
@@ -134,7 +134,7 @@ func newEngine(d folder, batches map[uint64]*batch, at Checkpoint, onDisk uint64
 		batches: batches, saved: batches[at.Batch], decided: batches[at.Batch].final, onDisk: onDisk,
 	}
 	e.final.ready = make(chan struct{})
-	e.pace.held.Store(d.held)
+	e.pace.held.Store(d.Held)
 	e.stopped, e.stop = context.WithCancelCause(context.Background())
 	return e
 }

@@ -33,8 +33,8 @@ func (p *pace) cores() int {
 // spread runs the tasks of anything but execution and signature checks.
 func (e *Engine) spread(n int, task func(i int)) { e.cores.spread(e.pace.cores(), n, task) }
 
-// Hold keeps the engine from surveying ahead of need and from moving or rebuilding
-// the final state, while its caller has better uses for the cores.
+// Hold keeps the engine from filling gaps in its surveys, and slows the moving or rebuilding
+// of the final state, while its caller has better uses for the cores.
 func (e *Engine) Hold(on bool) {
 	if e.pace.held.Store(on); !on {
 		e.wakeArchivist()

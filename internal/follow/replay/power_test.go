@@ -3,6 +3,7 @@ package replay
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +26,9 @@ func TestARemovedFolderStaysEmptyThroughAPowerLoss(t *testing.T) {
 // A kill leaves the last checkpoint renamed and not synced. The restart deletes what that one does not need.
 func TestARestartSyncsTheCheckpointThatItDeletesBy(t *testing.T) {
 	s, played := shared(), t.TempDir()
-	e := s.create(t, small(played))
+	first := small(played)
+	first.finalRest = time.Hour
+	e := s.create(t, first)
 	s.play(t, e, 1, 4, true)
 	settle(t, e)
 	e.Hold(true) // so that it deletes nothing itself
@@ -39,7 +42,7 @@ func TestARestartSyncsTheCheckpointThatItDeletesBy(t *testing.T) {
 		cfg := small(files.write(t))
 		d, path := disktest.Mount(t, cfg.Dir), folder(cfg).batchPath(5)
 		check(t, disk.Rename(path+".tmp", path))
-		cfg.held = true
+		cfg.Held, cfg.finalRest = true, time.Hour
 		check(t, must(Open(cfg)).Close())
 		d.PowerOff()
 		d.PowerOn(rand.New(rand.NewPCG(seed, 0)))

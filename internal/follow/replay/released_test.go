@@ -20,7 +20,7 @@ func TestAReleasedFolderOpensAndDuels(t *testing.T) {
 		}
 		dir := files.write(t)
 		cfg := small(dir)
-		cfg.held = true
+		cfg.Held = true
 		e := must(Open(cfg))
 		require.Equal(t, blobOf(3), e.Resumed().Blob)
 		for batch := uint64(1); batch <= 3; batch++ {

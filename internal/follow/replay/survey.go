@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -11,51 +10,21 @@ import (
 // two splits of any duel need. That costs about as much as checking its signatures,
 // and an attacker can dispute a whole window of batches at once. So it is done ahead of need.
 //
-// The mirror surveys each block as it takes it, unless a later block or a move is
-// waiting: an operator must not be able to slow either with it. A block that is
-// passed over leaves a gap, which the cursor fills from the files when there is time.
+// The mirror surveys each block as it takes it, however many are waiting. So replay's lag counts
+// that work, and a verifier that keeps pace owes none. Gaps are left only by a watcher, by the loss of
+// a survey's file, and in batches that are final already. The cursor fills them from the files.
 // That goes on between the moves of a dispute, or else a trickle of them would leave
-// every new batch unsurveyed for a larger attack.
+// those batches unsurveyed for a larger attack.
 
 // gap is the frames of a batch from first up to end, which no survey has covered.
 type gap struct{ first, end int }
 
-// maxUnsurveyedBytes of parts are about 25 million operations, which take 8 cores a few blocks to survey.
-const maxUnsurveyedBytes = 2 << 30
+// SkipSurveysThrough says that the ledger has made every batch up to number final, though
+// replay may not have got there. No duel can need those, so catching up need not survey them.
+func (e *Engine) SkipSurveysThrough(number uint64) { e.unsurveyedThrough.Store(number) }
 
-// surveysNow decides for the block that has just run. Past the limit on gaps, a verifier that
-// has no time to survey falls behind, which its brake can see and mend.
-func (e *Engine) surveysNow(b *Block) bool {
-	if !e.disk.defends(e.open.Batch) || e.pace.held.Load() {
-		return false
-	}
-	return e.unapplied.Load() == b || e.unsurveyedBytes() > cmp.Or(e.disk.unsurveyedBytes, maxUnsurveyedBytes)
-}
-
-func (e *Engine) unsurveyedBytes() int {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	bytes := e.open.bytesInGaps()
-	for n := e.decided + 1; e.batches[n] != nil; n++ {
-		if e.disk.defends(n) {
-			bytes += e.batches[n].bytesInGaps()
-		}
-	}
-	return bytes
-}
-
-// bytesInGaps counts each part that meets a gap.
-func (b *batch) bytesInGaps() (bytes int) {
-	first, gaps := 0, b.gaps
-	for _, p := range b.parts {
-		for len(gaps) > 0 && gaps[0].end <= first {
-			gaps = gaps[1:]
-		}
-		if first += int(p.Frames); len(gaps) > 0 && gaps[0].first < first {
-			bytes += int(p.Bytes)
-		}
-	}
-	return bytes
+func (e *Engine) surveys(batch uint64) bool {
+	return !e.disk.Watcher && batch > e.unsurveyedThrough.Load()
 }
 
 // skip is for the open batch.
@@ -89,7 +58,7 @@ func (e *Engine) learnRoots(b *batch, frame int, waves []*wave, roots []merkle.H
 func (e *Engine) offerCursor(b *batch) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.hasCursor || len(b.gaps) == 0 || !e.disk.defends(b.Batch) || e.unapplied.Load() != nil {
+	if e.hasCursor || len(b.gaps) == 0 || e.disk.Watcher || e.unapplied.Load() != nil {
 		return
 	}
 	e.offering.Store(true)
@@ -136,7 +105,7 @@ func (a *archivist) oldestWithGaps() *batch {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for n := a.decided + 1; a.batches[n] != nil && a.batches[n].isWritten(); n++ {
-		if len(a.batches[n].gaps) > 0 && a.disk.defends(n) {
+		if len(a.batches[n].gaps) > 0 && !a.disk.Watcher {
 			return a.batches[n]
 		}
 	}

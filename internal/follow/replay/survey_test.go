@@ -2,8 +2,7 @@ package replay
 
 import (
 	"testing"
-
-	"github.com/stretchr/testify/require"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/state"
 )
@@ -13,6 +12,7 @@ func TestSurveysGoOnBetweenMovesAndNotDuringThem(t *testing.T) {
 	s := shared()
 	e := s.create(t, small(t.TempDir()))
 	e.Hold(true)
+	e.SkipSurveysThrough(6)
 	s.play(t, e, 1, 6, true)
 	check(t, s.dispute(e, 1))
 	check(t, s.dispute(e, 4))
@@ -32,8 +32,9 @@ func TestSurveysGoOnBetweenMovesAndNotDuringThem(t *testing.T) {
 }
 
 func TestTheFinalStateWaitsForMoves(t *testing.T) {
-	s := shared()
-	e := s.create(t, small(t.TempDir()))
+	s, cfg := shared(), small(t.TempDir())
+	cfg.finalRest = time.Hour
+	e := s.create(t, cfg)
 	e.Hold(true)
 	s.play(t, e, 1, 6, true)
 	e.Finalize(3)
@@ -55,12 +56,13 @@ func TestARestartAnswersBeforeItRebuildsTheFinalState(t *testing.T) {
 	e := s.create(t, small(dir))
 	s.play(t, e, 1, 8, true)
 	s.finalize(t, e, 5)
-	e.Hold(true) // so that some batches have no survey
+	e.Hold(true)
+	e.SkipSurveysThrough(20)
 	s.play(t, e, 9, 20, true)
 	check(t, e.Close())
 
 	cfg := small(dir)
-	cfg.held = true
+	cfg.Held, cfg.finalRest = true, time.Hour
 	e = must(Open(cfg))
 	defer e.Close()
 	e.ExpectDuel()
@@ -78,21 +80,29 @@ func TestARestartAnswersBeforeItRebuildsTheFinalState(t *testing.T) {
 	check(t, s.dispute(e, 12))
 }
 
-func TestBatchesThatAreDefendedElsewhereCostOnlyTheirJournals(t *testing.T) {
+// A liar can keep some move being worked out for as long as it has stakes.
+func TestTheFinalStateAdvancesThoughMovesNeverCease(t *testing.T) {
 	s, cfg := shared(), small(t.TempDir())
-	cfg.Elsewhere = func(batch uint64) bool { return batch%2 == 0 }
+	cfg.Held = true
 	e := s.create(t, cfg)
-	s.play(t, e, 1, 6, true)
-	eventually(t, "the surveys", func() bool { return !e.NeedsSurvey(5) })
+	reaches := func(batch uint64) {
+		eventually(t, "the final state", func() (reached bool) {
+			check(t, s.dispute(e, 9))
+			select {
+			case <-e.final.ready:
+				check(t, e.ReadFinal(func(at Checkpoint, store *state.Store) { reached = at.Batch == batch && store.Root() == s.root(batch) }))
+			default:
+			}
+			return reached
+		})
+	}
+	s.play(t, e, 1, 10, true)
+	e.Finalize(3)
+	reaches(3)
+
 	check(t, e.Close())
 	e = must(Open(cfg))
-	for _, batch := range []uint64{5, 1, 3} {
-		check(t, s.dispute(e, batch))
-		require.ErrorIs(t, s.dispute(e, batch+1), ErrLean)
-		require.True(t, e.NeedsSurvey(batch+1))
-	}
-	check(t, e.Close())
-	cfg.Elsewhere = nil
-	_, err := Open(cfg)
-	require.ErrorIs(t, err, ErrLean)
+	defer e.Close()
+	e.Finalize(5)
+	reaches(5)
 }

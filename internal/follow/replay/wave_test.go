@@ -45,20 +45,24 @@ func TestBlocksThatComeInTimeAreSurveyedAtOnce(t *testing.T) {
 	}
 }
 
-func TestAnEngineThatIsAlwaysBehindLeavesFewGaps(t *testing.T) {
-	s, cfg := shared(), small(t.TempDir())
-	cfg.unsurveyedBytes = 1
-	e := s.create(t, cfg)
-	next := e.Prepare(1, s.blocks[0])
-	for height := uint64(1); height <= 6*batchBlocks; height++ {
-		b := next
-		next = e.Prepare(height+1, s.blocks[height])
-		if check(t, e.Apply(b, nil, nil)); height%batchBlocks == 0 {
-			must(e.Seal(height / batchBlocks))
+// Work that was put off would be paid for from a duel's clock, and no lag would show it.
+func TestAnEngineThatIsBehindOrDuellingPutsOffNoSurvey(t *testing.T) {
+	for _, duelling := range []bool{false, true} {
+		s := shared()
+		e := s.create(t, small(t.TempDir()))
+		e.Hold(duelling)
+		e.SkipSurveysThrough(1)
+		next := e.Prepare(1, s.blocks[0])
+		for height := uint64(1); height <= 6*batchBlocks; height++ {
+			b := next
+			next = e.Prepare(height+1, s.blocks[height])
+			if check(t, e.Apply(b, nil, nil)); height%batchBlocks == 0 {
+				must(e.Seal(height / batchBlocks))
+			}
 		}
-	}
-	for batch := uint64(1); batch <= 6; batch++ {
-		require.Equal(t, batch == 1, e.NeedsSurvey(batch))
+		for batch := uint64(1); batch <= 6; batch++ {
+			require.Equal(t, batch == 1, e.NeedsSurvey(batch))
+		}
 	}
 }
 

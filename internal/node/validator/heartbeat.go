@@ -14,42 +14,35 @@ import (
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
 
-const (
-	// Heartbeats are kept of so many keys, and so many shares of each. To crowd one out only makes a verifier brake sooner.
-	maxBeatingKeys, maxBeatingShares = 4096, 32
-	maxShareBytes                    = len("65536/65536")
-)
+// Heartbeats are kept of so many keys. To crowd one out only makes a verifier brake sooner.
+const maxBeatingKeys = 4096
 
-// heartbeats holds the newest of each key and share, in memory only.
+// heartbeats holds the newest of each key, in memory only.
 type heartbeats struct {
 	mu     sync.Mutex
-	newest map[ledger.Address]map[string]ledgerclient.Heartbeat
+	newest map[ledger.Address]ledgerclient.Heartbeat
 }
 
 // swap keeps a heartbeat if it is the newest, and returns the one that is.
 func (h *heartbeats) swap(beat ledgerclient.Heartbeat) ledgerclient.Heartbeat {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if known := h.newest[beat.Key][beat.Share]; known.Height >= beat.Height {
+	if known := h.newest[beat.Key]; known.Height >= beat.Height {
 		return known
 	}
 	// A table that is full starts afresh. Those that are alive come again within a few blocks.
 	if h.newest == nil || len(h.newest) >= maxBeatingKeys {
-		h.newest = map[ledger.Address]map[string]ledgerclient.Heartbeat{}
+		h.newest = map[ledger.Address]ledgerclient.Heartbeat{}
 	}
-	if shares := h.newest[beat.Key]; shares == nil || len(shares) >= maxBeatingShares {
-		h.newest[beat.Key] = map[string]ledgerclient.Heartbeat{}
-	}
-	h.newest[beat.Key][beat.Share] = beat
+	h.newest[beat.Key] = beat
 	return beat
 }
 
 func (s *service) SwapHeartbeat(_ context.Context, r *api.LedgerSwapHeartbeatRequest) (*api.LedgerSwapHeartbeatResponse, error) {
-	if len(r.Key) != len(ledger.Address{}) || len(r.Share) > maxShareBytes {
-		return nil, connect.NewError(connect.CodeInvalidArgument,
-			fmt.Errorf("a heartbeat has a key of 32 bytes and a share of at most %d, not %d and %d", maxShareBytes, len(r.Key), len(r.Share)))
+	if len(r.Key) != len(ledger.Address{}) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a heartbeat has a key of 32 bytes, not %d", len(r.Key)))
 	}
-	beat := ledgerclient.Heartbeat{Chain: s.id, Key: ledger.Address(r.Key), Share: r.Share, Height: r.Height, Signature: r.Signature}
+	beat := ledgerclient.Heartbeat{Chain: s.id, Key: ledger.Address(r.Key), Height: r.Height, Signature: r.Signature}
 	s.app.mu.RLock()
 	standing := ledgerclient.StandingOf(s.app.state, beat.Key)
 	s.app.mu.RUnlock()

@@ -67,9 +67,6 @@ func (b *brakeman) swapHeartbeats(ctx context.Context, params game.Params, pace 
 	ctx, cancel := b.patience(ctx)
 	defer cancel()
 	beat := ledgerclient.Heartbeat{Chain: b.id, Key: keyfile.Public(b.key)}
-	if b.cfg.ShareBatches {
-		beat.Share = b.cfg.Share
-	}
 	keepsUp := pace.KeepsUp(params)
 	if keepsUp && pace.Tip < b.spoke+player.HeartbeatLife(params)/3 {
 		return
@@ -90,7 +87,7 @@ func (b *brakeman) swapHeartbeats(ctx context.Context, params game.Params, pace 
 
 func (b *brakeman) canDefend() bool {
 	h, view := b.head.get(), b.ledger.get()
-	if h == nil || h.diverged() || view.challenger == nil {
+	if h == nil || h.diverged() || view.challenger == nil || b.unsurveyed(h, view) > 0 {
 		return false
 	}
 	return cmp.Or(view.challenger.Trouble, view.challenger.Shortage, view.challenger.Delay) == ""

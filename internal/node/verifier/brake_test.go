@@ -91,8 +91,8 @@ func TestARestartedVerifierBrakesBeforeItHasFollowedABlock(t *testing.T) {
 	w.flood("the ledger is braked", isBraked)
 }
 
-func (w *world) heartbeat(share string) ledgerclient.Heartbeat {
-	return ledgerclient.Heartbeat{Chain: w.g.ID(), Key: keyfile.Public(validatortest.Key("honest")), Share: share}
+func (w *world) heartbeat() ledgerclient.Heartbeat {
+	return ledgerclient.Heartbeat{Chain: w.g.ID(), Key: keyfile.Public(validatortest.Key("honest"))}
 }
 
 func TestAVerifierThatComesBackLeavesBrakingToAStandby(t *testing.T) {
@@ -106,19 +106,18 @@ func TestAVerifierThatComesBackLeavesBrakingToAStandby(t *testing.T) {
 		newest, _ := w.up.SwapHeartbeat(t.Context(), beat)
 		return newest
 	}
-	w.until("it says that it keeps up", func() bool { return heard(w.heartbeat("")) > 0 })
+	w.until("it says that it keeps up", func() bool { return heard(w.heartbeat()) > 0 })
 	honest.stop()
 	stopped := w.cursors()
 	w.flood("more waits than it would bear alone", func(c *api.LedgerGetCursorsResponse) bool {
 		return c.Height-stopped.Height+c.Excess/game.FloorBlock >= player.MaxArrears(w.g.Game)
 	})
 
-	// Neither a stranger, nor a machine with other duties, can speak for it.
-	heard(w.heartbeat("").Signed(validatortest.Key("rich"), 1<<40))
-	heard(w.heartbeat("1/2").Signed(key, 1<<40))
-	require.LessOrEqual(t, heard(w.heartbeat("")), w.tip())
+	// A stranger cannot speak for it.
+	heard(w.heartbeat().Signed(validatortest.Key("rich"), 1<<40))
+	require.LessOrEqual(t, heard(w.heartbeat()), w.tip())
 	// The standby's word is dated ahead, so that it holds however slowly this test runs.
-	heard(w.heartbeat("").Signed(key, 1<<40))
+	heard(w.heartbeat().Signed(key, 1<<40))
 
 	// With its replay stopped it slips, and must brake for that, but no sooner.
 	back := w.cursors()

@@ -3,11 +3,9 @@ package verifier
 import (
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 
-	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -18,12 +16,10 @@ import (
 type Config struct {
 	serve.Config
 
-	Ledger       []string `toml:"ledger" comment:"Client addresses of ledger nodes. List all that you can reach."`
-	Stake        uint64   `toml:"stake,omitempty" comment:"Most to lock as one stake, in the bond asset's smallest unit. By default, one bond, or in ranked duels the balance at its first stake."`
-	Share        string   `toml:"share,omitempty" comment:"This machine's place among several with the same key, such as 2/3. It works out that share of a dispute's moves first."`
-	ShareBatches bool     `toml:"share_batches,omitempty" comment:"With share, defend only this machine's turn of the batches. That saves disk and time, but every place must then be up."`
-	Snapshot     []string `toml:"snapshot,omitempty" comment:"Verifiers to fetch a snapshot from when the disk is empty or damaged, or the ledger has pruned the next block. They need not be trusted. With none, replay starts at genesis."`
-	HistoryMiB   uint64   `toml:"history_mib,omitempty" comment:"Most disk for transaction history. The oldest is dropped past it. By default, all is kept while the disk has room."`
+	Ledger     []string `toml:"ledger" comment:"Client addresses of ledger nodes. List all that you can reach."`
+	Stake      uint64   `toml:"stake,omitempty" comment:"Most to lock as one stake, in the bond asset's smallest unit. By default, one bond, or in ranked duels the balance at its first stake."`
+	Snapshot   []string `toml:"snapshot,omitempty" comment:"Verifiers to fetch a snapshot from when the disk is empty or damaged, or the ledger has pruned the next block. They need not be trusted. With none, replay starts at genesis."`
+	HistoryMiB uint64   `toml:"history_mib,omitempty" comment:"Most disk for transaction history. The oldest is dropped past it. By default, all is kept while the disk has room."`
 
 	// Key, if set, is used in place of node.key.
 	Key ed25519.PrivateKey `toml:"-"`
@@ -41,19 +37,7 @@ func (c *Config) validate() error {
 	if len(c.Ledger) == 0 {
 		return errors.New("the verifier's configuration lists no `ledger` address")
 	}
-	if _, err := challenger.ParseShare(c.Share); err != nil {
-		return fmt.Errorf("the verifier's `share`: %w", err)
-	}
-	if c.ShareBatches && c.Share == "" {
-		return errors.New("the verifier has `share_batches`, and no `share` to say which are its own")
-	}
 	return nil
-}
-
-func (c *Config) share() challenger.Share {
-	share, _ := challenger.ParseShare(c.Share) // it has been validated
-	share.ByBatch = c.ShareBatches
-	return share
 }
 
 func (c *Config) historyBytes() int64 {

@@ -23,7 +23,7 @@ type defender struct {
 func newDefender(n *node) *defender {
 	d := &defender{node: n, trace: trace.New(n.engine, n.id), memory: memoryCheck{spare: n.spareMemory}}
 	d.Challenger = challenger.New(challenger.Config{
-		Key: n.key, Limit: n.cfg.Stake, MayBack: n.cfg.MayBack, Share: n.cfg.share(),
+		Key: n.key, Limit: n.cfg.Stake, MayBack: n.cfg.MayBack,
 		Genesis: n.genesis, Ledger: n.up, Log: n.log, Metrics: n.metrics.moves,
 		Answer: d.answer, OnPressure: func(p pressure) { n.pressure.set(&p) },
 	})
@@ -40,7 +40,7 @@ func (d *defender) act(ctx context.Context, base *ledger.State, effects *ledger.
 	if final := base.Final().Batch; final != d.node.ledger.get().final.Batch {
 		d.trace.Forget(final)
 	}
-	status := d.Observe(ctx, base, effects, d.node.head.get().truth.Root)
+	status := d.Observe(ctx, base, effects, d.node.head.get().truth.Root, d.node.alarm.from.Load() != 0)
 	status.Shortage = d.memory.review(d.node, status.Duels)
 	return status
 }

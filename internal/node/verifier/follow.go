@@ -98,12 +98,25 @@ func (n *node) follow(ctx context.Context, opened func()) error {
 	err := follow.Run(ctx, follow.Config{
 		Genesis: n.genesis, Data: n.up, Sources: follow.Verifiers(n.genesis, n.up, n.cfg.Snapshot), Machine: f,
 		Saves: follow.Saves{AtSeals: true, Blocks: quietBlocks}, Log: n.log, Applying: &n.applying,
+		SourcePatience: n.sourcePatience,
 	})
 	n.stop(err) // which ends the challenger's tasks
 	if f.defender != nil {
 		f.defender.Wait()
 	}
 	return err
+}
+
+// longChainWindows is the age from which a replay from genesis is much slower than a wait for a snapshot.
+const longChainWindows = 10
+
+// sourcePatience is a tenth of a window on a long chain. The nodes of a new one may list only each other.
+func (n *node) sourcePatience(ctx context.Context) time.Duration {
+	window := n.genesis.Game.Window
+	if n.up.Statuses(ctx); n.up.Tip().Height < longChainWindows*window {
+		return 0
+	}
+	return time.Duration(window/10) * n.genesis.BlockTime()
 }
 
 // Execute implements [follow.Machine].

@@ -27,7 +27,7 @@ func (n *node) diskReserve() int64 {
 }
 
 func (n *node) engineConfig() replay.Config {
-	return replay.Config{Dir: filepath.Join(n.data, "replay"), Chain: n.id, Watcher: n.key == nil, Elsewhere: n.cfg.share().Elsewhere}
+	return replay.Config{Dir: filepath.Join(n.data, "replay"), Chain: n.id, Watcher: n.key == nil, Held: n.startHeld}
 }
 
 func (n *node) historyDir() string { return filepath.Join(n.data, "history") }
@@ -106,7 +106,7 @@ func (f *follower) Adopt(_ context.Context, start follow.Start) error {
 // open brings the rest of the node to the engine's checkpoint, publishes that and
 // starts the later stages. It returns the ledger's state there, or closes the engine.
 func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
-	saved, base, err := f.load(engine.Resumed())
+	saved, base, err := f.load(engine)
 	if err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
@@ -117,17 +117,18 @@ func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
 
 	f.recorded.set(&recorded)
 	f.ledger.set(&ledgerView{facts: factsOf(base), outlines: f.chronicle.Outlines(), floor: f.chronicle.Floor, vouchers: vouch(nil, base)})
-	f.head.set(&head{facts: factsOf(base), truth: saved.Truth, agreed: saved.Agreed})
+	f.head.set(&head{facts: factsOf(base), truth: saved.Truth, agreed: f.agreedThrough(saved.Agreed)})
 	f.log.Info("replaying", "from_block", base.Height()+1, "batch", saved.Batch, "challenger", f.key != nil)
 	if f.key != nil {
 		f.defender = newDefender(f.node)
+		f.checkDiskForDisputes(base.Terms())
 	}
 	f.opened()
 	return base, nil
 }
 
-func (n *node) load(at replay.Checkpoint) (*checkpoint, *ledger.State, error) {
-	saved, err := n.readCheckpoint(at)
+func (n *node) load(engine *replay.Engine) (*checkpoint, *ledger.State, error) {
+	saved, err := n.readCheckpoint(engine.Resumed())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -136,6 +137,9 @@ func (n *node) load(at replay.Checkpoint) (*checkpoint, *ledger.State, error) {
 		return nil, nil, err
 	}
 	if n.chronicle, err = disputelog.Unmarshal(saved.Chronicle); err != nil {
+		return nil, nil, err
+	}
+	if err := n.recallDivergence(saved, base, engine); err != nil {
 		return nil, nil, err
 	}
 	if n.history, err = history.Open(n.historyDir(), n.id, n.cfg.historyBytes(), factsOf(base).Position); err != nil {

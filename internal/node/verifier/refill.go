@@ -159,7 +159,10 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 	if b.seals {
 		r.truth = r.truth.From(r.chronicle.Floor).With(r.Root())
 	}
-	decided := r.observe(r.chronicle, followed.Effects, followed.State)
+	decided, err := r.observe(r.chronicle, followed.Effects, followed.State)
+	if err != nil {
+		return err
+	}
 	if b.Height > r.gaps[0].From.Height {
 		if err := r.record(ctx, b, decided, followed.State); err != nil {
 			return err
@@ -175,15 +178,19 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 	return nil
 }
 
-// observe returns the stories of the batches that a block made final.
-func (r *refiller) observe(chronicle *disputelog.Chronicle, effects *ledger.Effects, base *ledger.State) (told []*api.GetDisputeResponse) {
+// observe returns the stories of the batches that a block made final. It also checks their
+// roots, which a node that started from a snapshot has taken on trust.
+func (r *refiller) observe(chronicle *disputelog.Chronicle, effects *ledger.Effects, base *ledger.State) (told []*api.GetDisputeResponse, _ error) {
 	decided, _ := chronicle.Observe(effects, base.Game())
-	judge := disputelog.Judge{Params: base.Game().Params(), Truth: r.truth, Height: base.Height()}
+	if err := r.node.checkDecided(r.truth, decided); err != nil {
+		return nil, err
+	}
+	judge := disputelog.Judge{Params: base.Game().Params(), Truth: r.truth, Height: base.Height(), FalseFrom: r.node.alarm.from.Load()}
 	for _, story := range decided {
 		told = append(told, judge.Dispute(story))
 	}
 	chronicle.Forget(base.Final().Batch)
-	return told
+	return told, nil
 }
 
 func (r *refiller) record(ctx context.Context, b *block, decided []*api.GetDisputeResponse, base *ledger.State) error {
@@ -224,7 +231,11 @@ func (r *refiller) decidedLater(ctx context.Context, base *ledger.State) (told [
 		return nil, err
 	}
 	err = r.node.up.FollowState(ctx, ahead, func(_ ledgerclient.Block, effects *ledger.Effects) error {
-		for _, story := range r.observe(chronicle, effects, ahead) {
+		decided, err := r.observe(chronicle, effects, ahead)
+		if err != nil {
+			return err
+		}
+		for _, story := range decided {
 			if story.Batch.Number <= last {
 				told = append(told, story)
 			}

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +15,7 @@ import (
 type head struct {
 	facts
 	truth disputelog.Truth
-	// agreed is the last final batch whose root is this node's too.
+	// agreed is the last batch through which every final root is this node's too.
 	agreed uint64
 }
 
@@ -39,6 +40,7 @@ func (n *node) replay(ctx context.Context) error {
 			if err := n.refetch(ctx, b); err != nil {
 				return err
 			}
+			n.engine.SkipSurveysThrough(n.ledger.get().final.Batch)
 			n.engine.Yield(n.stateReads.Swap(0) >= busyReads)
 			b.prepared = n.engine.Prepare(b.Height, b.Frames)
 			return send(ctx, prepared, b)
@@ -68,15 +70,19 @@ func (n *node) replay(ctx context.Context) error {
 
 func (n *node) apply(b *block) error {
 	before := n.head.get()
-	h := head{facts: b.facts, truth: before.truth.From(min(n.ledger.get().floor, before.truth.Last())), agreed: before.agreed}
+	h := head{facts: b.facts, truth: before.truth.From(min(n.ledger.get().floor, before.truth.Last()))}
 	// A batch is sealed a whole window before it is final, so its root is known by now.
-	if own, ok := h.truth.Root(b.final.Batch); ok && own == b.final.Root {
-		h.agreed = b.final.Batch
-	} else if ok { // a node that went back to its own final state took that for agreed
-		h.agreed = min(h.agreed, b.final.Batch-1)
+	if err := errors.Join(n.checkDecided(h.truth, b.decided), n.checkFinal(h.truth, b.final.Batch, b.final.Root)); err != nil {
+		return err
 	}
+	h.agreed = n.agreedThrough(max(before.agreed, b.final.Batch))
 	if err := n.engine.Publish(b.prepared, func() { n.head.set(new(h)) }); err != nil {
 		return err
+	}
+	if before.final.Batch < min(before.agreed, b.final.Batch) { // the snapshot that it started from was ahead of this decision
+		if err := n.checkEscrow(b.facts, n.engine); err != nil {
+			return err
+		}
 	}
 	b.prepared = nil
 	b.Summary.ReplayMs, b.Summary.LagBlocks = uint32(time.Since(b.received).Milliseconds()), n.contact.freshness(b.Height).BlocksBehind
@@ -93,7 +99,7 @@ func (n *node) apply(b *block) error {
 	if b.checkpoint != nil {
 		b.checkpoint.Truth, b.checkpoint.Agreed = h.truth, h.agreed
 	}
-	judge := disputelog.Judge{Params: b.params, Truth: h.truth, Height: b.Height}
+	judge := disputelog.Judge{Params: b.params, Truth: h.truth, Height: b.Height, FalseFrom: n.alarm.from.Load()}
 	for _, story := range b.decided {
 		told := judge.Dispute(story)
 		b.Decided = append(b.Decided, told)

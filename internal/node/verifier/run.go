@@ -68,6 +68,7 @@ type node struct {
 	// stateReads counts reads of the head since the last block came to replay.
 	stateReads atomic.Uint64
 	braking    atomic.Bool
+	alarm      alarm
 
 	toReplay    chan *block
 	toRecord    chan *block
@@ -81,6 +82,7 @@ type node struct {
 
 	spareMemory  func() (uint64, error)
 	pacePatience time.Duration // the least
+	startHeld    bool          // tests keep the engine from its background work
 	// hold, if set, is called before each stage takes a block. Tests stall a stage with it.
 	hold func(stage string, height uint64)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
@@ -34,12 +35,14 @@ type service struct {
 
 	readers          *budget.Turns
 	feeds, snapshots *budget.Seats
+	exports          *rate.Limiter
 }
 
 func (n *node) serve(ctx context.Context) error {
 	s := &service{
 		node: n, readers: budget.NewTurns(parallel.Cores() / coresPerReader),
 		feeds: budget.NewSeats(maxFeeds, "feeds"), snapshots: budget.NewSeats(maxSnapshotReaders, "downloads of a snapshot"),
+		exports: newExportLimiter(n.genesis.BlockTime()),
 	}
 	var err error
 	if s.chain, err = describeChain(n.genesis); err != nil {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -17,7 +19,14 @@ const (
 	maxVouchers = 64
 	// maxSnapshotReaders may download at once. Each can keep a whole old state in memory.
 	maxSnapshotReaders = 2
+	// Each download begins with a copy of the final state, on all cores. One may begin
+	// every exportBlocks, so that a stranger who asks and hangs up cannot take those from a duel.
+	exportBlocks, maxExportInterval = 5, 10 * time.Second
 )
+
+func newExportLimiter(blockTime time.Duration) *rate.Limiter {
+	return rate.NewLimiter(rate.Every(min(exportBlocks*blockTime, maxExportInterval)), maxSnapshotReaders)
+}
 
 func vouch(vouchers []follow.Voucher, base *ledger.State) []follow.Voucher {
 	kept := vouchers[max(0, len(vouchers)+1-maxVouchers):]
@@ -26,15 +35,21 @@ func vouch(vouchers []follow.Voucher, base *ledger.State) []follow.Voucher {
 
 // DownloadSnapshot implements the API.
 func (s *service) DownloadSnapshot(ctx context.Context, _ *api.DownloadSnapshotRequest, stream *connect.ServerStream[api.DownloadSnapshotResponse]) error {
-	if _, err := s.awaitHead(ctx, nil); err != nil {
+	if h, err := s.awaitHead(ctx, nil); err != nil {
 		return err
+	} else if h.diverged() { // whoever started from it would never meet the false root
+		return refuse(connect.CodeUnavailable, "%s; replay from genesis", divergence(h))
 	}
 	leave, err := s.snapshots.Take(ctx)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	w := snapshotWriter{stream}
+	if err := s.exports.Wait(ctx); err != nil {
+		return refuse(connect.CodeResourceExhausted, "this node has no time for another snapshot yet: %v", err)
+	}
+	s.pause("export", 0)
+	w := snapshotWriter{stream, func() { s.readAfterMoves(ctx) }}
 	if err := json.NewEncoder(w).Encode(s.ledger.get().vouchers); err != nil {
 		return err
 	}
@@ -42,11 +57,13 @@ func (s *service) DownloadSnapshot(ctx context.Context, _ *api.DownloadSnapshotR
 }
 
 type snapshotWriter struct {
-	stream *connect.ServerStream[api.DownloadSnapshotResponse]
+	stream  *connect.ServerStream[api.DownloadSnapshotResponse]
+	giveWay func()
 }
 
 func (w snapshotWriter) Write(data []byte) (int, error) {
 	for piece := range slices.Chunk(data, follow.SnapshotPieceBytes) {
+		w.giveWay()
 		if err := w.stream.Send(&api.DownloadSnapshotResponse{Data: piece}); err != nil {
 			return 0, err
 		}

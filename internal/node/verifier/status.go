@@ -27,7 +27,7 @@ type assessment struct {
 func (n *node) judge() (disputelog.Judge, *head, *ledgerView) {
 	h := n.head.get()
 	view := n.ledger.get()
-	return disputelog.Judge{Params: view.params, Truth: h.truth, Height: view.Height}, h, view
+	return disputelog.Judge{Params: view.params, Truth: h.truth, Height: view.Height, FalseFrom: n.alarm.from.Load()}, h, view
 }
 
 // assess needs a published head.
@@ -93,7 +93,7 @@ type alert struct{ name, text string }
 
 var alertNames = []string{
 	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_cover", "low_clock", "slow_link", "low_memory",
-	"short_history", "low_disk", "braking", "barred",
+	"short_history", "low_disk", "braking", "barred", "unsurveyed",
 }
 
 func (n *node) alerts(a assessment) (alerts []alert) {
@@ -118,6 +118,8 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 		add(c.Trouble != "", "unstaked", "%s", c.Trouble)
 		add(c.BarredFrom != 0, "barred", "a decree bars this node's stake from braking after block %d; it then needs a second bond to brake", c.BarredFrom)
 		add(c.Shortage != "", "low_memory", "%s", c.Shortage)
+		owed := n.unsurveyed(a.head, a.view)
+		add(owed > 0, "unsurveyed", "%d undecided batches still need their survey, which a duel would pay for from its clock", owed)
 		// The challenger speaks only after a block, so it cannot say that none comes.
 		unseen := n.contact.unseen()
 		if c.Duels > 0 && unseen > 0 {
@@ -132,6 +134,16 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 		add(c.Duels > 0 && left < params.Clock/4, "low_clock", "a duel's clock may have only %d blocks left", left)
 	}
 	return alerts
+}
+
+// unsurveyed counts the undecided batches that were replayed with no key, or whose surveys were lost.
+func (n *node) unsurveyed(h *head, view *ledgerView) (count int) {
+	for batch := view.final.Batch + 1; batch <= h.truth.Last(); batch++ {
+		if n.engine.NeedsSurvey(batch) {
+			count++
+		}
+	}
+	return count
 }
 
 // reportAlerts logs and counts each alert when it starts, and logs when it ends.

@@ -109,13 +109,21 @@ func newWorld(t testing.TB, s setup) *world {
 	}
 }
 
-// until waits for something that must happen.
+// until waits for something that must happen. Most things take blocks, so a ledger
+// that is slow gets as many as it should have made in that time.
 func (w *world) until(what string, happened func() bool) {
 	w.t.Helper()
+	seen := w.up.Tip().Height
+	last := seen + uint64(validatortest.Patience/w.g.BlockTime())
 	for deadline := time.Now().Add(validatortest.Patience); !happened(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
+		if time.Now().Before(deadline) {
+			continue
+		}
+		tip := w.tip()
+		if tip == seen || tip >= last {
 			w.t.Fatal("gave up waiting until " + what)
 		}
+		seen, deadline = tip, time.Now().Add(validatortest.Patience/3)
 	}
 }
 

@@ -69,6 +69,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} would run out of memory in a duel."
+      - alert: SurveysOwed
+        expr: quayside_verifier_alert{name="unsurveyed"} == 1
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready to dispute some undecided batches."
       - alert: Overtime
         expr: max(quayside_verifier_overtime_blocks) > 0
         labels: {severity: warn}

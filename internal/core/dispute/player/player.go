@@ -114,17 +114,41 @@ func Raise(s *game.State, key game.Key, funds uint64, roots Roots) *game.Back {
 
 // AtTip fits a backing to a ledger that is at tip, which may be ahead of s. It
 // returns nil if there is nothing left to send.
-func AtTip(s *game.State, back *game.Back, tip uint64) *game.Back {
+func AtTip(s *game.State, back *game.Back, roots Roots, tip uint64) *game.Back {
 	if back == nil {
 		return nil
 	}
 	if p := s.Params(); !p.Ranked() {
 		back.Until = max(s.Height(), tip) + p.Life()
 	}
-	if back.Entries = InTime(s, back.Entries, tip); len(back.Entries) == 0 {
+	if back.Entries = InTime(s, through(lastHope(s, roots, tip), back.Entries), tip); len(back.Entries) == 0 {
 		return nil
 	}
 	return back
+}
+
+// lastHope returns the last batch that is worth a stake, on a ledger that is at tip. A root that
+// nobody backs when its window closes is lost, and so is every stake that builds on it.
+//
+// A player that is behind may not know whether a window has closed. It then offers that root
+// without its children, which costs nothing if it is late. One that is in step, or sees a crowd, holds nothing
+// back: a faulty proposer could land its shorter backing, and send it to the back of the queue (A5).
+func lastHope(s *game.State, roots Roots, tip uint64) uint64 {
+	unsure := s.Params().Ranked() || tip > s.Height()+game.Reaction && !s.Crowded()
+	for p := range s.Prospects(roots) {
+		switch {
+		case p.Backed:
+		case p.Closed:
+			return p.Batch - 1
+		case unsure && p.Opened+s.Params().Window <= tip+1:
+			return p.Batch
+		}
+	}
+	return s.LastOpen()
+}
+
+func through(batch uint64, entries []game.Entry) []game.Entry {
+	return slices.DeleteFunc(entries, func(e game.Entry) bool { return e.Batch > batch })
 }
 
 // InTime drops the entries whose windows have closed on a ledger that is at tip. One
@@ -140,20 +164,21 @@ func InTime(s *game.State, entries []game.Entry, tip uint64) []game.Entry {
 }
 
 // Entries returns those of roots that the key's stake tag could back in the
-// next block and has not, with the links that join them to its chain.
+// next block and has not, with the links that join them to its chain. None builds on a root that is lost.
 func Entries(s *game.State, key game.Key, tag uint32, roots Roots) []game.Entry {
 	var backed []game.Backing
 	if stake, ok := s.StakeByTag(key, tag); ok {
 		backed = s.BackingsOf(stake.ID)
 	}
+	last := lastHope(s, roots, s.Height())
 	if !s.Params().Ranked() {
-		if entries := chain(s, backed, roots); s.WouldBack(key, tag, entries) {
+		if entries := through(last, chain(s, backed, roots)); s.WouldBack(key, tag, entries) {
 			return entries
 		}
 		return nil
 	}
 	var entries []game.Entry
-	for batch := s.Final().Batch + 1; batch <= s.LastOpen(); batch++ {
+	for batch := s.Final().Batch + 1; batch <= last; batch++ {
 		if len(backed) > 0 && backed[0].Batch == batch {
 			backed = backed[1:]
 			continue

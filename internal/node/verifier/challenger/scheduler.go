@@ -18,7 +18,8 @@ type Block struct {
 	Tip     uint64 // the highest block known to exist
 	// MayBack, if set, says which batches the key may back.
 	MayBack func(batch uint64) bool
-	Share   Share
+	// Diverged says that some final root was false, whatever the last one is.
+	Diverged bool
 }
 
 // Turn names one move of one duel.
@@ -106,7 +107,7 @@ func (s *Scheduler) Observe(b Block) Actions {
 	if backing := s.backing(b); backing != nil {
 		s.others = append(s.others, s.sign(backing))
 	}
-	for _, release := range s.releases(b.State) {
+	for _, release := range s.releases(b) {
 		s.others = append(s.others, s.sign(release))
 	}
 	return actions
@@ -148,9 +149,6 @@ func (s *Scheduler) planMoves(b Block) (start []Work, abandon []Turn) {
 	for _, duel := range player.Due(g, s.owner) {
 		if duel.Deadline(params) <= b.Tip {
 			continue // it is over, one way or the other
-		}
-		if b.Share.Elsewhere(duel.Batch) {
-			continue
 		}
 		if _, replayed := b.Roots(duel.Batch); !replayed {
 			s.awaitsReplay = true

@@ -34,7 +34,6 @@ type Config struct {
 	Key     ed25519.PrivateKey
 	Limit   uint64                  // see [NewScheduler]
 	MayBack func(batch uint64) bool // see [Block]
-	Share   Share
 	Genesis *genesis.Genesis
 	Ledger  *ledgerclient.Client
 	Log     *slog.Logger
@@ -71,21 +70,17 @@ func New(cfg Config) *Challenger {
 func (c *Challenger) Wait() { c.tasks.Wait() }
 
 // Observe acts on a block that has just been applied to state.
-func (c *Challenger) Observe(ctx context.Context, state *ledger.State, effects *ledger.Effects, roots player.Roots) Status {
+func (c *Challenger) Observe(ctx context.Context, state *ledger.State, effects *ledger.Effects, roots player.Roots, diverged bool) Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tip, now := c.cfg.Ledger.Tip().Height, time.Now()
-	actions := c.scheduler.Observe(Block{State: state, Effects: effects, Roots: roots, Tip: tip, MayBack: c.cfg.MayBack, Share: c.cfg.Share})
+	actions := c.scheduler.Observe(Block{State: state, Effects: effects, Roots: roots, Tip: tip, MayBack: c.cfg.MayBack, Diverged: diverged})
 	for _, turn := range actions.Abandon {
 		c.working[turn]()
 		delete(c.working, turn)
 	}
-	own, blockTime := c.cfg.Share.of(state.Game(), c.scheduler.owner), c.cfg.Genesis.BlockTime()
 	for _, work := range actions.Start {
-		left := time.Duration(int64(work.By)-int64(tip)) * blockTime
-		if own[work.Duel.ID] {
-			left = hurried(left, blockTime)
-		}
+		left := time.Duration(int64(work.By)-int64(tip)) * c.cfg.Genesis.BlockTime()
 		wanted, abandon := context.WithCancel(ctx)
 		c.working[work.Turn()] = abandon
 		c.tasks.Go(func() {

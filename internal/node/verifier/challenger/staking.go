@@ -58,6 +58,9 @@ func (s *Scheduler) backing(b Block) *game.Back {
 	}
 	g, funds := b.State.Game(), s.funds(b.State)
 	backing, err := player.Backing(g, s.owner, funds, b.backable)
+	if b.Diverged {
+		err = player.ErrDiverged
+	}
 	const cannot = "this node cannot back the true roots"
 	if errors.Is(err, player.ErrUnfunded) {
 		s.trouble = s.shortOf(g.Params().MinBond, funds, cannot)
@@ -70,14 +73,14 @@ func (s *Scheduler) backing(b Block) *game.Back {
 	if g.Crowded() && outpaced(b) {
 		return nil
 	}
-	return player.AtTip(g, cmp.Or(player.Raise(g, s.owner, funds, b.backable), backing), b.Tip)
+	return player.AtTip(g, cmp.Or(player.Raise(g, s.owner, funds, b.backable), backing), b.backable, b.Tip)
 }
 
 // releases returns the stakes to take back. While the key could lock a new stake, they wait until it has. A new
 // stake's tag follows from the old ones', so a backing on its way and one signed after a release would lock two bonds.
-func (s *Scheduler) releases(state *ledger.State) []*game.Release {
-	g := state.Game()
-	if _, staked := player.Current(g, s.owner); !staked && !s.fuse.blown && s.funds(state) >= g.Params().MinBond {
+func (s *Scheduler) releases(b Block) []*game.Release {
+	g := b.State.Game()
+	if _, staked := player.Current(g, s.owner); !staked && !s.fuse.blown && !b.Diverged && s.funds(b.State) >= g.Params().MinBond {
 		return nil
 	}
 	return player.Releases(g, s.owner)

@@ -42,6 +42,8 @@ type Judge struct {
 	Params game.Params
 	Truth  Truth
 	Height uint64
+	// FalseFrom, unless it is 0, is the first batch whose final root was false.
+	FalseFrom uint64
 }
 
 func (j Judge) verdict(batch uint64, parent, root merkle.Hash) api.Verdict {
@@ -94,9 +96,10 @@ func (j Judge) fork(o *Outline) (f fork) {
 	return f
 }
 
-// State returns how far a batch has come. It is final only if this node agrees.
+// State returns how far a batch has come. It is final only if this node agrees with it, and with all before it.
 func (j Judge) State(o *Outline) api.PostedState {
-	if root, checked := j.Truth.Root(o.Number); checked && o.decided() && root == o.Final.Root {
+	agrees := j.FalseFrom == 0 || o.Number < j.FalseFrom
+	if root, checked := j.Truth.Root(o.Number); agrees && checked && o.decided() && root == o.Final.Root {
 		return api.PostedState_POSTED_STATE_FINAL
 	} else if checked && j.fork(o).valid {
 		return api.PostedState_POSTED_STATE_CLAIMED

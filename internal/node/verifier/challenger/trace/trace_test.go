@@ -142,7 +142,10 @@ func TestMovesInsideAFrameNeedNoSurvey(t *testing.T) {
 	require.Equal(t, surveyed, hashes)
 }
 
-func held(e *replay.Engine) { e.Hold(true) }
+func held(e *replay.Engine) {
+	e.Hold(true)
+	e.SkipSurveysThrough(2)
+}
 
 // unreleased keeps a hold on.
 type unreleased struct{ *rollup }

@@ -1,0 +1,105 @@
+package verifier
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+func TestAStrangerCannotHaveTheStateCopiedOverAndOver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	var copies atomic.Int64
+	p := w.watcher()
+	p.adjust = func(n *node) {
+		n.hold = func(stage string, _ uint64) {
+			if stage == "export" {
+				copies.Add(1)
+			}
+		}
+	}
+	p.start()
+	began := time.Now()
+	for copies.Load() < 10 {
+		ctx, hangUp := context.WithCancel(t.Context())
+		stream := must(p.DownloadSnapshot(ctx, &api.DownloadSnapshotRequest{}))
+		stream.Receive()
+		hangUp()
+		_ = stream.Close()
+	}
+	require.GreaterOrEqual(t, time.Since(began), (10-maxSnapshotReaders-1)*exportBlocks*w.g.BlockTime())
+}
+
+func TestAMissingStateFileDoesNotCostHistory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	source, p := w.challenger().start(), w.watcher().start()
+	end := p.reach(source.settle(w.trade(3)))
+	must(source.ProveBalance(t.Context(), &api.ProveBalanceRequest{}))
+	p.stop()
+	check(t, os.Remove(filepath.Join(p.home, "data", "replay", "snapshot")))
+	p.config.Snapshot = []string{source.config.Listen}
+	p.gateAt("refill").shut(t)
+	p.start()
+	require.Contains(t, p.log(), "started from a snapshot")
+	requireWhole(t, source, p, end)
+}
+
+func TestAnEmptyDiskAsksItsSourceAgainOnALedgerThatPrunes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: quick})
+	source := w.challenger().start()
+	away := w.link(source.config.Listen)
+	source.settle(w.trade(1))
+	w.prune(1, 1)
+
+	p := w.watcher()
+	p.config.Snapshot = []string{away.address}
+	away.shut(t)
+	p.launch().until("it has missed its source, and met the pruning", func(*status) bool {
+		away.sever()
+		return strings.Contains(p.log(), "cannot follow the ledger yet") && strings.Contains(p.log(), "replaying")
+	})
+	p.stop()
+	away.open()
+	requireSame(t, source, p.start(), source.settle(w.trade(1)))
+}
+
+func TestAWatcherThatIsGivenAKeySaysWhatItHasNotSurveyed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{})
+	p := w.watcher().start()
+	w.trade(1)
+	p.until("it has checked a batch", func(s *status) bool { return s.CheckedBatch >= 1 })
+	w.until("it has saved it", func() bool {
+		return len(must(filepath.Glob(filepath.Join(p.home, "data", "replay", "*1.batch")))) > 0
+	})
+	p.stop()
+
+	var running atomic.Pointer[node]
+	p.config.Key, p.config.MayBack = w.people.PrivateKey(0), func(uint64) bool { return false }
+	p.adjust = func(n *node) {
+		running.Store(n)
+		n.startHeld = true
+	}
+	p.start().until("it says what it owes", func(s *status) bool { return hasAlert(s, "1 undecided batches still need their survey") })
+	running.Load().engine.Hold(false)
+	p.until("it owes nothing", func(s *status) bool { return !hasAlert(s, "survey") })
+}
+
+func TestAChallengerSaysAtItsStartIfADisputeCouldFillItsDisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: func(g *genesis.Genesis) {
+		g.Devnet, g.Limits.BlockWork = false, 1<<40 // which no disk could journal
+	}})
+	require.Contains(t, w.challenger().start().log(), "this disk is too small")
+}

@@ -1,0 +1,15 @@
+# V3: a challenger staked on a parent that had already lost
+
+Status: fixed
+
+**How it showed.** Two false roots held batch 1 undecided after its window. A challenger that started then backed batch 2, and forfeited its stake when batch 1 was decided. Both games had it.
+
+**Cause.** The player passed over a closed batch, or linked through it, whether or not anybody backed its true root.
+
+**Fix.** The player stops at the first batch whose window has closed with no live backer of the true root. One that is behind the ledger, and cannot tell, offers that root without its children.
+The game follows the player's own chain to answer this, since a chain that has parted can have an older fork on the same parent.
+
+**Tests.** `game.TestAPlayerStakesNothingOnALostParent` and `game.TestALiarsForkDoesNotMakeAPlayerGiveUp`.
+
+**Cost.** If the liars then give the lost batch up, a later one may have gone undefended. They could have made the first one final anyway.
+A backing that is signed in time and lands late is still forfeited: holding its children back would let a faulty proposer send it to the back of a crowd.
