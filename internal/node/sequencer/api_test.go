@@ -201,6 +201,7 @@ func (f *feed) until(done func() bool) {
 func TestProvisionalFeedForeseesTheLedger(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
+	term := c.status(0).Term
 	feeds := []*feed{c.openFeed(0, &api.WatchProvisionalRequest{}), c.openFeed(1, &api.WatchProvisionalRequest{}), c.openFeed(2, &api.WatchProvisionalRequest{})}
 	l := c.startLoad(4, 50, 5*time.Millisecond)
 	l.advance(1500)
@@ -223,7 +224,7 @@ func TestProvisionalFeedForeseesTheLedger(t *testing.T) {
 			}
 		}
 		// Only an election, on a busy machine, excuses a reset.
-		if c.status(node).Term == 2 && (len(f.resets) != 1 || uint64(len(f.txs)) != last || fills == 0) {
+		if c.status(node).Term == term && (len(f.resets) != 1 || uint64(len(f.txs)) != last || fills == 0) {
 			t.Errorf("s%d sent resets %v, %d of %d transactions and %d fills", node, f.resets, len(f.txs), last, fills)
 		}
 	}

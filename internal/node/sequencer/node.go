@@ -85,6 +85,16 @@ type service struct {
 // Run runs a sequencer until ctx ends, answers what it has begun, and returns nil. It
 // returns an error if the node cannot go on, such as when its disk is full or damaged.
 func Run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) error {
+	for {
+		err := run(ctx, homeDir, cfg, log)
+		if !errors.Is(err, replication.ErrStrayLog) {
+			return err
+		}
+		log.Warn("starting again with an empty log", "cause", err.Error())
+	}
+}
+
+func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err error) {
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	unlock, err := disk.LockDir(filepath.Join(homeDir, home.DataDir))
@@ -102,7 +112,11 @@ func Run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) erro
 		return err
 	}
 	defer n.ledger.Close()
-	defer n.member.Close()
+	defer func() {
+		if closeErr := n.member.Close(); closeErr != nil && errors.Is(err, replication.ErrStrayLog) {
+			err = closeErr // the log is still there
+		}
+	}()
 
 	var leave context.CancelFunc
 	n.stopping, leave = context.WithCancel(running)

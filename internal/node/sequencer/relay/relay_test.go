@@ -65,6 +65,17 @@ func TestAJobSentTwiceIsNotCalledUsed(t *testing.T) {
 	}
 }
 
+// A node's own session can open just after it was deposed, when the link to the new leader is already up.
+func TestASessionThatOpensTooLateLeavesTheLinkInPlace(t *testing.T) {
+	r, link := NewRouter(), new(stub)
+	r.Attach(link)
+	r.Attach(new(stub))()
+	r.Route(&job.Job{Arrived: time.Now(), Txs: make([]job.Tx, 1), Answers: make([]job.Answer, 1)})
+	if !r.Connected() || len(link.jobs) != 1 {
+		t.Errorf("connected is %v, and the link got %d jobs", r.Connected(), len(link.jobs))
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(appendJob(nil, []job.Tx{{Bytes: []byte("tx"), Key: 1, Sequence: 2}, {Key: 3}}))
 	f.Add(appendReply(nil, &job.Job{LogID: 1, Answers: []job.Answer{{Verdict: job.Gap, Number: 4}}}))

@@ -27,7 +27,7 @@ const routerTick = 10 * time.Millisecond
 // Router sends jobs to the current leader. The gate bounds how many it holds.
 type Router struct {
 	mu      sync.Mutex
-	leader  job.Orderer // nil while there is none
+	leaders []job.Orderer // oldest first; a session that was deposed as it opened comes after the link to its successor
 	waiting []*errand
 	serial  uint64
 	lost    atomic.Pointer[time.Time] // since when there has been no leader
@@ -74,9 +74,14 @@ func (r *Router) Route(j *job.Job) {
 	defer r.mu.Unlock()
 	r.serial++
 	e.serial = r.serial
-	if r.leader == nil || len(r.waiting) > 0 || !r.leader.Order(&e.attempt) {
+	if len(r.waiting) > 0 || !r.order(e) {
 		r.waiting = append(r.waiting, e)
 	}
+}
+
+// order gives a job to the newest leader. The caller holds mu.
+func (r *Router) order(e *errand) bool {
+	return len(r.leaders) > 0 && r.leaders[len(r.leaders)-1].Order(&e.attempt)
 }
 
 func (e *errand) finish() {
@@ -91,18 +96,17 @@ func (e *errand) finish() {
 	e.job.Done(true)
 }
 
-// Attach sends jobs to leader, until the result is called.
+// Attach sends jobs to leader, until the result is called. They then go to any earlier one that is still attached.
 func (r *Router) Attach(leader job.Orderer) (detach func()) {
 	r.mu.Lock()
-	r.leader = leader
+	r.leaders = append(r.leaders, leader)
 	r.lost.Store(nil)
 	r.mu.Unlock()
 	r.retry()
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.leader == leader {
-			r.leader = nil
+		if r.leaders = slices.DeleteFunc(r.leaders, func(l job.Orderer) bool { return l == leader }); len(r.leaders) == 0 {
 			r.lost.Store(new(time.Now()))
 		}
 	}
@@ -119,7 +123,7 @@ func (r *Router) retry() {
 			e.finish()
 			return true
 		}
-		return r.leader != nil && r.leader.Order(&e.attempt)
+		return r.order(e)
 	})
 }
 

@@ -20,10 +20,10 @@ var sureVote = []byte{1}
 // first entry, that the past may be lost. From that entry on, all are sure again.
 type lineage struct {
 	raft.FSM
-	sure  atomic.Bool
-	since atomic.Uint64 // the term in which this node began
+	sure atomic.Bool
 
 	mu    sync.Mutex
+	since uint64 // the term in which this node began, or lost its bounds
 	term  uint64
 	votes map[raft.ServerID]bool // that sure peers gave this node in term
 	led   uint64                 // the last term of which an entry has been applied
@@ -32,16 +32,24 @@ type lineage struct {
 // Apply implements [raft.FSM].
 func (l *lineage) Apply(entry *raft.Log) any {
 	result := l.FSM.Apply(entry)
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	// A node that is not sure begins above every term that it has heard of, so even that term's leader was elected since.
-	if entry.Term >= l.since.Load() {
+	if entry.Term >= l.since {
 		l.sure.Store(true)
 	}
-	if entry.Term > l.since.Load() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
+	if entry.Term > l.since {
 		l.led = entry.Term
 	}
 	return result
+}
+
+// begin says whether the node is sure until it applies an entry of term or a later one.
+func (l *lineage) begin(term uint64, sure bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.since = max(l.since, term)
+	l.sure.Store(sure)
 }
 
 func (l *lineage) countVote(term uint64, voter raft.ServerID) {

@@ -21,6 +21,7 @@
 // It holds while one disk at a time goes back. When more may have, the next leader
 // learns so from [Member.Unbroken]. The first start is no special case:
 // every empty node writes the same first entry, and follows the same steps.
+// A disk from before such a loss is found out, and replaced: see [ErrStrayLog].
 package replication
 
 import (
@@ -90,6 +91,7 @@ type Member struct {
 	doubt   atomic.Pointer[string]
 	called  atomic.Pointer[call]
 	aside   atomic.Bool // the node neither leads nor stands, for its slow disk
+	stray   atomic.Bool // see [ErrStrayLog]
 
 	contacts map[string]*contact // by name
 	word     word
@@ -137,7 +139,13 @@ func (m *Member) openStore() (err error) {
 }
 
 // Close releases the disk. Run, and the network, must have ended.
-func (m *Member) Close() error { return m.store.Close() }
+func (m *Member) Close() error {
+	err := m.store.Close()
+	if err == nil && m.stray.Load() {
+		return disk.RemoveAll(m.Dir)
+	}
+	return err
+}
 
 // Run takes part in the group until ctx ends. It calls changed whenever the
 // leader may have changed.
@@ -147,7 +155,6 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 		return err
 	}
 	m.floor.Store(&past.floor)
-	m.lineage.sure.Store(past.sure)
 	m.timeout = max(m.LeastTimeout, timeoutFor(m.roundTrip(ctx, past.heard)))
 	link := &transport{member: m, rpcs: make(chan raft.RPC, queuedRPCs)}
 	link.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
@@ -204,6 +211,9 @@ func (m *Member) start(link *transport, past memory) (*raft.Raft, error) {
 	if err != nil {
 		return nil, m.store.damaged(err)
 	}
+	if err := checkBranch(end, past); err != nil {
+		return nil, m.disown(err)
+	}
 	if end.Index == 0 {
 		// Raft's own bootstrap writes the term first, and cannot finish after a crash.
 		first := &raft.Log{Index: 1, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(group)}
@@ -213,9 +223,9 @@ func (m *Member) start(link *transport, past memory) (*raft.Raft, error) {
 	}
 	term = max(term, past.term, end.Term, 1)
 	if !past.sure {
-		term++ // deposes whoever leads, for it may have been deposed in a term that this node has forgotten
+		term = unusedTerm(term) // deposes whoever leads, for it may have been deposed in a term that this node has forgotten
 	}
-	m.lineage.since.Store(term)
+	m.lineage.begin(term, past.sure)
 	if err := m.store.abstainThrough(term); err != nil {
 		return nil, fmt.Errorf("cannot write the Raft log in %s: %w", m.Dir, err)
 	}
@@ -223,6 +233,8 @@ func (m *Member) start(link *transport, past memory) (*raft.Raft, error) {
 	if err != nil {
 		return nil, err
 	}
+	link.entries = cache
+	m.store.snapshots.failed = func(err error) { m.Stop(fmt.Errorf("cannot use the Raft snapshot in %s: %w", m.Dir, err)) }
 	r, err := raft.NewRaft(config, &m.lineage, cache, m.store, m.store.snapshots, link)
 	if err != nil {
 		return nil, m.store.damaged(err)

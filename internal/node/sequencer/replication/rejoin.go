@@ -189,13 +189,23 @@ func (m *Member) catchUp(ctx context.Context) {
 			continue
 		}
 		if reports, _ := m.Survey(ctx); len(reports) >= m.witnesses() {
-			var fresh Position
-			for _, report := range reports {
-				fresh = later(fresh, report.End)
-			}
-			if fresh.before(floor) {
-				m.floor.Store(&fresh)
-			}
+			m.lowerFloor(floor, reports)
 		}
 	}
+}
+
+// lowerFloor takes new bounds. If a peer that is not sure gave them, the entries that are gone may have been committed.
+func (m *Member) lowerFloor(floor Position, reports []Report) {
+	var fresh Position
+	term, sure := m.raft.Load().CurrentTerm(), true
+	for _, report := range reports {
+		fresh, term, sure = later(fresh, report.End), max(term, report.Term), sure && report.Sure
+	}
+	if !fresh.before(floor) {
+		return
+	}
+	if !sure {
+		m.lineage.begin(term+1, false)
+	}
+	m.floor.Store(&fresh)
 }

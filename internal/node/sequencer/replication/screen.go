@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/hashicorp/raft"
@@ -19,10 +20,10 @@ func (t *transport) screen(ctx context.Context) {
 		case rpc := <-t.NetworkTransport.Consumer():
 			if _, isSnapshot := rpc.Command.(*raft.InstallSnapshotRequest); isSnapshot {
 				go receive(ctx, rpc, received)
-			} else if t.admits(rpc.Command) {
-				t.forward(ctx, t.amend(ctx, rpc))
+			} else if err := t.judge(rpc.Command); err != nil {
+				rpc.Respond(nil, err)
 			} else {
-				rpc.Respond(nil, errBelowFloor)
+				t.forward(ctx, t.amend(ctx, rpc))
 			}
 		case rpc := <-received:
 			t.install(ctx, rpc)
@@ -30,6 +31,22 @@ func (t *transport) screen(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// judge returns why Raft must not see a request, if so.
+func (t *transport) judge(command any) error {
+	if !t.admits(command) {
+		return errBelowFloor
+	}
+	request, appends := command.(*raft.AppendEntriesRequest)
+	if !appends {
+		return nil
+	}
+	named := []Position{{request.PrevLogTerm, request.PrevLogEntry}}
+	for _, entry := range request.Entries {
+		named = append(named, Position{entry.Term, entry.Index})
+	}
+	return t.checkLeader(request.Term, named...)
 }
 
 func (t *transport) forward(ctx context.Context, rpc raft.RPC) {
@@ -50,6 +67,11 @@ func (t *transport) amend(ctx context.Context, rpc raft.RPC) raft.RPC {
 		// Raft would commit up to its own last entry. Past what this request
 		// matches, that can be a deposed leader's, which nobody committed.
 		request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+		// Raft looks for the previous entry in its log alone, and would refuse for ever what follows a snapshot.
+		if held := t.member.store.snapshots.position().Index; request.PrevLogEntry <= held {
+			request.Entries = request.Entries[min(held-request.PrevLogEntry, uint64(len(request.Entries))):]
+			request.PrevLogEntry, request.PrevLogTerm = 0, 0
+		}
 	case *raft.RequestVoteRequest:
 		if t.member.lineage.sure.Load() {
 			return markVote(ctx, rpc)
@@ -104,8 +126,16 @@ func (t *transport) install(ctx context.Context, rpc raft.RPC) {
 		return
 	}
 	request, term := rpc.Command.(*raft.InstallSnapshotRequest), t.member.raft.Load().CurrentTerm()
-	switch {
-	case !t.member.store.holds(Position{request.LastLogTerm, request.LastLogIndex}):
+	at := Position{request.LastLogTerm, request.LastLogIndex}
+	if err := t.checkLeader(request.Term, at); err != nil {
+		rpc.Respond(nil, err)
+		return
+	}
+	last, _ := t.member.store.LastIndex()
+	switch holds := t.member.store.holds(at); {
+	case !holds && last >= at.Index && request.Term >= term: // Raft would go on believing in the end of the log that it drops
+		rpc.Respond(nil, t.member.disown(fmt.Errorf("%w: it differs from the leader's before entry %d", ErrStrayLog, at.Index)))
+	case !holds:
 		t.forward(ctx, rpc)
 	case request.Term > term:
 		rpc.Respond(nil, errOtherTerm)

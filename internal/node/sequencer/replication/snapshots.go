@@ -23,7 +23,8 @@ const pieceBytes = 1 << 20
 // snapshots is a [raft.SnapshotStore] that keeps the newest in one file, which is
 // replaced whole. Raft's own store does not sync the folder that holds a snapshot.
 type snapshots struct {
-	path string
+	path   string
+	failed func(error) // told of a failure that Raft would only log
 
 	writing sync.Mutex
 	mu      sync.Mutex
@@ -31,7 +32,7 @@ type snapshots struct {
 }
 
 func openSnapshots(path string) (*snapshots, error) {
-	s := &snapshots{path: path}
+	s := &snapshots{path: path, failed: func(error) {}}
 	meta, _, err := s.Open("")
 	if errors.Is(err, os.ErrNotExist) {
 		return s, nil
@@ -63,6 +64,7 @@ func (s *snapshots) List() ([]*raft.SnapshotMeta, error) {
 func (s *snapshots) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) {
 	data, err := snapshotFormat.ReadBytes(s.path)
 	if err != nil {
+		s.failed(err)
 		return nil, nil, err
 	}
 	description, state, _ := bytes.Cut(data, []byte{'\n'})
@@ -102,6 +104,7 @@ func (s *snapshots) save(meta raft.SnapshotMeta, state ...[]byte) error {
 		return nil
 	})
 	if err != nil {
+		s.failed(err)
 		return err
 	}
 	s.mu.Lock()

@@ -33,8 +33,9 @@ var (
 // directions, and changes how Raft treats heartbeats and absent followers.
 type transport struct {
 	*raft.NetworkTransport
-	member *Member
-	rpcs   chan raft.RPC
+	member  *Member
+	entries raft.LogStore // as Raft reads them
+	rpcs    chan raft.RPC
 }
 
 func (t *transport) Consumer() <-chan raft.RPC { return t.rpcs }

@@ -1,0 +1,63 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// When a majority of disks is lost or restored, the group's history forks, and a disk of the abandoned branch can come back later.
+// Raft takes two entries of one index and term for the same, and never doubts what it has committed. So a
+// node that is not sure starts at a term that no branch has used, and one whose log proves to be another branch's drops it.
+
+// ErrStrayLog is passed to [Options.Stop] if the member's log is not the group's. [Member.Close] deletes it, so start again.
+var ErrStrayLog = errors.New("this node's Raft log has to be replaced by its peers'")
+
+// countedTerms is above every term of the releases that counted them from 1, in each branch alike.
+const countedTerms = 1 << 32
+
+// unusedTerm returns a term above heard. A wrong clock can only change which branch Raft prefers.
+func unusedTerm(heard uint64) uint64 {
+	return max(heard+1, countedTerms, uint64(max(0, time.Now().UnixMilli())))
+}
+
+// checkBranch compares a starting node's log with what its peers recall.
+func checkBranch(end Position, past memory) error {
+	switch {
+	case past.sure && end.Term > past.term: // a majority has been in the term of any entry
+		return fmt.Errorf("%w: it ends in term %d, which they have never been in", ErrStrayLog, end.Term)
+	case end.Index > 1 && end.Term < countedTerms && past.floor.Term >= countedTerms: // and a later leader had all that was committed
+		return fmt.Errorf("%w: an earlier release wrote it, whose logs cannot be told apart", ErrStrayLog)
+	}
+	return nil
+}
+
+// disown stops the node, and has its log deleted.
+func (m *Member) disown(why error) error {
+	m.stray.Store(true)
+	m.Stop(why)
+	return why
+}
+
+// excludes reports whether no log can have entries at both p and q.
+func (p Position) excludes(q Position) bool {
+	return p.Index <= q.Index && p.Term > q.Term || p.Index >= q.Index && p.Term < q.Term
+}
+
+// checkLeader compares entries of the leader of term with the last that this node has committed.
+// A leader looks for a follower's place from its own end, entry by entry, so it names a rival before it sends any.
+func (t *transport) checkLeader(term uint64, entries ...Position) error {
+	r, committed := t.member.raft.Load(), t.member.store.snapshots.position()
+	var entry raft.Log
+	if index := r.CommitIndex(); index > committed.Index && t.entries.GetLog(index, &entry) == nil {
+		committed = Position{entry.Term, entry.Index}
+	}
+	if term >= r.CurrentTerm() && committed.Index > 0 && slices.ContainsFunc(entries, committed.excludes) {
+		return t.member.disown(fmt.Errorf("%w: the leader lacks its entry %d, so it is from before most disks were lost or restored",
+			ErrStrayLog, committed.Index))
+	}
+	return nil
+}
