@@ -78,12 +78,12 @@ func (h *Host) ExecuteTx(tx *frame.Tx, height uint64) (Status, uint32) {
 	return status, work
 }
 
-// TryDecoded is [Host.ExecuteTx] for each of some transactions, which have been decoded.
-func (h *Host) TryDecoded(s *Scratch, txs []frame.Tx, height uint64) {
+// TryDecoded is [Host.ExecuteTx] for each of some transactions, which have been decoded. Paid is the ledger's payout cursor.
+func (h *Host) TryDecoded(s *Scratch, txs []frame.Tx, height, paid uint64) {
 	h.prefetch(s)
 	var x exchange
 	x.begin(h, false)
-	x.height = height
+	x.height, x.paid = height, paid
 	for i := range txs {
 		x.try(s, i, &txs[i])
 	}

@@ -74,9 +74,9 @@ func (p *Pipeline) Plan(worker, i, wave int, s *Scratch, placed *frame.Placed, a
 }
 
 // PlanTxs is [Pipeline.Plan] for what [Host.TryDecoded] takes.
-func (p *Pipeline) PlanTxs(worker, i int, s *Scratch, txs []frame.Tx, height uint64) {
+func (p *Pipeline) PlanTxs(worker, i int, s *Scratch, txs []frame.Tx, height, paid uint64) {
 	f := p.plans[i]
-	f.begin(s, frame.Placed{Height: height}, txs, 0)
+	f.begin(s, frame.Placed{Height: height, Paid: paid}, txs, 0)
 	f.work = s.work
 	p.deal(f, p.clerks[worker].reader())
 }

@@ -154,10 +154,10 @@ func (x *Executor) newStage(frames []frame.Placed, authentic []bool, waveOf []in
 }
 
 // Try runs sequenced transactions that are in no frame yet, and whose signatures hold, as
-// the start of a block at that height. Each has a whole allowance of work, and is
+// the start of a block at that height and payout cursor. Each has a whole allowance of work, and is
 // recorded as a frame of its own. Frames of them get the same outcomes if each declares at
 // least the work that its transactions used. It returns what [Executor.Run] does.
-func (x *Executor) Try(txs []frame.Tx, height uint64, recorder *exchange.Recorder) (pieces []*state.Wave) {
+func (x *Executor) Try(txs []frame.Tx, height, paid uint64, recorder *exchange.Recorder) (pieces []*state.Wave) {
 	x.host.Recorder = recorder
 	x.writer.Enter(0)
 	x.host.NewBlock()
@@ -167,8 +167,8 @@ func (x *Executor) Try(txs []frame.Tx, height uint64, recorder *exchange.Recorde
 		s := &stage{
 			frames: len(some), waves: waves, height: height,
 			decode: func(i int) { x.scratch[i].DecodeTxs(some[i]) },
-			plan:   func(worker, i int) { x.pipeline.PlanTxs(worker, i, &x.scratch[i], some[i], height) },
-			run:    func(i int) { x.host.TryDecoded(&x.scratch[i], some[i], height) },
+			plan:   func(worker, i int) { x.pipeline.PlanTxs(worker, i, &x.scratch[i], some[i], height, paid) },
+			run:    func(i int) { x.host.TryDecoded(&x.scratch[i], some[i], height, paid) },
 		}
 		for _, group := range some {
 			for i := range group {

@@ -149,7 +149,7 @@ func TestTryIsExecuteTxInOrder(t *testing.T) {
 				g.host.ExecuteTx(&txs[i], g.height)
 			}
 			x.vary(g.random)
-			x.follow(t, x.Try(txs, g.height, &x.record))
+			x.follow(t, x.Try(txs, g.height, 0, &x.record))
 			x.requireSame(t, g.venue)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 	"github.com/tidewell/quayside/internal/node/sequencer/preview"
 )
 
@@ -34,7 +35,7 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 		return err
 	}
 	defer leave()
-	feed, stale := &s.preview.Feed, 0
+	feed, stale, ran := &s.preview.Feed, 0, s.view.Ran()
 	cursor, unwatch := feed.Open()
 	defer unwatch()
 	for tick := time.Tick(front.Heartbeat); ctx.Err() == nil; {
@@ -51,7 +52,8 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 			case <-ctx.Done():
 			case <-tick:
 				stale++
-				if feed.Current() && s.router.Connected() {
+				current := feed.Current() && s.router.Connected() && !s.missesBlocks(ran)
+				if ran = s.view.Ran(); current {
 					stale, update = 0, new(api.ProvisionalUpdate)
 				} else if stale >= feedPatience {
 					return connect.NewError(connect.CodeUnavailable, errFeedStale)
@@ -65,6 +67,13 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 		}
 	}
 	return ctx.Err()
+}
+
+// missesBlocks reports whether the node has run no block since an earlier one, though others may have come.
+// It could not then withdraw an outcome that they contradict.
+func (n *node) missesBlocks(earlier *posted.Head) bool {
+	ran := n.view.Ran()
+	return ran == nil || ran == earlier && (n.replica.Log().Posted().Height > ran.Height || n.ledgerSilent())
 }
 
 // filter picks the transactions that a reader wants. An empty one picks all.

@@ -32,6 +32,7 @@ type batch struct {
 	inbox   uint64        // the last item that has joined it, or 0
 	drafts  *drafts       // or nil
 	oldKeys uint64        // a frame that names a later key pays for that
+	doubt   uint64        // the ticket of the last transaction whose outcome the preview cannot know, or 0
 	jobs    []*job.Job    // which rest on these drafts and earlier ones
 	hurry   bool          // the leader is behind, so the drafts may take more than one core
 }
@@ -53,6 +54,7 @@ type builder struct {
 	entry   backlog.Entry
 	tickets uint64 // the last one framed
 	inbox   uint64 // the last marker
+	settled uint64 // the last doubt whose block the preview agrees with
 
 	// The chunk in progress.
 	open      bool
@@ -117,9 +119,13 @@ func (b *builder) build(next batch) {
 	}
 }
 
-// measure runs a batch's drafts and writes them: each as it is, unless its work is too much for one frame.
+// measure runs a batch's drafts and writes them: each as it is, unless its work is too much for one frame, or its trades must be kept apart.
 func (b *builder) measure(next batch) {
 	d := next.drafts
+	if marks := b.replica.Log().MarksFrom(next.doubt); len(marks) > 0 && b.pen.Agrees(marks[0].Height) {
+		b.settled = next.doubt
+	}
+	apart := next.doubt > b.settled
 	b.work = b.pen.Try(b.work[:0], d.parsed, next.hurry)
 	for _, f := range d.frames {
 		if len(b.entry) >= entryBytes {
@@ -132,13 +138,13 @@ func (b *builder) measure(next batch) {
 		if f.newestKey >= next.oldKeys {
 			surcharge = exchange.YoungKeyWork
 		}
-		first, work := f.first, uint32(0)
+		first, work, traded := f.first, uint32(0), false
 		for i := f.first; i < f.end; i++ {
-			if work+b.work[i]+surcharge+maxMargin > frame.MaxFrameWork {
+			if work+b.work[i]+surcharge+maxMargin > frame.MaxFrameWork || traded && d.txs[i].Key != d.txs[i-1].Key {
 				b.write(appendFrame(nil, d.txs[first:i]), work)
-				first, work = i, 0
+				first, work, traded = i, 0, false
 			}
-			work += b.work[i] + surcharge
+			work, traded = work+b.work[i]+surcharge, traded || apart && trades(&d.parsed[i])
 		}
 		if first == f.first {
 			b.write(d.data(f), work)

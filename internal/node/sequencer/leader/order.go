@@ -158,6 +158,8 @@ func (s *session) decide(tx *job.Tx, first bool) job.Answer {
 		return job.Answer{Verdict: job.Overloaded}
 	case tx.Sequence > next:
 		return job.Answer{Verdict: job.Gap, Number: next}
+	case !s.doubts.admits(tx.Bytes, s.sequences.tickets.next):
+		return job.Answer{Verdict: job.Overloaded}
 	}
 	s.drafter.add(tx)
 	return job.Answer{Verdict: job.Accepted, Number: s.sequences.accept(slot{tx.Key, tx.Sequence}, tx.Posted())}

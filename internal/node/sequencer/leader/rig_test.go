@@ -40,6 +40,10 @@ type rig struct {
 	nodes   []*rigNode
 	leader  *rigNode
 	orderer job.Orderer
+
+	making sync.Mutex // held while a block is made
+	made   uint64
+	empty  int // blocks to come that take no chunk
 }
 
 type rigNode struct {
@@ -172,15 +176,18 @@ func (r *rig) makeBlocks(ctx context.Context, readers []*rigNode) {
 	for tick := time.Tick(r.genesis.BlockTime()); ctx.Err() == nil; {
 		var chunks []*ledger.Data
 		var size backlog.Size
+		r.making.Lock()
 		room := r.leader.view.Room()
 		for _, chunk := range r.leader.replica.Log().Chunks {
-			if chunk.Number == taken+1 && size.Plus(chunk.Size).Per(room.Block) <= 1 && len(chunks) < room.Slots {
+			if r.empty == 0 && chunk.Number == taken+1 && size.Plus(chunk.Size).Per(room.Block) <= 1 && len(chunks) < room.Slots {
 				chunks, size, taken = append(chunks, chunk.Data), size.Plus(chunk.Size), chunk.Number
 			}
 		}
 		for _, n := range readers {
 			n.blocks <- chunks
 		}
+		r.made, r.empty = r.made+1, max(0, r.empty-1)
+		r.making.Unlock()
 		select {
 		case <-tick:
 		case <-ctx.Done():

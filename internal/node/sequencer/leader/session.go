@@ -35,7 +35,9 @@ type session struct {
 	drafter    drafter
 	sequences  *sequences
 	parking    parking
+	doubts     doubts
 	head       *posted.Head // the last that was acted on
+	ran        *posted.Head // when the posted state was last read
 	refusal    job.Verdict  // for this batch's new transactions
 	lastTicket uint64       // that it may give, which bounds the backlog with the entries in flight
 	decided    []*job.Job   // in this turn
@@ -49,7 +51,8 @@ type session struct {
 }
 
 func newSession(options Options, known *sequences) *session {
-	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1)}
+	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1),
+		doubts: doubts{blockTime: options.Genesis.BlockTime()}}
 }
 
 // Order implements [job.Orderer].
@@ -132,11 +135,20 @@ func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *write
 // Full says that they are as many as a batch takes.
 func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	s.lacking = s.sequences.lacks(s.lacking[:0], jobs)
-	if len(s.lacking) > 0 {
-		s.View.Read(func(keys exchange.View) { s.sequences.learn(s.lacking, keys) })
+	log, ran := s.Replica.Log(), s.View.Ran()
+	if len(s.lacking) > 0 || ran != s.ran || len(s.doubts.makers) > 0 {
+		s.ran = ran
+		s.View.Read(func(posted exchange.View) {
+			s.sequences.learn(s.lacking, posted)
+			s.doubts.look(log.PostedBy(ran.Height), posted)
+		})
+	}
+	s.doubts.pace(s.head.Height, log.Size, s.head.Room.Block, now)
+	if next.inbox > 0 {
+		s.doubts.mark(s.head.Inbox, s.sequences.tickets.next)
 	}
 	s.refusal = s.Closed()
-	s.lastTicket = s.Replica.Log().Posted().Ticket + uint64(backlog.MaxBlocks*s.head.Room.Block.Signatures)
+	s.lastTicket = log.Posted().Ticket + uint64(backlog.MaxBlocks*s.head.Room.Block.Signatures)
 	next.oldKeys = s.View.OldKeys()
 	s.orderAll(jobs, next.oldKeys, now)
 	clear(jobs)
@@ -145,6 +157,7 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	}
 	s.expire(now)
 	next.drafts, next.jobs, s.decided = s.drafter.take(), s.decided, nil
+	next.doubt = s.doubts.last
 	next.hurry = next.drafts != nil && len(next.drafts.txs) > batchTxs
 }
 

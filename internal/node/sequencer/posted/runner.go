@@ -54,9 +54,9 @@ func (r *Runner) Run(prints []uint64, frames []frame.Placed, authentic []bool, h
 }
 
 // Try is [execute.Executor.Try].
-func (r *Runner) Try(txs []frame.Tx, height uint64, hurry bool) {
+func (r *Runner) Try(txs []frame.Tx, height, paid uint64, hurry bool) {
 	r.begin(hurry)
-	r.executor.Try(txs, height, &r.Record)
+	r.executor.Try(txs, height, paid, &r.Record)
 }
 
 func (r *Runner) begin(hurry bool) {

@@ -44,12 +44,16 @@ func (pen *Pen) Begin() { pen.p.mu.Lock() }
 // End unlocks the preview.
 func (pen *Pen) End() { pen.p.mu.Unlock() }
 
+// Agrees reports whether the preview is known to be true to the blocks through height.
+func (pen *Pen) Agrees(height uint64) bool { return !pen.p.run.stale && pen.p.run.height >= height }
+
 // Try runs the next transactions, and appends the work to declare for each. Hurry asks for more than one core.
 func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
 	r := pen.p.run
 	pen.ticket += uint64(len(txs))
 	r.recordFor(pen.ticket)
-	r.Try(txs, pen.p.view.Head().Height+1, hurry)
+	head := pen.p.view.Head()
+	r.Try(txs, head.Height+1, head.Paid, hurry)
 	pen.tried = r.Record.Txs
 	for i := range pen.tried {
 		switch result := &pen.tried[i]; {

@@ -4,8 +4,8 @@
 // A follower runs frames as they commit. The leader runs each transaction as it
 // orders it, and holds the results back until they commit. When a block arrives,
 // its frames and outcomes are compared with those foreseen. They differ only if
-// the ledger placed something unasked, or an account was named in the block that
-// opened it. Then the preview is rebuilt from the posted state, in the
+// the ledger placed something unasked, a transaction expired, or an account was named
+// in the block that opened it. Then the preview is rebuilt from the posted state, in the
 // background: the leader goes on measuring work on the old one, since a wrong
 // estimate can change an outcome and never a promise.
 package preview

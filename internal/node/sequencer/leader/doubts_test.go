@@ -1,0 +1,119 @@
+package leader_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+// order has one request decided.
+func (r *rig) order(t *testing.T, txs ...[]byte) (verdicts []job.Verdict) {
+	done := make(chan bool, 1)
+	j := &job.Job{Answers: make([]job.Answer, len(txs)), Arrived: time.Now(), First: true, Done: func(settled bool) { done <- settled }}
+	for _, data := range txs {
+		tx := must(frame.ParseTx(data))
+		j.Txs = append(j.Txs, job.Tx{Bytes: data, Key: tx.Key, Sequence: tx.Sequence})
+	}
+	require.True(t, r.orderer.Order(j) && <-done)
+	for _, answer := range j.Answers {
+		verdicts = append(verdicts, answer.Verdict)
+	}
+	return verdicts
+}
+
+// inOneBlock stops the ledger at a height, and has all that is then accepted posted together, after some empty blocks.
+func (r *rig) inOneBlock(t *testing.T, empty int, accept func(height uint64)) {
+	func() {
+		r.making.Lock()
+		defer r.making.Unlock()
+		require.Eventually(t, func() bool { return r.leader.view.Ran().Height == r.made }, time.Minute, time.Millisecond)
+		accept(r.made)
+		require.Eventually(t, func() bool {
+			log := r.leader.replica.Log()
+			return slices.ContainsFunc(log.Chunks, func(c backlog.Chunk) bool {
+				end, _ := log.After(c.Link)
+				return end == log.End()
+			})
+		}, time.Minute, time.Millisecond)
+		r.empty = empty
+	}()
+	r.awaitPosted(r.leader.replica.Log().Tickets)
+}
+
+const doubtAccounts = 10
+
+func doubtRig(t *testing.T, blockFrames int) (r *rig, sign func(key, sequence, lastBlock uint64, ops ...frame.Op) []byte) {
+	g, population := roomyGenesis(), workload.NewPopulation(1, doubtAccounts)
+	g.BlockMillis, g.Limits.BlockFrames, g.Limits.InboxItems = 100, blockFrames, 8
+	return startRig(t, g, population, false), func(key, sequence, lastBlock uint64, ops ...frame.Op) []byte {
+		return frame.SignExpiring(population.PrivateKey(key), g.ID(), frame.DomainSequenced, key, sequence, lastBlock, ops)
+	}
+}
+
+var openAccount = frame.Op{Kind: frame.OpenAccount, PublicKey: workload.NewPopulation(1, doubtAccounts).PublicKey(1)}
+
+// The preview takes a user's money for gone, and so its buy for unfunded. In the block, the buy sweeps the user's own orders.
+func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
+	for _, trick := range []string{"a payee in the block that opens it", "a payment that expires"} {
+		t.Run(trick, func(t *testing.T) {
+			const user, victim, payee, orders = 1, 2, 3, 200
+			r, sign := doubtRig(t, 1<<14)
+			market := workload.Markets()[0]
+			balance := func(account uint64, asset uint8) (b exchange.Balance) {
+				r.leader.view.Read(func(posted exchange.View) { b = posted.Balance(account, asset) })
+				return b
+			}
+			var sells []frame.Op
+			for id := range uint32(orders) {
+				sells = append(sells, frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, OrderID: id, Price: 1000, Lots: 1})
+			}
+			r.post(t, sign(user, 0, 0, sells...))
+			held, before := balance(user, market.Base).Held, balance(payee, 0).Available
+
+			pay := frame.Op{Kind: frame.Transfer, Account: payee, Amount: 1}
+			buy := frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel, OrderID: orders, Price: 1000, Lots: orders}
+			r.inOneBlock(t, 1, func(height uint64) {
+				drain, lastBlock := frame.Op{Kind: frame.Transfer, Account: doubtAccounts, Asset: market.Quote, Amount: balance(user, market.Quote).Available}, uint64(0)
+				if trick == "a payment that expires" {
+					drain.Account, lastBlock = 0, height+1
+				}
+				r.order(t, sign(4, 0, 0, openAccount))
+				r.order(t, sign(user, 1, lastBlock, drain))
+				r.order(t, sign(user, 2, 0, buy), sign(victim, 0, 0, pay), sign(victim, 1, 0, pay), sign(victim, 2, 0, pay))
+			})
+			require.Less(t, balance(user, market.Base).Held, held, "the preview was not misled")
+			require.Equal(t, before+3, balance(payee, 0).Available)
+
+			for n := uint64(0); len(r.post(t, sign(5, n, 0, frame.Op{Kind: frame.CancelAll}), sign(6, n, 0, pay))) > 1; n++ {
+				require.Less(t, n, uint64(200), "trades are kept apart for good")
+			}
+		})
+	}
+}
+
+// A user must not be able to have the blocks of a busy chain filled with small frames.
+func TestWhatIsInDoubtWaitsWhileTradesAreTooManyToKeepApart(t *testing.T) {
+	r, sign := doubtRig(t, 1<<9)
+	to := func(account uint64) frame.Op { return frame.Op{Kind: frame.Transfer, Account: account, Amount: 1} }
+	var trades [][]byte
+	for sequence := range uint64(2000) {
+		trades = append(trades, sign(1, sequence, 0, frame.Op{Kind: frame.CancelAll}))
+	}
+	r.inOneBlock(t, 0, func(height uint64) {
+		r.order(t, sign(2, 0, 0, openAccount))
+		got := r.order(t, slices.Concat(trades, [][]byte{
+			sign(3, 0, 0, to(doubtAccounts)), sign(4, 0, height+1, to(0)),
+			sign(5, 0, 0, to(doubtAccounts+1)), sign(6, 0, height, to(0)), sign(7, 0, height+30, to(0)),
+		})...)
+		require.Equal(t, []job.Verdict{job.Overloaded, job.Overloaded, job.Accepted, job.Accepted, job.Accepted}, got[len(trades):])
+	})
+	require.Equal(t, []job.Verdict{job.Accepted}, r.order(t, sign(3, 0, 0, to(doubtAccounts))))
+}
