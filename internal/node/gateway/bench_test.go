@@ -52,7 +52,8 @@ func (w *willing) Order(j *job.Job) bool {
 
 func (w *willing) report(ask news.Ask) *news.Report {
 	size := uint64(w.population.Size())
-	r := &news.Report{Leading: true, Ready: true, Current: true, LogID: 1, Pressure: -1, Capacity: 1 << 21, KeyCount: size}
+	r := &news.Report{Leading: true, Ready: true, Current: true, LogID: 1, Pressure: -1, KeyCount: size}
+	r.Block.Signatures, r.Block.Bytes, r.Block.Work = 1<<21, 1<<30, 1<<30
 	for index := ask.Keys; index < min(size, ask.Keys+news.MaxKeys); index++ {
 		key := w.population.PublicKey(index)
 		r.Keys = append(r.Keys, key[:]...)

@@ -162,8 +162,8 @@ func (n *node) Closed() job.Verdict {
 // Pressure implements [intake.Node].
 func (n *node) Pressure() float64 { return n.outlook.Load().lead.Pressure }
 
-// Capacity implements [intake.Node].
-func (n *node) Capacity() int { return max(1, n.outlook.Load().lead.Capacity) }
+// Block implements [intake.Node].
+func (n *node) Block() backlog.Size { return n.outlook.Load().lead.Block }
 
 // Route implements [intake.Node].
 func (n *node) Route(j *job.Job) { n.router.Route(j) }

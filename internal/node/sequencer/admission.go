@@ -33,7 +33,7 @@ func (n *node) closed() job.Verdict {
 		return job.CatchingUp
 	case n.view.Head().Pausing:
 		return job.Paused
-	case n.ledgerSilent() || n.poster.Waited() > n.patience():
+	case n.ledgerSilent() || n.poster.Waited() > n.patience() || n.keys.Lacks(n.poster):
 		return job.NoLedger
 	case n.replica.Log().Size.Pressure(n.view.Room().Block) >= 1:
 		return job.Overloaded
@@ -52,6 +52,8 @@ func (a admission) Closed() job.Verdict {
 		return job.Stopping
 	case a.view.Ran() == nil:
 		return job.CatchingUp
+	case a.keys.Lacks(a.poster):
+		return job.NoLedger
 	case a.router.Hopeless():
 		return job.NoLeader
 	}
@@ -62,7 +64,7 @@ func (a admission) Pressure() float64 {
 	return a.replica.Pressure(a.view.Room().Block, a.genesis.BlockTime())
 }
 
-func (a admission) Capacity() int { return a.view.Room().Block.Signatures }
+func (a admission) Block() backlog.Size { return a.view.Room().Block }
 
 func (a admission) Route(j *job.Job) { a.router.Route(j) }
 

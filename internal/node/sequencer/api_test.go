@@ -264,9 +264,11 @@ func TestFeedIsResetWhenTheInboxGoesFirst(t *testing.T) {
 	c.await("the follower knows the key", func() bool { return c.status(follower).Keys > accounts })
 
 	// With no posting key the sequencers read the ledger, and cannot write to it.
-	c.rotateTo("second")
 	feeds := []*feed{c.openFeed(leader, &api.WatchProvisionalRequest{Accounts: []uint64{accounts}}), c.openFeed(follower, &api.WatchProvisionalRequest{})}
+	c.ledgerLinks(severed)
 	ticket := c.accept(follower, spend(1), c.pay(1, 0)).Receipts[0].Ticket
+	c.rotateUnseen("second")
+	c.ledgerLinks(passing)
 	for _, f := range feeds {
 		f.until(func() bool { return f.txs[ticket] != nil })
 		if got := f.txs[ticket].Outcomes[0]; got != exchange.InsufficientFunds.String() {

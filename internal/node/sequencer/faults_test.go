@@ -36,20 +36,33 @@ func (c *cluster) awaitProblem(node int, words string) {
 	c.await("the status says "+words, func() bool { return strings.Contains(strings.Join(c.status(node).Problems, " "), words) })
 }
 
+// awaitHeight waits until a node has run a block, with all its patience for each on the way.
+func (c *cluster) awaitHeight(node int, height uint64) {
+	c.t.Helper()
+	for ran := c.status(node).LedgerHeight; ran < height; ran = c.status(node).LedgerHeight {
+		c.await("it has run another block", func() bool { return c.status(node).LedgerHeight > ran })
+	}
+}
+
 // rotateTo changes the ledger's operator, and waits until every node has seen that.
 func (c *cluster) rotateTo(name string) {
 	c.t.Helper()
+	height := c.rotateUnseen(name)
+	for i := range c.members {
+		c.awaitHeight(i, height)
+	}
+}
+
+func (c *cluster) rotateUnseen(name string) (height uint64) {
+	c.t.Helper()
 	key := genesis.Address(keyfile.Public(validatortest.Key(name)))
 	c.sendToLedger("operator", &ledger.Rotate{Key: key})
-	var height uint64
 	c.await("the key is rotated", func() bool {
 		cursors := must(c.ledger.Client().Cursors(context.Background()))
 		height = cursors.Height
 		return bytes.Equal(cursors.Operator, key[:])
 	})
-	for i := range c.members {
-		c.await("the rotation is seen", func() bool { return c.status(i).LedgerHeight >= height })
-	}
+	return height
 }
 
 func (c *cluster) giveKey(name string) {
@@ -272,11 +285,17 @@ func TestFollowersPostWhenTheLeaderCannot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	leader, a, _ := c.roles()
-	c.rotateTo("second")
-	check(keyfile.Write(filepath.Join(c.members[a].home, NextOperatorKeyFile), validatortest.Key("second")))
+	c.ledgerLinks(severed)
 	for sequence := range uint64(3) {
-		c.post(leader, c.pay(1, sequence))
+		c.accept(leader, c.pay(1, sequence))
 	}
+	c.rotateUnseen("second")
+	check(keyfile.Write(filepath.Join(c.members[a].home, NextOperatorKeyFile), validatortest.Key("second")))
+	c.ledgerLinks(passing)
+	for sequence := range uint64(6) {
+		c.post(a, c.pay(1, sequence))
+	}
+	c.giveKey("second")
 }
 
 // Fault S1: chunks and replies are lost, pools forget, and the ledger is away for long.
@@ -393,7 +412,7 @@ func TestUpgradePause(t *testing.T) {
 	height := must(c.ledger.Client().Cursors(t.Context())).Height + 2*c.genesis.Game.Window + 100
 	decree(&ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: [32]byte{1}, Height: height}})
 	for i := range c.members {
-		c.await("the pause has begun", func() bool { return c.status(i).LedgerHeight > height })
+		c.awaitHeight(i, height+1)
 	}
 	c.awaitProblem(0, "upgrade")
 	c.await("transactions are refused", func() bool {

@@ -88,14 +88,14 @@ func (n *node) serveRelay(_ context.Context, conn net.Conn) {
 
 // fitness is the height to which this node has run the ledger, or 0 if it could not lead.
 func (n *node) fitness() uint64 {
-	if !n.view.Synced() || n.member.Doubt() != "" {
+	if !n.view.Synced() || n.member.Doubt() != "" || n.keys.Lacks(n.poster) {
 		return 0
 	}
 	return n.view.Ran().Height
 }
 
 // yield hands the lead to a peer that can see the ledger, whenever this node
-// cannot: it is cut off, or was elected while it was still loading its state.
+// cannot: it is cut off, or was elected while it was still loading its state. So does one that lacks the posting key.
 func (n *node) yield(ctx context.Context) {
 	since := time.Now() // no peer was fitter
 	for tick := time.Tick(yieldInterval); ; {
@@ -124,7 +124,7 @@ func (n *node) fitterPeer(ctx context.Context) (fitter replication.Report, found
 	if n.member.Leader() != n.cfg.Name {
 		return fitter, false
 	}
-	if n.view.Synced() && time.Since(n.view.Head().Seen) < stale {
+	if n.view.Synced() && !n.keys.Lacks(n.poster) && time.Since(n.view.Head().Seen) < stale {
 		s, lag := n.session.Load(), time.Duration(n.ledger.Tip().Height-n.view.Ran().Height)*n.genesis.BlockTime()
 		if lag <= stale || s != nil && time.Since(s.began) < minTenure && n.gate.Pressure() > 0 {
 			return fitter, false

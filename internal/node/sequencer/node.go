@@ -66,6 +66,7 @@ type node struct {
 	preview *preview.Preview
 	standby leader.Standby
 	poster  *poster.Poster
+	keys    poster.Keys
 	router  *relay.Router
 	gate    *intake.Gate
 	desk    *front.Desk

@@ -53,6 +53,8 @@ func (n *node) problems() (problems []string, ready bool) {
 	}
 	if n.gate.LeaderIsSlow() {
 		note("overloaded, since the leader cannot order all that it is offered: the heaviest senders are refused")
+	} else if n.gate.Unchecked() > 0.5 {
+		note("overloaded, with more signatures than it can check: the heaviest senders are refused")
 	} else if n.gate.Pressure() > 0 {
 		note("overloaded, with %.1f blocks of data unposted: the heaviest senders are refused", n.replica.Log().Size.Per(n.view.Room().Block))
 	}

@@ -178,7 +178,8 @@ func (d *Desk) NextSequence(ctx context.Context, request *api.NextSequenceReques
 	if count := len(request.Keys); count == 0 || count > job.MaxTxs {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("ask for 1 to %d keys, not %d", job.MaxTxs, count))
 	}
-	asked := d.gate.Ask(request.Keys)
+	call, _ := connect.CallInfoForHandlerContext(ctx)
+	asked := d.gate.Ask(call.Peer().Addr, request.Keys)
 	if !done(ctx, asked, time.Now().Add(job.AnswerWithin)) {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(refusals[job.NoLeader].Message))
 	}

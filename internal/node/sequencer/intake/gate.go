@@ -14,11 +14,13 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
@@ -34,7 +36,6 @@ const (
 	capacityBytes = 64
 	newBytes      = 16 << 20
 	suspectBytes  = 2 << 20
-	questionBytes = 4 << 20
 	// What a transaction and a request weigh, beyond their own bytes.
 	txWeight      = 160
 	requestWeight = 512
@@ -55,8 +56,8 @@ type Node interface {
 	Closed() job.Verdict
 	// Pressure is how full the backlog is, as in [backlog.Size.Pressure].
 	Pressure() float64
-	// Capacity is how many transactions the next block can post.
-	Capacity() int
+	// Block is the room in the next block, or zero if that is not known.
+	Block() backlog.Size
 	// Signers looks up the key of each of txs.
 	Signers(txs []job.Tx, signers []Signer)
 	// Route has a job ordered. It does not block, and the job always ends settled.
@@ -70,13 +71,14 @@ type Request struct {
 	LogID   uint64
 	Done    chan struct{}
 
-	job     job.Job // the transactions that are still in the running
-	places  []int   // where each of them is in the request
-	signers []Signer
-	source  *source
-	lane    *lane
-	weight  int64
-	count   int64 // of the transactions that entered the lane
+	job             job.Job // the transactions that are still in the running
+	places          []int   // where each of them is in the request
+	signers         []Signer
+	source          *source
+	lane            *lane
+	weight          int64
+	load            int64 // of the transactions that entered the lane
+	checked, forged int   // signatures
 }
 
 // Gate admits requests.
@@ -89,13 +91,13 @@ type Gate struct {
 	advice, reconnections  advice
 	queue                  *queue
 	checked                atomic.Uint64
-	unanswered             atomic.Int64 // transactions in all lanes
+	unanswered             atomic.Int64 // the load of all lanes
 	asked                  atomic.Int64 // the weight of the unanswered questions
 }
 
 // New returns the gate of a chain.
 func New(node Node, chain frame.ChainID) *Gate {
-	g := &Gate{node: node, shares: newShares(node.Capacity), queue: newQueue()}
+	g := &Gate{node: node, shares: newShares(node.Block), queue: newQueue()}
 	prefix, cores := frame.AppendMessage(nil, chain, frame.DomainSequenced, nil), runtime.GOMAXPROCS(0)
 	g.advice.spacing = time.Second / time.Duration(refusalsPerCore*cores)
 	g.reconnections.spacing = time.Second / time.Duration(reconnectionsPerCore*cores)
@@ -124,7 +126,7 @@ func (g *Gate) Pressure() float64 { return min(1, max(0, g.pressure(g.proven, ti
 func (g *Gate) pressure(l *lane, now time.Time) float64 {
 	limit := l.limit
 	if l == g.proven {
-		limit = max(limit, capacityBytes*int64(g.node.Capacity()))
+		limit = max(limit, capacityBytes*int64(g.shares.capacity()))
 	}
 	limit *= g.leader.room(now, g.queue.silence(now))
 	full := max(float64(l.held.Load())/float64(limit), l.queued())
@@ -182,13 +184,14 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 	if refusal != job.NoRefusal {
 		return r.refuse(refusal)
 	}
-	r.parse(transactions, g.shares.ration(g.pressure(r.lane, now), len(transactions)), full)
+	r.parse(transactions, g.node.Block())
+	r.apportion(g.shares.ration(r.source, g.pressure(r.lane, now), totalLoad(r.job.Txs)), full)
 	r.signers = make([]Signer, len(r.job.Txs))
 	g.node.Signers(r.job.Txs, r.signers)
 	r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
-	r.count = int64(len(r.job.Txs))
+	r.load = totalLoad(r.job.Txs)
 	r.lane.held.Add(r.weight)
-	g.unanswered.Add(r.count)
+	g.unanswered.Add(r.load)
 	if len(r.job.Txs) == 0 || !r.lane.enqueue(r) {
 		r.sift(func(int) job.Verdict { return full })
 		r.finish()
@@ -196,35 +199,45 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 	return r
 }
 
-// parse keeps the transactions that are well formed and within their sender's share.
-func (r *Request) parse(transactions [][]byte, ration *ration, full job.Verdict) {
+// parse keeps the transactions that are well formed.
+func (r *Request) parse(transactions [][]byte, block backlog.Size) {
+	r.job.Txs, r.places = make([]job.Tx, 0, len(transactions)), make([]int, 0, len(transactions))
+	for i, data := range transactions {
+		tx, err := frame.ParseTx(data)
+		if err != nil {
+			if r.Flaws == nil {
+				r.Flaws = map[int]error{}
+			}
+			r.Answers[i].Verdict, r.Flaws[i] = job.Malformed, err
+			continue
+		}
+		r.job.Txs = append(r.job.Txs, job.Tx{Bytes: data, Key: tx.Key, Sequence: tx.Sequence, Edition: tx.Edition, Load: loadOf(&tx, block)})
+		r.places = append(r.places, i)
+	}
+}
+
+// apportion keeps those that are within their sender's share.
+func (r *Request) apportion(ration *ration, full job.Verdict) {
 	r.weight = requestWeight
 	r.source.mu.Lock()
 	defer r.source.mu.Unlock()
 	holes := &r.source.holes
 	defer r.source.sweepLater()
-	for i, data := range transactions {
-		tx, err := frame.ParseTx(data)
+	r.sift(func(i int) job.Verdict {
+		tx := &r.job.Txs[i]
 		switch {
-		case err != nil:
-			if r.Flaws == nil {
-				r.Flaws = map[int]error{}
-			}
-			r.Answers[i].Verdict, r.Flaws[i] = job.Malformed, err
 		case holes.precede(tx.Key, tx.Sequence):
-			r.Answers[i].Verdict = full
-		case !ration.grants(tx.Key, data):
-			r.Answers[i].Verdict = full
+			return full
+		case !ration.grants(tx):
 			holes.add(tx.Key, tx.Sequence)
-		default:
-			holes.fill(tx.Key)
-			if left := len(transactions) - i; r.places == nil {
-				r.job.Txs, r.places = make([]job.Tx, 0, left), make([]int, 0, left)
-			}
-			r.job.Txs = append(r.job.Txs, job.Tx{Bytes: data, Key: tx.Key, Sequence: tx.Sequence, Edition: tx.Edition})
-			r.places = append(r.places, i)
-			r.weight += int64(len(data) + txWeight)
+			return full
 		}
+		holes.fill(tx.Key)
+		r.weight += int64(len(tx.Bytes) + txWeight)
+		return job.NoRefusal
+	})
+	if len(r.job.Txs) < cap(r.job.Txs)/2 { // the weight does not count what was refused
+		r.job.Txs, r.places = slices.Clone(r.job.Txs), slices.Clone(r.places)
 	}
 }
 
@@ -237,7 +250,10 @@ func (r *Request) sift(refusal func(i int) job.Verdict) {
 			continue
 		}
 		if kept != i {
-			r.job.Txs[kept], r.places[kept], r.signers[kept] = r.job.Txs[i], r.places[i], r.signers[i]
+			r.job.Txs[kept], r.places[kept] = r.job.Txs[i], r.places[i]
+			if r.signers != nil {
+				r.signers[kept] = r.signers[i]
+			}
 		}
 		kept++
 	}
@@ -250,11 +266,12 @@ func (g *Gate) pass(r *Request) {
 		r.finish()
 		return
 	}
-	g.shares.charge(r.job.Txs)
+	g.shares.charge(r.source.salt, r.job.Txs, nil)
 	r.job.Answers = make([]job.Answer, len(r.job.Txs))
 	at := g.queue.join(len(r.job.Txs), time.Now())
 	r.job.Done = func(bool) {
 		now := time.Now()
+		r.source.good.Add(g.shares.charge(0, r.job.Txs, r.job.Answers))
 		g.leader.answered(r.job.Answers, now)
 		g.queue.answered(at, now)
 		r.finish()
@@ -268,29 +285,8 @@ func (r *Request) finish() {
 	}
 	r.LogID, r.job, r.places, r.signers = r.job.LogID, job.Job{}, nil, nil
 	r.lane.held.Add(-r.weight)
-	r.lane.gate.unanswered.Add(-r.count)
+	r.lane.gate.unanswered.Add(-r.load)
 	close(r.Done)
-}
-
-// Ask starts a request for the next sequence numbers of keys.
-func (g *Gate) Ask(keys []uint64) *Request {
-	r := &Request{Answers: make([]job.Answer, len(keys)), Done: make(chan struct{})}
-	if closed := g.node.Closed(); closed == job.NoLeader || closed == job.Stopping {
-		return r.refuse(closed)
-	} else if g.asked.Load() >= questionBytes {
-		return r.refuse(job.Overloaded)
-	}
-	weight := int64(requestWeight + txWeight*len(keys))
-	g.asked.Add(weight)
-	r.job = job.Job{Txs: make([]job.Tx, len(keys)), Answers: r.Answers, Arrived: time.Now(), Done: func(bool) {
-		g.asked.Add(-weight)
-		close(r.Done)
-	}}
-	for i, key := range keys {
-		r.job.Txs[i].Key = key
-	}
-	g.node.Route(&r.job)
-	return r
 }
 
 func (r *Request) refuse(verdict job.Verdict) *Request {

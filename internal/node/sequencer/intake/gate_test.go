@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
 
@@ -20,7 +22,13 @@ type node struct {
 
 func (*node) Closed() job.Verdict { return job.NoRefusal }
 func (n *node) Pressure() float64 { return n.pressure }
-func (n *node) Capacity() int     { return n.capacity }
+
+// workEach is a block's work for each of its signatures.
+const workEach = 8
+
+func (n *node) Block() backlog.Size {
+	return backlog.Size{Bytes: 64 * n.capacity, Load: ledger.Load{Signatures: n.capacity, Work: uint64(workEach * n.capacity)}}
+}
 
 func (*node) Signers(_ []job.Tx, signers []Signer) {
 	for i := range signers {

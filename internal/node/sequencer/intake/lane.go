@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ const (
 	// A batch starts a [job.Gather] after the last, unless a full one is waiting. Beyond provenBatch signatures,
 	// a larger one saves little and delays all. In the other lanes any stranger can spoil a batch, so theirs are smaller.
 	provenBatch, otherBatch = 2048, 512
+	// A new connection costs nothing, and a bad signature ten times what a good one does. So its requests are checked
+	// in rounds that double from firstRound, and the rest of one is refused once over mostForged have failed.
+	firstRound, mostForged = 16, 8
 	// suspectRest is how many times as long as it worked the suspects' lane rests.
 	suspectRest = 3
 )
@@ -118,7 +122,6 @@ func (l *lane) gather(ctx context.Context, batch []*Request) []*Request {
 }
 
 func (l *lane) check(checker *sig.Checker, batch []*Request) {
-	checker.Reset()
 	tooOld := time.Now().Add(-job.CheckWithin)
 	for _, r := range batch {
 		l.unchecked.Add(-r.weight)
@@ -128,23 +131,59 @@ func (l *lane) check(checker *sig.Checker, batch []*Request) {
 		if l != l.gate.suspect && r.source.suspect() { // it fell under suspicion while this request waited
 			r.sift(func(int) job.Verdict { return job.Throttled })
 		}
-		for i := range r.job.Txs {
-			data, body := r.job.Txs[i].Bytes, r.job.Txs[i].Body()
-			checker.AddSingle(&r.signers[i].Key, (*[frame.SignatureSize]byte)(data[len(body):]), l.prefix, body)
+	}
+	round := job.MaxTxs
+	if l == l.gate.fresh {
+		round = firstRound
+	}
+	for l.checkRound(checker, batch, round) {
+		round *= 2
+	}
+	for _, r := range batch {
+		if r.forged == 0 {
+			continue
+		}
+		r.source.blame()
+		r.sift(func(i int) job.Verdict {
+			if i >= r.checked {
+				return job.Throttled
+			}
+			return r.Answers[r.places[i]].Verdict
+		})
+	}
+}
+
+// checkRound checks up to count more signatures of each request that is worth it, and reports whether there were any.
+func (l *lane) checkRound(checker *sig.Checker, batch []*Request, count int) bool {
+	next := func(r *Request) []job.Tx {
+		if r.forged > mostForged {
+			return nil
+		}
+		return r.job.Txs[r.checked:min(r.checked+count, len(r.job.Txs))]
+	}
+	if !slices.ContainsFunc(batch, func(r *Request) bool { return len(next(r)) > 0 }) {
+		return false
+	}
+	checker.Reset()
+	for _, r := range batch {
+		txs := next(r)
+		for i := range txs {
+			body := txs[i].Body()
+			checker.AddSingle(&r.signers[r.checked+i].Key, (*[frame.SignatureSize]byte)(txs[i].Bytes[len(body):]), l.prefix, body)
 		}
 	}
-	valid, first := checker.Check(), 0
+	valid, at := checker.Check(), 0
 	l.gate.checked.Add(uint64(len(valid)))
 	for _, r := range batch {
-		count := len(r.job.Txs)
-		r.sift(func(i int) job.Verdict {
-			if !valid[first+i] {
-				return job.BadSignature
+		for range next(r) {
+			if valid[at] {
+				r.job.Txs[r.checked].Challenge = checker.Challenge(at)
+			} else {
+				r.Answers[r.places[r.checked]].Verdict = job.BadSignature
+				r.forged++
 			}
-			r.job.Txs[i].Challenge = checker.Challenge(first + i)
-			return job.NoRefusal
-		})
-		r.source.record(len(r.job.Txs), count-len(r.job.Txs))
-		first += count
+			at, r.checked = at+1, r.checked+1
+		}
 	}
+	return true
 }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"hash/maphash"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
@@ -28,17 +28,20 @@ const (
 	chargeAhead = 16
 )
 
-// shares counts what each key has sent lately. Only transactions with a good
-// signature count, so nobody can use up another's share.
+// shares counts what each key has sent lately. Anybody can send a signed transaction again, so that
+// counts only on its own connection until it is given a new ticket. Nobody can use up another's share.
 type shares struct {
-	capacity func() int // transactions in a block
-	seed     maphash.Seed
-	rows     [2][shareCounters]atomic.Uint64
+	block func() backlog.Size
+	seed  maphash.Seed
+	rows  [2][shareCounters]atomic.Uint64
 }
 
-func newShares(capacity func() int) *shares {
-	return &shares{capacity: capacity, seed: maphash.MakeSeed()}
+func newShares(block func() backlog.Size) *shares {
+	return &shares{block: block, seed: maphash.MakeSeed()}
 }
+
+// capacity returns how many plain transactions a block takes.
+func (s *shares) capacity() int { return max(1, s.block().Signatures) }
 
 // allowance is the use at which a key is refused. It falls geometrically from
 // a whole block's worth at no pressure to nothing at full pressure. Pressure
@@ -58,63 +61,90 @@ func (s *shares) used(key uint64) uint64 {
 	return min(a.Load(), b.Load())
 }
 
-func cost(tx []byte) uint64 { return unit * uint64(max(1, (len(tx)-frame.SignatureSize)/bytesPerUnit)) }
+// loadOf returns a transaction's room in a block, in units, by whichever cap it would fill first. Its fills are not foreseen.
+func loadOf(tx *frame.Tx, block backlog.Size) uint32 {
+	var work uint32
+	ops := tx.OpReader()
+	for op := (frame.Op{}); ops.Next(&op); {
+		work += exchange.WorkOf(&op)
+	}
+	share := max(float64(min(work, frame.TxWork))/float64(max(1, block.Work)), float64(len(tx.Body)+frame.PointSize)/float64(max(1, block.Bytes)))
+	return uint32(min(unit*max(1, share*float64(block.Signatures)), math.MaxUint32))
+}
 
-// charge counts txs against their keys. An atomic addition waits for its cache miss,
+func totalLoad(txs []job.Tx) (load int64) {
+	for i := range txs {
+		load += int64(txs[i].Load)
+	}
+	return load
+}
+
+func cost(tx *job.Tx) uint64 {
+	return max(uint64(tx.Load), unit*uint64((len(tx.Bytes)-frame.SignatureSize)/bytesPerUnit))
+}
+
+// charge counts txs against their keys, on the connection that has salt or, with 0, on all. If there are answers, only
+// those with a new ticket count. It returns how many did. An atomic addition waits for its cache miss,
 // and loads do not, so a few transactions' counters are loaded first.
-func (s *shares) charge(txs []job.Tx) {
+func (s *shares) charge(salt uint64, txs []job.Tx, answers []job.Answer) (charged int64) {
 	var counters [chargeAhead][2]*atomic.Uint64
-	for group := range slices.Chunk(txs, chargeAhead) {
+	for first := 0; first < len(txs); first += chargeAhead {
+		group := txs[first:min(first+chargeAhead, len(txs))]
 		for i := range group {
-			counters[i][0], counters[i][1] = s.counters(group[i].Key)
+			counters[i][0], counters[i][1] = s.counters(group[i].Key ^ salt)
 			counters[i][0].Load()
 			counters[i][1].Load()
 		}
 		for i := range group {
-			counters[i][0].Add(cost(group[i].Bytes))
-			counters[i][1].Add(cost(group[i].Bytes))
+			if answers == nil || answers[first+i].Verdict == job.Accepted {
+				counters[i][0].Add(cost(&group[i]))
+				counters[i][1].Add(cost(&group[i]))
+				charged++
+			}
 		}
 	}
+	return charged
 }
 
 // ration is the shares as one request sees them. Each transaction granted counts
 // against its key and adds to the pressure, so no burst is taken whole.
 type ration struct {
 	shares   *shares
+	salt     uint64
 	pressure float64
 	used     map[uint64]uint64
 }
 
-// ration returns nil, which grants everything, if count more transactions would cause no pressure.
-func (s *shares) ration(pressure float64, count int) *ration {
-	if pressure+s.pressureOf(int64(count)) <= 0 {
+// ration returns nil, which grants everything, if that much more load would cause no pressure.
+func (s *shares) ration(from *source, pressure float64, load int64) *ration {
+	if pressure+s.pressureOf(load) <= 0 {
 		return nil
 	}
-	return &ration{s, pressure, map[uint64]uint64{}}
+	return &ration{s, from.salt, pressure, map[uint64]uint64{}}
 }
 
-// pressureOf returns what count transactions will add once they are in the backlog.
-func (s *shares) pressureOf(count int64) float64 {
-	return float64(count) / float64(backlog.PressureBlocks*s.capacity())
+// pressureOf returns what a load will add once it is in the backlog.
+func (s *shares) pressureOf(load int64) float64 {
+	return float64(load) / float64(unit*backlog.PressureBlocks*s.capacity())
 }
 
 // grants never refuses a key and then grants it, which could only leave a gap.
-func (r *ration) grants(key uint64, tx []byte) bool {
+func (r *ration) grants(tx *job.Tx) bool {
 	if r == nil {
 		return true
 	}
 	if r.pressure >= 1 {
 		return false
 	}
-	used, seen := r.used[key]
+	used, seen := r.used[tx.Key]
 	if !seen {
-		used = r.shares.used(key)
+		used = max(r.shares.used(tx.Key), r.shares.used(tx.Key^r.salt))
 	}
-	r.used[key] = used + cost(tx)
+	r.used[tx.Key] = used + cost(tx)
 	if r.pressure > 0 && used >= r.shares.allowance(r.pressure) {
 		return false
 	}
-	r.pressure += r.shares.pressureOf(1)
+	r.pressure += r.shares.pressureOf(int64(tx.Load))
 	return true
 }
 

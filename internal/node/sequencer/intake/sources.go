@@ -1,13 +1,14 @@
 package intake
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// proofSignatures good ones in a row prove a connection. An attacker earns that in the
+	// proofSignatures accepted ones, with no bad one since, prove a connection. An attacker earns that in the
 	// slower lane, and can then spoil one batch, which about doubles what the batch costs.
 	proofSignatures = 64
 	// suspicion is how long a connection stays apart after a bad signature.
@@ -18,8 +19,10 @@ const (
 
 // source is the record of one connection.
 type source struct {
-	good atomic.Int64
-	bad  atomic.Pointer[time.Time]
+	salt  uint64       // tells its use of a key from others'
+	asked atomic.Int64 // the weight of its unanswered questions
+	good  atomic.Int64
+	bad   atomic.Pointer[time.Time]
 
 	mu    sync.Mutex
 	holes holes
@@ -33,11 +36,7 @@ func (s *source) suspect() bool {
 	return last != nil && time.Since(*last) < suspicion
 }
 
-func (s *source) record(good, bad int) {
-	if bad == 0 {
-		s.good.Add(int64(good))
-		return
-	}
+func (s *source) blame() {
 	s.good.Store(0)
 	s.bad.Store(new(time.Now()))
 }
@@ -56,7 +55,7 @@ func (t *sources) of(address string) *source {
 		return s
 	}
 	if s = t.old[address]; s == nil {
-		s = new(source)
+		s = &source{salt: rand.Uint64()}
 	}
 	if t.recent == nil || len(t.recent) == maxSources {
 		t.old, t.recent = t.recent, map[string]*source{}

@@ -40,6 +40,7 @@ type Tx struct {
 	Bytes         []byte // body ‖ R ‖ s
 	Key, Sequence uint64
 	Edition       uint32        // the first that can read it; only the gate knows
+	Load          uint32        // its room in a block, by the gate's own measure
 	Challenge     sig.Challenge // from the signature check, for the frame's aggregate
 }
 

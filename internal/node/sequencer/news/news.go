@@ -42,9 +42,9 @@ type Report struct {
 	Ready    bool
 	Problems []string
 
-	Pressure float64 // of the backlog
-	Capacity int     // transactions in the next block
-	Slowed   string  // why that is less than usual
+	Pressure float64      // of the backlog
+	Block    backlog.Size // the room in the next
+	Slowed   string       // why that is less than usual
 	Tickets  uint64
 	Unposted struct{ Bytes, Chunks uint64 }
 	// LogID is 0 while the sequencer is not sure of it. Marks is empty if the gateway has them all.

@@ -12,15 +12,16 @@ import (
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-// A segment is a file named after its first entry:
+// A segment is a file named after its first entry and its salt:
 //
 //	"quayside-wal" ‖ u32 version ‖ records
 //	record = u32 CRC-32C of the rest ‖ u32 size of data ‖ u64 index ‖ u64 term ‖ u32 synced ‖ u8 type ‖ data
 //
-// Synced is how much of the file was on disk when the record was written.
+// Synced is how much of the file was on disk when the record was written. Each checksum starts from the salt,
+// which is random, so that no user can put what passes for a record inside an entry. Version 1 has none in its name.
 const (
 	magic       = "quayside-wal"
-	version     = 1
+	version     = 2
 	segmentHead = len(magic) + 4
 	recordHead  = 4 + 4 + 8 + 8 + 4 + 1
 )
@@ -33,6 +34,7 @@ var (
 type segment struct {
 	file   disk.File
 	first  uint64
+	salt   uint32
 	ends   []int // the offset after each record
 	synced int   // bytes known to be on disk
 }
@@ -47,22 +49,22 @@ func (s *segment) offset(index uint64) int {
 	return s.ends[index-s.first-1]
 }
 
-func appendRecord(dst []byte, entry *raft.Log, synced int) []byte {
+func (s *segment) appendRecord(dst []byte, entry *raft.Log, synced int) []byte {
 	start := len(dst)
 	dst = le.AppendUint32(le.AppendUint32(dst, 0), uint32(len(entry.Data)))
 	dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, entry.Index), entry.Term), uint32(synced))
 	dst = append(append(dst, byte(entry.Type)), entry.Data...)
-	le.PutUint32(dst[start:], crc32.Checksum(dst[start+4:], castagnoli))
+	le.PutUint32(dst[start:], crc32.Update(s.salt, castagnoli, dst[start+4:]))
 	return dst
 }
 
 // decodeRecord reads the record at the front of data, and returns its size, or 0 if it is not sound.
-func decodeRecord(data []byte, entry *raft.Log) (size, synced int) {
+func (s *segment) decodeRecord(data []byte, entry *raft.Log) (size, synced int) {
 	if len(data) < recordHead {
 		return 0, 0
 	}
 	size = recordHead + int(le.Uint32(data[4:]))
-	if size > len(data) || le.Uint32(data) != crc32.Checksum(data[4:size], castagnoli) {
+	if size > len(data) || le.Uint32(data) != crc32.Update(s.salt, castagnoli, data[4:size]) {
 		return 0, 0
 	}
 	*entry = raft.Log{Index: le.Uint64(data[8:]), Term: le.Uint64(data[16:]), Type: raft.LogType(data[28]), Data: data[recordHead:size]}
@@ -76,13 +78,13 @@ func (s *segment) scan(content []byte, newest bool) error {
 		switch found := le.Uint32(content[len(magic):]); {
 		case found > version:
 			return fmt.Errorf("it has version %d, and this release reads up to %d", found, version)
-		case found == version:
+		case found > 0:
 			at = segmentHead
 		}
 	}
 	var entry raft.Log
 	for at > 0 {
-		size, synced := decodeRecord(content[at:], &entry)
+		size, synced := s.decodeRecord(content[at:], &entry)
 		if size == 0 || entry.Index != s.next() {
 			break
 		}
@@ -107,7 +109,7 @@ func (s *segment) writtenAfter(content []byte, flaw int) bool {
 		if le.Uint64(content[at+8:])-s.next() > uint64((at-flaw)/recordHead) {
 			continue
 		}
-		if size, synced := decodeRecord(content[at:], &entry); size > 0 && synced > flaw {
+		if size, synced := s.decodeRecord(content[at:], &entry); size > 0 && synced > flaw {
 			return true
 		}
 	}

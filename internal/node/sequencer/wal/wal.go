@@ -8,6 +8,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,7 +57,7 @@ func Open(dir string, segmentBytes int) (*Log, error) {
 
 func (l *Log) load(name string, newest bool) (err error) {
 	s, path := new(segment), filepath.Join(l.dir, name)
-	if _, err := fmt.Sscanf(name, "%d.wal", &s.first); err != nil {
+	if read, err := fmt.Sscanf(name, "%d-%x.wal", &s.first, &s.salt); read == 0 {
 		return err
 	}
 	if _, last := l.bounds(); last != 0 && s.first != last+1 {
@@ -128,7 +129,7 @@ func (l *Log) GetLog(index uint64, entry *raft.Log) error {
 		if _, err := s.file.ReadAt(data, int64(s.offset(index))); err != nil {
 			return fmt.Errorf("entry %d: %w", index, err)
 		}
-		if size, _ := decodeRecord(data, entry); size == 0 || entry.Index != index {
+		if size, _ := s.decodeRecord(data, entry); size == 0 || entry.Index != index {
 			return fmt.Errorf("%s: entry %d fails its checksum", s.file.Name(), index)
 		}
 		return nil
@@ -180,7 +181,7 @@ func (l *Log) Append(entries []*raft.Log) (err error) {
 		tail, data = *s, le.AppendUint32(append(data, magic...), version)
 	}
 	for _, entry := range entries {
-		data = appendRecord(data, entry, tail.synced)
+		data = tail.appendRecord(data, entry, tail.synced)
 		tail.ends = append(tail.ends, at+len(data))
 	}
 	l.buffer = data
@@ -201,11 +202,12 @@ func (l *Log) create(first uint64) (*segment, error) {
 	if err := l.Sync(); err != nil {
 		return nil, err
 	}
-	file, err := disk.OpenFile(filepath.Join(l.dir, fmt.Sprintf("%020d.wal", first)), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	salt := rand.Uint32()
+	file, err := disk.OpenFile(filepath.Join(l.dir, fmt.Sprintf("%020d-%08x.wal", first, salt)), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return &segment{file: file, first: first}, disk.SyncDir(l.dir)
+	return &segment{file: file, first: first, salt: salt}, disk.SyncDir(l.dir)
 }
 
 // Sync returns once all that was appended before the call is on disk. Appends may go on meanwhile.

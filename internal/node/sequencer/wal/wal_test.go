@@ -167,7 +167,7 @@ func TestDamageIsNamed(t *testing.T) {
 }
 
 func FuzzScan(f *testing.F) {
-	f.Add(appendRecord([]byte(magic+"\x01\x00\x00\x00"), entries(1, 1, 1)[0], 0))
+	f.Add(new(segment).appendRecord([]byte(magic+"\x01\x00\x00\x00"), entries(1, 1, 1)[0], 0))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		s := segment{first: 1}
 		if s.scan(content, true) == nil && len(s.ends) > 0 && s.offset(s.next()) > len(content) {

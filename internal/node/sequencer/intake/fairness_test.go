@@ -1,0 +1,84 @@
+package intake
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+// spent is a node at which each key has used its number 0.
+type spent struct{ node }
+
+func (*spent) Route(j *job.Job) {
+	for i := range j.Txs {
+		if j.Answers[i].Verdict = job.Accepted; j.Txs[i].Sequence == 0 {
+			j.Answers[i].Verdict = job.Used
+		}
+	}
+	j.Done(true)
+}
+
+func TestReplaysCostTheirSenderAndNotTheSigner(t *testing.T) {
+	n := &spent{node{capacity: 10000}}
+	g := New(n, frame.ChainID{})
+	go g.fresh.work(t.Context())
+	go g.proven.work(t.Context())
+	require.Equal(t, 500, count(g.Admit("stranger", signed(1, 500)), job.Used))
+	require.False(t, g.sources.of("stranger").proven())
+	n.pressure = 0.5
+	require.Equal(t, 1, count(g.Admit("stranger", signed(1, 1)), job.Overloaded))
+	next := frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, 1, []frame.Op{{Kind: frame.CancelAll}})
+	require.Equal(t, 1, count(g.Admit("owner", [][]byte{next}), job.Accepted))
+}
+
+func TestAKeyHasOneShareOverAllItsConnections(t *testing.T) {
+	n := new(node)
+	g := start(t, n)
+	require.Equal(t, 500, count(g.Admit("a", signed(1, 500)), job.Accepted))
+	n.pressure = 0.5
+	require.Equal(t, 1, count(g.Admit("b", signed(1, 1)), job.Overloaded))
+}
+
+func TestANewConnectionsWrongSignaturesAreNotAllChecked(t *testing.T) {
+	for _, good := range []int{0, 200} {
+		g := start(t, &node{pressure: -1})
+		r := g.Admit("forger", slices.Concat(signed(1, good), forged(2, job.MaxTxs-good)))
+		require.Equal(t, good, count(r, job.Accepted))
+		require.LessOrEqual(t, g.Checked(), uint64(2*good+32))
+		require.Equal(t, int(g.Checked())-good, count(r, job.BadSignature))
+		require.Equal(t, job.MaxTxs-int(g.Checked()), count(r, job.Throttled))
+		require.Equal(t, 100, count(g.Admit("forger", forged(2, 100)), job.BadSignature), "it is told why when it asks again")
+	}
+}
+
+func TestABurstOfWorkIsNotTakenWhole(t *testing.T) {
+	const perBlock = 50
+	g := New(&node{pressure: -1, capacity: perBlock * frame.MaxOps * exchange.CancelWork / workEach}, frame.ChainID{})
+	go g.fresh.work(t.Context())
+	heavy := frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, 0, slices.Repeat([]frame.Op{{Kind: frame.Cancel}}, frame.MaxOps))
+	got := count(g.Admit("a", slices.Repeat([][]byte{heavy}, 10*perBlock)), job.Accepted)
+	require.InDelta(t, 2.25*perBlock, got, 0.25*perBlock)
+}
+
+// silent is a node whose leader answers nothing.
+type silent struct{ node }
+
+func (*silent) Route(*job.Job) {}
+
+func TestQuestionsLeaveRoomForOtherClients(t *testing.T) {
+	g := New(&silent{node{capacity: 10000}}, frame.ChainID{})
+	taken := func(address string, keys int) bool {
+		return g.Ask(address, make([]uint64, keys)).Answers[0].Verdict == job.Unknown
+	}
+	for taken("greedy", job.MaxTxs) || taken("greedy", 1) {
+	}
+	require.True(t, taken("other", job.MaxTxs))
+	for address := "a"; taken(address, job.MaxTxs); address += "a" {
+	}
+	require.True(t, taken("modest", 1))
+}

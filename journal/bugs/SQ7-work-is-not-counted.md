@@ -1,0 +1,13 @@
+# SQ7: one key's free work made the leader refuse everybody
+
+Status: fixed
+
+**How it showed.** Bursts of transactions of 256 empty cancels took the backlog to 6.6 blocks, and a modest user was refused most of the time.
+
+**Cause.** Shares and the gate's foresight counted signatures and bytes, and never work.
+
+**Fix.** A transaction counts for its largest share of any of a block's caps.
+
+**Test.** `TestABurstOfWorkIsNotTakenWhole` in `intake`.
+
+**Cost.** The gate reads each transaction's operations once more, also for those that it refuses.
