@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/sequencer/replication"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -17,12 +18,12 @@ const (
 // the posting key to itself is free, and changes nothing but that count.
 type epochs struct{ *node }
 
-func (e epochs) Epoch() (count uint64, current bool) {
+func (e epochs) Epoch() (epoch replication.Epoch, current bool) {
 	horizon, head := e.horizon.Load(), e.view.Head()
 	if head == nil {
-		return 0, false
+		return epoch, false
 	}
-	return head.Rotations, horizon != 0 && head.Height >= horizon
+	return replication.Epoch{Count: head.Rotations, Key: head.Operator}, horizon != 0 && head.Height >= horizon
 }
 
 func (e epochs) End(ctx context.Context, epoch uint64) {

@@ -67,7 +67,8 @@ func (c *cluster) rotateUnseen(name string) (height uint64) {
 
 func (c *cluster) giveKey(name string) {
 	for _, m := range c.members {
-		check(keyfile.Write(filepath.Join(m.home, NextOperatorKeyFile), validatortest.Key(name)))
+		path := filepath.Join(m.home, NextOperatorKeyFile)
+		check(errors.Join(os.RemoveAll(path), keyfile.Write(path, validatortest.Key(name))))
 	}
 }
 

@@ -1,11 +1,18 @@
 package sequencer
 
 import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 const pledged = "can now restart without it"
@@ -172,4 +179,84 @@ func TestAPledgeIsGivenBackBeforeThePeerRejoins(t *testing.T) {
 	c.awaitProblem(forgetful, "waits to compare logs with "+c.members[third].cfg.Name)
 	c.isolate(third, passing)
 	c.post(holder, c.pay(1, 1))
+}
+
+// The survivor holds the pledge of the second to die, which says all that the first needs to know.
+func TestTheFirstToDieComesBackAfterTheSecondHasDied(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"own", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			const survivor, first, second = 0, 1, 2
+			c := startCluster(t)
+			c.post(survivor, c.pay(1, 0))
+			c.awaitOneLog()
+			c.part(first, func() { c.stop(first) })
+			c.ledger.Stop(0)
+			accepted := c.accept(survivor, c.pay(1, 1))
+			if c.stop(second); disk == "empty" {
+				c.wipe(first)
+			}
+			c.start(first)
+			c.awaitProblem(first, "waits to compare logs")
+			c.ledger.Restart(0)
+			c.post(first, c.pay(1, 2))
+			if id := c.status(first).Posted.GetLogId(); id != accepted.LogId {
+				t.Errorf("the log's id went from %d to %d", accepted.LogId, id)
+			}
+			c.start(second)
+		})
+	}
+}
+
+// The absent node ended its pledge, and accepted a transaction with the one that now starts on an empty disk.
+func TestAnotherNodesPledgeThatWasEndedIsNoWitness(t *testing.T) {
+	t.Parallel()
+	const absent, holder, forgetful = 0, 1, 2
+	c := startCluster(t)
+	c.part(forgetful, func() { c.isolate(forgetful, severed) })
+	c.isolate(holder, severed)
+	c.link(absent, forgetful, passing)
+	c.post(forgetful, c.pay(1, 0))
+	c.members[absent].toLedger.set(severed)
+	c.members[forgetful].toLedger.set(severed)
+	c.accept(forgetful, c.pay(1, 1)) // which the audit requires to be posted
+
+	c.isolate(absent, severed)
+	c.stop(forgetful)
+	c.wipe(forgetful)
+	c.link(forgetful, holder, passing)
+	c.members[forgetful].toLedger.set(passing)
+	c.start(forgetful)
+	c.awaitHeight(forgetful, c.status(holder).LedgerHeight+30)
+	if role := c.status(forgetful).Role; role != "joining" {
+		t.Errorf("it is a %s", role)
+	}
+	c.isolate(absent, passing)
+	c.ledgerLinks(passing)
+	c.post(holder, c.pay(1, 2))
+}
+
+// Each rotation comes while one node is dead. The second comes while another is stopped too.
+func TestARotationOfThePostingKeyEndsNoPledge(t *testing.T) {
+	t.Parallel()
+	const survivor, stopped, dead = 0, 1, 2
+	c := startCluster(t)
+	c.part(dead, func() { c.stop(dead) })
+	renewed := c.awaitLogged(stopped, pledged)
+	c.giveKey("second")
+	c.rotateUnseen("second")
+	renewed()
+
+	c.stop(stopped)
+	third := keyfile.Public(validatortest.Key("third"))
+	for _, m := range c.members {
+		path := filepath.Join(m.home, OperatorKeyFile)
+		check(errors.Join(os.Remove(path), keyfile.Write(path, validatortest.Key("third"))))
+	}
+	c.sendToLedger("second", &ledger.Rotate{Serial: 1, Key: third})
+	c.await("the key is rotated", func() bool { return bytes.Equal(must(c.ledger.Client().Cursors(t.Context())).Operator, third[:]) })
+	c.start(stopped)
+	c.post(survivor, c.pay(1, 0))
+	c.start(dead)
 }

@@ -84,8 +84,8 @@ func roomyGenesis() *genesis.Genesis {
 
 type noEpochs struct{}
 
-func (noEpochs) Epoch() (uint64, bool)       { return 0, true }
-func (noEpochs) End(context.Context, uint64) {}
+func (noEpochs) Epoch() (replication.Epoch, bool) { return replication.Epoch{}, true }
+func (noEpochs) End(context.Context, uint64)      {}
 
 // atTip is a ledger that is never ahead of its reader.
 type atTip struct{ posted.Ledger }

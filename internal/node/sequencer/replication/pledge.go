@@ -20,12 +20,26 @@ const (
 
 var errPledged = errors.New("this node is pledged to its other peer")
 
+// Epoch is the ledger's count of rotations, and the key that the last one set.
+type Epoch struct {
+	Count uint64
+	Key   [32]byte
+}
+
+// of returns the count by which p is judged. One rotation to another key is the operator's doing, and ends no pledge.
+func (e Epoch) of(p pledge.Pledge) uint64 {
+	if e.Count == p.Epoch+1 && p.Key != [32]byte{} && p.Key != e.Key {
+		return p.Epoch
+	}
+	return e.Count
+}
+
 // Epochs is a counter on the ledger, by which a node can end its pledge to a peer
 // that has gone silent, in a way that no disk can forget.
 type Epochs interface {
 	// Epoch returns the last count seen. It is current if it is no lower than any
 	// that was on the ledger when this process began.
-	Epoch() (count uint64, current bool)
+	Epoch() (epoch Epoch, current bool)
 	// End asks the ledger to move past epoch. Only Epoch tells whether it has.
 	End(ctx context.Context, epoch uint64)
 }
@@ -33,6 +47,7 @@ type Epochs interface {
 // contact is what a member knows of one peer.
 type contact struct {
 	heard atomic.Uint64 // counts reports, given and taken
+	ran   atomic.Uint64 // and those of them for which the peer was past its start
 
 	mu     sync.Mutex
 	holder pledge.Holder // of the peer's pledge to this node
@@ -49,6 +64,13 @@ func (c *contact) visit() (held pledge.Pledge, leave func(pledge.Pledge)) {
 		defer c.mu.Unlock()
 		c.holder.Leave(visit, p)
 	}
+}
+
+// held returns the pledge that the peer has left here.
+func (c *contact) held() pledge.Pledge {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.holder.Held()
 }
 
 // word is this node's own pledge, for concurrent use.
@@ -75,12 +97,14 @@ func (m *Member) speaksWith(name string) bool { return m.word.now().Allows(name)
 // keepPledge has this node pledged to partner for as long as third is absent.
 // It chooses only when to take each step, and package pledge is safe under any choice.
 func (m *Member) keepPledge(ctx context.Context, partner, third string) {
-	var heard uint64
+	var heard, ran uint64
 	var held pledge.Pledge // by partner, when it last answered
 	for alone := 0; ctx.Err() == nil; clock.Sleep(ctx, peerRound) {
 		now := m.contacts[third].heard.Load()
 		present := now != heard
-		heard = now
+		heard, now = now, m.contacts[third].ran.Load()
+		running := now != ran // one that is still starting may need this epoch
+		ran = now
 		m.expirePledge(partner)
 		if !present && alone >= absentRounds {
 			m.makePledge(partner)
@@ -90,8 +114,10 @@ func (m *Member) keepPledge(ctx context.Context, partner, third string) {
 		if present || !answered {
 			alone = 0
 		}
-		if epoch, end := m.word.now().Miss(partner, present); !answered && end {
-			m.Epochs.End(ctx, epoch)
+		maker := m.word.now()
+		epoch, _ := m.Epochs.Epoch()
+		if made, end := maker.Miss(partner, running); !answered && end && epoch.of(maker.Pledge()) == made {
+			m.Epochs.End(ctx, epoch.Count)
 		}
 	}
 }
@@ -99,7 +125,7 @@ func (m *Member) keepPledge(ctx context.Context, partner, third string) {
 func (m *Member) expirePledge(partner string) {
 	epoch, _ := m.Epochs.Epoch()
 	var freed bool
-	m.word.step(func(maker *pledge.Maker) { freed = maker.Expire(partner, epoch) })
+	m.word.step(func(maker *pledge.Maker) { freed = maker.Expire(partner, epoch.of(maker.Pledge())) })
 	if freed {
 		m.Log.Info("the ledger has ended this node's pledge to a peer", "peer", partner)
 	}
@@ -108,13 +134,15 @@ func (m *Member) expirePledge(partner string) {
 func (m *Member) makePledge(partner string) {
 	epoch, _ := m.Epochs.Epoch()
 	var bound bool
-	m.word.step(func(maker *pledge.Maker) { bound = maker.Bind(partner, epoch, m.Doubt() != "") })
+	m.word.step(func(maker *pledge.Maker) { bound = maker.Bind(partner, epoch.Count, m.Doubt() != "") })
 	if !bound {
 		return
 	}
 	sure := m.lineage.sure.Load()
 	if term, end, err := m.store.standing(); err == nil { // or else the log changed under the read, and the round ends the pledge
-		m.word.step(func(maker *pledge.Maker) { maker.Stand(pledge.Standing{Term: term, End: end, Sure: sure}) })
+		m.word.step(func(maker *pledge.Maker) {
+			maker.Stand(pledge.Standing{Term: term, End: end, Sure: sure, Key: epoch.Key})
+		})
 	}
 }
 
@@ -123,8 +151,12 @@ func (m *Member) entrust(ctx context.Context, partner, third string, present boo
 	var wanted pledge.Pledge
 	hear := func(holds pledge.Pledge) pledge.Pledge {
 		var freed bool
-		m.word.step(func(maker *pledge.Maker) { wanted, freed = maker.Hear(partner, holds, present) })
-		if freed {
+		epoch, _ := m.Epochs.Epoch()
+		m.word.step(func(maker *pledge.Maker) {
+			worn := epoch.Count > maker.Pledge().Epoch // the next rotation would end it, so it is given back and made anew
+			wanted, freed = maker.Hear(partner, holds, present || worn)
+		})
+		if freed && present {
 			m.Log.Info("a peer is back", "peer", third)
 		}
 		if wanted.Made() && holds == wanted && holds != *held {
@@ -143,5 +175,27 @@ func (m *Member) entrust(ctx context.Context, partner, third string, present boo
 
 // entrustment may follow a report, from the node that asked for it.
 type entrustment struct {
-	Pledge pledge.Pledge `json:",omitzero"`
+	Pledge   pledge.Pledge `json:",omitzero"`
+	Starting bool          `json:",omitzero"`
+}
+
+// startBeside is for a node that hears one peer, which holds the other's pledge. That says all that the absent
+// one could of its dealings with this node, if it was still good when this process began. But the absent one may hold a pledge
+// of this node's, which it cannot take up. So it first has the ledger end them all, which also frees its witness.
+func (m *Member) startBeside(ctx context.Context, witness Report, past memory) (_ memory, ok bool) {
+	absent := witness.Other
+	began, current := m.Epochs.Epoch()
+	if !absent.Made() || !current || began.of(absent) > absent.Epoch {
+		return past, false
+	}
+	m.doubt.Store(new("this node can start with " + witness.Name + " alone, once the ledger has taken its rotation of the posting key to itself"))
+	own := pledge.Pledge{Epoch: began.Count, Standing: pledge.Standing{Key: began.Key}}
+	for epoch := began; epoch.of(own) <= own.Epoch; epoch, _ = m.Epochs.Epoch() {
+		m.Epochs.End(ctx, epoch.Count)
+		if reports, _ := m.Survey(ctx); len(reports) >= m.witnesses() || !clock.Sleep(ctx, surveyRetry) {
+			return past, false
+		}
+	}
+	m.Log.Info("starting with one peer, which holds the other's pledge", "peer", witness.Name)
+	return memory{max(past.term, absent.Term), later(past.floor, absent.End), witness.Sure && absent.Sure, past.heard}, true
 }

@@ -48,12 +48,22 @@ type Report struct {
 	Silence time.Duration // of its leader
 	Sure    bool          // see [lineage]; End then bounds all that it has confirmed
 	Holds   pledge.Pledge `json:",omitzero"` // the one that the asker has made to this member
+	Other   pledge.Pledge `json:",omitzero"` // the one that the third node has made to it
+	// Starting says that it still waits to hear its peers.
+	Starting bool `json:",omitzero"`
 
 	roundTrip time.Duration // how long the asker waited for it, once connected
 }
 
 func (m *Member) serveReport(_ context.Context, conn net.Conn) {
-	held, leave := m.contacts[m.Network.NameOf(conn)].visit()
+	asker := m.contacts[m.Network.NameOf(conn)]
+	held, leave := asker.visit()
+	var other pledge.Pledge
+	for _, c := range m.contacts {
+		if c != asker {
+			other = c.held()
+		}
+	}
 	sure := m.lineage.sure.Load() && m.Doubt() == ""
 	term, end, err := m.store.standing()
 	if err != nil {
@@ -62,11 +72,14 @@ func (m *Member) serveReport(_ context.Context, conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
 	_ = json.NewEncoder(conn).Encode(Report{
 		Name: m.Network.Self(), Term: term, End: end, Fitness: m.Fitness(), Sync: m.store.slowness(), Sure: sure, Holds: held,
-		Silence: m.silence()})
+		Other: other, Starting: m.Raft() == nil, Silence: m.silence()})
 	var left entrustment
 	// A node that doubts its own log is no witness for another.
 	if json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&left) == nil && (!left.Pledge.Made() || m.Doubt() == "") {
 		leave(left.Pledge)
+	}
+	if !left.Starting {
+		asker.ran.Add(1)
 	}
 }
 
@@ -85,12 +98,18 @@ func (m *Member) ask(ctx context.Context, name string, wanted func(held pledge.P
 	}
 	report.roundTrip = time.Since(connected)
 	m.contacts[name].heard.Add(1)
+	if !report.Starting {
+		m.contacts[name].ran.Add(1)
+	}
+	if m.Raft() == nil {
+		_ = json.NewEncoder(conn).Encode(entrustment{Pledge: report.Holds, Starting: true})
+	}
 	if wanted == nil {
 		return report, nil
 	}
 	if leave := wanted(report.Holds); leave != report.Holds {
 		// The peer hangs up when it has acted, and its next report tells how.
-		_ = json.NewEncoder(conn).Encode(entrustment{leave})
+		_ = json.NewEncoder(conn).Encode(entrustment{Pledge: leave})
 		_, _ = io.Copy(io.Discard, conn)
 	}
 	return report, nil
@@ -156,7 +175,13 @@ func (m *Member) recall(ctx context.Context) (memory, error) {
 			strings.Join(silent, " and ") + "; start that node, with an empty disk if its own is lost"
 		epoch, current := m.Epochs.Epoch()
 		switch maker := m.word.now(); {
-		case !maker.Vouches(epoch):
+		case !maker.Vouches(epoch.of(maker.Pledge())):
+			if len(reports) != 1 {
+				break
+			}
+			if beside, ok := m.startBeside(ctx, reports[0], past); ok {
+				return beside, nil
+			}
 		case current:
 			word := maker.Pledge()
 			m.Log.Info("starting with one peer, which holds this node's pledge", "peer", word.To)

@@ -24,7 +24,7 @@ func (bulky) Apply(*raft.Log) any                 { return true }
 func (bulky) Snapshot() (raft.FSMSnapshot, error) { return bulky{}, nil }
 func (bulky) Restore(io.ReadCloser) error         { return nil }
 func (bulky) Release()                            {}
-func (bulky) Epoch() (uint64, bool)               { return 0, true }
+func (bulky) Epoch() (Epoch, bool)                { return Epoch{}, true }
 func (bulky) End(context.Context, uint64)         {}
 
 func (bulky) Persist(sink raft.SnapshotSink) error {

@@ -22,6 +22,7 @@ type Standing struct {
 	Term uint64
 	End  struct{ Term, Index uint64 } // of its log
 	Sure bool                         // it knew that its log had lost nothing
+	Key  [32]byte                     `json:",omitzero"` // that the ledger named in the pledge's epoch
 }
 
 // Pledge is a node's word to the peer To. The zero value is no pledge.
@@ -112,6 +113,9 @@ func (h *Holder) Visit() (held Pledge, visit uint64) {
 	h.visits++
 	return h.held, h.visits
 }
+
+// Held returns what is held.
+func (h *Holder) Held() Pledge { return h.held }
 
 // Leave sets what is held. It does nothing after a later visit, so no message
 // that was delayed can change what the maker was last told.
