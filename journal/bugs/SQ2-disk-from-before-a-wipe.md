@@ -13,8 +13,9 @@ The second rule covers a clock that was wrong. A log that only an earlier releas
 
 **Tests.** `TestADiskFromBeforeAWipeLosesNothing`, and in `replication`, `TestALogThatTheLeaderContradictsIsDisowned` and `TestALogIsDisownedAtAStartOnlyIfItsPeersRuleItOut`.
 
-**Cost.** `term` in `Status` is a large number. No format or protocol changed. A first start can take one more election.
+**Cost.** `term` in `Status` is a large number. Peers' reports have one more optional field.
 
 **Not covered.** Disks of two histories that were both written by the earlier release, if they meet before any entry of this release exists.
 
 **Rejected.** A random id for each founding does not cover histories that fork at a backup, and cannot be added to a running group.
+At first each node read its own clock, and the last to start then deposed the first leader. Now all take the highest of their readings.

@@ -94,13 +94,14 @@ type Member struct {
 	stray   atomic.Bool // see [ErrStrayLog]
 
 	contacts map[string]*contact // by name
+	unused   uint64              // see [unusedTerm]
 	word     word
 	lineage  lineage
 }
 
 // Open opens the member's disk and adds its protocols to the network.
 func Open(options Options) (*Member, error) {
-	m := &Member{Options: options, logger: raftLogger(options.Log), contacts: map[string]*contact{}}
+	m := &Member{Options: options, logger: raftLogger(options.Log), contacts: map[string]*contact{}, unused: unusedTerm()}
 	for _, name := range m.Network.Others() {
 		m.contacts[name] = new(contact)
 	}
@@ -223,7 +224,7 @@ func (m *Member) start(link *transport, past memory) (*raft.Raft, error) {
 	}
 	term = max(term, past.term, end.Term, 1)
 	if !past.sure {
-		term = unusedTerm(term) // deposes whoever leads, for it may have been deposed in a term that this node has forgotten
+		term = max(term+1, past.unused) // deposes whoever leads, for it may have been deposed in a term that this node has forgotten
 	}
 	m.lineage.begin(term, past.sure)
 	if err := m.store.abstainThrough(term); err != nil {

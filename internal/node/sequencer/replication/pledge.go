@@ -197,5 +197,5 @@ func (m *Member) startBeside(ctx context.Context, witness Report, past memory) (
 		}
 	}
 	m.Log.Info("starting with one peer, which holds the other's pledge", "peer", witness.Name)
-	return memory{max(past.term, absent.Term), later(past.floor, absent.End), witness.Sure && absent.Sure, past.heard}, true
+	return past.with(absent.Standing, witness.Sure), true
 }

@@ -42,6 +42,7 @@ func later(p, q Position) Position {
 type Report struct {
 	Name    string
 	Term    uint64
+	Unused  uint64 // see [unusedTerm]
 	End     Position
 	Fitness uint64        // see [Options]
 	Sync    time.Duration // how long one takes
@@ -72,7 +73,7 @@ func (m *Member) serveReport(_ context.Context, conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
 	_ = json.NewEncoder(conn).Encode(Report{
 		Name: m.Network.Self(), Term: term, End: end, Fitness: m.Fitness(), Sync: m.store.slowness(), Sure: sure, Holds: held,
-		Other: other, Starting: m.Raft() == nil, Silence: m.silence()})
+		Unused: m.unused, Other: other, Starting: m.Raft() == nil, Silence: m.silence()})
 	var left entrustment
 	// A node that doubts its own log is no witness for another.
 	if json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&left) == nil && (!left.Pledge.Made() || m.Doubt() == "") {
@@ -150,20 +151,28 @@ func (m *Member) witnesses() int {
 
 // memory bounds all that a node may have forgotten.
 type memory struct {
-	term  uint64          // the highest that it can have voted in
-	floor Position        // the end of a log that holds whatever it confirmed
-	sure  bool            // see [lineage]
-	heard map[string]bool // the peers that answered, and whether each was sure
+	term   uint64          // the highest that it can have voted in
+	unused uint64          // the highest that any node has proposed
+	floor  Position        // the end of a log that holds whatever it confirmed
+	sure   bool            // see [lineage]
+	heard  map[string]bool // the peers that answered, and whether each was sure
+}
+
+// with returns the memory of a node that has heard one peer, and has a pledge in place of the other.
+func (past memory) with(pledged pledge.Standing, sure bool) memory {
+	past.term, past.floor, past.sure = max(past.term, pledged.Term), later(past.floor, pledged.End), sure && pledged.Sure
+	return past
 }
 
 // recall asks the peers until they are witnesses enough. It also takes up the pledge that the node had made.
 func (m *Member) recall(ctx context.Context) (memory, error) {
-	past := memory{heard: map[string]bool{}}
+	past := memory{unused: m.unused, heard: map[string]bool{}}
 	for {
 		reports, silent := m.Survey(ctx)
 		for _, report := range reports {
 			past.heard[report.Name] = past.heard[report.Name] || report.Sure
 			past.term, past.floor = max(past.term, report.Term), later(past.floor, report.End)
+			past.unused = max(past.unused, report.Unused)
 			m.word.step(func(maker *pledge.Maker) { maker.TakeUp(report.Holds) })
 		}
 		if len(past.heard) >= m.witnesses() {
@@ -185,7 +194,7 @@ func (m *Member) recall(ctx context.Context) (memory, error) {
 		case current:
 			word := maker.Pledge()
 			m.Log.Info("starting with one peer, which holds this node's pledge", "peer", word.To)
-			return memory{max(past.term, word.Term), later(past.floor, word.End), word.Sure, past.heard}, nil
+			return past.with(word.Standing, true), nil
 		default:
 			doubt = "this node can start with " + maker.Pledge().To + " alone, once it has heard a quorum of ledger nodes and seen their next block"
 		}

@@ -19,10 +19,9 @@ var ErrStrayLog = errors.New("this node's Raft log has to be replaced by its pee
 // countedTerms is above every term of the releases that counted them from 1, in each branch alike.
 const countedTerms = 1 << 32
 
-// unusedTerm returns a term above heard. A wrong clock can only change which branch Raft prefers.
-func unusedTerm(heard uint64) uint64 {
-	return max(heard+1, countedTerms, uint64(max(0, time.Now().UnixMilli())))
-}
+// unusedTerm is a node's proposal. Nodes that start together all take the highest, so that none deposes their first leader.
+// A wrong clock can only change which branch Raft prefers.
+func unusedTerm() uint64 { return uint64(max(countedTerms, time.Now().UnixMilli())) }
 
 // checkBranch compares a starting node's log with what its peers recall.
 func checkBranch(end Position, past memory) error {

@@ -1,0 +1,44 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+)
+
+// The pause outlasts the chunks' receipts, and their leader. The audit then requires every ticket to be posted, in order.
+func TestWhatWasAcceptedOutlastsALongPause(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(g *genesis.Genesis) { g.BlockMillis = 20 })
+	up := c.ledger.Client()
+	height := func() uint64 { return must(up.Cursors(t.Context())).Height }
+	decree := func(d *ledger.Decree) {
+		d.Votes = []ledger.Vote{d.Vote(validatortest.Keys(1)[0], c.record.chain)}
+		c.sendToLedger("rich", d)
+	}
+	c.ledgerLinks(severed)
+	for sequence := range uint64(5) {
+		c.accept(0, c.pay(1, sequence), c.pay(2, sequence))
+	}
+	pause := height() + 2*c.genesis.Game.Window + 200
+	decree(&ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: [32]byte{1}, Height: pause}})
+	for at := height(); at <= pause; at = height() {
+		c.await("there is another block", func() bool { return height() > at })
+	}
+	c.ledgerLinks(passing)
+	c.awaitHeight(0, height()+2*ledger.ReceiptBlocks)
+	for i := range c.members { // one of them leads
+		c.stop(i)
+		c.start(i)
+		c.awaitProblem(i, "upgrade")
+		c.await("it has a leader", func() bool { return c.status(i).Leader != "" })
+	}
+	c.awaitHeight(0, height()+2*ledger.ReceiptBlocks)
+	require.Zero(t, c.status(0).Posted.GetTicket(), "the pause held nothing back")
+	decree(&ledger.Decree{Serial: 1, Action: ledger.CancelUpgrade})
+	require.Equal(t, uint64(10), c.awaitOneLog().Ticket)
+}
