@@ -20,6 +20,7 @@ func TestWhatWasAcceptedOutlastsALongPause(t *testing.T) {
 		d.Votes = []ledger.Vote{d.Vote(validatortest.Keys(1)[0], c.record.chain)}
 		c.sendToLedger("rich", d)
 	}
+	c.post(0, c.pay(3, 0)) // with no verifier its batch is never final, so the pause cannot end
 	c.ledgerLinks(severed)
 	for sequence := range uint64(5) {
 		c.accept(0, c.pay(1, sequence), c.pay(2, sequence))
@@ -38,7 +39,7 @@ func TestWhatWasAcceptedOutlastsALongPause(t *testing.T) {
 		c.await("it has a leader", func() bool { return c.status(i).Leader != "" })
 	}
 	c.awaitHeight(0, height()+2*ledger.ReceiptBlocks)
-	require.Zero(t, c.status(0).Posted.GetTicket(), "the pause held nothing back")
+	require.Equal(t, uint64(1), c.status(0).Posted.GetTicket(), "the pause held nothing back")
 	decree(&ledger.Decree{Serial: 1, Action: ledger.CancelUpgrade})
-	require.Equal(t, uint64(10), c.awaitOneLog().Ticket)
+	require.Equal(t, uint64(11), c.awaitOneLog().Ticket)
 }
