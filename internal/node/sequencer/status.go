@@ -51,11 +51,12 @@ func (n *node) problems() (problems []string, ready bool) {
 	if err := n.poster.Problem(); err != nil {
 		note("cannot post: %v", err)
 	}
-	if n.gate.LeaderIsSlow() {
+	switch {
+	case n.gate.LeaderIsSlow():
 		note("overloaded, since the leader cannot order all that it is offered: the heaviest senders are refused")
-	} else if n.gate.Unchecked() > 0.5 {
+	case n.gate.Unchecked() > 0.5:
 		note("overloaded, with more signatures than it can check: the heaviest senders are refused")
-	} else if n.gate.Pressure() > 0 {
+	case n.gate.Pressure() > 0:
 		note("overloaded, with %.1f blocks of data unposted: the heaviest senders are refused", n.replica.Log().Size.Per(n.view.Room().Block))
 	}
 	if head := n.view.Head(); head != nil && head.Slowed != ledger.NotSlowed && n.gate.Pressure() > 0 {

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -75,10 +76,13 @@ func TestQuestionsLeaveRoomForOtherClients(t *testing.T) {
 	taken := func(address string, keys int) bool {
 		return g.Ask(address, make([]uint64, keys)).Answers[0].Verdict == job.Unknown
 	}
-	for taken("greedy", job.MaxTxs) || taken("greedy", 1) {
+	for range 100 {
+		taken("greedy", job.MaxTxs)
 	}
 	require.True(t, taken("other", job.MaxTxs))
-	for address := "a"; taken(address, job.MaxTxs); address += "a" {
+	for i := range 1000 {
+		taken(fmt.Sprint(i), 2*fewKeys)
 	}
-	require.True(t, taken("modest", 1))
+	require.False(t, taken("late", 2*fewKeys))
+	require.True(t, taken("modest", fewKeys))
 }
