@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/node/sequencer/poster"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 )
 
@@ -123,6 +124,10 @@ func (a *Answer) waiting() string {
 
 func (a *Answer) working() bool { return a.Err == nil && a.waiting() == "" }
 
+func (a *Answer) lacksKey() bool {
+	return a.Err == nil && slices.ContainsFunc(a.Sequencer.GetProblems(), func(p string) bool { return strings.Contains(p, poster.LacksKey) })
+}
+
 func (a *Answer) problems(upgrade string) (problems []string) {
 	switch {
 	case a.Err != nil:
@@ -225,6 +230,11 @@ func (s Survey) halted() string {
 func (s Survey) closed(r Report, cursors *api.LedgerGetCursorsResponse) string {
 	if cursors.GetBacklogged() {
 		return "Nothing is posted: so much data waits for a decision that the ledger takes no more. It resumes by itself once a batch is final."
+	}
+	up := s.names(deploy.Sequencer, func(a *Answer) bool { return !down(a) })
+	if len(up) > 0 && len(s.names(deploy.Sequencer, (*Answer).lacksKey)) == len(up) {
+		return fmt.Sprintf("Nothing is posted: no sequencer has the posting key that the ledger names, %.8s. "+
+			"Give it to them, or replace it with `quayside rotate` or a decree.", r.Operator)
 	}
 	if len(s.names(deploy.Sequencer, (*Answer).working)) > 0 {
 		return ""

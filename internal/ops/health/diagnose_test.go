@@ -63,6 +63,8 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		}, Stuck, "may hold later blocks. Start ledger2, with the same disk"},
 		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
 		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
+		{"two sequencers lack the posting key", sequencer0, verifier0 - 1, lacksKey, Degraded, "sequencer1: cannot post"},
+		{"all lack it", sequencer0, verifier0, lacksKey, Stuck, "no sequencer has the posting key"},
 		{"only watchers", verifier0, 10, func(a *Answer) { a.Verifier.Challenger = nil }, Stuck, "ready with a stake"},
 		{"no funds", verifier0, 10, func(a *Answer) { a.Verifier.Challenger.Staked, a.Verifier.Alerts = 0, []string{"cannot back"} }, Stuck, "ready with a stake"},
 		{"one verifier short of safety", verifier0, 9, lowOnSafety, Degraded, "verifier0: could be final"},
@@ -82,6 +84,10 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 			require.Contains(t, strings.Join(append(r.Stuck, r.Warnings...), "\n"), tc.says)
 		})
 	}
+}
+
+func lacksKey(a *Answer) {
+	a.Sequencer.Problems = []string{`cannot post: the ledger takes chunks from key 0a, and none of ["operator.key"] is a private file that holds it`}
 }
 
 func lowOnSafety(a *Answer) {

@@ -188,6 +188,9 @@ func (p *Poster) findKey(operator genesis.Address) error {
 	return err
 }
 
+// LacksKey begins the problem of a node that does not have the posting key. `quayside status` looks for it.
+const LacksKey = "the ledger takes chunks from key"
+
 // Key reads the private key of operator from one of the node's files.
 func (p *Poster) Key(operator genesis.Address) (ed25519.PrivateKey, error) {
 	for _, path := range p.KeyFiles {
@@ -195,5 +198,5 @@ func (p *Poster) Key(operator genesis.Address) (ed25519.PrivateKey, error) {
 			return key, nil
 		}
 	}
-	return nil, fmt.Errorf("the ledger takes chunks from key %s, and none of %q is a private file that holds it", operator, p.KeyFiles)
+	return nil, fmt.Errorf("%s %s, and none of %q is a private file that holds it", LacksKey, operator, p.KeyFiles)
 }

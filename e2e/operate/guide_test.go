@@ -1,0 +1,75 @@
+package operate
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+)
+
+// onThisMachine stands for the guide's functions, with no SSH, users or systemd.
+const onThisMachine = `
+nodes() { (cd cluster && ls -d $1); }
+on() { sh -c "$(printf %s "$2" | sed -E "s|/var/lib/quayside|$PWD/machines|g; s/(chown quayside:|systemctl [a-z]+) [a-z0-9.-]+/true/g")"; }
+`
+
+// follow runs the last shell block under a heading of docs/operating.md.
+func (s *site) follow(heading, functions string) (output string, _ error) {
+	guide, err := os.ReadFile("../../docs/operating.md")
+	require.NoError(s.t, err)
+	_, section, _ := strings.Cut(string(guide), "### "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n#")
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
+	require.NotEmpty(s.t, blocks, heading)
+	cmd := s.command("bash", "-c", `quayside() { "$QUAYSIDE" "$@"; }`+functions+blocks[len(blocks)-1][1])
+	cmd.Env = append(cmd.Env, "QUAYSIDE="+s.binary)
+	text, err := cmd.CombinedOutput()
+	return string(text), err
+}
+
+func TestARestoreFromBeforeTwoRotationsPostsAgain(t *testing.T) {
+	devnettest.Parallel(t)
+	s := found(t, 1)
+	s.backUp("early.tar")
+	keys := []string{s.settle().Operator}
+	for range 2 {
+		output, err := s.follow("Rotate the posting key", onThisMachine)
+		require.NoError(t, err, output)
+		key := s.settle().Operator
+		require.NotContains(t, keys, key)
+		keys = append(keys, key)
+	}
+
+	for _, n := range s.Nodes {
+		require.NoError(t, n.Wipe())
+	}
+	s.restore("early.tar", s.Of(deploy.Ledger)...)
+	s.start(s.Nodes...)
+	s.status(7, "no sequencer has the posting key that the ledger names, "+keys[0][:8])
+	output, err := s.follow("Restore", onThisMachine)
+	require.NoError(t, err, output)
+	require.Equal(t, keys[2], s.settle().Operator)
+	s.client = s.dial()
+	s.pay().finish()
+}
+
+func TestAFailedBackupKeepsTheLastOne(t *testing.T) {
+	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
+	s.shell("mkdir -p machines/ledger0/data/blocks; cd machines/ledger0/data; touch checkpoint blocks/1")
+	_, err := s.follow("Back up", onThisMachine)
+	require.NoError(t, err)
+	good, err := os.ReadFile(filepath.Join(s.dir, "ledger.tar"))
+	require.NoError(t, err)
+	require.Contains(t, string(good), "blocks/1")
+
+	_, _ = s.follow("Back up", "\non() { case $2 in *'tar -C'*) echo half; return 255;; esac; }\n") // the link breaks
+	kept, err := os.ReadFile(filepath.Join(s.dir, "ledger.tar"))
+	require.NoError(t, err)
+	require.Equal(t, good, kept)
+}
