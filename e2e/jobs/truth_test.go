@@ -1,7 +1,9 @@
 package jobs
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +22,7 @@ func TestCommandsDoWhatTheyReport(t *testing.T) {
 	t.Run("additions to a proof", w.additionsToAProof)
 	t.Run("files named alike", w.filesNamedAlike)
 	t.Run("rows that lost their references", w.lostReferences)
+	t.Run("a second watch", w.secondWatch)
 }
 
 func (w *world) outputsSpareKeys(t *testing.T) {
@@ -117,4 +120,24 @@ func (w *world) lostReferences(t *testing.T) {
 	w.payFile(t, 2, "invoices.csv --rest", bare+"13,6,USD\n", "it has no reference")
 	w.payFile(t, 2, "copy.csv --rest", bare+"13,6,USD\n", "it has no reference")
 	w.wantPaidOnce(t, since, map[uint64]uint64{12: 500, 13: 600})
+}
+
+func (w *world) secondWatch(t *testing.T) {
+	const watch = "watch --network .quayside --dir home --listen 127.0.0.1:0"
+	first := w.command(watch + " --key 2.key")
+	output := must(first.StdoutPipe())(t)
+	first.Stderr = first.Stdout
+	check(t, first.Start())
+	defer func() {
+		_ = first.Process.Kill()
+		_, _ = io.Copy(io.Discard, output)
+		_ = first.Wait()
+	}()
+	for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "In step"); {
+		t.Log(lines.Text())
+	}
+	settings := w.read(t, "home/node.toml")
+	w.run(t, 1, watch, "in use")
+	require.Equal(t, settings, w.read(t, "home/node.toml"))
+	require.Equal(t, w.read(t, "2.key"), w.read(t, "home/node.key"))
 }

@@ -69,7 +69,15 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	}
 	c.Listen = probe.Addr().String()
 	c.Dir = cmp.Or(c.Dir, fmt.Sprintf("quayside-%.8s", g.ID().String()))
-	if err := errors.Join(probe.Close(), c.writeHome(g, stake)); err != nil {
+	if err := probe.Close(); err != nil {
+		return err
+	}
+	unlock, err := disk.LockDir(c.Dir) // the verifier's own lock comes too late to guard its key and settings
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := c.writeHome(g, stake); err != nil {
 		return err
 	}
 	out.Progress("%s chain %s. Its state is in %s, and its explorer at %s.", kind, g.ID(), c.Dir, serve.URL(c.Listen))
@@ -132,7 +140,7 @@ func (c *watchCmd) writeHome(g *genesis.Genesis, stake uint64) (err error) {
 	if chain, _ := os.ReadFile(mark); len(entries) > 0 && string(chain) != g.ID().String() {
 		return fmt.Errorf("%s is not empty, and is not where this chain was watched before; choose another --dir", c.Dir)
 	}
-	if err := errors.Join(disk.MkdirAll(c.Dir), disk.ReplaceBytes(mark, 0o644, []byte(g.ID().String()))); err != nil {
+	if err := disk.ReplaceBytes(mark, 0o644, []byte(g.ID().String())); err != nil {
 		return err
 	}
 	if info, err := os.Lstat(link); err == nil && info.Mode().IsRegular() {
