@@ -11,6 +11,12 @@ tests:
       - {eval_time: 20m, expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="DiskFilling", instance="ten hours"}', value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'quayside_disk_free_inodes{instance="ten hours"}', values: 600-1x60}
+      - {series: 'quayside_disk_free_inodes{instance="fourteen hours"}', values: 840-1x60}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="DiskFilling", instance="ten hours"}', value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'quayside_ledger_double_signs_total{instance="witness"}', values: 0x4 1x30}
       - {series: 'quayside_ledger_double_signs_total{instance="other"}', values: 0x35}
     promql_expr_test:

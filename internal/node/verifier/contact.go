@@ -107,10 +107,11 @@ func (c *contact) notReached(height uint64) string {
 // likelyTip is the highest block known, plus those that a silence may be hiding.
 func (c *contact) likelyTip() uint64 { return c.up.Tip().Height + c.unseen() }
 
-// unseen returns how many blocks a silence may be hiding.
+// unseen returns how many blocks a silence may be hiding. A step of the wall clock looks like a
+// sleep, so that counts only once the node has also waited for a block in vain.
 func (c *contact) unseen() uint64 {
-	if silent := since(*cmp.Or(c.assured.Load(), &c.started)); silent > c.silence {
-		return uint64(silent / c.genesis.BlockTime())
+	if assured := *cmp.Or(c.assured.Load(), &c.started); time.Since(assured) > c.silence {
+		return uint64(since(assured) / c.genesis.BlockTime())
 	}
 	return 0
 }

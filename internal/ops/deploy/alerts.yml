@@ -152,11 +152,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is up and not ready. Its /readyz says why."
       - alert: DiskFilling
-        expr: predict_linear(quayside_disk_free_bytes[1h], 12 * 3600) < 0
+        expr: predict_linear(quayside_disk_free_bytes[1h], 12 * 3600) < 0 or predict_linear(quayside_disk_free_inodes[1h], 12 * 3600) < 0
         for: 15m
         labels: {severity: warn}
         annotations:
-          summary: "The disk of {{ $labels.instance }} will be full within 12 hours."
+          summary: "The disk of {{ $labels.instance }} will run out of bytes or inodes within 12 hours."
       - alert: CertificateExpiring
         expr: quayside_tls_expiry_seconds - time() < 30 * 86400
         labels: {severity: warn}

@@ -32,6 +32,13 @@ func FreeBytes(dir string) (int64, error) {
 	return int64(disk.Bavail * uint64(disk.Bsize)), err
 }
 
+// FreeInodes returns how many more files the disk that holds dir can take, and false if it sets no limit.
+func FreeInodes(dir string) (uint64, bool) {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(dir, &disk)
+	return disk.Ffree, err == nil && disk.Files > 0
+}
+
 // SyncDir makes the creations, renames and removals in dir survive a power loss.
 func SyncDir(dir string) error {
 	file, err := OpenFile(dir, os.O_RDONLY, 0)

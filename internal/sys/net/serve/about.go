@@ -55,6 +55,13 @@ func (s *Server) describe(ready func() error) {
 		}
 		return float64(free)
 	})
+	s.gauge("quayside_disk_free_inodes", "Files that the disk of the node's data can still take.", func() float64 {
+		free, limited := disk.FreeInodes(home.DataDir)
+		if !limited {
+			return math.NaN()
+		}
+		return float64(free)
+	})
 }
 
 func (s *Server) gauge(name, help string, read func() float64) {
