@@ -115,7 +115,8 @@ func damages(events []Event) []damage {
 		})},
 		{"ROOT-4", "a verifier computes another root", readDamage("", "ListBatches", func(a *Answer) bool { return set(true, &a.Batches[0].TrueRoot, "other") })},
 		{"PAY-1", "a withdrawal is paid twice", ledgerDamage("GetAccount", func(a *LedgerAnswer) bool {
-			return len(a.Balances) > 0 && set(a.Balances[0] > 0, &a.Balances[0], 2*a.Balances[0]+1<<20)
+			at := slices.IndexFunc(a.Balances, func(amount Num) bool { return amount > 0 })
+			return at >= 0 && set(true, &a.Balances[at], 2*a.Balances[at]+1<<20)
 		})},
 		{"PAY-1", "a withdrawal is paid before its root is final", ledgerDamage("GetCursors", func(a *LedgerAnswer) bool { return set(a.FinalBatch == 0, &a.PaidWithdrawals, 1) })},
 		{"PAY-2", "payouts pass deposits", readDamage("", "GetEscrow", func(a *Answer) bool { return set(true, &a.Assets[0].PaidOut, a.Assets[0].Deposited+1) })},
