@@ -1,7 +1,39 @@
 # Promise checks
 
-Every run of [the checker](../../promises/README.md), the failed and unfinished ones too.
+Every run of [the checker](../../promises/README.md), the failed and unfinished ones too. Each ran as root, with links cut. The runs on b792e2f have [their own page](b792e2f.md).
 
-| build | verdicts |
-| --- | --- |
-| b792e2f | [22 broken, 51 held, 11 not exercised](b792e2f.md) |
+| build | seed and verdicts | scenarios | took | broken |
+| --- | --- | --- | --- | --- |
+| 8e6fe30 | [734554112](8e6fe30-734554112.txt) | all, but stopped in the second to mend the checker | 7 min | NODE-1, RULE-1, ROOT-5 |
+| 8e6fe30 | [70590220](8e6fe30-70590220.txt) | `references`, `leave` | 85 s | HIST-1 |
+| 8e6fe30 | [54017359](8e6fe30-54017359.txt) | **all 24, and each finished** | 20 min | ROOT-7 and so BRIEF-2, NODE-8, NODE-2, WATCH-1, WATCH-2; 76 held and 17 are by hand |
+| 9edb7da | [561836424](9edb7da-561836424.txt) | ten of the short ones | 4 min | ROOT-7, ROOT-3, and so BRIEF-2 and BRIEF-3 |
+| 9edb7da | [937157194](9edb7da-937157194.txt) | `window-again` | 110 s | ROOT-3, and so BRIEF-3 |
+| 9edb7da | [33488185](9edb7da-33488185.txt) | `rebuilt-challenger` | 43 s | none |
+| 9edb7da | [347106656](9edb7da-347106656.txt) | `window-again` | 100 s | none |
+
+They had five cores of a crowded machine, and the full run was packed as if for seven (`-cores 7`). A whole CI run shared those cores during the first two runs,
+and at least during the full run's `pruned`, `richer`, `stalled` and `window-only`. The load average was between 80 and 520.
+
+## What each break was
+
+| id | seed | what it was |
+| --- | --- | --- |
+| **ROOT-7** | 54017359, 561836424 | **A false root was final.** It came in the window's last block, and the verifiers stopped at the close. The batch opened in block 33. It was decided in 638 on 8e6fe30, and in 937 on 9edb7da, whose window restarts. Verifiers that come back for that window win. |
+| NODE-1 | 734554112 | **PC1.** A validator on an empty disk was not ready in 45 s, under CI's load. It fetched about 17 blocks a second, and logged `voting` at block 583 when the ledger was at 706. The full run did not show it, which does not clear it. |
+| ROOT-3 | 561836424, 937157194 | The restart's cost: 904 blocks, where the bound had been 620. The checker now allows the one restart that the protocol's page states, and both records then hold. **PC2**, read and not run: by that page, with no honest stake each further late root buys another window, which BRIEF-3 forbids. |
+| NODE-8 | 54017359 | In `upgrade` every SIGTERM goes to b792e2f, which does not drain. The new build kept the promise in the other scenarios. |
+| NODE-2, WATCH-1, WATCH-2 | 54017359 | Probably starved cores. For two minutes the three separate clusters then running all fell below a block a second, while a self-test and a linter ran on their cores. `history` ran in that time too. Both scenarios held on 9edb7da with nothing beside them. |
+| RULE-1 | 734554112 | The checker's model lacked edition 1's `insufficient_fee`. |
+| ROOT-5 | 734554112 | The checker took a liar's stake for an honest one in the batches before its lie. |
+| HIST-1 | 70590220 | The new scenario asked for a transaction before it was posted, and recorded the answer. |
+
+## The self-test
+
+It found all 45 damages in the record of `calm` with seed 54017359. With seed 561836424 it reported one as missed: its damage doubled a payout in dollars, and that record had none.
+Once it took any asset, it found all 45 there too.
+
+## Not exercised
+
+Nobody did the 18 rows that are by hand, so nothing here tests the brake, a move by decree or the brief's scale. The checker tries no full disk, dishonest validator, censor or gRPC stream.
+Its disputes ended within 1,000 blocks, so the bound for a crowd of stakes was never near.
