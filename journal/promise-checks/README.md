@@ -13,17 +13,17 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 9edb7da | [347106656](9edb7da-347106656.txt) | `window-again` | 100 s | none |
 
 They had five cores of a crowded machine, and the full run was packed as if for seven (`-cores 7`). A whole CI run shared those cores during the first two runs,
-and at least during the full run's `pruned`, `richer`, `stalled` and `window-only`. The load average was between 80 and 520.
+and the full run's first nine minutes: all that it lists through `restarts`. The load average was between 80 and 520.
 
 ## What each break was
 
 | id | seed | what it was |
 | --- | --- | --- |
 | **ROOT-7** | 54017359, 561836424 | **A false root was final.** It came in the window's last block, and the verifiers stopped at the close. The batch opened in block 33. It was decided in 638 on 8e6fe30, and in 937 on 9edb7da, whose window restarts. Verifiers that come back for that window win. |
-| NODE-1 | 734554112 | **PC1.** A validator on an empty disk was not ready in 45 s, under CI's load. It fetched about 17 blocks a second, and logged `voting` at block 583 when the ledger was at 706. The full run did not show it, which does not clear it. |
+| NODE-1 | 734554112 | [PC1](../bugs/PC1-voting-while-behind.md). A validator on an empty disk was not ready in 45 s, under CI's load. It fetched about 17 blocks a second, and logged `voting` at block 583 when the ledger was at 706. The full run did not show it, which does not clear it. |
 | ROOT-3 | 561836424, 937157194 | The restart's cost: 904 blocks, where the bound had been 620. The checker now allows the one restart that the protocol's page states, and both records then hold. **PC2**, read and not run: by that page, with no honest stake each further late root buys another window, which BRIEF-3 forbids. |
 | NODE-8 | 54017359 | In `upgrade` every SIGTERM goes to b792e2f, which does not drain. The new build kept the promise in the other scenarios. |
-| NODE-2, WATCH-1, WATCH-2 | 54017359 | Probably starved cores. For two minutes the three separate clusters then running all fell below a block a second, while a self-test and a linter ran on their cores. `history` ran in that time too. Both scenarios held on 9edb7da with nothing beside them. |
+| NODE-2, WATCH-1, WATCH-2 | 54017359 | Probably starved cores. For two minutes the three separate clusters then running all fell below a block a second, while CI, a self-test and a linter ran on their cores. `history` ran in that time too. Both scenarios held on 9edb7da with nothing beside them. |
 | RULE-1 | 734554112 | The checker's model lacked edition 1's `insufficient_fee`. |
 | ROOT-5 | 734554112 | The checker took a liar's stake for an honest one in the batches before its lie. |
 | HIST-1 | 70590220 | The new scenario asked for a transaction before it was posted, and recorded the answer. |
