@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -20,17 +19,17 @@ const Forever = math.MaxUint64
 const byDefault = 0
 
 // newsPerLife is how often in an order's life the ledger's height must be learnt anew.
-const newsPerLife = 4
+const newsPerLife = 8
 
 // ErrOldRules means that the chain's rules have no references or expiry until they are upgraded. Nothing was sent.
 var ErrOldRules = errors.New("this chain's rules have no references or expiry until they are upgraded")
 
-// standing is what the sequencers said of a key and of the chain.
+// standing is what a verifier said of the chain. Expiry guards against the
+// sequencers, so they have no say in it.
 type standing struct {
-	next     uint64 // the key's next sequence number
 	height   uint64 // a block that the ledger had reached
 	newRules bool
-	asked    time.Time
+	learnt   time.Time
 }
 
 // Rules says what the rules in force can do. An upgrade only adds to that.
@@ -69,24 +68,31 @@ func (c *Client) lastBlock(at *standing, ops []Op, asked uint64) (uint64, error)
 	case !at.newRules && needsNewRules(ops, asked):
 		return 0, ErrOldRules
 	case at.newRules && c.expires(ops, asked):
-		from := max(at.height, c.height.Load())
-		return from + min(c.orderBlocks(), Forever-from), nil
+		return at.height + min(c.orderBlocks(), Forever-at.height), nil
 	case asked == Forever:
 		return 0, nil
 	}
 	return asked, nil
 }
 
+func (c *Client) standing(ctx context.Context) (*standing, error) {
+	found, err := c.References(ctx, 0, nil)
+	if err != nil {
+		return nil, notTaken(err)
+	}
+	return &standing{height: found.GetPosition().GetHeight(), newRules: found.RulesEdition > 0, learnt: time.Now()}, nil
+}
+
 // standingFor returns a standing that is new enough to sign these transactions by.
 func (s *Signer) standingFor(ctx context.Context, txs [][]Op, asked uint64) (*standing, error) {
 	c, at := s.client, s.standing.Load()
-	aged := newsPerLife*time.Since(at.asked) > time.Duration(min(c.orderBlocks(), c.genesis.Limits.InboxBlocks))*c.genesis.BlockTime()
+	aged := time.Since(at.learnt) > time.Duration(min(c.orderBlocks(), c.genesis.Limits.InboxBlocks))*c.genesis.BlockTime()/newsPerLife
 	if !slices.ContainsFunc(txs, func(ops []Op) bool { return aged && c.expires(ops, asked) || !at.newRules && needsNewRules(ops, asked) }) {
 		return at, nil
 	}
-	at, err := c.standingOf(ctx, s.Key)
+	at, err := c.standing(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotTaken, err)
+		return nil, err
 	}
 	s.standing.Store(at)
 	return at, nil
@@ -97,9 +103,10 @@ func (c *Client) forcedLastBlock(ctx context.Context, ops []Op) (uint64, error) 
 	if !c.expires(ops, byDefault) && !needsNewRules(ops, byDefault) {
 		return 0, nil
 	}
-	rules, err := c.Rules(ctx)
+	at, err := c.standing(ctx)
 	if err != nil {
-		return 0, fmt.Errorf("%w: %w", ErrNotTaken, err)
+		return 0, err
 	}
-	return c.lastBlock(&standing{height: c.height.Load() + c.genesis.Limits.InboxBlocks, newRules: rules.Expiry}, ops, byDefault)
+	at.height += c.genesis.Limits.InboxBlocks
+	return c.lastBlock(at, ops, byDefault)
 }

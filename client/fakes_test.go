@@ -81,6 +81,10 @@ func (f fakeVerifier) GetTransaction(_ context.Context, r *api.GetTransactionReq
 	return &api.GetTransactionResponse{Freshness: &api.Freshness{Stale: f.stale}}, nil
 }
 
+func (fakeVerifier) FindReferences(context.Context, *api.FindReferencesRequest) (*api.FindReferencesResponse, error) {
+	return new(api.FindReferencesResponse), nil
+}
+
 func (f fakeVerifier) WatchTrades(ctx context.Context, r *api.WatchTradesRequest, stream *connect.ServerStream[api.WatchTradesResponse]) error {
 	for next := r.GetFrom(); ; {
 		m := &api.WatchTradesResponse{Freshness: &api.Freshness{Stale: f.stale}}

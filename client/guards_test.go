@@ -40,7 +40,12 @@ func newScripted(script ...*api.Receipt) scripted {
 	return s
 }
 
-func (s scripted) handler() http.Handler { return handler(apiconnect.NewSequencerServiceHandler(s)) }
+func (s scripted) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewSequencerServiceHandler(s))
+	mux.Handle(apiconnect.NewVerifierServiceHandler(fakeVerifier{}))
+	return mux
+}
 
 func (s scripted) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
 	receipt, more := <-s.script

@@ -252,10 +252,10 @@ func (s *sender) heed(refusal *api.Refusal) {
 
 // skipAhead moves past the numbers that another user of the key has taken.
 func (s *sender) skipAhead() {
-	if at, err := s.client.standingOf(s.life, s.Key); err == nil {
+	if next, err := s.client.nextSequence(s.life, s.Key); err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.next = max(s.next, at.next)
+		s.next = max(s.next, next)
 	}
 }
 

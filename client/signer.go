@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -60,15 +59,15 @@ func (c *Client) SignerFor(ctx context.Context, key ed25519.PrivateKey, entry *a
 	if err := checkEntry(entry, key); err != nil {
 		return nil, err
 	}
-	at, err := c.standingOf(ctx, entry.Index)
+	next, err := c.nextSequence(ctx, entry.Index)
 	if err != nil {
 		return nil, err
 	}
 	s := &Signer{
-		Account: entry.Account, Key: entry.Index, client: c, private: key, next: at.next,
+		Account: entry.Account, Key: entry.Index, client: c, private: key, next: next,
 		room: semaphore.NewWeighted(maxInFlight), queued: make(chan struct{}, 1),
 	}
-	s.standing.Store(at)
+	s.standing.Store(new(standing))
 	s.life, s.stop = context.WithCancelCause(c.life)
 	go (&sender{Signer: s, patience: leastPatience, maxBytes: requestBytes}).run()
 	return s, nil
@@ -81,19 +80,18 @@ func checkEntry(entry *api.Key, key ed25519.PrivateKey) error {
 	return nil
 }
 
-func (c *Client) standingOf(ctx context.Context, key uint64) (*standing, error) {
-	return ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (*standing, bool, error) {
-		asked := time.Now()
+func (c *Client) nextSequence(ctx context.Context, key uint64) (uint64, error) {
+	return ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (uint64, bool, error) {
 		response, err := node.NextSequence(ctx, &api.NextSequenceRequest{Keys: []uint64{key}})
 		switch {
 		case IsNotFound(err): // a verifier has seen the key, so this node is just behind
-			return nil, false, errors.New(err.Error())
+			return 0, false, errors.New(err.Error())
 		case err != nil:
-			return nil, false, err
+			return 0, false, err
 		case len(response.Sequences) != 1:
-			return nil, false, fmt.Errorf("%d answers for one key", len(response.Sequences))
+			return 0, false, fmt.Errorf("%d answers for one key", len(response.Sequences))
 		}
-		return &standing{next: response.Sequences[0], height: response.LedgerHeight, newRules: response.RulesEdition > 0, asked: asked}, false, nil
+		return response.Sequences[0], false, nil
 	})
 }
 
@@ -111,7 +109,7 @@ func (s *Signer) IDAt(sequence uint64, ops ...Op) string {
 }
 
 // Send signs 1 to [MaxOps] operations as one transaction and queues it. It blocks
-// while 131,072 are in flight, and now and then to learn the ledger's height for an
+// while 131,072 are in flight, and now and then to learn the ledger's height from a verifier, for an
 // order's expiry: see [Client.OrderBlocks]. If it returns an error, nothing was sent.
 //
 // If ctx ends while every attempt has been refused, as under overload, the signer offers

@@ -38,6 +38,8 @@ var otherChain = strings.Repeat("07", len(frame.ChainID{}))
 //	short         is a verifier that has lost its history
 //	loses_answer  is a sequencer whose answer to the first Submit is lost
 //	late          is a sequencer that takes a transaction only after its last block
+//	late_ahead    is late, and says that the ledger is a million blocks further on
+//	late_old      is late, and says that the rules have no expiry
 //	denies        is a sequencer that takes a transaction, and says that its signature is bad
 //	denies_key    does the same, and says that its key is revoked
 //	denies_call   does the same, and says that the request is malformed
@@ -61,7 +63,9 @@ func StandIn(ctx context.Context, kind, chain, node string) (string, error) {
 	handler, known := map[string]http.Handler{
 		"honest": s.honest, "other_chain": stray(), "turns": s.turns(), "unnamed": http.HandlerFunc(notFound),
 		"huge": stamped(chain, http.HandlerFunc(huge)), "short": s.short(), "loses_answer": s.submits(s.loseFirst), "late": s.submits(s.late),
-		"denies": s.submits(s.deny(refused(api.Refusal_BAD_SIGNATURE), nil)), "denies_key": s.submits(s.deny(refused(api.Refusal_REVOKED_KEY), nil)),
+		"late_ahead": s.misstates(func(r *api.NextSequenceResponse) { r.LedgerHeight += 1_000_000 }),
+		"late_old":   s.misstates(func(r *api.NextSequenceResponse) { r.RulesEdition = 0 }),
+		"denies":     s.submits(s.deny(refused(api.Refusal_BAD_SIGNATURE), nil)), "denies_key": s.submits(s.deny(refused(api.Refusal_REVOKED_KEY), nil)),
 		"denies_call": s.submits(s.deny(nil, errMalformed)), "denies_chain": s.submitsAs(otherChain, s.deny(nil, errMalformed)),
 		"denies_first": s.submits(s.deny(&api.Receipt{Status: api.Receipt_USED, Repeated: true}, nil)),
 	}[kind]
@@ -167,11 +171,24 @@ func relayed(err error) error {
 	return connect.NewError(connect.CodeOf(err), errors.New(err.Error()))
 }
 
+func (s *standIn) misstates(change func(*api.NextSequenceResponse)) http.Handler {
+	mux := s.submitsAs(s.chain, s.late)
+	answer(mux, s.chain, apiconnect.SequencerServiceNextSequenceProcedure,
+		func(ctx context.Context, r *api.NextSequenceRequest) (*api.NextSequenceResponse, error) {
+			response, err := s.sequencer.NextSequence(ctx, r)
+			if err == nil {
+				change(response)
+			}
+			return response, relayed(err)
+		})
+	return mux
+}
+
 type submit = func(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
 
 func (s *standIn) submits(with submit) http.Handler { return s.submitsAs(s.chain, with) }
 
-func (s *standIn) submitsAs(chain string, with submit) http.Handler {
+func (s *standIn) submitsAs(chain string, with submit) *http.ServeMux {
 	mux := s.mostlyHonest()
 	answer(mux, chain, apiconnect.SequencerServiceSubmitProcedure, with)
 	return mux

@@ -2,12 +2,11 @@ import { whole } from "./encoding.js";
 import { InputError, OldRulesError } from "./errors.js";
 import type { Operation, Whole } from "./operations.js";
 import type { Reader } from "./reader.js";
-import type { Standing } from "./sequencers.js";
 
 type Asked = Whole | "never" | undefined;
 
 /** The share of an order's life that may have passed since the ledger's height was learnt. */
-const STALEST = 1 / 4;
+const STALEST = 1 / 8;
 
 const hasOrder = (operations: readonly Operation[]) => operations.some(({ kind }) => kind === "place_order");
 
@@ -17,36 +16,40 @@ function needsNewRules(operations: readonly Operation[], asked: Asked): boolean 
 
 /**
  * Chooses a transaction's last block. An order lives for `inbox_blocks` from a height that the ledger has reached,
- * so it is dead by the time that a cancel, forced past silent sequencers, is placed.
+ * so it is dead by the time that a cancel, forced past silent sequencers, is placed. That guards against the
+ * sequencers, so the height and the rules come from a verifier.
  */
 export class Expiry {
   readonly #orderBlocks: number;
+  #standing = { height: 0n, newRules: false, learnt: -Infinity };
 
-  constructor(
-    private readonly reader: Reader,
-    public standing: Standing,
-  ) {
+  constructor(private readonly reader: Reader) {
     const genesis = JSON.parse(reader.chain.genesisJson || "{}") as { limits?: { inbox_blocks: number } };
     this.#orderBlocks = genesis.limits?.inbox_blocks ?? 0;
   }
 
+  async refresh(signal: AbortSignal): Promise<void> {
+    const { position, rulesEdition } = await this.reader.references(0, [], { signal, timeoutMs: Infinity });
+    this.#standing = { height: position?.height ?? 0n, newRules: rulesEdition > 0, learnt: performance.now() };
+  }
+
   /** Whether the standing is too old to sign these operations by. */
   needsNews(operations: readonly Operation[], asked: Asked): boolean {
-    if (!this.standing.newRules && needsNewRules(operations, asked)) {
+    if (!this.#standing.newRules && needsNewRules(operations, asked)) {
       return true;
     }
     const lifeMs = this.#orderBlocks * Number(this.reader.chain.blockTimeMs);
-    return asked === undefined && hasOrder(operations) && performance.now() - this.standing.asked > STALEST * lifeMs;
+    return asked === undefined && hasOrder(operations) && performance.now() - this.#standing.learnt > STALEST * lifeMs;
   }
 
   /** Returns 0 for none. */
   lastBlock(operations: readonly Operation[], asked: Asked): bigint {
-    const { newRules, height } = this.standing;
+    const { newRules, height } = this.#standing;
     if (!newRules && needsNewRules(operations, asked)) {
       throw new OldRulesError("this chain's rules have no references or expiry until they are upgraded");
     }
     if (asked === undefined && newRules && hasOrder(operations)) {
-      return (height > this.reader.height ? height : this.reader.height) + BigInt(this.#orderBlocks);
+      return height + BigInt(this.#orderBlocks);
     }
     if (asked === undefined || asked === "never") {
       return 0n;

@@ -6,18 +6,6 @@ import { type Link, Ring } from "./ring.js";
 /** How long the stream of marks stays open after its last listener has left. It keeps a Node process alive. */
 const LINGER_MS = 250;
 
-/** What the sequencers said of a key and of the chain. */
-export interface Standing {
-  /** The key's next sequence number. */
-  next: bigint;
-  /** A block that the ledger had reached. */
-  height: bigint;
-  /** Whether the rules have references and expiry. */
-  newRules: boolean;
-  /** When they were asked, by `performance.now`. */
-  asked: number;
-}
-
 /** Spreads clients over the nodes, also when one fails. */
 function shuffled(addresses: readonly string[]): string[] {
   return addresses
@@ -47,19 +35,16 @@ export class Sequencers {
         : new Ring("sequencer", SequencerService, addresses, link);
   }
 
-  standing(key: bigint, signal: AbortSignal): Promise<Standing> {
+  nextSequence(key: bigint, signal: AbortSignal): Promise<bigint> {
     return this.ring.call(signal, async (node, call) => {
-      const asked = performance.now();
-      const { sequences, ledgerHeight, rulesEdition } = await node
-        .nextSequence({ keys: [key] }, call)
-        .catch((error: unknown) => {
-          // A verifier has seen the key, so a node that has not is only behind.
-          throw isNotFound(error) ? new Error(toError(error).message) : error;
-        });
+      const { sequences } = await node.nextSequence({ keys: [key] }, call).catch((error: unknown) => {
+        // A verifier has seen the key, so a node that has not is only behind.
+        throw isNotFound(error) ? new Error(toError(error).message) : error;
+      });
       if (sequences[0] === undefined) {
         throw new Error("it gave no sequence number");
       }
-      return { next: sequences[0], height: ledgerHeight, newRules: rulesEdition > 0, asked };
+      return sequences[0];
     });
   }
 

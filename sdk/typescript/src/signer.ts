@@ -9,7 +9,7 @@ import { type Operation, transfer, type Whole } from "./operations.js";
 import { Outbox } from "./outbox.js";
 import type { Reader } from "./reader.js";
 import { type Sent, Tracker } from "./sent.js";
-import type { Sequencers, Standing } from "./sequencers.js";
+import type { Sequencers } from "./sequencers.js";
 
 /** One signer's transactions between `send` and posted. */
 const MAX_IN_FLIGHT = 1 << 17;
@@ -34,7 +34,8 @@ interface Parts {
   clientLife: Life;
   key: SigningKey;
   entry: Key;
-  standing: Standing;
+  /** The key's next sequence number. */
+  next: bigint;
   /** Keys that must own nothing on this chain. */
   forbidden: ReadonlySet<string>;
 }
@@ -62,8 +63,8 @@ export class Signer {
     this.account = entry.account;
     this.key = entry.index;
     this.#parts = parts;
-    this.#next = parts.standing.next;
-    this.#expiry = new Expiry(reader, parts.standing);
+    this.#next = parts.next;
+    this.#expiry = new Expiry(reader);
     this.#messages = new Messages(reader.chain.chainId, "T", entry.index);
     this.#life = new Life(clientLife.timeoutMs);
     const nothing = encodeOperations([transfer(this.account, { asset: 0, units: 0 })]);
@@ -71,7 +72,7 @@ export class Signer {
       signNothing: (sequence) => this.#sign(this.#messages.at(sequence, nothing)),
       madeRoom: () => this.#moveLine(),
       overtaken: async (signal) => {
-        const { next } = await sequencers.standing(this.key, signal);
+        const next = await sequencers.nextSequence(this.key, signal);
         this.#next = next > this.#next ? next : this.#next;
       },
     });
@@ -80,7 +81,8 @@ export class Signer {
   }
 
   /**
-   * Numbers 1 to 256 operations as one transaction, and queues it. It waits only while the queue is full.
+   * Numbers 1 to 256 operations as one transaction, and queues it. It waits while the queue is full, and now and
+   * then for a verifier, to learn an order's expiry.
    * If it fails, nothing was sent.
    *
    * If the options' time ends while every attempt has been refused, as under overload, the signer offers an empty
@@ -154,7 +156,7 @@ export class Signer {
     }
   }
 
-  /** Holds up the line until the sequencers have said where the chain is. */
+  /** Holds up the line until a verifier has said where the chain is. */
   async #askForNews(): Promise<void> {
     const { signal, release } = this.#life.begin({ timeoutMs: Infinity });
     const stop = () => {
@@ -162,7 +164,7 @@ export class Signer {
       release();
     };
     this.#stopAsking = stop;
-    const news = await this.#parts.sequencers.standing(this.key, signal).catch(toError);
+    const news = await this.#expiry.refresh(signal).catch(toError);
     if (signal.aborted) {
       return;
     }
@@ -170,7 +172,6 @@ export class Signer {
     if (news instanceof Error) {
       this.#line.forEach((leave) => leave(news));
     } else {
-      this.#expiry.standing = news;
       this.#moveLine();
     }
   }

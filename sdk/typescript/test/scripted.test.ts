@@ -53,6 +53,7 @@ async function scripted(t: TestContext, script: Script) {
   const router = createConnectRouter()
     .service(verifier.VerifierService, {
       getChain: () => ({ chainId: vectors.chain, blockTimeMs: 10n }),
+      findReferences: () => ({}),
       findKeys: () => ({ keys: [entry] }),
       ...script.verifier,
     })
