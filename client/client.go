@@ -78,7 +78,9 @@ type Client struct {
 	life  context.Context
 	close context.CancelCauseFunc
 
-	height atomic.Uint64 // the highest ledger block that an answer has named
+	height atomic.Uint64 // the highest ledger block that a verifier or the ledger has named
+	// reported is the highest in which the sequencers say that they posted. It may be false, so calls that go past them do not wait for it.
+	reported atomic.Uint64
 	// ledgerRead is the last block that the ledger has answered from. Only reads of the ledger wait for it, as a verifier may be behind.
 	ledgerRead atomic.Uint64
 	posted     postedWatch
@@ -151,4 +153,9 @@ func raise(highest *atomic.Uint64, height uint64) {
 	}
 }
 
-func (c *Client) atLeast() *api.Position { return &api.Position{Height: c.height.Load()} }
+func (c *Client) atLeast() *api.Position {
+	return &api.Position{Height: max(c.height.Load(), c.reported.Load())}
+}
+
+// atLeastSeen is atLeast without the sequencers' word.
+func (c *Client) atLeastSeen() *api.Position { return &api.Position{Height: c.height.Load()} }

@@ -76,7 +76,7 @@ func (c *Client) lastBlock(at *standing, ops []Op, asked uint64) (uint64, error)
 }
 
 func (c *Client) standing(ctx context.Context) (*standing, error) {
-	found, err := c.References(ctx, 0, nil)
+	found, err := read(ctx, c, verifier.FindReferences, &api.FindReferencesRequest{AtLeast: c.atLeastSeen()})
 	if err != nil {
 		return nil, notTaken(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -145,4 +146,25 @@ func TestOnlyAVerifierCanShowThatAKeyWasRevokedFirst(t *testing.T) {
 func TestALastBlockOfZeroIsNotTakenForNone(t *testing.T) {
 	_, err := signerOf(t, among(t, newScripted().handler())).SendBy(t.Context(), 0, Transfer(1, 0, 5))
 	require.ErrorContains(t, err, "last block")
+}
+
+// closing is a verifier at whose read of an account the signer is closed.
+type closing struct {
+	fakeVerifier
+	signer *atomic.Pointer[Signer]
+}
+
+func (c closing) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	c.signer.Load().Close()
+	return new(api.GetAccountResponse), nil
+}
+
+func TestCancellingEverythingIsNotCalledNotTakenOnceItHasBegun(t *testing.T) {
+	node, mux := closing{signer: new(atomic.Pointer[Signer])}, http.NewServeMux()
+	mux.Handle(apiconnect.NewSequencerServiceHandler(&fakeSequencer{script: always(false)}))
+	mux.Handle(apiconnect.NewVerifierServiceHandler(node))
+	s := signerOf(t, among(t, mux))
+	node.signer.Store(s)
+	_, err := s.CancelEverything(t.Context(), AllMarkets)
+	wantUnknown(t, err)
 }

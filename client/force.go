@@ -72,7 +72,7 @@ func (c *Client) forcing(ctx context.Context, index uint64) (entry *api.Key, wai
 		return nil, nil, err
 	}
 	c.saw(inbox.Height)
-	current, err := c.Key(ctx, index)
+	current, err := read(ctx, c, verifier.GetKey, &api.GetKeyRequest{Index: index, AtLeast: c.atLeastSeen()})
 	if err != nil {
 		return nil, nil, err
 	}

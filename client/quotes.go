@@ -30,21 +30,25 @@ func (s *Signer) ReplaceQuotes(ctx context.Context, market uint8, quotes ...Orde
 // [AllMarkets], however many there are. It waits until that is posted, and returns the last transaction.
 func (s *Signer) CancelEverything(ctx context.Context, market uint8) (*api.Transaction, error) {
 	const perTransaction = 1023 // orders that its work covers
+	unsure := func(err error) error { return fmt.Errorf("%w: some orders may remain: %s", ErrUnknown, err.Error()) }
+	// The first need not wait for the count. The rest follow in the same block.
+	if _, err := s.Send(ctx, CancelAll(market)); err != nil {
+		return nil, err
+	}
 	for {
-		// The first need not wait for the count. The rest follow in the same block.
-		if _, err := s.Send(ctx, CancelAll(market)); err != nil {
-			return nil, err
-		}
 		account, err := s.client.Account(ctx, s.Account)
 		if err != nil {
-			return nil, fmt.Errorf("%w: some orders may remain: %w", ErrUnknown, err)
+			return nil, unsure(err)
 		}
 		for range account.OpenOrders / perTransaction {
 			if _, err := s.Send(ctx, CancelAll(market)); err != nil {
-				return nil, err
+				return nil, unsure(err)
 			}
 		}
-		if tx, err := s.Do(ctx, CancelAll(market)); !Unfinished(err) {
+		tx, err := s.Do(ctx, CancelAll(market))
+		if errors.Is(err, ErrNotTaken) { // but the first may have been
+			return nil, unsure(err)
+		} else if !Unfinished(err) {
 			return tx, err
 		}
 	}

@@ -87,7 +87,7 @@ func (s *sender) run() {
 // pass settles what the mark covers, and queues again what is overdue.
 func (s *sender) pass(mark *api.PostedMark) {
 	for len(s.accepted) > 0 && s.accepted[0].log == mark.GetLogId() && s.accepted[0].ticket <= mark.GetTicket() {
-		s.client.saw(mark.Height)
+		raise(&s.client.reported, mark.Height)
 		s.land(s.accepted[0], nil)
 		s.accepted = s.accepted[1:]
 	}
@@ -188,7 +188,7 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 		case api.Receipt_ACCEPTED:
 			s.accept(f, receipt.Ticket, response.LogId)
 		case api.Receipt_POSTED:
-			s.client.saw(receipt.Height)
+			raise(&s.client.reported, receipt.Height)
 			s.land(f, nil)
 		case api.Receipt_USED:
 			overtaken = overtaken || !f.doubtful

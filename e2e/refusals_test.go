@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/lab/cases"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
@@ -170,4 +171,27 @@ func TestAForcedOrderOutlastsItsWaitInTheInbox(t *testing.T) {
 	e.check(err)
 	require.GreaterOrEqual(t, tx.LastBlock, before.Height+2*wait, "its life starts once the inbox must have placed it")
 	require.Equal(t, tx.Height > tx.LastBlock, errors.Is(client.Failure(tx), client.ErrExpired))
+}
+
+func TestASequencersFalseHeightCannotKeepAClientFromForcing(t *testing.T) {
+	e := start(t, devnet.Options{})
+	e.join("trader", usd, 100_00)
+	network := *e.cluster.Network
+	liar, err := cases.StandIn(e.ctx, "boasts", e.Genesis().ID().String(), network.Sequencers[0])
+	e.check(err)
+	network.Sequencers = []string{liar}
+	c, err := client.New(&network)
+	e.check(err)
+	defer c.Close()
+	signer, err := c.Signer(e.ctx, keyOf("trader"))
+	e.check(err)
+	sent, err := signer.Send(e.ctx, client.Transfer(0, usd, 1))
+	e.check(err)
+	e.check(sent.Posted(e.ctx))
+
+	sent, err = c.Force(e.ctx, e.cluster.Faucet, keyOf("trader"), &api.Key{Index: signer.Key}, client.CancelAll(client.AllMarkets))
+	e.check(err)
+	tx, err := sent.Outcome(e.ctx)
+	e.check(err)
+	e.check(client.Failure(tx))
 }

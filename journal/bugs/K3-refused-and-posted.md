@@ -8,7 +8,7 @@ Status: fixed
 In Go a failed dial counted too, though the HTTP client may dial again after it has sent the request once.
 
 **Fix.** A transaction that has been offered to any node is "not taken" only when a verifier shows another under its number, or its key revoked with the number unused.
-The signer still offers an empty transaction in place of one that is refused until its deadline, and a later wait learns which of the two ran. `pay` and the exit codes follow from the client's errors.
+The signer still offers an empty transaction in place of one that is refused until its deadline, and a later wait learns which of the two ran. `CancelEverything` says unknown once its first transaction is queued. `pay` and the exit codes follow from the client's errors.
 
 **Tests.** Five stories in `internal/lab/cases/cases.json`, with the `denies` stand-ins, for Go, TypeScript and the command line. `client/fate_test.go`, and its counterparts in `sdk/typescript/test/scripted.test.ts`.
 

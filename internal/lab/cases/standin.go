@@ -40,6 +40,7 @@ var otherChain = strings.Repeat("07", len(frame.ChainID{}))
 //	late          is a sequencer that takes a transaction only after its last block
 //	late_ahead    is late, and says that the ledger is a million blocks further on
 //	late_old      is late, and says that the rules have no expiry
+//	boasts        is a sequencer that takes a transaction, and says that it is posted in a block far ahead
 //	denies        is a sequencer that takes a transaction, and says that its signature is bad
 //	denies_key    does the same, and says that its key is revoked
 //	denies_call   does the same, and says that the request is malformed
@@ -65,6 +66,7 @@ func StandIn(ctx context.Context, kind, chain, node string) (string, error) {
 		"huge": stamped(chain, http.HandlerFunc(huge)), "short": s.short(), "loses_answer": s.submits(s.loseFirst), "late": s.submits(s.late),
 		"late_ahead": s.misstates(func(r *api.NextSequenceResponse) { r.LedgerHeight += 1_000_000 }),
 		"late_old":   s.misstates(func(r *api.NextSequenceResponse) { r.RulesEdition = 0 }),
+		"boasts":     s.submits(s.deny(&api.Receipt{Status: api.Receipt_POSTED, Height: 1_000_000}, nil)),
 		"denies":     s.submits(s.deny(refused(api.Refusal_BAD_SIGNATURE), nil)), "denies_key": s.submits(s.deny(refused(api.Refusal_REVOKED_KEY), nil)),
 		"denies_call": s.submits(s.deny(nil, errMalformed)), "denies_chain": s.submitsAs(otherChain, s.deny(nil, errMalformed)),
 		"denies_first": s.submits(s.deny(&api.Receipt{Status: api.Receipt_USED, Repeated: true}, nil)),
