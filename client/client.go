@@ -100,7 +100,7 @@ func Open(path string) (*Client, error) {
 
 // New returns a client for a cluster. It dials nothing yet.
 func New(n *Network) (*Client, error) {
-	c := &Client{genesis: n.Genesis, assets: amount.Of(n.Genesis.Assets), chain: n.Genesis.ID(), http: call.NewClient()}
+	c := &Client{genesis: n.Genesis, assets: amount.Of(n.Genesis.Assets), chain: n.Genesis.ID(), http: call.NewUserClient(n.Roots)}
 	var err error
 	if c.ledger, err = light.New(n.Genesis, c.http, n.Ledger); err != nil {
 		return nil, err

@@ -9,7 +9,7 @@
 | Put it in the genesis. | Replacing it would make another chain. |
 | `SSL_CERT_FILE`. | Go ignores it on macOS, and it is one more thing to get wrong. |
 | Pass a pool to every constructor. | The most exact, but eight call sites in five packages would carry it. |
-| A `ca.pem` beside the genesis, added to a pool that only Quayside's connections use. **Chosen.** | No flags. A process that opens two chains trusts both authorities for both. |
+| A `ca.pem` beside the genesis, added to a pool that only Quayside's connections use. **Chosen.** | No flags. The Go client keeps a pool for each chain, since [one program may open two](bugs/K12-authority-trusted-for-another-chain.md). |
 
 ## Decrees
 

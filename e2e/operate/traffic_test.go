@@ -109,7 +109,7 @@ func (tr *traffic) finish() {
 // reader returns a client of one verifier, once that has replayed a block.
 func (s *site) reader(address string, height uint64) *client.Client {
 	s.t.Helper()
-	c, err := client.New(&client.Network{Genesis: s.Genesis, Ledger: s.Ledger, Verifiers: []string{address}})
+	c, err := client.New(&client.Network{Genesis: s.Genesis, Ledger: s.Ledger, Verifiers: []string{address}, Roots: s.Roots})
 	require.NoError(s.t, err)
 	s.t.Cleanup(c.Close)
 	s.until(address+" has caught up", func() bool { return s.account(c, payee).Position.Height >= height })

@@ -23,7 +23,6 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
-	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 	"github.com/tidewell/quayside/internal/user/network"
 )
@@ -154,7 +153,7 @@ func found(o Options) (*network.Network, error) {
 	}
 	described, err := deploy.Found(o.Dir, plan)
 	if err == nil && o.TLS {
-		err = call.Trust(filepath.Join(o.Dir, network.CAFile))
+		err = described.Trust(o.Dir)
 	}
 	return described, err
 }

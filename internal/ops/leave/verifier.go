@@ -37,7 +37,7 @@ func (r *run) withVerifier(ctx context.Context, work func(context.Context) error
 	if err != nil {
 		return err
 	}
-	if r.client, err = client.New(&client.Network{Genesis: g, Ledger: r.Network.Ledger, Verifiers: []string{address}}); err != nil {
+	if r.client, err = client.New(&client.Network{Genesis: g, Ledger: r.Network.Ledger, Verifiers: []string{address}, Roots: r.Network.Roots}); err != nil {
 		return err
 	}
 	defer r.client.Close()

@@ -4,6 +4,7 @@ package network
 
 import (
 	"bytes"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -31,6 +32,8 @@ type Network struct {
 	Sequencers []string         `toml:"sequencers"`
 	Verifiers  []string         `toml:"verifiers"`
 	Gateways   []string         `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
+	// Roots are the certificate authorities that this chain's nodes may use. If nil, they are the system's.
+	Roots *x509.CertPool `toml:"-"`
 }
 
 // Takers returns the addresses of all nodes that take transactions: the sequencers, and then the gateways.
@@ -48,7 +51,7 @@ func Load(path string) (*Network, error) {
 		n.Genesis, err = home.LoadGenesis(filepath.Join(filepath.Dir(path), genesis.FileName))
 	}
 	if err == nil {
-		err = TrustCA(filepath.Dir(path))
+		err = n.Trust(filepath.Dir(path))
 	}
 	if err != nil {
 		return nil, err
@@ -56,7 +59,15 @@ func Load(path string) (*Network, error) {
 	return &n, nil
 }
 
-// TrustCA makes this process's later connections to nodes trust dir's [CAFile], if it has one.
+// Trust sets Roots by dir's [CAFile], if it has one, and also calls [TrustCA].
+func (n *Network) Trust(dir string) (err error) {
+	if n.Roots, err = call.Roots(filepath.Join(dir, CAFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return TrustCA(dir)
+}
+
+// TrustCA makes the later connections of a node or a tool trust dir's [CAFile], if it has one. Package client goes by Roots alone.
 func TrustCA(dir string) error {
 	if err := call.Trust(filepath.Join(dir, CAFile)); !errors.Is(err, os.ErrNotExist) {
 		return err

@@ -4,6 +4,7 @@ package call
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"net/http"
 	"strings"
 	"time"
@@ -47,6 +48,16 @@ func NewClient() *http.Client {
 			SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: writeTimeout, MaxReadFrameSize: 1 << 20,
 		},
 	}}
+}
+
+// NewUserClient is [NewClient] for a program that may use several chains, and over a slow line.
+// It trusts only these roots, or the system's if they are nil.
+func NewUserClient(roots *x509.CertPool) *http.Client {
+	client := NewClient()
+	transport := client.Transport.(*http.Transport)
+	transport.TLSClientConfig.RootCAs = roots
+	transport.HTTP2.MaxReadFrameSize = 16 << 10 // the least, since a frame that is still arriving counts as silence
+	return client
 }
 
 // stay follows no redirect: a node has no business sending its callers elsewhere.

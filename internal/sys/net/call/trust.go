@@ -12,27 +12,34 @@ import (
 var roots atomic.Pointer[x509.CertPool]
 
 // Trust adds the certificate authority in a PEM file to those that later calls
-// of [NewClient] accept. No other connection of the process is affected.
+// of [NewClient] accept. It is for nodes and tools, whose process serves one chain.
 func Trust(path string) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("certificate authority: %w", err)
-	}
 	for {
 		old := roots.Load()
-		var pool *x509.CertPool
-		if old != nil {
-			pool = old.Clone()
-		} else if pool, err = x509.SystemCertPool(); err != nil {
+		pool, err := withAuthority(old, path)
+		if err != nil || roots.CompareAndSwap(old, pool) {
 			return err
 		}
-		if !pool.AppendCertsFromPEM(text) {
-			return fmt.Errorf("%s holds no PEM certificate", path)
-		}
-		if roots.CompareAndSwap(old, pool) {
-			return nil
-		}
 	}
+}
+
+// Roots returns the system's roots with the certificate authority in a PEM file, for [NewUserClient].
+func Roots(path string) (*x509.CertPool, error) { return withAuthority(nil, path) }
+
+func withAuthority(old *x509.CertPool, path string) (pool *x509.CertPool, _ error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("certificate authority: %w", err)
+	}
+	if old != nil {
+		pool = old.Clone()
+	} else if pool, err = x509.SystemCertPool(); err != nil {
+		return nil, err
+	}
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return pool, nil
 }
 
 func clientTLS() *tls.Config { return &tls.Config{RootCAs: roots.Load(), MinVersion: tls.VersionTLS12} }
