@@ -2,10 +2,13 @@ package ledgerclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +21,8 @@ import (
 
 const (
 	maxCheckpointBytes = 1 << 30 // a state with 21 million balances
+	// checkpointSlack is how much a checkpoint may exceed twice the usual size.
+	checkpointSlack = 16 << 20
 	// readHedge is how long one node may take over a small answer before another is asked too.
 	readHedge = 300 * time.Millisecond
 )
@@ -123,8 +128,9 @@ func DecodeCheckpoint(g *genesis.Genesis, machines ledger.Machines, encoded []by
 // checked with [Client.CheckState]. It lets a reader that needs no old frames
 // start near the tip.
 func (c *Client) Checkpoint(ctx context.Context, machines ledger.Machines, height uint64) (Checkpoint, error) {
+	limit := c.checkpointLimit(ctx, height)
 	return first(ctx, c, every(fileHedge), func(ctx context.Context, n *node) (Checkpoint, error) {
-		encoded, err := download(ctx, c.http, n.url+"/v1/checkpoint", maxCheckpointBytes)
+		encoded, err := download(ctx, c.http, n.url+"/v1/checkpoint", limit)
 		if err != nil {
 			return Checkpoint{}, err
 		}
@@ -140,4 +146,31 @@ func (c *Client) Checkpoint(ctx context.Context, machines ledger.Machines, heigh
 		}
 		return checkpoint, c.CheckState(ctx, checkpoint.State)
 	})
+}
+
+// checkpointLimit bounds a checkpoint by what the nodes past height offer, since it can be checked only once it
+// has been decoded. If they are too few to outvote the liars, the largest may be the only true one.
+func (c *Client) checkpointLimit(ctx context.Context, height uint64) int {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	sizes := make([]int64, len(c.nodes))
+	var calls sync.WaitGroup
+	for i, n := range c.nodes {
+		calls.Go(func() {
+			if status, _ := c.status(ctx, n); status.GetHeight() <= height { // one that is down offers nothing
+				return
+			}
+			if response, err := open(ctx, c.http, n.url+"/v1/checkpoint"); err == nil {
+				sizes[i] = min(response.ContentLength, maxCheckpointBytes)
+				_ = response.Body.Close()
+			}
+		})
+	}
+	calls.Wait()
+	slices.SortFunc(sizes, func(a, b int64) int { return cmp.Compare(b, a) })
+	usual := max(sizes[0], 0)
+	if f := c.faulty(); len(sizes) > 2*f && sizes[2*f] > 0 {
+		usual = sizes[f]
+	}
+	return int(min(2*usual+checkpointSlack, maxCheckpointBytes))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -131,7 +132,10 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 	}
 	want := r.hash()
 	s.readCore(r)
-	for range r.count(8 + 1 + 4) {
+	// The shortest item is an upgrade's image. Empty ones would take many times their size.
+	items := r.count(8 + 1 + 4 + len(s.image))
+	s.inbox.waiting = slices.Grow(s.inbox.waiting, items)
+	for range items {
 		s.inbox.add(r.u64(), frame.Kind(r.u8()), bytes.Clone(r.bytes()))
 	}
 	sound := s.readBank(r) && len(s.open.Peaks) == bits.OnesCount(uint(s.open.Count))
