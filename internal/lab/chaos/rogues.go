@@ -29,7 +29,8 @@ func dishonestFaults() []fault {
 		{name: string(rogue.DoubleSigning), strike: lying(rogue.DoubleSigning, (*strike).doubleSigning)},
 		{name: string(rogue.FalseReceipts), strike: needsReferences(lying(rogue.FalseReceipts, (*strike).falseReceipts))},
 		{name: string(rogue.WrongAnswers), strike: lying(rogue.WrongAnswers, (*strike).wrongAnswers)},
-		{name: string(rogue.HurriedBlocks), strike: lying(rogue.HurriedBlocks, (*strike).hurriedBlocks)},
+		{name: string(rogue.HurriedBlocks), strike: lying(rogue.HurriedBlocks, (*strike).justWatch)},
+		{name: string(rogue.StolenTurns), strike: lying(rogue.StolenTurns, (*strike).justWatch)},
 		{name: badFramesFault, strike: needsReferences((*strike).badFrames)},
 	}
 }
@@ -151,7 +152,7 @@ func (s *strike) watchCounting(honest *ledgerclient.Client, metric string) (repo
 	return report, after - before, errors.Join(err, failed)
 }
 
-func (s *strike) hurriedBlocks(honest *ledgerclient.Client) error {
+func (s *strike) justWatch(honest *ledgerclient.Client) error {
 	s.note = s.watch(honest)
 	return nil
 }

@@ -16,7 +16,7 @@ func TestThePromisesHoldAmongCheats(t *testing.T) {
 	devnettest.Parallel(t)
 	config := Config{
 		Seed: 6, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 100, Rounds: 1, Hold: 8 * time.Second,
-		Faults: []string{"double-signing+false-receipts+wrong-answers+hurried-blocks", "bad-frames"},
+		Faults: []string{"double-signing+false-receipts+wrong-answers+hurried-blocks", "bad-frames", "stolen-turns"},
 		Dir:    t.TempDir(), Binary: devnettest.Binary(t), Progress: t.Logf,
 	}
 	result, err := Run(t.Context(), config)

@@ -40,10 +40,14 @@ const (
 	WrongAnswers Lie = "wrong-answers"
 	// HurriedBlocks proposes without the pause between blocks, and dates its votes an hour ahead.
 	HurriedBlocks Lie = "hurried-blocks"
+	// StolenTurns sends junk for honest proposers' blocks, and votes against those before they are proposed.
+	StolenTurns Lie = "stolen-turns"
 )
 
 // Lies lists them all.
-func Lies() []Lie { return []Lie{DoubleSigning, FalseReceipts, WrongAnswers, HurriedBlocks} }
+func Lies() []Lie {
+	return []Lie{DoubleSigning, FalseReceipts, WrongAnswers, HurriedBlocks, StolenTurns}
+}
 
 // Path is where a lie is begun and ended.
 func (l Lie) Path() string { return "/lies/" + string(l) }

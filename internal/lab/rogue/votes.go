@@ -35,7 +35,8 @@ const (
 type voter struct {
 	p2p.Reactor
 	*rogue
-	address types.Address
+	address    types.Address
+	validators *signed.Validators
 
 	mu     sync.Mutex
 	rounds map[round]*proposal
@@ -57,13 +58,19 @@ type proposal struct {
 }
 
 func newVoter(r *rogue, honest p2p.Reactor) *voter {
-	return &voter{Reactor: honest, rogue: r, address: addressOf(r.genesis.Validators[r.place]), rounds: map[round]*proposal{}}
+	return &voter{
+		Reactor: honest, rogue: r, address: addressOf(r.genesis.Validators[r.place]), validators: signed.NewValidators(r.genesis),
+		rounds: map[round]*proposal{},
+	}
 }
 
 func addressOf(key genesis.Address) types.Address { return cmted25519.PubKey(key[:]).Address() }
 
 func (v *voter) Receive(e p2p.Envelope) {
 	v.gather(e)
+	if step, ok := e.Message.(*cmtcons.NewRoundStep); ok {
+		v.spoil(e.Src, step)
+	}
 	v.Reactor.Receive(e)
 }
 
@@ -168,7 +175,7 @@ func (a *audience) deceived(height int64) bool {
 func (a *audience) Send(e p2p.Envelope) bool {
 	p, ours := a.gather(e)
 	if m, isVote := e.Message.(*cmtcons.Vote); isVote {
-		return a.sendVote(e, *m.Vote, p)
+		return a.withholds(m.Vote) || a.sendVote(e, *m.Vote, p)
 	}
 	if !ours || !a.deceived(p.Height) {
 		return a.Peer.Send(e)
