@@ -32,9 +32,13 @@ func (c *Client) OwnKey(ctx context.Context, public Address) (*api.Key, error) {
 	case key != nil || err != nil:
 		return key, err
 	case revoked != nil:
-		return nil, fmt.Errorf("%w belongs to key %s any more: it opened account %d, and %w", ErrNoAccount, public.Short(), revoked.Account, ErrRevoked)
+		return nil, revokedOwner(public, revoked)
 	}
 	return nil, fmt.Errorf("%w was opened with key %s; open one with a deposit, or name the account that the key was added to", ErrNoAccount, public.Short())
+}
+
+func revokedOwner(public Address, entry *api.Key) error {
+	return fmt.Errorf("%w is known to be key %s's: it opened account %d, and %w; name the account", ErrNoAccount, public.Short(), entry.Account, ErrRevoked)
 }
 
 // KeyIn returns the key-table entry with which a public key signs for an account.

@@ -48,3 +48,12 @@ func TestAStaleVerifierCannotSayThatAKeyIsGone(t *testing.T) {
 	_, err = ask(stale, &api.FindKeysResponse{})
 	require.ErrorIs(t, err, ErrNoAccount)
 }
+
+func TestNoDepositGoesToAnAccountOpenedWithARevokedKey(t *testing.T) {
+	table := keyTable{answers: make(chan *api.FindKeysResponse, 1), dry: func() { t.Error("it asked twice") }}
+	table.answers <- &api.FindKeysResponse{Keys: []*api.Key{
+		{Index: 2, Account: 2, OpenedAccount: true, Revoked: true}, {Index: 9, Account: 7, OpenedAccount: true},
+	}}
+	_, err := among(t, handler(apiconnect.NewVerifierServiceHandler(table))).DepositTo(t.Context(), nil, Address{}, 0, 1)
+	require.ErrorIs(t, err, ErrRevoked)
+}

@@ -159,6 +159,9 @@ func (o orderListCmd) Run(ctx context.Context, out *Output) error {
 		for _, order := range list.Orders {
 			lines = append(lines, fmt.Sprintf("  order %d: %s", order.Id, describeOrder(c, order.Market, order.Side, order.Lots, order.Price)))
 		}
+		if list.More {
+			lines = append(lines, "  (there are more, which are left out)")
+		}
 		return out.Result(list, "%s", orNothing(lines))
 	})
 }

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/user/network"
+)
+
+type endlessOrders struct {
+	apiconnect.UnimplementedVerifierServiceHandler
+}
+
+func (endlessOrders) ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error) {
+	return &api.ListOrdersResponse{Position: &api.Position{}, Orders: []*api.Order{{Id: 1}}, More: true}, nil
+}
+
+func TestAListOfOrdersSaysThatItIsCutShort(t *testing.T) {
+	t.Chdir(t.TempDir())
+	succeed(t, found("cluster", "--no-tls")...)
+	n, err := network.Load("cluster")
+	require.NoError(t, err)
+	_, handler := apiconnect.NewVerifierServiceHandler(endlessOrders{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(call.ChainHeader, n.Genesis.ID().String())
+		handler.ServeHTTP(w, r)
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	only := []string{server.URL}
+	require.NoError(t, (&network.Network{Genesis: n.Genesis, Ledger: only, Sequencers: only, Verifiers: only}).Save("cluster"))
+	require.Contains(t, succeed(t, "order", "list", "--network", "cluster", "--account", "0"), "there are more")
+}
