@@ -12,7 +12,7 @@ So, with up to 211 stakes, a false root is never final if a verifier keeps pace 
 **Tests.** In `game`: `TestAVerifierThatIsUpOnlyInWindowsBeatsLateLiars`, `TestAVerifierThatIsUpOnlyInWindowsBeatsAnyLiarsWhoShareItsTable`, `TestAWindowRestartsOnlyWhenNoEarlyBackerIsLeft` and
 `TestALinkIsSentAgainWhenItsWindowRestarts`. Each fails without the rule. The simulator checks it after every block.
 
-**Cost.** A verifier that backs after block 73 can wait a second window. The bound for one batch doubles, to 60,748 blocks. With no verifier up, each bond that a liar gives up buys a window.
+**Cost.** A verifier that backs after block 73 can wait a second window. The bound for one batch doubles, to 60,748 blocks. With no verifier up, each bond that a liar gives up buys a window, which is [PC2](PC2-restarts-outlast-the-bound.md).
 
 **What is left.** [GM1](GM1-verifier-leaves-for-good.md): nobody comes back for the new window. [GM2](GM2-crowd-outlasts-the-window.md): more than 211 stakes.
 

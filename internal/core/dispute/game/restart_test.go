@@ -229,3 +229,19 @@ func TestAVerifierThatIsUpOnlyInWindowsBeatsMoreLiarsThanOneTableSeats(t *testin
 		newWatch(t, game.DefaultParams(), 1, visits...).play()
 	})
 }
+
+// Each newcomer may be the honest one, so it must win, and may be lying, so it must get a window.
+func TestADisputeEndsWithinTheBoundThoughNoVerifierStays(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "PC2", Symptom: "undecided after the bound"}, func(t *testing.T) {
+		p := game.DefaultParams()
+		g := newTable(t, p, 1)
+		g.balances[lia] = uint64(p.Tables.Stakes) * p.MinBond
+		for tag := uint32(0); g.Final().Batch == 0; g.end() {
+			if fork, open := g.Fork(1, g.Final().Root); !open || g.Height()+2 == fork.Opened+p.Window {
+				g.apply(lia, g.chainOf(tag, merkle.Leaf(fmt.Append(nil, tag))))
+				tag++
+			}
+			require.LessOrEqual(t, g.Height(), 2+p.Bound(), "undecided after the bound, with %d false roots", tag)
+		}
+	})
+}

@@ -46,7 +46,7 @@ func (o *Overtime) Tell() *api.Overtime {
 	return &api.Overtime{
 		Batch: o.Batch, SinceHeight: o.Since, DecidedByHeight: o.DecidedBy,
 		LiveRoots: uint32(o.LiveRoots), LiveStakes: uint32(o.Live), Duels: uint32(o.Duels),
-		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest.",
+		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest if a verifier keeps playing.",
 			o.Batch, o.Since, why, o.DecidedBy),
 	}
 }
