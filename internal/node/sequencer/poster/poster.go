@@ -33,6 +33,8 @@ const (
 	// A follower posts for helpBlocks once helpAfter blocks have taken nothing.
 	helpAfter  = 2
 	helpBlocks = 30
+	// haltBlocks is how many block times without a block make a halt, and how often whole chunks then go again.
+	haltBlocks = 2
 
 	minRetry    = 100 * time.Millisecond
 	sendTimeout = 10 * time.Second
@@ -54,6 +56,7 @@ type Poster struct {
 	key       ed25519.PrivateKey
 	head      *posted.Head
 	sent      backlog.Link // the last chunk that the ledger's nodes have been given
+	sentAt    time.Time    // when they were last given all that waits
 	passed    int          // blocks in a row that took no chunk, though one was waiting
 	helpUntil uint64
 
@@ -126,8 +129,13 @@ func (p *Poster) post(ctx context.Context, log *backlog.Log, head *posted.Head) 
 	if !p.Leading() && head.Height >= p.helpUntil {
 		return nil
 	}
-	if _, kept := log.After(p.sent); !kept {
+	// In a halt no block shows what a validator lacks, and its queue soon drops what it was away for.
+	halted := min(time.Since(head.Seen), time.Since(p.sentAt)) > haltBlocks*p.Genesis.BlockTime()
+	if _, kept := log.After(p.sent); !kept || halted {
 		p.sent = backlog.Link{}
+	}
+	if p.sent == (backlog.Link{}) {
+		p.sentAt = time.Now()
 	}
 	var size backlog.Size
 	var txs [][]byte
