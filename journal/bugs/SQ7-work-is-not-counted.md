@@ -6,8 +6,9 @@ Status: fixed
 
 **Cause.** Shares and the gate's foresight counted signatures and bytes, and never work.
 
-**Fix.** A transaction counts for its largest share of any of a block's caps.
+**Fix.** A transaction counts for its largest share of any of a block's caps. That alone still refused 45 of the modest user's 78 attempts,
+since three gates each let two blocks through at once. So from three blocks of backlog the leader also refuses keys that have lately had much.
 
-**Test.** `TestABurstOfWorkIsNotTakenWhole` in `intake`.
+**Tests.** `TestABurstOfWorkIsNotTakenWhole` in `intake`, and `TestBurstsThroughSeveralGatesLeaveRoomForAModestUser` in `leader`.
 
-**Cost.** The gate reads each transaction's operations once more, also for those that it refuses.
+**Cost.** The gate reads each transaction's operations once more, also for those that it refuses. Bursts under some 256 keys can still fill the last block of the backlog.

@@ -57,6 +57,7 @@ func (d *doubts) pace(height uint64, unposted, block backlog.Size, now time.Time
 type traits struct {
 	doubtful, trades bool
 	makes            int
+	work             uint32 // before any fill
 }
 
 func isTrade(op *frame.Op) bool { return op.Kind == frame.PlaceOrder || op.Kind == frame.CancelAll }
@@ -68,6 +69,7 @@ func (d *doubts) unposted(index, posted uint64) bool {
 func (d *doubts) traitsOf(lastBlock uint64, ops frame.OpReader) traits {
 	t := traits{doubtful: lastBlock > d.head && lastBlock <= d.near}
 	for op := (frame.Op{}); ops.Next(&op); {
+		t.work = min(t.work+exchange.WorkOf(&op), frame.TxWork)
 		switch op.Kind {
 		case frame.Transfer:
 			t.doubtful = t.doubtful || d.unposted(op.Account, d.accounts)
@@ -94,16 +96,7 @@ func (d *doubts) note(t traits, ticket uint64) {
 	}
 }
 
-// admits notes a transaction that is to have ticket, unless it must be refused for now.
-func (d *doubts) admits(data []byte, ticket uint64) bool {
-	tx, _ := frame.ParseTx(data) // the gate has parsed it
-	t := d.traitsOf(tx.LastBlock, tx.OpReader())
-	if t.doubtful && d.trades*d.apart > apartShare {
-		return false
-	}
-	d.note(t, ticket)
-	return true
-}
+func (d *doubts) refuses(t traits) bool { return t.doubtful && d.trades*d.apart > apartShare }
 
 // mark notes the inbox's items, which go before ticket and cannot be refused.
 func (d *doubts) mark(items []ledger.InboxItem, ticket uint64) {

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
 
@@ -154,13 +157,18 @@ func (s *session) decide(tx *job.Tx, first bool) job.Answer {
 		return job.Answer{Verdict: job.Used}
 	case s.refusal != job.NoRefusal:
 		return job.Answer{Verdict: s.refusal}
-	case s.sequences.tickets.next > s.lastTicket:
+	case s.sequences.tickets.next > s.lastTicket, s.bursts.refuses(tx.Key):
 		return job.Answer{Verdict: job.Overloaded}
 	case tx.Sequence > next:
 		return job.Answer{Verdict: job.Gap, Number: next}
-	case !s.doubts.admits(tx.Bytes, s.sequences.tickets.next):
+	}
+	parsed, _ := frame.ParseTx(tx.Bytes) // the gate has parsed it
+	traits := s.doubts.traitsOf(parsed.LastBlock, parsed.OpReader())
+	if s.doubts.refuses(traits) {
 		return job.Answer{Verdict: job.Overloaded}
 	}
+	s.doubts.note(traits, s.sequences.tickets.next)
+	s.bursts.add(tx.Key, backlog.Size{Bytes: len(tx.Posted()), Load: ledger.Load{Signatures: 1, Work: uint64(traits.work)}})
 	s.drafter.add(tx)
 	return job.Answer{Verdict: job.Accepted, Number: s.sequences.accept(slot{tx.Key, tx.Sequence}, tx.Posted())}
 }

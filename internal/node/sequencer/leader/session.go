@@ -36,6 +36,7 @@ type session struct {
 	sequences  *sequences
 	parking    parking
 	doubts     doubts
+	bursts     bursts
 	head       *posted.Head // the last that was acted on
 	ran        *posted.Head // when the posted state was last read
 	refusal    job.Verdict  // for this batch's new transactions
@@ -143,6 +144,7 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 			s.doubts.look(log.PostedBy(ran.Height), posted)
 		})
 	}
+	s.bursts.begin(s.sequences.tickets.next-1, log, s.head.Room.Block)
 	s.doubts.pace(s.head.Height, log.Size, s.head.Room.Block, now)
 	if next.inbox > 0 {
 		s.doubts.mark(s.head.Inbox, s.sequences.tickets.next)
@@ -172,6 +174,7 @@ func (s *session) follow(next *batch) (own bool) {
 		recorded = s.head.Chunk.Number
 	}
 	s.head, next.room = head, &head.Room
+	s.bursts.fade()
 	// A frame larger than a chunk would leave much of a small block empty.
 	s.drafter.most = min(frame.MaxSignatures, head.Room.Chunk.Signatures)
 	if len(head.Inbox) > 0 && !head.Pausing {
