@@ -15,6 +15,7 @@ import (
 
 // Three gates have each let two blocks' work through, since none knew of the others'.
 func TestBurstsThroughSeveralGatesLeaveRoomForAModestUser(t *testing.T) {
+	t.Parallel()
 	g, population := roomyGenesis(), workload.NewPopulation(1, 5)
 	g.BlockMillis, g.Limits.InboxWork, g.Limits.BlockWork = 100, frame.TxWork, 1<<17
 	r := startRig(t, g, population, false)

@@ -62,8 +62,10 @@ var openAccount = frame.Op{Kind: frame.OpenAccount, PublicKey: workload.NewPopul
 
 // The preview takes a user's money for gone, and so its buy for unfunded. In the block, the buy sweeps the user's own orders.
 func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
+	t.Parallel()
 	for _, trick := range []string{"a payee in the block that opens it", "a payment that expires"} {
 		t.Run(trick, func(t *testing.T) {
+			t.Parallel()
 			const user, victim, payee, orders = 1, 2, 3, 200
 			r, sign := doubtRig(t, 1<<14)
 			market := workload.Markets()[0]
@@ -101,6 +103,7 @@ func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
 
 // A user must not be able to have the blocks of a busy chain filled with small frames.
 func TestWhatIsInDoubtWaitsWhileTradesAreTooManyToKeepApart(t *testing.T) {
+	t.Parallel()
 	r, sign := doubtRig(t, 1<<9)
 	to := func(account uint64) frame.Op { return frame.Op{Kind: frame.Transfer, Account: account, Amount: 1} }
 	var trades [][]byte

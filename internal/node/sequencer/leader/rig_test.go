@@ -115,7 +115,8 @@ func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population,
 		network := must(peer.New(p.Name, validatortest.Key(p.Name), peers, "rig"))
 		n := &rigNode{replica: backlog.NewReplica(check), blocks: make(chan []*ledger.Data, 64)}
 		n.member = must(replication.Open(replication.Options{Dir: filepath.Join(dir, p.Name), Network: network, Machine: n.replica,
-			KeptEntries: replication.DefaultKeptEntries, Fitness: func() uint64 { return 1 }, Epochs: noEpochs{}, Stop: check, Log: log}))
+			LeastTimeout: 3 * time.Second, // the rig cannot go on after an election, so a busy machine must cause none
+			KeptEntries:  replication.DefaultKeptEntries, Fitness: func() uint64 { return 1 }, Epochs: noEpochs{}, Stop: check, Log: log}))
 		n.view = posted.New(posted.Options{Genesis: g, Ledger: atTip{}, Replica: n.replica,
 			Path: filepath.Join(dir, p.Name, "checkpoint"), Stop: check, Log: log})
 		n.preview = preview.New(g.ID(), n.view, n.replica)
