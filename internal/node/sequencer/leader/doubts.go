@@ -13,7 +13,8 @@ import (
 
 // A frame's work is one pool, so a trade that needs more than the preview foresaw takes it from those behind it.
 // A user can mislead the preview with a transaction whose outcome depends on which block takes it: one that
-// names an account or a key that is still unposted, or whose last block is near. Such a transaction is in doubt.
+// names an account or a key that is still unposted, or whose last block is near, or an order just before
+// trade reopens. Such a transaction is in doubt.
 // Until its block has been compared with the preview, no key's transaction follows another key's trade in a frame.
 
 const (
@@ -32,6 +33,7 @@ type doubts struct {
 	makers     []uint64
 	head, near uint64 // a last block above the first and through the second is near
 	inbox      uint64 // the last item seen
+	tradesFrom uint64 // the first block in which orders trade
 
 	trades float64 // transactions, in about the last block time
 	at     time.Time
@@ -44,6 +46,7 @@ type doubts struct {
 func (d *doubts) look(ran uint64, posted exchange.View) {
 	made, _ := slices.BinarySearch(d.makers, ran+1)
 	d.makers, d.accounts, d.keys = d.makers[made:], posted.AccountCount(), posted.KeyCount()
+	d.tradesFrom = posted.TradesFrom()
 }
 
 // pace is given the ledger's height, and what waits for how much room.
@@ -75,6 +78,8 @@ func (d *doubts) traitsOf(lastBlock uint64, ops frame.OpReader) traits {
 			t.doubtful = t.doubtful || d.unposted(op.Account, d.accounts)
 		case frame.RevokeKey:
 			t.doubtful = t.doubtful || d.unposted(op.Key, d.keys)
+		case frame.PlaceOrder:
+			t.trades, t.doubtful = true, t.doubtful || d.tradesFrom > d.head+1 && d.tradesFrom <= d.near
 		case frame.OpenAccount, frame.AddKey:
 			t.makes++
 		default:
