@@ -18,5 +18,6 @@ An inbox item that is in doubt cannot be refused, so its sender can hold trades 
 
 **What is left.** The preview can still be wrong through a fault that no user chooses: a stall that lets orders expire, an overdue inbox item, a payout that frees a full outbox, or a new leader,
 who does not know the last one's doubts. Only work declared for each transaction would end that, which changes the frame format.
+`TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer` shows it, as a known bug.
 
 **Rejected.** Refusing all that is in doubt would end short expiries. Keeping apart only the user's own account fails, since a cancel that expires leaves orders for anybody to sweep.

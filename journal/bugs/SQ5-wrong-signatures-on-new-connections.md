@@ -13,3 +13,4 @@ Status: partly fixed
 **Cost.** A new connection's first requests are checked in smaller batches. A client with the wrong key may hear `OVERLOADED` for part of a large request before it hears `BAD_SIGNATURE`.
 
 **What is left.** A stranger who sends good, spent signatures faster than a quarter of the cores can check them still fills that lane.
+`TestReplaysOnNewConnectionsLeaveRoomForANewUser` shows it, as a known bug.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // order has one request decided.
@@ -60,45 +61,57 @@ func doubtRig(t *testing.T, blockFrames int) (r *rig, sign func(key, sequence, l
 
 var openAccount = frame.Op{Kind: frame.OpenAccount, PublicKey: workload.NewPopulation(1, doubtAccounts).PublicKey(1)}
 
-// The preview takes a user's money for gone, and so its buy for unfunded. In the block, the buy sweeps the user's own orders.
+const spoiled = "another user's transfers had no effect"
+
+// mislead has the preview take a user's money for gone, and so its buy for unfunded. The payment is to an account
+// that has just been opened or, if it has a life in blocks, expires. In the block, the buy sweeps the user's own orders.
+func mislead(t *testing.T, life uint64) {
+	const user, victim, payee, orders = 1, 2, 3, 200
+	r, sign := doubtRig(t, 1<<14)
+	market := workload.Markets()[0]
+	balance := func(account uint64, asset uint8) (b exchange.Balance) {
+		r.leader.view.Read(func(posted exchange.View) { b = posted.Balance(account, asset) })
+		return b
+	}
+	var sells []frame.Op
+	for id := range uint32(orders) {
+		sells = append(sells, frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, OrderID: id, Price: 1000, Lots: 1})
+	}
+	r.post(t, sign(user, 0, 0, sells...))
+	held, before := balance(user, market.Base).Held, balance(payee, 0).Available
+
+	pay := frame.Op{Kind: frame.Transfer, Account: payee, Amount: 1}
+	buy := frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel, OrderID: orders, Price: 1000, Lots: orders}
+	r.inOneBlock(t, int(life), func(height uint64) {
+		drain, lastBlock := frame.Op{Kind: frame.Transfer, Account: doubtAccounts, Asset: market.Quote, Amount: balance(user, market.Quote).Available}, uint64(0)
+		if life > 0 {
+			drain.Account, lastBlock = 0, height+life
+		}
+		r.order(t, sign(4, 0, 0, openAccount))
+		r.order(t, sign(user, 1, lastBlock, drain))
+		r.order(t, sign(user, 2, 0, buy), sign(victim, 0, 0, pay), sign(victim, 1, 0, pay), sign(victim, 2, 0, pay))
+	})
+	require.Less(t, balance(user, market.Base).Held, held, "the preview was not misled")
+	require.Equal(t, before+3, balance(payee, 0).Available, spoiled)
+
+	for n := uint64(0); len(r.post(t, sign(5, n, 0, frame.Op{Kind: frame.CancelAll}), sign(6, n, 0, pay))) > 1; n++ {
+		require.Less(t, n, uint64(200), "trades are kept apart for good")
+	}
+}
+
 func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
 	t.Parallel()
-	for _, trick := range []string{"a payee in the block that opens it", "a payment that expires"} {
+	for trick, life := range map[string]uint64{"a payee in the block that opens it": 0, "a payment that expires": 1} {
 		t.Run(trick, func(t *testing.T) {
 			t.Parallel()
-			const user, victim, payee, orders = 1, 2, 3, 200
-			r, sign := doubtRig(t, 1<<14)
-			market := workload.Markets()[0]
-			balance := func(account uint64, asset uint8) (b exchange.Balance) {
-				r.leader.view.Read(func(posted exchange.View) { b = posted.Balance(account, asset) })
-				return b
-			}
-			var sells []frame.Op
-			for id := range uint32(orders) {
-				sells = append(sells, frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, OrderID: id, Price: 1000, Lots: 1})
-			}
-			r.post(t, sign(user, 0, 0, sells...))
-			held, before := balance(user, market.Base).Held, balance(payee, 0).Available
-
-			pay := frame.Op{Kind: frame.Transfer, Account: payee, Amount: 1}
-			buy := frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel, OrderID: orders, Price: 1000, Lots: orders}
-			r.inOneBlock(t, 1, func(height uint64) {
-				drain, lastBlock := frame.Op{Kind: frame.Transfer, Account: doubtAccounts, Asset: market.Quote, Amount: balance(user, market.Quote).Available}, uint64(0)
-				if trick == "a payment that expires" {
-					drain.Account, lastBlock = 0, height+1
-				}
-				r.order(t, sign(4, 0, 0, openAccount))
-				r.order(t, sign(user, 1, lastBlock, drain))
-				r.order(t, sign(user, 2, 0, buy), sign(victim, 0, 0, pay), sign(victim, 1, 0, pay), sign(victim, 2, 0, pay))
-			})
-			require.Less(t, balance(user, market.Base).Held, held, "the preview was not misled")
-			require.Equal(t, before+3, balance(payee, 0).Available)
-
-			for n := uint64(0); len(r.post(t, sign(5, n, 0, frame.Op{Kind: frame.CancelAll}), sign(6, n, 0, pay))) > 1; n++ {
-				require.Less(t, n, uint64(200), "trades are kept apart for good")
-			}
+			mislead(t, life)
 		})
 	}
+}
+
+func TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ3", Symptom: spoiled}, func(t *testing.T) { mislead(t, 10) })
 }
 
 // A user must not be able to have the blocks of a busy chain filled with small frames.
