@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,30 +37,45 @@ func (w *world) outputsSpareKeys(t *testing.T) {
 	w.wantPaidOnce(t, since, nil)
 }
 
+// changeKeys runs a command, and waits until every verifier shows its effect, since the next may ask any.
+func (w *world) changeKeys(t *testing.T, line string, wants ...string) {
+	t.Helper()
+	w.run(t, 0, line, wants...)
+	now := w.now(t)
+	for _, verifier := range w.cluster.Verifiers {
+		network := *w.cluster.Network
+		network.Verifiers = []string{verifier}
+		reader := must(client.New(&network))(t)
+		for must(reader.Position(w.ctx))(t).Transactions < now {
+			time.Sleep(10 * time.Millisecond)
+		}
+		reader.Close()
+	}
+}
+
 func (w *world) keyAddedAgain(t *testing.T) {
 	bot, heir := w.run(t, 0, "key new bot.key"), w.run(t, 0, "key new heir.key")
-	w.run(t, 0, "key add --key 1.key --full-rights "+bot)
-	w.run(t, 0, "key add --key 1.key "+heir)
+	w.changeKeys(t, "key add --key 1.key --full-rights "+bot)
+	w.changeKeys(t, "key add --key 1.key "+heir)
 	for line, cause := range map[string]string{
 		bot: "already has full rights", w.run(t, 0, "key show 1.key"): "already has full rights",
 		"--full-rights " + heir: "already has the right to trade",
 	} {
 		w.run(t, 2, "key add --key 1.key "+line, cause)
 	}
-	w.run(t, 0, "key revoke --key 1.key "+bot)
-	w.run(t, 0, "key add --key 1.key "+bot, "and no other")
+	w.changeKeys(t, "key revoke --key 1.key "+bot)
+	w.changeKeys(t, "key add --key 1.key "+bot, "and no other")
 	w.run(t, 5, "transfer --key bot.key --account 1 --to 10 1 USD", "not_allowed")
 }
 
 func (w *world) depositsForOtherKeys(t *testing.T) {
 	const deposit = "deposit --from .quayside/faucet.key 7 USD --key "
-	w.run(t, 0, "key add --key 2.key "+w.run(t, 0, "key new trader.key"))
+	w.changeKeys(t, "key add --key 2.key "+w.run(t, 0, "key new trader.key"))
 	w.run(t, 2, deposit+"trader.key", "--account 2", "--open")
 
-	w.run(t, 0, "key add --key 4.key --full-rights "+w.run(t, 0, "key new successor.key"))
-	w.run(t, 0, "key revoke --key successor.key --account 4 "+w.run(t, 0, "key show 4.key"))
+	w.changeKeys(t, "key add --key 4.key --full-rights "+w.run(t, 0, "key new successor.key"))
+	w.changeKeys(t, "key revoke --key successor.key --account 4 "+w.run(t, 0, "key show 4.key"))
 	w.run(t, 8, deposit+"4.key --open", "was revoked")
-	w.sync(t)
 	_, err := w.DepositTo(w.ctx, w.cluster.Faucet, client.AddressOf(keyOf(carrier)), usd, 700)
 	require.ErrorIs(t, err, client.ErrRevoked)
 

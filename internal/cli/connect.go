@@ -111,12 +111,13 @@ func (f accountFlags) account(ctx context.Context, c *client.Client) (uint64, er
 }
 
 // catchUp makes later reads include the ledger's newest block. A verifier may be a few blocks behind and not stale,
-// which is too far to conclude that a key was never added or revoked.
+// which is too far to conclude that a key was never added.
 func catchUp(ctx context.Context, c *client.Client, public client.Address) error {
+	const ledgerLag = 2 // the ledger's own answer may be this many blocks old
 	ledger, err := c.LedgerAccount(ctx, public)
 	for err == nil {
 		var at *api.Position
-		if at, err = c.Position(ctx); err != nil || at.Height >= ledger.Height {
+		if at, err = c.Position(ctx); err != nil || at.Height >= ledger.Height+ledgerLag {
 			break
 		} else if !clock.Sleep(ctx, min(c.Genesis().BlockTime()/4, 100*time.Millisecond)) {
 			err = context.Cause(ctx)

@@ -109,13 +109,12 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 
 // checkOwner refuses to open an account unasked for a key that was given limited rights elsewhere, or has lost them.
 func (d depositCmd) checkOwner(ctx context.Context, c *client.Client, public client.Address) error {
-	if err := catchUp(ctx, c, public); err != nil {
-		return err
-	}
 	if _, err := c.OwnKey(ctx, public); !errors.Is(err, client.ErrNoAccount) || errors.Is(err, client.ErrRevoked) {
 		return err
 	} else if d.Open {
 		return nil
+	} else if err := catchUp(ctx, c, public); err != nil {
+		return err
 	}
 	added, err := c.FindKey(ctx, public, func(key *api.Key) bool { return !key.OpenedAccount })
 	if added == nil {

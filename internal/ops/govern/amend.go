@@ -13,7 +13,7 @@ import (
 
 // State returns the ledger's present state, checked against the validators' signatures.
 func (l Ledger) State(ctx context.Context) (*ledger.State, error) {
-	at, err := l.Cursors(ctx)
+	at, err := l.current(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -41,6 +42,25 @@ func (l Ledger) Cursors(ctx context.Context) (*api.LedgerGetCursorsResponse, err
 	}
 }
 
+// current returns cursors that show all that was in a block when it was called. Plain ones may be a block or two old.
+func (l Ledger) current(ctx context.Context) (*api.LedgerGetCursorsResponse, error) {
+	for patience := time.Second; ; patience = min(2*patience, time.Minute) {
+		brief, cancel := context.WithTimeout(ctx, patience) // a roll call waits for silent nodes
+		fresh, err := l.Client.FreshHeight(brief)
+		cancel()
+		for err == nil {
+			at, err := l.Cursors(ctx)
+			if err != nil || at.Height >= fresh.Height {
+				return at, err
+			}
+			clock.Sleep(ctx, l.Genesis.BlockTime()/4)
+		}
+		if !clock.Sleep(ctx, l.Genesis.BlockTime()) {
+			return nil, err
+		}
+	}
+}
+
 // Rotate replaces the posting key with next, and reports whether it had to: an earlier attempt may have.
 func (l Ledger) Rotate(ctx context.Context, current ed25519.PrivateKey, next genesis.Address) (changed bool, _ error) {
 	own := genesis.Address(keyfile.Public(current))
@@ -49,7 +69,7 @@ func (l Ledger) Rotate(ctx context.Context, current ed25519.PrivateKey, next gen
 	} else if err := devkeys.Check(l.Genesis, next); err != nil {
 		return false, err
 	}
-	at, err := l.Cursors(ctx)
+	at, err := l.current(ctx)
 	if err != nil || bytes.Equal(at.Operator, next[:]) {
 		return false, err
 	} else if !bytes.Equal(at.Operator, own[:]) {
@@ -78,7 +98,7 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 	if len(decree.Votes) < l.Genesis.Quorum() {
 		return false, fmt.Errorf("the decree has %d votes, and needs %d of the %d validators'", len(decree.Votes), l.Genesis.Quorum(), len(l.Genesis.Validators))
 	}
-	at, err := l.Cursors(ctx)
+	at, err := l.current(ctx)
 	if err != nil {
 		return false, err
 	}
