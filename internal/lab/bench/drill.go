@@ -179,7 +179,7 @@ func (c *DrillConfig) run(ctx context.Context, cluster *devnet.Cluster, populati
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	ctx, stop := context.WithCancel(ctx)
-	w := &drillWatch{ctx: ctx, tasks: tasks, cluster: cluster, operator: operator, progress: c.Progress}
+	w := &drillWatch{ctx: ctx, tasks: tasks, cluster: cluster, operator: operator, delay: c.Delay, progress: c.Progress}
 	w.Seed, w.Attack, w.Caps, w.Floor = c.Seed, c.Hostile.Attack, g.Limits.AtCaps(), g.Limits.AtFloor()
 	attack.eachStep = w.block
 	tasks.Go(func() error {

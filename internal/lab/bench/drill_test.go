@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -41,4 +42,13 @@ func TestADrillFailsWithUnderAThirdOfTheClockToSpare(t *testing.T) {
 	require.NoError(t, r.err(159))
 	r.HonestClockMaxBlocks++
 	require.ErrorContains(t, r.err(159), "used 107 blocks")
+}
+
+func TestADrillKillsItsVerifierOnlyOnceTheLiarsHaveCome(t *testing.T) {
+	p, w := game.DefaultParams(), &drillWatch{delay: 280}
+	w.Blocks = 290
+	require.False(t, w.timeToKill(0, p))
+	require.True(t, w.timeToKill(p.Splits-1, p))
+	w.Blocks = 280 + 250
+	require.True(t, w.timeToKill(0, p))
 }

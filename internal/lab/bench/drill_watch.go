@@ -86,6 +86,7 @@ type drillWatch struct {
 	tasks    *errgroup.Group
 	cluster  *devnet.Cluster // with no nodes, if they are not the drill's own
 	operator *drillOperator
+	delay    uint64 // of the liars
 	progress func(format string, args ...any)
 
 	killed  bool
@@ -115,9 +116,7 @@ func (w *drillWatch) block(r *referee, v *ledgerView) {
 		w.progress("Block %d: blocks are %.0f%% full, and %d were high. The verifier is %d behind, has braked through %d, and has used %d of its clock.",
 			now, 100*w.Fill, w.HighBlocks, lag, v.Game().BrakedThrough(), r.HonestClockMaxBlocks)
 	}
-	// The duels are then inside their frames, so the verifier must rebuild every witness.
-	p := v.Game().Params()
-	if !w.killed && (r.deepest >= p.Splits-1 || uint64(w.Blocks) >= p.Window*5/6) {
+	if !w.killed && w.timeToKill(r.deepest, v.Game().Params()) {
 		w.killed = true
 		if nodes := w.cluster.Of(deploy.Verifier); len(nodes) > 0 {
 			w.progress("Block %d: killing the verifier, %d moves into %d duels.", now, r.HonestMoves, r.HonestDuelsMax)
@@ -126,6 +125,12 @@ func (w *drillWatch) block(r *referee, v *ledgerView) {
 			w.progress("Block %d: kill the verifier now, and start it again.", now)
 		}
 	}
+}
+
+// timeToKill waits until duels are inside their frames, so that the verifier must rebuild
+// every witness. If the liars never go so deep, it waits for most of a window after they come.
+func (w *drillWatch) timeToKill(deepest int, p game.Params) bool {
+	return deepest >= p.Splits-1 || uint64(w.Blocks) >= w.delay+p.Window*5/6
 }
 
 func (w *drillWatch) measure(v *ledgerView, had *nextBlock) {
