@@ -34,7 +34,7 @@ func nextRelease(t *testing.T) (binary string) {
 	}
 	const transfer = "func (x *exchange) transfer(op *frame.Op) Outcome {\n"
 	edit("internal/core/exchange/edition.go", fmt.Sprint("const Edition = ", exchange.Edition), fmt.Sprint("const Edition = ", exchange.Edition+1))
-	edit("internal/core/exchange/balance.go", transfer, fmt.Sprintf("%sif x.params.edition > %d && !x.payFee(1) { return InsufficientFunds }\n", transfer, exchange.Edition))
+	edit("internal/core/exchange/balance.go", transfer, fmt.Sprintf("%sif x.params.edition > %d && !x.pay(x.account, FeeAccount, FeeAsset, 1, ByFee) { return InsufficientFunds }\n", transfer, exchange.Edition))
 	build := exec.CommandContext(t.Context(), "sh", "-ec", `
 		cp ../../go.mod ../../go.sum "$0"; cd "$0/internal/core/machine"
 		cp guest.img retired/images/$1.img; cp guest.sym retired/images/$1.sym

@@ -154,7 +154,7 @@ func (c *initCmd) found(ctx context.Context, plan deploy.Plan) (*network.Network
 	if err != nil {
 		return nil, err
 	}
-	if plan.Accounts == nil { // account 0 takes the fees
+	if plan.Accounts == nil { // the treasury has account 0
 		plan.Accounts = slices.Values([]exchange.OpeningAccount{{PublicKey: keyfile.Public(treasury)}})
 	}
 	plan.Treasury.Address = keyfile.Public(treasury)

@@ -1,9 +1,9 @@
 package exchange
 
-// checkNewKey says whether a public key can join the key table.
-func (x *exchange) checkNewKey(public *[32]byte, opensAccount bool) Outcome {
+// checkNewAccount says whether a public key can open an account.
+func (x *exchange) checkNewAccount(public *[32]byte) Outcome {
 	switch {
-	case x.counters.keys >= x.params.room.NewKeys || opensAccount && x.counters.accounts >= MaxAccounts:
+	case x.counters.keys >= x.params.room.NewKeys || x.counters.accounts >= MaxAccounts:
 		return StateFull
 	case !x.host.UsableKey(public):
 		return BadKey
@@ -12,7 +12,7 @@ func (x *exchange) checkNewKey(public *[32]byte, opensAccount bool) Outcome {
 }
 
 func (x *exchange) openAccount(public *[32]byte) Outcome {
-	if outcome := x.checkNewKey(public, true); outcome != OK {
+	if outcome := x.checkNewAccount(public); outcome != OK {
 		return outcome
 	}
 	if !x.payFee(x.params.fees.OpenAccount) {
@@ -24,11 +24,31 @@ func (x *exchange) openAccount(public *[32]byte) Outcome {
 	return OK
 }
 
-func (x *exchange) addKey(public *[32]byte, tradeOnly bool) Outcome {
-	if outcome := x.checkNewKey(public, false); outcome != OK {
-		return outcome
+// Keys are never freed, so from edition 1 a full table has spare ones, with which owners can still
+// replace theirs. They come in [feeDoublings] lots, of spareKeys for each whole perKeys in the table.
+const spareKeys, perKeys = 1 << 8, 1 << 16
+
+// keyFee returns the price of another key for an account, if there is room. It doubles
+// with each lot of spare keys, so whoever raises it pays it thousands of times.
+func (x *exchange) keyFee() (fee uint64, room bool) {
+	fee, limit := x.params.fees.AddKey, x.params.room.NewKeys
+	if x.counters.keys < limit {
+		return fee, true
 	}
-	if !x.payFee(x.params.fees.AddKey) {
+	taken, lot := x.counters.keys-limit, limit/perKeys*spareKeys
+	if x.params.edition == 0 || taken >= lot*feeDoublings || fee>>(64-feeDoublings) != 0 {
+		return 0, false
+	}
+	return max(fee, 1) << (taken / lot), true
+}
+
+func (x *exchange) addKey(public *[32]byte, tradeOnly bool) Outcome {
+	switch fee, room := x.keyFee(); {
+	case !room:
+		return StateFull
+	case !x.host.UsableKey(public):
+		return BadKey
+	case !x.payFee(fee):
 		return x.lacksFee()
 	}
 	x.appendKey(x.account, public, tradeOnly)

@@ -38,7 +38,7 @@ func TestATradingKeyOnlyTrades(t *testing.T) {
 	x := open(t)
 	x.expect(exchange.OK, 1, addKey(true))
 	require.Equal(t, []exchange.Key{{Index: 4, PublicKey: goodKey(), Account: 1, TradeOnly: true}}, x.log.Keys)
-	require.EqualValues(t, funds+testFees.AddKey, x.Balance(exchange.FeeAccount, usd).Available)
+	require.EqualValues(t, funds-testFees.AddKey, x.Balance(1, usd).Available)
 
 	x.expect(exchange.OK, 4, buy(1, 1, 1), cancel(1), cancelAll(frame.AllMarkets))
 	x.expect(exchange.NotAllowed, 4, pay(2, usd, 1), withdraw(usd, 1), addKey(false), openAccount(), revoke(1))

@@ -144,8 +144,18 @@ func (x *exchange) lacksFee() Outcome {
 	return InsufficientFee
 }
 
+// payFee takes the price of a key, or of a place in crowded books. Edition 0 gives it to [FeeAccount].
 func (x *exchange) payFee(fee uint64) bool {
-	return fee == 0 || x.pay(x.account, FeeAccount, FeeAsset, fee, ByFee)
+	if fee != 0 && x.params.edition == 0 {
+		return x.pay(x.account, FeeAccount, FeeAsset, fee, ByFee)
+	}
+	return x.burn(fee)
+}
+
+// burn takes a fee, if the signer affords it, and gives it to nobody. Each fee is the
+// price of some room, and whoever got it back could fill every node's memory at no cost.
+func (x *exchange) burn(fee uint64) bool {
+	return fee == 0 || x.debit(x.account, NoAccount, FeeAsset, fee, ByFee)
 }
 
 func (x *exchange) transfer(op *frame.Op) Outcome {

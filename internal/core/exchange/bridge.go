@@ -29,7 +29,7 @@ func (x *exchange) deposit(item *frame.DepositItem) Outcome {
 		x.findOpener(&o, &item.PublicKey)
 	}
 	creditable := item.Account < uint64(x.counters.usableAccounts) ||
-		byKey && (o.live || x.checkNewKey(&item.PublicKey, true) == OK)
+		byKey && (o.live || x.checkNewAccount(&item.PublicKey) == OK)
 	if !creditable || !x.addToTotal(item.Asset, item.Amount) {
 		x.clearPaid()
 		x.appendWithdrawal(&item.Refund, item.Asset, item.Amount)
@@ -110,15 +110,6 @@ func (x *exchange) waiveFee(op *frame.Op) bool {
 	*waived |= asset
 	x.storeAnnex(&extra, x.account)
 	return true
-}
-
-// burn takes a fee that the signer affords, and gives it to nobody. A payout can
-// add an account to the ledger for good. If its fee went to [FeeAccount], the
-// operator could fill every ledger node's memory at no cost.
-func (x *exchange) burn(fee uint64) {
-	if fee > 0 {
-		x.debit(x.account, NoAccount, FeeAsset, fee, ByFee)
-	}
 }
 
 // clearPaid empties cells that the ledger has paid, so the outbox does not grow

@@ -39,7 +39,7 @@ type venue struct {
 	log    exchange.Recorder // of the last frame
 	paid   uint64
 	height uint64
-	burned uint64 // a fee for each withdrawal that was made
+	burned uint64 // a fee for each withdrawal that was made, and the others that nobody was paid
 }
 
 func openWith(t require.TestingT, setup exchange.Setup, holdings ...[]exchange.Holding) *venue {
@@ -75,6 +75,12 @@ func (x *venue) apply(p frame.Placed) []exchange.Outcome {
 	x.host.Apply(p, true)
 	if p.Kind != frame.Deposit {
 		x.burned += uint64(len(x.log.Withdrawals)) * x.Setup().Fees.Withdrawal
+	}
+	for i, e := range x.log.Events {
+		withdraws := i+1 < len(x.log.Events) && x.log.Events[i+1].Reason == exchange.ByWithdrawal && x.log.Events[i+1].Op == e.Op
+		if e.Reason == exchange.ByFee && e.Other == exchange.NoAccount && !withdraws {
+			x.burned += e.Amount
+		}
 	}
 	return slices.Clone(x.log.Outcomes)
 }

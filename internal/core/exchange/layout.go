@@ -18,7 +18,7 @@ const (
 	// MaxPrice is in ticks.
 	MaxPrice = math.MaxUint32
 
-	// FeeAccount receives the fees, but for a withdrawal's and a reference's. All are paid in FeeAsset.
+	// FeeAccount receives the fees of edition 0, but for a withdrawal's. Later editions burn them all. All are paid in FeeAsset.
 	FeeAccount = 0
 	FeeAsset   = 0
 )

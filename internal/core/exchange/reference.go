@@ -11,7 +11,7 @@ const (
 	ReferenceDays = 90
 
 	forgottenPerReference = 2
-	// feeDoublings is how many prices the second half of the ring has.
+	// feeDoublings is how many prices the second half of the ring has, and the spare keys.
 	feeDoublings = 16
 )
 

@@ -68,7 +68,7 @@ func TestNothingDoneToOneselfMintsMoney(t *testing.T) { // fault X1
 	}
 	x.expect(exchange.OK, 1, sell(1, 100, 5))
 	x.expect(exchange.OK, exchange.FeeAccount, buy(1, 100, 5), frame.Op{Kind: frame.OpenAccount, PublicKey: goodKey()})
-	require.EqualValues(t, funds-500, x.Balance(exchange.FeeAccount, usd).Total())
+	require.EqualValues(t, funds-500-testFees.OpenAccount, x.Balance(exchange.FeeAccount, usd).Total())
 	require.Equal(t, totals, x.Totals())
 	x.audit()
 }

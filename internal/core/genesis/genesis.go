@@ -157,7 +157,7 @@ type Fees struct {
 	Ledger    uint64 `json:"ledger"`     // for a send or an inbox transaction
 	InboxItem uint64 `json:"inbox_item"` // and for each item in the latter
 
-	// The exchange charges these. It burns the last, and pays the others to account 0.
+	// The exchange charges these. It burns them, but edition 0 pays the first two to account 0.
 	OpenAccount uint64 `json:"open_account"`
 	AddKey      uint64 `json:"add_key"`
 	Withdrawal  uint64 `json:"withdrawal"`

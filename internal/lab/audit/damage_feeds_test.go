@@ -131,7 +131,7 @@ var damagedRoom = []damage{
 	{audit.FeedsWhole, "an order rests in a full book", func(r *copyOfRecord) { findRoom(r, "place_order") }},
 	{audit.FeedsWhole, "a key is added to a full table", func(r *copyOfRecord) { findRoom(r, "add_key") }},
 	{audit.FeedsWhole, "a withdrawal enters a full outbox", func(r *copyOfRecord) { findRoom(r, "withdraw") }},
-	{audit.ReadsTrue, "a crowd fee does not reach account 0", func(r *copyOfRecord) {
+	{audit.ReadsTrue, "account 0 is short by a crowd fee", func(r *copyOfRecord) {
 		answer(r, func(_ *audit.Call, m *api.GetAccountResponse) bool {
 			if m.Account == 0 {
 				m.Balances[0].Available -= 7

@@ -20,7 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
-// The first accounts are kept from the load. Account 0 takes the fees, and is a user too (fault X1).
+// The first accounts are kept from the load. Account 0 takes edition 0's fees, and is a user too (fault X1).
 const (
 	users         = 8
 	leaver        = users // gets out with no sequencer

@@ -34,7 +34,7 @@ const HotSenderShare = 0.4
 const (
 	hotMarketShare   = 0.7
 	hotReceiverShare = 0.9
-	// Both are dealers. Rank 0 is passed over, since it takes the fees.
+	// Both are dealers. Rank 0 is passed over, since it takes edition 0's fees.
 	hotSenderRank, hotReceiverRank = 1, 2
 	hotMarket                      = 0
 	// Payments all flow one way, so they are small: at a million a second, the hot account's dollars last two hours.

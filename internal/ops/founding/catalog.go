@@ -8,7 +8,7 @@
 //
 // The first asset is the one that fees and stakes are paid in. Accounts are
 // numbered by a column named account, or else from 0 in the order in which their
-// keys first appear. Account 0 receives the fees.
+// keys first appear.
 package founding
 
 import (

@@ -301,16 +301,16 @@ func (x *Exchange) withdraw(from uint64, o *op) string {
 
 // register opens an account or adds a key.
 func (x *Exchange) register(payer uint64, o *op) string {
-	fee := x.terms.AddKeyFee
-	if o.kind == openAccount {
-		fee = x.terms.OpenAccountFee
+	fee, spare := x.terms.OpenAccountFee, false
+	if o.kind == addKey {
+		fee, spare = x.keyFee()
 	}
 	switch {
-	case !x.roomForKey():
+	case !spare && !x.roomForKey():
 		return outcomeFull
 	case !x.terms.UsableKey(&o.key):
 		return "bad_key"
-	case !x.move(payer, feeAccount, feeAsset, fee):
+	case !x.payForRoom(payer, fee):
 		return x.lacksFee()
 	case o.kind == openAccount:
 		x.openLater(o.key)

@@ -75,6 +75,19 @@ func (x *Exchange) roomForKey() bool {
 	return fits(x.used.newKeys < x.terms.Room.NewKeys, &x.Crowded.Keys)
 }
 
+// keyFee returns what add_key costs, and whether it takes one of a full table's spare keys.
+func (x *Exchange) keyFee() (fee uint64, spare bool) {
+	if x.terms.Edition == 0 || x.used.newKeys < x.terms.Room.NewKeys {
+		return x.terms.AddKeyFee, false
+	}
+	taken := x.used.newKeys - x.terms.Room.NewKeys
+	lot := (uint64(len(x.Keys)) - taken) / 65_536 * 256
+	if taken >= feeSteps*lot || x.terms.AddKeyFee >= 1<<48 {
+		return 0, false
+	}
+	return max(x.terms.AddKeyFee, 1) << (taken / lot), true
+}
+
 func (x *Exchange) roomForOrder(market uint8) bool {
 	room := x.bookRoom(market)
 	return fits(room.orders < room.limit, &x.Crowded.Books)
@@ -125,6 +138,19 @@ func (x *Exchange) checkFunds(account uint64, asset uint8, amount, fee uint64) s
 func (x *Exchange) payCrowdFee(account, fee uint64) {
 	if fee > 0 {
 		x.Crowded.Fees++
-		x.move(account, feeAccount, feeAsset, fee)
+		x.payForRoom(account, fee)
 	}
+}
+
+// payForRoom burns a fee, or under edition 0 pays it to account 0.
+func (x *Exchange) payForRoom(account, fee uint64) bool {
+	if x.terms.Edition == 0 {
+		return x.move(account, feeAccount, feeAsset, fee)
+	}
+	source := x.balance(account, feeAsset)
+	if source.Available < fee {
+		return false
+	}
+	source.Available -= fee
+	return true
 }
