@@ -27,7 +27,7 @@ type plan struct {
 	txs     []frame.Tx // if they are being tried, and placed has only the height
 	wave    int
 	verdict Verdict
-	work    uint32 // that the transactions may use
+	work    uint32 // that the transactions may use, or if they are being tried, that each lane may
 	weight  int    // about the least that they will
 	alone   bool   // it cannot go through the pipeline
 	office  bool   // it uses cells that all accounts share
@@ -79,6 +79,9 @@ func (p *Pipeline) PlanTxs(worker, i int, s *Scratch, txs []frame.Tx, height, pa
 	f.begin(s, frame.Placed{Height: height, Paid: paid}, txs, 0)
 	f.work = s.work
 	p.deal(f, p.clerks[worker].reader())
+	// They have declared no work, so a wrong mark could cost a lane each one's whole allowance. If they
+	// need more than a frame's, beyond resting at new prices, they are unfit and run alone.
+	f.work = min(f.work, frame.MaxFrameWork+uint32(f.weight)*FillWork/OrderWork)
 }
 
 // RunsAlone reports whether a planned frame must be run by the host. Weight is about the least work that it will do otherwise.
