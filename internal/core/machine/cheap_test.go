@@ -1,0 +1,80 @@
+package machine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+var cancelEverywhere = frame.Op{Kind: frame.CancelAll, Market: frame.AllMarkets}
+
+func withAllMarkets(edition uint32) *venue {
+	setup := setupOf(edition)
+	setup.Markets = slices.Repeat(setup.Markets[:1], exchange.MaxMarkets)
+	return newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, heavyAccounts))
+}
+
+// The start of a cancel-all is the cheapest step, and in edition 1 it looks at every word of its owner's presence.
+func TestHeaviestCancelAllsAmongAllMarketsFitTheStepLimit(t *testing.T) {
+	for edition := range uint32(exchange.Edition + 1) {
+		t.Run(fmt.Sprint("empty, in edition ", edition), func(t *testing.T) {
+			full, idle, _ := withAllMarkets(edition).weigh(t, fill(frame.MaxOps, always(cancelEverywhere)), 0)
+			requireFits(t, full, idle)
+		})
+	}
+	t.Run("each order in the last market of its word", func(t *testing.T) {
+		x, txs := withAllMarkets(exchange.Edition), fill(1, always(cancelEverywhere))
+		for account := range uint64(len(txs)) {
+			for _, market := range []uint8{31, 63, 95} {
+				x.forced(account, []frame.Op{{Kind: frame.PlaceOrder, Market: market, Price: spread(int(account)), Lots: 1}})
+			}
+		}
+		full, idle, _ := x.weigh(t, txs, 0)
+		requireFits(t, full, idle)
+	})
+}
+
+// A cancel-all that cannot pay for an order has still searched for it, for one unit. That
+// uses up its transaction's allowance, so a frame has at most three transactions of them.
+func TestHeaviestStarvedCancelAllsFitTheStepLimit(t *testing.T) {
+	const starved, byteInstructions = (fullTxs + 1) * frame.MaxOps, 220
+	x := withAllMarkets(exchange.Edition)
+	x.bury(0)
+	x.forced(0, []frame.Op{sell(0, dear)})
+	steps := func(work uint32) uint32 {
+		data := oneKeyFrame(0, fill(frame.MaxOps, always(cancelEverywhere))[:1])
+		x.reopen()
+		x.frames = []frame.Placed{{First: true, Height: 1, Bytes: withWork(data, work)}}
+		frames, did := x.replay(t)
+		require.NotContains(t, did.Outcomes, exchange.OK)
+		return frames[0].end.Steps
+	}
+	each := (steps(frame.MaxOps) - steps(0)) / frame.MaxOps
+	t.Logf("%d instructions for each", each)
+	require.Less(t, byteInstructions*frame.MaxFrameSize+exchange.UnitInstructions*frame.MaxFrameWork+starved*each, uint32(lastStep))
+}
+
+// Resting at a price that has a queue costs the least work, and may still search both tries to the bottom.
+func TestHeaviestOrdersThatJoinAQueueFitTheStepLimit(t *testing.T) {
+	const price = 0xeeeeeeee
+	x, txs := squeezed(crowded, func(x *venue) [][]frame.Op {
+		var ops []frame.Op
+		for digit := range 8 { // they are all worse, so the price is the best
+			ops = append(ops, buy(uint32(digit), price-1<<(4*digit)))
+		}
+		x.forced(makersFrom-1, append(ops, buy(8, price)))
+		txs := fill(1, always(buy(0, price)))
+		for account := range uint64(len(txs)) {
+			x.bury(account)
+		}
+		return txs
+	})
+	full, idle, _ := x.weigh(t, txs, 0)
+	require.EqualValues(t, len(txs)*exchange.OrderWork, full.work)
+	requireFits(t, full, idle)
+}
