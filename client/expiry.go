@@ -68,7 +68,8 @@ func (c *Client) lastBlock(at *standing, ops []Op, asked uint64) (uint64, error)
 	case !at.newRules && needsNewRules(ops, asked):
 		return 0, ErrOldRules
 	case at.newRules && c.expires(ops, asked):
-		return at.height + min(c.orderBlocks(), Forever-at.height), nil
+		from := max(at.height, c.height.Load())
+		return from + min(c.orderBlocks(), Forever-from), nil
 	case asked == Forever:
 		return 0, nil
 	}

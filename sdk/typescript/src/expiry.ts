@@ -21,7 +21,7 @@ function needsNewRules(operations: readonly Operation[], asked: Asked): boolean 
  */
 export class Expiry {
   readonly #orderBlocks: number;
-  #standing = { height: 0n, newRules: false, learnt: -Infinity };
+  #standing = { newRules: false, learnt: -Infinity };
 
   constructor(private readonly reader: Reader) {
     const genesis = JSON.parse(reader.chain.genesisJson || "{}") as { limits?: { inbox_blocks: number } };
@@ -29,8 +29,8 @@ export class Expiry {
   }
 
   async refresh(signal: AbortSignal): Promise<void> {
-    const { position, rulesEdition } = await this.reader.references(0, [], { signal, timeoutMs: Infinity });
-    this.#standing = { height: position?.height ?? 0n, newRules: rulesEdition > 0, learnt: performance.now() };
+    const { rulesEdition } = await this.reader.references(0, [], { signal, timeoutMs: Infinity });
+    this.#standing = { newRules: rulesEdition > 0, learnt: performance.now() };
   }
 
   /** Whether the standing is too old to sign these operations by. */
@@ -44,12 +44,12 @@ export class Expiry {
 
   /** Returns 0 for none. */
   lastBlock(operations: readonly Operation[], asked: Asked): bigint {
-    const { newRules, height } = this.#standing;
+    const { newRules } = this.#standing;
     if (!newRules && needsNewRules(operations, asked)) {
       throw new OldRulesError("this chain's rules have no references or expiry until they are upgraded");
     }
     if (asked === undefined && newRules && hasOrder(operations)) {
-      return height + BigInt(this.#orderBlocks);
+      return this.reader.verifiedHeight + BigInt(this.#orderBlocks);
     }
     if (asked === undefined || asked === "never") {
       return 0n;

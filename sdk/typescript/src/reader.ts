@@ -97,6 +97,7 @@ export class Reader {
   readonly #verifiers: Ring<typeof VerifierService>;
   readonly #seen: Floor = { height: 0n, transactions: 0n };
   #gameHeight = 0n;
+  #verifiedHeight = 0n;
 
   protected constructor({ life, verifiers, chain }: Session) {
     this.life = life;
@@ -123,6 +124,11 @@ export class Reader {
   /** The highest ledger block that an answer has named. */
   get height(): bigint {
     return this.#seen.height;
+  }
+
+  /** The highest that a verifier has named. Unlike `height`, it owes nothing to the sequencers. */
+  get verifiedHeight(): bigint {
+    return this.#verifiedHeight;
   }
 
   /** One verifier's health and progress. It describes that node, so it can go back when another answers. */
@@ -344,6 +350,7 @@ export class Reader {
   async #read<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
     const answer = await this.#ask(options, this.#seen, ask);
     this.saw(answer.position);
+    this.#verifiedHeight = max(this.#verifiedHeight, answer.position?.height ?? 0n);
     return answer;
   }
 
@@ -375,6 +382,7 @@ export class Reader {
     for await (const message of this.#verifiers.follow(signal, (node, call) => open(node, next, call), stale)) {
       next = message.next = max(next, message.next);
       height = message.height = max(height, message.height);
+      this.#verifiedHeight = max(this.#verifiedHeight, height);
       // The caller's own start may lie in the future, and must not hold up reads.
       this.saw({ height, transactions: next > first ? next : 0n });
       yield message;

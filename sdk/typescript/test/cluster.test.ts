@@ -176,6 +176,8 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   // Each round pays a cent, and trades one lot at a cent. A few asks rest further out.
   const sent: quayside.Sent[] = [];
   const faults = { over: false };
+  // An order lives for 6 s on this chain, and an outage may rightly take longer.
+  const lasting = { lastBlock: "never" } as const;
   let rounds = 0;
   const load = (async () => {
     while (!faults.over) {
@@ -187,12 +189,12 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
             ? []
             : [placeOrder({ ...order, orderId: 2 ** 31 + rounds, side: "sell", price: 2 + (rounds % 37) })];
         sent.push(
-          await shipper.signer.send([
-            transfer(carrier.signer.account, amount("0.01 USD")),
-            placeOrder({ ...order, side: "buy" }),
-          ]),
+          await shipper.signer.send(
+            [transfer(carrier.signer.account, amount("0.01 USD")), placeOrder({ ...order, side: "buy" })],
+            lasting,
+          ),
         );
-        sent.push(await carrier.signer.send([placeOrder({ ...order, side: "sell" }), ...far]));
+        sent.push(await carrier.signer.send([placeOrder({ ...order, side: "sell" }), ...far], lasting));
       }
     }
   })();
