@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -134,7 +133,7 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 	s.readCore(r)
 	// The shortest item is an upgrade's image. Empty ones would take many times their size.
 	items := r.count(8 + 1 + 4 + len(s.image))
-	s.inbox.waiting = slices.Grow(s.inbox.waiting, items)
+	s.inbox.waiting = make([]InboxItem, 0, items)
 	for range items {
 		s.inbox.add(r.u64(), frame.Kind(r.u8()), bytes.Clone(r.bytes()))
 	}
