@@ -115,8 +115,29 @@ func (g *gate) receive(e p2p.Envelope) {
 			e.Src.Get(types.PeerStateKey).(*consensus.PeerState).SetHasProposalBlockPart(m.Height, m.Round, int(part.Index))
 			g.part(h, e, part)
 		}
+	case *cmtcons.Vote:
+		if m.Vote.Height < h.height {
+			go g.deliver(e) // consensus may be waiting for that block's chunks
+		} else {
+			g.pass(h, e)
+		}
 	default:
 		g.deliver(e)
+	}
+}
+
+// pass puts a message in the queue of consensus, and waits for room only until the height is decided.
+// Faulty validators can fill that queue, and nothing leaves it while the block's chunks are fetched.
+// The [ration] bounds how many messages are left waiting.
+func (g *gate) pass(h *openHeight, e p2p.Envelope) {
+	queued := make(chan struct{})
+	go func() {
+		g.deliver(e)
+		close(queued)
+	}()
+	select {
+	case <-queued:
+	case <-h.decided:
 	}
 }
 
@@ -132,7 +153,7 @@ func (g *gate) proposal(h *openHeight, e p2p.Envelope, p *types.Proposal) {
 		state.Validators.GetProposer().PubKey.VerifySignature(types.ProposalSignBytes(g.validators.ChainName, p.ToProto()), p.Signature) {
 		h.block = expect(state.Round, p.BlockID.PartSetHeader)
 	}
-	g.deliver(e)
+	g.pass(h, e)
 }
 
 func expect(round int32, header types.PartSetHeader) *incomingBlock {
@@ -200,7 +221,7 @@ func (g *gate) part(h *openHeight, e p2p.Envelope, part *types.Part) {
 	if int(part.Index) == len(b.parts)-1 {
 		b.last = e
 	} else {
-		g.deliver(e)
+		g.pass(h, e)
 	}
 	if b.last.Message == nil || slices.ContainsFunc(b.parts, func(part []byte) bool { return part == nil }) {
 		return
@@ -209,7 +230,7 @@ func (g *gate) part(h *openHeight, e p2p.Envelope, part *types.Part) {
 		g.log.Warn("refused a proposed block", "height", h.height, "cause", err)
 		return
 	}
-	g.deliver(b.last)
+	g.pass(h, b.last)
 }
 
 // check says why consensus must not see a block, if it must not.

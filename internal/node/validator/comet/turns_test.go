@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -72,22 +73,27 @@ func TestEarlyVotesForNoBlockTakeNoTurn(t *testing.T) {
 	require.Zero(t, w.decided(3).Commit.Round)
 }
 
-// The liar's block names chunks that the next proposer lacks, and they come slowly.
-func TestAProposerThatFetchesTheLastBlocksChunksKeepsItsTurn(t *testing.T) {
-	w := newClusterWith(t, 2, time.Hour)
-	next, rest := w.honest[0], w.honest[1:]
-	wait, release := latch(t)
+// leaveBehind has the liar's block 2 name chunks that the next proposer lacks until release, and votes against block 3.
+func (c *cluster) leaveBehind() (rest []*member, release func()) {
+	next, rest := c.honest[0], c.honest[1:]
+	wait, release := latch(c.t)
 	next.beforeSave.Store(&wait)
-	w.awaitEach(rest, "a report in step", func(m *member) bool {
+	c.awaitEach(rest, "a report in step", func(m *member) bool {
 		m.engine.rollCall.mu.Lock()
 		defer m.engine.rollCall.mu.Unlock()
 		l := m.engine.rollCall.links[next.id()]
 		return l != nil && l.follows
 	})
-	w.liar.propose(plainly(w.liar.block()), w.honest...)
-	w.awaitEach(rest, "block 2", func(m *member) bool { return m.engine.consensus.GetLastHeight() == 2 })
-	w.liar.vote(cmtproto.PrevoteType, 3, types.BlockID{}, rest...)
-	w.liar.vote(cmtproto.PrecommitType, 3, types.BlockID{}, rest...)
+	c.liar.propose(plainly(c.liar.block()), c.honest...)
+	c.awaitEach(rest, "block 2", func(m *member) bool { return m.engine.consensus.GetLastHeight() == 2 })
+	c.liar.vote(cmtproto.PrevoteType, 3, types.BlockID{}, rest...)
+	c.liar.vote(cmtproto.PrecommitType, 3, types.BlockID{}, rest...)
+	return rest, release
+}
+
+func TestAProposerThatFetchesTheLastBlocksChunksKeepsItsTurn(t *testing.T) {
+	w := newClusterWith(t, 2, time.Hour)
+	_, release := w.leaveBehind()
 	w.overrun()
 	release()
 	require.Zero(t, w.decided(3).Commit.Round)
@@ -168,4 +174,43 @@ func TestALatePartDoesNotHoldUpItsLink(t *testing.T) {
 	w.liar.propose(own, m) // which returns once the messages have been dealt with
 	w.liar.send(m, consensus.DataChannel, partMessage(3, 0, own.parts.GetPart(0)))
 	require.EqualValues(t, 1, m.Progress().Height)
+}
+
+// Two liars of seven can fill the queue of consensus within their rations. A validator whose links
+// then waited for room would hear no reports while it fetched a block's chunks, and count as away.
+func TestAFullQueueDoesNotHoldUpALink(t *testing.T) {
+	w := newCluster(t, 2)
+	own, m := plainly(w.liar.block()), w.honest[0]
+	wait, _ := latch(t)
+	var saving atomic.Bool
+	m.beforeSave.Store(new(func() { saving.Store(true); wait() }))
+	w.liar.propose(own, w.honest...)
+	w.await("the decision", saving.Load)
+	queue := reflect.ValueOf(m.engine.consensus).Elem().FieldByName("peerMsgQueue")
+	junk := signVote(w.validators, w.liar.key, cmtproto.PrevoteType, 1, 0, types.BlockID{})
+	go func() {
+		for range queue.Cap() {
+			must(m.engine.consensus.AddVote(junk, w.liar.id()))
+		}
+	}()
+	w.await("a full queue", func() bool { return queue.Len() == queue.Cap() })
+	w.liar.vote(cmtproto.PrecommitType, 2, own.BlockID, m) // which returns once the link is free again
+}
+
+func TestALinkThatWaitsForRoomIsFreedWhenTheBlockIsDecided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		room := make(chan p2p.Envelope)
+		g := &gate{deliver: func(e p2p.Envelope) { room <- e }}
+		g.decided(1)
+		var free atomic.Bool
+		vote := p2p.Envelope{Message: &cmtcons.Vote{Vote: &cmtproto.Vote{Height: 2}}}
+		go func() { g.receive(vote); free.Store(true) }()
+		synctest.Wait()
+		require.False(t, free.Load())
+		g.decided(2)
+		synctest.Wait()
+		freed := free.Load()
+		require.Equal(t, vote, <-room, "consensus still gets it")
+		require.True(t, freed)
+	})
 }
