@@ -10,3 +10,5 @@ Status: fixed
 **Tests.** `TestJunkDoesNotMakeAProposerHoldBackItsBlock`, `TestATruePartUnderALaterRoundDoesNotEither`.
 
 **Cost.** None beyond [the gate's](LG2-two-blocks-with-one-hash.md).
+
+Second reading: the first case was run to its end, with 2 s blocks and a window of 20. Before the fix, the faulty validator proposed 18 of 18 blocks and the false root became final. Now the backing lands in the next block, and all 24 blocks take round 0. `validator.TestACensorThatSendsJunkCannotKeepTheHonestBackingOut` keeps the case.
