@@ -94,7 +94,12 @@ func (c *Client) ChunkFrom(ctx context.Context, node int, of ledger.Summary) (*l
 func (c *Client) chunkFrom(ctx context.Context, n *node, of ledger.Summary) (*ledger.Data, error) {
 	ctx, cancel := context.WithTimeout(ctx, ChunkTimeout)
 	defer cancel()
-	frames, err := download(ctx, c.http, fmt.Sprintf("%s/v1/chunks/%d/%s", n.url, of.Number, of.Hash), of.Bytes)
+	response, err := c.openData(ctx, fmt.Sprintf("%s/v1/chunks/%d/%s", n.url, of.Number, of.Hash))
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	frames, err := readAll(response, of.Bytes)
 	if err != nil {
 		return nil, err
 	}

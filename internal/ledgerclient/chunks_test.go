@@ -40,3 +40,27 @@ func TestAPeerThatIsSlowWithOneChunkIsNotAskedFirstForTheNext(t *testing.T) { //
 	}
 	require.EqualValues(t, 1, delayed.Load())
 }
+
+// A validator that gets no bytes gives up its turn, and one on a thin link must not.
+func TestHalfAChunkCountsAsDataAndARefusalDoesNot(t *testing.T) { // assumption A2
+	var has atomic.Bool
+	client := must(ledgerclient.New(validatortest.Genesis(validatortest.Keys(4)), []string{mockNode(t, func(w http.ResponseWriter, r *http.Request) {
+		if !has.Load() {
+			http.NotFound(w, r)
+			return
+		}
+		w.Header().Set("Content-Length", "2")
+		_, _ = w.Write([]byte{0})
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	})}))
+	defer client.Close()
+	of := ledger.Summary{Number: 1, Bytes: 2}
+	_, err := client.Chunk(t.Context(), of)
+	require.ErrorContains(t, err, "404")
+	require.Zero(t, client.LastData())
+
+	has.Store(true)
+	go func() { _, _ = client.Chunk(t.Context(), of) }() // it ends with the test
+	require.Eventually(t, func() bool { return !client.LastData().IsZero() }, validatortest.Patience, time.Millisecond)
+}

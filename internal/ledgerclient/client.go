@@ -60,6 +60,7 @@ type Client struct {
 	inBlocks   held
 	fetching   *semaphore.Weighted // bytes of chunks
 	atHand     atomic.Pointer[func(ledger.Summary) *ledger.Data]
+	lastData   atomic.Pointer[time.Time]
 
 	// blockTimeout bounds the first try at a block.
 	blockTimeout time.Duration

@@ -143,7 +143,7 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 	block, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (Block, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		response, err := open(ctx, c.http, n.url+path)
+		response, err := c.openData(ctx, n.url+path)
 		if err != nil {
 			if refusal, ok := errors.AsType[*statusError](err); ok && refusal.status == http.StatusGone {
 				gone.Add(1)

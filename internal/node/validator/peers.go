@@ -44,6 +44,13 @@ func (p *peers) close() {
 	}
 }
 
+func (p *peers) lastData() time.Time {
+	if p.Client == nil {
+		return time.Time{}
+	}
+	return p.LastData()
+}
+
 func (n *node) atHand(of ledger.Summary) *ledger.Data {
 	if d := n.chunks.InMemory(of.Hash); d != nil && d.Summary == of {
 		return d

@@ -146,6 +146,7 @@ type member struct {
 	beforeReceive atomic.Pointer[func(p2p.Envelope)]
 	beforeSave    atomic.Pointer[func()]
 	lies          atomic.Int64 // how many of the liar's messages it has dealt with
+	starved       atomic.Bool  // no chunks come, even slowly
 
 	mu      sync.Mutex
 	records [][]byte
@@ -160,7 +161,7 @@ func (m *member) start(prepare func(*Engine)) {
 	cfg := Config{
 		Genesis: m.genesis, Key: stded25519.PrivateKey(m.key), Listen: m.address, Dir: m.dir, Peers: map[genesis.Address]string{},
 		App: m, Side: m, Log: slog.New(slog.NewTextHandler(m, nil)), Fail: m.cancel, DiskFailed: func(error) bool { return false },
-		SignedTwice: func() {}, Hasty: func() bool { return true },
+		SignedTwice: func() {}, LastData: m.lastData, Hasty: func() bool { return true },
 		Links: func(r *Reactors) { r.Consensus = tap{r.Consensus, m} },
 	}
 	for _, peer := range m.honest {
@@ -220,6 +221,13 @@ func (m *member) logged() string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.log.String()
+}
+
+func (m *member) lastData() time.Time {
+	if m.starved.Load() {
+		return time.Time{}
+	}
+	return time.Now().Add(time.Hour) // however busy this machine is
 }
 
 func (m *member) Propose(int32) [][]byte { return [][]byte{[]byte("honest")} }

@@ -42,6 +42,8 @@ type Config struct {
 	DiskFailed func(error) bool
 	// SignedTwice is called for each pair of contradicting votes that is seen.
 	SignedTwice func()
+	// LastData returns when bytes of a block or a chunk last came from a peer's client port.
+	LastData func() time.Time
 
 	// For tests, and each may be nil: Signed is told of each signature, Hasty says when to skip
 	// the pause between blocks, and Links may wrap the reactors.
@@ -107,6 +109,7 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	e.rollCall = &rollCall{
 		validators: e.validators, timing: e.timing, store: e.store, signer: e.signer, consensus: e.consensus,
 		fail: cfg.Fail, log: spare(cfg.Log), started: time.Now(), links: map[p2p.ID]*link{}, quorum: g.Quorum(), turns: len(g.Validators),
+		receiving: e.receiving,
 	}
 	grace := func() time.Duration { return e.App.Progress().Grace }
 	away := func(proposer p2p.ID, height int64) bool { return e.rollCall.away(proposer, height, grace()) }

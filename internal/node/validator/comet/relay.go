@@ -73,6 +73,13 @@ func (r *lateRelay) arriving(height int64, round int32, within time.Duration) bo
 	return height == r.height && round == r.round && time.Since(r.latest) < within
 }
 
+// lastPart returns when a part that consensus wanted last came.
+func (r *lateRelay) lastPart() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.latest
+}
+
 func (r *lateRelay) holds(part *cmtcons.BlockPart) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -40,6 +40,8 @@ type report struct {
 	SignsFrom int64
 	// InDoubt is set from the sender's start until it has passed its fence.
 	InDoubt bool `json:"Blank,omitempty"`
+	// Stuck says that the sender is behind and not getting on, so that nobody need wait for it.
+	Stuck bool `json:",omitempty"`
 	// Clock is the sender's uptime, and Echo the last Clock that it got from the
 	// receiver. So a node that wakes from a pause knows which reports are old.
 	Clock, Echo time.Duration
@@ -69,11 +71,13 @@ type rollCall struct {
 	log        *slog.Logger
 	started    time.Time
 	quorum     int
-	turns      int // how many validators take them
+	turns      int         // how many validators take them
+	receiving  func() bool // whether a block or its chunks are coming in
 
 	mu    sync.Mutex
 	links map[p2p.ID]*link
 	tip   *types.Commit // the highest that came without its block
+	lag   lag
 
 	tipRose clock.Signal
 }
@@ -153,7 +157,7 @@ func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
 	if tip := r.tipCommit(); tip != nil && tip.Height > max(ours.Height, theirs.Height) {
 		ours.Ahead = signed.EncodeCommit(tip)
 	}
-	ours.InDoubt = r.signer.inDoubtAt(ours.Height + 1)
+	ours.InDoubt, ours.Stuck = r.signer.inDoubtAt(ours.Height+1), r.stuck()
 	encoded, _ := json.Marshal(ours) // numbers and bytes always encode
 	return encoded
 }
@@ -308,7 +312,7 @@ func (r *rollCall) count(height int64) attendance {
 	return a
 }
 
-// away reports whether a validator is in no position to propose at height: it is silent, is not free
+// away reports whether a validator is in no position to propose at height: it is silent, is stuck, is not free
 // to sign, or is catching up. A node that hears no quorum may itself be at fault, and judges nobody.
 // Reports may be late by grace, since they wait on the link behind a large proposal.
 func (r *rollCall) away(proposer p2p.ID, height int64, grace time.Duration) bool {
@@ -327,7 +331,8 @@ func (r *rollCall) away(proposer p2p.ID, height int64, grace time.Duration) bool
 		}
 	}
 	l := r.links[proposer]
-	return heard >= r.quorum && (!hears(l) || l.last.SignsFrom > height || !l.follows && (r.lags(l, height) || time.Now().Before(l.settled)))
+	return heard >= r.quorum &&
+		(!hears(l) || l.last.Stuck || l.last.SignsFrom > height || !l.follows && (r.lags(l, height) || time.Now().Before(l.settled)))
 }
 
 // lags reports whether a peer is catching up. One block short, it may be fetching that block's chunks, and has until its time is up.

@@ -56,3 +56,29 @@ func (r *rollCall) wasBehind(peer p2p.ID, within time.Duration) bool {
 	l := r.links[peer]
 	return l != nil && l.follows && (l.last.Height < r.store.Height() || time.Since(l.behindAt) < within)
 }
+
+// lag is since when this node has lacked the block after height, which the ledger has. It is zero while the node is in step.
+type lag struct {
+	height int64
+	since  time.Time
+}
+
+// stuck reports whether this node is late by a fault of its own, such as a disk that hangs or a closed route to its peers' client ports.
+// Faulty validators can make it wait for data, but not in silence: past two that stall, an honest one is asked within a block time.
+func (r *rollCall) stuck() bool {
+	height, tip, receiving := r.store.Height(), r.knownTip(), r.receiving()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if tip <= height {
+		r.lag = lag{}
+		return false
+	}
+	if r.lag.since.IsZero() || height > r.lag.height {
+		r.lag = lag{height, time.Now()}
+	}
+	return !receiving && time.Since(r.lag.since) > r.timing.Overdue
+}
+
+func (e *Engine) receiving() bool {
+	return min(time.Since(e.LastData()), time.Since(e.relay.lastPart())) < e.timing.Fresh
+}

@@ -19,7 +19,7 @@ type Timing struct {
 	Propose time.Duration
 	// vote is how long they wait for the last votes of a split round.
 	vote time.Duration
-	// straggle is how much longer round 0 may last for a validator that is there, but late. A link of 60 Mbit/s fetches 112 MiB in it.
+	// straggle is how much longer round 0 may last for a validator that is there, but late.
 	straggle time.Duration
 	// relay is how long a node leaves it to the proposer to send a block.
 	relay time.Duration

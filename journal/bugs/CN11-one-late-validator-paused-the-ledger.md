@@ -1,0 +1,19 @@
+# CN11: one late validator paused the ledger for 20 s
+Status: partly fixed
+
+**How it showed.** One honest validator of five lacked a chunk, and could reach no peer's client port. At its turn no block came for 20.2 s, and NODE-2 allows 8. A hung disk would do the same.
+Killing a validator, or freezing it for 1.5 to 9 s, never put more than 2.8 s between blocks in 16 tries.
+
+**Cause.** [The fix for D17](D17-late-validators-lost-turns.md) waits for any validator that is behind and still reports.
+
+**Fix.** A node that has lacked a block for three block times, and has had no bytes of data for 3 s, reports that it is stuck, and counts as away. Two peers that stall cost it 1.5 s of silence, so they cannot bring that about.
+The same case, at each of the five places in the order of turns, now pauses for 6.6 s at most.
+
+**Tests.** `TestAValidatorThatIsStuckIsWaitedForOnlyThreeBlockTimes`, `TestAValidatorSaysThatItIsStuckOnlyWhileNoDataComes`, `ledgerclient.TestHalfAChunkCountsAsDataAndARefusalDoesNot`.
+
+**Cost.** Reports have one more field, which earlier releases ignore. A machine that needs over 6 s to run a block loses its turn.
+
+**What remains.** A liar can pose as late, and an honest validator on a thin link is late. Either can still hold up the block of its own turn for 20 s: `TestAValidatorThatPosesAsLatePausesTheLedgerForUnderEightSeconds` is expected to fail.
+The others cannot tell the two apart. A wait that fits in 8 s would give an honest validator's turn to a censor sooner, and that can cost money where a pause cannot.
+
+**Not taken.** A wait in proportion to the bytes that the validator lacks. Peers that stall add 1.5 s to each block, however small, so it would still pass 8 s.
