@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `TestAFalseBlockCostsOneRound`.
 
 **Cost.** None.
+
+Second reading: read for other dates that a liar can sign. CometBFT's median compares whole times, so none wraps round into the middle. Nothing found.

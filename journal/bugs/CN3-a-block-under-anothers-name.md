@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `TestABlockUnderAnothersNameIsNotTakenForItsOwn`.
 
 **Cost.** None.
+
+Second reading: read only. Nothing found.

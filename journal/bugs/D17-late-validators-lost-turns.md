@@ -14,3 +14,5 @@ Round 0 stays open while its proposer is a straggler, while the proposal's parts
 **Cost.** A faulty validator can pose as late, and stretch its own turn from about 2.4 s to about 20 s. An honest one that cannot keep up now slows the ledger, where it used to be skipped.
 
 **What remains.** The wait must have an end, or one validator could halt the ledger. So A2 still needs links of a least speed: see [K8](K8-thin-links.md).
+
+Second reading: dead and frozen validators slow no block by more than a second. One that is stuck paused the ledger for 20 s ([CN11](CN11-one-late-validator-paused-the-ledger.md)), and a flood could still cost a fetching validator its turn ([CN10](CN10-a-full-queue-silenced-a-validator.md)).

@@ -11,6 +11,10 @@ Status: partly fixed
 
 **Cost.** Thin links slow the ledger, where they used to lose rounds.
 
-**What remains.** By calculation, with seven validators and 2 s blocks: a validator must fetch seven full blocks in about 30 s, which is 40 Mbit/s at 20 MiB, and 220 at 112 MiB, where it was 470.
+**What remains.** `TestAProposerKeepsItsTurnHoweverSlowlyItsChunksCome` is expected to fail. No wait can mend it for every link: a validator that is silent on purpose looks the same, so an endless wait would let one halt the ledger.
+With seven validators and 2 s blocks, a validator must fetch seven full blocks in about 30 s. That is about 100 Mbit/s at 20 MiB. One that has just reconnected is not waited for until it has caught up.
 A proposer of whole chunks must send 28 MiB to six peers in 18 s, which is 80 Mbit/s, or it loses one turn. Below those speeds A2 fails, and `limits.block_bytes` must be lowered.
 Honest proposers could name less while a peer is behind, but a faulty one could then throttle the exchange by posing as behind. That was not tried.
+
+Second reading: the first figure, 40 Mbit/s, was calculated, and left out that a waiting node asks several peers for one chunk. With mock peers behind one shared link, a full block took 11 to 15 s at 40 Mbit/s, 4.3 to 4.8 s at 84, and 1.2 s at 200. The manual now asks for 200.
+Asking other peers later would let two that stall hold up fast links for longer, and two that send wrong bytes can triple the traffic in any case. So that was left.

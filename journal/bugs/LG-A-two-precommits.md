@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `TestAValidatorThatPrecommitsTwiceHaltsNothing`.
 
 **Cost.** Reports have one more field, which earlier releases ignore.
+
+Second reading: read against CometBFT's source. A reported commit with a changed address is refused, so none can take the place of one that counts. Nothing found.

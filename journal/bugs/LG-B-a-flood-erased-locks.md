@@ -13,3 +13,5 @@ messages of the wrong shape are dropped, a part gets in once and only if it is w
 **Cost.** The log is handed to CometBFT through a field that it does not export.
 
 **Not taken.** Pacing votes by the clock. It fills the log in a stall of some hours, and the wait holds up an honest peer's reports.
+
+Second reading: read only. The rations bound the log, but two of them can fill the queue of consensus: [CN10](CN10-a-full-queue-silenced-a-validator.md).

@@ -13,3 +13,5 @@ Later rounds keep the short wait: a height whose first proposer failed is not co
 **Cost.** A faulty proposer can split the vote on its own turn, and so stretch it. An honest cluster waits only for votes that are really coming.
 
 **Not taken.** A flat wait of one block time. It slows every split round, and a validator that is fetching chunks can be later than that.
+
+Second reading: read against CometBFT's steps. Early precommits can still end round 0, but only once enough honest validators are locked on the block that no other can win. Nothing found.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `TestAChangedReminderIsIgnored`.
 
 **Cost.** None.
+
+Second reading: read only. Nothing found.

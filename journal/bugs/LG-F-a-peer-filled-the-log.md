@@ -10,3 +10,5 @@ Status: fixed
 **Tests.** `TestAPeerCannotFillTheLog`, `TestAPeerThatKeepsConnectingCannotFillTheLog`.
 
 **Cost.** None.
+
+Second reading: read only. Nothing found.

@@ -14,3 +14,5 @@ Status: fixed
 A consensus log that an earlier release left with a twin in it is not healed.
 
 **A wrong turn.** Asking consensus for its state on a peer's goroutine would have stopped that peer's reports while a block's chunks were fetched. The gate gives up once the height is decided.
+
+Second reading: read against CometBFT's source, for a part that the gate counts and consensus refuses, and for a race between two proposals. Nothing found.

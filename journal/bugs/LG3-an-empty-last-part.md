@@ -12,3 +12,5 @@ Status: fixed
 **Cost.** None.
 
 **An earlier attempt** only refused the block when voting. Readers then refused it too, so a chain that held one could no longer be replayed.
+
+Second reading: read, with the changed test, which has the same cases. Nothing found.

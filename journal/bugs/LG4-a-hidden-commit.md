@@ -12,3 +12,5 @@ Status: fixed
 **Cost.** None.
 
 **Not taken.** Giving the commit only to the node's own consensus. That fails if the faulty validator has precommitted nil to the rest.
+
+Second reading: read against the guard that doubts every start. Nodes that may not sign yet still decide a reported commit, and a higher tip only raises the fence. Nothing found.

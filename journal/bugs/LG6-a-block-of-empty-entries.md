@@ -10,3 +10,5 @@ Status: fixed
 **Tests.** `TestAnUnsignedRecordCostsLittle`, `TestAFalseBlockCostsOneRound`.
 
 **Cost.** None.
+
+Second reading: read only. Nothing found.
