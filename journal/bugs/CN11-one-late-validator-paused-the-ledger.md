@@ -6,10 +6,10 @@ Killing a validator, or freezing it for 1.5 to 9 s, never put more than 2.8 s be
 
 **Cause.** [The fix for D17](D17-late-validators-lost-turns.md) waits for any validator that is behind and still reports.
 
-**Fix.** A node that has lacked a block for three block times, and has had no bytes of data for 3 s, reports that it is stuck, and counts as away. Two peers that stall cost it 1.5 s of silence, so they cannot bring that about.
+**Fix.** A node that has lacked a block for three block times, and has had no bytes of data for half of that, reports that it is stuck, and counts as away. Two peers that stall cost it under one block time of silence, so they cannot bring that about.
 The same case, at each of the five places in the order of turns, now pauses for 6.6 s at most.
 
-**Tests.** `TestAValidatorThatIsStuckIsWaitedForOnlyThreeBlockTimes`, `TestAValidatorSaysThatItIsStuckOnlyWhileNoDataComes`, `ledgerclient.TestHalfAChunkCountsAsDataAndARefusalDoesNot`.
+**Tests.** `TestPeersThatStallCannotMakeAValidatorSeemStuck`, `TestAValidatorThatIsStuckIsWaitedForOnlyThreeBlockTimes`, `TestAValidatorSaysThatItIsStuckOnlyWhileNoDataComes`, `ledgerclient.TestHalfAChunkCountsAsDataAndARefusalDoesNot`.
 
 **Cost.** Reports have one more field, which earlier releases ignore. A machine that needs over 6 s to run a block loses its turn.
 

@@ -86,3 +86,17 @@ func TestAValidatorSaysThatItIsStuckOnlyWhileNoDataComes(t *testing.T) {
 	release()
 	require.Zero(t, w.decided(3).Commit.Round)
 }
+
+// Two peers that stall keep a fetch from an honest one for three quarters of a block time.
+func TestPeersThatStallCannotMakeAValidatorSeemStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, block := range []time.Duration{200 * time.Millisecond, 2 * time.Second, time.Minute} {
+			last := time.Now()
+			e := &Engine{Config: Config{LastData: func() time.Time { return last }}, timing: NewTiming(block), relay: new(lateRelay)}
+			time.Sleep(block)
+			require.True(t, e.receiving(), "with blocks of %v", block)
+			time.Sleep(e.timing.Overdue)
+			require.False(t, e.receiving(), "with blocks of %v", block)
+		}
+	})
+}

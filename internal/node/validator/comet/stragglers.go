@@ -80,5 +80,5 @@ func (r *rollCall) stuck() bool {
 }
 
 func (e *Engine) receiving() bool {
-	return min(time.Since(e.LastData()), time.Since(e.relay.lastPart())) < e.timing.Fresh
+	return min(time.Since(e.LastData()), time.Since(e.relay.lastPart())) < e.timing.Overdue/2
 }
