@@ -32,6 +32,7 @@ type tally struct {
 	frames, emulated, restarts, imports int
 	modelled                            int // chains that the model followed to their end
 	spread, undone                      uint64
+	mostMoved                           int // orders
 	mostSteps                           uint32
 }
 
@@ -45,7 +46,7 @@ func TestEveryJudgeAgreesOnHostileChains(t *testing.T) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			c := newHostileChain(t, seed)
 			c.judgeHistory(c.judgeEngine(seen))
-			if !c.model.Lost {
+			if seen.mostMoved = max(seen.mostMoved, c.moved); !c.model.Lost {
 				seen.modelled++
 			}
 		})

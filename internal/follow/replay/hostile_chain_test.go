@@ -29,6 +29,7 @@ type hostileChain struct {
 	paid    uint64
 	escrow  []uint64 // by asset, what went in less what came out
 	burned  uint64
+	moved   int // orders
 
 	batches []*hostileBatch // by number
 	blocks  []*hostileBlock // the one at the engine's height h is blocks[h-1]
@@ -63,6 +64,9 @@ func newHostileChain(t *testing.T, seed uint64) *hostileChain {
 	c.opening, c.batches = g.store.Clone(), []*hostileBatch{{roots: []merkle.Hash{g.store.Root()}}}
 	batches := 4 + g.rng.IntN(6)
 	upgradeAt := g.rng.IntN(batches - 1)
+	if g.deep {
+		upgradeAt = batches / 2
+	}
 	for n := range batches {
 		b := &hostileBatch{image: machine.Editions()[g.Edition()], roots: []merkle.Hash{g.store.Root()}}
 		c.batches = append(c.batches, b)
@@ -75,7 +79,11 @@ func newHostileChain(t *testing.T, seed uint64) *hostileChain {
 			if g.oneIn(2) {
 				c.postAsASequencer()
 			}
-			for range 1 + g.rng.IntN(pick(g, 3, 12)) {
+			most := pick(g, 3, 12)
+			if g.deep && g.oneIn(3) {
+				most = 2 * StretchFrames
+			}
+			for range 1 + g.rng.IntN(most) {
 				c.post(g.frame())
 			}
 		}
@@ -219,6 +227,9 @@ func (c *hostileChain) postAsASequencer() {
 // upgrade posts an upgrade's frames over one block or more, and requires that they keep every order.
 func (c *hostileChain) upgrade() {
 	before := c.orders()
+	if c.Edition() == 0 {
+		c.moved = len(before)
+	}
 	item := frame.UpgradeItem{Image: machine.ImageHash(), DayBlocks: c.setup.DayBlocks, ReferenceRoom: c.setup.ReferenceRoom}
 	for n := range exchange.MoveFrames(c.setup.Room.Orders) {
 		if n == 0 || c.oneIn(8) {

@@ -42,6 +42,8 @@ type hostile struct {
 	setup  exchange.Setup
 	height uint64
 	old    []frame.Placed
+	// deep books take several frames to move, and a sweep of them runs out of work. Their blocks are long.
+	deep bool
 
 	// The mood of a batch.
 	favour frame.OpKind // most operations are of this kind, unless it is 0
@@ -72,6 +74,9 @@ func newHostile(seed uint64) *hostile {
 			Base: uint8(base), Quote: uint8(quote), Lot: pick[uint64](g, 1, 1, 100, 1<<40), Tick: pick[uint64](g, 1, 1, 7, 1<<20),
 		})
 	}
+	if g.deep = seed%8 >= 6; g.deep { // they are slow, so only a longer run has them
+		g.setup.Room.Orders, g.setup.Markets = 1<<15, []exchange.Market{{Base: 1, Lot: 1, Tick: 1}, {Quote: 1, Lot: 1, Tick: 1}}
+	}
 	accounts := make([]exchange.OpeningAccount, pick(g, 3, 12, 12, 250, 250, 65530))
 	for n := range accounts {
 		accounts[n].PublicKey = hostileKey(uint64(n % 6))
@@ -87,6 +92,9 @@ func newHostile(seed uint64) *hostile {
 
 func (g *hostile) changeMood() {
 	g.favour = pick(g, 0, 0, 0, frame.PlaceOrder, frame.PlaceOrder, frame.Withdraw, frame.Transfer, frame.OpenAccount, frame.AddKey, frame.Cancel)
+	if g.deep && (g.Edition() == 0 || g.oneIn(2)) {
+		g.favour = frame.PlaceOrder
+	}
 	g.calm = g.favour != frame.AddKey && !g.oneIn(3)
 }
 
@@ -129,12 +137,16 @@ func (g *hostile) op(account uint64, modern bool) frame.Op {
 	} else if op.Kind == frame.RevokeKey && !g.oneIn(10) || g.calm && op.Kind >= frame.AddKey || g.oneIn(3) {
 		op.Kind = frame.PlaceOrder
 	}
-	switch roll := g.rng.IntN(120); {
+	roll, priceBits := g.rng.IntN(120), 20
+	if g.deep && roll != 60 && !g.oneIn(20) {
+		roll, priceBits, op.TimeInForce = 20, 10, frame.GoodTillCancelled
+	}
+	switch {
 	case roll < 20: // far apart in both tries
 		op.OrderID, op.Price = g.rng.Uint32()<<g.rng.IntN(32), uint64(bits.Reverse32(g.rng.Uint32N(4096)))
 	case roll < 60: // they do not cross, so the book grows
-		op.OrderID, op.Price = g.rng.Uint32(), uint64(op.Side)<<20+1+g.rng.Uint64N(1<<pick(g, 3, 20))
-	case roll == 60:
+		op.OrderID, op.Price = g.rng.Uint32(), uint64(op.Side)<<20+1+g.rng.Uint64N(1<<pick(g, 3, priceBits))
+	case roll == 60 && (!g.deep || g.oneIn(20)):
 		op.Price, op.Lots = 1+uint64(op.Side^1)<<21, 1<<14
 	case roll == 61 && int(op.Asset) < g.setup.Assets: // it starves what follows, or has its fee waived
 		op.Amount = g.Balance(account, op.Asset).Available
