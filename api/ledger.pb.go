@@ -288,7 +288,7 @@ type LedgerGetStatusResponse struct {
 	// This node's public key.
 	Validator []byte          `protobuf:"bytes,2,opt,name=validator,proto3" json:"validator,omitempty"`
 	Condition LedgerCondition `protobuf:"varint,3,opt,name=condition,proto3,enum=quayside.v1.LedgerCondition" json:"condition,omitempty"`
-	// Unless the node is current: what is wrong, in words.
+	// What is wrong, in words, if the node is not current or is still in doubt after its start.
 	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The last block that this node has applied.
 	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`

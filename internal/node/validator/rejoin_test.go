@@ -44,8 +44,8 @@ func (w *world) copyDisk(i int) (restore func()) {
 // keyWatch fails the test if a node signs a step twice, even if no peer sees it.
 type keyWatch struct {
 	mu    sync.Mutex
-	last  time.Time
 	steps []signedStep
+	off   bool
 }
 
 type signedStep struct {
@@ -63,20 +63,50 @@ func (w *world) watchKey(i int) *keyWatch {
 		if slices.Contains(k.steps, at) {
 			w.t.Errorf("node %d signed twice at %+v", i, at)
 		}
-		k.steps, k.last = append(k.steps, at), time.Now()
+		if !k.off {
+			k.steps = append(k.steps, at)
+		}
 	}
 	return k
 }
 
-// quiet tells how long ago the node last signed.
-func (k *keyWatch) quiet() time.Duration {
+// stopIfHeard stops noting signatures if the last is among those that a peer has heard.
+// One that is made as the node stops may reach nobody, and then no program can know of it.
+func (k *keyWatch) stopIfHeard(heard *sync.Map) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return time.Since(k.last)
+	_, k.off = heard.Load(k.steps[len(k.steps)-1])
+	return k.off
+}
+
+func (k *keyWatch) resume() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.off = false
+}
+
+// listener is a reactor that notes the steps of one validator's votes.
+type listener struct {
+	p2p.Reactor
+	to    []byte
+	heard *sync.Map
+}
+
+func (l listener) Receive(e p2p.Envelope) {
+	l.Reactor.Receive(e)
+	if m, ok := e.Message.(*cmtcons.Vote); ok && slices.Equal(m.Vote.ValidatorAddress, l.to) {
+		l.heard.Store(signedStep{m.Vote.Height, m.Vote.Round, int(m.Vote.Type)}, true)
+	}
 }
 
 // awaitsAll checks that nodes which hear a quorum sign nothing, and say why.
 func (w *world) awaitsAll(nodes ...int) {
+	w.t.Helper()
+	w.awaitsAllOf(len(nodes), nodes...)
+}
+
+// awaitsAllOf is awaitsAll for some of the nodes that are up.
+func (w *world) awaitsAllOf(up int, nodes ...int) {
 	w.t.Helper()
 	want := fmt.Sprint("start all ", len(w.Nodes))
 	waits := func(i int) bool {
@@ -84,7 +114,7 @@ func (w *world) awaitsAll(nodes ...int) {
 		if s.GetVoting() {
 			w.t.Fatalf("node %d votes, though a validator that is away may hold later blocks: %v", i, s)
 		}
-		return int(s.GetValidatorsHeard()) == len(nodes) && strings.Contains(s.GetProblem(), want)
+		return int(s.GetValidatorsHeard()) == up && strings.Contains(s.GetProblem(), want)
 	}
 	for _, pause := range []time.Duration{4 * time.Second, 0} { // twice what a quorum waits for the rest
 		for _, i := range nodes {
@@ -298,27 +328,45 @@ func TestANodeThatIsPastItsFenceAndStillBehindDoesNotVote(t *testing.T) {
 // forgets that vote, and the ledger cannot go on without it.
 func TestANeededNodeThatForgotItsVoteDoesNotContradictIt(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 5) // of four, two that start while a third is away must wait for it
-	quiet := w.watchKey(0).quiet
+	w := newWorld(t, 4)
+	key := w.watchKey(0)
+	var heard sync.Map
+	w.Nodes[1].Hooks.Links = func(r *comet.Reactors) {
+		r.Consensus = listener{r.Consensus, cometKey(validatortest.Keys(1)[0]).PubKey().Address(), &heard}
+	}
+	var frost atomic.Pointer[chan struct{}] // node 2 is frozen, since two that start while a third is away must wait for it
+	var frozen atomic.Bool
+	w.Nodes[2].Hooks.Signed = func(int64, int32, int) {
+		if thaw := frost.Swap(nil); thaw != nil {
+			frozen.Store(true)
+			select {
+			case <-*thaw:
+			case <-t.Context().Done():
+			}
+		}
+	}
 	w.StartAll()
 	restore := w.copyDisk(0)
 	w.StartAll()
 	w.Stop(3)
 	for turn := range 6 {
 		w.advance(uint64(2 + turn%4))
-		w.Stop(2)
-		w.eventually("the ledger has halted", func() bool { return w.status(1).GetIdleMillis() > 600 && quiet() > 600*time.Millisecond })
+		thaw := make(chan struct{})
+		frozen.Store(false)
+		frost.Store(&thaw)
+		w.eventually("the ledger has halted", func() bool {
+			return frozen.Load() && w.status(1).GetIdleMillis() > 600 && key.stopIfHeard(&heard)
+		})
 		if turn%2 == 0 {
 			restore()
 		} else {
 			w.Wipe(0)
 		}
+		key.resume()
 		w.Restart(0)
-		w.Restart(2)
+		close(thaw)
 		w.advance(3)
 		w.agree(0)
-		w.AwaitReady(0)
-		w.AwaitReady(2)
 	}
 }
 

@@ -36,6 +36,9 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		s.Problem = fmt.Sprintf("stalled: no block for %v, though %d validators are heard", idle.Round(time.Second), s.ValidatorsHeard)
 	default:
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_CURRENT
+		if standing.Voting && standing.InDoubt {
+			s.Problem = "this node has just started, and cannot vouch for others until it has seen two more blocks"
+		}
 	}
 	return s
 }
@@ -67,8 +70,6 @@ func (n *node) ready() error {
 		return errors.New("this node has just started, and does not vote yet")
 	case s.Height == 0:
 		return errors.New("the ledger has no block yet")
-	case n.engine.Standing(int64(s.Height) + 1).InDoubt:
-		return errors.New("this node has just started, and cannot vouch for others until it has seen two more blocks")
 	}
 	return nil
 }

@@ -197,6 +197,17 @@ func awaitsAll(a *Answer) bool {
 	return !down(a) && a.Ledger.Condition == api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM && a.Ledger.ValidatorsHeard >= a.Ledger.Quorum
 }
 
+// leastHeard names the validators that are in touch with the fewest others. All must be up.
+func (s Survey) leastHeard() []string {
+	least := uint32(len(s.Genesis.Validators))
+	for _, a := range s.Nodes {
+		if a.Role == deploy.Ledger {
+			least = min(least, a.Ledger.ValidatorsHeard)
+		}
+	}
+	return s.names(deploy.Ledger, func(a *Answer) bool { return a.Ledger.ValidatorsHeard == least })
+}
+
 // halted returns why the ledger makes no blocks, if it makes none.
 func (s Survey) halted() string {
 	current := func(a *Answer) bool {
@@ -217,11 +228,14 @@ func (s Survey) halted() string {
 		return fmt.Sprintf(what+"%d validators are up, and a block needs %d. Start %s.", len(up), quorum, strings.Join(lost, ", "))
 	case len(hearing) < quorum:
 		return fmt.Sprintf(what+"%d validators are up, but too few hear each other. Check the network between their peer ports.", len(up))
+	case len(lost) == 0 && len(s.names(deploy.Ledger, awaitsAll)) > 0:
+		return fmt.Sprintf(what+"validators that have just started wait to hear every other. Check the network to the peer ports of %s.",
+			strings.Join(s.leastHeard(), ", "))
 	case len(begun) == 0 && len(lost) > 0:
 		return fmt.Sprintf(what+"no validator that is up has a block, and the first one waits for the rest. Start %s.", strings.Join(lost, ", "))
 	case len(lost) > 0 && len(s.names(deploy.Ledger, awaitsAll)) > 0:
 		return fmt.Sprintf(what+"too many validators have just started, and those that are down may hold later blocks. "+
-			"Start %s, with the same disk if it survives.", strings.Join(lost, ", "))
+			"Start %s, with the same disk if it survives. If that is lost for good, install the node's folder on a new machine.", strings.Join(lost, ", "))
 	}
 	return what + "a quorum is in touch, but has decided no block lately. If this lasts, look for a slow disk or link in their logs."
 }

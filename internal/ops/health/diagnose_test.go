@@ -61,6 +61,12 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 				a.Err = errors.New("refused")
 			}
 		}, Stuck, "may hold later blocks. Start ledger2, with the same disk"},
+		{"a restart of all with a validator cut off", 0, 5, func(a *Answer) {
+			a.Ledger.Condition, a.Ledger.ValidatorsHeard, a.Ledger.Quorum = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 4, 4
+			if a.Name == "ledger2" {
+				a.Ledger.ValidatorsHeard = 1
+			}
+		}, Stuck, "the peer ports of ledger2."},
 		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
 		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
 		{"two sequencers lack the posting key", sequencer0, verifier0 - 1, lacksKey, Degraded, "sequencer1: cannot post"},

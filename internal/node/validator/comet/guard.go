@@ -22,11 +22,13 @@ const rollCallGrace = 2 * time.Second
 // remembers. It can then contradict itself only if its disk is old and its last
 // votes reached none but validators that are now away.
 //
-// All of that needs two quorums to share a member that has forgotten nothing. A node is in doubt from
-// its start until it has passed its fence. If as many are in doubt as two quorums share, the validators
-// that are away may be alone in holding later blocks, and nobody signs without word from every one.
-// That includes a chain's first block, since a quorum of lost disks looks like a new chain.
-// A node that has had that word, and has reached the tip, is in doubt no longer.
+// All of that needs two quorums to share a member that has forgotten nothing, and does not lie. A node
+// is in doubt from its start until it has passed its fence, and counts no other such node towards its
+// quorum. Without one, the validators that are away may be alone in holding later blocks, and it signs
+// nothing without word from every one. That includes a chain's first block, since lost disks look like
+// a new chain. A node that has had that word, and has reached the tip, is in doubt no longer.
+//
+// No rule can ask for more: faulty validators could then halt the ledger at any restart, by keeping silent.
 type guard struct {
 	peers, quorum int
 	overdue       time.Duration
@@ -59,7 +61,13 @@ const (
 
 // mayBeLost reports whether a validator that has not answered may hold blocks, where nobody else does.
 func (g *guard) mayBeLost(s survey) bool {
-	return !g.settled && s.answered < g.peers && s.inDoubt >= overlap(g.peers+1, g.quorum)
+	return !g.settled && s.answered < g.peers && leansOnDoubt(s.answered, s.inDoubt, g.quorum)
+}
+
+// leansOnDoubt reports whether a node in doubt has no quorum without other such nodes. inDoubt counts it too.
+func leansOnDoubt(answered, inDoubt, quorum int) bool {
+	others := inDoubt - 1
+	return others > 0 && 1+answered-others < quorum
 }
 
 // overlap returns how many members any two quorums share.
@@ -67,6 +75,7 @@ func overlap(validators, quorum int) int { return 2*quorum - validators }
 
 func (g *guard) decide(s survey) verdict {
 	if g.mayBeLost(s) {
+		g.quorumSince = time.Time{}
 		return holdAll
 	}
 	if s.answered+1 < g.quorum {

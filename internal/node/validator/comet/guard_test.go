@@ -56,8 +56,8 @@ func TestTooManyNodesInDoubtNeedWordFromEveryValidator(t *testing.T) {
 		validators, quorum, answered, inDoubt int
 		want                                  verdict
 	}{
-		{7, 5, 4, 2, needed}, {7, 5, 4, 3, holdAll}, {7, 5, 5, 3, holdAll}, {7, 5, 6, 6, needed},
-		{5, 4, 3, 2, needed}, {5, 4, 3, 3, holdAll}, {4, 3, 2, 1, needed}, {4, 3, 2, 2, holdAll},
+		{7, 5, 4, 1, needed}, {7, 5, 4, 2, holdAll}, {7, 5, 4, 3, holdAll}, {7, 5, 5, 2, needed}, {7, 5, 5, 3, holdAll}, {7, 5, 6, 6, needed},
+		{5, 4, 3, 1, needed}, {5, 4, 3, 2, holdAll}, {5, 4, 3, 3, holdAll}, {4, 3, 2, 1, needed}, {4, 3, 2, 2, holdAll},
 	} {
 		for _, tip := range []int64{0, 9} {
 			g := guard{peers: c.validators - 1, quorum: c.quorum}

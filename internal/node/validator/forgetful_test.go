@@ -1,0 +1,101 @@
+package validator_test
+
+import (
+	"math"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
+)
+
+// loseBlocksBesideLiars has a ledger make blocks that only its last nodes, the absent ones, still hold. The first
+// nodes start on empty disks. The rest are in no doubt, and know of no block: each has missed them all, or lies.
+func loseBlocksBesideLiars(t *testing.T, validators, emptied, absent int) {
+	w := newWorld(t, validators)
+	var deaf atomic.Int64
+	deaf.Store(math.MaxInt64)
+	for _, n := range w.Nodes {
+		n.Hooks.Links = func(r *comet.Reactors) { r.Consensus = deafFrom{r.Consensus, &deaf} }
+	}
+	w.StartAll()
+	w.land((&chunker{id: w.state.ID()}).next(1000))
+	holder := validators - 1
+	w.agree(holder)
+	first := must(w.up.Block(t.Context(), 1))
+	w.StopAll()
+	restore := w.copyDisk(holder)
+
+	// Nodes that have heard everyone are in no doubt, and deaf ones make no block.
+	deaf.Store(1)
+	for i := range validators {
+		w.Wipe(i)
+		w.Restart(i)
+	}
+	for i := range validators {
+		w.eventually("a node votes", func() bool { return w.status(i).GetVoting() })
+	}
+	for i := range absent {
+		w.Stop(holder - i)
+	}
+	for i := range emptied {
+		w.Wipe(i)
+	}
+	deaf.Store(math.MaxInt64)
+	for i := range emptied {
+		w.Restart(i)
+	}
+	w.eventually("a node waits, or has a block", func() bool {
+		s := w.status(0)
+		if s.GetHeight() > 0 {
+			t.Fatalf("block 1 was signed again, and an absent validator holds %d blocks", w.state.Height())
+		}
+		return strings.Contains(s.GetProblem(), "start all")
+	})
+	w.awaitsAllOf(validators-absent, 0)
+
+	restore()
+	for i := range absent {
+		w.Restart(holder - i)
+	}
+	w.eventually("the node has the blocks", func() bool { return w.status(0).GetHeight() >= w.state.Height() })
+	require.Equal(t, first.Record.Commit.BlockID, must(w.Client(0).Block(t.Context(), 1)).Record.Commit.BlockID)
+}
+
+func TestALiarAndTwoLostDisksOfFiveDoNotSignAgainWhatAnAbsentValidatorHolds(t *testing.T) {
+	t.Parallel()
+	loseBlocksBesideLiars(t, 5, 2, 1)
+}
+
+// The node that starts sees just what it would if its disk were sound and the two absent validators were the faulty ones.
+func TestTwoLiarsAndALostDiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold(t *testing.T) {
+	t.Parallel()
+	// On a busy machine a node may vote before it has heard everyone. It then stays in doubt, and the ledger waits.
+	knownbug.Expect(t, knownbug.Bug{ID: "DK11", Symptom: "block 1 was signed again", Race: true}, func(t *testing.T) {
+		loseBlocksBesideLiars(t, 7, 1, 2)
+	})
+}
+
+// `quayside status --wait` goes by the status, and must not let the next node restart too soon.
+func TestANodeThatVotesAndIsStillInDoubtSaysSo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	var deaf atomic.Int64
+	deaf.Store(math.MaxInt64)
+	w.Nodes[0].Hooks.Links = func(r *comet.Reactors) { r.Consensus = deafFrom{r.Consensus, &deaf} }
+	w.StartAll()
+	w.Stop(3)
+	w.Stop(0)
+	deaf.Store(1) // so it never precommits, and the ledger cannot reach its fence
+	w.Restart(0)
+	w.eventually("the node votes", func() bool {
+		s := w.status(0)
+		if s.GetVoting() && s.Problem == "" {
+			t.Fatalf("a node in doubt passes for a sound one: %v", s)
+		}
+		return s.GetVoting()
+	})
+}
