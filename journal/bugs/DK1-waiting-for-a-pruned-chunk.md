@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `validator.TestANodeThatWaitsForAChunkWhichAllHavePrunedTakesACheckpoint`.
 
 **Cost.** None.
+
+Second reading: read, and ran its test under the race detector. Found nothing.

@@ -6,7 +6,7 @@ Status: fixed
 **Cause.** The guard needs two quorums to share a member that has forgotten nothing. It counted only empty disks as forgetful, since nothing on an old disk shows its age.
 
 **Fix.** Every start counts as forgetful, or *in doubt*, until the node has passed its fence, or has heard every validator and reached the tip.
-With as many in doubt as two quorums share, nobody signs until all have reported. `/readyz` waits for the doubt to end, so restarts in turn still work while one node is down.
+With too many in doubt, nobody signs until all have reported. `/readyz` waits for the doubt to end, so restarts in turn still work while one node is down.
 
 The fifth validator had also been told to move its data away. A node whose last block differs from its peers' now says that the ledger has forked, and no message or procedure discards a ledger node's data.
 
@@ -19,3 +19,5 @@ No rule can avoid that: four current disks and four old ones look alike. Reports
 A node that has heard everyone now vouches for the others.
 
 **What remains.** A node in doubt may have forgotten its lock at the one open height, so it counts as faulty there. Liars and nodes in doubt add up.
+
+Second reading: the tests fail with the rule taken out, and pass under the race detector. With a liar among the five, two lost disks still forked, which is [DK10](DK10-a-liar-and-two-lost-disks.md). `status` could also let a restart in turn go on too soon, which is [DK12](DK12-status-hid-the-wait.md).

@@ -10,3 +10,5 @@ Status: fixed
 **Tests.** `validator.TestAQuorumOfEmptyDisksDoesNotFoundTheChainAgain`, which no longer backdates its genesis, and `TestGenesisNeedsEveryValidator`.
 
 **Cost.** A new chain does not start until every validator is up.
+
+Second reading: read every test, tool and procedure that starts validators. Each starts all of them, or one at a time. The test of the first block fails with the rule taken out.

@@ -11,3 +11,5 @@ The checkpoint must lead as far as more peers have pruned than may lie, so a lia
 **Test.** `validator.TestASlowPeerCannotKeepANodeFromTheCheckpoint`.
 
 **Cost.** A node waits three block times before it takes a checkpoint.
+
+Second reading: read it for a peer that lies about pruning, which can cause a needless checkpoint and no loss. Its test passes under the race detector.

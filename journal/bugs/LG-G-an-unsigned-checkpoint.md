@@ -12,3 +12,5 @@ Status: fixed
 **Cost.** One more request to each node, and up to 5 s if one hangs.
 
 **What remains.** If fewer than three nodes of 4 or 5, or five of 7, are ahead of the reader, the largest offer counts, since it may be the only disk. A liar can then still send 1 GiB, which takes several times that to refuse.
+
+Second reading: no real inbox item is shorter than the new bound, so old checkpoints open. The test failed under the race detector, where `slices.Grow` allocates twice. The decoder now allocates once, and the test is unchanged.

@@ -13,3 +13,5 @@ A node also tries its peers for three block times before it takes a checkpoint.
 **Not chosen.** Never taking a checkpoint while a peer is away. The ledger would stop for good if that peer were dead and this node's vote needed.
 
 **Cost.** A node whose pruning is turned off now fetches the whole history.
+
+Second reading: read the leap and the filling of a gap against a second leap, a restart and a change of `keep_blocks`. None deletes a block on an unpruned node.

@@ -12,3 +12,5 @@ Status: fixed
 **Not chosen.** Keeping two checkpoints, which needs a second file and a second request.
 
 **Cost.** An encoded checkpoint stays in memory for one more block. A ledger that an earlier release left halted on a checkpoint still needs a survivor's backup on the waiting node.
+
+Second reading: read it for mixes of old, empty and pruned disks, and ran its tests under the race detector. Found nothing.

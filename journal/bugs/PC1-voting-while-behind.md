@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `validator.TestANodeThatIsPastItsFenceAndStillBehindDoesNotVote`.
 
 **Cost.** None. The same run caught up at only 17 blocks a second, under a load of 400; that was not changed.
+
+Second reading: read, and ran its test under the race detector. Found nothing.

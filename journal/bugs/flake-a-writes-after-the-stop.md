@@ -17,3 +17,5 @@ Status: fixed
 Under uploads on a crowded machine, the folder changed after none of 302 stops.
 
 **Cost.** The log is reached by reflection, which is one more of the package's tested assumptions.
+
+Second reading: read, and ran the ledger node's tests under the race detector. Found nothing.

@@ -12,3 +12,5 @@ A later change excused each node's last two signatures. That forbade less, and t
 And with one disk left, nobody knows how far the rounds went. A repeated vote that nobody holds can be part of no commit.
 
 **Cost.** None.
+
+Second reading: the old test asked for what no program can give. The new one fails both without the wait for every validator and without the peers' reminders, so it is as strict.
