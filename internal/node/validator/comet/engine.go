@@ -290,7 +290,7 @@ type Standing struct {
 func (e *Engine) Standing(height int64) Standing {
 	peers, all := e.rollCall.count(height), len(e.Genesis.Validators)
 	s := Standing{Heard: peers.heard + 1, Voting: e.signer.signsAt(height), InDoubt: e.signer.inDoubtAt(height)}
-	if !s.Voting && s.Heard < all && peers.inDoubt >= overlap(all, e.Genesis.Quorum()) {
+	if !s.Voting && s.Heard < all && leansOnDoubt(peers.answered, peers.inDoubt, e.Genesis.Quorum()) {
 		s.AwaitsAll = fmt.Sprintf("%d of the %d validators heard have just started, so their disks may be old or empty, "+
 			"and the others may hold later blocks; start all %d, each with its own disk if that survives", peers.inDoubt, s.Heard, all)
 	}

@@ -70,9 +70,6 @@ func leansOnDoubt(answered, inDoubt, quorum int) bool {
 	return others > 0 && 1+answered-others < quorum
 }
 
-// overlap returns how many members any two quorums share.
-func overlap(validators, quorum int) int { return 2*quorum - validators }
-
 func (g *guard) decide(s survey) verdict {
 	if g.mayBeLost(s) {
 		g.quorumSince = time.Time{}
