@@ -11,5 +11,6 @@ The game follows the player's own chain to answer this, since a chain that has p
 
 **Tests.** `game.TestAPlayerStakesNothingOnALostParent` and `game.TestALiarsForkDoesNotMakeAPlayerGiveUp`.
 
-**Cost.** If the liars then give the lost batch up, a later one may have gone undefended. They could have made the first one final anyway.
-A backing that is signed in time and lands late is still forfeited: holding its children back would let a faulty proposer send it to the back of a crowd.
+**Cost.** A backing that is signed in time and lands late is still forfeited: holding its children back would let a faulty proposer send it to the back of a crowd.
+
+Second reading: against window restarts, the fix let a false root win a later batch, which is [DF10](DF10-window-behind-a-lost-parent.md). A tip is a signed block's, so no validator can make a player unsure.

@@ -11,6 +11,8 @@ type Prospect struct {
 	Batch  uint64
 	Backed bool // it has a live backer
 	Closed bool // a backing of it in the next block would not be live
+	// Running says that its window is open, since some root on its parent has a live backer.
+	Running bool
 	// Opened is when its window opened, or the next block if that is still to come.
 	Opened uint64
 }
@@ -32,6 +34,7 @@ func (s *State) Prospects(roots func(batch uint64) (merkle.Hash, bool)) iter.Seq
 			if f != nil && f.liveRoots > 0 {
 				c := in.claims[claimName{f, root}]
 				p.Backed, p.Closed, p.Opened = c != nil && c.live > 0, !s.takes(f), f.opened
+				p.Running = !p.Closed
 			}
 			if !yield(p) {
 				return

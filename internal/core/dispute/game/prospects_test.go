@@ -69,3 +69,60 @@ func TestALiarsForkDoesNotMakeAPlayerGiveUp(t *testing.T) {
 	g.endThrough(32)
 	require.Equal(t, []uint64{1, 2, 3, 4}, g.offered(g.Height()))
 }
+
+// Liars can give a closed batch up, and its window then restarts. A later window does not wait for that.
+func TestAPlayerDefendsAWindowThatRunsBehindALostParent(t *testing.T) {
+	p := smallOpen
+	p.Clock = 2 * p.Window
+	g := newTable(t, p, 3)
+	late := g.lie(3, 1)
+	lie, _ := late.Claim(1)
+	g.backAs(lia, falseA)
+	g.endThrough(30)
+	g.backAs(mia, lie.Root)
+	g.endThrough(32)
+	require.Empty(t, g.offered(g.Height()), "the player comes too late for batch 1")
+	g.backAs(chartered, truth, falseB)
+	g.end()
+
+	for g.Final().Batch < 2 && g.Height() < 20*p.Window {
+		back, err := player.Backing(g.State, hal, bond, g.truth.(cast.Truth).Roots)
+		require.NoError(t, err)
+		if back != nil {
+			g.apply(hal, back)
+		}
+		for _, d := range player.Due(g.State, hal) {
+			g.apply(hal, g.answer(d.ID, g.truth))
+		}
+		if len(eventsOf[game.Restarted](g)) == 0 { // the late liar outlasts the early one, and then gives up too
+			for _, d := range player.Due(g.State, mia) {
+				g.apply(mia, g.answer(d.ID, late))
+			}
+		}
+		g.end()
+	}
+	require.NotEmpty(t, eventsOf[game.Restarted](g))
+	decided := eventsOf[game.Finalized](g)
+	require.Equal(t, g.toy.Root(1), decided[0].Root)
+	require.Equal(t, g.toy.Root(2), decided[1].Root, "the player was up for the whole window of batch 2")
+}
+
+func TestAPlayerStakesOnALostParentOnlyAsFarAsWindowsRun(t *testing.T) {
+	for name, p := range map[string]game.Params{"ranked": small, "open": smallOpen} {
+		t.Run(name, func(t *testing.T) {
+			g := newTable(t, p, 3)
+			g.backAs(lia, falseA)
+			g.endThrough(30)
+			g.backAs(mia, falseB)
+			g.endThrough(32)
+			bait := g.chainOf(0, truth, falseB)
+			if p.Ranked() {
+				bait.Until, bait.Entries = 0, bait.Entries[1:]
+			}
+			g.apply(chartered, bait)
+			g.end()
+			require.Contains(t, g.offered(g.Height()), uint64(2))
+			require.NotContains(t, g.offered(g.Height()), uint64(3))
+		})
+	}
+}

@@ -128,23 +128,27 @@ func AtTip(s *game.State, back *game.Back, roots Roots, tip uint64) *game.Back {
 }
 
 // lastHope returns the last batch that is worth a stake, on a ledger that is at tip. A root that
-// nobody backs when its window closes is lost, and so is every stake that builds on it.
+// nobody backs when its window closes is lost, and so is every stake that builds on it. But liars can
+// give that batch up, and its window then restarts. So a later window that runs is defended all the same.
 //
 // A player that is behind may not know whether a window has closed. It then offers that root
 // without its children, which costs nothing if it is late. One that is in step, or sees a crowd, holds nothing
 // back: a faulty proposer could land its shorter backing, and send it to the back of the queue (A5).
 func lastHope(s *game.State, roots Roots, tip uint64) uint64 {
 	unsure := s.Params().Ranked() || tip > s.Height()+game.Reaction && !s.Crowded()
+	last, doubtful := s.LastOpen(), false
 	for p := range s.Prospects(roots) {
 		switch {
-		case p.Backed:
+		case doubtful && p.Running:
+			last = p.Batch
+		case doubtful || p.Backed:
 		case p.Closed:
-			return p.Batch - 1
+			last, doubtful = p.Batch-1, true
 		case unsure && p.Opened+s.Params().Window <= tip+1:
-			return p.Batch
+			last, doubtful = p.Batch, true
 		}
 	}
-	return s.LastOpen()
+	return last
 }
 
 func through(batch uint64, entries []game.Entry) []game.Entry {
@@ -164,7 +168,7 @@ func InTime(s *game.State, entries []game.Entry, tip uint64) []game.Entry {
 }
 
 // Entries returns those of roots that the key's stake tag could back in the
-// next block and has not, with the links that join them to its chain. None builds on a root that is lost.
+// next block and has not, with the links that join them to its chain, as far as [lastHope].
 func Entries(s *game.State, key game.Key, tag uint32, roots Roots) []game.Entry {
 	var backed []game.Backing
 	if stake, ok := s.StakeByTag(key, tag); ok {
