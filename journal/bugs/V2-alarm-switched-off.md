@@ -7,11 +7,13 @@ The same happened if one block decided both, and on a node that started from a s
 
 **Cause.** Only the latest final root was compared, and a rebuild took its starting state for agreed.
 
-**Fix.** Every decided batch is compared. The first false one is written to `data/diverged`, which outlives restarts and rebuilds. From then on the node calls nothing later final, stakes nothing and serves no snapshot.
+**Fix.** Every decided batch is compared. The first false one is written to `data/diverged`, which outlives restarts and rebuilds. From then on the node calls nothing later final, and serves no snapshot.
 A node that starts from a snapshot checks that escrow covers the exchange's totals and unpaid withdrawals, at its start and as the roots that it took on trust are decided. The refill of history checks those roots themselves.
 
 **What is left.** If every ledger node has pruned the false root's blocks, the source is dishonest, and the thief took no more than a withdrawal that it displaced, a new node has nothing to go by.
 The ledger's state and the snapshot are then those of an honest chain, but for who was paid.
+No check can mend that in general: a false root that only moves money between accounts leaves a state which some honest history also leaves, and only the blocks tell the two apart.
+The refill also checks nothing while history has no room for the old blocks.
 
 **Tests.** In `verifier`: `TestATrueRootDoesNotHideAnEarlierFalseOne`, `TestTheAlarmOutlivesARebuild`, `TestANodeThatStartsFromASnapshotSeesThatEscrowIsShort` and `TestARefillChecksTheRootsBeforeASnapshot`.
 `TestANewNodeSeesATheftThatWasPruned` shows what is left, and is expected to fail.
@@ -19,3 +21,6 @@ The ledger's state and the snapshot are then those of an honest chain, but for w
 **Cost.** An alarm that came from the node's own damaged state also stays until `data/` is deleted.
 
 **Wrong guess.** Checking escrow only at the start. A snapshot's ledger state is from its batch's seal, which is usually before the theft.
+
+Second reading: the alarm also ended the defence ([DF11](DF11-alarm-ended-the-defence.md)), and missed stored stories ([DF12](DF12-stored-stories-said-final.md)).
+Reading found no false alarm from refunds, burned fees, a cleared outbox, quiet checkpoints, salvage, or the checkpoints of b792e2f.

@@ -40,7 +40,7 @@ func (d *defender) act(ctx context.Context, base *ledger.State, effects *ledger.
 	if final := base.Final().Batch; final != d.node.ledger.get().final.Batch {
 		d.trace.Forget(final)
 	}
-	status := d.Observe(ctx, base, effects, d.node.head.get().truth.Root, d.node.alarm.from.Load() != 0)
+	status := d.Observe(ctx, base, effects, d.node.head.get().truth.Root)
 	status.Shortage = d.memory.review(d.node, status.Duels)
 	return status
 }

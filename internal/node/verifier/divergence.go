@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -21,7 +22,8 @@ import (
 
 // A thief who has been paid under a false root can back the true root of the next batch, and
 // nothing in the ledger's state then shows the theft. So the finding has a file of its own, which
-// outlives every rebuild of the node's state.
+// outlives every rebuild of the node's state. It does not stop a challenger, which
+// can win whenever the last final root is its own, and may be all that guards the rest of escrow.
 
 // alarmFormat holds the chain's id, and the first batch whose final root may be false.
 var alarmFormat = disk.Format{Name: "diverged", Version: 1}
@@ -67,6 +69,13 @@ func (n *node) agreedThrough(final uint64) uint64 {
 		return min(final, from-1)
 	}
 	return final
+}
+
+// retract takes back what a stored story said before the node knew of an earlier false root.
+func (n *node) retract(stored *api.Batch) {
+	if stored.State == api.PostedState_POSTED_STATE_FINAL && n.agreedThrough(stored.Number) < stored.Number {
+		stored.State = api.PostedState_POSTED_STATE_CLAIMED
+	}
 }
 
 // recallDivergence looks for what earlier lives of the node found, and for what its starting state shows.

@@ -99,14 +99,45 @@ func TestATrueRootDoesNotHideAnEarlierFalseOne(t *testing.T) {
 	late.config.Snapshot = []string{p.config.Listen}
 	w.requireAlarm(late.launch())
 	require.NotContains(t, late.log(), "started from a snapshot")
-	w.post(w.traffic.Frame(1))
-	late.until("it has checked the next batch", func(s *status) bool { return s.CheckedBatch >= 3 })
-	w.caughtUp(late)
-	require.True(t, hasAlert(w.caughtUp(late), "cannot back"))
-	require.Zero(t, late.dispute(3).RivalCount)
 
 	p.stop()
 	w.requireAlarm(p.launch())
+}
+
+// Once the last final root is its own again, a challenger can win. If it stood aside, the rest of escrow would be anybody's.
+func TestTheAlarmDoesNotEndTheDefenceOfLaterBatches(t *testing.T) {
+	t.Parallel()
+	w := newTheft(t, true)
+	p := w.challenger().launch()
+	w.requireAlarm(p)
+	w.post(w.traffic.Frame(1))
+	p.until("it has checked the next batch", func(s *status) bool { return s.CheckedBatch >= 3 })
+	require.False(t, hasAlert(w.caughtUp(p), "cannot back"))
+	p.until("its backing has decided the batch", func(s *status) bool { return s.FinalBatch >= 3 })
+	told := p.dispute(3).Batch
+	require.Equal(t, told.TrueRoot, told.FinalRoot)
+	require.NotEqual(t, api.PostedState_POSTED_STATE_FINAL, told.State)
+	w.requireAlarm(p)
+}
+
+func TestStoriesThatWereStoredBeforeTheAlarmNoLongerSayFinal(t *testing.T) {
+	t.Parallel()
+	w := newTheft(t, false)
+	p := w.challenger()
+	p.config.Snapshot = []string{w.snapshot}
+	var running atomic.Pointer[node]
+	p.adjust = running.Store
+	refill := p.gateAt("refill")
+	refill.shut(t)
+	w.caughtUp(p.launch())
+	w.post(w.traffic.Frame(1))
+	p.until("the next batch is final", func(s *status) bool { return s.AgreedBatch >= 3 })
+	w.until("only history has its story", func() bool { return running.Load().ledger.get().floor >= 3 })
+	refill.open()
+	p.until("it has diverged", func(s *status) bool { return s.Diverged })
+	require.NotEqual(t, api.PostedState_POSTED_STATE_FINAL, p.dispute(3).Batch.State)
+	listed := must(p.ListBatches(t.Context(), &api.ListBatchesRequest{From: 3})).Batches
+	require.NotEqual(t, api.PostedState_POSTED_STATE_FINAL, listed[0].State)
 }
 
 func TestTheAlarmOutlivesARebuild(t *testing.T) {

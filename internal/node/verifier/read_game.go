@@ -38,6 +38,9 @@ func (s *service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*
 		if out.Batches, err = recorded.Batches(first, min(last, view.floor), r.Disputed, stored); err != nil {
 			return err
 		}
+		for _, b := range out.Batches {
+			s.retract(b)
+		}
 		if first <= min(last, view.floor) {
 			oldest, err := recorded.Batches(first, first, false, 1)
 			if err != nil {
@@ -101,6 +104,7 @@ func (s *service) dispute(batch uint64, stake *uint64) (out *api.GetDisputeRespo
 	} else if err != nil {
 		return nil, err
 	}
+	s.retract(out.Batch)
 	out.Position, out.Freshness = s.stamp(view.Position)
 	return out, nil
 }

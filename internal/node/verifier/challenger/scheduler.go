@@ -18,8 +18,6 @@ type Block struct {
 	Tip     uint64 // the highest block known to exist
 	// MayBack, if set, says which batches the key may back.
 	MayBack func(batch uint64) bool
-	// Diverged says that some final root was false, whatever the last one is.
-	Diverged bool
 }
 
 // Turn names one move of one duel.

@@ -70,11 +70,11 @@ func New(cfg Config) *Challenger {
 func (c *Challenger) Wait() { c.tasks.Wait() }
 
 // Observe acts on a block that has just been applied to state.
-func (c *Challenger) Observe(ctx context.Context, state *ledger.State, effects *ledger.Effects, roots player.Roots, diverged bool) Status {
+func (c *Challenger) Observe(ctx context.Context, state *ledger.State, effects *ledger.Effects, roots player.Roots) Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tip, now := c.cfg.Ledger.Tip().Height, time.Now()
-	actions := c.scheduler.Observe(Block{State: state, Effects: effects, Roots: roots, Tip: tip, MayBack: c.cfg.MayBack, Diverged: diverged})
+	actions := c.scheduler.Observe(Block{State: state, Effects: effects, Roots: roots, Tip: tip, MayBack: c.cfg.MayBack})
 	for _, turn := range actions.Abandon {
 		c.working[turn]()
 		delete(c.working, turn)

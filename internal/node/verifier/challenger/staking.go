@@ -58,9 +58,6 @@ func (s *Scheduler) backing(b Block) *game.Back {
 	}
 	g, funds := b.State.Game(), s.funds(b.State)
 	backing, err := player.Backing(g, s.owner, funds, b.backable)
-	if b.Diverged {
-		err = player.ErrDiverged
-	}
 	const cannot = "this node cannot back the true roots"
 	if errors.Is(err, player.ErrUnfunded) {
 		s.trouble = s.shortOf(g.Params().MinBond, funds, cannot)
@@ -80,7 +77,7 @@ func (s *Scheduler) backing(b Block) *game.Back {
 // stake's tag follows from the old ones', so a backing on its way and one signed after a release would lock two bonds.
 func (s *Scheduler) releases(b Block) []*game.Release {
 	g := b.State.Game()
-	if _, staked := player.Current(g, s.owner); !staked && !s.fuse.blown && !b.Diverged && s.funds(b.State) >= g.Params().MinBond {
+	if _, staked := player.Current(g, s.owner); !staked && s.trouble == "" && s.funds(b.State) >= g.Params().MinBond {
 		return nil
 	}
 	return player.Releases(g, s.owner)
