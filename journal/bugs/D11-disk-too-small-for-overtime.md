@@ -8,4 +8,10 @@ Status: partly fixed
 
 **Test.** `verifier.TestAChallengerSaysAtItsStartIfADisputeCouldFillItsDisk`.
 
-**What is left.** No drill has held overtime up to the limit, where a pass through the journal is over three times as long as across a window. Nor has one had thousands of light batches undecided.
+**What is left.** Time, more than disk. Liars who hold a batch undecided can dispute 960 blocks at once, and a pass through those is over three times as long as across a window.
+The drill used 61 of 159 clock blocks across 270, so under the slowest work a lone verifier may well lose there, and a false root become final. That is a sum, and has not been run. Nor have thousands of light batches.
+`replay.TestNoPassIsLongerThanTheDrillLeavesTimeFor` counts the two passes, and is expected to fail.
+
+More saved states would not help, since duels in every batch still cross the whole journal. What is left to try is a lower backlog limit, or a clock that grows with the undecided weight.
+
+Second reading: the warning is as described. The rest is above.
