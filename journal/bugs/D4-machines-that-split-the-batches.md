@@ -12,3 +12,5 @@ Moves are signed one by one, so two machines cannot displace each other's.
 **Test.** `verifier.TestEitherOfTwoMachinesWithOneKeyWinsAlone`. No test can fail without the fix, since the settings no longer exist.
 
 **Cost.** More machines no longer make a dispute's moves quicker.
+
+Second reading: only tests of the removed settings were deleted, and no page still names them.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `replay.TestTheFinalStateAdvancesThoughMovesNeverCease`.
 
 **Cost.** Passes through the journal can take a quarter longer, while the final state has batches to cross.
+
+Second reading: the tests that now hold the final state still are as strict as before. Read only.

@@ -15,3 +15,5 @@ Surveys can still be owed by a watcher that is given a key, or after their files
 **Cost.** A challenger that is behind catches up more slowly. `bench replay` now times the surveys too.
 
 **Rejected.** A smaller limit on what may be owed: small gaps in many batches would still owe a window after a restart.
+
+Second reading: the changed tests are as strict as those that they replace. See S1 for the drill.

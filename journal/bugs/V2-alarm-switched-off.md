@@ -24,3 +24,4 @@ The refill also checks nothing while history has no room for the old blocks.
 
 Second reading: the alarm also ended the defence ([DF11](DF11-alarm-ended-the-defence.md)), and missed stored stories ([DF12](DF12-stored-stories-said-final.md)).
 Reading found no false alarm from refunds, burned fees, a cleared outbox, quiet checkpoints, salvage, or the checkpoints of b792e2f.
+Homes that b792e2f wrote, with withdrawals and deposits under way, raised none through two restarts.

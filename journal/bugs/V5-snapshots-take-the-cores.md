@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `verifier.TestAStrangerCannotHaveTheStateCopiedOverAndOver`.
 
 **Cost.** A download may wait for its turn, and is slow during a hard dispute.
+
+Second reading: read only, with no finding.
