@@ -9,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 var signaturesChecked = regexp.MustCompile(`(?m)^quayside_(?:gateway|sequencer)_signatures_total (.*)$`)
@@ -57,10 +59,20 @@ func TestGatewaysJoinARunningClusterAndMayAllBeLost(t *testing.T) {
 	}
 	s.status(0, "gateway0", "passes to sequencer")
 
+	// A client that knew the sequencers would rightly go to one if the machine held the gateways up.
+	listed, err := network.Load(s.path("cluster"))
+	require.NoError(t, err)
+	require.Len(t, listed.Gateways, len(gateways))
+	listed.Sequencers = nil
+	throughGateways, err := client.New(listed)
+	require.NoError(t, err)
+	t.Cleanup(throughGateways.Close)
+	s.payThrough(throughGateways).finish()
+	require.NotZero(t, s.checked(gateways...))
+	require.Zero(t, s.checked(sequencers...), "sequencers take a gateway's word")
+
 	traffic := s.pay()
 	traffic.flows()
-	require.NotZero(t, s.checked(gateways...))
-	require.Zero(t, s.checked(sequencers...), "clients prefer gateways")
 	for _, n := range gateways {
 		s.restart(n)
 		traffic.flows()

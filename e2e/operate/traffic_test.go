@@ -32,6 +32,11 @@ type traffic struct {
 
 func (s *site) pay() *traffic {
 	s.t.Helper()
+	return s.payThrough(s.dial())
+}
+
+func (s *site) payThrough(c *client.Client) *traffic {
+	s.t.Helper()
 	tr := &traffic{site: s, opening: s.cents(s.client, payee)}
 	var flows sync.WaitGroup
 	done := make(chan struct{})
@@ -39,7 +44,6 @@ func (s *site) pay() *traffic {
 		close(done)
 		flows.Wait()
 	})
-	c := s.dial()
 	s.t.Cleanup(func() {
 		if s.t.Failed() {
 			c.Close()
