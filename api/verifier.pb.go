@@ -1024,7 +1024,8 @@ type Overtime struct {
 	LiveStakes uint32 `protobuf:"varint,4,opt,name=live_stakes,json=liveStakes,proto3" json:"live_stakes,omitempty"`
 	// Its duels in progress. 0 in ranked duels.
 	Duels uint32 `protobuf:"varint,5,opt,name=duels,proto3" json:"duels,omitempty"`
-	// The last block in which the rules allow it to be decided.
+	// The last block in which the rules allow it to be decided, whoever plays. A verifier that
+	// keeps playing ends it sooner, as `reason` says. If all its roots are beaten, it waits for a new one.
 	DecidedByHeight uint64 `protobuf:"varint,6,opt,name=decided_by_height,json=decidedByHeight,proto3" json:"decided_by_height,omitempty"`
 	// All of that in a sentence, for a user who is waiting.
 	Reason        string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`

@@ -1,13 +1,19 @@
-# PC2: with no verifier that stays, each liar's bond buys a window
+# PC2: with no verifier that stays, each liar's bond bought a window
 
-Status: open
+Status: fixed
 
-**How it shows.** A liar backs a false root late in each window, and the one before it throws the duel. Each time the window restarts. With no honest stake in the game, 133 such liars hold a batch past the bound of 60,748 blocks.
-Only the supply limits it. One verifier that backs and stays ends it, after one restart at most.
+**How it showed.** A liar backs a false root late in each window, and the one before it throws the duel. Each time the window restarted. With no honest stake in the game, 133 such liars held a batch past the stated 60,748 blocks.
+There was a second way. Both sides of a dispute throw duels over the next batch, which leaves no backer, and the next backing opens a new window.
 
-**Cause.** The fix for [ROOT-7](ROOT-7-late-root-inherited-the-window.md).
+**Cause.** The fix for [ROOT-7](ROOT-7-late-root-inherited-the-window.md) put no limit on restarts. Reopening never had one.
 
-**Why it stays.** No rule gives both a window to every root and a bound that ignores the number of stakes. Each newcomer may be honest, so it must win, and may be lying, so it must get a window.
-With a cap of k restarts, liar k + 1 makes a false root final against a verifier that was up in every window. The old fault was worse: with no honest stake the batch did end sooner, but with a false root.
+**Fix.** Once its parent is final, a batch has 210 new windows of either kind. Each takes one more stake, so the 211 stakes of the window promise cannot use them up.
+After the last, only that batch's duels run, so one backer is always left. A batch with a live root is thus decided within 211 × 30,374 = 6,408,914 blocks, whoever plays.
+`decided_by_height` gives that bound, and its `reason` also the one for a verifier that stays.
 
-**Test.** `game.TestADisputeEndsWithinTheBoundThoughNoVerifierStays`, which is expected to fail.
+**Tests.** In `game`: `TestADisputeEndsWithinTheBoundThoughNoVerifierStays`, `TestLiarsWhoLeaveABatchWithNoBackerCannotReopenItForEver` and `TestTheStakesOfOneTableCannotUseUpTheRestarts`.
+
+**Cost.** The 211th late liar in a row gets no new window, and beats a verifier that is up only in windows. That many could already beat it by coming at once ([GM2](GM2-crowd-outlasts-the-window.md)).
+No rule gives both a window to every root and a bound that ignores the number of stakes. The bound is 148 days. The open game's saved state has one more number.
+
+**Not changed.** The ranked game's blocks must replay. There, a batch whose backers are all out still gets a new window each time, and each is decided or emptied within 562 blocks.

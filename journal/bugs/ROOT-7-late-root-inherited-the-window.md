@@ -12,7 +12,7 @@ So, with up to 211 stakes, a false root is never final if a verifier keeps pace 
 **Tests.** In `game`: `TestAVerifierThatIsUpOnlyInWindowsBeatsLateLiars`, `TestAVerifierThatIsUpOnlyInWindowsBeatsAnyLiarsWhoShareItsTable`, `TestAWindowRestartsOnlyWhenNoEarlyBackerIsLeft` and
 `TestALinkIsSentAgainWhenItsWindowRestarts`. Each fails without the rule. The simulator checks it after every block.
 
-**Cost.** A verifier that backs after block 73 can wait a second window. The bound for one batch doubles, to 60,748 blocks. With no verifier up, each bond that a liar gives up buys a window, which is [PC2](PC2-restarts-outlast-the-bound.md).
+**Cost.** A verifier that backs after block 73 can wait a second window. The bound for one batch doubles, to 60,748 blocks. With no verifier up, each bond that a liar gives up buys a window, up to the limit that came with [PC2](PC2-restarts-outlast-the-bound.md).
 
 **What is left.** [GM1](GM1-verifier-leaves-for-good.md): nobody comes back for the new window. [GM2](GM2-crowd-outlasts-the-window.md): more than 211 stakes.
 
@@ -22,3 +22,5 @@ So, with up to 211 stakes, a false root is never final if a verifier keeps pace 
 - One restart at most: a second late liar wins.
 - A restart when the first backers fall: 200 early liars take 476 blocks.
 - A window for each root: 200 late liars take 59,567.
+
+Second reading: read against stake holds, the backlog, links and the player, and found nothing there. Found a second way to buy windows, fixed with PC2.

@@ -21,6 +21,7 @@ type batch struct {
 	falseRoots map[merkle.Hash]bool
 	decided    uint64
 	overdue    bool
+	restarts   uint64 // since its parent was decided
 }
 
 // disputes follows the game from its events.
@@ -105,6 +106,9 @@ func (j *judge) backed(height uint64, backing game.Backing) {
 		return
 	}
 	if !slices.ContainsFunc(b.backers, d.live) {
+		if len(b.backers) > 0 && backing.Batch == d.final+1 {
+			b.restarts++
+		}
 		b.opened = height
 	}
 	b.backers = append(b.backers, backing)
@@ -112,10 +116,14 @@ func (j *judge) backed(height uint64, backing game.Backing) {
 
 func (d *disputes) live(b game.Backing) bool { return !d.out[b.Stake] }
 
-// restart opens a batch's window again, if it has live backers and none of them came early.
+// restart opens a batch's window again, if it has live backers and none of them came early, and it has a restart left.
 func (d *disputes) restart(b *batch, height uint64) {
-	if first := slices.IndexFunc(b.backers, d.live); first >= 0 && !d.rules.Ranked() && b.backers[first].At > b.opened+d.rules.Early() {
-		b.opened = height
+	first := slices.IndexFunc(b.backers, d.live)
+	if first < 0 || b.restarts >= d.rules.MaxRestarts() || b.backers[first].At <= b.opened+d.rules.Early() {
+		return
+	}
+	if b.opened = height; slices.Index(d.batches, b) == int(d.final+1) && d.batches[d.final].decided < height {
+		b.restarts++
 	}
 }
 

@@ -47,6 +47,7 @@ func (s *State) decide() bool {
 	heir := top.stake.Owner
 	s.emit(Finalized{Entry: top.claim.entry(), Opened: f.opened, Stake: top.stake.ID, ByRank: f.liveRoots > 1})
 	s.final = Final{Batch: f.batch, Root: top.claim.root, Height: s.now()}
+	s.restarts = 0
 	for _, b := range decided.log {
 		if b.replaced {
 			continue

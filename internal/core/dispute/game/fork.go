@@ -215,6 +215,8 @@ func (s *State) back(k *stake, signer Key, tx *Back) {
 		}
 		if f != nil && f.liveRoots > 0 {
 			b.Opened = f.opened
+		} else if f != nil {
+			s.spendRestart(f) // it opens even if none is left, or the batch could never be decided
 		}
 		s.insert(k, b)
 		s.rank(k)

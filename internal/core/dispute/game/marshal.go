@@ -31,7 +31,7 @@ var ErrDamaged = errors.New("damaged game state")
 func (s *State) appendHeader(b []byte) []byte {
 	b = appendInts(b, uint64(s.format()), s.height, s.final.Batch, s.final.Height, s.sealed, uint64(s.lastStake), uint64(s.lastDuel))
 	if s.format() == openFormat {
-		b = appendInts(b, s.crowdedAt, s.calmAt, s.brakedThrough)
+		b = appendInts(b, s.crowdedAt, s.calmAt, s.brakedThrough, s.restarts)
 	}
 	return appendHashes(b, s.final.Root)
 }
@@ -122,7 +122,7 @@ func Unmarshal(cfg Config, b []byte) (*State, error) {
 	s.height, s.final.Batch, s.final.Height, s.sealed = r.uint(), r.uint(), r.uint(), r.uint()
 	s.lastStake, s.lastDuel = StakeID(r.uint()), DuelID(r.uint())
 	if s.format() == openFormat {
-		s.crowdedAt, s.calmAt, s.brakedThrough = r.uint(), r.uint(), r.uint()
+		s.crowdedAt, s.calmAt, s.brakedThrough, s.restarts = r.uint(), r.uint(), r.uint(), r.upTo(s.params.MaxRestarts())
 	}
 	s.final.Root = r.hash()
 	if s.sealed < s.final.Batch {

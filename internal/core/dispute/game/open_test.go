@@ -38,7 +38,7 @@ var truth, falseA, falseB = merkle.Hash{}, merkle.Hash{'a'}, merkle.Hash{'b'}
 func TestTheDefaultGameKeepsItsBounds(t *testing.T) {
 	p, l := game.DefaultParams(), game.Ledger{Slots: 200, Validators: 7, BatchBlocks: 15}
 	require.NoError(t, p.Validate(l))
-	require.Equal(t, []uint64{14, 68, 72, 113, 387, 800, 93, 30374, 60748}, []uint64{p.MaxWait(l), p.ClockNeeded(l), p.Early(), p.Life(), p.Queue(), p.LongestWindow(), p.Rounds(), p.WindowBound(), p.Bound()})
+	require.Equal(t, []uint64{14, 68, 72, 113, 387, 800, 93, 30374, 60748, 6408914}, []uint64{p.MaxWait(l), p.ClockNeeded(l), p.Early(), p.Life(), p.Queue(), p.LongestWindow(), p.Rounds(), p.WindowBound(), p.Bound(), p.LongestDispute()})
 	require.Equal(t, []int{22533, 1215}, []int{p.MaxDuels(), p.MaxOwnDuels()})
 	for window := uint64(8); window < 650; window++ {
 		require.NoError(t, p.Shortened(window, l).Validate(l))

@@ -68,8 +68,12 @@ func (p Params) Steps() uint64 {
 // game waits that long after its last backing.
 func (p Params) Grace() uint64 { return 2*p.Clock + 2 }
 
-// Bound returns the most blocks from a fork's first window's opening to its decision (GAME-5). In the open game it
-// counts from the parent's decision, if that is later, and allows for one restart: after that the honest backer is early.
+// LongestDispute returns the most blocks for which a batch of the open game can have a final parent and a live root,
+// and be undecided, whoever plays (GAME-5).
+func (p Params) LongestDispute() uint64 { return (p.MaxRestarts() + 1) * p.WindowBound() }
+
+// Bound returns the most blocks to a fork's decision, from the opening of a window in which a verifier backs it and stays.
+// In the open game it counts from the parent's decision, if that is later, and allows for one restart: after that the verifier is early.
 func (p Params) Bound() uint64 {
 	if p.Ranked() {
 		return p.WindowBound()

@@ -33,6 +33,30 @@ func (p Params) Early() uint64 {
 	return p.Window / 4
 }
 
+// MaxRestarts returns how often the next batch's window can start again. Each time takes one more stake, so
+// those that one table seats cannot use them up. With no limit, each bond that a liar gave up would buy a window.
+func (p Params) MaxRestarts() uint64 {
+	if p.Ranked() {
+		return 0
+	}
+	return uint64(p.Tables.Seats - 1)
+}
+
+// RestartsLeft returns how often the next batch's window can still start again.
+func (s *State) RestartsLeft() uint64 { return s.params.MaxRestarts() - s.restarts }
+
+// spendRestart counts a new window of f, and reports whether one was left. Later batches need no limit, since they wait anyway.
+func (s *State) spendRestart(f *fork) bool {
+	if f.batch > s.final.Batch+1 {
+		return true
+	}
+	if s.RestartsLeft() == 0 {
+		return false
+	}
+	s.restarts++
+	return true
+}
+
 // restartWindows opens again the window of each fork that has live backers and no early one.
 // Age belongs to a backer and not to its root, or one liar could age a root for another.
 func (s *State) restartWindows() {
@@ -43,7 +67,7 @@ func (s *State) restartWindows() {
 				continue
 			}
 			first := f.backings[slices.IndexFunc(f.backings, (*backing).live)]
-			if first.at > f.opened+early {
+			if first.at > f.opened+early && s.spendRestart(f) {
 				s.emit(Restarted{Batch: f.batch, Parent: f.parent, Was: f.opened, Stake: first.stake.ID})
 				f.opened = s.now()
 			}

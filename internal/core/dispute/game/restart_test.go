@@ -230,18 +230,71 @@ func TestAVerifierThatIsUpOnlyInWindowsBeatsMoreLiarsThanOneTableSeats(t *testin
 	})
 }
 
-// Each newcomer may be the honest one, so it must win, and may be lying, so it must get a window.
-func TestADisputeEndsWithinTheBoundThoughNoVerifierStays(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "PC2", Symptom: "undecided after the bound"}, func(t *testing.T) {
-		p := game.DefaultParams()
-		g := newTable(t, p, 1)
-		g.balances[lia] = uint64(p.Tables.Stakes) * p.MinBond
-		for tag := uint32(0); g.Final().Batch == 0; g.end() {
-			if fork, open := g.Fork(1, g.Final().Root); !open || g.Height()+2 == fork.Opened+p.Window {
-				g.apply(lia, g.chainOf(tag, merkle.Leaf(fmt.Append(nil, tag))))
-				tag++
-			}
-			require.LessOrEqual(t, g.Height(), 2+p.Bound(), "undecided after the bound, with %d false roots", tag)
+func TestADisputeEndsWithinTheBoundThoughNoVerifierStays(t *testing.T) { // R3, GAME-5
+	p := game.DefaultParams()
+	g := newTable(t, p, 2)
+	g.balances[lia] = uint64(p.Tables.Stakes) * p.MinBond
+	for tag := uint32(0); g.Final().Batch == 0; g.end() {
+		if fork, open := g.Fork(1, g.Final().Root); !open || g.Height()+2 == fork.Opened+p.Window {
+			g.apply(lia, g.chainOf(tag, merkle.Leaf(fmt.Append(nil, tag))))
+			tag++
 		}
-	})
+		if g.Height() > 2+p.LongestDispute() || tag > 212 {
+			t.Fatalf("undecided in block %d, with %d false roots", g.Height(), tag)
+		}
+	}
+	require.Len(t, eventsOf[game.Restarted](g), 210)
+	require.EqualValues(t, 210, g.RestartsLeft(), "the next batch has its own")
+}
+
+// In each window two stakes disagree past its close, and then both throw a duel over the next batch.
+func TestLiarsWhoLeaveABatchWithNoBackerCannotReopenItForEver(t *testing.T) { // R3, R4, GAME-5
+	p := smallOpen
+	g := newTable(t, p, 2)
+	root := func(n uint32) merkle.Hash { return merkle.Leaf(fmt.Append(nil, n)) }
+	var windows uint64
+	for tag := uint32(0); g.Final().Batch == 0; tag += 4 {
+		require.LessOrEqual(t, windows, p.MaxRestarts(), "the batch is open for one more window")
+		windows++
+		opened := g.Height() + 1
+		g.apply(lia, g.chainOf(tag, root(tag)))
+		g.endThrough(opened + p.Window - 2)
+		story := g.lie(3, uint64(tag))
+		entry, _ := story.Claim(1)
+		g.apply(mia, g.chainOf(tag+1, entry.Root))
+		g.endThrough(opened + p.Window)
+		g.apply(lia, g.chainOf(tag, root(tag), falseA))
+		g.apply(mia, g.chainOf(tag+1, entry.Root, falseA))
+		g.apply(hal, g.chainOf(tag+2, root(tag), falseB))
+		g.apply(hal, g.chainOf(tag+3, entry.Root, falseB))
+		g.endThrough(opened + p.Window + 4)
+
+		loaded, err := game.Unmarshal(g.config, g.Marshal())
+		require.NoError(t, err)
+		require.Equal(t, g.Hash(), loaded.Hash())
+		g.State = loaded
+
+		hashes := make([]merkle.Hash, p.Parts)
+		hashes[p.Parts-1] = root(tag)
+		g.apply(lia, &game.Move{Duel: player.Due(g.State, lia)[0].ID, Hashes: hashes})
+		for g.end(); g.Counts().Duels > 0; {
+			g.end()
+		}
+	}
+	require.Equal(t, p.MaxRestarts()+1, windows)
+}
+
+func TestTheStakesOfOneTableCannotUseUpTheRestarts(t *testing.T) { // R3
+	p := smallOpen
+	p.Window, p.Clock, p.Tables.Seats, p.Tables.Duels, p.Tables.Stakes, p.Tables.Moves = 36, 14, 16, 15, 32, 256
+	g := newTable(t, p, 1)
+	g.apply(lia, g.chainOf(0, falseA))
+	for tag := uint32(1); tag < uint32(p.Tables.Seats); tag++ {
+		fork, _ := g.Fork(1, g.Final().Root)
+		g.endThrough(fork.Opened + p.Window - 2)
+		g.apply(lia, g.chainOf(tag, merkle.Leaf(fmt.Append(nil, tag))))
+		g.endThrough(g.Height() + 1 + p.Clock)
+		require.Len(t, eventsOf[game.Restarted](g), int(tag), "each late root gets a window")
+	}
+	checkEveryByteIsHashed(t, g)
 }

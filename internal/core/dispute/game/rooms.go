@@ -12,6 +12,9 @@ type room struct {
 
 // rooms gives a room to the contested fork of each batch that opened first. The
 // earliest is large, and so is every contested fork's while all would fit in one.
+//
+// Once the next batch has no restart left, the others have no room. Their duels
+// could put out all of its backers, and the next backing would open a new window.
 func (s *State) rooms() []room {
 	t := s.params.Tables
 	var all, firsts []room
@@ -28,6 +31,9 @@ func (s *State) rooms() []room {
 		}
 		if first != nil {
 			firsts = append(firsts, room{first, t.sideRoom()})
+		}
+		if s.RestartsLeft() == 0 {
+			break
 		}
 	}
 	if s.fitTogether(all) {

@@ -48,6 +48,7 @@ type State struct {
 	duels     []*duel  // by ID
 	crowdedAt uint64   // the last block that was crowded
 	calmAt    uint64   // the last block that ended a run of Tables.Calm that were not
+	restarts  uint64   // of the next batch's window, since the last decision
 
 	brakedThrough uint64
 

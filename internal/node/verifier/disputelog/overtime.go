@@ -11,7 +11,8 @@ import (
 type Overtime struct {
 	game.Fork
 	Since     uint64 // the block that would have decided it with no dispute
-	DecidedBy uint64 // the last block that can
+	DecidedBy uint64 // the last block that can, unless there is a time in which it has no live root
+	Defended  uint64 // the same, if a verifier backs it in this window and stays
 }
 
 // OvertimeOf returns nil unless the game is in overtime.
@@ -20,8 +21,9 @@ func OvertimeOf(g *game.State) *Overtime {
 	if !over {
 		return nil
 	}
-	params := g.Params()
-	return &Overtime{Fork: fork, Since: fork.First + params.Window, DecidedBy: max(fork.Opened, g.Final().Height) + params.Bound()}
+	params, from := g.Params(), max(fork.Opened, g.Final().Height)
+	last := from + (g.RestartsLeft()+1)*params.WindowBound()
+	return &Overtime{Fork: fork, Since: fork.First + params.Window, DecidedBy: last, Defended: min(last, from+params.Bound())}
 }
 
 // Blocks returns how long the overtime has lasted at a height. It is 0 for nil.
@@ -46,8 +48,8 @@ func (o *Overtime) Tell() *api.Overtime {
 	return &api.Overtime{
 		Batch: o.Batch, SinceHeight: o.Since, DecidedByHeight: o.DecidedBy,
 		LiveRoots: uint32(o.LiveRoots), LiveStakes: uint32(o.Live), Duels: uint32(o.Duels),
-		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest if a verifier keeps playing.",
-			o.Batch, o.Since, why, o.DecidedBy),
+		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest if a verifier keeps playing, and block %d if none does.",
+			o.Batch, o.Since, why, o.Defended, o.DecidedBy),
 	}
 }
 

@@ -417,7 +417,8 @@ export type Overtime = Message<"quayside.v1.Overtime"> & {
   duels: number;
 
   /**
-   * The last block in which the rules allow it to be decided.
+   * The last block in which the rules allow it to be decided, whoever plays. A verifier that
+   * keeps playing ends it sooner, as `reason` says. If all its roots are beaten, it waits for a new one.
    *
    * @generated from field: uint64 decided_by_height = 6;
    */
