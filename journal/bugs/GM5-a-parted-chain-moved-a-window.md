@@ -12,3 +12,5 @@ The verifier then reported that later block as the close, and as how long it was
 **Test.** `disputelog.TestAChainThatHasPartedDoesNotPutOffAnothersWindow`.
 
 **Cost.** One pass over a batch's backings, in a block that restarts or removes some.
+
+Second reading: the same parted chain still counted as a defender; that is [GM10](GM10-safety-rested-on-a-liars-stake.md).

@@ -69,7 +69,7 @@ func TestAVerifierThatHasNeverStakedBrakesUntilItHasCaughtUp(t *testing.T) {
 	require.Equal(t, first.Excess, w.cursors().Excess)
 	replay.open()
 	honest.reach(at)
-	honest.until("it has let go", func(s *status) bool { return len(s.Alerts) == 0 && s.Slowed == "" })
+	honest.until("it has let go", func(s *status) bool { return len(s.Alerts) == 1 && hasAlert(s, "no second bond") && s.Slowed == "" })
 	require.Equal(t, w.g.Game.MinBond, honest.status().Challenger.Staked)
 }
 

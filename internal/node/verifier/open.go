@@ -2,10 +2,12 @@ package verifier
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"path/filepath"
 
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow"
@@ -138,6 +140,9 @@ func (n *node) load(engine *replay.Engine) (*checkpoint, *ledger.State, error) {
 	}
 	if n.chronicle, err = disputelog.Unmarshal(saved.Chronicle); err != nil {
 		return nil, nil, err
+	}
+	if n.key != nil {
+		n.chronicle.Own = new(game.Key(n.key.Public().(ed25519.PublicKey)))
 	}
 	if err := n.recallDivergence(saved, base, engine); err != nil {
 		return nil, nil, err

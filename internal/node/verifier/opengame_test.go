@@ -54,6 +54,16 @@ func TestOneBondBeatsTwoHundredWithinTheWindow(t *testing.T) {
 	require.Empty(t, s.Alerts)
 }
 
+func TestAChallengerWithNoSecondBondSaysSo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: openGame(300, 1)})
+	honest := w.challenger().start()
+	w.trade(1)
+	honest.until("it warns", func(s *status) bool { return s.Challenger.GetStaked() > 0 && hasAlert(s, "no second bond") })
+	w.land(ledger.Sign(validatortest.Key("rich"), w.g.ID(), &ledger.Send{To: keyfile.Public(validatortest.Key("honest")), Amount: w.g.Game.MinBond}))
+	honest.until("it has one", func(s *status) bool { return !hasAlert(s, "no second bond") })
+}
+
 // Each machine is the only one up for part of every duel.
 func TestEitherOfTwoMachinesWithOneKeyWinsAlone(t *testing.T) {
 	t.Parallel()

@@ -28,6 +28,8 @@ import (
 // stake out. Nothing in the game bounds the duels that are dropped, so it keeps only the first.
 type Chronicle struct {
 	saved
+	// Own is the key that the node plays with, or nil. Only its stakes are sure to defend their roots.
+	Own *game.Key
 	// duels finds a running duel, and claims a root, without a search.
 	duels  map[game.DuelID]*duel
 	claims map[game.Entry]int
@@ -44,6 +46,7 @@ type saved struct {
 	// Height and Clock are the last block observed, and each side's time in a duel.
 	Height, Clock uint64
 	Overtime      *Overtime
+	CanRestart    bool
 }
 
 type batch struct {
@@ -68,9 +71,11 @@ type Outline struct {
 	Game   game.Params // that it is played by; zero if an earlier release recorded it
 	Claims []Claim
 	Final  game.Final // zero until it is decided
-	// Falls has, for each claim whose live backers are all in duels, the first
-	// height at which they could all have run out of time.
+	// Falls has, for each claim that the node's own live stakes back, the first height
+	// at which they could all have run out of time, or 0 if one of them has no duel.
 	Falls map[int]uint64
+	// CanRestart says that a root with no early backer needs a new window to become final.
+	CanRestart bool
 	// WaitsFor is set while it waits for a batch in overtime, which may be itself.
 	WaitsFor *Overtime
 }
@@ -80,6 +85,7 @@ type Claim struct {
 	Parent, Root  merkle.Hash
 	First, Last   uint64 // the heights of its first and last backings
 	Opened        uint64 // when its window last opened; the earliest, if its backers have several
+	Early         bool   // it may have a live backer that is early in its window
 	Backers, Live uint32
 	// A root is Removed once all its backings have been. In the open game a liar's chain
 	// can come back to the true roots, and is then thrown out without them.
@@ -202,7 +208,7 @@ func (o *Outline) decided() bool { return o.Final.Height != 0 }
 func (c *Chronicle) outline(b *batch) Outline {
 	o := b.Outline
 	if !o.decided() {
-		o.WaitsFor = c.Overtime
+		o.WaitsFor, o.CanRestart = c.Overtime, c.CanRestart
 	}
 	return o
 }

@@ -43,6 +43,7 @@ func (s *script) block(height uint64, events ...game.Event) []Outline {
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	s.Own = new(game.Key) // which owns every stake that names no owner
 	decided, outlines := s.Observe(&ledger.Effects{Height: height, Game: events}, game.New(game.Config{Params: params}))
 	s.decided = decided
 	return outlines

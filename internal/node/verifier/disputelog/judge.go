@@ -70,7 +70,7 @@ type fork struct {
 	defended   uint64 // and has a backer that cannot be out before this height, or 0
 	closes     uint64 // when the first window with a live root closes, or 0
 	last       uint64 // the last backing
-	contenders int    // live roots not known to be valid
+	contenders int    // live roots not known to be valid, which need no new window
 }
 
 func (j Judge) fork(o *Outline) (f fork) {
@@ -87,9 +87,11 @@ func (j Judge) fork(o *Outline) (f fork) {
 		if closes := c.Opened + j.Params.Window; f.closes == 0 || closes < f.closes {
 			f.closes = closes
 		}
-		if valid {
-			f.defended = cmp.Or(o.Falls[i], j.Height+j.Params.Clock)
-		} else {
+		if falls, own := o.Falls[i]; valid && own {
+			f.defended = cmp.Or(falls, j.Height+j.Params.Clock)
+		} else if valid {
+			f.defended = j.Height + 1
+		} else if c.Early || !o.CanRestart {
 			f.contenders++
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // batches that the block decided, and an outline of all that are recorded.
 // Neither changes afterwards.
 func (c *Chronicle) Observe(e *ledger.Effects, g *game.State) (decided []*Story, outlines []Outline) {
-	c.Height, c.Overtime = e.Height, OvertimeOf(g)
+	c.Height, c.Overtime, c.CanRestart = e.Height, OvertimeOf(g), g.RestartsLeft() > 0
 	for _, placed := range e.Frames {
 		c.OpenCounts = append(c.OpenCounts, uint16(history.Count(placed)))
 	}
@@ -60,8 +60,11 @@ func (c *Chronicle) Outlines() []Outline {
 	return outlines
 }
 
-// noteFalls looks only at the stakes that are in duels, of which there are few.
+// noteFalls counts on no stranger's stake. It may be a liar's, and throw a duel at any moment.
 func (c *Chronicle) noteFalls(outlines []Outline) {
+	if c.Own == nil {
+		return
+	}
 	outAt := map[game.StakeID]uint64{}
 	for _, d := range c.duels {
 		for side, id := range d.Stakes {
@@ -74,21 +77,18 @@ func (c *Chronicle) noteFalls(outlines []Outline) {
 			}
 		}
 	}
-	type tally struct{ backers, last uint64 }
-	dueling := map[place]tally{}
-	for id, at := range outAt {
-		if s := c.Stakes[id]; s != nil && s.Out == game.NotOut {
-			for _, claim := range s.Backed {
-				dueling[claim] = tally{dueling[claim].backers + 1, max(dueling[claim].last, at)}
-			}
+	for id, s := range c.Stakes {
+		if s.Owner != *c.Own || s.Out != game.NotOut {
+			continue
 		}
-	}
-	for claim, t := range dueling {
-		if o := &outlines[claim.Batch-c.Floor-1]; t.backers == uint64(o.Claims[claim.Claim].Live) {
+		for _, backed := range s.Backed {
+			o := &outlines[backed.Batch-c.Floor-1]
 			if o.Falls == nil {
 				o.Falls = map[int]uint64{}
 			}
-			o.Falls[claim.Claim] = t.last
+			if other, shared := o.Falls[backed.Claim]; !shared || outAt[id] == 0 || other != 0 && other < outAt[id] {
+				o.Falls[backed.Claim] = outAt[id]
+			}
 		}
 	}
 }
@@ -138,6 +138,7 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 	if claim.Live == 0 || e.Opened < claim.Opened {
 		claim.Opened = e.Opened
 	}
+	claim.Early = claim.Early || e.At <= e.Opened+g.Params().Early()
 	claim.Last, claim.Removed = e.At, false
 	claim.Backers++
 	claim.Live++
@@ -156,17 +157,19 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 // readWindows gives each claim the earliest window of its live backers. They can differ, since a
 // chain that has parted from the others can come back to their roots, and has windows of its own.
 func (c *Chronicle) readWindows(b *batch, g *game.State) {
-	opened := map[int]uint64{}
+	opened, early := map[int]uint64{}, map[int]bool{}
 	for _, backing := range b.Backings {
 		if stake, held := g.Stake(backing.Stake); !held || stake.Out != game.NotOut {
 			continue
 		}
 		if fork, ok := g.ForkOf(backing.Stake, b.Number); ok {
 			opened[backing.Claim] = min(fork.Opened, cmp.Or(opened[backing.Claim], fork.Opened))
+			early[backing.Claim] = early[backing.Claim] || backing.At <= fork.Opened+g.Params().Early()
 		}
 	}
 	for i, at := range opened {
-		b.edit()[i].Opened = at
+		claim := &b.edit()[i]
+		claim.Opened, claim.Early = at, early[i]
 	}
 }
 

@@ -62,6 +62,8 @@ func TestAWindowThatRestartsClosesLater(t *testing.T) {
 	require.EqualValues(t, 759, m.judge().Batch(&m.outlines[0], 2).WindowCloses)
 	require.EqualValues(t, 759, m.judge().Safety(m.outlines).Until)
 	require.Contains(t, m.outlines[0].WaitsFor.Tell().GetReason(), "started again in block 459")
+	require.EqualValues(t, 459+210*30_374, m.outlines[0].WaitsFor.Tell().GetDecidedByHeight())
+	require.Contains(t, m.outlines[0].WaitsFor.Tell().GetReason(), "block 61207 at the latest if a verifier keeps playing")
 	m.endThrough(759)
 	require.EqualValues(t, 759, m.Final().Height)
 }
@@ -71,4 +73,31 @@ func TestAChainThatHasPartedDoesNotPutOffAnothersWindow(t *testing.T) {
 	m.back(10, 0, first, second, lie)
 	m.back(100, 1, lie, second, lie)
 	require.EqualValues(t, 310, m.judge().Batch(&m.outlines[2], 2).WindowCloses)
+}
+
+func TestSafetyRestsOnNoStakeOfAChainThatHasParted(t *testing.T) {
+	m := newMatch(t)
+	m.back(10, 0, first, second, lie)
+	m.back(200, 1, lie, second, merkle.Hash{4}) // true again in batch 3, but in a fork of its own
+	m.endThrough(300)
+	require.EqualValues(t, 310, m.judge().Safety(m.outlines).Until)
+}
+
+func TestSafetyRestsOnlyOnTheNodesOwnStake(t *testing.T) {
+	m := newMatch(t)
+	m.back(10, 0, lie)
+	m.back(299, 1, first)
+	require.EqualValues(t, 310, m.judge().Safety(m.outlines).Until, "a stranger can throw its duel by a proof at once")
+	m.chronicle.Own = new(game.Key)
+	require.EqualValues(t, 299+159, m.judge().Safety(m.chronicle.Outlines()).Until)
+}
+
+func TestALateRootCostsNoSafetyUntilItsWindowRestarts(t *testing.T) {
+	m := newMatch(t)
+	m.back(10, 0, first)
+	m.back(300, 1, lie)
+	m.endThrough(458)
+	require.EqualValues(t, 458+300, m.judge().Safety(m.outlines).Until)
+	m.endThrough(470)
+	require.EqualValues(t, 459+300, m.judge().Safety(m.outlines).Until)
 }

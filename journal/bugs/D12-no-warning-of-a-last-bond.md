@@ -1,0 +1,13 @@
+# D12: a challenger with one bond got no warning that it could not stake again
+
+Status: fixed
+
+**How it showed.** After a lost clock or a debt for braking, a stake comes back short of a bond. The node said so only once it had failed to back a root.
+
+**Cause.** Every stake is one bond, and must be: cheaper ones could crowd out an honest backing. Nothing looked at what the key had left.
+
+**Fix.** The alert `no_spare_bond` names the sum and the address, for as long as a staked key has no second bond. The rules are unchanged.
+
+**Test.** `verifier.TestAChallengerWithNoSecondBondSaysSo`.
+
+**Cost.** A challenger with one bond always has this alert. No Prometheus rule pages for it, since one bond is enough to win.
