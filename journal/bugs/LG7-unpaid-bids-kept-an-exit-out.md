@@ -6,9 +6,11 @@ Status: fixed
 
 **Cause.** The pool kept bids that a later backing had left unfunded, and all sizes shared one room.
 
-**Fix.** A backing now drops the bids that it unfunds. That alone leaves a race, since the backings can come just before the block. So transactions of up to 4 KiB are bounded only by their count, and larger ones cannot push them out.
+**Fix.** A backing now drops the bids that it unfunds. That alone leaves a race, since the backings can come just before the block. So transactions of up to 16 KiB, which any single forced one fits, are bounded only by their count, and larger ones cannot push them out.
 The same trick now needs over 1,000 new bonds in each block, each locked for a window. Refusing the backing instead was rejected: a verifier's own stuck payment could then keep it out of a window.
 
 **Test.** `ledger.TestBidsThatAreNeverPaidKeepNoExitOut`.
 
-**Cost.** A pool may hold 8 MiB more. An inbox transaction of over 4 KiB can still lose that race.
+**Cost.** A pool may hold 32 MiB more. An inbox transaction that packs over 16 KiB of items can still lose that race, and must then be sent as smaller ones.
+
+Second reading: the first limit, 4 KiB, still let one transaction of 256 operations be kept out. The test now has that case. Only pools changed, so blocks replay as before.

@@ -64,6 +64,13 @@ func TestBidsThatAreNeverPaidKeepNoExitOut(t *testing.T) {
 		w.lockBids(keys)
 		require.Equal(t, 65, len(w.block().Inbox)+len(w.block().Inbox))
 	})
+	t.Run("it has as many operations as a transaction can", func(t *testing.T) {
+		w, keys := bidders(t, func(*world) {})
+		ops := slices.Repeat([]frame.Op{{Kind: frame.Withdraw, Amount: 1}}, frame.MaxOps)
+		w.submit(w.sign(alice, &Inbox{Forced: [][]byte{frame.Sign(alice, w.id, frame.DomainForced, 1, 0, ops)}}))
+		w.lockBids(keys)
+		require.Len(t, w.block().Inbox, 1)
+	})
 	t.Run("it is large", func(t *testing.T) {
 		w, keys := bidders(t, func(*world) {})
 		w.lockBids(keys)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -35,13 +36,16 @@ type payingQueue struct {
 	money   spending
 }
 
+// smallPaying is the size of an inbox transaction with one forced transaction, at most, which is what clients send.
+var smallPaying = TxOverhead + len((&Inbox{Forced: [][]byte{make([]byte, frame.MaxTxSize)}}).appendTo(nil))
+
 // room returns the bytes that large transactions may take together.
 func (q *payingQueue) room() int { return PoolBlocks * q.s.Limits().OrdinaryLane.Bytes }
 
 // bulk returns what tx takes of the room. Small ones are bounded by their count alone. A bid's signer can void it for
 // the price of locking a bond, so a few dozen large bids would otherwise keep every forced exit out for nothing.
 func (q *payingQueue) bulk(tx *Tx) int {
-	if len(tx.Raw) <= q.room()/MaxPooledPaying {
+	if len(tx.Raw) <= smallPaying {
 		return 0
 	}
 	return len(tx.Raw)
