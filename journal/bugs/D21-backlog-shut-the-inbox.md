@@ -12,3 +12,5 @@ A crowd on true roots does not reach either limit: `ledger.TestABacklogSlowsTheL
 **Test.** `ledger.TestTheInboxOutlastsTheChunksInABacklogButNotForEver`.
 
 **Cost.** Chunks resume a few batches later if users have filled that room.
+
+Second reading: read. The ranked game has no backlog limit, so no chain of b792e2f is touched.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `ledger.TestNoDecreeRaisesTheCapsOfAChainThatCannotBeBraked`.
 
 **Cost.** A chain that wants higher caps must take a floor with them.
+
+Second reading: read. It touches only amendments, which b792e2f does not have.

@@ -13,3 +13,5 @@ A chain whose books are too large to move cannot upgrade, and is exempt, or it c
 **Test.** `ledger.TestNothingStopsAnEarlierReleasesVerifierBeforeAnUpgradeDoes`.
 
 **Cost.** Such a chain pauses twice, and plays the ranked game for about three windows longer.
+
+Second reading: read against b792e2f's `addDecree`. It refuses only decrees that that release cannot decode, so old and new validators agree. Not run against the old binary.

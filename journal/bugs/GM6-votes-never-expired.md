@@ -13,3 +13,5 @@ A chain that earlier releases can still follow cannot carry that field, so it ge
 **Tests.** `ledger.TestVotesThatWereNeverSentExpire` and `govern.TestADraftHoldsForADayOrTwo`.
 
 **Cost.** Eight bytes, and votes must be gathered within a day.
+
+Second reading: read. A decree with no last block has b792e2f's bytes, and one with a last block is refused until that release's rules have ended, so old and new validators agree.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `ledger.TestACancelThatComesTooLateIsRefused` and `ledger.TestAnEarlierReleasesEmptyCancelReplaysButIsNotTakenAgain`.
 
 **Cost.** None.
+
+Second reading: read against b792e2f's `addDecree`. Under its rules only the pool refuses an empty cancel, so its blocks replay and an old proposer's are accepted.
