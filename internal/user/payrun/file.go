@@ -50,6 +50,7 @@ type Row struct {
 	Number    int
 	reference string // as the file has it, or ""
 	original  string // what it was before a spreadsheet mangled it, or ""
+	run       string // the run's name, if the row has no reference; onChain then begins with it
 	onChain   string // the reference under which it is sent, once that is settled
 
 	Result  Result
@@ -103,12 +104,18 @@ type invoice struct {
 	reference string // folded
 }
 
+// unnamed stands in references for the name of a run that has none.
+const unnamed = "pay"
+
 // usualRowBytes sizes the tables of a file before it is read.
 const usualRowBytes = 24
 
 // Read reads the file at path. Mark is its decimal mark, or 0 if the user has not stated one.
 // Name, if not empty, sets its rows that have no reference apart from equal ones of other runs.
 func Read(path string, mark amount.Mark, assets []genesis.Asset, name string) (*File, error) {
+	if strings.EqualFold(Clean(name), unnamed) {
+		return nil, fmt.Errorf("%q is what runs with no name go by; choose another name", name)
+	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -188,12 +195,12 @@ func (r *reader) notePayer(cell string, row int) error {
 // nameRow makes a reference of a row's own contents, so that the chain pays it once, too.
 func (r *reader) nameRow(row *Row) {
 	if r.name != "" {
-		row.Reference = hash("\x00" + r.name)
+		row.Reference, row.run = hash("\x00"+r.name), r.name
 	}
 	first := row.Payment
 	row.Repeat = r.equal[first]
 	r.equal[first]++
-	row.onChain = fmt.Sprintf("%s:%d:%s%s", cmp.Or(r.name, "pay"), row.Account, r.assets.Unit(row.Asset).Plain(row.Amount), r.assets.Symbol(row.Asset))
+	row.onChain = fmt.Sprintf("%s:%d:%s%s", cmp.Or(r.name, unnamed), row.Account, r.assets.Unit(row.Asset).Plain(row.Amount), r.assets.Symbol(row.Asset))
 	if row.Repeat > 0 {
 		r.Repeats++
 		row.onChain += fmt.Sprint("#", row.Repeat+1)

@@ -1,6 +1,7 @@
 package payrun
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unicode"
@@ -30,17 +31,18 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 		if line == nil {
 			continue
 		}
+		reference := cmp.Or(row.reference, row.onChain) // which has the run's name
 		if row.Reference == 0 {
 			bare.Add(row.Number, fmt.Errorf("it has no reference, and %s was paid in block %d", f.describe(row.Payment), line.Height))
-		} else if line = similar[alike{row.money(), gist(row.reference)}]; line != nil {
+		} else if line = similar[alike{row.money(), gist(reference)}]; line != nil {
 			retyped.Add(row.Number, fmt.Errorf("it has the reference %q, and %s was paid under %q in block %d",
-				row.reference, f.describe(row.Payment), line.Reference, line.Height))
+				reference, f.describe(row.Payment), line.Reference, line.Height))
 		}
 	}
 	if bare.Count > 0 {
-		return ask(bare, newOrOut)
+		return ask(bare, f.newOrOut())
 	}
-	return ask(retyped, "If they are those payments, put their references back. If they are further ones, add --rest to make them.")
+	return ask(retyped, "If they are those payments, put their references or their run's name back. If they are further ones, add --rest to make them.")
 }
 
 // gist is a reference's letters in lower case, and its numbers without their leading zeros.

@@ -13,10 +13,14 @@ type uses map[string]Payment
 // spellings appends the references under which a row may have been paid. Its variants
 // can have been qualified only if they are in use, so they come up once that is known.
 func (r *Row) spellings(to []string, used uses) []string {
-	if r.reference == "" {
-		return append(to, r.onChain)
-	}
 	first := len(to)
+	if r.reference == "" {
+		to = variants(to, r.run, "")
+		for i := first; i < len(to); i++ {
+			to[i] += r.onChain[len(r.run):]
+		}
+		return to
+	}
 	to = variants(to, r.reference, r.original)
 	for i, variant := range to[first:] {
 		if _, taken := used[variant]; taken || i == 0 {
@@ -103,14 +107,25 @@ const (
 	newOrRest = "Say which is meant:\n" +
 		"  --new NAME  these are new payments: pay every row that has no reference. NAME, such as 2027-02, tells this run from the others\n" +
 		"  --rest      this is the earlier run: pay only the rows that it has not paid"
-	newOrOut   = "If these are new payments, add --new NAME, such as 2027-02. If they are those, take the rows out, or give them their references or their run's --new NAME again."
 	backOrRest = "If a paid row was changed, put it back: its money has gone. If these are further payments, add --rest to make them."
 )
+
+// newOrOut gives the answers for rows with no reference that equal payments made in another way.
+// A name would go to all of the file's rows that have none, so it is not offered if some of those are paid.
+func (f *File) newOrOut() string {
+	if len(f.rows((*Row).sentBare)) > 0 {
+		return "If these are new payments, give them references, or move them to a file of their own: --new would pay this file's paid rows again. " +
+			"If they are those, take the rows out, or give them their references again."
+	}
+	return "If these are new payments, add --new NAME, such as 2027-02. If they are those, take the rows out, or give them their references or their run's --new NAME again."
+}
+
+func (r *Row) sentBare() bool { return r.Reference == 0 && (r.Result == Paid || r.Result == Unknown) }
 
 // checkBare asks about rows with no reference that equal earlier payments: they may be those, or next month's.
 func (f *File) checkBare() error {
 	doubts := &sheet.RowsError{Path: f.Path}
-	for _, row := range f.rows(func(r *Row) bool { return r.Reference == 0 && (r.Result == Paid || r.Result == Unknown) }) {
+	for _, row := range f.rows((*Row).sentBare) {
 		doubts.Add(row.Number, fmt.Errorf("it has no reference, and %s has been sent from a file before", f.describe(row.Payment)))
 	}
 	return ask(doubts, newOrRest)
@@ -128,7 +143,7 @@ func (f *File) checkRenamed(due []*Row, strays []stray) error {
 			doubts.Add(row.Number, fmt.Errorf("it has no reference, and this file has sent %s for a row that is now changed or gone", f.describe(row.Payment)))
 		}
 	}
-	return ask(doubts, newOrOut)
+	return ask(doubts, f.newOrOut())
 }
 
 // checkOwners asks about a reference that has paid an account which the file does not give it:

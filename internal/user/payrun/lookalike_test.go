@@ -1,0 +1,57 @@
+package payrun
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+)
+
+func transfer(account, cents uint64, reference string) *api.StatementLine {
+	return &api.StatementLine{Reason: "transfer", Counterparty: &account, Debit: cents, Reference: reference, Height: 1}
+}
+
+func TestARunsNameTypedAnotherWayPaysNobodyAgain(t *testing.T) {
+	const rows = "account,amount,asset\n20,1,USD\n20,1,USD\n"
+	paid := Payment{Account: 20, Amount: 100}
+	chain := uses{"März:20:1.00USD": paid, "März:20:1.00USD#2": paid, "07:20:1.00USD": paid}
+	for name, due := range map[string]int{"März": 0, "märz": 0, "MÄRZ": 0, "7": 1, "April": 2} {
+		f, err := readNamed(t, rows, name)
+		require.NoError(t, err)
+		ready, err := plan(t, f, chain)
+		require.NoError(t, err)
+		require.Len(t, ready, due, name)
+	}
+
+	statement := []*api.StatementLine{transfer(20, 100, "2027-02:20:1.00USD"), transfer(20, 100, "")}
+	for name, want := range map[string]error{"2027-2": ErrAmbiguous, "2027/02": ErrAmbiguous, "2027-03": nil} {
+		f, err := readNamed(t, rows, name)
+		require.NoError(t, err)
+		require.ErrorIs(t, f.checkLookalikes(f.rows((*Row).unpaid), statement, 1), want, name)
+	}
+
+	_, err := readNamed(t, rows, "Pay")
+	require.ErrorContains(t, err, "another name", "its rows would pass for those of a run with no name")
+}
+
+func TestNoAdviceWouldPayAFilesPaidRowsAgain(t *testing.T) {
+	const harmful = "add --new NAME"
+	f := read(t, "account,amount,asset\n20,1,USD\n21,7,USD\n")
+	last := []*Row{&f.Rows[1]}
+	questions := func() []error {
+		return []error{
+			f.checkLookalikes(last, []*api.StatementLine{transfer(21, 700, "")}, 1),
+			f.checkRenamed(last, []stray{{Payment: last[0].money()}}),
+		}
+	}
+	for _, err := range questions() {
+		require.ErrorContains(t, err, harmful)
+	}
+	for _, f.Rows[0].Result = range []Result{Paid, Unknown} {
+		for _, err := range questions() {
+			require.ErrorContains(t, err, "a file of their own")
+			require.NotContains(t, err.Error(), harmful)
+		}
+	}
+}
