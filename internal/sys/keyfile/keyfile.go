@@ -82,6 +82,15 @@ var (
 // InText reports whether text has a private key in it, and so must not be shown.
 func InText(text string) bool { return keyText.MatchString(text) }
 
+// wholeKey wants the key after its mark. A mark alone fits in a reference, which anyone can put on your statement.
+var wholeKey = regexp.MustCompile(`PRIVATE KEY-----(\s|\\[rn])*(Proc-Type|[\w+/]{40})|(MC4CAQAwBQYDK2Vw|LS0tLS1CRUdJTiBQUklWQVRF)[\w+/]{24}`)
+
+// InData is [InText] for text that others may have had a hand in.
+func InData(text string) bool {
+	const shortest = 25 // so that most cells of a table cost nothing
+	return len(text) >= shortest && wholeKey.MatchString(text)
+}
+
 // Holds reports whether the file at path has a private key in it.
 func Holds(path string) (bool, error) {
 	const headBytes = 64 << 10 // a key may come after a chain of certificates
@@ -91,7 +100,7 @@ func Holds(path string) (bool, error) {
 	}
 	defer file.Close()
 	head, err := io.ReadAll(io.LimitReader(file, headBytes))
-	return keyText.Match(head), err
+	return InData(string(head)), err
 }
 
 // Public returns the public half of key, which is also its ledger address.

@@ -1,9 +1,11 @@
 package outfile
 
 import (
+	"encoding/base64"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -26,7 +28,17 @@ func TestAKeyIsNeverReplaced(t *testing.T) {
 	}
 	require.NoError(t, os.Symlink("a.key", "link"))
 	require.NoError(t, os.WriteFile("noted.pem", []byte("Bag Attributes\r\n"+content(t, "a.key")), 0o644))
-	for _, name := range []string{"a.key", "link", "noted.pem"} {
+	body := strings.Repeat("MIGH", 16) // of a key of another kind
+	for name, text := range map[string]string{
+		"tls.pem":    "-----BEGIN EC PRIVATE KEY-----\r\n" + body,
+		"locked.pem": "-----BEGIN RSA PRIVATE KEY-----\nProc-Type: 4,ENCRYPTED\n",
+		"key.json":   `{"key": "-----BEGIN PRIVATE KEY-----\n` + body,
+		"bare":       strings.Split(content(t, "a.key"), "\n")[1],
+		"encoded":    base64.StdEncoding.EncodeToString([]byte(content(t, "a.key"))),
+	} {
+		require.NoError(t, os.WriteFile(name, []byte(text), 0o600))
+	}
+	for _, name := range []string{"a.key", "link", "noted.pem", "tls.pem", "locked.pem", "key.json", "bare", "encoded"} {
 		before := content(t, name)
 		require.ErrorContains(t, Check(name), "holds a private key")
 		require.ErrorContains(t, WriteBytes(name, nil), "holds a private key")
@@ -40,6 +52,14 @@ func TestAKeyIsNeverReplaced(t *testing.T) {
 	for _, name := range []string{"out.tmp", "late.key"} {
 		_, err := keyfile.Read(name)
 		require.NoError(t, err)
+	}
+}
+
+// Anyone can put a reference on your statement.
+func TestAReferenceIsNotTakenForAKey(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "statement.csv")
+	for _, reference := range []string{"'-----BEGIN PRIVATE KEY-----", "MC4CAQAwBQYDK2VwBCIEIAAAAAAAAAAAAAAA", "LS0tLS1CRUdJTiBQUklWQVRFIEtFWS0tLS0t", ""} {
+		require.NoError(t, WriteBytes(path, []byte("0.01,"+reference+"\n2027-01-05T18:31:11Z,60\n")))
 	}
 }
 

@@ -28,6 +28,8 @@ import (
 
 	encodings "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 // headBytes is how far into a file its header may be.
@@ -151,10 +153,14 @@ func (h *header) rows(text io.Reader, take func(Row) error, problems *RowsError)
 	}
 }
 
-// checkText refuses text that is not Unicode in a column that is read, and quotes that may have swallowed rows.
+// checkText refuses a private key or text that is not Unicode in a column that is read, and quotes that may have swallowed rows.
 func (h *header) checkText(cells []string) error {
 	for at, cell := range cells {
-		if slices.Contains(h.places, at) && !utf8.ValidString(cell) {
+		switch {
+		case !slices.Contains(h.places, at):
+		case keyfile.InData(cell): // any other message would quote it
+			return errors.New("it holds a private key; `quayside key show` prints a key's public half")
+		case !utf8.ValidString(cell):
 			return fmt.Errorf("%.40q is not in UTF-8; save the file as \"CSV UTF-8\"", cell)
 		}
 	}

@@ -42,6 +42,16 @@ func TestFilesAsTheyAreSaved(t *testing.T) {
 	}
 }
 
+func TestAPrivateKeyInACellIsNotPassedOn(t *testing.T) {
+	secret := "MC4CAQAwBQYDK2VwBCIEI" + strings.Repeat("s", 43)
+	for _, row := range []string{secret + ",1,", "1,2," + secret, "1,2,\xff" + secret} {
+		rows, err := read(t, "account,amount,note\n"+row)
+		if rows != "" || err == nil || !strings.Contains(err.Error(), "row 2: it holds a private key") || strings.Contains(err.Error(), "sss") {
+			t.Errorf("%q gave %q, %v", row, rows, err)
+		}
+	}
+}
+
 func TestBadFilesNameTheRowAndCause(t *testing.T) {
 	for text, cause := range map[string]string{
 		"title\naccount,amount\n1,2\n3,1,250.50\n":                "row 4: it has 3 cells, not 2",

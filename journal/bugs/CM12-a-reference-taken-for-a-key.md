@@ -1,0 +1,8 @@
+# CM12: a stranger's reference stopped a statement's export
+
+Status: fixed
+
+- **Showed:** after a payment of a cent under the reference `-----BEGIN PRIVATE KEY-----`, the payee's second `statement --out s.csv` was refused: the file "holds a private key". So was the payer's second `pay`.
+- **Cause:** U1's fix took a key's mark for a key.
+- **Fix:** a file holds a key only if the mark is followed by more of one than fits in a reference.
+- **Test:** `outfile.TestAReferenceIsNotTakenForAKey`. `TestAKeyIsNeverReplaced` has five more forms of key.
