@@ -28,6 +28,26 @@ func (c *cluster) awaitOneLog() *api.PostedMark {
 	return mark
 }
 
+// beginAgain wipes every disk, once a node's has "entries" or "a snapshot". It returns the last mark, and a function that puts that disk back.
+func (c *cluster) beginAgain(old int, backup string) (last *api.PostedMark, restore func()) {
+	c.t.Helper()
+	l := c.startLoad(4, 5, time.Millisecond)
+	l.advance(300)
+	c.await("the disk has "+backup, func() bool {
+		_, err := os.Stat(filepath.Join(c.data(old), "raft/snapshot"))
+		return err == nil || backup == "entries"
+	})
+	l.stop()
+	last = c.awaitOneLog()
+	c.stop(0, 1, 2)
+	restore = c.backUp(old)
+	c.wipe(0, 1, 2)
+	c.start(0, 1, 2)
+	c.post(0, c.pay(1, 0))
+	c.awaitOneLog()
+	return last, restore
+}
+
 // The group once began again on empty disks. Later one node comes back on a backup from before that, while the other two disks are whole.
 func TestADiskFromBeforeAWipeLosesNothing(t *testing.T) {
 	t.Parallel()
@@ -43,20 +63,7 @@ func TestADiskFromBeforeAWipeLosesNothing(t *testing.T) {
 				c.start(leader)
 				c.awaitReady(0, 1, 2)
 			}
-			l := c.startLoad(4, 5, time.Millisecond)
-			l.advance(300)
-			c.await("the disk has "+backup, func() bool {
-				_, err := os.Stat(filepath.Join(c.data(old), "raft/snapshot"))
-				return err == nil || backup == "entries"
-			})
-			l.stop()
-			first := c.awaitOneLog()
-			c.stop(0, 1, 2)
-			restore := c.backUp(old)
-			c.wipe(0, 1, 2)
-			c.start(0, 1, 2)
-			c.post(0, c.pay(1, 0))
-			c.awaitOneLog()
+			first, restore := c.beginAgain(old, backup)
 
 			c.ledgerLinks(severed)
 			c.accept(0, c.pay(1, 1)) // which the audit requires to be posted
@@ -71,6 +78,23 @@ func TestADiskFromBeforeAWipeLosesNothing(t *testing.T) {
 			require.Equal(t, uint64(3), mark.Ticket)
 		})
 	}
+}
+
+// The node starts on the dead one's pledge, which that ends. It must then start once more, to drop its log.
+func TestADiskFromBeforeAWipeRejoinsWhileAPeerIsDead(t *testing.T) {
+	t.Parallel()
+	const old, dead = 1, 2
+	c := startCluster(t)
+	_, restore := c.beginAgain(old, "a snapshot")
+	c.part(old, func() { c.stop(old) })
+	c.stop(dead)
+	restore()
+	dropped := c.awaitLogged(old, "starting again with an empty log")
+	c.start(old)
+	dropped()
+	c.post(old, c.pay(1, 1))
+	c.start(dead)
+	require.Equal(t, uint64(2), c.awaitOneLog().Ticket)
 }
 
 // The only two disks that hold a transaction are wiped, together or the second while the first is still catching up.

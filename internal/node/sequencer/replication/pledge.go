@@ -182,6 +182,7 @@ type entrustment struct {
 // startBeside is for a node that hears one peer, which holds the other's pledge. That says all that the absent
 // one could of its dealings with this node, if it was still good when this process began. But the absent one may hold a pledge
 // of this node's, which it cannot take up. So it first has the ledger end them all, which also frees its witness.
+// That leaves nothing for its next start, which a stray log calls for at once. So it pledges what it has learned.
 func (m *Member) startBeside(ctx context.Context, witness Report, past memory) (_ memory, ok bool) {
 	absent := witness.Other
 	began, current := m.Epochs.Epoch()
@@ -190,12 +191,18 @@ func (m *Member) startBeside(ctx context.Context, witness Report, past memory) (
 	}
 	m.doubt.Store(new("this node can start with " + witness.Name + " alone, once the ledger has taken its rotation of the posting key to itself"))
 	own := pledge.Pledge{Epoch: began.Count, Standing: pledge.Standing{Key: began.Key}}
-	for epoch := began; epoch.of(own) <= own.Epoch; epoch, _ = m.Epochs.Epoch() {
+	epoch := began
+	for ; epoch.of(own) <= own.Epoch; epoch, _ = m.Epochs.Epoch() {
 		m.Epochs.End(ctx, epoch.Count)
 		if reports, _ := m.Survey(ctx); len(reports) >= m.witnesses() || !clock.Sleep(ctx, surveyRetry) {
 			return past, false
 		}
 	}
+	past = past.with(absent.Standing, witness.Sure)
+	own = pledge.Pledge{To: witness.Name, Epoch: epoch.Count,
+		Standing: pledge.Standing{Term: past.term, End: past.floor, Sure: past.sure, Key: epoch.Key}}
+	m.word.step(func(maker *pledge.Maker) { maker.TakeUp(own) })
+	_, _ = m.ask(ctx, witness.Name, func(pledge.Pledge) pledge.Pledge { return own }) // or else keepPledge leaves it
 	m.Log.Info("starting with one peer, which holds the other's pledge", "peer", witness.Name)
-	return past.with(absent.Standing, witness.Sure), true
+	return past, true
 }

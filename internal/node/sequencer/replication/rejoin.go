@@ -102,15 +102,14 @@ func (m *Member) ask(ctx context.Context, name string, wanted func(held pledge.P
 	if !report.Starting {
 		m.contacts[name].ran.Add(1)
 	}
-	if m.Raft() == nil {
-		_ = json.NewEncoder(conn).Encode(entrustment{Pledge: report.Holds, Starting: true})
+	leave := entrustment{Pledge: report.Holds, Starting: m.Raft() == nil}
+	if wanted != nil {
+		leave.Pledge = wanted(report.Holds)
 	}
-	if wanted == nil {
-		return report, nil
+	if leave.Starting || leave.Pledge != report.Holds {
+		_ = json.NewEncoder(conn).Encode(leave)
 	}
-	if leave := wanted(report.Holds); leave != report.Holds {
-		// The peer hangs up when it has acted, and its next report tells how.
-		_ = json.NewEncoder(conn).Encode(entrustment{Pledge: leave})
+	if leave.Pledge != report.Holds { // the peer hangs up when it has acted, and its next report tells how
 		_, _ = io.Copy(io.Discard, conn)
 	}
 	return report, nil
