@@ -282,17 +282,20 @@ func TestLeaderCutOffFromTheLedger(t *testing.T) {
 	l.advance(500)
 }
 
+// The one node that has the posting key is cut off from its peers, so that it cannot take the lead.
 func TestFollowersPostWhenTheLeaderCannot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	leader, a, _ := c.roles()
 	c.ledgerLinks(severed)
-	for sequence := range uint64(3) {
-		c.accept(leader, c.pay(1, sequence))
-	}
+	c.accept(leader, c.pay(1, 0), c.pay(1, 1), c.pay(1, 2))
+	c.await("the follower has their chunk", func() bool { return c.status(a).UnpostedChunks > 0 })
+	c.isolate(a, severed)
 	c.rotateUnseen("second")
 	check(keyfile.Write(filepath.Join(c.members[a].home, NextOperatorKeyFile), validatortest.Key("second")))
 	c.ledgerLinks(passing)
+	c.await("they are posted", func() bool { return c.status(leader).Posted.GetTicket() == 3 })
+	c.isolate(a, passing)
 	for sequence := range uint64(6) {
 		c.post(a, c.pay(1, sequence))
 	}
