@@ -36,6 +36,8 @@ type transport struct {
 	member  *Member
 	entries raft.LogStore // as Raft reads them
 	rpcs    chan raft.RPC
+
+	compared bool // see [transport.compare]; only [transport.screen] uses it
 }
 
 func (t *transport) Consumer() <-chan raft.RPC { return t.rpcs }
