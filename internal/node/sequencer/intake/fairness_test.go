@@ -57,6 +57,18 @@ func TestANewConnectionsWrongSignaturesAreNotAllChecked(t *testing.T) {
 	}
 }
 
+// The blocks are small, and the forger's lane is never served.
+func TestWhatAForgerHasWaitingGetsNobodyElseRefused(t *testing.T) {
+	g := New(&node{pressure: -1, capacity: 500}, frame.ChainID{})
+	go g.fresh.work(t.Context())
+	require.Equal(t, 1, count(g.Admit("forger", forged(2, 1)), job.BadSignature))
+	for index := range uint64(2500) {
+		g.Admit("forger", forged(2+index, 1))
+	}
+	require.Equal(t, 1, count(g.Admit("user", signed(1, 1)), job.Accepted))
+	require.Equal(t, 1, count(g.Admit("forger", forged(1, 1)), job.Throttled))
+}
+
 func TestABurstOfWorkIsNotTakenWhole(t *testing.T) {
 	const perBlock = 50
 	g := New(&node{pressure: -1, capacity: perBlock * frame.MaxOps * exchange.CancelWork / workEach}, frame.ChainID{})

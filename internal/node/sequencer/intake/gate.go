@@ -91,7 +91,6 @@ type Gate struct {
 	advice, reconnections  advice
 	queue                  *queue
 	checked                atomic.Uint64
-	unanswered             atomic.Int64 // the load of all lanes
 	asked                  atomic.Int64 // the weight of the unanswered questions
 }
 
@@ -130,7 +129,11 @@ func (g *Gate) pressure(l *lane, now time.Time) float64 {
 	}
 	limit *= g.leader.room(now, g.queue.silence(now))
 	full := max(float64(l.held.Load())/float64(limit), l.queued())
-	return max(g.node.Pressure()+g.shares.pressureOf(g.unanswered.Load()), 2*full-1, g.queue.pressure(g.proven.unchecked.Load()/usualWeight, now))
+	load := g.proven.load.Load() + g.fresh.load.Load()
+	if l == g.suspect { // little of theirs will reach the backlog, so it holds back nobody else
+		load += l.load.Load()
+	}
+	return max(g.node.Pressure()+g.shares.pressureOf(load), 2*full-1, g.queue.pressure(g.proven.unchecked.Load()/usualWeight, now))
 }
 
 // probe asks the leader a question whenever the queue looks long, until ctx ends. The answer shows how much of
@@ -191,7 +194,7 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 	r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
 	r.load = totalLoad(r.job.Txs)
 	r.lane.held.Add(r.weight)
-	g.unanswered.Add(r.load)
+	r.lane.load.Add(r.load)
 	if len(r.job.Txs) == 0 || !r.lane.enqueue(r) {
 		r.sift(func(int) job.Verdict { return full })
 		r.finish()
@@ -226,7 +229,7 @@ func (r *Request) apportion(ration *ration, full job.Verdict) {
 	r.sift(func(i int) job.Verdict {
 		tx := &r.job.Txs[i]
 		switch {
-		case holes.precede(tx.Key, tx.Sequence):
+		case holes.swallow(tx.Key, tx.Sequence):
 			return full
 		case !ration.grants(tx):
 			holes.add(tx.Key, tx.Sequence)
@@ -285,7 +288,7 @@ func (r *Request) finish() {
 	}
 	r.LogID, r.job, r.places, r.signers = r.job.LogID, job.Job{}, nil, nil
 	r.lane.held.Add(-r.weight)
-	r.lane.gate.unanswered.Add(-r.load)
+	r.lane.load.Add(-r.load)
 	close(r.Done)
 }
 

@@ -131,6 +131,28 @@ func TestNumbersBehindARefusalAreRefusedToo(t *testing.T) {
 	}
 }
 
+// Number 5 is refused here, and accepted through another node.
+func TestANumberThatIsSentAgainIsNotRefusedForAnEarlierOne(t *testing.T) {
+	n := &node{pressure: 1}
+	g := start(t, n)
+	accepted := func(sequences ...uint64) int {
+		var txs [][]byte
+		for _, sequence := range sequences {
+			txs = append(txs, frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, sequence, []frame.Op{{Kind: frame.CancelAll}}))
+		}
+		return count(g.Admit("a", txs), job.Accepted)
+	}
+	g.sources.of("a").sweep = time.NewTimer(time.Hour) // holes do not age
+	accepted(5, 6)
+	n.pressure = -1
+	if got := accepted(7, 8) + accepted(9); got != 0 {
+		t.Errorf("%d were accepted that may have been sent before the refusal was heard", got)
+	}
+	if got := accepted(8, 9, 10); got != 3 {
+		t.Errorf("%d of 3 were accepted", got)
+	}
+}
+
 func TestStalledLaneFillsAndThenRefusesAtOnce(t *testing.T) {
 	g := New(&node{pressure: -1, capacity: 1 << 20}, frame.ChainID{}) // and nothing checks signatures
 	txs := signed(1, 100)

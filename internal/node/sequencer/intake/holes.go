@@ -10,9 +10,10 @@ const (
 	maxHoles = 1 << 16
 )
 
-// holes is the first sequence number of each key that one connection has lately
+// holes is the last sequence number of each key that one connection has lately
 // had refused. The numbers behind it are already on their way. Each would cost a
 // signature check and a wait at the leader, only to be refused as a gap.
+// One that comes again shows that the client has heard, and may have sent those before it to another node.
 type holes struct {
 	recent, old map[uint64]uint64
 }
@@ -30,13 +31,15 @@ func (s *source) sweepLater() {
 	})
 }
 
-// precede reports whether a hole comes before this number.
-func (h *holes) precede(key, sequence uint64) bool {
-	hole, found := h.recent[key]
-	if !found {
-		hole, found = h.old[key]
+// swallow reports whether a hole comes before this number, and if so widens it. It grows no younger for that.
+func (h *holes) swallow(key, sequence uint64) bool {
+	for _, generation := range [...]map[uint64]uint64{h.recent, h.old} {
+		if last, found := generation[key]; found {
+			generation[key] = max(last, sequence)
+			return last < sequence
+		}
 	}
-	return found && hole < sequence
+	return false
 }
 
 func (h *holes) add(key, sequence uint64) {

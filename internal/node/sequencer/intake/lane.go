@@ -31,6 +31,7 @@ type lane struct {
 	workers   int
 	held      atomic.Int64 // the weight of the unanswered requests
 	unchecked atomic.Int64 // and of those that are still in the queue
+	load      atomic.Int64 // of the unanswered transactions
 	queue     chan *Request
 
 	turn   sync.Mutex    // held by the worker who is gathering a batch
