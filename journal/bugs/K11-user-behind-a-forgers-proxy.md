@@ -1,12 +1,25 @@
-# K11: a user who shares a forger's connection is served slowly
+# K11: an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection
 
-Status: open
+Status: partly fixed
 
-**How it shows.** Behind a proxy that puts many users on one connection, one bad signature moves them all to the slow lane for 10 s.
-On cores that are all busy, an overloaded cluster has also served only 75 to 90% of its capacity.
+**How it showed.** With short blocks and busy cores, `chaos --faults overload` served 75 to 90% of capacity. It failed a CI run at 89.8%.
 
-**Cause.** A connection is all that a node knows of a sender before it has checked a signature.
+**Cause.** Heavy senders were refused as soon as two blocks were unposted, and one of those is already being decided. So the room that a block freed had to be seen, filled, committed and uploaded within one block time.
+Their allowance began at one block for each second or so, which is under the fair rate when blocks are short. SE11 also slowed the refill, by leaving each sender one node of three.
 
-**Fix.** None has been tried.
+**Fix.** SE11's, and for blocks under 2 s an allowance that begins at 2 s of capacity and falls slowly at first. Heavy senders then keep nearly three blocks unposted. Refusals still lie between two blocks and four.
 
-**Test.** `TestAUserBehindAForgersProxyIsServedAsOthersAre` in `intake`, as a known bug. The share of capacity has none, since no test asserts speed.
+| Single runs on 4 shared cores | served | a modest user's longest wait |
+| --- | --- | --- |
+| 200 ms blocks: before; with SE11's fix alone | 83.2%; 89.8% | 1.1 s; 1.4 s |
+| 400 ms, two runs at once and four busy loops: before | 83.3% | 2.4 s |
+| the same, with the new allowance, twice | 98.1%, 98.9% | 4.2 s, 2.7 s |
+| the same, once the leader took no fewer than 16 transactions for a burst (SQ7) | 99.7% | 1.5 s |
+
+**Tests.** `TestHeavySendersKeepADeeperBacklogWhenBlocksAreShort` in `intake`, and the overload in `audit.TestEachPromiseCanBeFoundBroken`.
+
+**Cost.** Under overload, with blocks under 2 s, a transaction is posted up to a block later.
+
+**What is left.** Behind a proxy that puts many users on one connection, one bad signature moves them all to the slow lane for 10 s.
+A connection is all that a node knows of a sender before it has checked a signature. No fix has been tried.
+`TestAUserBehindAForgersProxyIsServedAsOthersAre` in `intake` shows it, as a known bug.

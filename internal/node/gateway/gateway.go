@@ -115,6 +115,7 @@ func open(homeDir string, cfg Config) (n *node, blockTime time.Duration, err err
 	n = &node{cfg: cfg, chain: g.ID(), router: relay.NewRouter()}
 	n.outlook.Store(newOutlook())
 	n.gate = intake.New(n, n.chain)
+	n.gate.Pace(g.BlockTime())
 	var members []peer.Member
 	for _, s := range cfg.Sequencers {
 		members = append(members, peer.Member{Name: s.Name, Address: s.Address, Key: s.Key})

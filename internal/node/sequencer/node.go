@@ -203,6 +203,7 @@ func open(homeDir string, cfg Config, log *slog.Logger, stop func(error)) (*node
 		Leading:  func() bool { return n.member.Leader() == cfg.Name },
 		Share:    poster.ShareOf(cfg.Name, members, func() string { return n.member.Leader() })}
 	n.gate = intake.New(admission{n}, n.chain)
+	n.gate.Pace(g.BlockTime())
 	n.network.Handle(relay.Protocol, n.serveRelay)
 	n.admitGateways()
 	return n, nil

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
 
@@ -97,4 +99,22 @@ func TestQuestionsLeaveRoomForOtherClients(t *testing.T) {
 	}
 	require.False(t, taken("late", 2*fewKeys))
 	require.True(t, taken("modest", fewKeys))
+}
+
+// Eight keys share a chain whose blocks come in 400 ms. Each has had an eighth of them for over a second.
+func TestHeavySendersKeepADeeperBacklogWhenBlocksAreShort(t *testing.T) {
+	const capacity, lately = 512, 4 * 512 / 8
+	n := &node{pressure: -1, capacity: capacity}
+	g := New(n, frame.ChainID{})
+	g.Pace(400 * time.Millisecond)
+	go g.fresh.work(t.Context())
+	require.Equal(t, lately, count(g.Admit("a", signed(1, lately)), job.Accepted))
+	takenAt := func(blocks float64, key uint64) bool {
+		n.pressure = (blocks - 2) / backlog.PressureBlocks
+		return count(g.Admit(fmt.Sprint(blocks), signed(key, 1)), job.Accepted) == 1
+	}
+	require.True(t, takenAt(2.75, 1))
+	require.False(t, takenAt(3, 1))
+	require.True(t, takenAt(3.9, 2), "a light sender is refused")
+	require.False(t, takenAt(4, 3))
 }

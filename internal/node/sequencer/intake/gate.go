@@ -106,6 +106,11 @@ func New(node Node, chain frame.ChainID) *Gate {
 	return g
 }
 
+// Pace fits the senders' shares to the chain's time between blocks. Call it before any request.
+func (g *Gate) Pace(blockTime time.Duration) {
+	g.shares.haste = max(1, float64(usualBlockTime)/float64(blockTime))
+}
+
 // Run checks signatures until ctx ends.
 func (g *Gate) Run(ctx context.Context) {
 	var workers sync.WaitGroup

@@ -19,6 +19,8 @@ const (
 	shareCounters = 1 << 19
 	// halfLife is how fast a sender's past is forgotten.
 	halfLife = time.Second
+	// usualBlockTime is long enough for the room that a block frees to be seen, filled and uploaded before the next.
+	usualBlockTime = 2 * time.Second
 	// bytesPerUnit makes a transaction of many operations count for more.
 	bytesPerUnit = 16
 	// unit is what a plain transaction counts. It fades to nothing in eight half-lives,
@@ -32,12 +34,13 @@ const (
 // counts only on its own connection until it is given a new ticket. Nobody can use up another's share.
 type shares struct {
 	block func() backlog.Size
+	haste float64 // how many blocks come in usualBlockTime, and at least 1
 	seed  maphash.Seed
 	rows  [2][shareCounters]atomic.Uint64
 }
 
 func newShares(block func() backlog.Size) *shares {
-	return &shares{block: block, seed: maphash.MakeSeed()}
+	return &shares{block: block, haste: 1, seed: maphash.MakeSeed()}
 }
 
 // capacity returns how many plain transactions a block takes.
@@ -47,8 +50,11 @@ func (s *shares) capacity() int { return max(1, s.block().Signatures) }
 // a whole block's worth at no pressure to nothing at full pressure. Pressure
 // rises until enough is refused, so every sender gets all that it asks or the
 // same as the heaviest.
+//
+// Shorter blocks need a deeper backlog if they are to be full. So it then starts from what
+// they take in usualBlockTime, and falls slowly at first: a few heavy senders hold nearly three blocks, not two.
 func (s *shares) allowance(pressure float64) uint64 {
-	return uint64(math.Ceil(math.Pow(unit*float64(s.capacity()), 1-pressure)))
+	return uint64(math.Ceil(math.Pow(unit*float64(s.capacity())*s.haste, 1-math.Pow(pressure, min(2, s.haste)))))
 }
 
 func (s *shares) counters(key uint64) (a, b *atomic.Uint64) {

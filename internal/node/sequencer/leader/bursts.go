@@ -12,6 +12,8 @@ import (
 const (
 	burstBlocks = backlog.MaxBlocks - 1
 	burstShare  = 1.0 / 256
+	// In a small block that share is a transaction or two, which is no burst.
+	leastBurst = 16
 	// Keys share counters, so many that all the light ones together add little to any.
 	burstCounters = 1 << 14
 )
@@ -58,7 +60,7 @@ func (b *bursts) of(key uint64) *float32 {
 }
 
 func (b *bursts) refuses(key uint64) bool {
-	return b.backlog+b.turn >= burstBlocks && *b.of(key) >= burstShare
+	return b.backlog+b.turn >= burstBlocks && *b.of(key) >= max(burstShare, leastBurst/float32(b.block.Signatures))
 }
 
 func (b *bursts) add(key uint64, size backlog.Size) {

@@ -35,3 +35,20 @@ func TestBurstsThroughSeveralGatesLeaveRoomForAModestUser(t *testing.T) {
 		require.Equal(t, []job.Verdict{job.Accepted}, r.order(t, sign(4, 0, cancels...)))
 	})
 }
+
+func TestAFewTransactionsAreNoBurstThoughBlocksAreSmall(t *testing.T) {
+	t.Parallel()
+	g, population := roomyGenesis(), workload.NewPopulation(1, 5)
+	g.BlockMillis, g.Limits.InboxItems, g.Limits.BlockSignatures = 100, 8, 512+16
+	r := startRig(t, g, population, false)
+	numbered := func(key uint64, count int) (txs [][]byte) {
+		for sequence := range uint64(count) {
+			txs = append(txs, frame.Sign(population.PrivateKey(key), g.ID(), frame.DomainSequenced, key, sequence, []frame.Op{{Kind: frame.Cancel}}))
+		}
+		return txs
+	}
+	r.inOneBlock(t, 0, func(uint64) {
+		require.Contains(t, r.order(t, numbered(1, 7*512/2)...), job.Overloaded)
+		require.NotContains(t, r.order(t, numbered(2, 10)...), job.Overloaded)
+	})
+}
