@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestARotationOfThePostingKeyEndsNoPledge`.
 
 **Cost.** An optional field in a pledge. Two rotations while the node is stopped still end it, since the ledger keeps only a count and the last key. `Status` then names the awaited node.
+
+Second reading: a pledge that is void stays void under any later rotation. A holder of the earlier release drops the key, which can only end a pledge sooner; its partner then does not log that it can restart. Nothing unsafe found.

@@ -12,3 +12,5 @@ The log kept its id, gave the ticket again, and the mark covered it. Wiping both
 **Test.** `TestClientsAreToldWhenTwoDisksAreLost`: `in turn` failed before, and `together` is OP5.
 
 **Cost.** None seen.
+
+Second reading: read with pledges and with a leader that is known; the random rounds of SQ2 checked each mark. Nothing found.

@@ -13,3 +13,5 @@ This is the sequencer's part of OP6 and U14.
 **Test.** `TestANodeWithoutThePostingKeyIsNotReadyAndAcceptsNothing`.
 
 **Cost.** If a rotation comes before the new key, clients are refused until the key is in place. What was accepted before is still posted.
+
+Second reading: `TestFollowersPostWhenTheLeaderCannot` had become weaker, since the follower could post as the next leader. It is now cut off from its peers, so it cannot.

@@ -14,3 +14,5 @@ A snapshot that cannot be written or read now also stops the node, where Raft on
 **Cost.** None.
 
 **Rejected.** Having the store make up an entry at the snapshot's index. A leader reads the same store, and could send that entry to a follower.
+
+Second reading: read against Raft's `appendEntries`: the commit index is capped before the front is taken off, and what is taken off is still checked for a stray log. Nothing found.

@@ -15,3 +15,5 @@ C might hold a pledge of B's that B cannot take up, so B has the ledger end the 
 The search in package `pledge` shows that a held pledge is true. It does not model this second use of one.
 
 **Cost.** Three optional fields in the peers' reports. If B dies again between that rotation and its next pledge, it waits for C.
+
+Second reading: the argument holds, also with a rotation to another key between its steps. With a stray log the node was stranded: SE10, whose fix also shortens the window under Cost.

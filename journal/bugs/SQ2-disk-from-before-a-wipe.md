@@ -19,3 +19,5 @@ The second rule covers a clock that was wrong. A log that only an earlier releas
 
 **Rejected.** A random id for each founding does not cover histories that fork at a backup, and cannot be added to a running group.
 At first each node read its own clock, and the last to start then deposed the first leader. Now all take the highest of their readings.
+
+Second reading: read against Raft's source for a false alarm that would delete a log, and found none that can lose an entry. 62 random rounds of own, empty and old disks on one to three nodes gave no false mark and no loss that one disk caused. A node-by-node upgrade from b792e2f under load held. Found SE10, and took up what is not covered as SE13.

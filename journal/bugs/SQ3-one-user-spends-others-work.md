@@ -21,3 +21,5 @@ who does not know the last one's doubts. Only work declared for each transaction
 `TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer` shows it, as a known bug.
 
 **Rejected.** Refusing all that is in doubt would end short expiries. Keeping apart only the user's own account fails, since a cancel that expires leaves orders for anybody to sweep.
+
+Second reading: what is left also shows with honest users: a frozen leader let 20 orders expire, and 12 later transactions answered `out_of_work`. A new leader could doubt all that it inherits, but each election on a busy chain would then hold trades to `block_frames` a block. No fix was tried.

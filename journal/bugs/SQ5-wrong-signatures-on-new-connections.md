@@ -14,3 +14,5 @@ Status: partly fixed
 
 **What is left.** A stranger who sends good, spent signatures faster than a quarter of the cores can check them still fills that lane.
 `TestReplaysOnNewConnectionsLeaveRoomForANewUser` shows it, as a known bug.
+
+Second reading: found SE12. Sorting out spent numbers would not close what is left, since a key's owner can as well sign numbers that never come due. It needs a queue that is fair by connection, which was not tried.
