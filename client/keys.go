@@ -76,3 +76,15 @@ func (c *Client) FindKey(ctx context.Context, public Address, wanted func(*api.K
 		}
 	}
 }
+
+// KeyFee returns what [AddKey] costs now, in units of asset 0. Once the key table is full, it doubles with each lot of spare keys.
+func (c *Client) KeyFee(ctx context.Context) (uint64, error) {
+	return ask(ctx, &c.verifiers, func(ctx context.Context, v verifier) (_ uint64, stale bool, _ error) {
+		current, err := v.GetKey(ctx, &api.GetKeyRequest{AtLeast: c.atLeast()}) // GetChain does not say how fresh it is
+		if err != nil {
+			return 0, false, err
+		}
+		chain, err := v.GetChain(ctx, &api.GetChainRequest{})
+		return chain.GetAddKeyFee(), current.GetFreshness().GetStale(), err
+	})
+}

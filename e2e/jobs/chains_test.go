@@ -29,7 +29,11 @@ const (
 // smallChain starts one node of each role, with a short window, under an edition of the rules.
 // The carrier has 500 LAX and nothing else.
 func smallChain(t *testing.T, edition int) *world {
-	w := &world{dir: t.TempDir(), accounts: 1000}
+	return chainWith(t, edition, 1000, func(*devnet.Options) {})
+}
+
+func chainWith(t *testing.T, edition, size int, adjust func(*devnet.Options)) *world {
+	w := &world{dir: t.TempDir(), accounts: size}
 	var accounts []exchange.OpeningAccount
 	for i := range w.accounts {
 		account := exchange.OpeningAccount{PublicKey: client.AddressOf(keyOf(i)), Holdings: []exchange.Holding{{Asset: usd, Amount: riches}}}
@@ -43,10 +47,12 @@ func smallChain(t *testing.T, edition int) *world {
 	g := devnet.Sample(devnettest.BlockTime)
 	g.Image = machine.Editions()[edition].Hash()
 	g.Game = g.Game.Shortened(shortWindow, game.Ledger{Slots: g.Limits.GameLane.Slots, Validators: 1, BatchBlocks: g.Limits.BatchBlocks})
-	w.cluster = devnettest.Start(t, 5*time.Minute, devnet.Options{
+	options := devnet.Options{
 		Dir: filepath.Join(w.dir, ".quayside"), Binary: filepath.Join(programs, "quayside"),
 		Ledgers: 1, Sequencers: 1, Genesis: g, Accounts: slices.Values(accounts),
-	})
+	}
+	adjust(&options)
+	w.cluster = devnettest.Start(t, 5*time.Minute, options)
 	w.ctx = w.cluster.Context()
 	w.connect(t)
 	return w

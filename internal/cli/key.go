@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
@@ -56,6 +57,7 @@ type keyAddCmd struct {
 	signerFlags
 	PublicKey  string `arg:"" help:"The other key, as from 'quayside key show'."`
 	FullRights bool   `help:"Let it also transfer, withdraw and change keys. By default it can only place and cancel orders."`
+	MaxFee     string `default:"0" help:"Agree to a fee up to this, in the fee's asset. It is needed only once a full key table has raised the fee."`
 }
 
 func (keyAddCmd) Help() string {
@@ -74,6 +76,9 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 		if err == nil {
 			err = k.checkRights(ctx, c, public, account)
 		}
+		if err == nil {
+			err = k.checkFee(ctx, out, c)
+		}
 		if err != nil {
 			return err
 		}
@@ -86,6 +91,27 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 		}
 		return out.Result(tx, "Key %s has %s. Use it with --account %d.", public.Short(), rights(!k.FullRights), tx.Account)
 	})
+}
+
+// checkFee refuses a spare key that costs more than genesis lists, unless the user has agreed to that.
+func (k keyAddCmd) checkFee(ctx context.Context, out *Output, c *client.Client) error {
+	usual := c.Genesis().Fees.AddKey
+	_, agreed, err := c.ParseAmount(k.MaxFee + " " + c.Genesis().Assets[genesis.BondAsset].Symbol)
+	if err != nil {
+		return usage(err)
+	}
+	fee, err := c.KeyFee(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	} else if fee <= usual {
+		return nil
+	}
+	price := fmt.Sprintf("the key table is full, so a key now costs %s, not %s", c.FormatAmount(genesis.BondAsset, fee), c.FormatAmount(genesis.BondAsset, usual))
+	if fee > agreed {
+		return usage(fmt.Errorf("%s; agree to that with --max-fee", price))
+	}
+	out.Progress("Note that %s.", price)
+	return nil
 }
 
 // checkRights refuses a key that works in the account with other rights. A second entry would not end those.

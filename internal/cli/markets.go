@@ -30,6 +30,7 @@ func (m marketsCmd) Run(ctx context.Context, out *Output) error {
 		lines = append(lines, "Fees:",
 			fmt.Sprintf("  in the exchange: %s to withdraw, %s to add a key, %s to open an account; transfers and trades are free",
 				fee(g.Fees.Withdrawal), fee(g.Fees.AddKey), fee(g.Fees.OpenAccount)),
+			fmt.Sprintf("  when room is short: %s to rest an order in a market that is over half full, and rising fees for keys and references", fee(uint64(g.Room.CrowdFee))),
 			fmt.Sprintf("  on the ledger: %s to send, %s to deposit or to force a transaction", fee(g.Fees.Ledger), fee(g.Fees.Ledger+g.Fees.InboxItem)))
 		return out.Result(map[string]any{"chain_id": g.ID(), "assets": g.Assets, "markets": g.Markets, "fees": g.Fees}, "%s", strings.Join(lines, "\n"))
 	})

@@ -187,8 +187,12 @@ func failure(c *client.Client, tx *api.Transaction) error {
 	fees := c.Genesis().Fees
 	fee := map[string]uint64{"withdraw": fees.Withdrawal, "add_key": fees.AddKey}[failed.Kind]
 	if fee > 0 && strings.HasPrefix(failed.Outcome, "insufficient_") {
+		price := c.FormatAmount(genesis.BondAsset, fee)
+		if failed.Kind == "add_key" {
+			price += ", or more once the key table is full"
+		}
 		remedy = fmt.Sprintf("the available balance must cover it, and also a fee of %s, whatever the asset; "+
-			"see `quayside balance`, and anyone can pay in the fee with `quayside transfer --to %d`", c.FormatAmount(genesis.BondAsset, fee), tx.Account)
+			"see `quayside balance`, and anyone can pay in the fee with `quayside transfer --to %d`", price, tx.Account)
 		if failed.Kind == "withdraw" && failed.Outcome == "insufficient_fee" {
 			remedy += ". An account that cannot pay it may take its whole balance of each asset out once for free"
 		}

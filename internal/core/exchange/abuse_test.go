@@ -48,3 +48,18 @@ func TestAStolenTradingKeyCannotEmptyItsAccount(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeyCostsNoMoreThanWhenItWasSignedFor(t *testing.T) {
+	const symptom = "the price rose after it was read"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU10", Symptom: symptom}, func(t *testing.T) {
+		const owner, other = 2, 1
+		x := fillKeys(t, exchange.Edition)
+		x.expect(exchange.OK, other, pay(owner, usd, 10*testFees.AddKey))
+		quoted, before := x.KeyFee(), x.Balance(owner, usd).Available
+		for range 2 {
+			x.expect(exchange.OK, other, slices.Repeat([]frame.Op{addKey(true)}, 128)...)
+		}
+		x.do(owner, addKey(false))
+		require.LessOrEqual(t, before-x.Balance(owner, usd).Available, quoted, symptom)
+	})
+}

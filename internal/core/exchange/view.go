@@ -62,6 +62,13 @@ func (v View) Room() (keys, books, outbox Usage) {
 	return Usage{uint64(c.keys), uint64(p.room.NewKeys)}, books, Usage{c.withdrawals - c.cleared, uint64(p.room.Outbox)}
 }
 
+// KeyFee returns what the next add_key costs. With no room for it, that is the usual fee, and nothing is paid.
+func (v View) KeyFee() uint64 {
+	x := exchange{counters: *v.counters(), params: *read[params](v, paramsIndex)}
+	fee, _ := x.keyFee()
+	return max(fee, x.params.fees.AddKey)
+}
+
 // Totals returns, for each asset, all that the accounts own, held or not, and the fees burned.
 func (v View) Totals() []uint64 {
 	sums := make([]uint64, read[params](v, paramsIndex).assets)

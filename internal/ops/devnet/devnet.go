@@ -46,7 +46,7 @@ type Options struct {
 	// Genesis has the parameters, assets, markets and any ledger balances, and is
 	// completed in place, its bond included. By default it is Sample's, with 2 s blocks.
 	Genesis  *genesis.Genesis
-	Accounts iter.Seq[exchange.OpeningAccount] // by default, only the faucet key's, which takes the fees
+	Accounts iter.Seq[exchange.OpeningAccount] // by default, only the faucet key's
 
 	// TLS puts every client port behind TLS, with an authority of the devnet's own.
 	TLS bool
