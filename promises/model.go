@@ -2,8 +2,8 @@ package main
 
 // A model of docs/exchange.md: balances and books.
 //
-// It works out the outcome of each transfer, order, cancel and withdrawal by itself. It takes the chain's word
-// for where work ran out, which a client cannot know, and for keys and their fees, which the traffic does not use.
+// It works out the outcome of each transfer, order, cancel, withdrawal, new account and new key by itself. It takes the
+// chain's word for where work ran out, which a client cannot know, and for keys' rights. No scenario crowds a book enough for its fee.
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	knownKinds    = []string{"transfer", "place_order", "cancel", "cancel_all", "withdraw", "deposit"}
+	knownKinds    = []string{"transfer", "place_order", "cancel", "cancel_all", "withdraw", "deposit", "open_account", "add_key"}
 	knownOutcomes = []string{"ok", "insufficient_funds", "no_such_account", "no_such_order", "zero_amount", "would_cross", "unfilled", "cut_short", "more"}
 )
 
@@ -53,12 +53,14 @@ type Model struct {
 	sequences   map[Num]Num
 	withdrawals Num
 	deposited   Amounts
+	// keys counts the key table, which is full at fullKeys.
+	keys, fullKeys Num
 	// lost says why the model can no longer follow the chain, if it cannot.
 	lost string
 }
 
 func newModel(start *Start) *Model {
-	m := &Model{chain: start.Chain, sequences: map[Num]Num{}}
+	m := &Model{chain: start.Chain, sequences: map[Num]Num{}, keys: Num(start.Accounts), fullKeys: Num(start.Accounts) + start.Chain.NewKeys}
 	for range start.Accounts {
 		m.accounts = append(m.accounts, &holder{available: start.Opening})
 		for asset, amount := range start.Opening {
@@ -91,11 +93,12 @@ func (m *Model) run(tx *Tx, posted Op) Op {
 		return posted
 	}
 	// The commands use more than this model has, and a later release's more still. Their accounts never deal with the traffic's.
-	if tx.Account < firstTrader && (!slices.Contains(knownKinds, op.Kind) || !slices.Contains(knownOutcomes, posted.Outcome)) {
+	keyRefused := (op.Kind == "open_account" || op.Kind == "add_key") && (posted.Outcome == "state_full" || posted.Outcome == "insufficient_fee")
+	if tx.Account < firstTrader && !keyRefused && (!slices.Contains(knownKinds, op.Kind) || !slices.Contains(knownOutcomes, posted.Outcome)) {
 		return posted
 	}
 	if op.Kind == "deposit" && int(tx.Account) == len(m.accounts) {
-		m.accounts = append(m.accounts, &holder{opened: tx.Height})
+		m.open(tx.Height)
 	}
 	if int(tx.Account) >= len(m.accounts) || op.Asset >= assets || (op.Market >= markets && op.Kind != "cancel_all") {
 		m.lost = "an account, asset or market that it does not know"
@@ -118,6 +121,8 @@ func (m *Model) run(tx *Tx, posted Op) Op {
 		}
 	case op.Kind == "withdraw":
 		op.Outcome, op.Withdrawal = m.withdraw(from, op.Order)
+	case op.Kind == "open_account" || op.Kind == "add_key":
+		op.Outcome = m.register(from, op.Kind, tx.Height)
 	case op.Kind == "deposit" && posted.Outcome == "ok":
 		from.available[op.Asset] += op.Amount
 		m.deposited[op.Asset] += op.Amount

@@ -60,6 +60,7 @@ func tryKeys(r *Run) {
 	r.need("key", "revoke", "--key", owner, public)
 	done = r.command(order...)
 	r.check("KEY-1", "a revoked key places none", done.Exit != 0, done)
+	r.readAccounts(0, 11) // the key's fee is in these
 }
 
 func trySecrets(r *Run) {
