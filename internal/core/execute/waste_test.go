@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,23 @@ func TestALaneThatTriesTransactionsDoesLittleMoreThanTheyAreSureToPay(t *testing
 	x.follow(t, x.Try(txs, v.height, 0, &x.record))
 	x.requireSame(t, v)
 	x.requireAttemptsSpentAtMost(t, frame.MaxFrameWork+4*len(txs)*exchange.OrderWork)
+}
+
+func TestTriedSweepsThatPassALanesBoundAreNotCutShort(t *testing.T) {
+	v, x, _ := beforeUnfundedSweeps(t)
+	op := order(frame.Buy, 0, 5, sweepLots)
+	op.TimeInForce, op.OrderID = frame.ImmediateOrCancel, 1<<30
+	txs := make([]frame.Tx, 8) // four times a frame's work
+	v.host.NewBlock()
+	for i := range txs {
+		var err error
+		txs[i], err = frame.ParseTx(v.tx(3, op))
+		require.NoError(t, err)
+		clear(v.sent)
+		v.host.ExecuteTx(&txs[i], v.height)
+	}
+	require.Equal(t, slices.Repeat([]exchange.Outcome{exchange.OK}, len(txs)), v.record.Outcomes)
+	x.follow(t, x.Try(txs, v.height, 0, &x.record))
+	x.requireSame(t, v)
+	require.NotZero(t, x.counts.Undone)
 }
