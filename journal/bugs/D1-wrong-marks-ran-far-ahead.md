@@ -13,3 +13,5 @@ of 500 lots, which pay 1,024 units, cost a lane a million. A batch may be 64 tim
 its limit, and `TestALaneDoesNoMoreThanItsFramesDeclare`.
 
 **Cost.** A leader runs groups of long sweeps on one core, after one attempt.
+
+Second reading: funded sweeps of four times the bound come out as they do in order (`TestTriedSweepsThatPassALanesBoundAreNotCutShort`). Nothing found.

@@ -11,10 +11,12 @@ over 50 billion units at the default room and fee.
 
 **Tests.** In `exchange`: `TestAnOwnerCanReplaceAKeyOnceTheTableIsFull` and `TestSpareKeysDoubleInPrice`. Both get `state_full` without the fix.
 
-**Cost.** A new guest image, and up to a sixteenth more keys. Past a full table `add_key` can cost more than the fee that the chain lists.
+**Cost.** A new guest image, and up to a sixteenth more keys. Past a full table `add_key` can cost more than the fee in genesis.
 
 **What is left.** A deposit opens an account for a fifth of `open_account`'s fee, so about 42 million units shut newcomers out
 (`TestADepositOpensAnAccountForNoLessThanItsFee`). Balances of further assets and ledger accounts have no room, and no genesis is refused for its worst state.
 
 **Rejected.** Reusing a revoked key's cell: frames that it signed must stay authentic, and verifiers check signatures a block ahead.
 One spare key for each account: a thief would use it up, and it could double the table.
+
+Second reading: the checker's `full-keys` fills a table and goes into the second lot, and its model agrees. Clients did not know the price, which is RU10.

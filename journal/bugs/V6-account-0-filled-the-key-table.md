@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** A new guest image, and the operator earns nothing from these fees.
 
 **Rejected.** Burning only what account 0 pays: its owner would pay from another account.
+
+Second reading: burned fees stay in the asset's total, which is what the escrow checks sum. The checker's own model agrees with both editions in `full-keys`. Nothing found.
