@@ -7,3 +7,4 @@ Status: fixed
 - **Fix:** under `--rest`, a row with no reference is still refused if it equals a payment that the journal or the recent statement has under another name.
 - **Test:** `jobs.TestCommandsDoWhatTheyReport`, "rows that lost their references".
 - **Also, by reading:** a run could exit with 0 and rows `not sent`, if another machine had paid the row that stopped it. Now only a file that is wholly paid gives 0. No test forces that race.
+- **Second reading:** added a row to a paid file, and followed each message. Found CM11.

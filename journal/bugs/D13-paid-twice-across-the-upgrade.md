@@ -7,3 +7,4 @@ Status: fixed
 - **Fix:** for 90 days after the upgrade `pay` keeps all of edition 0's rules: the whole statement, one transaction at a time, a new check when its number is taken, and only the oldest key.
 - **Test:** `released.TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`.
 - **Cost:** in those 90 days a run waits for each transaction's acceptance before the next. Another key, or a row that equals a plain transfer, needs `--since`.
+- **Second reading:** read the checks before and between rounds; no fault found.

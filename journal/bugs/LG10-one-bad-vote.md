@@ -6,3 +6,4 @@ Status: fixed
 - **Cause:** votes were merged unchecked.
 - **Fix:** `govern.Read` verifies each vote, leaves out those that do not count, and the command names their file.
 - **Test:** `govern.TestOneBadCopyDoesNotVoidAQuorum`.
+- **Second reading:** read against its cause; no fault found.

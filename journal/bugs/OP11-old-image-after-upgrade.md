@@ -7,3 +7,4 @@ Status: fixed
 - **Fix.** It is read from the ledger's state, as the game's terms beside it already were. The other fields that come from the genesis cannot be changed by a decree.
 - **Test.** `TestAChainOfEdition0IsUpgraded`.
 - **Cost.** None.
+- **Second reading:** checked in `CheckTerms` that no decree can change the other fields, and that no client compares this one with the genesis.

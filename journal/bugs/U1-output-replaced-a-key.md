@@ -7,3 +7,4 @@ Status: fixed
 - **Fix:** package `outfile` writes or checks every file that a user names, and refuses one that holds a private key. `pay` asks before it pays.
 - **Test:** `outfile.TestAKeyIsNeverReplaced`, `cli.TestAProfileDoesNotReplaceAKey`, and `jobs.TestCommandsDoWhatTheyReport`.
 - **Cost:** an existing file that cannot be read is not replaced.
+- **Second reading:** tried a key as the journal, and statements with hostile references. Found CM12.

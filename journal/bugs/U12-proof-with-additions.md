@@ -7,3 +7,4 @@ Status: fixed
 - **Fix:** anything after the proof, and any repeated or misspelt field, is refused. The default folder is taken only for a devnet, and the result says that it is one.
 - **Test:** `jobs.TestCommandsDoWhatTheyReport`, "additions to a proof", and `cli.TestAHiddenFolderDoesNotVouchForARealChain`.
 - **Cost:** a real chain kept in `.quayside` must be named with `--genesis`.
+- **Second reading:** read the decoder's checks; the earlier release's tutorial still checks its proof.

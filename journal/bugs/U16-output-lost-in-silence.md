@@ -6,3 +6,4 @@ Status: fixed
 - **Cause:** `Output` dropped the error of every write.
 - **Fix:** a line that cannot be written goes to standard error, and the command exits with 1; a feed stops there. Once money has moved the code stays 0, since a failure would invite a second payment.
 - **Test:** `cli.TestLostOutputIsAFailureUnlessMoneyHasMoved`.
+- **Second reading:** sent the output of eleven commands to a full device. Each exited with 1.

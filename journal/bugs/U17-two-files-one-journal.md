@@ -7,3 +7,4 @@ Status: fixed
 - **Fix:** only `.csv` is cut, and the journal also records the file's name.
 - **Test:** `jobs.TestCommandsDoWhatTheyReport`, "files named alike".
 - **Cost:** a run begun by an earlier release from `march.txt` needs `--journal march.journal`.
+- **Second reading:** read how journals are named and matched; no fault found. A retyped run's name paid twice: CM10.

@@ -7,3 +7,4 @@ Status: fixed
 - **Fix:** `outfile` gives each writer a temporary file of its own, and refuses to replace a file that another has written meanwhile.
 - **Test:** `outfile.TestOfTwoWritersAtOnceOneIsRefused`.
 - **Cost:** a killed command leaves a hidden `.quayside-*.tmp`.
+- **Second reading:** read against its cause; no fault found.

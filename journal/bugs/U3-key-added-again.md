@@ -8,3 +8,4 @@ Status: fixed
 - **Test:** `jobs.TestCommandsDoWhatTheyReport`, "a key added again".
 - **Cost:** changing a key's rights takes `key revoke` first.
 - **Not chosen:** revoking and adding in one transaction. Its operations fail one by one, so a missing fee would only revoke.
+- **Second reading:** added and revoked a key with the built command, and read both checks; no fault found.

@@ -9,3 +9,4 @@ Status: fixed
 - **Cost:** a key's first deposit waits two blocks more, so that it sees any `key add`.
 - **Not chosen:** refusing added keys outright. Anyone can add your key to their account, and so could bar you from opening one.
 - **Failed attempt:** the first fix only refused to open an account. The key's thief could open one, and wait for the deposit.
+- **Second reading:** tried a deposit for a revoked trading key, and reads with another account in `QUAYSIDE_ACCOUNT`; no fault found.

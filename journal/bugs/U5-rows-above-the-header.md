@@ -7,3 +7,4 @@ Status: fixed
 - **Fix:** a line is refused as a row if two wanted columns have digits and the first is a number or one word. It is read leniently, over several lines.
 - **Test:** `sheet.TestNoRowIsLostAboveOrInsideTheHeader` and `cli.TestNoAssetIsLostAboveTheHeader`.
 - **Cost:** a title such as `Q1,2027` is refused too, by its row.
+- **Second reading:** read the test for a row's shape against sorted files and titles; no fault found.

@@ -8,3 +8,4 @@ Status: fixed
 - **Test.** `TestRoomIsGivenBackWithoutWaitingForASegmentToFill`, for a disk that others fill, one that is full at the start, and a lowered budget.
 - **Cost.** One `statfs` for each block.
 - **First case, run again.** On a small disk that is filled under load, the node stops with its advice, and starts with `history_mib = 1`.
+- **Second reading:** read trimming against a seal in progress, a refill and recovery; no fault found. Not run again on a small disk.
