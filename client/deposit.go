@@ -56,11 +56,15 @@ func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d wallet
 	if err != nil {
 		return 0, err
 	}
-	tx, err := c.awaitTransaction(ctx, &api.GetTransactionRequest{
-		By: &api.GetTransactionRequest_Deposit{Deposit: included.inbox + 1}, AfterHeight: included.height - 1,
-	})
+	var tx *api.Transaction
+	number, err := included.inboxNumber(ctx)
+	if err == nil {
+		tx, err = c.awaitTransaction(ctx, &api.GetTransactionRequest{
+			By: &api.GetTransactionRequest_Deposit{Deposit: number}, AfterHeight: included.height - 1,
+		})
+	}
 	if err == nil && !records(tx, d, AddressOf(payer)) {
-		err = fmt.Errorf("item %d of the inbox is another", included.inbox+1)
+		err = fmt.Errorf("item %d of the inbox is another", number)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%w: the ledger has the deposit and will post it, so do not send it again; its outcome was not read: %w", ErrUnknown, err)
@@ -71,7 +75,7 @@ func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d wallet
 	return tx.Account, nil
 }
 
-// records reports whether tx can be this deposit, whose place in the inbox is one node's word.
+// records reports whether tx can be this deposit. A client that lists too few ledger nodes may have been told a false place in the inbox.
 func records(tx *api.Transaction, d wallet.Deposit, payer Address) bool {
 	if len(tx.GetOperations()) != 1 {
 		return false

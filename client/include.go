@@ -24,8 +24,9 @@ type inclusion struct {
 	signer   Address
 	sequence uint64
 
+	before *api.LedgerGetCursorsResponse // as it was signed
+
 	height    uint64 // the last block read: once it is included, its own
-	inbox     uint64 // the number of the last item that joined the inbox before it
 	spentBy   uint64 // a block by which its number was spent
 	refusedAt uint64 // the tip when the present run of refusals began
 }
@@ -75,7 +76,7 @@ func (c *Client) prepare(ctx context.Context, key ed25519.PrivateKey, what ledge
 	}
 	return &inclusion{
 		client: c, tx: c.signLedgerTx(key, what.kind, what.body(account.NextSequence)),
-		signer: AddressOf(key), sequence: account.NextSequence, height: before.Height, inbox: before.InboxAdded,
+		signer: AddressOf(key), sequence: account.NextSequence, height: before.Height, before: before,
 	}, nil
 }
 
@@ -88,8 +89,8 @@ func (p *inclusion) await(ctx context.Context) error {
 		if err != nil {
 			return p.unknown(err)
 		}
-		found, items := outline.Find(p.tx)
-		p.height, p.inbox = p.height+1, p.inbox+items
+		found, _ := outline.Find(p.tx)
+		p.height++
 		c.saw(p.height)
 		if found {
 			return nil
@@ -102,6 +103,20 @@ func (p *inclusion) await(ctx context.Context) error {
 		return p.unknown(errors.New("the network lists too few ledger nodes to prove that another transaction took its number"))
 	}
 	return ErrOvertaken
+}
+
+// inboxNumber returns the number of the first item that the transaction, once included, added to the inbox.
+func (p *inclusion) inboxNumber(ctx context.Context) (uint64, error) {
+	number := p.before.InboxAdded + 1
+	for height := p.before.Height + 1; height <= p.height; height++ {
+		outline, err := insist(ctx, func(ctx context.Context) (light.Outline, error) { return p.client.ledger.Outline(ctx, height) })
+		if err != nil {
+			return 0, err
+		}
+		_, items := outline.Find(p.tx)
+		number += items
+	}
+	return number, nil
 }
 
 func (p *inclusion) unknown(cause error) error {

@@ -39,7 +39,7 @@ func (h *hoard) transactions() (all [][]byte) {
 // refusedBy returns a client of some ledger nodes, which keep each transaction and refuse it with a code.
 // Before their first answer they call first.
 func (e *exchange) refusedBy(nodes []string, code string, first func()) (*client.Client, *hoard) {
-	h, network, once := &hoard{kept: map[string]bool{}}, *e.cluster.Network, sync.OnceFunc(first)
+	h, once := &hoard{kept: map[string]bool{}}, sync.OnceFunc(first)
 	submit := connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceSubmitProcedure,
 		func(_ context.Context, r *api.LedgerSubmitRequest) (*api.LedgerSubmitResponse, error) {
 			h.mu.Lock()
@@ -48,6 +48,14 @@ func (e *exchange) refusedBy(nodes []string, code string, first func()) (*client
 			once()
 			return &api.LedgerSubmitResponse{Refusals: []*api.LedgerRefusal{{Code: code, Message: code}}}, nil
 		})
+	return e.through(nodes, func(string) map[string]http.Handler {
+		return map[string]http.Handler{apiconnect.LedgerServiceSubmitProcedure: submit}
+	}), h
+}
+
+// through returns a client of some ledger nodes, with some of each one's calls replaced.
+func (e *exchange) through(nodes []string, replaced func(node string) map[string]http.Handler) *client.Client {
+	network := *e.cluster.Network
 	network.Ledger = nil
 	for _, node := range nodes {
 		target, err := url.Parse(call.URL(node))
@@ -57,10 +65,12 @@ func (e *exchange) refusedBy(nodes []string, code string, first func()) (*client
 			Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) }, Transport: call.NewClient().Transport,
 			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
 		})
-		mux.HandleFunc(apiconnect.LedgerServiceSubmitProcedure, func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set(call.ChainHeader, e.Genesis().ID().String())
-			submit.ServeHTTP(w, r)
-		})
+		for procedure, handler := range replaced(node) {
+			mux.HandleFunc(procedure, func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set(call.ChainHeader, e.Genesis().ID().String())
+				handler.ServeHTTP(w, r)
+			})
+		}
 		server := httptest.NewUnstartedServer(mux)
 		server.Config.Protocols = new(http.Protocols)
 		server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -71,7 +81,7 @@ func (e *exchange) refusedBy(nodes []string, code string, first func()) (*client
 	c, err := client.New(&network)
 	e.check(err)
 	e.t.Cleanup(c.Close)
-	return c, h
+	return c
 }
 
 func TestALedgerPaymentIsCalledNotTakenOnlyIfItCanNeverLand(t *testing.T) {

@@ -15,3 +15,5 @@ A deposit's refund must also go to its own payer before it is believed, since it
 **Test.** `e2e.TestALedgerPaymentIsCalledNotTakenOnlyIfItCanNeverLand`.
 
 **Cost.** A payment no longer waits three blocks for money that is on its way. No format changed. An expiry height would let more refusals end as "not taken", and needs a new ledger protocol.
+
+Second reading: read every way out of `include` and `Force`, and found no false "not taken". A deposit's place in the inbox was still one node's word ([CL12](CL12-one-validator-chose-a-deposits-outcome.md)).

@@ -38,6 +38,19 @@ func (c *Client) Forced(ctx context.Context, key uint64) (*api.LedgerListForcedR
 	})
 }
 
+// Outline returns that of a block which the ledger has made. Nodes must agree on its counts as for [Client.Account].
+func (c *Client) Outline(ctx context.Context, height uint64) (Outline, error) {
+	told, err := agreed(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetOutlineResponse, error) {
+		told, err := n.pinned.GetOutline(ctx, &api.LedgerGetOutlineRequest{Height: height})
+		if err == nil {
+			_, err = c.Validators.CheckOutline(told, height)
+		}
+		// Each node may hold other signatures of the block.
+		return &api.LedgerGetOutlineResponse{Hashes: told.GetHashes(), InboxItems: told.GetInboxItems()}, err
+	})
+	return Outline{told}, err
+}
+
 // agreed asks every node, again and again for up to callTimeout, until enough of
 // them have given the very same answer. Nodes that are a block apart soon do.
 func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, node) (T, error)) (none T, _ error) {

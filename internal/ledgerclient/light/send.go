@@ -77,7 +77,7 @@ func (v *Validators) CheckOutline(told *api.LedgerGetOutlineResponse, height uin
 }
 
 // Find reports whether the block has tx. It also counts the items that joined the inbox
-// before tx, or in the whole block if it is not there. That count is one node's word.
+// before tx, or in the whole block if it is not there. No signature covers that count: see [Client.Outline].
 func (o Outline) Find(tx []byte) (found bool, inboxItems uint64) {
 	wanted := sha256.Sum256(tx)
 	for i, hash := range o.told.Hashes {
