@@ -202,6 +202,7 @@ func (l slowLink) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submit
 
 // latePayments kills a run whose transaction is still on the wire, and delivers that after the next run.
 func (w *world) latePayments(t *testing.T) {
+	w.run(t, 0, "key add --key 3.key --full-rights "+w.run(t, 0, "key new relief.key"))
 	since := w.now(t)
 	link := slowLink{held: make(chan *api.SubmitRequest), sequencer: apiconnect.NewSequencerServiceClient(serve.NewClient(), serve.URL(w.cluster.Sequencers[0]))}
 	_, handler := apiconnect.NewSequencerServiceHandler(link)
@@ -229,7 +230,10 @@ func (w *world) latePayments(t *testing.T) {
 	_ = cmd.Wait()
 
 	w.write(t, "june.csv", heading+"10,6.01,USD,6a\n11,7.02,USD,6b\n")
+	// Another key cannot spend that number, so it could not say what becomes of the rows.
+	w.run(t, 2, "pay --key relief.key --account 3 june.csv", "could still be posted")
 	w.run(t, 0, "pay --key 3.key june.csv", "2 of 2 rows are paid.")
+	w.run(t, 0, "pay --key relief.key --account 3 june.csv", "2 of 2 rows are paid")
 	if receipt := must(link.sequencer.Submit(w.ctx, late))(t).Receipts[0]; receipt.Status != api.Receipt_USED {
 		t.Errorf("the late transaction was answered %v", receipt)
 	}

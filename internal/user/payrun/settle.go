@@ -74,7 +74,7 @@ func (r *Run) lookUp(ctx context.Context, tx *transaction) error {
 		return nil
 	case !client.IsNotFound(err) || tx.Key == r.Signer.Key:
 		return err
-	case canSign && !tx.Referenced:
+	case canSign:
 		return refused(fmt.Errorf("key %d signed payments of this run that could still be posted; go on with that key, or revoke it", tx.Key))
 	}
 	tx.void = true
