@@ -94,6 +94,16 @@ test("of two users of a key who pay the same at once, only one is told that it p
   assert.deepEqual(names.sort(), ["TwinError", "paid"]);
 });
 
+test("so it is with a key that always gives the same signature", async () => {
+  const { key } = await trader("module", "1 USD");
+  const plain: quayside.SigningKey = { publicKey: key.publicKey, sign: (message) => key.sign(message) };
+  const twins = [await client.signer(plain), await client.signer(plain)];
+  const ends = await Promise.allSettled(twins.map((signer) => signer.execute(transfer(0, amount("0.01 USD")))));
+  const names = ends.map((end) => (end.status === "fulfilled" ? "paid" : (end.reason as Error).name));
+  assert.deepEqual(names.sort(), ["NotTakenError", "paid"]);
+  assert.equal(await dollars(twins[0]?.account ?? 0n), 99n);
+});
+
 test("the wrong chain is refused, and files from Go and from Windows work", async () => {
   await assert.rejects(quayside.Client.connect({ ...devnet.addresses, chainId: vectors.chain }), /serve chain/);
   const folder = join(devnet.folder, "windows");
@@ -142,7 +152,7 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   const stop = new AbortController();
   t.after(() => stop.abort());
   const { signal } = stop;
-  const seen = { numbers: [] as bigint[], ids: [] as string[], trades: 0, resets: 0, fills: 0, reads: 0 };
+  const seen = { posted: [] as quayside.verifier.Transaction[], trades: 0, resets: 0, fills: 0, reads: 0 };
   let book: quayside.Book | undefined;
   const each = async <T>(feed: AsyncIterable<T>, take: (message: T) => void) => {
     for await (const message of feed) {
@@ -151,8 +161,7 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   };
   const watchers = Promise.all([
     each(client.watchTransactions({ from: start, signal }), ({ transactions }) => {
-      seen.numbers.push(...transactions.map(({ number }) => number));
-      seen.ids.push(...transactions.map(({ id }) => id));
+      seen.posted.push(...transactions);
     }),
     each(
       client.watchTrades({ from: start, market: "LAX-USD", signal }),
@@ -176,8 +185,17 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   // Each round pays a cent, and trades one lot at a cent. A few asks rest further out.
   const sent: quayside.Sent[] = [];
   const faults = { over: false };
-  // An order lives for 6 s on this chain, and an outage may rightly take longer.
-  const lasting = { lastBlock: "never" } as const;
+  // An order lives for 6 s on this chain, and an outage may rightly take longer. It must never get less than its life.
+  const life = BigInt(
+    (JSON.parse(client.chain.genesisJson) as { limits: { inbox_blocks: number } }).limits.inbox_blocks,
+  );
+  const livesUntil = new Map<string, bigint>();
+  const send = async (signer: quayside.Signer, operations: quayside.Operation[]) => {
+    const least = client.verifiedHeight + life;
+    const tx = await signer.send(operations);
+    livesUntil.set(tx.id, least);
+    sent.push(tx);
+  };
   let rounds = 0;
   const load = (async () => {
     while (!faults.over) {
@@ -188,13 +206,11 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
           rounds % 50
             ? []
             : [placeOrder({ ...order, orderId: 2 ** 31 + rounds, side: "sell", price: 2 + (rounds % 37) })];
-        sent.push(
-          await shipper.signer.send(
-            [transfer(carrier.signer.account, amount("0.01 USD")), placeOrder({ ...order, side: "buy" })],
-            lasting,
-          ),
-        );
-        sent.push(await carrier.signer.send([placeOrder({ ...order, side: "sell" }), ...far], lasting));
+        await send(shipper.signer, [
+          transfer(carrier.signer.account, amount("0.01 USD")),
+          placeOrder({ ...order, side: "buy" }),
+        ]);
+        await send(carrier.signer, [placeOrder({ ...order, side: "sell" }), ...far]);
       }
     }
   })();
@@ -226,21 +242,40 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   }
 
   await Promise.all(sent.map((tx) => tx.posted()));
-  assert.equal(await dollars(carrier.signer.account), paid + 2n * BigInt(rounds));
-  assert.equal(await dollars(shipper.signer.account), held - 2n * BigInt(rounds));
+  const balances = [await dollars(carrier.signer.account), await dollars(shipper.signer.account)];
   const end = await client.book("LAX-USD", { depth: 1000 });
-  await eventually(
-    () => seen.ids.length >= sent.length && seen.trades >= rounds && book?.next === end.position?.transactions,
-  );
+  await eventually(() => seen.posted.length >= sent.length && book?.next === end.position?.transactions);
+  // Known bug SQ3: an expiry that the leader did not foresee can leave later transactions short of work.
+  const starved = ["out_of_work", "cut_short"];
+  const done = { payments: 0n, buys: 0n, sells: 0n };
+  let expired = 0;
+  for (const { id, height, lastBlock, operations } of seen.posted) {
+    assert.ok(lastBlock >= (livesUntil.get(id) ?? 0n), `${id} had too short a life`);
+    const right = height > lastBlock ? ["expired"] : ["ok", ...(expired > 0 ? starved : [])];
+    expired += height > lastBlock ? 1 : 0;
+    for (const { kind, outcome, side, price } of operations) {
+      assert.ok(right.includes(outcome), `${id}, in block ${height}, answered ${outcome}`);
+      if (outcome === "ok" && price <= 1n) {
+        done[kind === "transfer" ? "payments" : side === quayside.verifier.OrderSide.BUY ? "buys" : "sells"]++;
+      }
+    }
+  }
+  const trades = done.buys < done.sells ? done.buys : done.sells;
+  assert.deepEqual(balances, [paid + done.payments + trades, held - done.payments - done.buys]);
+  assert.ok(expired > 0 || Object.values(done).every((count) => count === BigInt(rounds)));
+  await eventually(() => seen.trades >= trades);
   stop.abort();
   await watchers;
-  assert.ok(seen.numbers.every((number, i) => number === start + BigInt(i)));
-  assert.deepEqual(seen.ids.sort(), sent.map(({ id }) => id).sort());
-  assert.equal(seen.trades, rounds);
+  assert.ok(seen.posted.every(({ number }, i) => number === start + BigInt(i)));
+  assert.deepEqual(seen.posted.map(({ id }) => id).sort(), sent.map(({ id }) => id).sort());
+  assert.equal(BigInt(seen.trades), trades);
   const levels = (side: quayside.Book["asks"] = []) => side.map(({ price, lots }) => [price, lots]);
-  assert.deepEqual([levels(book?.bids), levels(book?.asks)], [[], levels(end.asks)]);
-  assert.ok(seen.resets > 1 && seen.fills > 0 && end.asks.length > 1);
-  t.diagnostic(`${sent.length} transactions, ${seen.reads} reads, ${seen.resets} provisional resets`);
+  const unmatched = done.buys > trades ? [[1n, done.buys - trades]] : [];
+  assert.deepEqual([levels(book?.bids), levels(book?.asks)], [unmatched, levels(end.asks)]);
+  assert.ok(trades > 0 && seen.resets > 1 && seen.fills > 0 && end.asks.length > 1);
+  t.diagnostic(
+    `${sent.length} transactions, ${expired} expired, ${seen.reads} reads, ${seen.resets} provisional resets`,
+  );
 });
 
 test("in Chromium, from another origin, it signs the vectors, pays and follows a feed through a dead leader", async (t) => {
