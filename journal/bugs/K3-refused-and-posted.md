@@ -13,3 +13,5 @@ The signer still offers an empty transaction in place of one that is refused unt
 **Tests.** Five stories in `internal/lab/cases/cases.json`, with the `denies` stand-ins, for Go, TypeScript and the command line. `client/fate_test.go`, and its counterparts in `sdk/typescript/test/scripted.test.ts`.
 
 **Cost.** A command that is refused until its timeout, as under overload, exits with 4 and not 3. The clients still believe their verifiers about what is posted.
+
+Second reading: traced every "not taken" in both clients and the commands to a transaction that never left, or to a verifier's record. The changed tests were wrong, and the new ones are as strict. `pay` could still call a pending row not sent ([CL13](CL13-another-key-forgot-pending-payments.md)).

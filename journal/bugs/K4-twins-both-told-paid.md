@@ -13,3 +13,5 @@ A forced transfer, withdrawal or order that finds its equal waiting still sends 
 **Tests.** "a key whose signatures never differ is told that it paid only if its copy came first" in `sdk/typescript/test/scripted.test.ts`, and the repeated `--force` in `e2e/jobs/faults_test.go`.
 
 **Cost.** A key without `signAfresh` gets more unknown fates, and rests on the sequencers' word for being first.
+
+Second reading: a sequencer that told both that they came first still fooled them ([CL11](CL11-a-sequencer-tells-twins-both-paid.md)).

@@ -9,3 +9,5 @@ Status: fixed
 - **Cost.** One more field in the API, and a call for each 1,024 keys.
 - **Not taken.** Listing live keys first needs a walk of the whole chain under the state's lock, and the thief can keep its decoys alive.
 - **Wrong guess.** The first test added 250 keys in a transaction, which is past a transaction's work.
+
+Second reading: read the paging at its bounds, with another account's key, and `key revoke` of a buried key that was added twice, and found nothing. TypeScript does not notice a verifier that ignores `keys_before`, but it refuses every released one that does.

@@ -8,6 +8,8 @@ type Asked = Whole | "never" | undefined;
 /** The share of an order's life that may have passed since the ledger's height was learnt. */
 const STALEST = 1 / 8;
 
+const DISTANT = 1n << 62n;
+
 const hasOrder = (operations: readonly Operation[]) => operations.some(({ kind }) => kind === "place_order");
 
 function needsNewRules(operations: readonly Operation[], asked: Asked): boolean {
@@ -23,7 +25,11 @@ export class Expiry {
   readonly #orderBlocks: number;
   #standing = { newRules: false, learnt: -Infinity };
 
-  constructor(private readonly reader: Reader) {
+  /** @param repeats Whether the key gives one message the same signature every time. */
+  constructor(
+    private readonly reader: Reader,
+    private readonly repeats: boolean,
+  ) {
     const genesis = JSON.parse(reader.chain.genesisJson || "{}") as { limits?: { inbox_blocks: number } };
     this.#orderBlocks = genesis.limits?.inbox_blocks ?? 0;
   }
@@ -39,7 +45,20 @@ export class Expiry {
       return true;
     }
     const lifeMs = this.#orderBlocks * Number(this.reader.chain.blockTimeMs);
-    return asked === undefined && hasOrder(operations) && performance.now() - this.#standing.learnt > STALEST * lifeMs;
+    const ages = (asked === undefined && hasOrder(operations)) || (this.repeats && !this.#standing.newRules);
+    return ages && performance.now() - this.#standing.learnt > STALEST * lifeMs;
+  }
+
+  /**
+   * Returns what a transaction that never expires names, if its key repeats: a random block that no ledger will reach.
+   * Then no other program signs the same message. Otherwise it returns 0.
+   */
+  distantBlock(): bigint {
+    if (!this.repeats || !this.#standing.newRules) {
+      return 0n;
+    }
+    const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
+    return DISTANT + (random % DISTANT);
   }
 
   /** Returns 0 for none. */

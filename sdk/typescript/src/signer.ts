@@ -64,7 +64,7 @@ export class Signer {
     this.key = entry.index;
     this.#parts = parts;
     this.#next = parts.next;
-    this.#expiry = new Expiry(reader);
+    this.#expiry = new Expiry(reader, !parts.key.signAfresh);
     this.#messages = new Messages(reader.chain.chainId, "T", entry.index);
     this.#life = new Life(clientLife.timeoutMs);
     const nothing = encodeOperations([transfer(this.account, { asset: 0, units: 0 })]);
@@ -191,8 +191,10 @@ export class Signer {
 
   #admit(operations: number[], lastBlock: bigint, unwanted: () => Error | undefined): Sent {
     const sequence = this.#next++;
-    const message = this.#messages.at(sequence, operations, lastBlock);
+    const distant = lastBlock === 0n ? this.#expiry.distantBlock() : 0n;
+    const message = this.#messages.at(sequence, operations, lastBlock || distant);
     const sent = new Tracker(idOf(message), this.key, sequence, this.#parts.reader, this.#parts.clientLife);
+    sent.unique = distant > 0n || this.#parts.key.signAfresh !== undefined;
     this.#outbox.add(sent, this.#sign(message, sent), unwanted);
     return sent;
   }
@@ -204,7 +206,6 @@ export class Signer {
       const { key } = this.#parts;
       const signature = await (key.signAfresh ? key.signAfresh(message) : key.sign(message));
       if (sent) {
-        sent.unique = key.signAfresh !== undefined;
         sent.tag = bytesToHex(signature.subarray(0, SIGNATURE_TAG_BYTES));
       }
       return withSignature(message, signature);

@@ -50,6 +50,7 @@ async function behind(t: TestContext, { verifier: script, bytesPerMs = Infinity 
     const router = createConnectRouter()
       .service(verifier.VerifierService, {
         getChain: () => chain,
+        findReferences: () => ({}),
         findKeys: () => ({ keys: [{ openedAccount: true }] }),
         ...script?.(new URL(request.url).hostname),
       })

@@ -10,6 +10,7 @@ import {
   importKey,
   openAccount,
   placeOrder,
+  type SendOptions,
   type Sent,
   sequencer,
   type SigningKey,
@@ -196,6 +197,36 @@ test("a key whose signatures never differ is told that it paid only if its copy 
     for (const wait of [sent.accepted(), sent.posted(), sent.outcome()].map(endOf)) {
       assert.equal(await wait, want, `after ${receipts.map(({ status }) => status).join()}`);
     }
+  }
+});
+
+/** Two programs pay the same with a key that has no signAfresh, and a sequencer tells each that its copy came first. */
+async function twinsToldFirst(t: TestContext, rulesEdition: number, options: SendOptions = {}): Promise<string[]> {
+  const ran: { id?: string; signatureTag?: string } = {};
+  const ends = [];
+  for (let twin = 0; twin < 2; twin++) {
+    const { signer, requests } = await scripted(t, {
+      key: { publicKey: key.publicKey, sign: (message) => key.sign(message) },
+      verifier: { findReferences: () => ({ rulesEdition }), getTransaction: () => ({ transaction: ran }) },
+    });
+    const sent = await signer.send(pay(1), options);
+    await sent.posted();
+    ran.id ??= sent.id;
+    ran.signatureTag ??= tagOf(requests[0]?.[0]);
+    ends.push(await endOf(sent.outcome()));
+  }
+  return ends;
+}
+
+test("a sequencer cannot tell two programs without signAfresh that both have paid", async (t) => {
+  assert.deepEqual(await twinsToldFirst(t, 1), ["paid", "NotTakenError"]);
+  assert.deepEqual(await twinsToldFirst(t, 1, { lastBlock: "never" }), ["paid", "NotTakenError"]);
+});
+
+test("known bug CL11: it can, on old rules or under a last block that both name", async (t) => {
+  for (const ends of [await twinsToldFirst(t, 0), await twinsToldFirst(t, 1, { lastBlock: 100 })]) {
+    const right = () => assert.notEqual(ends[1], "paid");
+    assert.throws(right, { actual: "paid" }, "CL11 did not show: if it is fixed, make this an ordinary test");
   }
 });
 
