@@ -3,6 +3,7 @@ package validator_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -104,32 +105,35 @@ func smallBlocks(g *genesis.Genesis) {
 
 func TestABlockAtTheByteCapPassesInRoundZero(t *testing.T) { // fault C3
 	t.Parallel()
-	// Size alone must decide, so a round has the usual time, and not what a busy machine can miss.
-	w := newWorld(t, 1, wholeChunks, smallBlocks, func(g *genesis.Genesis) { g.BlockMillis = 2000 })
-	w.StartAll()
-	c, limits := chunker{id: w.state.ID()}, w.Genesis.Limits
-	for _, excess := range []int{-1, 0, 1} {
-		var txs [][]byte
-		for range 7 {
-			txs = append(txs, c.next(limits.BlockBytes/8))
-		}
-		txs = append(txs, c.next(limits.BlockBytes/8+excess))
-		slices.Reverse(txs) // none can be proposed until all are there
-		check(w.up.Submit(t.Context(), txs...))
-		var counts []int
-		w.followUntil("the chunks", func(b ledgerclient.Block, _ *ledger.Effects) bool {
-			if len(b.Txs) > 0 {
-				counts = append(counts, len(b.Txs))
-				if round := b.Record.Commit.Round; round != 0 {
-					t.Errorf("%+d bytes: the block took until round %d", excess, round)
-				}
+	// Each case is a validator's first proposal, since it shrinks its blocks after one that was slow.
+	for excess, want := range map[int][]int{-1: {8}, 0: {8}, 1: {7, 1}} {
+		t.Run(fmt.Sprintf("%+d bytes", excess), func(t *testing.T) {
+			// Size alone must decide, so a round has the usual time, and not what a busy machine can miss.
+			w := newWorld(t, 1, wholeChunks, smallBlocks, func(g *genesis.Genesis) { g.BlockMillis = 2000 })
+			w.StartAll()
+			c, limits := chunker{id: w.state.ID()}, w.Genesis.Limits
+			var txs [][]byte
+			for range 7 {
+				txs = append(txs, c.next(limits.BlockBytes/8))
 			}
-			last, _ := w.state.LastChunk()
-			return last == c.number
+			txs = append(txs, c.next(limits.BlockBytes/8+excess))
+			slices.Reverse(txs) // none can be proposed until all are there
+			check(w.up.Submit(t.Context(), txs...))
+			var counts []int
+			w.followUntil("the chunks", func(b ledgerclient.Block, _ *ledger.Effects) bool {
+				if len(b.Txs) > 0 {
+					counts = append(counts, len(b.Txs))
+					if round := b.Record.Commit.Round; round != 0 {
+						t.Errorf("the block took until round %d", round)
+					}
+				}
+				last, _ := w.state.LastChunk()
+				return last == c.number
+			})
+			if !slices.Equal(counts, want) {
+				t.Errorf("blocks held %v chunks, want %v", counts, want)
+			}
 		})
-		if want := map[bool][]int{false: {8}, true: {7, 1}}[excess > 0]; !slices.Equal(counts, want) {
-			t.Errorf("%+d bytes: blocks held %v chunks, want %v", excess, counts, want)
-		}
 	}
 }
 

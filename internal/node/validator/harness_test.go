@@ -117,6 +117,23 @@ func (w *world) eventually(what string, holds func() bool) {
 	}
 }
 
+// asBlocksPass is eventually for what takes many blocks. It allows as many as a ledger that keeps time makes
+// in [validatortest.Patience], and has that patience for each, so that a slow machine does not fail it.
+func (w *world) asBlocksPass(node int, what string, holds func() bool) {
+	w.t.Helper()
+	height := w.status(node).GetHeight()
+	for last := height + uint64(validatortest.Patience/w.Genesis.BlockTime()); !holds(); {
+		if height > last {
+			w.t.Fatalf("gave up at block %d waiting until %s", height, what)
+		}
+		seen := height
+		w.eventually(what, func() bool {
+			height = max(height, w.status(node).GetHeight())
+			return height > seen || holds()
+		})
+	}
+}
+
 var httpClient = &http.Client{Timeout: 30 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 func (w *world) api(i int) apiconnect.LedgerServiceClient {

@@ -38,7 +38,7 @@ func (w *world) pruneAllSoFar(c *chunker, nodes ...int) ledgerclient.Block {
 	w.advance(2)
 	w.makeFinal(w.sealBatch(c))
 	for _, i := range nodes {
-		w.eventually("a node has pruned", func() bool { return w.status(i).GetOldestHeight() > block.Height })
+		w.asBlocksPass(i, "a node has pruned", func() bool { return w.status(i).GetOldestHeight() > block.Height })
 	}
 	return block
 }
@@ -74,7 +74,7 @@ func TestANodeThatKeepsEveryBlockKeepsThemThroughAnOutageAndFetchesTheRest(t *te
 	w.agree(0)
 	require.Greater(t, w.status(0).GetOldestHeight(), missed.Height, "the gap must show")
 	leapt := w.checkpointHeight(0)
-	w.eventually("two more checkpoints", func() bool { return w.checkpointHeight(0) >= leapt+200 })
+	w.asBlocksPass(0, "two more checkpoints", func() bool { return w.checkpointHeight(0) >= leapt+200 })
 	code, _ := w.get(0, fmt.Sprint("/v1/blocks/", early.Height))
 	require.Equal(t, http.StatusOK, code, "its own old block")
 	w.serves(early, 0)
@@ -122,7 +122,7 @@ func TestANeededNodeRejoinsWhenTheLedgerHaltedWhereACheckpointIsDue(t *testing.T
 	w.pruneAllSoFar(&chunker{id: w.state.ID()}, 0, 1, 2, 3)
 	choose.Store(true)
 	var last uint64
-	w.eventually("the ledger has halted at such a height", func() bool {
+	w.asBlocksPass(1, "the ledger has halted at such a height", func() bool {
 		last = uint64(halt.Load() - 1)
 		return w.status(1).GetHeight() == last && w.status(2).GetHeight() == last
 	})
@@ -173,7 +173,7 @@ func TestANodeWhoseBlocksConflictWithItsPeersSaysToKeepThem(t *testing.T) {
 		w.Wipe(i)
 	}
 	w.StartAll()
-	w.eventually("the second chain is longer", func() bool { return w.status(0).GetHeight() > held+40 }) // than gossip reaches
+	w.asBlocksPass(0, "the second chain is longer", func() bool { return w.status(0).GetHeight() > held+40 }) // than gossip reaches
 	restore()
 	w.Restart(3)
 	err := w.AwaitExit(3)
@@ -203,7 +203,7 @@ func TestANodeThatWaitsForAChunkWhichAllHavePrunedTakesACheckpoint(t *testing.T)
 	w.makeFinal(1)
 	w.pruneAllSoFar(&c, 0, 1, 2)
 	for i := range 3 {
-		w.eventually("the chunk is gone", func() bool { return !strings.HasPrefix(filepath.Base(w.chunkFiles(i)[0]), "1-") })
+		w.asBlocksPass(i, "the chunk is gone", func() bool { return !strings.HasPrefix(filepath.Base(w.chunkFiles(i)[0]), "1-") })
 	}
 	hurry.Store(false)
 	w.StopAll() // since they serve it from memory

@@ -1,0 +1,9 @@
+# Flake d: tests gave hundreds of blocks one fixed wait
+
+Status: fixed
+
+- **How it showed.** On a crowded machine `TestUpgradePause` got 475 of its 700 blocks in 90 s. Under the race detector, `TestANeededNodeRejoinsWhenTheLedgerHaltedWhereACheckpointIsDue` gave up in the same way.
+- **Cause.** The tests were wrong. They waited for a number of blocks by the clock, so they judged the machine's speed.
+- **Fix.** Such waits, in the sequencer's, the verifier's and the validator's tests, go on while blocks come. They still fail if the ledger stops, or after as many blocks as the old wait allowed.
+- **Test.** The same tests.
+- **Cost.** None. The product is unchanged.
