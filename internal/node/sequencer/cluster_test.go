@@ -92,8 +92,7 @@ func startClusterWith(t *testing.T, leastTimeout time.Duration, adjust ...func(*
 	c := &cluster{t: t, population: workload.NewPopulation(1, accounts)}
 	var opening bytes.Buffer
 	summary := must(exchange.WriteOpening(&opening, len(workload.Assets()), c.population.Opening()))
-	validators := validatortest.Keys(1)
-	g := validatortest.Genesis(validators)
+	g := validatortest.Genesis(validatortest.Keys(1))
 	g.BlockMillis, g.Assets = 100, nil
 	for _, asset := range workload.Assets() {
 		g.Assets = append(g.Assets, genesis.Asset{Symbol: asset.Symbol, Decimals: asset.Decimals, Supply: genesis.MaxSupply})
@@ -109,7 +108,7 @@ func startClusterWith(t *testing.T, leastTimeout time.Duration, adjust ...func(*
 	must(exchange.Open(opened, g.Setup(), c.population.Opening()))
 	g.Opening.Root = opened.Root()
 	c.genesis, c.record = g, newRecord(g.ID())
-	c.ledger = validatortest.Start(t, g, validators, opening.Bytes())
+	c.ledger = validatortest.Start(t, g, validatortest.Keys(len(g.Validators)), opening.Bytes())
 
 	for i := range 3 {
 		m := &member{home: t.TempDir(), toPeer: map[int]*proxy{}, toLedger: newProxy(t, c.ledger.Addresses[0])}

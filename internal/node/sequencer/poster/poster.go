@@ -92,7 +92,7 @@ func (p *Poster) Run(ctx context.Context) {
 	for tick := time.Tick(pause); ctx.Err() == nil; {
 		cut, block := p.Replica.Cut.Next(), p.View.Advanced.Next()
 		var err error
-		if p.View.Synced() {
+		if p.View.Synced() || p.mayBeAwaited() {
 			err = p.post(ctx, p.Replica.Log(), p.View.Head())
 		}
 		if err != nil {
@@ -106,6 +106,13 @@ func (p *Poster) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// mayBeAwaited reports whether the view has every block that a validator has shown, on a chain whose blocks name chunks.
+// Validators that all lack a named chunk neither vote nor let a view call itself synced, until somebody sends it.
+func (p *Poster) mayBeAwaited() bool {
+	head, tip := p.View.Head(), p.Ledger.Tip().Height
+	return head != nil && head.Limits.References() && tip > 0 && head.Height >= tip
 }
 
 func (p *Poster) post(ctx context.Context, log *backlog.Log, head *posted.Head) error {
