@@ -233,6 +233,18 @@ func (s *Store) Need(labels []ledger.Label) (lacking []ledger.Label) {
 	return lacking
 }
 
+// Retain keeps those of these chunks that wait, though their receipts run out. A later block that is already on the disk names them.
+func (s *Store) Retain(labels []ledger.Label) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, label := range labels {
+		if e := s.entries[label.Summary]; e != nil && e.charged > 0 {
+			s.used -= e.charged
+			e.needed, e.charged = true, 0
+		}
+	}
+}
+
 // NeedsAny reports whether a decided block waits for one of these chunks.
 func (s *Store) NeedsAny(labels []ledger.Label) bool {
 	s.mu.Lock()

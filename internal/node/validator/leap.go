@@ -130,12 +130,27 @@ func (n *node) keep(b ledgerclient.Block) error {
 	if err != nil {
 		return err
 	}
-	for i, label := range ledger.References(b.Txs) {
+	labels := ledger.References(b.Txs)
+	n.chunks.Retain(labels)
+	for i, label := range labels {
 		if err := n.chunks.Write(label, b.Data[i]); err != nil {
 			return err
 		}
 	}
 	return n.store.write(block)
+}
+
+// retainStrays keeps the chunks of the blocks that an unfinished leap has left. A start
+// replays those blocks once the node has reached them, whichever way it gets there.
+func (n *node) retainStrays() error {
+	heights, err := n.store.heightsAbove(n.store.Height())
+	for _, height := range heights {
+		_ = n.store.read(height, func(r storedRecord) error { // one that cannot be read is fetched again
+			n.chunks.Retain(r.labels)
+			return nil
+		})
+	}
+	return err
 }
 
 // fillGap fetches the blocks that a leap has passed over, newest first, for a node that is to keep them all.

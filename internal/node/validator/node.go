@@ -220,9 +220,11 @@ func (n *node) open(ctx context.Context) (*signed.Record, error) {
 		}
 		n.store.publish(block)
 	}
-	n.chunks, err = data.Open(files, n.app.state, n.key, n.log)
+	if n.chunks, err = data.Open(files, n.app.state, n.key, n.log); err != nil {
+		return nil, err
+	}
 	n.app.chunks = n.chunks
-	return last, err
+	return last, n.retainStrays()
 }
 
 // replay applies the blocks after the checkpoint, and returns the last on the disk.

@@ -259,16 +259,46 @@ func (s *blockStore) prune() error {
 }
 
 func removeNumbered(dir string, below int64) error {
-	entries, err := os.ReadDir(dir)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	for _, entry := range entries {
-		if n, notNumber := strconv.ParseInt(entry.Name(), 10, 64); notNumber == nil && n < below {
-			err = errors.Join(err, disk.RemoveAll(filepath.Join(dir, entry.Name())))
+	paths, err := numbered(dir)
+	for n, path := range paths {
+		if n < below {
+			err = errors.Join(err, disk.RemoveAll(path))
 		}
 	}
 	return err
+}
+
+// heightsAbove lists the later blocks that are on the disk.
+func (s *blockStore) heightsAbove(height int64) (found []int64, _ error) {
+	folders, err := numbered(s.dir)
+	for n, folder := range folders {
+		if n < height/blocksPerDir {
+			continue
+		}
+		files, listErr := numbered(folder)
+		err = errors.Join(err, listErr)
+		for other := range files {
+			if other > height {
+				found = append(found, other)
+			}
+		}
+	}
+	return found, err
+}
+
+// numbered returns the paths in dir whose names are numbers.
+func numbered(dir string) (map[int64]string, error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	paths := map[int64]string{}
+	for _, entry := range entries {
+		if n, notNumber := strconv.ParseInt(entry.Name(), 10, 64); notNumber == nil {
+			paths[n] = filepath.Join(dir, entry.Name())
+		}
+	}
+	return paths, err
 }
 
 func (s *blockStore) cached(height int64) *storedBlock {
