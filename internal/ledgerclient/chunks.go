@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 const (
@@ -106,7 +109,8 @@ func (c *Client) chunkFrom(ctx context.Context, n *node, of ledger.Summary) (*le
 	return of.Open(frames)
 }
 
-// Chunk fetches a chunk from whichever node has it, and asks each at most once.
+// Chunk fetches a chunk from whichever node has it, and fails once each has.
+// Meanwhile it keeps asking those that were busy or out of reach, since the one that is left may hang on purpose.
 func (c *Client) Chunk(ctx context.Context, of ledger.Summary) (*ledger.Data, error) {
 	if err := c.fetching.Acquire(ctx, int64(of.Bytes)); err != nil {
 		return nil, err
@@ -117,12 +121,38 @@ func (c *Client) Chunk(ctx context.Context, of ledger.Summary) (*ledger.Data, er
 	began := time.Now()
 	hedge := func(ctx context.Context) <-chan struct{} { return every(patience + time.Since(began))(ctx) }
 	order := c.ranking.order(began)
-	d, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (*ledger.Data, error) { return c.chunkFrom(ctx, n, of) })
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var retried atomic.Pointer[ledger.Data]
+	d, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (*ledger.Data, error) {
+		d, err := c.chunkFrom(ctx, n, of)
+		go func(err error) {
+			for mayPass(err) && clock.Sleep(ctx, patience) {
+				var d *ledger.Data
+				if d, err = c.chunkFrom(ctx, n, of); err == nil {
+					retried.Store(d)
+					stop()
+				}
+			}
+		}(err)
+		return d, err
+	})
+	if late := retried.Load(); late != nil {
+		d, err = late, nil
+	}
 	// A node that only just outruns the hedge must not get to do so for every chunk of a block.
 	if err == nil && time.Since(began) > max(patience/4, minPatience)+time.Duration(of.Bytes)*bytePatience {
 		c.ranking.replace(order[0], order[1%len(order)], time.Now())
 	}
 	return d, err
+}
+
+// mayPass reports whether a node that failed to give a chunk may have it all the same.
+func mayPass(err error) bool {
+	if refusal, ok := errors.AsType[*statusError](err); ok {
+		return refusal.status != http.StatusNotFound
+	}
+	return err != nil && !errors.Is(err, ledger.ErrMalformed)
 }
 
 // Reuse keeps the client from downloading chunks that its owner has. From now on it fetches
@@ -136,10 +166,30 @@ func (c *Client) gather(ctx context.Context, labels []ledger.Label, atHand func(
 		data[i] = atHand(label.Summary)
 		if data[i] == nil {
 			fetches.Go(func() (err error) {
-				data[i], err = c.Chunk(ctx, label.Summary)
+				data[i], err = c.chunkUnlessAtHand(ctx, label.Summary, atHand)
 				return err
 			})
 		}
 	}
 	return data, fetches.Wait()
+}
+
+// chunkUnlessAtHand gives up the download if the owner gets the chunk another way meanwhile, as a validator's consensus does.
+func (c *Client) chunkUnlessAtHand(ctx context.Context, of ledger.Summary, atHand func(ledger.Summary) *ledger.Data) (*ledger.Data, error) {
+	ctx, stop := context.WithCancel(ctx)
+	held := make(chan *ledger.Data, 1)
+	go func() {
+		defer stop()
+		var d *ledger.Data
+		for d == nil && clock.Sleep(ctx, minPatience) {
+			d = atHand(of)
+		}
+		held <- d
+	}()
+	fetched, err := c.Chunk(ctx, of)
+	stop()
+	if d := <-held; d != nil {
+		return d, nil
+	}
+	return fetched, err
 }

@@ -1,6 +1,7 @@
 package ledgerclient_test
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -63,4 +64,42 @@ func TestHalfAChunkCountsAsDataAndARefusalDoesNot(t *testing.T) { // assumption 
 	has.Store(true)
 	go func() { _, _ = client.Chunk(t.Context(), of) }() // it ends with the test
 	require.Eventually(t, func() bool { return !client.LastData().IsZero() }, validatortest.Patience, time.Millisecond)
+}
+
+// A late validator fetches a chunk for consensus, and meanwhile begins to catch up. The second copy would share its link with the next block.
+func TestADownloadEndsOnceTheOwnerHasTheChunk(t *testing.T) { // assumption A2
+	d := (&ledger.Chunk{Number: 1, Frames: [][]byte{append(frame.Header{Length: 1, Signatures: 1, Work: 1}.Append(nil), 0)}}).Data()
+	var held atomic.Pointer[ledger.Data]
+	client := must(ledgerclient.New(validatortest.Genesis(validatortest.Keys(4)), []string{mockNode(t, func(_ http.ResponseWriter, r *http.Request) {
+		held.Store(d)
+		<-r.Context().Done()
+	})}))
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), ledgerclient.ChunkTimeout)
+	defer cancel()
+	got, err := client.Gather(ctx, []ledger.Label{{Summary: d.Summary}}, func(ledger.Summary) *ledger.Data { return held.Load() })
+	require.NoError(t, err)
+	require.NoError(t, ctx.Err(), "the download ran until its time was up")
+	require.Equal(t, []*ledger.Data{d}, got)
+}
+
+// The honest peers have no seat for a moment. The one that hangs would then keep a validator waiting in silence, and it would lose its turn.
+func TestPeersThatRefusedAChunkAreAskedAgainWhileOneHangs(t *testing.T) { // assumption A2
+	d := (&ledger.Chunk{Number: 1, Frames: [][]byte{append(frame.Header{Length: 1, Signatures: 1, Work: 1}.Append(nil), 0)}}).Data()
+	addresses := []string{mockNode(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
+	for range 2 {
+		var asked atomic.Int32
+		addresses = append(addresses, mockNode(t, func(w http.ResponseWriter, _ *http.Request) {
+			if asked.Add(1) <= 2 {
+				http.Error(w, "no seat", http.StatusTooManyRequests)
+				return
+			}
+			_, _ = w.Write(slices.Concat(d.Pieces()...))
+		}))
+	}
+	client := must(ledgerclient.New(validatortest.Genesis(validatortest.Keys(4)), addresses))
+	defer client.Close()
+	got, err := client.Chunk(t.Context(), d.Summary)
+	require.NoError(t, err)
+	require.Equal(t, d.Summary, got.Summary)
 }

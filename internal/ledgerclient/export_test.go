@@ -1,5 +1,14 @@
 package ledgerclient
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/ledger"
+)
 
 func (c *Client) SetBlockTimeout(timeout time.Duration) { c.blockTimeout = timeout }
+
+func (c *Client) Gather(ctx context.Context, labels []ledger.Label, atHand func(ledger.Summary) *ledger.Data) ([]*ledger.Data, error) {
+	return c.gather(ctx, labels, atHand)
+}

@@ -13,3 +13,5 @@ The test fills the queue directly. The next vote then held up its link, reports 
 **Cost.** One short goroutine for each vote and part.
 
 **Not taken.** Dropping votes while a block is saved. That misses a link that began to wait just before, and leaves most commits with a bare quorum.
+
+Second reading: by reading only, against CometBFT 0.40.1's `Reactor.Receive`. No other message waits for the lock of consensus, and its queue of statistics drains without it. A vote for the next height can still wait, but only a faulty peer sends one, and holds up its own link. Nothing found.

@@ -17,3 +17,5 @@ The same case, at each of the five places in the order of turns, now pauses for 
 The others cannot tell the two apart. A wait that fits in 8 s would give an honest validator's turn to a censor sooner, and that can cost money where a pause cannot.
 
 **Not taken.** A wait in proportion to the bytes that the validator lacks. Peers that stall add 1.5 s to each block, however small, so it would still pass 8 s.
+
+Second reading: looked for ways to make an honest validator silent for 3 s: stalls in each order, a hidden commit, a block that is itself missing. One held, and is fixed with a test: a peer that hangs while the honest ones are busy ([DP4](DP4-one-peer-that-hung-outlasted-a-refusal.md)).
