@@ -83,6 +83,37 @@ func TestAReferenceNeedsAQuorumsReceiptsForItsVerySummary(t *testing.T) {
 	}
 }
 
+// The operator's signature covers only the hash. So two faulty validators can sign for it under a header that fits the ledger.
+func TestAProposerCannotMoveAChunkThatVotersHaveNotSeen(t *testing.T) {
+	w := newWorld(t, withReferences)
+	w.runUntil(func() bool { return w.height == 3 })
+	first := w.next(0, testFrame(500, 3, 7), testFrame(600, 3, 7)).Data()
+	second := w.next(0, testFrame(700, 3, 7)).Data()
+	moved, marked := second.Summary, first.Summary
+	moved.Number, moved.Prev, marked.Inbox = first.Number, first.Prev, 1
+	for forged, genuine := range map[Summary]*Data{moved: second, marked: first} {
+		label := genuine.Sign(operator, w.id)
+		label.Summary = forged
+		w.rejects(ErrSignature, label.Reference(append(w.receipts(genuine.Summary, 3, 0, 1, 2), w.receipts(forged, 3, 5, 6)...)))
+		w.rejects(ErrMalformed, label.Reference(w.receipts(forged, 3, 5, 5, 5, 6, 6)))
+		if _, err := forged.Open(slices.Concat(genuine.Pieces()...)); !errors.Is(err, ErrMalformed) {
+			t.Errorf("an honest validator that is sent those bytes gets %v, and would sign", err)
+		}
+	}
+	frames := first.Pieces()
+	if _, err := first.Open(slices.Concat(frames[1], frames[0])); !errors.Is(err, ErrMalformed) {
+		t.Errorf("frames in another order, with the same totals: %v", err)
+	}
+	whole := slices.Concat(frames...)
+	for i := range whole { // so its marks too
+		whole[i] ^= 1
+		if _, err := first.Open(whole); err == nil {
+			t.Errorf("byte %d of a chunk can be changed", i)
+		}
+		whole[i] ^= 1
+	}
+}
+
 func TestNamedBytesCountTowardsTheBlock(t *testing.T) {
 	w := newWorld(t, withReferences)
 	frames := slices.Repeat([][]byte{testFrame(frame.MaxFrameSize, 1, 1)}, 255)

@@ -6,7 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -161,5 +164,66 @@ func TestAGatewayThatIsNotListedSaysSo(t *testing.T) {
 	c.await("it names the cause", func() bool { return strings.Count(strings.Join(c.status(g).Problems, " "), "gateway_keys") == 3 })
 	if code := c.refusalOf(g, c.pay(1, 0)); code != api.Refusal_UNAVAILABLE || c.status(g).Ready {
 		t.Errorf("it answered %v, and says %v", code, c.status(g))
+	}
+}
+
+// Each key sends a transaction and a rival, each once, so a refusal is all that its sender ever hears. The audit then
+// requires that nothing refused is posted, and that no ticket has two owners.
+func TestAGatewayThatLosesAnswersAndLeadersRefusesNothingThatItPassedOn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g := c.startGateway("gateway")
+	c.awaitReady(g)
+	through := c.members[g]
+	var accepted atomic.Int64
+	var stopped atomic.Bool
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer stopped.Store(true)
+	for key := range uint64(reserved - 1) {
+		senders.Go(func() {
+			var least, amount uint64
+			for ; !stopped.Load(); time.Sleep(5 * time.Millisecond) {
+				next, err := through.NextSequence(t.Context(), &api.NextSequenceRequest{Keys: []uint64{key}})
+				if err != nil {
+					continue
+				}
+				sequence := next.Sequences[0]
+				if sequence < least {
+					t.Errorf("key %d was told to use %d, after %d was accepted", key, sequence, least-1)
+				}
+				for range 2 {
+					amount++
+					tx := c.sign(key, sequence, frame.Op{Kind: frame.Transfer, Account: key + 1, Amount: amount})
+					if taken(c.record.submit(through, false, tx).Receipts[0]) {
+						least = sequence + 1
+						accepted.Add(1)
+					}
+				}
+			}
+		})
+	}
+	advance := func() {
+		goal := accepted.Load() + 100
+		c.await("the gateway is served", func() bool { return accepted.Load() >= goal })
+	}
+	for round, outcome := range []condition{severed, passing, severed, passing} {
+		advance()
+		leader, a, b := c.roles()
+		through.toPeer[leader].set(deaf) // it takes what is sent, and its answers are lost
+		c.await("the gateway has lost its leader", func() bool { return c.status(g).Leader != c.members[leader].cfg.Name })
+		if round < 2 { // the next leader comes too late for what waits
+			c.await("the gateway turns clients away", func() bool {
+				return c.record.submit(through, false, c.pay(reserved, 1<<40)).Receipts[0].Refusal.GetCode() == api.Refusal_UNAVAILABLE ||
+					c.status(g).Leader != "" // an election came first
+			})
+		}
+		c.isolate(leader, severed)
+		through.toPeer[leader].set(outcome)
+		c.roles(a, b)
+		advance()
+		c.isolate(leader, passing)
+		through.toPeer[leader].set(passing)
+		c.awaitReady(0, 1, 2)
 	}
 }
