@@ -7,3 +7,5 @@ Status: fixed
 - **Fix.** Its one assertion held two facts, and each is now tested apart. That sequencers check nothing that came through a gateway is tested with a client that knows only gateways. That a client prefers a gateway is tested on a clock that cannot stall.
 - **Test.** That one, and `client.TestAClientStaysWithAGatewayThatAnswers`, which fails if the client draws from all nodes alike.
 - **Cost.** None. The product is unchanged.
+
+Second reading: the old test was wrong, since a client may leave a silent node after 1 s. The two together are as strict, but for one thing: the choice of a gateway is now tested against mocks, and not real nodes. The client's test fails both when all nodes are drawn alike and when sequencers come first.
