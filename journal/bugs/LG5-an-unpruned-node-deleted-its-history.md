@@ -14,4 +14,4 @@ A node also tries its peers for three block times before it takes a checkpoint.
 
 **Cost.** A node whose pruning is turned off now fetches the whole history.
 
-Second reading: read the leap and the filling of a gap against a second leap, a restart and a change of `keep_blocks`. None deletes a block on an unpruned node.
+Second reading: read the leap and the filling of a gap against a second leap, a restart and a change of `keep_blocks`. None deletes a block on an unpruned node. Filling a gap could stop the node, which is [DK13](DK13-a-filled-gap-called-damage.md).

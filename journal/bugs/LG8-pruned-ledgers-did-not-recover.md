@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** An encoded checkpoint stays in memory for one more block. A ledger that an earlier release left halted on a checkpoint still needs a survivor's backup on the waiting node.
 
-Second reading: read it for mixes of old, empty and pruned disks, and ran its tests under the race detector. Found nothing.
+Second reading: read it for mixes of old, empty and pruned disks, and ran its tests under the race detector. One failed by [DK13](DK13-a-filled-gap-called-damage.md).

@@ -164,7 +164,7 @@ func (n *node) sendData(w io.Writer, d *ledger.Data) (whole bool) {
 
 // sendWithData sends a block's record, and then each chunk that it names.
 func (n *node) sendWithData(w http.ResponseWriter, height int64, record storedRecord) {
-	head := ledgerclient.DataHead(record.size)
+	explain, head := n.store.explainer(height), ledgerclient.DataHead(record.size)
 	size := len(head) + record.size
 	for _, label := range record.labels {
 		size += label.Bytes
@@ -184,7 +184,7 @@ func (n *node) sendWithData(w http.ResponseWriter, height int64, record storedRe
 			whole = n.sendPart(w, size, frames)
 			return nil
 		})
-		if err = n.store.explain(height, err); err != nil {
+		if err = explain(err); err != nil {
 			if !errors.Is(err, errPruned) {
 				_ = n.readFailed(err) // the reader sees an answer that is cut short
 			}

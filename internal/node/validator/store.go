@@ -154,7 +154,8 @@ func (s *blockStore) stream(height int64, use func(storedRecord) error) error {
 	if s.pruned(height) {
 		return errPruned
 	}
-	return s.explain(height, s.read(height, use))
+	explain := s.explainer(height)
+	return explain(s.read(height, use))
 }
 
 // signedHeader returns a block's header and commit, encoded.
@@ -165,11 +166,23 @@ func (s *blockStore) signedHeader(height int64) ([]byte, error) {
 	if s.pruned(height) {
 		return nil, errPruned
 	}
+	explain := s.explainer(height)
 	record, err := s.load(height)
 	if err != nil {
-		return nil, s.explain(height, err)
+		return nil, explain(err)
 	}
 	return signed.EncodeHeader(&record.Block.Header, record.Commit), nil
+}
+
+// explainer is explain for a read that is about to begin. A block in a gap may be fetched just after the read has missed it.
+func (s *blockStore) explainer(height int64) func(error) error {
+	inGap := height < s.oldestHeight()
+	return func(err error) error {
+		if inGap && errors.Is(err, os.ErrNotExist) {
+			return errPruned
+		}
+		return s.explain(height, err)
+	}
 }
 
 // explain tells a block that was pruned while it was being opened from one that is lost.
