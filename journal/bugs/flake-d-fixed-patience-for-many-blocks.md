@@ -7,3 +7,5 @@ Status: fixed
 - **Fix.** Such waits, in the sequencer's, the verifier's and the validator's tests, go on while blocks come. They still fail if the ledger stops, or after as many blocks as the old wait allowed.
 - **Test.** The same tests.
 - **Cost.** None. The product is unchanged.
+
+Second reading: read the validator's part. Its conditions are unchanged, and a halt or a wait of too many blocks still fails. Only the demand for speed is gone.

@@ -7,3 +7,5 @@ Status: fixed
 - **Fix.** Each case has a new ledger, and the same assertions.
 - **Test.** The same.
 - **Cost.** None. The product is unchanged.
+
+Second reading: read it. The sizes, the counts and round 0 are asserted as before. It no longer shows full blocks in a row from one validator, which depends on speed.
