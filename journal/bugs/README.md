@@ -1,0 +1,240 @@
+# Bugs
+
+One entry for each: how it showed, its cause, the fix, the test, the cost and what failed first. A "second reading" is by a model that did not write the fix.
+
+## Not wholly fixed
+
+[The README](../../README.md#known-issues) says what is left of them.
+
+| id | what went wrong | status |
+| --- | --- | --- |
+| [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | partly fixed |
+| [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
+| [D11](D11-disk-too-small-for-overtime.md) | a challenger did not say that a long dispute could fill its disk | partly fixed |
+| [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | open |
+| [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
+| [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
+| [GM2](GM2-crowd-outlasts-the-window.md) | with over 211 stakes, a verifier must stay past the window | open |
+| [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
+| [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
+| [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
+| [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
+| [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
+| [RU10](RU10-a-spare-key-cost-more-than-was-listed.md) | a spare key cost more than the chain and the commands said | partly fixed |
+| [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | partly fixed |
+| [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
+| [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
+| [V2](V2-alarm-switched-off.md) | a thief could switch the `diverged` alarm off | partly fixed |
+
+## Fixed
+
+| id | what went wrong | status |
+| --- | --- | --- |
+| [CL1](CL1-sequencer-chose-expiry.md) | a sequencer could keep an order from ever expiring | fixed |
+| [CL2](CL2-false-height-blocks-forcing.md) | one false height from a sequencer kept a Go client from forcing | fixed |
+| [CL10](CL10-an-outage-failed-the-fault-test.md) | the TypeScript fault test came out some cents short | fixed |
+| [CL12](CL12-one-validator-chose-a-deposits-outcome.md) | one validator could point a deposit at another's outcome | fixed |
+| [CL13](CL13-another-key-forgot-pending-payments.md) | pay forgot payments that another key still had on the wire | fixed |
+| [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
+| [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
+| [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |
+| [CM4](CM4-no-alert-on-inodes.md) | a disk could run out of inodes with no alert | fixed |
+| [CM5](CM5-orders-cut-short.md) | `order list` left orders out in silence | fixed |
+| [CM10](CM10-a-runs-name-retyped.md) | `pay` paid a file again when its run's name was typed another way | fixed |
+| [CM11](CM11-advice-that-paid-again.md) | following `pay`'s advice paid rows again | fixed |
+| [CM12](CM12-a-reference-taken-for-a-key.md) | a stranger's reference stopped a statement's export | fixed |
+| [CM13](CM13-a-key-in-a-cell.md) | a private key in a CSV cell was printed | fixed |
+| [CN1](CN1-a-block-dated-at-the-end-of-time.md) | one proposal stopped every honest validator | fixed |
+| [CN2](CN2-gossip-spun.md) | a peer could make gossip spin | fixed |
+| [CN3](CN3-a-block-under-anothers-name.md) | a proposer could pass its block off as another validator's | fixed |
+| [CN10](CN10-a-full-queue-silenced-a-validator.md) | a full queue silenced a validator that was fetching chunks | fixed |
+| [D1](D1-wrong-marks-ran-far-ahead.md) | wrong marks made a lane do far more than was paid for | fixed |
+| [D4](D4-machines-that-split-the-batches.md) | machines that split the batches lost the duel if one was down | fixed |
+| [D5](D5-a-decree-stopped-old-verifiers.md) | a new kind of decree stopped earlier verifiers without notice | fixed |
+| [D12](D12-no-warning-of-a-last-bond.md) | a challenger with one bond got no warning that it could not stake again | fixed |
+| [D13](D13-paid-twice-across-the-upgrade.md) | `pay` could pay a row twice across the upgrade to references | fixed |
+| [D17](D17-late-validators-lost-turns.md) | a validator that was fetching a block's chunks lost its turn to a faulty one | fixed |
+| [D21](D21-backlog-shut-the-inbox.md) | a long dispute shut the inbox along with the chunks | fixed |
+| [D23](D23-high-caps-with-no-brake.md) | a decree could raise the caps of a chain that has no brake | fixed |
+| [DF1](DF1-drill-restarted-before-the-duels.md) | the drill over a whole window restarted its verifier before any duel | fixed |
+| [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | fixed |
+| [DF11](DF11-alarm-ended-the-defence.md) | the `diverged` alarm left every later batch undefended | fixed |
+| [DF12](DF12-stored-stories-said-final.md) | batches after a false root were still called final | fixed |
+| [DK1](DK1-waiting-for-a-pruned-chunk.md) | a node waited for ever for a chunk that all its peers had pruned | fixed |
+| [DK10](DK10-a-liar-and-two-lost-disks.md) | a liar and two old or empty disks forked a ledger of five | fixed |
+| [DK12](DK12-status-hid-the-wait.md) | `status` called a node in doubt sound, and blamed a slow disk for a wait | fixed |
+| [DP1](DP1-restarted-sequencers-kept-a-lost-chunk.md) | sequencers that had restarted never sent the chunk that the ledger waited for | fixed |
+| [DP2](DP2-chunks-of-early-blocks-expired.md) | a validator deleted the chunks of blocks on its own disk | fixed |
+| [DP4](DP4-one-peer-that-hung-outlasted-a-refusal.md) | one peer that hung kept a validator from a chunk for 30 s | fixed |
+| [E1](E1-no-alarm-for-a-false-root.md) | the explorer hid a false final root | fixed |
+| [E2](E2-frozen-countdown.md) | a withdrawal's countdown froze in overtime | fixed |
+| [E3](E3-losers-shown-as-winners.md) | the explorer showed losses as wins | fixed |
+| [E4](E4-phones-and-search.md) | a phone hid facts, and search missed things | fixed |
+| [E5](E5-wrong-counts.md) | `bench` and `liar` gave wrong counts | fixed |
+| [E6](E6-undocumented-bytes.md) | the game's transactions were not documented | fixed |
+| [E7](E7-same-version.md) | two releases had one version | fixed |
+| [E8](E8-repeated-page.md) | `ForeignChunk` paged at each restart | fixed |
+| [E9](E9-silent-replay.md) | a validator replayed for minutes in silence | fixed |
+| [E10](E10-files-and-amounts.md) | ordinary files were refused, and `--stake` was in cents | fixed |
+| [F1](F1-compressed-request.md) | one compressed request took gigabytes | fixed |
+| [F2](F2-unread-downloads.md) | unread downloads used up a validator's files | fixed |
+| [F3](F3-unfinished-uploads.md) | empty elements and unfinished uploads took gigabytes | fixed |
+| [F4](F4-idle-connections.md) | idle connections kept a defender out | fixed |
+| [F5](F5-uploads-stopped-posting.md) | strangers' uploads stopped all posting | fixed |
+| [F6](F6-costly-reads.md) | one connection starved all reads | fixed |
+| [F7](F7-huge-answers.md) | clients accepted an answer of any size | fixed |
+| [GM3](GM3-backing-expired-in-an-outage.md) | an outage that the clock allows for let a false root through | fixed |
+| [GM4](GM4-leave-ignored-an-amendments-pause.md) | `leave` did not know that an amendment closes the inbox | fixed |
+| [GM5](GM5-a-parted-chain-moved-a-window.md) | a liar could make a verifier report a later close for a window | fixed |
+| [GM6](GM6-votes-never-expired.md) | a decree with its votes never expired | fixed |
+| [GM10](GM10-safety-rested-on-a-liars-stake.md) | blocks of safety rested on a liar's stake | fixed |
+| [H1](H1-short-history.md) | a short history passed for a whole one | fixed |
+| [H2](H2-history-lost-for-good.md) | history was gone once both verifiers were replaced | fixed |
+| [H3](H3-history-of-ninety-minutes.md) | history lasted 1.5 hours by default | fixed |
+| [H4](H4-false-posted-after-restore.md) | a false `posted` after the sequencers were restored | fixed |
+| [H5](H5-explorer-search.md) | the explorer said "Nothing matches" of a transaction about to be posted | fixed |
+| [K1](K1-a-quorum-of-old-disks.md) | a quorum of old disks forked the ledger | fixed |
+| [K2](K2-founded-again.md) | empty disks founded a young chain again | fixed |
+| [K3](K3-refused-and-posted.md) | a payment was called "not taken", and was made | fixed |
+| [K4](K4-twins-both-told-paid.md) | two programs were told that they had paid, and the payment ran once | fixed |
+| [K5](K5-final-state-held-for-ever.md) | a liar could hold up a verifier's final state, proofs and payouts for ever | fixed |
+| [K10](K10-a-hole-after-a-halt.md) | validators lacked whole chunks after a halt | fixed |
+| [K12](K12-authority-trusted-for-another-chain.md) | one chain's certificate authority was trusted for another | fixed |
+| [K13](K13-alerts-on-a-healthy-cluster.md) | a healthy cluster raised alerts | fixed |
+| [L1](L1-stake-locked.md) | a stake could not be seen or released | fixed |
+| [L2](L2-challenger-locked-everything.md) | a challenger locked money that came to it | fixed |
+| [L3](L3-no-way-to-leave.md) | a carrier could not leave with the operator gone | fixed |
+| [L4](L4-no-money-for-the-fee.md) | an account with credits and no USD could not withdraw | fixed |
+| [LG1](LG1-junk-held-back-a-proposal.md) | one validator took every turn, and a false root became final | fixed |
+| [LG2](LG2-two-blocks-with-one-hash.md) | a proposer crashed honest validators, and each restart crashed again | fixed |
+| [LG3](LG3-an-empty-last-part.md) | one valid block poisoned the chain for good | fixed |
+| [LG4](LG4-a-hidden-commit.md) | one report kept a restarted validator from voting, and the ledger halted | fixed |
+| [LG5 (also OP1)](LG5-an-unpruned-node-deleted-its-history.md) | an unpruned node deleted its history after an outage | fixed |
+| [LG6](LG6-a-block-of-empty-entries.md) | a block of legal size cost gigabytes before it was checked | fixed |
+| [LG7](LG7-unpaid-bids-kept-an-exit-out.md) | bids that were never paid kept a forced exit out | fixed |
+| [LG8 (also OP2 and OP3)](LG8-pruned-ledgers-did-not-recover.md) | a pruned ledger did not recover | fixed |
+| [LG9](LG9-shifted-payouts-filled-the-pool.md) | a stranger with no money throttled payouts | fixed |
+| [LG10](LG10-one-bad-vote.md) | one validator's copy voided a decree | fixed |
+| [LG-A](LG-A-two-precommits.md) | one validator halted the ledger, and restarts did not help | fixed |
+| [LG-B](LG-B-a-flood-erased-locks.md) | a flood erased validators' locks, and the ledger forked | fixed |
+| [LG-C](LG-C-early-nil-votes.md) | early votes for no block took honest proposers' turns | fixed |
+| [LG-D](LG-D-a-slow-peer-kept-a-node-out.md) | a slow peer kept a wiped validator out of a pruned ledger | fixed |
+| [LG-E](LG-E-a-changed-reminder.md) | a changed reminder halted the ledger | fixed |
+| [LG-F](LG-F-a-peer-filled-the-log.md) | a peer filled the node's text log | fixed |
+| [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | fixed |
+| [M1](M1-octal-account.md) | an account with a leading zero was read as octal | fixed |
+| [M2](M2-paid-twice-from-another-folder.md) | `pay` paid rows again from another folder | fixed |
+| [M3](M3-two-keys-one-file.md) | two keys of one account both paid a file | fixed |
+| [M4](M4-next-month-called-paid.md) | next month's file was called paid | fixed |
+| [M5](M5-equal-amounts-refused.md) | equal amounts under new references were refused | fixed |
+| [M6](M6-paid-after-a-restore.md) | rows were called paid on a ledger that had lost them | fixed |
+| [M7](M7-changed-payee-paid-too.md) | a paid row with a changed account was paid too | fixed |
+| [M8](M8-stray-quotes.md) | stray quotes swallowed rows | fixed |
+| [M9](M9-another-chains-answer.md) | clients acted on another chain's answers | fixed |
+| [M10](M10-two-first-deposits.md) | two first deposits made two accounts | fixed |
+| [M11](M11-withdrawal-to-nobody.md) | a withdrawal went to an address that nobody can own | fixed |
+| [M12](M12-exit-code-invited-a-repeat.md) | an exit code invited a repeat after money had moved | fixed |
+| [M13](M13-one-wrong-digit.md) | an address with one wrong digit was accepted | fixed |
+| [M14](M14-account-column-ignored.md) | an `account` column in the opening balances was ignored | fixed |
+| [M15](M15-stale-order.md) | an order landed after its owner had cancelled all | fixed |
+| [M16](M16-stale-books-after-upgrade.md) | trading resumed against stale orders after an upgrade | fixed |
+| [N1](N1-sequencers-and-pruning.md) | sequencers could not return to a ledger that had pruned | fixed |
+| [N2](N2-rebuilt-challenger.md) | a rebuilt challenger that had once lost staked nothing | fixed |
+| [N3](N3-damaged-history-stopped-the-node.md) | a damaged page of history stopped the verifier | fixed |
+| [N4](N4-two-sequencers-one-home.md) | two sequencers opened one home | fixed |
+| [N5](N5-silent-leader-in-a-snapshot.md) | a leader that fell silent in a snapshot stopped elections | fixed |
+| [N6](N6-late-snapshot.md) | a late snapshot erased acknowledged entries | fixed |
+| [N7](N7-hasty-validator.md) | a minority could speed up the ledger | fixed |
+| [N8](N8-wrong-clocks.md) | a minority could set a block's date | fixed |
+| [N9](N9-watcher-gave-up.md) | a watcher exited while the unpruned node was away | fixed |
+| [N10](N10-stale-tip.md) | a wiped verifier could answer from before its last answer | fixed |
+| [N11](N11-ledger-state-in-every-batch.md) | each batch's file held the whole ledger state | fixed |
+| [N12](N12-untested-syncs.md) | no test noticed a missing fsync | fixed |
+| [N13](N13-unsynced-log.md) | the sequencers' log trusted what was not on disk | fixed |
+| [OP6](OP6-restore-after-a-rotation.md) | after a rotation the documented restore could not post, and `status` said that it worked | fixed |
+| [OP7](OP7-rotation-strands-a-sequencer.md) | a rotation of the posting key stranded a restarting sequencer | fixed |
+| [OP10](OP10-late-cancel-reported-success.md) | a cancel that came after its upgrade reported success | fixed |
+| [OP11](OP11-old-image-after-upgrade.md) | `GetChain` named the old guest image after an upgrade | fixed |
+| [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
+| [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
+| [ROOT-6](ROOT-6-richer-liars-won.md) | richer liars made a false root final | fixed |
+| [S1](S1-caps-too-high-for-one-verifier.md) | the default caps were too high for one verifier | fixed |
+| [SE1](SE1-second-disk-lost-during-catch-up.md) | a false `posted` when a second disk was lost while the first was catching up | fixed |
+| [SE2](SE2-false-state-full.md) | the leader's preview foresaw `state_full` for withdrawals that had room | fixed |
+| [SE3](SE3-accepting-without-the-posting-key.md) | a sequencer that could not post was ready, and accepted transactions | fixed |
+| [SE10](SE10-dropped-log-beside-a-dead-peer.md) | a sequencer that dropped its log waited for a dead peer | fixed |
+| [SE11](SE11-refused-for-a-number-accepted-elsewhere.md) | a node went on refusing a key whose refused number another node had accepted | fixed |
+| [SE12](SE12-forgeries-count-as-backlog.md) | bad signatures that waited for their check got everybody refused | fixed |
+| [SQ1](SQ1-lost-answer-after-a-snapshot.md) | one lost answer after a snapshot wedged a follower | fixed |
+| [SQ2](SQ2-disk-from-before-a-wipe.md) | one sequencer's disk from before a wipe overwrote the others' log | fixed |
+| [SQ4](SQ4-replays-use-up-a-share.md) | a stranger with no key had a chosen user refused under overload | fixed |
+| [SQ6](SQ6-ledger-payment-refused-and-made.md) | a ledger payment was called "not taken", and was made later | fixed |
+| [SQ7](SQ7-work-is-not-counted.md) | one key's free work made the leader refuse everybody | fixed |
+| [SQ8](SQ8-feed-without-the-ledger.md) | a node that was cut off from the ledger never withdrew a provisional outcome | fixed |
+| [SQ9](SQ9-deposed-during-takeover.md) | a leader that was deposed during its takeover stayed leaderless | fixed |
+| [SQ10](SQ10-first-to-die-cannot-return.md) | a sequencer could not rejoin once a second had died | fixed |
+| [SQ11](SQ11-torn-write-taken-for-damage.md) | a user's bytes made a torn write look like damage | fixed |
+| [SQ12](SQ12-questions-fill-the-room.md) | one client with no key filled the room for `NextSequence` | fixed |
+| [U1](U1-output-replaced-a-key.md) | an output file replaced a private key | fixed |
+| [U2](U2-init-deleted-anothers-keys.md) | a failed `init` deleted another's keys | fixed |
+| [U3](U3-key-added-again.md) | a key had other rights than `key add` said | fixed |
+| [U4](U4-deposit-for-the-wrong-owner.md) | a deposit opened an account for a trading key or a revoked one | fixed |
+| [U5](U5-rows-above-the-header.md) | rows above a header were dropped | fixed |
+| [U6](U6-secret-in-an-error.md) | a private key was printed | fixed |
+| [U7](U7-feed-never-closes.md) | a TypeScript feed's connection outlived it | fixed |
+| [U8](U8-one-verifier-counted-twice.md) | the TypeScript client counted one verifier twice | fixed |
+| [U9](U9-long-answer-on-slow-line.md) | a long answer never came down a slow line | fixed |
+| [U10](U10-backlog-on-slow-line.md) | a backlog never went up a slow line | fixed |
+| [U11](U11-stale-verifier-said-revoked.md) | a working key was called absent or revoked | fixed |
+| [U12](U12-proof-with-additions.md) | `proof check` passed what it had not proved | fixed |
+| [U13](U13-rotation-kept-the-key.md) | a rotation and a decree kept the posting key, and reported success | fixed |
+| [U16](U16-output-lost-in-silence.md) | output was lost with exit code 0 | fixed |
+| [U17](U17-two-files-one-journal.md) | two payment files shared a journal | fixed |
+| [U18](U18-small-untruths.md) | small untruths in the command line | fixed |
+| [U19](U19-feed-gives-up-in-outage.md) | a TypeScript feed that began in an outage gave up | fixed |
+| [U20](U20-two-statements-one-file.md) | a statement's file held another's rows | fixed |
+| [V1](V1-surveys-put-off.md) | a challenger that kept pace lost on the clock, because it had put off its surveys | fixed |
+| [V3](V3-stake-on-a-lost-parent.md) | a challenger staked on a parent that had already lost | fixed |
+| [V4, OP12](V4-history-kept-the-disk.md) | history did not give the disk back when replay needed it | fixed |
+| [V5](V5-snapshots-take-the-cores.md) | a stranger's snapshot requests took the defender's cores | fixed |
+| [V6](V6-account-0-filled-the-key-table.md) | account 0 could fill the key table for nothing | fixed |
+| [V8](V8-false-snapshot-hangs-a-start.md) | a false snapshot held up a starting verifier for minutes | fixed |
+| [V9, U15](V9-a-live-key-hidden.md) | a live key could be hidden from its account's owner | fixed |
+| [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
+| [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
+| [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |
+| [Flake d](flake-d-fixed-patience-for-many-blocks.md) | tests gave hundreds of blocks one fixed wait | fixed |
+| [Flake (e)](flake-e-a-port-that-fetch-refuses.md) | a node could get a port that `fetch` refuses | fixed |
+| [Flake f](flake-f-gateways-on-a-stalled-machine.md) | the test of gateways assumed that none is ever slow | fixed |
+| [Flake g](flake-g-a-slow-block-shrank-the-next.md) | one slow block changed the test of the byte cap | fixed |
+
+## Reported, and not in this code
+
+These were found in release b792e2f or foreseen from a design.
+
+| id | the test that shows it is not there |
+| --- | --- |
+| D3 | `game.TestABrakeTakesNoSlotFromTheCrowdThatHoldsAWindowOpen` |
+| D2 | `ledger.TestAProposerCannotMoveAChunkThatVotersHaveNotSeen` |
+| D6 | `replay.TestEveryJudgeAgreesOnHostileChains`, `ledger.TestEdition0TakesNoNewEncodingsAndTagsNoHeights` |
+| D7 | `verifier.TestAVerifierWinsADuelWhileItsReplayIsFarBehind`, `TestARestartedVerifierBrakesBeforeItHasFollowedABlock` |
+| D9 | `game.TestBackingsFromBeforeAndAfterTheParentsDecisionShareOneWindow`, `TestALateEntryIsOnlyALinkUntilItsForkReopens`, `TestALinkSentInOvertimeCausesNoDeal` |
+| D10, D24 | `ledger.TestAnyBlockThatIsValidRuns`, `TestAReserveComesBackOnlyUnderABondThatCoversIt` |
+| D14, D20 | `replay.TestEveryJudgeAgreesOnHostileChains` |
+| D15 | the same, and `e2e.TestAForcedOrderOutlastsItsWaitInTheInbox` |
+| D18 | `sequencer.TestAGatewayThatLosesAnswersAndLeadersRefusesNothingThatItPassedOn`; not with a brake, or a ring of tickets that wraps |
+| D22 | `sequencer.TestWhatWasAcceptedOutlastsALongPause`; not for a stop by backlog, or a lowered floor |
+| D25 | `replay.TestEveryJudgeAgreesOnHostileChains`; not across a change of leader |
+| K6 | the same test asserts the ceiling for each frame that it emulates; argued, and not proved |
+| O1 | `gateway.TestACrowdThatIgnoresAdviceReconnectsSlowlyWhileTheLedgerIsAway`; the whole storm is a `chaos` fault that CI does not run |
+| O2 | `TestARequestThatIsStuckIsAnsweredUnknown`, `intake.TestAdviceGrowsWithTheCrowdAndSpreadsIt` |
+| O3 | `sequencer.TestAStoppingNodeAnswersWhatItHasTaken` |
+| O4 | `sequencer.TestOnlyATrueGapIsRefused` |
+| O5 | `exchange.TestASweepDoesNotStarveTheCancelsSignedWithIt` |
+| O6 | `verifier.TestAChallengerThatCouldNotDuelSaysSoAtItsStart`; not run at 30 million accounts |
+| OP4 | `verifier.TestAnEmptyDiskAsksItsSourceAgainOnALedgerThatPrunes` |
+| OP5 | `sequencer.TestClientsAreToldWhenTwoDisksAreLost` |
+| OP9, V7 | `verifier.TestShortHistoryNeverPassesForNothing` |
+| V10 | `verifier.TestAMissingStateFileDoesNotCostHistory` |
+
+Not yet tried: D19 (a flood of stakers on the sockets), D23's move of the books with duels open, and K14 (runs that the audit cannot judge).
