@@ -1,0 +1,35 @@
+package jobs
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/ops/devnet"
+)
+
+func TestAFullRoomOfReferencesPaysNobodyTwice(t *testing.T) {
+	t.Parallel()
+	const room, rows = 32, 40
+	w := chainWith(t, 1, 1000, func(o *devnet.Options) { o.Genesis.ReferenceRoom = room })
+	since, text, owed := w.now(t), heading, map[uint64]uint64{}
+	for row := range uint64(rows) {
+		text += fmt.Sprintf("%d,1,USD,INV-%d\n", firstPayee+row, row)
+		if row < room {
+			owed[firstPayee+row] = 100
+		}
+	}
+	w.payFile(t, 5, "march.csv", text, "32 of 40 rows are paid.")
+	w.run(t, 5, "pay --key 3.key march.csv", "32 of them before")
+	w.payFile(t, 5, "copy.csv --rest", text, "32 of them before")
+	for _, results := range []string{"march.results.csv", "copy.results.csv"} {
+		require.Equal(t, rows-room, strings.Count(w.read(t, results), "failed,state_full"), results)
+	}
+	w.payFile(t, 5, "bare.csv", bare+"100,1,USD\n", "0 of 1 rows are paid")
+	w.run(t, 5, "transfer --key 3.key --to 100 1 USD --reference INV-100", "state_full")
+	w.run(t, 5, fmt.Sprintf("transfer --key 3.key --to %d 1 USD --reference INV-0", firstPayee), "duplicate_reference")
+	w.run(t, 0, "statement --account 3 --out statement.csv", "adds up") // with the references' fees
+	w.wantPaidOnce(t, since, owed)
+}
