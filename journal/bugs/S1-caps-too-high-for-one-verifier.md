@@ -15,3 +15,7 @@ The drill now fills all the bytes that the other lanes leave, and fails with und
 **Tests.** `operate.TestAnOlderChainGetsTheDefaultCapsByDecreeAndIsBraked` and `bench.TestADrillFailsWithUnderAThirdOfTheClockToSpare`. Speed is judged by [the drill](../../docs/brake.md#the-drill), and by no test.
 
 **Cost.** The default ceiling falls from 1.15 million to 110,000 a second. The backlog's limit is counted in blocks at the floor, so at 40,000 a second an undecided batch stops new transactions after about 100 minutes, where it took about 9 hours.
+
+Second reading: the drill passed on a927dbb with a drawn seed, 3013486932, with vector kernels and no padding. Everything shared 6 cores, as did a test run for part of the time.
+The verifier was killed 259 moves into 201 duels, fell 67 blocks behind, braked for 143, and used 53 of 159 clock blocks. Of the liars, 152 lost to a proof and 49 on the clock. No false root was final.
+The pages on moving a chain and on overload still spoke of the old caps, and were mended.
