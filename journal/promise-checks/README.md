@@ -11,15 +11,21 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 9edb7da | [937157194](9edb7da-937157194.txt) | `window-again` | 110 s | ROOT-3, and so BRIEF-3 |
 | 9edb7da | [33488185](9edb7da-33488185.txt) | `rebuilt-challenger` | 43 s | none |
 | 9edb7da | [347106656](9edb7da-347106656.txt) | `window-again` | 100 s | none |
+| fc5e910 | [684514339](fc5e910-684514339.txt) | `calm` | 39 s | none |
+| 494f8eb | [213089180](494f8eb-213089180.txt) | **all 26, and each finished** | 5 min | ROOT-7 and so BRIEF-2, NODE-8; 80 held and 18 are by hand |
 
-They had five cores of a crowded machine, and the full run was packed as if for seven (`-cores 7`). A whole CI run shared those cores during the first two runs,
-and the full run's first nine minutes: all that it lists through `restarts`. The load average was between 80 and 520.
+The run on 494f8eb was four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
+
+The others had five cores of a crowded machine, and the full run on 8e6fe30 was packed as if for seven (`-cores 7`). A whole CI run shared those cores during the first two runs,
+and that full run's first nine minutes: all that it lists through `restarts`. The load average was between 80 and 520.
 
 ## What each break was
 
 | id | seed | what it was |
 | --- | --- | --- |
 | **ROOT-7** | 54017359, 561836424 | **A false root was final.** It came in the window's last block, and the verifiers stopped at the close. The batch opened in block 33. It was decided in 638 on 8e6fe30, and in 937 on 9edb7da, whose window restarts. Verifiers that come back for that window win. |
+| **ROOT-7** | 213089180 | **A false root was final again:** the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). The true root was backed in block 33 and the false one in 330, and the verifiers stopped at the close. The true root was removed, the window restarted, nobody came back, and the false root was final in 937. |
+| NODE-8 | 213089180 | In `upgrade`, 7 of 26 checks: at its SIGTERM, `sequencer1` cut off requests that it had held for some 300 ms. It was still b792e2f, which does not drain. The new build kept the promise wherever it was the one stopped. |
 | NODE-1 | 734554112 | [PC1](../bugs/PC1-voting-while-behind.md). A validator on an empty disk was not ready in 45 s, under CI's load. It fetched about 17 blocks a second, and logged `voting` at block 583 when the ledger was at 706. The full run did not show it, which does not clear it. |
 | ROOT-3 | 561836424, 937157194 | The restart's cost: 904 blocks, where the bound had been 620. The checker now allows the one restart that the protocol's page states, and both records then hold. **PC2**, read and not run: by that page, with no honest stake each further late root buys another window, which BRIEF-3 forbids. |
 | NODE-8 | 54017359 | In `upgrade` every SIGTERM goes to b792e2f, which does not drain. The new build kept the promise in the other scenarios. |
@@ -33,7 +39,10 @@ and the full run's first nine minutes: all that it lists through `restarts`. The
 It found all 45 damages in the record of `calm` with seed 54017359. With seed 561836424 it reported one as missed: its damage doubled a payout in dollars, and that record had none.
 Once it took any asset, it found all 45 there too.
 
+[Two later runs](self-tests.txt): it found all 45 with seed 213089180, and 44 with 684514339. That record has no payout to double, since only batch 1 was final and its first withdrawal is in batch 2.
+So the self-test still reports a miss when `calm` leaves PAY-1 not exercised.
+
 ## Not exercised
 
 Nobody did the 18 rows that are by hand, so nothing here tests the brake, a move by decree or the brief's scale. The checker tries no full disk, dishonest validator, censor or gRPC stream.
-Its disputes ended within 1,000 blocks, so the bound for a crowd of stakes was never near.
+On 8e6fe30 and 9edb7da its disputes ended within 1,000 blocks, so the bound for a crowd of stakes was never near.
