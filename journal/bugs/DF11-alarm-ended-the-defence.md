@@ -13,3 +13,5 @@ A false alarm would have done the same on a sound chain.
 It replaces the lines of `TestATrueRootDoesNotHideAnEarlierFalseOne` that asked for no stake.
 
 **Cost.** Payouts go on after a theft, so the last to withdraw bear it. Anybody with a bond could have made those roots final anyway.
+
+Second reading, of the changed test only: the five lines that went had asserted this bug, and the new test asserts the opposite.

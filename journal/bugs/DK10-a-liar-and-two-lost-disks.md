@@ -14,3 +14,5 @@ Status: fixed
 **Cost.** With one of five down, or two of seven, two nodes that start at once wait for every validator. One can still restart at a time.
 
 **What remains.** [DK11](DK11-two-liars-and-a-lost-disk.md).
+
+Second reading, of the changed tests only: the guard's table is stricter. The test of a forgotten vote overlooks only a signature made between its check and the stop, with the ledger halted.

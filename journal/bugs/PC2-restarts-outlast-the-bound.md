@@ -17,3 +17,5 @@ After the last, only that batch's duels run, so one backer is always left. A bat
 No rule gives both a window to every root and a bound that ignores the number of stakes. The bound is 148 days. The open game's saved state has one more number.
 
 **Not changed.** The ranked game's blocks must replay. There, a batch whose backers are all out still gets a new window each time, and each is decided or emptied within 562 blocks.
+
+Second reading, of the changed test only: its limit rose from 60,748 blocks to the new bound, which is this fix's cost. It also counts the restarts.

@@ -20,6 +20,7 @@ import {
   withdraw,
 } from "../src/index.js";
 import { table } from "./cases.js";
+import { reportKnownBug } from "./knownbug.js";
 import { eventually } from "./devnet.js";
 import { vectorPem, vectors } from "./vectors.js";
 
@@ -228,6 +229,7 @@ test("known bug CL11: it can, on old rules or under a last block that both name"
     const right = () => assert.notEqual(ends[1], "paid");
     assert.throws(right, { actual: "paid" }, "CL11 did not show: if it is fixed, make this an ordinary test");
   }
+  reportKnownBug(t, "CL11");
 });
 
 test("a mark of another log covers nothing, so what is overdue is sent again", async (t) => {
