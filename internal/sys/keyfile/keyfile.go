@@ -83,7 +83,7 @@ var (
 func InText(text string) bool { return keyText.MatchString(text) }
 
 // wholeKey wants the key after its mark. A mark alone fits in a reference, which anyone can put on your statement.
-var wholeKey = regexp.MustCompile(`PRIVATE KEY-----(\s|\\[rn])*(Proc-Type|[\w+/]{40})|(MC4CAQAwBQYDK2Vw|LS0tLS1CRUdJTiBQUklWQVRF)[\w+/]{24}`)
+var wholeKey = regexp.MustCompile(`PRIVATE KEY-----(\s|\\[rn])*(Proc-Type: 4,ENCRYPTED|[\w+/]{40})|(MC4CAQAwBQYDK2Vw|LS0tLS1CRUdJTiBQUklWQVRF)[\w+/]{24}`)
 
 // InData is [InText] for text that others may have had a hand in.
 func InData(text string) bool {

@@ -58,7 +58,8 @@ func TestAKeyIsNeverReplaced(t *testing.T) {
 // Anyone can put a reference on your statement.
 func TestAReferenceIsNotTakenForAKey(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "statement.csv")
-	for _, reference := range []string{"'-----BEGIN PRIVATE KEY-----", "MC4CAQAwBQYDK2VwBCIEIAAAAAAAAAAAAAAA", "LS0tLS1CRUdJTiBQUklWQVRFIEtFWS0tLS0t", ""} {
+	for _, reference := range []string{"'-----BEGIN PRIVATE KEY-----", "MC4CAQAwBQYDK2VwBCIEIAAAAAAAAAAAAAAA", "LS0tLS1CRUdJTiBQUklWQVRFIEtFWS0tLS0t",
+		"PRIVATE KEY-----Proc-Type", "PRIVATE KEY-----Proc-Type: 4,ENCRYPT", ""} {
 		require.NoError(t, WriteBytes(path, []byte("0.01,"+reference+"\n2027-01-05T18:31:11Z,60\n")))
 	}
 }
