@@ -50,7 +50,6 @@ type Row struct {
 	Number    int
 	reference string // as the file has it, or ""
 	original  string // what it was before a spreadsheet mangled it, or ""
-	run       string // the run's name, if the row has no reference; onChain then begins with it
 	onChain   string // the reference under which it is sent, once that is settled
 
 	Result  Result
@@ -107,20 +106,28 @@ type invoice struct {
 // unnamed stands in references for the name of a run that has none.
 const unnamed = "pay"
 
+var leadingZeros = regexp.MustCompile(`(^|\D)0+(\d)`)
+
+// runName is the one spelling of a run's name that goes into references: lower case, with no leading zeros.
+func runName(typed string) string {
+	lower := strings.ToLower(strings.ToUpper(Clean(typed))) // by way of capitals, since Σ has two small forms
+	return leadingZeros.ReplaceAllString(lower, "$1$2")
+}
+
 // usualRowBytes sizes the tables of a file before it is read.
 const usualRowBytes = 24
 
 // Read reads the file at path. Mark is its decimal mark, or 0 if the user has not stated one.
 // Name, if not empty, sets its rows that have no reference apart from equal ones of other runs.
 func Read(path string, mark amount.Mark, assets []genesis.Asset, name string) (*File, error) {
-	if strings.EqualFold(Clean(name), unnamed) {
+	if runName(name) == unnamed {
 		return nil, fmt.Errorf("%q is what runs with no name go by; choose another name", name)
 	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Path: path, name: Clean(name), assets: amount.Of(assets), payers: map[uint64]int{}}
+	f := &File{Path: path, name: runName(name), assets: amount.Of(assets), payers: map[uint64]int{}}
 	f.version.Name, f.version.Modified = info.Name(), info.ModTime().UnixNano()
 	rows := min(info.Size()/usualRowBytes, 1<<20)
 	f.Rows = make([]Row, 0, rows)
@@ -195,7 +202,7 @@ func (r *reader) notePayer(cell string, row int) error {
 // nameRow makes a reference of a row's own contents, so that the chain pays it once, too.
 func (r *reader) nameRow(row *Row) {
 	if r.name != "" {
-		row.Reference, row.run = hash("\x00"+r.name), r.name
+		row.Reference = hash("\x00" + r.name)
 	}
 	first := row.Payment
 	row.Repeat = r.equal[first]

@@ -14,9 +14,20 @@ func transfer(account, cents uint64, reference string) *api.StatementLine {
 
 func TestARunsNameTypedAnotherWayPaysNobodyAgain(t *testing.T) {
 	const rows = "account,amount,asset\n20,1,USD\n20,1,USD\n"
-	paid := Payment{Account: 20, Amount: 100}
-	chain := uses{"März:20:1.00USD": paid, "März:20:1.00USD#2": paid, "07:20:1.00USD": paid}
-	for name, due := range map[string]int{"März": 0, "märz": 0, "MÄRZ": 0, "7": 1, "April": 2} {
+	chain := uses{}
+	for _, name := range []string{"März", "07", "March 2027 Office Payroll", "März Löhne", "March Payroll", "2027-02", "Μάρτιος"} {
+		f, err := readNamed(t, rows, name)
+		require.NoError(t, err)
+		chain[f.Rows[0].onChain] = f.Rows[0].money()
+		if name != "07" { // which stopped halfway
+			chain[f.Rows[1].onChain] = f.Rows[1].money()
+		}
+	}
+	for name, due := range map[string]int{
+		"März": 0, "märz": 0, "MÄRZ": 0, "7": 1, "April": 2,
+		"march 2027 office payroll": 0, "märz löhne": 0, "march payroll": 0, "ΜΆΡΤΙΟΣ": 0,
+		"2027-2": 0, "2027-002": 0, "2027-20": 2, "227-02": 2, "70": 2, "0": 2,
+	} {
 		f, err := readNamed(t, rows, name)
 		require.NoError(t, err)
 		ready, err := plan(t, f, chain)

@@ -13,14 +13,10 @@ type uses map[string]Payment
 // spellings appends the references under which a row may have been paid. Its variants
 // can have been qualified only if they are in use, so they come up once that is known.
 func (r *Row) spellings(to []string, used uses) []string {
-	first := len(to)
 	if r.reference == "" {
-		to = variants(to, r.run, "")
-		for i := first; i < len(to); i++ {
-			to[i] += r.onChain[len(r.run):]
-		}
-		return to
+		return append(to, r.onChain)
 	}
+	first := len(to)
 	to = variants(to, r.reference, r.original)
 	for i, variant := range to[first:] {
 		if _, taken := used[variant]; taken || i == 0 {
