@@ -6,8 +6,10 @@ Status: fixed
 
 **Cause.** Every stake is one bond, and must be: cheaper ones could crowd out an honest backing. Nothing looked at what the key had left.
 
-**Fix.** The alert `no_spare_bond` names the sum and the address, for as long as a staked key has no second bond. The rules are unchanged.
+**Fix.** The alert `no_spare_bond` names the sum and the address, or the `stake` setting if that is the cause, for as long as a staked key has no second bond. The rules are unchanged.
 
 **Test.** `verifier.TestAChallengerWithNoSecondBondSaysSo`.
 
 **Cost.** A challenger with one bond always has this alert. No Prometheus rule pages for it, since one bond is enough to win.
+
+Second reading: the alert made `status --wait` exit with 6 for good, which stopped a rolling upgrade. It is now shown and does not degrade the cluster (`health.TestDiagnosisNamesTheFirstCause`).

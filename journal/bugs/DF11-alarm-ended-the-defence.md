@@ -8,6 +8,7 @@ A false alarm would have done the same on a sound chain.
 **Cause.** [V2's fix](V2-alarm-switched-off.md) made the alarm, which lasts for good, stop all staking.
 
 **Fix.** The alarm no longer reaches the challenger. That holds back only while the last final root is not its own, which is when its stake would be lost.
+Defence resumes only for windows that are still open: a false root whose window closed in the meantime still becomes final.
 
 **Test.** `verifier.TestTheAlarmDoesNotEndTheDefenceOfLaterBatches`. It has no liar, who would have to race the window; the first case, with one, was rerun and won.
 It replaces the lines of `TestATrueRootDoesNotHideAnEarlierFalseOne` that asked for no stake.

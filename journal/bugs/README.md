@@ -11,6 +11,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [D11](D11-disk-too-small-for-overtime.md) | a challenger did not say that a long dispute could fill its disk | partly fixed |
+| [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | open |
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
@@ -57,7 +58,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [D21](D21-backlog-shut-the-inbox.md) | a long dispute shut the inbox along with the chunks | fixed |
 | [D23](D23-high-caps-with-no-brake.md) | a decree could raise the caps of a chain that has no brake | fixed |
 | [DF1](DF1-drill-restarted-before-the-duels.md) | the drill over a whole window restarted its verifier before any duel | fixed |
-| [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | fixed |
 | [DF11](DF11-alarm-ended-the-defence.md) | the `diverged` alarm left every later batch undefended | fixed |
 | [DF12](DF12-stored-stories-said-final.md) | batches after a false root were still called final | fixed |
 | [DK1](DK1-waiting-for-a-pruned-chunk.md) | a node waited for ever for a chunk that all its peers had pruned | fixed |

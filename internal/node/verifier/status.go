@@ -116,9 +116,7 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 	add(n.historyNeedsRoom(), "low_disk", "the disk is nearly full: the oldest history is dropped once under %d MiB is free", n.diskReserve()>>20)
 	if c := a.view.challenger; c != nil {
 		add(c.Trouble != "", "unstaked", "%s", c.Trouble)
-		add(!params.Ranked() && c.Staked > 0 && !c.CanStake && c.Trouble == "", "no_spare_bond",
-			"this node has no second bond of %d units, so it could not stake again after a lost clock or a debt for braking; send that much to %s",
-			params.MinBond, c.Owner)
+		add(c.Spare != "", "no_spare_bond", "%s", c.Spare)
 		add(c.BarredFrom != 0, "barred", "a decree bars this node's stake from braking after block %d; it then needs a second bond to brake", c.BarredFrom)
 		add(c.Shortage != "", "low_memory", "%s", c.Shortage)
 		owed := n.unsurveyed(a.head, a.view)

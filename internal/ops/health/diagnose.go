@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/node/sequencer/poster"
+	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 )
 
@@ -103,13 +104,16 @@ func (s Survey) Diagnose() Report {
 	switch {
 	case len(r.Stuck) > 0:
 		r.Condition = Stuck
-	case len(r.Warnings) > 0:
+	case slices.ContainsFunc(r.Warnings, degrades):
 		r.Condition = Degraded
 	default:
 		r.Condition = Healthy
 	}
 	return r
 }
+
+// degrades reports whether a warning is more than advice, which no wait would end.
+func degrades(warning string) bool { return !strings.Contains(warning, challenger.NoSpareBond) }
 
 // waiting returns why a node that answered is not doing its job, if it is not.
 func (a *Answer) waiting() string {

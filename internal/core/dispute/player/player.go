@@ -121,10 +121,20 @@ func AtTip(s *game.State, back *game.Back, roots Roots, tip uint64) *game.Back {
 	if p := s.Params(); !p.Ranked() {
 		back.Until = max(s.Height(), tip) + p.Life()
 	}
-	if back.Entries = InTime(s, through(lastHope(s, roots, tip), back.Entries), tip); len(back.Entries) == 0 {
+	last, _ := lastHope(s, roots, tip)
+	if back.Entries = InTime(s, through(last, back.Entries), tip); len(back.Entries) == 0 {
 		return nil
 	}
 	return back
+}
+
+// Wager returns how much of funds a new stake should lock, on a ledger that is at tip. One that
+// must build on a closed window is probably forfeited, so it is the least that can defend.
+func Wager(s *game.State, funds uint64, roots Roots, tip uint64) uint64 {
+	if _, pastClosed := lastHope(s, roots, tip); pastClosed {
+		return min(funds, s.Params().MinBond)
+	}
+	return funds
 }
 
 // lastHope returns the last batch that is worth a stake, on a ledger that is at tip. A root that
@@ -134,13 +144,13 @@ func AtTip(s *game.State, back *game.Back, roots Roots, tip uint64) *game.Back {
 // A player that is behind may not know whether a window has closed. It then offers that root
 // without its children, which costs nothing if it is late. One that is in step, or sees a crowd, holds nothing
 // back: a faulty proposer could land its shorter backing, and send it to the back of the queue (A5).
-func lastHope(s *game.State, roots Roots, tip uint64) uint64 {
+func lastHope(s *game.State, roots Roots, tip uint64) (last uint64, pastClosed bool) {
 	unsure := s.Params().Ranked() || tip > s.Height()+game.Reaction && !s.Crowded()
 	last, doubtful := s.LastOpen(), false
 	for p := range s.Prospects(roots) {
 		switch {
 		case doubtful && p.Running:
-			last = p.Batch
+			last, pastClosed = p.Batch, true
 		case doubtful || p.Backed:
 		case p.Closed:
 			last, doubtful = p.Batch-1, true
@@ -148,7 +158,7 @@ func lastHope(s *game.State, roots Roots, tip uint64) uint64 {
 			last, doubtful = p.Batch, true
 		}
 	}
-	return last
+	return last, pastClosed
 }
 
 func through(batch uint64, entries []game.Entry) []game.Entry {
@@ -174,7 +184,7 @@ func Entries(s *game.State, key game.Key, tag uint32, roots Roots) []game.Entry 
 	if stake, ok := s.StakeByTag(key, tag); ok {
 		backed = s.BackingsOf(stake.ID)
 	}
-	last := lastHope(s, roots, s.Height())
+	last, _ := lastHope(s, roots, s.Height())
 	if !s.Params().Ranked() {
 		if entries := through(last, chain(s, backed, roots)); s.WouldBack(key, tag, entries) {
 			return entries

@@ -56,7 +56,8 @@ func (s *Scheduler) backing(b Block) *game.Back {
 			"it will lock no more stakes until it is restarted"
 		return nil
 	}
-	g, funds := b.State.Game(), s.funds(b.State)
+	g := b.State.Game()
+	funds := player.Wager(g, s.funds(b.State), b.backable, b.Tip)
 	backing, err := player.Backing(g, s.owner, funds, b.backable)
 	const cannot = "this node cannot back the true roots"
 	if errors.Is(err, player.ErrUnfunded) {

@@ -12,6 +12,9 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 )
 
+// NoSpareBond starts the text of [Status.Spare]. One bond is enough to win, so it is only advice.
+const NoSpareBond = "this node has no second bond"
+
 // Status is a challenger's part in the game, after a block.
 type Status struct {
 	Owner    game.Key
@@ -29,6 +32,7 @@ type Status struct {
 	ClockLeft       uint64 // the fewest blocks on any of its clocks, if it has a duel
 
 	Trouble  string // why it cannot back the true roots
+	Spare    string // why it could not replace its stake in the open game
 	Delay    string // why its moves are slower than the game allows for
 	Shortage string // why its machine could not fight a duel; the node fills this in
 
@@ -43,6 +47,9 @@ func (s *Scheduler) Status(state *ledger.State) Status {
 	status.CanStake = funds >= params.MinBond && s.trouble == ""
 	stake, staked := player.Current(g, s.owner)
 	status.Staked, status.Debt, status.BarredFrom, status.NextTag = stake.Amount, stake.Debt, stake.BarredFrom, player.NextTag(g, s.owner)
+	if !params.Ranked() && staked && status.Trouble == "" {
+		status.Spare = s.shortOf(params.MinBond, funds, NoSpareBond+", so it could not stake again after a lost clock or a debt for braking")
+	}
 	if params.Ranked() {
 		if !staked { // the question is then how its next stake would rank
 			stake = game.Stake{ID: math.MaxUint64, Amount: funds, Chartered: slices.Contains(state.Genesis().Charters, genesis.Address(s.owner))}
