@@ -17,4 +17,7 @@ If the bytes differ, it drops its log. A leader of either release does its part.
 **What is left.** If the stray log ends in the higher term, it wins, and the other two drop theirs. What they had accepted and not posted is lost, and the log takes a new id, so clients send it again.
 `TestOfTwoHistoriesOfAnEarlierReleaseTheMajoritysIsKept` shows it, as a known bug. The comparison cannot mend that: it comes after the election, and the earlier release's reports have nothing to compare before it.
 Nor can a log be compared if it, or the leader's, has no command left from before the upgrade, only a snapshot.
-All this needs a backup to be restored before the first upgraded sequencer has joined.
+Those cases need a backup to be restored before the first upgraded sequencer has joined.
+
+Second reading: the follower makes the comparison, so a stray node that still runs b792e2f makes none. If it takes an append from an upgraded leader, the logs can still differ in silence.
+That was found by reading; it is open, and no test shows it. The upgrade steps say to upgrade a restored node before it starts.
