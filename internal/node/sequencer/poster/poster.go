@@ -92,7 +92,7 @@ func (p *Poster) Run(ctx context.Context) {
 	for tick := time.Tick(pause); ctx.Err() == nil; {
 		cut, block := p.Replica.Cut.Next(), p.View.Advanced.Next()
 		var err error
-		if p.View.Synced() || p.mayBeAwaited() {
+		if p.View.Synced() || mayBeAwaited(p.View.Head(), p.Ledger.Tip().Height) {
 			err = p.post(ctx, p.Replica.Log(), p.View.Head())
 		}
 		if err != nil {
@@ -108,11 +108,11 @@ func (p *Poster) Run(ctx context.Context) {
 	}
 }
 
-// mayBeAwaited reports whether the view has every block that a validator has shown, on a chain whose blocks name chunks.
+// mayBeAwaited reports whether the view lacks at most the last block that a validator has shown, on a chain whose blocks name chunks.
 // Validators that all lack a named chunk neither vote nor let a view call itself synced, until somebody sends it.
-func (p *Poster) mayBeAwaited() bool {
-	head, tip := p.View.Head(), p.Ledger.Tip().Height
-	return head != nil && head.Limits.References() && tip > 0 && head.Height >= tip
+// The last block shown may be the one that names it, and then no view can read that block.
+func mayBeAwaited(head *posted.Head, tip uint64) bool {
+	return head != nil && head.Limits.References() && tip > 0 && head.Height+1 >= tip
 }
 
 func (p *Poster) post(ctx context.Context, log *backlog.Log, head *posted.Head) error {
