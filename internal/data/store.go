@@ -233,12 +233,13 @@ func (s *Store) Need(labels []ledger.Label) (lacking []ledger.Label) {
 	return lacking
 }
 
-// Retain keeps those of these chunks that wait, though their receipts run out. A later block that is already on the disk names them.
+// Retain keeps these chunks, whether they wait now or arrive later, though their receipts run out. A later block on the disk names them.
 func (s *Store) Retain(labels []ledger.Label) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, label := range labels {
-		if e := s.entries[label.Summary]; e != nil && e.charged > 0 {
+		if label.Number > s.cursor.Number {
+			e := s.entry(label)
 			s.used -= e.charged
 			e.needed, e.charged = true, 0
 		}

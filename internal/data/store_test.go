@@ -331,3 +331,13 @@ func FuzzNotes(f *testing.F) {
 		require.Empty(t, w.ready())
 	})
 }
+
+func TestARetainedChunkOutlastsTheReceiptOfALateUpload(t *testing.T) {
+	w := newWorld(t)
+	c := w.first(1)
+	w.Retain([]ledger.Label{c.Label})
+	require.NoError(t, w.Write(c.Label, c.data))
+	w.put(c)
+	w.blocks(ledger.ReceiptBlocks + 1)
+	require.True(t, w.onDisk(c))
+}

@@ -13,3 +13,6 @@ The node then caught up block by block, and was stopped just short of them. It w
 **Cost.** A start lists one folder of blocks, and reads any that came early.
 
 **Not taken.** Deleting such blocks at a start. Behind one lost file, they may be the only copies.
+
+Second reading: the first fix kept only chunks that already waited. One that was uploaded after its block came still ran out 30 blocks on.
+Now every chunk that such a block names past the cursor is marked, at the cost of a small entry in memory. `data.TestARetainedChunkOutlastsTheReceiptOfALateUpload` shows it.
