@@ -13,8 +13,10 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 9edb7da | [347106656](9edb7da-347106656.txt) | `window-again` | 100 s | none |
 | fc5e910 | [684514339](fc5e910-684514339.txt) | `calm` | 39 s | none |
 | 494f8eb | [213089180](494f8eb-213089180.txt) | **all 26, and each finished** | 5 min | ROOT-7 and so BRIEF-2, NODE-8; 80 held and 18 are by hand |
+| b570798 | [101034750](b570798-101034750.txt) | **all 26, and each finished** | 5 min | ROOT-7 and so BRIEF-2, READ-4, WATCH-1, NODE-8; 77 held, 18 are by hand, and GATE-1 was not exercised |
 
-The run on 494f8eb was four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
+The runs on 494f8eb and b570798 were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
+On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
 
 The others had five cores of a crowded machine, and the full run on 8e6fe30 was packed as if for seven (`-cores 7`). A whole CI run shared those cores during the first two runs,
 and that full run's first nine minutes: all that it lists through `restarts`. The load average was between 80 and 520.
@@ -25,6 +27,10 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | --- | --- | --- |
 | **ROOT-7** | 54017359, 561836424 | **A false root was final.** It came in the window's last block, and the verifiers stopped at the close. The batch opened in block 33. It was decided in 638 on 8e6fe30, and in 937 on 9edb7da, whose window restarts. Verifiers that come back for that window win. |
 | **ROOT-7** | 213089180 | **A false root was final again:** the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). The true root was backed in block 33 and the false one in 330, and the verifiers stopped at the close. The true root was removed, the window restarted, nobody came back, and the false root was final in 937. |
+| **ROOT-7** | 101034750 | **A false root was final again** in `window-only`, the case of the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| **READ-4** | 101034750 | **New and open, with no test yet.** In `history`, a rebuilt verifier that was catching up gave three answers from block 416 as fresh. The ledger was at about 431, and had passed 416 over 6 s before. By reading: a node multiplies its lag by the nominal block time, so 15 blocks counted as under 2 s, while the ledger made about two a second. |
+| WATCH-1 | 101034750 | In `rebuilt-challenger`, the new watcher locked a stake, but its backing was not seen within the wait. That is 120 blocks by the clock, 15 s, in which the ledger made under 30. The slow ledger is the probable cause; that is not proved, and why it was slow is unknown. WATCH-2 held just afterwards. |
+| NODE-8 | 101034750 | In `upgrade`, 3 of 17 checks: each sequencer cut off requests at its SIGTERM. In that scenario the signal goes to b792e2f, which does not drain. |
 | NODE-8 | 213089180 | In `upgrade`, 7 of 26 checks: at its SIGTERM, `sequencer1` cut off requests that it had held for some 300 ms. It was still b792e2f, which does not drain. The new build kept the promise wherever it was the one stopped. |
 | NODE-1 | 734554112 | [PC1](../bugs/PC1-voting-while-behind.md). A validator on an empty disk was not ready in 45 s, under CI's load. It fetched about 17 blocks a second, and logged `voting` at block 583 when the ledger was at 706. The full run did not show it, which does not clear it. |
 | ROOT-3 | 561836424, 937157194 | The restart's cost: 904 blocks, where the bound had been 620. The checker now allows the one restart that the protocol's page states, and both records then hold. **PC2**, read and not run: by that page, with no honest stake each further late root buys another window, which BRIEF-3 forbids. |
