@@ -63,6 +63,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [DK1](DK1-waiting-for-a-pruned-chunk.md) | a node waited for ever for a chunk that all its peers had pruned | fixed |
 | [DK10](DK10-a-liar-and-two-lost-disks.md) | a liar and two old or empty disks forked a ledger of five | fixed |
 | [DK12](DK12-status-hid-the-wait.md) | `status` called a node in doubt sound, and blamed a slow disk for a wait | fixed |
+| [DK13](DK13-a-filled-gap-called-damage.md) | a node that was filling a gap stopped as damaged | fixed |
 | [DP1](DP1-restarted-sequencers-kept-a-lost-chunk.md) | sequencers that had restarted never sent the chunk that the ledger waited for | fixed |
 | [DP2](DP2-chunks-of-early-blocks-expired.md) | a validator deleted the chunks of blocks on its own disk | fixed |
 | [DP4](DP4-one-peer-that-hung-outlasted-a-refusal.md) | one peer that hung kept a validator from a chunk for 30 s | fixed |
