@@ -20,6 +20,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
+| [READ-4](READ-4-fresh-though-behind.md) | a verifier that was 15 short blocks behind called its answers fresh | open |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [RU10](RU10-a-spare-key-cost-more-than-was-listed.md) | a spare key cost more than the chain and the commands said | partly fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | partly fixed |

@@ -28,7 +28,7 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | **ROOT-7** | 54017359, 561836424 | **A false root was final.** It came in the window's last block, and the verifiers stopped at the close. The batch opened in block 33. It was decided in 638 on 8e6fe30, and in 937 on 9edb7da, whose window restarts. Verifiers that come back for that window win. |
 | **ROOT-7** | 213089180 | **A false root was final again:** the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). The true root was backed in block 33 and the false one in 330, and the verifiers stopped at the close. The true root was removed, the window restarted, nobody came back, and the false root was final in 937. |
 | **ROOT-7** | 101034750 | **A false root was final again** in `window-only`, the case of the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
-| **READ-4** | 101034750 | **New and open, with no test yet.** In `history`, a rebuilt verifier that was catching up gave three answers from block 416 as fresh. The ledger was at about 431, and had passed 416 over 6 s before. By reading: a node multiplies its lag by the nominal block time, so 15 blocks counted as under 2 s, while the ledger made about two a second. |
+| **READ-4** | 101034750 | **New, and [open](../bugs/READ-4-fresh-though-behind.md).** In `history`, a rebuilt verifier that was catching up gave three answers from block 416 as fresh. The ledger was at about 431, and had passed 416 over 6 s before. By reading: a node multiplies its lag by the nominal block time, so 15 blocks counted as under 2 s, while the ledger made about two a second. |
 | WATCH-1 | 101034750 | In `rebuilt-challenger`, the new watcher locked a stake, but its backing was not seen within the wait. That is 120 blocks by the clock, 15 s, in which the ledger made under 30. The slow ledger is the probable cause; that is not proved, and why it was slow is unknown. WATCH-2 held just afterwards. |
 | NODE-8 | 101034750 | In `upgrade`, 3 of 17 checks: each sequencer cut off requests at its SIGTERM. In that scenario the signal goes to b792e2f, which does not drain. |
 | NODE-8 | 213089180 | In `upgrade`, 7 of 26 checks: at its SIGTERM, `sequencer1` cut off requests that it had held for some 300 ms. It was still b792e2f, which does not drain. The new build kept the promise wherever it was the one stopped. |
