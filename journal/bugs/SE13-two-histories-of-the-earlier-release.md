@@ -20,4 +20,7 @@ Nor can a log be compared if it, or the leader's, has no command left from befor
 Those cases need a backup to be restored before the first upgraded sequencer has joined.
 
 Second reading: the follower makes the comparison, so a stray node that still runs b792e2f makes none. If it takes an append from an upgraded leader, the logs can still differ in silence.
-That was found by reading; it is open, and no test shows it. The upgrade steps say to upgrade a restored node before it starts.
+`TestALeaderDoesNotBuildOnAnotherHistoryAtANodeOfTheEarlierRelease` shows it, as a known bug, with plain Raft in place of that release. The upgrade steps say to upgrade a restored node before it starts.
+
+**Rejected, on paper.** The leader cannot read that release's log, so it could only refuse every follower that runs it. Each upgrade would then stop the service while its second node is down.
+Letting two logs that agree overrule a third of a higher term loses committed entries when one of the two is an ordinary backup.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"testing"
@@ -20,10 +21,8 @@ type history struct {
 	lastTerm uint64
 }
 
-// disowns starts three nodes on such logs. It reports whether one that has command disowns its log, or else all those add to it.
-func disowns(t *testing.T, command string, histories ...history) (disowned bool) {
-	var seats []*seat
-	var members []peer.Member
+// seatsWith writes such logs.
+func seatsWith(t *testing.T, histories ...history) (seats []*seat, members []peer.Member) {
 	var group raft.Configuration
 	for i := range histories {
 		_, key, _ := ed25519.GenerateKey(nil)
@@ -43,6 +42,12 @@ func disowns(t *testing.T, command string, histories ...history) (disowned bool)
 		check(disk.StoreLogs(entries))
 		check(disk.Close())
 	}
+	return seats, members
+}
+
+// disowns starts three nodes on such logs. It reports whether one that has command disowns its log, or else all those add to it.
+func disowns(t *testing.T, command string, histories ...history) (disowned bool) {
+	seats, members := seatsWith(t, histories...)
 	for _, s := range seats {
 		s.start(t, members)
 	}
@@ -69,6 +74,40 @@ func TestOfTwoHistoriesOfAnEarlierReleaseTheMajoritysIsKept(t *testing.T) {
 	const symptom = "the abandoned log won"
 	knownbug.Expect(t, knownbug.Bug{ID: "SE13", Symptom: symptom}, func(t *testing.T) {
 		require.False(t, disowns(t, "current", history{"current", 3}, history{"current", 3}, history{"abandoned", 4}), symptom)
+	})
+}
+
+// followUncompared stands in for the earlier release, in which Raft alone decides whether an append fits.
+func followUncompared(ctx context.Context, m *Member) {
+	link := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{Stream: m.streams, Timeout: rpcTimeout, Logger: quiet})
+	defer link.Close()
+	config := raft.DefaultConfig()
+	config.LocalID, config.Logger, config.NoLegacyTelemetry = raft.ServerID(m.Network.Self()), quiet, true
+	config.HeartbeatTimeout, config.ElectionTimeout = time.Hour, time.Hour
+	r := must(raft.NewRaft(config, bulky{}, m.store, m.store, m.store.snapshots, link))
+	m.raft.Store(r)
+	<-ctx.Done()
+	stopped := r.Shutdown()
+	m.streams.close()
+	check(stopped.Error())
+}
+
+func TestALeaderDoesNotBuildOnAnotherHistoryAtANodeOfTheEarlierRelease(t *testing.T) {
+	t.Parallel()
+	const symptom = "the logs differ"
+	knownbug.Expect(t, knownbug.Bug{ID: "SE13", Symptom: symptom}, func(t *testing.T) {
+		seats, members := seatsWith(t, history{"abandoned", 3}, history{"current", 4}, history{"current", 4})
+		restored := seats[0]
+		restored.run = followUncompared
+		for _, s := range seats {
+			s.start(t, members)
+		}
+		require.Eventually(t, func() bool { return seats[1].end() > 4 && seats[2].end() > 4 }, time.Minute, time.Millisecond)
+		_, differ := within(time.Minute, func() bool {
+			var command raft.Log
+			return restored.end() > 3 && restored.store.GetLog(2, &command) == nil && string(command.Data) == "abandoned"
+		})
+		require.False(t, differ, symptom)
 	})
 }
 

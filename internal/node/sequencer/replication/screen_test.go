@@ -39,6 +39,7 @@ type seat struct {
 	name, dir, listen string
 	key               ed25519.PrivateKey
 	stop              func()
+	run               func(context.Context, *Member) // in place of [Member.Run]
 	armed             atomic.Bool
 	pass              int
 	held, release     chan struct{}
@@ -103,7 +104,10 @@ func (s *seat) start(t *testing.T, members []peer.Member) {
 	listener := must(net.Listen("tcp", s.listen))
 	var running sync.WaitGroup
 	running.Go(func() { network.Serve(ctx, listener) })
-	running.Go(func() { _ = m.Run(ctx, func() {}) })
+	if s.run == nil {
+		s.run = func(ctx context.Context, m *Member) { _ = m.Run(ctx, func() {}) }
+	}
+	running.Go(func() { s.run(ctx, m) })
 	s.Member, s.stop = m, sync.OnceFunc(func() { cancel(); running.Wait(); _ = m.Close() })
 	t.Cleanup(s.stop)
 }
