@@ -20,6 +20,9 @@ Their allowance began at one block for each second or so, which is under the fai
 
 **Cost.** Under overload, with blocks under 2 s, a transaction is posted up to a block later.
 
-**What is left.** Behind a proxy that puts many users on one connection, one bad signature moves them all to the slow lane for 10 s.
-A connection is all that a node knows of a sender before it has checked a signature. No fix has been tried.
-`TestAUserBehindAForgersProxyIsServedAsOthersAre` in `intake` shows it, as a known bug.
+**Second fix.** Behind a proxy that puts many users on one connection, one bad signature moved them all to the slow lane for 10 s. Now only requests that name its key go there, until over 8 keys have failed.
+`TestAWrongKeyBehindAProxySlowsNoOtherUser` in `intake` shows it. On real processes, a user on the connection of a flood under one wrong key was served 1 time of 5 before, and 57 of 57 after.
+A connection can now spoil nine batches of the new connections' lane in 10 s, as nine connections always could.
+
+**What is left.** A forger who names over 8 keys, or the user's own, still slows those on its connection. A connection and a claimed key are all that a node knows before it has checked a signature, and the forger chooses the key.
+`TestAUserBehindTheProxyOfAForgerOfManyKeysIsServedAsOthersAre` shows it, as a known bug.

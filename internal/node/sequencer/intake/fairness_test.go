@@ -59,11 +59,46 @@ func TestANewConnectionsWrongSignaturesAreNotAllChecked(t *testing.T) {
 	}
 }
 
+// forge sends a bad signature for each of some keys, from 2 on.
+func forge(t *testing.T, g *Gate, address string, keys uint64) {
+	for index := range keys {
+		require.Equal(t, 1, count(g.Admit(address, forged(2+index, 1)), job.BadSignature))
+	}
+}
+
+func TestAWrongKeyBehindAProxySlowsNoOtherUser(t *testing.T) {
+	g := start(t, &node{pressure: -1})
+	for range 2 * suspectKeys {
+		forge(t, g, "proxy", 1)
+	}
+	require.True(t, g.Admit("proxy", signed(1, 1)).lane != g.suspect, "the user is kept with the forger")
+	require.True(t, g.Admit("proxy", slices.Concat(signed(1, 1), forged(2, 1))).lane == g.suspect)
+}
+
+// flood fills the lane of new connections from each of some addresses in turn. No signature is checked, as if the replays came faster than that.
+func flood(g *Gate, addresses int) {
+	replay := signed(2, 1)
+	for i := range 2 * newBytes / requestWeight {
+		g.Admit(fmt.Sprintf("[2001:db8:%x::%x]:1", i%addresses, i), replay)
+	}
+}
+
+func TestReplaysOnNewConnectionsLeaveRoomForANewUser(t *testing.T) {
+	for _, c := range []struct{ addresses, capacity int }{{1, 1 << 20}, {100, 1 << 20}, {1, 500}} {
+		g := New(&node{pressure: -1, capacity: c.capacity}, frame.ChainID{})
+		flood(g, c.addresses)
+		r := g.Admit("192.0.2.1:1", signed(1, 1))
+		require.Equal(t, job.Unknown, r.Answers[0].Verdict, "the user is refused: %+v", c)
+		require.True(t, slices.Contains(g.fresh.gather(t.Context(), nil), r), "the user waits behind the replays: %+v", c)
+		require.LessOrEqual(t, g.fresh.held.Load(), int64(2*newBytes))
+	}
+}
+
 // The blocks are small, and the forger's lane is never served.
 func TestWhatAForgerHasWaitingGetsNobodyElseRefused(t *testing.T) {
 	g := New(&node{pressure: -1, capacity: 500}, frame.ChainID{})
 	go g.fresh.work(t.Context())
-	require.Equal(t, 1, count(g.Admit("forger", forged(2, 1)), job.BadSignature))
+	forge(t, g, "forger", suspectKeys+1)
 	for index := range uint64(2500) {
 		g.Admit("forger", forged(2+index, 1))
 	}

@@ -8,6 +8,7 @@
 // than one by one, but only while all of a batch hold. So connections are kept
 // in three lanes, each with its own queue and cores: those that have proved
 // honest, those that are new, and those that have just sent a bad signature.
+// Anybody can fill the lane of new ones, so that is shared out by client address.
 package intake
 
 import (
@@ -76,6 +77,7 @@ type Request struct {
 	signers         []Signer
 	source          *source
 	lane            *lane
+	host            string // its place in the lane's queue, which only the new connections' has several of
 	weight          int64
 	load            int64 // of the transactions that entered the lane
 	checked, forged int   // signatures
@@ -125,16 +127,20 @@ func (g *Gate) Run(ctx context.Context) {
 }
 
 // Pressure is how close the node is to refusing everyone, from 0 to 1.
-func (g *Gate) Pressure() float64 { return min(1, max(0, g.pressure(g.proven, time.Now()))) }
+func (g *Gate) Pressure() float64 { return min(1, max(0, g.pressure(g.proven, 1, time.Now()))) }
 
-func (g *Gate) pressure(l *lane, now time.Time) float64 {
+// pressure is for a sender against which that part of the new connections' lane counts.
+func (g *Gate) pressure(l *lane, part float64, now time.Time) float64 {
 	limit := l.limit
 	if l == g.proven {
 		limit = max(limit, capacityBytes*int64(g.shares.capacity()))
 	}
 	limit *= g.leader.room(now, g.queue.silence(now))
 	full := max(float64(l.held.Load())/float64(limit), l.queued())
-	load := g.proven.load.Load() + g.fresh.load.Load()
+	if l == g.fresh { // light senders may use as much room again
+		full = max(part*full, full-1)
+	}
+	load := g.proven.load.Load() + int64(part*float64(g.fresh.load.Load()))
 	if l == g.suspect { // little of theirs will reach the backlog, so it holds back nobody else
 		load += l.load.Load()
 	}
@@ -179,26 +185,31 @@ func (g *Gate) Checked() uint64 { return g.checked.Load() }
 func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 	r := &Request{
 		Answers: make([]job.Answer, len(transactions)), Done: make(chan struct{}),
-		source: g.sources.of(address), lane: g.fresh,
+		source: g.sources.of(address),
 	}
-	if r.source.suspect() {
-		r.lane = g.suspect
-	} else if r.source.proven() {
-		r.lane = g.proven
-	}
-	now, full := time.Now(), r.lane.refusal()
+	now := time.Now()
 	refusal := cmp.Or(g.node.Closed(), g.leader.refusal(now))
 	r.job.Arrived = now
 	if refusal != job.NoRefusal {
 		return r.refuse(refusal)
 	}
 	r.parse(transactions, g.node.Block())
-	r.apportion(g.shares.ration(r.source, g.pressure(r.lane, now), totalLoad(r.job.Txs)), full)
+	switch {
+	case r.source.suspect(r.job.Txs):
+		r.lane = g.suspect
+	case r.source.proven():
+		r.lane = g.proven
+	default:
+		r.lane, r.host = g.fresh, r.source.host
+	}
+	full, pressure := r.lane.refusal(), g.pressure(r.lane, g.fresh.hosts.part(r.source.host), now)
+	r.apportion(g.shares.ration(r.source, pressure, totalLoad(r.job.Txs)), full)
 	r.signers = make([]Signer, len(r.job.Txs))
 	g.node.Signers(r.job.Txs, r.signers)
 	r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
 	r.load = totalLoad(r.job.Txs)
 	r.lane.held.Add(r.weight)
+	r.lane.hosts.hold(r.host, r.weight)
 	r.lane.load.Add(r.load)
 	if len(r.job.Txs) == 0 || !r.lane.enqueue(r) {
 		r.sift(func(int) job.Verdict { return full })
@@ -293,6 +304,7 @@ func (r *Request) finish() {
 	}
 	r.LogID, r.job, r.places, r.signers = r.job.LogID, job.Job{}, nil, nil
 	r.lane.held.Add(-r.weight)
+	r.lane.hosts.hold(r.host, -r.weight)
 	r.lane.load.Add(-r.load)
 	close(r.Done)
 }

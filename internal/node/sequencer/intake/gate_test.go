@@ -79,7 +79,7 @@ func TestBadSignaturesAreKeptApart(t *testing.T) {
 	}
 	count(g.Admit("honest", signed(1, proofSignatures)), job.Accepted)
 	for address, want := range map[string]*lane{"forger": g.suspect, "honest": g.proven, "new": g.fresh} {
-		if r := g.Admit(address, signed(1, 1)); count(r, job.Accepted) != 1 || r.lane != want {
+		if r := g.Admit(address, signed(2, 1)); count(r, job.Accepted) != 1 || r.lane != want {
 			t.Errorf("%s got %v, or the wrong lane", address, r.Answers)
 		}
 	}

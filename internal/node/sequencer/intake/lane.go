@@ -32,7 +32,9 @@ type lane struct {
 	held      atomic.Int64 // the weight of the unanswered requests
 	unchecked atomic.Int64 // and of those that are still in the queue
 	load      atomic.Int64 // of the unanswered transactions
-	queue     chan *Request
+	hosts     hosts
+	waiting   atomic.Int64  // requests in hosts
+	ready     chan struct{} // has a token for each
 
 	turn   sync.Mutex    // held by the worker who is gathering a batch
 	due    time.Time     // when the next batch may start
@@ -41,7 +43,7 @@ type lane struct {
 
 func newLane(gate *Gate, prefix []byte, limit int64, workers int) *lane {
 	l := &lane{gate: gate, prefix: prefix, limit: limit, workers: workers,
-		queue: make(chan *Request, limit/requestWeight), passed: make(chan struct{})}
+		hosts: hosts{byName: map[string]*host{}}, ready: make(chan struct{}, 2*limit/requestWeight), passed: make(chan struct{})}
 	close(l.passed)
 	return l
 }
@@ -58,14 +60,20 @@ func (l *lane) refusal() job.Verdict {
 }
 
 func (l *lane) enqueue(r *Request) bool {
-	l.unchecked.Add(r.weight)
-	select {
-	case l.queue <- r:
-		return true
-	default:
-		l.unchecked.Add(-r.weight)
+	if l.waiting.Add(1) > int64(cap(l.ready)) {
+		l.waiting.Add(-1)
 		return false
 	}
+	l.unchecked.Add(r.weight)
+	l.hosts.push(r)
+	l.ready <- struct{}{}
+	return true
+}
+
+// dequeue is for one who has taken a token.
+func (l *lane) dequeue() *Request {
+	l.waiting.Add(-1)
+	return l.hosts.pop()
 }
 
 // work checks batches beside the other workers, and passes them on in the
@@ -97,8 +105,8 @@ func (l *lane) work(ctx context.Context) {
 
 func (l *lane) gather(ctx context.Context, batch []*Request) []*Request {
 	select {
-	case r := <-l.queue:
-		batch = append(batch, r)
+	case <-l.ready:
+		batch = append(batch, l.dequeue())
 	case <-ctx.Done():
 		return batch
 	}
@@ -107,8 +115,9 @@ func (l *lane) gather(ctx context.Context, batch []*Request) []*Request {
 		full = provenBatch
 	}
 	for paced := false; size < full; {
-		if len(l.queue) > 0 {
-			r := <-l.queue
+		if len(l.ready) > 0 {
+			<-l.ready
+			r := l.dequeue()
 			batch, size = append(batch, r), size+len(r.job.Txs)
 			continue
 		}
@@ -129,7 +138,7 @@ func (l *lane) check(checker *sig.Checker, batch []*Request) {
 		if r.job.Arrived.Before(tooOld) { // serving it late would make every later request late too
 			r.sift(func(int) job.Verdict { return l.refusal() })
 		}
-		if l != l.gate.suspect && r.source.suspect() { // it fell under suspicion while this request waited
+		if l != l.gate.suspect && r.source.suspect(r.job.Txs) { // it fell under suspicion while this request waited
 			r.sift(func(int) job.Verdict { return job.Throttled })
 		}
 	}
@@ -144,7 +153,11 @@ func (l *lane) check(checker *sig.Checker, batch []*Request) {
 		if r.forged == 0 {
 			continue
 		}
-		r.source.blame()
+		for i := range r.checked {
+			if r.Answers[r.places[i]].Verdict == job.BadSignature {
+				r.source.blame(r.job.Txs[i].Key)
+			}
+		}
 		r.sift(func(i int) job.Verdict {
 			if i >= r.checked {
 				return job.Throttled

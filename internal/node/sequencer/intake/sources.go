@@ -2,43 +2,61 @@ package intake
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
 
 const (
 	// proofSignatures accepted ones, with no bad one since, prove a connection. An attacker earns that in the
 	// slower lane, and can then spoil one batch, which about doubles what the batch costs.
 	proofSignatures = 64
-	// suspicion is how long a connection stays apart after a bad signature.
-	suspicion = 10 * time.Second
+	// suspicion is how long a key stays apart on a connection after a bad signature. A proxy's
+	// connection has other users, who are kept apart too only once over suspectKeys are.
+	suspicion, suspectKeys = 10 * time.Second, 8
 	// maxSources bounds each of the two generations of connections remembered.
 	maxSources = 1 << 16
 )
 
 // source is the record of one connection.
 type source struct {
+	host  string
 	salt  uint64       // tells its use of a key from others'
 	asked atomic.Int64 // the weight of its unanswered questions
 	good  atomic.Int64
-	bad   atomic.Pointer[time.Time]
 
 	mu    sync.Mutex
+	bad   []forgery // the last for each of a few keys, oldest first
 	holes holes
 	sweep *time.Timer // nil while there are no holes
 }
 
 func (s *source) proven() bool { return s.good.Load() >= proofSignatures }
 
-func (s *source) suspect() bool {
-	last := s.bad.Load()
-	return last != nil && time.Since(*last) < suspicion
+type forgery struct {
+	key uint64
+	at  time.Time
 }
 
-func (s *source) blame() {
+func (s *source) suspect(txs []job.Tx) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bad = slices.DeleteFunc(s.bad, func(f forgery) bool { return time.Since(f.at) >= suspicion })
+	return len(s.bad) > suspectKeys || slices.ContainsFunc(s.bad, func(f forgery) bool {
+		return slices.ContainsFunc(txs, func(tx job.Tx) bool { return tx.Key == f.key })
+	})
+}
+
+func (s *source) blame(key uint64) {
 	s.good.Store(0)
-	s.bad.Store(new(time.Now()))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bad = slices.DeleteFunc(s.bad, func(f forgery) bool { return f.key == key })
+	s.bad = append(s.bad[max(0, len(s.bad)-suspectKeys):], forgery{key, time.Now()})
 }
 
 // sources remembers the connections that were used lately, by remote address.
@@ -55,7 +73,7 @@ func (t *sources) of(address string) *source {
 		return s
 	}
 	if s = t.old[address]; s == nil {
-		s = &source{salt: rand.Uint64()}
+		s = &source{host: budget.ClientAt(address), salt: rand.Uint64()}
 	}
 	if t.recent == nil || len(t.recent) == maxSources {
 		t.old, t.recent = t.recent, map[string]*source{}

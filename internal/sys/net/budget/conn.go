@@ -45,13 +45,13 @@ func (l listener) Accept() (net.Conn, error) {
 	c := &conn{Conn: accepted, budget: l.budget, heard: time.Now(), calls: map[*call]struct{}{}, dropped: make(chan struct{})}
 	l.budget.mu.Lock()
 	defer l.budget.mu.Unlock()
-	l.budget.pools[Stranger].join(c, addressOf(accepted))
+	l.budget.pools[Stranger].join(c, ClientAt(accepted.RemoteAddr().String()))
 	return c, nil
 }
 
-// addressOf names a stranger. In IPv6, one subscriber has a whole /64.
-func addressOf(c net.Conn) string {
-	remote, _ := netip.ParseAddrPort(c.RemoteAddr().String())
+// ClientAt names the stranger at an IP address and port. In IPv6, one subscriber has a whole /64.
+func ClientAt(addressAndPort string) string {
+	remote, _ := netip.ParseAddrPort(addressAndPort)
 	if address := remote.Addr().Unmap(); address.Is6() {
 		return netip.PrefixFrom(address, 64).Masked().String()
 	}

@@ -25,7 +25,7 @@ type guest struct {
 
 // Enter adds a connection that has just been accepted.
 func (l *Lobby) Enter(conn net.Conn) {
-	if evicted := l.add(guest{conn, addressOf(conn)}); evicted != nil {
+	if evicted := l.add(guest{conn, ClientAt(conn.RemoteAddr().String())}); evicted != nil {
 		_ = evicted.Close() // it may have ended already
 	}
 }
