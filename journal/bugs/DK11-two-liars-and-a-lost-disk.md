@@ -1,16 +1,21 @@
 # DK11: two liars and a lost disk can fork a ledger of seven
-Status: open
+Status: partly fixed
 
-**How it shows.** Two validators are away with the last blocks, two have missed them, and two deny them. The seventh starts on an old or empty disk, and the five sign those heights again.
-One liar does the same to a devnet of four.
+**How it showed.** Two validators are away with the last blocks, two have missed them, and two deny them. The seventh starts on an old or empty disk, and the five sign those heights again.
 
 **Cause.** Two quorums of seven share three members. A lost disk is the third faulty one.
 
-**Why no rule closes it.** The starting node sees exactly what it would if its disk were sound, all that it hears were honest, and the two silent validators were the faulty ones. There it must vote, or two faulty validators could
-halt the ledger for good at any restart. [DK10](DK10-a-liar-and-two-lost-disks.md)'s rule waits in every case beyond that one.
+**Wrong guess.** That no rule could help, since the node sees just what it would if its disk were sound. That is untrue of an empty disk, and of one that lacks a vote of its own which a peer shows, in a reminder or in its last commit.
 
-Nor can waiting help once the liars hold the only copy of a block, because every honest validator that signed it has lost its disk.
+**Fix.** Such a disk is marked until the key next signs. Its node waits until the sound peers that it hears include an honest member of every quorum. Of seven that takes five, where four did.
 
-**Test.** `validator.TestTwoLiarsAndALostDiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold`, expected to fail.
+**Tests.** `validator.TestTwoLiarsAndALostDiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold`, `TestADiskThatLacksAVoteWhichAPeerHasWaitsAsAnEmptyOneDoes`.
 
-**What an operator can do.** Start a node on an old or empty disk only once the absent validators are back, or known to be lost.
+**Cost.** With two of seven down, a third that has lost its disk waits for one of them.
+
+**What remains.** A copy of a disk that is so recent that no honest peer which is up can show a later vote. That node must vote, or two silent validators could halt the ledger for good at any restart.
+`TestTwoLiarsAndARecentCopyOfADiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold` is expected to fail. Nor can waiting help if the lost votes reached only liars, who then hold the only commit.
+
+One liar does the same to a devnet of four. The rule was tried there, and one cut link then kept a new chain from ever starting.
+
+**What an operator can do.** While two validators are away, restore a third without its `data/consensus/`, which makes it wait.

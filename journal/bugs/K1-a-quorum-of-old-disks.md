@@ -18,6 +18,6 @@ No rule can avoid that: four current disks and four old ones look alike. Reports
 **Wrong guess.** At first the doubt ended only at the fence. Then one cut link between two validators kept a cluster from ever starting, which `TestRelayingCoversACutLink` does.
 A node that has heard everyone now vouches for the others.
 
-**What remains.** A node in doubt may have forgotten its lock at the one open height, so it counts as faulty there. Liars and nodes in doubt add up.
+A node in doubt could also have forgotten its lock at the open height, which is [LE1](LE1-a-lost-disk-forgot-its-lock.md).
 
 Second reading: the tests fail with the rule taken out, and pass under the race detector. With a liar among the five, two lost disks still forked, which is [DK10](DK10-a-liar-and-two-lost-disks.md). `status` could also let a restart in turn go on too soon, which is [DK12](DK12-status-hid-the-wait.md).

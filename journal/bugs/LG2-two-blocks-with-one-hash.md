@@ -11,7 +11,7 @@ Status: fixed
 `TestARestartInTheMiddleOfABlockLosesNoPart` and `TestALatePartDoesNotHoldUpItsLink` show that the gate does no harm.
 
 **Cost.** Each proposal is decoded and encoded once more. That took 119 ms for 29 MB of whole chunks on a busy machine; a block of references is some kilobytes.
-A consensus log that an earlier release left with a twin in it is not healed.
+For a log that an earlier release left with a twin in it, see [LE3](LE3-a-log-of-an-earlier-release-held-a-false-block.md).
 
 **A wrong turn.** Asking consensus for its state on a peer's goroutine would have stopped that peer's reports while a block's chunks were fetched. The gate gives up once the height is decided.
 

@@ -2,6 +2,8 @@ package validator_test
 
 import (
 	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,8 +15,8 @@ import (
 )
 
 // loseBlocksBesideLiars has a ledger make blocks that only its last nodes, the absent ones, still hold. The first
-// nodes start on empty disks. The rest are in no doubt, and know of no block: each has missed them all, or lies.
-func loseBlocksBesideLiars(t *testing.T, validators, emptied, absent int) {
+// nodes start on empty disks, or on old ones that have every vote the rest have seen. The rest are in no doubt, and know of no block: each has missed them all, or lies.
+func loseBlocksBesideLiars(t *testing.T, validators, emptied, absent int, old bool) {
 	w := newWorld(t, validators)
 	var deaf atomic.Int64
 	deaf.Store(math.MaxInt64)
@@ -38,11 +40,16 @@ func loseBlocksBesideLiars(t *testing.T, validators, emptied, absent int) {
 	for i := range validators {
 		w.eventually("a node votes", func() bool { return w.status(i).GetVoting() })
 	}
+	if old {
+		w.eventually("the first node has signed", w.hasSigned(0))
+	}
 	for i := range absent {
 		w.Stop(holder - i)
 	}
 	for i := range emptied {
-		w.Wipe(i)
+		if w.Stop(i); !old {
+			w.Wipe(i)
+		}
 	}
 	deaf.Store(math.MaxInt64)
 	for i := range emptied {
@@ -67,15 +74,20 @@ func loseBlocksBesideLiars(t *testing.T, validators, emptied, absent int) {
 
 func TestALiarAndTwoLostDisksOfFiveDoNotSignAgainWhatAnAbsentValidatorHolds(t *testing.T) {
 	t.Parallel()
-	loseBlocksBesideLiars(t, 5, 2, 1)
+	loseBlocksBesideLiars(t, 5, 2, 1, false)
+}
+
+func TestTwoLiarsAndALostDiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold(t *testing.T) {
+	t.Parallel()
+	loseBlocksBesideLiars(t, 7, 1, 2, false)
 }
 
 // The node that starts sees just what it would if its disk were sound and the two absent validators were the faulty ones.
-func TestTwoLiarsAndALostDiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold(t *testing.T) {
+func TestTwoLiarsAndARecentCopyOfADiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold(t *testing.T) {
 	t.Parallel()
 	// On a busy machine a node may vote before it has heard everyone. It then stays in doubt, and the ledger waits.
 	knownbug.Expect(t, knownbug.Bug{ID: "DK11", Symptom: "block 1 was signed again", Race: true}, func(t *testing.T) {
-		loseBlocksBesideLiars(t, 7, 1, 2)
+		loseBlocksBesideLiars(t, 7, 1, 2, true)
 	})
 }
 
@@ -98,4 +110,30 @@ func TestANodeThatVotesAndIsStillInDoubtSaysSo(t *testing.T) {
 		}
 		return s.GetVoting()
 	})
+}
+
+func TestADiskThatLacksAVoteWhichAPeerHasWaitsAsAnEmptyOneDoes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7)
+	w.StartAll()
+	w.advance(3)
+	w.eventually("the node has signed", w.hasSigned(0))
+	restore := w.copyDisk(0)
+	w.StartAll()
+	w.Stop(5)
+	w.Stop(6)
+	before := w.status(1).GetHeight()
+	w.eventually("blocks that needed its vote", func() bool { return w.status(1).GetHeight() > before+3 })
+	restore()
+	w.Restart(0)
+	w.awaitsAllOf(5, 0)
+	w.Restart(6)
+	w.eventually("the node votes", func() bool { return w.status(0).GetVoting() })
+}
+
+func (w *world) hasSigned(node int) func() bool {
+	return func() bool {
+		_, err := os.Stat(filepath.Join(w.Data(node), "consensus", "signed"))
+		return err == nil
+	}
 }

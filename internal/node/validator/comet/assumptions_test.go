@@ -164,7 +164,7 @@ func TestTheLogKeepsJustTheOpenHeight(t *testing.T) { // fault R2
 		height int64
 		want   []int64
 	}{{5, []int64{-5, 6, 6}}, {5, []int64{-5, 6, 6}}, {6, []int64{-6}}} { // the last is a crash before the mark
-		must(0, resetWAL(path, c.height, quiet))
+		must(0, resetWAL(path, c.height, nil, quiet))
 		if got := walHeights(t, path); !slices.Equal(got, c.want) || len(must(rotatedWALs(path))) != 0 {
 			t.Errorf("after a reset at %d the log has %v, want %v", c.height, got, c.want)
 		}

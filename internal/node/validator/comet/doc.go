@@ -9,8 +9,8 @@
 //	             (stragglers.go says who is late, and is waited for)
 //	curtain.go   keeps a minority from speeding that pace up, and date.go from setting the date
 //	rollcall.go  tells who is up, and how far the ledger is
-//	guard.go     keeps a key whose disk has forgotten from contradicting itself
-//	gate.go      keeps false blocks from consensus, and ration.go floods
+//	guard.go     keeps a key whose disk has forgotten from contradicting itself, and lock.go from leaving its lock
+//	gate.go      keeps false blocks from consensus, poison.go from its log, and ration.go floods
 //	settle.go    brings a commit that a faulty validator has hidden together with its block
 //	relay.go     lets a proposer send its block once to each peer
 //	lull.go      keeps gossip from spending the processor between blocks
@@ -45,4 +45,5 @@
 //  19. It uses a log that it finds in that field: TestTheConsensusLogDeletesNothingByItself.
 //  20. It reads nothing of a block until it has the last part, and keeps the others over a restart: TestNoOrderOfPartsGetsATwinIn.
 //  21. It counts a validator's second precommit once a peer has claimed a quorum for it: TestAValidatorThatPrecommitsTwiceHaltsNothing.
+//  22. It counts a prevote of its own that differs from the one it asked for: TestALiarAndTwoLostDisksSignNoSecondBlockAtTheOpenHeight.
 package comet

@@ -97,9 +97,6 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 		return nil, err
 	}
 	e.signer.observer = cfg.Signed
-	if err := resetWAL(wal, e.store.Height(), cfg.Log); err != nil {
-		return nil, err
-	}
 	log := logger{life: ctx, log: spare(cfg.Log), fail: cfg.Fail, diskFailed: cfg.DiskFailed}
 	reactor, err := e.newConsensus(ctx, wal, log)
 	if err != nil {
@@ -119,6 +116,10 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	ticker := newTicker(consensus.NewTimeoutTicker(), e.schedule.deadline)
 	e.consensus.SetTimeoutTicker(ticker)
 	e.screen(reactor, ticker.round)
+	height := e.store.Height()
+	if err := resetWAL(wal, height, func(parts [][]byte) error { return e.gate.check(parts, height+1) }, cfg.Log); err != nil {
+		return nil, err
+	}
 	reactors := Reactors{
 		Consensus: e.relay,
 		Side:      newSideReactor(g, cfg.Side, min(e.timing.beat, e.timing.Block/8), func() p2p.ID { return e.schedule.next(e.store.Height() + 1) }),
@@ -164,6 +165,7 @@ func (e *Engine) newConsensus(ctx context.Context, wal string, log logger) (*con
 	e.consensus = consensus.NewState(e.timing.consensusConfig(wal), state, e.executor, e.store, noPool, evidence)
 	e.consensus.SetLogger(log)
 	e.consensus.SetPrivValidator(e.signer)
+	e.signer.locks = e
 
 	// Consensus tells its reactor of new steps only if it has a bus. Nobody subscribes.
 	bus := types.NewEventBus()
@@ -290,9 +292,17 @@ type Standing struct {
 func (e *Engine) Standing(height int64) Standing {
 	peers, all := e.rollCall.count(height), len(e.Genesis.Validators)
 	s := Standing{Heard: peers.heard + 1, Voting: e.signer.signsAt(height), InDoubt: e.signer.inDoubtAt(height)}
-	if !s.Voting && s.Heard < all && leansOnDoubt(peers.answered, peers.inDoubt, e.Genesis.Quorum()) {
-		s.AwaitsAll = fmt.Sprintf("%d of the %d validators heard have just started, so their disks may be old or empty, "+
-			"and the others may hold later blocks; start all %d, each with its own disk if that survives", peers.inDoubt, s.Heard, all)
+	var cause string
+	switch quorum := e.Genesis.Quorum(); {
+	case s.Voting || s.Heard >= all:
+		return s
+	case leansOnDoubt(peers.answered, peers.inDoubt, quorum):
+		cause = fmt.Sprintf("%d of the %d validators heard have just started, so their disks may be old or empty", peers.inDoubt, s.Heard)
+	case s.Heard >= quorum && e.signer.forgot() && leansOnLiars(peers.answered, peers.inDoubt, quorum, all):
+		cause = fmt.Sprintf("this node's disk is old or empty, the %d validators heard are too few to make up for that", s.Heard)
+	default:
+		return s
 	}
+	s.AwaitsAll = fmt.Sprintf("%s, and the others may hold later blocks; start all %d, each with its own disk if that survives", cause, all)
 	return s
 }

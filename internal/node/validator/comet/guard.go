@@ -19,8 +19,8 @@ const rollCallGrace = 2 * time.Second
 //
 // If the ledger cannot move without it, the node votes below the fence too, but
 // only at the tip, and only after the last vote that its disk or any peer
-// remembers. It can then contradict itself only if its disk is old and its last
-// votes reached none but validators that are now away.
+// remembers, and under the lock that they remember. It can then contradict itself only if its
+// disk is old and its last votes reached none but validators that are now away.
 //
 // All of that needs two quorums to share a member that has forgotten nothing, and does not lie. A node
 // is in doubt from its start until it has passed its fence, and counts no other such node towards its
@@ -28,10 +28,13 @@ const rollCallGrace = 2 * time.Second
 // nothing without word from every one. That includes a chain's first block, since lost disks look like
 // a new chain. A node that has had that word, and has reached the tip, is in doubt no longer.
 //
-// No rule can ask for more: faulty validators could then halt the ledger at any restart, by keeping silent.
+// No rule can ask more of a disk that may be sound: faulty validators could then halt the ledger at any restart,
+// by keeping silent. But a disk that is empty, or lacks a vote that a peer shows, is known to have forgotten.
+// That node waits until those it hears include an honest member of every quorum, not counting itself.
 type guard struct {
 	peers, quorum int
 	overdue       time.Duration
+	forgot        bool // this node's disk is known to be old or empty
 
 	quorumSince time.Time
 	settled     bool
@@ -61,7 +64,15 @@ const (
 
 // mayBeLost reports whether a validator that has not answered may hold blocks, where nobody else does.
 func (g *guard) mayBeLost(s survey) bool {
-	return !g.settled && s.answered < g.peers && leansOnDoubt(s.answered, s.inDoubt, g.quorum)
+	return !g.settled && s.answered < g.peers &&
+		(leansOnDoubt(s.answered, s.inDoubt, g.quorum) || g.forgot && leansOnLiars(s.answered, s.inDoubt, g.quorum, g.peers+1))
+}
+
+// leansOnLiars reports whether a quorum that had this node in it may share only faulty members with the sound peers that answered.
+// A devnet of under five is not held to that, or one cut link would keep it from ever starting.
+func leansOnLiars(answered, inDoubt, quorum, validators int) bool {
+	sound := answered - max(inDoubt-1, 0)
+	return validators >= 5 && sound+quorum-validators <= (validators-1)/3
 }
 
 // leansOnDoubt reports whether a node in doubt has no quorum without other such nodes. inDoubt counts it too.

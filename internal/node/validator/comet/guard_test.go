@@ -195,3 +195,18 @@ func TestAClosedSignerLeavesItsFileAlone(t *testing.T) {
 		t.Errorf("a reminder after the stop gave %v, and the file has %+v", err, stored.Position)
 	}
 }
+
+func TestADiskThatIsKnownToHaveForgottenNeedsAnHonestMemberOfEveryQuorum(t *testing.T) {
+	for _, c := range []struct {
+		validators, quorum, answered, inDoubt int
+		waits                                 bool
+	}{
+		{7, 5, 4, 1, true}, {7, 5, 5, 1, false}, {7, 5, 5, 2, true}, {7, 5, 6, 7, false},
+		{6, 5, 4, 1, false}, {5, 4, 3, 1, false}, {4, 3, 2, 1, false}, {1, 1, 0, 1, false},
+	} {
+		g := guard{peers: c.validators - 1, quorum: c.quorum, forgot: true}
+		if got := g.mayBeLost(survey{answered: c.answered, inDoubt: c.inDoubt}); got != c.waits {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}

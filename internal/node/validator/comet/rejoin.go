@@ -39,9 +39,10 @@ func (e *Engine) rejoin(ctx context.Context) error {
 
 func (e *Engine) askGuard(g *guard) error {
 	p := e.App.Progress()
-	// The tip is read last, so that it covers every report that was counted.
+	// The tip and the signer are read last, so that they cover every report that was counted.
 	peers := e.rollCall.count(p.Height + 1)
 	tip := e.rollCall.knownTip()
+	g.forgot = e.signer.forgot()
 	from, round, doubt := p.Height+1, peers.round, int64(0)
 	switch g.decide(survey{
 		now: time.Now(), height: p.Height, tip: tip, idle: time.Since(p.At),

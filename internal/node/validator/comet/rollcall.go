@@ -56,6 +56,7 @@ type memory struct {
 	Height int64
 	Round  int32
 	Vote   []byte // that validator's latest, if any
+	Lock   []byte `json:",omitempty"` // its latest precommit for a block, if any
 }
 
 // rollCall is the reactor that exchanges reports. From them a node learns whether
@@ -171,8 +172,16 @@ func (r *rollCall) remember(peer p2p.ID) *memory {
 		}
 		for round := state.Round + 1; round >= 0; round-- {
 			for _, votes := range []*types.VoteSet{state.Votes.Precommits(round), state.Votes.Prevotes(round)} {
-				if vote := votes.GetByIndex(int32(index)); vote != nil {
-					m.Vote = signed.Marshal(vote.ToProto())
+				vote := votes.GetByIndex(int32(index))
+				if vote == nil {
+					continue
+				}
+				encoded := signed.Marshal(vote.ToProto())
+				if m.Vote == nil {
+					m.Vote = encoded
+				}
+				if isLock(vote.ToProto()) {
+					m.Lock = encoded
 					return m
 				}
 			}
@@ -191,11 +200,9 @@ func (r *rollCall) Receive(e p2p.Envelope) {
 		r.Switch.StopPeerForError(e.Src, fmt.Errorf("bad report: %w", err))
 		return
 	}
-	if theirs.Memory != nil && r.namesThisNode(theirs.Memory.Vote) {
-		if err := r.signer.remind(theirs.Memory.Vote); err != nil {
-			r.fail(err)
-			return
-		}
+	if err := r.remind(theirs); err != nil {
+		r.fail(err)
+		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -206,6 +213,24 @@ func (r *rollCall) Receive(e p2p.Envelope) {
 			l.memory = theirs.Memory
 		}
 	}
+}
+
+// remind shows the signer each vote of its key that a report holds.
+func (r *rollCall) remind(theirs report) (err error) {
+	if theirs.Memory == nil {
+		return nil
+	}
+	votes := [][]byte{theirs.Memory.Vote, theirs.Memory.Lock}
+	index, _ := r.validators.Set().GetByAddress(r.signer.key.PubKey().Address())
+	if commit, err := signed.DecodeCommit(theirs.Commit); err == nil && int(index) < len(commit.Signatures) {
+		votes = append(votes, signed.Marshal(commit.GetVote(index).ToProto()))
+	}
+	for _, vote := range votes {
+		if err == nil && r.namesThisNode(vote) {
+			err = r.signer.remind(vote)
+		}
+	}
+	return err
 }
 
 // namesThisNode checks the fields of a vote that its signature does not cover.

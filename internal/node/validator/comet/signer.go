@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -51,6 +52,10 @@ func (p position) after(q position) bool {
 type lastSigned struct {
 	Position position
 	Vote     []byte // if that was a vote: a tendermint.types.Vote
+	// Lock is the last precommit for a block. See [signer.bound].
+	Lock []byte `json:",omitempty"`
+	// Forgot says that this disk is known to have lost something, and that the key has not signed since.
+	Forgot bool `json:",omitempty"`
 }
 
 // signer holds the validator's key. It records a position on disk before it
@@ -63,6 +68,7 @@ type signer struct {
 	from      atomic.Int64                              // the lowest height at which it signs
 	// fence is the last height of which the disk may have forgotten something.
 	fence atomic.Int64
+	locks locks
 
 	mu     sync.Mutex
 	last   lastSigned
@@ -80,6 +86,7 @@ func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, err
 	s.fence.Store(math.MaxInt64)
 	content, err := signerFormat.ReadBytes(path)
 	if errors.Is(err, os.ErrNotExist) {
+		s.last.Forgot = true
 		return s, nil
 	} else if err != nil {
 		return nil, err
@@ -101,6 +108,12 @@ func (s *signer) signsAt(height int64) bool { return height >= s.from.Load() }
 
 func (s *signer) inDoubtAt(height int64) bool { return height <= s.fence.Load() }
 
+func (s *signer) forgot() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last.Forgot
+}
+
 func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
 
 func (s *signer) SignProposal(_ string, proposal *cmtproto.Proposal) error {
@@ -110,7 +123,7 @@ func (s *signer) SignProposal(_ string, proposal *cmtproto.Proposal) error {
 	if !s.signsAt(at.Height) || !at.after(s.last.Position) || !at.after(s.mayHaveProposed) {
 		return errWithheld
 	}
-	if err := s.spend(lastSigned{Position: at}); err != nil {
+	if err := s.spend(lastSigned{Position: at, Lock: s.last.Lock}); err != nil {
 		return err
 	}
 	var err error
@@ -122,6 +135,9 @@ func (s *signer) SignVote(_ string, vote *cmtproto.Vote) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.signsAt(vote.Height) {
+		if lock := s.bound(vote); lock != nil && !s.locks.released(lock, vote.Round) {
+			return s.prevoteFor(lock, *vote)
+		}
 		return s.signVote(vote)
 	}
 	if len(s.withheld) > 0 && (s.withheld[0].Height != vote.Height || s.withheld[0].Round != vote.Round) {
@@ -140,7 +156,7 @@ func (s *signer) signVote(vote *cmtproto.Vote) error {
 	if done.Signature, err = s.key.Sign(types.VoteSignBytes(s.chainName, vote)); err != nil {
 		return err
 	}
-	if err := s.spend(lastSigned{Position: votePosition(vote), Vote: signed.Marshal(&done)}); err != nil {
+	if err := s.spend(lastSigned{Position: votePosition(vote), Vote: signed.Marshal(&done), Lock: s.lockAfter(&done)}); err != nil {
 		return err
 	}
 	vote.Signature = done.Signature
@@ -183,10 +199,14 @@ func (s *signer) remind(encoded []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !votePosition(&vote).after(s.last.Position) {
+	known := s.last
+	known.Lock = s.lockAfter(&vote)
+	if at := votePosition(&vote); at.after(known.Position) {
+		known.Position, known.Vote, known.Forgot = at, encoded, true
+	} else if bytes.Equal(known.Lock, s.last.Lock) {
 		return nil
 	}
-	return s.record(lastSigned{Position: votePosition(&vote), Vote: encoded})
+	return s.record(known)
 }
 
 // allow lets the key sign from height on, but propose at that height only after
@@ -208,6 +228,9 @@ func (s *signer) allow(height int64, peersRound int32) ([]*types.Vote, error) {
 	for _, vote := range s.withheld {
 		if !s.signsAt(vote.Height) {
 			continue
+		}
+		if lock := s.bound(&vote); lock != nil {
+			vote.BlockID = lock.BlockID
 		}
 		if err := s.signVote(&vote); err == nil {
 			due = append(due, vote)

@@ -2,7 +2,6 @@ package comet
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -31,7 +30,7 @@ import (
 // never replay: a torn tail from an earlier height, and a crash between saving a
 // block and marking its end. Messages lost to damage make this an old disk,
 // which the guard allows for.
-func resetWAL(path string, height int64, log *slog.Logger) error {
+func resetWAL(path string, height int64, check func(parts [][]byte) error, log *slog.Logger) error {
 	rotated, err := rotatedWALs(path)
 	if err != nil {
 		return err
@@ -46,11 +45,13 @@ func resetWAL(path string, height int64, log *slog.Logger) error {
 	}
 	err = disk.Replace(path, 0o600, func(w io.Writer) error {
 		mark := &consensus.TimedWALMessage{Time: time.Now(), Msg: consensus.EndHeightMessage{Height: height}}
-		if err := consensus.NewWALEncoder(w).Encode(mark); err != nil {
-			return err
+		encoder := consensus.NewWALEncoder(w)
+		for _, message := range slices.Insert(withoutFalseBlocks(tail.kept, check), 0, mark) {
+			if err := encoder.Encode(message); err != nil {
+				return err
+			}
 		}
-		_, err := tail.kept.WriteTo(w)
-		return err
+		return nil
 	})
 	if err != nil {
 		return err
@@ -90,7 +91,7 @@ func closeWAL(wal consensus.WAL) {
 type walTail struct {
 	height  int64
 	keeping bool
-	kept    bytes.Buffer
+	kept    []*consensus.TimedWALMessage
 }
 
 func (t *walTail) scan(name string) error {
@@ -99,7 +100,7 @@ func (t *walTail) scan(name string) error {
 		return err
 	}
 	defer file.Close()
-	decoder, encoder := consensus.NewWALDecoder(bufio.NewReader(file)), consensus.NewWALEncoder(&t.kept)
+	decoder := consensus.NewWALDecoder(bufio.NewReader(file))
 	for {
 		message, err := decoder.Decode()
 		if errors.Is(err, io.EOF) {
@@ -111,12 +112,10 @@ func (t *walTail) scan(name string) error {
 		if mark, ok := message.Msg.(consensus.EndHeightMessage); ok {
 			t.keeping = mark.Height == t.height
 			if t.keeping {
-				t.kept.Reset()
+				t.kept = nil
 			}
 		} else if t.keeping {
-			if err := encoder.Encode(message); err != nil {
-				return err
-			}
+			t.kept = append(t.kept, message)
 		}
 	}
 }

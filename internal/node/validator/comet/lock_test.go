@@ -1,0 +1,125 @@
+package comet
+
+import (
+	"testing"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+)
+
+func (m *member) voteOf(by *member, kind cmtproto.SignedMsgType, round int32) *types.Vote {
+	votes := m.engine.consensus.GetRoundState().Votes
+	set := votes.Prevotes(round)
+	if kind == cmtproto.PrecommitType {
+		set = votes.Precommits(round)
+	}
+	if set == nil {
+		return nil
+	}
+	return set.GetByAddress(by.key.PubKey().Address())
+}
+
+// The liar holds a commit of its block, which it can show to any reader. Two of the three that signed it lose their disks, in turn.
+func TestALiarAndTwoLostDisksSignNoSecondBlockAtTheOpenHeight(t *testing.T) {
+	w := newCluster(t, 1)
+	own, unaware, lost, sound := plainly(w.liar.block()), w.honest[0], w.honest[1:3], w.honest[3]
+	signers := w.honest[1:]
+	for _, m := range signers {
+		m.holdRelay(patience)
+	}
+	w.liar.propose(own, signers...)
+	w.liar.vote(cmtproto.PrevoteType, 1, own.BlockID, signers...)
+	w.awaitEach(signers, "a precommit", func(m *member) bool { return sound.voteOf(m, cmtproto.PrecommitType, 0) != nil })
+
+	for _, m := range lost {
+		m.stop()
+		m.dir = t.TempDir()
+		m.start(nil)
+		w.await("its vote", func() bool { return w.liar.connect(m) != nil && m.engine.Standing(1).Voting })
+	}
+	w.liar.vote(cmtproto.PrecommitType, 1, types.BlockID{}, w.honest...)
+	var other types.BlockID
+	w.await("another block in round 1", func() bool {
+		if vote := unaware.voteOf(unaware, cmtproto.PrevoteType, 1); vote != nil {
+			other = vote.BlockID
+		}
+		return other.IsComplete()
+	})
+	require.NotEqual(t, own.Hash, other.Hash)
+	for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
+		for _, m := range w.honest {
+			w.liar.send(m, consensus.VoteChannel, &cmtcons.Vote{Vote: signVote(w.validators, w.liar.key, kind, 1, 1, other).ToProto()})
+		}
+	}
+	w.liar.leave()
+	for _, m := range w.honest {
+		m.holdRelay(0)
+	}
+	require.Equal(t, own.Hash, w.decided(1).Commit.BlockID.Hash, "a second block was signed")
+}
+
+// prevotes stands in for consensus. A quorum has prevoted for no block in round unlocking.
+type prevotes struct {
+	unlocking int32
+	cast      []*types.Vote
+}
+
+func (p *prevotes) released(lock *cmtproto.Vote, round int32) bool {
+	return lock.Round < p.unlocking && p.unlocking <= round
+}
+
+func (p *prevotes) castInstead(vote *types.Vote) { p.cast = append(p.cast, vote) }
+
+func TestARememberedLockOutlastsLaterVotesAndARestart(t *testing.T) {
+	before, s := newSigner(t), newSigner(t)
+	must(before.allow(1, noRound))
+	lock, later := voteAt(position{5, 0, 2}), voteAt(position{5, 1, 2})
+	hash := make([]byte, 32)
+	lock.BlockID = cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}
+	must(0, before.SignVote("chain", lock))
+	must(0, before.SignVote("chain", later))
+	must(0, s.remind(signed.Marshal(later)))
+	must(0, s.remind(signed.Marshal(lock)))
+
+	s = must(openSigner(s.path, testKey, "chain"))
+	require.True(t, s.forgot(), "a restart made the disk pass for a whole one")
+	others := &prevotes{unlocking: 3}
+	s.locks = others
+	require.ErrorIs(t, s.try(position{5, 2, 1}), errWithheld)
+	due := must(s.allow(5, 2))
+	require.Equal(t, lock.BlockID, due[len(due)-1].BlockID.ToProto(), "the prevote that was withheld")
+	require.False(t, s.forgot())
+	require.NoError(t, s.try(position{5, 3, 1}), "a quorum has unlocked it")
+	others.unlocking = 0
+	require.ErrorIs(t, s.try(position{5, 4, 1}), errWithheld)
+	require.Equal(t, lock.BlockID, others.cast[0].BlockID.ToProto())
+	require.NoError(t, others.cast[0].Verify("chain", testKey.PubKey()))
+	require.NoError(t, s.try(position{6, 0, 1}))
+}
+
+func TestOnlyALaterQuorumForSomethingElseReleasesALock(t *testing.T) {
+	g, keys := testGenesis(5)
+	v, e := signed.NewValidators(g), &Engine{consensus: new(consensus.State)}
+	hash := make([]byte, 32)
+	block := types.BlockID{Hash: hash, PartSetHeader: types.PartSetHeader{Total: 1, Hash: hash}}
+	e.consensus.Votes = cstypes.NewHeightVoteSet(v.ChainName, 1, v.Set())
+	e.consensus.Votes.SetRound(5)
+	for round, cast := range []struct {
+		votes int
+		id    types.BlockID
+	}{{votes: 4}, {4, block}, {4, block}, {votes: 3}, {votes: 4}} {
+		for _, key := range keys[:cast.votes] {
+			must(e.consensus.Votes.AddVote(signVote(v, key, cmtproto.PrevoteType, 1, int32(round), cast.id), "", false))
+		}
+	}
+	lock := signVote(v, keys[0], cmtproto.PrecommitType, 1, 1, block).ToProto()
+	for round := range int32(7) {
+		require.Equal(t, round >= 4, e.released(lock, round), "round %d", round)
+	}
+}
