@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -50,6 +51,9 @@ func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Clie
 	c, pinned := &Client{Validators: NewValidators(g)}, call.Pin(http, g.ID())
 	for _, address := range addresses {
 		url := call.URL(address)
+		if slices.ContainsFunc(c.nodes, func(n node) bool { return n.url == url }) {
+			continue // or a liar that is listed twice would agree with itself
+		}
 		c.nodes = append(c.nodes, node{
 			url:    url,
 			signed: apiconnect.NewLedgerServiceClient(http, url, call.Bounded(MaxAnswerBytes)),
