@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,7 +25,7 @@ const (
 	// fetchingBytes bounds the chunks that are fetched side by side. It counts bytes and not chunks,
 	// or a node that took its time over each of a block's 300 could hold a reader up for long.
 	fetchingBytes = 24 << 20
-	// ChunkTimeout bounds the passage of one chunk.
+	// ChunkTimeout bounds the upload of a chunk, and the first try at its download.
 	ChunkTimeout = 30 * time.Second
 )
 
@@ -91,31 +92,42 @@ func (c *Client) postFor(ctx context.Context, n *node, path string, body io.Read
 
 // ChunkFrom fetches a chunk from one node, and checks it.
 func (c *Client) ChunkFrom(ctx context.Context, node int, of ledger.Summary) (*ledger.Data, error) {
-	return c.chunkFrom(ctx, c.nodes[node], of)
+	return c.chunkFrom(ctx, c.nodes[node], of, c.chunkTimeout)
 }
 
-func (c *Client) chunkFrom(ctx context.Context, n *node, of ledger.Summary) (*ledger.Data, error) {
-	ctx, cancel := context.WithTimeout(ctx, ChunkTimeout)
+func (c *Client) chunkFrom(ctx context.Context, n *node, of ledger.Summary, timeout time.Duration) (*ledger.Data, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errThinLink)
 	defer cancel()
 	response, err := c.openData(ctx, fmt.Sprintf("%s/v1/chunks/%d/%s", n.url, of.Number, of.Hash))
-	if err != nil {
+	if errors.Is(err, errThinLink) {
+		return nil, context.DeadlineExceeded // more time is only for an answer that has begun
+	} else if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	frames, err := readAll(response, of.Bytes)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return of.Open(frames)
 }
 
 // Chunk fetches a chunk from whichever node has it, and fails once each has.
-// Meanwhile it keeps asking those that were busy or out of reach, since the one that is left may hang on purpose.
+// If one ran out of time as it was sending, all get twice as long, or a thin link would never bring the chunk.
 func (c *Client) Chunk(ctx context.Context, of ledger.Summary) (*ledger.Data, error) {
 	if err := c.fetching.Acquire(ctx, int64(of.Bytes)); err != nil {
 		return nil, err
 	}
 	defer c.fetching.Release(int64(of.Bytes))
+	for timeout := c.chunkTimeout; ; timeout *= 2 {
+		if d, err := c.tryChunk(ctx, of, timeout); !errors.Is(err, errThinLink) || ctx.Err() != nil {
+			return d, err
+		}
+	}
+}
+
+// tryChunk asks each node. Meanwhile it keeps asking those that were busy or out of reach, since the one that is left may hang on purpose.
+func (c *Client) tryChunk(ctx context.Context, of ledger.Summary, timeout time.Duration) (*ledger.Data, error) {
 	// Patience doubles with each download in progress, since it may be our own link that is slow.
 	patience := max(c.genesis.BlockTime()/4, minPatience)
 	began := time.Now()
@@ -125,11 +137,11 @@ func (c *Client) Chunk(ctx context.Context, of ledger.Summary) (*ledger.Data, er
 	defer stop()
 	var retried atomic.Pointer[ledger.Data]
 	d, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (*ledger.Data, error) {
-		d, err := c.chunkFrom(ctx, n, of)
+		d, err := c.chunkFrom(ctx, n, of, timeout)
 		go func(err error) {
 			for mayPass(err) && clock.Sleep(ctx, patience) {
 				var d *ledger.Data
-				if d, err = c.chunkFrom(ctx, n, of); err == nil {
+				if d, err = c.chunkFrom(ctx, n, of, timeout); err == nil {
 					retried.Store(d)
 					stop()
 				}

@@ -62,8 +62,8 @@ type Client struct {
 	atHand     atomic.Pointer[func(ledger.Summary) *ledger.Data]
 	lastData   atomic.Pointer[time.Time]
 
-	// blockTimeout bounds the first try at a block.
-	blockTimeout time.Duration
+	// blockTimeout bounds the first try at a block, and chunkTimeout that at a chunk.
+	blockTimeout, chunkTimeout time.Duration
 
 	// life ends the sends that outlast a call to Submit.
 	life context.Context
@@ -81,7 +81,7 @@ type node struct {
 // It does no I/O.
 func New(g *genesis.Genesis, addresses []string) (*Client, error) {
 	c := &Client{genesis: g, validators: signed.NewValidators(g), http: call.NewClient(), inBlocks: newHeld()}
-	c.fetching, c.blockTimeout = semaphore.NewWeighted(fetchingBytes), pollTimeout
+	c.fetching, c.blockTimeout, c.chunkTimeout = semaphore.NewWeighted(fetchingBytes), pollTimeout, ChunkTimeout
 	c.identity.Transport, c.http.Transport = c.http.Transport.(*http.Transport), &c.identity
 	var err error
 	if c.Client, err = light.New(g, c.http, addresses); err != nil {

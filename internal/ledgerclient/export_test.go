@@ -12,3 +12,11 @@ func (c *Client) SetBlockTimeout(timeout time.Duration) { c.blockTimeout = timeo
 func (c *Client) Gather(ctx context.Context, labels []ledger.Label, atHand func(ledger.Summary) *ledger.Data) ([]*ledger.Data, error) {
 	return c.gather(ctx, labels, atHand)
 }
+
+func (c *Client) SetChunkTimeout(timeout time.Duration) { c.chunkTimeout = timeout }
+
+var CheckpointLimits = checkpointLimits
+
+func (c *Client) AskFirst(node int) {
+	c.ranking.replace(c.ranking.order(time.Now())[0], node, time.Now())
+}

@@ -109,8 +109,8 @@ func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
 	}
 }
 
-// errThinLink means that more downloads ran out of time than faulty nodes can explain. With no more time, the block would never come.
-var errThinLink = errors.New("the block did not arrive in time")
+// errThinLink means that downloads ran out of time as they were arriving. With no more time, they might never come.
+var errThinLink = errors.New("the download did not arrive in time")
 
 // tryBlock asks each node at most once.
 func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Duration) (Block, error) {
@@ -163,7 +163,7 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 		}
 		return ReadBlock(c.validators, response.Body, response.ContentLength, height)
 	})
-	if err != nil && int(cutShort.Load()) >= min(len(c.nodes), c.faulty()+1) {
+	if err != nil && int(cutShort.Load()) >= min(len(c.nodes), c.faulty()+1) { // more than faulty nodes can explain
 		return Block{}, errThinLink
 	} else if err != nil {
 		return Block{}, c.orPruned(err, height, int(gone.Load()))

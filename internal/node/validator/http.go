@@ -21,8 +21,6 @@ import (
 
 const (
 	maxRequestBytes = 8 << 20
-	// A client has writeTimeout to take a block.
-	writeTimeout = 30 * time.Second
 	// pieceBytes of a block or file are sent at a time, so a slow reader is charged for no more.
 	pieceBytes = 64 << 10
 	// maxOpenFiles bounds the downloads of each standing that are read from the disk.
@@ -129,8 +127,8 @@ func (n *node) send(w http.ResponseWriter, size int, content io.Reader) {
 }
 
 // beginDownload states a length. A reader that gets less asks again.
+// It has no deadline, or a thin link would never bring it. A reader that stalls runs out of [budget.ReaderPatience].
 func beginDownload(w http.ResponseWriter, size int) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout)) // both protocols have deadlines
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.Itoa(size))
 }
