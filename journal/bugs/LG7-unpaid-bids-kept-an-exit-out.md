@@ -9,8 +9,10 @@ Status: fixed
 **Fix.** A backing now drops the bids that it unfunds. That alone leaves a race, since the backings can come just before the block. So transactions of up to 16 KiB, which any single forced one fits, are bounded only by their count, and larger ones cannot push them out.
 The same trick now needs over 1,000 new bonds in each block, each locked for a window. Refusing the backing instead was rejected: a verifier's own stuck payment could then keep it out of a window.
 
-**Test.** `ledger.TestBidsThatAreNeverPaidKeepNoExitOut`.
+Larger ones could still lose that race. So once a pool has turned one away for want of room, a backing no longer voids its signer's large bids. The backing sits out one block, in which they are paid or outbid, and they are dropped after it.
 
-**Cost.** A pool may hold 32 MiB more. An inbox transaction that packs over 16 KiB of items can still lose that race, and must then be sent as smaller ones.
+**Tests.** `ledger.TestBidsThatAreNeverPaidKeepNoExitOut`, `TestBidsThatKeptALargeTransactionOutCannotBeVoided`.
+
+**Cost.** A pool may hold 32 MiB more. In a crowded pool, a new stake waits one block if its own key has offered the same money in a transaction of over 16 KiB.
 
 Second reading: the first limit, 4 KiB, still let one transaction of 256 operations be kept out. The test now has that case. Only pools changed, so blocks replay as before.

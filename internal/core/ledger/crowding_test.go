@@ -78,6 +78,40 @@ func TestBidsThatAreNeverPaidKeepNoExitOut(t *testing.T) {
 	})
 }
 
+// The backings come after the large transaction has been refused, and before it can be sent again.
+func TestBidsThatKeptALargeTransactionOutCannotBeVoided(t *testing.T) {
+	raise := func(w *world, keys []ed25519.PrivateKey) {
+		for _, key := range keys {
+			small := w.forced(0, 1)
+			small.Tip = w.genesis.Game.MinBond - 999
+			_ = w.offer(w.sign(key, small)) // it is refused if the bid must stay
+		}
+	}
+	for name, steps := range map[string][]func(*world, []ed25519.PrivateKey){
+		"by a backing":             {(*world).lockBids},
+		"once they are made small": {raise, (*world).lockBids},
+		"by a raise that fails":    {(*world).lockBids, raise},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, keys := bidders(t, func(*world) {})
+			large, ops := w.forced(0, 1), slices.Repeat([]frame.Op{{Kind: frame.Withdraw, Amount: 1}}, frame.MaxOps)
+			for TxOverhead+len(large.appendTo(nil)) <= smallPaying {
+				large.Forced = append(large.Forced, frame.Sign(alice, w.id, frame.DomainForced, 1, 0, ops))
+			}
+			raw := w.sign(alice, large)
+			require.ErrorIs(t, w.offer(raw), ErrPoolFull)
+			for _, step := range steps {
+				step(w, keys)
+			}
+			before := w.burned
+			w.block()
+			require.Greater(t, w.burned-before, w.genesis.Game.MinBond/2, "the block was bought for nothing")
+			require.Len(t, w.block(raw).Inbox, len(large.Forced))
+			require.Zero(t, w.pool.Len()[GameLane], "a backing waited for more than a block")
+		})
+	}
+}
+
 func TestShiftedPayoutsCannotCrowdOutLaterOnes(t *testing.T) {
 	const withdrawals = 20 * MaxPayoutCells
 	w, store := newWorld(t, func(g *genesis.Genesis) { g.Opening.Totals[teu] = withdrawals }), outbox(slices.Repeat([]uint64{1}, withdrawals)...)

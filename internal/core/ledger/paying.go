@@ -34,6 +34,14 @@ type payingQueue struct {
 	waiting []*Tx // by arrival
 	bytes   int   // of the large ones
 	money   spending
+	crowded bool // since the last block, a large one has been refused or dropped for want of room
+	// bulky are the signers that have had a large one here since then. The new stakes of the
+	// overdrawn among them wait a block: see [payingQueue.dropUnfunded].
+	bulky, overdrawn map[game.Key]bool
+}
+
+func (p *Pool) newPayingQueue() payingQueue {
+	return payingQueue{s: p.s, money: p.s.newSpending(p.game.Reserved), bulky: map[game.Key]bool{}, overdrawn: map[game.Key]bool{}}
 }
 
 // smallPaying is the size of an inbox transaction with one forced transaction, at most, which is what clients send.
@@ -63,7 +71,7 @@ func (q *payingQueue) add(tx *Tx) error {
 	// A signer with one transaction waiting may raise its tip.
 	at := slices.IndexFunc(q.waiting, func(old *Tx) bool { return old.Signer == tx.Signer })
 	old := q.waiting[at]
-	if queued > 1 || tipOf(tx.Body) <= tipOf(old.Body) {
+	if queued > 1 || q.overdrawn[game.Key(tx.Signer)] || tipOf(tx.Body) <= tipOf(old.Body) {
 		return fmt.Errorf("%w: sequence number %d, and the next free one is %d", ErrConflict, sequence, next+queued)
 	}
 	q.drop(at)
@@ -89,6 +97,7 @@ func (q *payingQueue) admit(tx *Tx) error {
 	bulk := q.bulk(tx)
 	tooMany, tooLarge := func() bool { return len(q.waiting) >= count }, func() bool { return bulk > 0 && q.bytes+bulk > size }
 	cheaper, cheaperBytes := q.under(tx.price)
+	q.crowded = q.crowded || tooLarge()
 	if queued == MaxPooledPerSigner || tooMany() && (queued > 0 || cheaper == 0) || tooLarge() && (queued > 0 || cheaperBytes < q.bytes+bulk-size) {
 		return fmt.Errorf("%w, or with a higher tip", errPoolFull("ordinary transactions", len(q.waiting), q.bytes))
 	}
@@ -100,6 +109,9 @@ func (q *payingQueue) admit(tx *Tx) error {
 	}
 	if tooMany() {
 		q.dropCheapest(q.waiting)
+	}
+	if bulk > 0 {
+		q.bulky[game.Key(tx.Signer)] = true
 	}
 	q.waiting, q.bytes = append(q.waiting, tx), q.bytes+bulk
 	q.s.pooled.keep(tx)
@@ -121,10 +133,18 @@ func (q *payingQueue) dropCheapest(of []*Tx) {
 }
 
 // dropUnfunded removes a signer's latest transactions until its money covers the rest and its waiting backings.
+//
+// But large ones that may have kept another out are not voided so cheaply. They stay until the next
+// block, which may take them, and it is the backings that sit that block out.
 func (q *payingQueue) dropUnfunded(signer Address) {
 	h := bond(signer)
+	unfunded := func() bool { return q.money.spent[h]+q.money.locked(game.Key(signer)) > q.s.bank.balance(h) }
+	if q.crowded && q.bulky[game.Key(signer)] && q.money.used[signer] > 0 && unfunded() {
+		q.overdrawn[game.Key(signer)] = true
+		return
+	}
 	for at := len(q.waiting) - 1; at >= 0 && q.money.used[signer] > 0; at-- {
-		if q.waiting[at].Signer == signer && q.money.spent[h]+q.money.locked(game.Key(signer)) > q.s.bank.balance(h) {
+		if q.waiting[at].Signer == signer && unfunded() {
 			q.drop(at)
 		}
 	}

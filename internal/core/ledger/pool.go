@@ -30,7 +30,8 @@ type Pool struct {
 func NewPool(s *State) *Pool {
 	s.pooled = make(decoded)
 	p := &Pool{s: s, game: game.NewPool(), chunks: chunkQueue{s: s}, payouts: payoutQueue{s: s}}
-	p.paying = payingQueue{s: s, money: s.newSpending(p.game.Reserved)}
+	p.paying = p.newPayingQueue()
+	p.game.Defers = func(key game.Key) bool { return p.paying.overdrawn[key] }
 	return p
 }
 
@@ -91,7 +92,7 @@ func (p *Pool) Update() {
 	chunks, payouts, paying := p.chunks.waiting, p.payouts.waiting, p.paying.waiting
 	clear(p.s.pooled)
 	p.chunks, p.payouts = chunkQueue{s: p.s}, payoutQueue{s: p.s}
-	p.paying = payingQueue{s: p.s, money: p.s.newSpending(p.game.Reserved)}
+	p.paying = p.newPayingQueue()
 	orders := p.orders()
 	p.decree, p.rotate = nil, nil
 	for _, waiting := range [][]*Tx{chunks, payouts, paying, orders} {

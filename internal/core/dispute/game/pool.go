@@ -27,6 +27,9 @@ type Signed struct {
 // call takes the State between blocks, and Update must follow each block. It is
 // not safe for concurrent use.
 type Pool struct {
+	// Defers, if set, names the keys whose backings lock no money in the next block.
+	Defers func(Key) bool
+
 	moves     map[DuelID]*pooled
 	backings  []*pooled // in turn
 	byStake   map[stakeName]*pooled
@@ -226,6 +229,9 @@ func (p *Pool) Build(s *State, env Env, slots, size int) []Signed {
 	take := func(from []*pooled, limit int) (rest []*pooled) {
 		for ; len(from) > 0 && len(lane) < limit; from = from[1:] {
 			e := from[0]
+			if e.locks > 0 && p.Defers != nil && p.Defers(e.Signer) {
+				continue
+			}
 			if len(e.Raw) > size {
 				slots = len(lane)
 				return nil
