@@ -4,8 +4,8 @@ Status: fixed
 
 - **Showed:** `pay c.csv --new March`, and then `--new march`, paid every row twice and exited with 0.
 - **Cause:** the name goes into the rows' references, but only references from the file were looked up in other spellings.
-- **Fix:** a name goes into references in one spelling: lower case, with no leading zeros in its numbers. `pay` asks about other punctuation, and `--rest` then pays, as the question says. The name `pay`, which runs with no name go by, is refused.
+- **Fix:** a name goes into references in one spelling: its letters in lower case and its numbers with no leading zeros, whatever punctuation stood between them. A name that this could confuse with another, such as `A+`, is refused. So is `pay`, which runs with no name go by.
 - **Also:** `--new` stopped at a row that equalled a plain transfer, and advised putting back the reference `""`. It now pays it, as the user said.
-- **Failed attempt:** looking up a few spellings of the name. A second reading found that it missed `March Payroll` retyped as `march payroll`, and `2027-02` as `2027-2`. Those paid again with `--rest`, and long or non-ASCII names with no question.
+- **Failed attempt:** looking up a few spellings of the name. A second reading found that it missed `March Payroll` retyped as `march payroll`, and `2027-02` as `2027-2`. Those paid again with `--rest`, and long or non-ASCII names with no question. Folding only case and zeros left the same true of `2027/02`.
 - **Test:** `payrun.TestARunsNameTypedAnotherWayPaysNobodyAgain`.
-- **Cost:** statements show `May-02` as `may-2`, and `1.05` and `1.5` name one run. As with references, other punctuation is noticed only in what the statement shows as text, which is up to 36 ASCII characters.
+- **Cost:** statements show `May 02 Payroll` as `may-2-payroll`, and `1.05` and `1/5` name one run.

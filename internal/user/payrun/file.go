@@ -12,6 +12,8 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/amount"
 	"github.com/tidewell/quayside/internal/user/outfile"
@@ -106,12 +108,29 @@ type invoice struct {
 // unnamed stands in references for the name of a run that has none.
 const unnamed = "pay"
 
-var leadingZeros = regexp.MustCompile(`(^|\D)0+(\d)`)
+var (
+	// A name has only what its one spelling can tell apart: "A+" and "A-" would pass for each other.
+	nameForm      = regexp.MustCompile(`^([\pL\pM\d]+([\pP ]+[\pL\pM\d]+)*)?$`)
+	nameParts     = regexp.MustCompile(`\d+|[\pL\pM]([\pP ]*[\pL\pM])*`)
+	insignificant = regexp.MustCompile(`[\pP ]|^0+(\d)`)
+)
 
-// runName is the one spelling of a run's name that goes into references: lower case, with no leading zeros.
-func runName(typed string) string {
-	lower := strings.ToLower(strings.ToUpper(Clean(typed))) // by way of capitals, since Σ has two small forms
-	return leadingZeros.ReplaceAllString(lower, "$1$2")
+// runName is the one spelling of a run's name that goes into references: its letters in lower case
+// and its numbers with no leading zeros, with a hyphen on each inner side of a number.
+func runName(typed string) (string, error) {
+	lower := strings.ToLower(strings.ToUpper(norm.NFKC.String(Clean(typed)))) // by way of capitals, since Σ has two small forms
+	if !nameForm.MatchString(lower) {
+		return "", fmt.Errorf("a run's name has letters and the digits 0 to 9, with spaces or punctuation only between them; %q does not", typed)
+	}
+	parts := nameParts.FindAllString(lower, -1)
+	for i, part := range parts {
+		parts[i] = insignificant.ReplaceAllString(part, "$1")
+	}
+	name := strings.Join(parts, "-")
+	if name == unnamed {
+		return "", fmt.Errorf("%q is what runs with no name go by; choose another name", typed)
+	}
+	return name, nil
 }
 
 // usualRowBytes sizes the tables of a file before it is read.
@@ -120,14 +139,15 @@ const usualRowBytes = 24
 // Read reads the file at path. Mark is its decimal mark, or 0 if the user has not stated one.
 // Name, if not empty, sets its rows that have no reference apart from equal ones of other runs.
 func Read(path string, mark amount.Mark, assets []genesis.Asset, name string) (*File, error) {
-	if runName(name) == unnamed {
-		return nil, fmt.Errorf("%q is what runs with no name go by; choose another name", name)
+	name, err := runName(name)
+	if err != nil {
+		return nil, err
 	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Path: path, name: runName(name), assets: amount.Of(assets), payers: map[uint64]int{}}
+	f := &File{Path: path, name: name, assets: amount.Of(assets), payers: map[uint64]int{}}
 	f.version.Name, f.version.Modified = info.Name(), info.ModTime().UnixNano()
 	rows := min(info.Size()/usualRowBytes, 1<<20)
 	f.Rows = make([]Row, 0, rows)

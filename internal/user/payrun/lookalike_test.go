@@ -27,6 +27,8 @@ func TestARunsNameTypedAnotherWayPaysNobodyAgain(t *testing.T) {
 		"März": 0, "märz": 0, "MÄRZ": 0, "7": 1, "April": 2,
 		"march 2027 office payroll": 0, "märz löhne": 0, "march payroll": 0, "ΜΆΡΤΙΟΣ": 0,
 		"2027-2": 0, "2027-002": 0, "2027-20": 2, "227-02": 2, "70": 2, "0": 2,
+		"2027/02": 0, "2027 – 2": 0, "２０２７.０２": 0, "march_2027, office-payroll": 0, "March2027OfficePayroll": 0, "März/Löhne": 0,
+		"202-72": 2, "2027-2-0": 2, "March Payroll 2": 2,
 	} {
 		f, err := readNamed(t, rows, name)
 		require.NoError(t, err)
@@ -42,6 +44,10 @@ func TestARunsNameTypedAnotherWayPaysNobodyAgain(t *testing.T) {
 		require.ErrorIs(t, f.checkLookalikes(f.rows((*Row).unpaid), statement, 1), want, name)
 	}
 
+	for _, name := range []string{"A+", "A-", "-1", "March.", "$", "1 < 2"} {
+		_, err := readNamed(t, rows, name)
+		require.ErrorContains(t, err, "only between them", "it could pass for another")
+	}
 	_, err := readNamed(t, rows, "Pay")
 	require.ErrorContains(t, err, "another name", "its rows would pass for those of a run with no name")
 }
