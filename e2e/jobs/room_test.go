@@ -33,3 +33,18 @@ func TestAFullRoomOfReferencesPaysNobodyTwice(t *testing.T) {
 	w.run(t, 0, "statement --account 3 --out statement.csv", "adds up") // with the references' fees
 	w.wantPaidOnce(t, since, owed)
 }
+
+func TestCommandsSayWhatAReferenceCosts(t *testing.T) {
+	t.Parallel()
+	const room = 32
+	w := chainWith(t, 1, 1000, func(o *devnet.Options) { o.Verifiers, o.Genesis.ReferenceRoom = 1, room })
+	text := heading
+	for row := range room / 2 {
+		text += fmt.Sprintf("%d,1,USD,INV-%d\n", firstPayee+row, row)
+	}
+	w.write(t, "free.csv", text)
+	require.NotContains(t, w.run(t, 0, "pay --key 3.key free.csv"), "now costs")
+	w.run(t, 0, "transfer --key 3.key --to 100 1 USD --reference INV-100", "now costs 0.01 USD more")
+	w.payFile(t, 0, "dear.csv", heading+"101,1,USD,INV-101\n", "now costs 0.02 USD more")
+	w.wantBalance(t, 3, riches-(room/2+2)*100-1-2)
+}

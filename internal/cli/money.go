@@ -185,12 +185,22 @@ func (t transferCmd) checkSpelling(ctx context.Context, out *Output, c *client.C
 	}
 	key.release()
 	earlier, err := payrun.PaidAs(ctx, c, key.entry.Account, p, *t.Reference)
-	if err != nil || earlier == "" {
+	if err != nil {
 		return err
+	} else if earlier == "" {
+		return tellReferenceFee(ctx, out, c)
 	}
 	return usage(fmt.Errorf("nothing was sent, because %s was already paid to account %d under %q. "+
 		"If this is a further payment, give it a reference that differs in more than case, punctuation or zeros",
 		c.FormatAmount(p.Asset, p.Amount), p.Account, earlier))
+}
+
+func tellReferenceFee(ctx context.Context, out *Output, c *client.Client) error {
+	rules, err := c.References(ctx, 0, nil)
+	if fee := rules.GetFee(); fee > 0 {
+		out.Progress("Room for references is short, so each payment under one now costs %s more.", c.FormatAmount(genesis.BondAsset, fee))
+	}
+	return err
 }
 
 type sendCmd struct {

@@ -51,6 +51,9 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 			return exitError{fmt.Errorf("no payment was sent, because %w:\n%w", payrun.ErrRefused, err), exitUsage}
 		}
 		describeFile(out, c, file)
+		if err := tellReferenceFee(ctx, out, c); err != nil {
+			return err
+		}
 		key, err := p.hold(ctx, out, c)
 		if err != nil {
 			return err
