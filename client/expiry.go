@@ -21,7 +21,7 @@ const byDefault = 0
 // newsPerLife is how often in an order's life the ledger's height must be learnt anew.
 const newsPerLife = 8
 
-// ErrOldRules means that the chain's rules have no references or expiry until they are upgraded. Nothing was sent.
+// ErrOldRules means that the chain's rules have no references, expiry or spare keys until they are upgraded. Nothing was sent.
 var ErrOldRules = errors.New("this chain's rules have no references or expiry until they are upgraded")
 
 // standing is what a verifier said of the chain. Expiry guards against the
@@ -58,7 +58,7 @@ func (c *Client) expires(ops []Op, asked uint64) bool {
 }
 
 func needsNewRules(ops []Op, asked uint64) bool {
-	return asked != byDefault && asked != Forever || slices.ContainsFunc(ops, func(op Op) bool { return !op.Reference.IsZero() })
+	return asked != byDefault && asked != Forever || slices.ContainsFunc(ops, func(op Op) bool { return !op.Reference.IsZero() || op.MaxFee != 0 })
 }
 
 // lastBlock returns what to sign: 0 for none. An order lives from a height that the ledger

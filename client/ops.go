@@ -85,6 +85,14 @@ func AddKey(public Address, tradeOnly bool) Op {
 	return Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: tradeOnly}
 }
 
+// AddKeyFor is [AddKey] for a fee of up to maxFee units of asset 0: see [Client.KeyFee].
+// AddKey pays only the usual fee, and answers "state_full" once a full key table has raised it.
+func AddKeyFor(public Address, tradeOnly bool, maxFee uint64) Op {
+	op := AddKey(public, tradeOnly)
+	op.MaxFee = maxFee
+	return op
+}
+
 // RevokeKey ends the rights of the account's key at this index of the key table.
 func RevokeKey(index uint64) Op { return Op{Kind: frame.RevokeKey, Key: index} }
 

@@ -31,6 +31,9 @@ func TestASpareKeyCostsNoMoreThanItsUserAgreedTo(t *testing.T) {
 	require.Equal(t, 2*usual, must(w.KeyFee(w.ctx))(t))
 	w.wantBalance(t, maker, riches-lot*usual)
 
+	unpriced := must(filler.Send(w.ctx, client.AddKey(client.AddressOf(keyOf(-2)), true)))(t)
+	require.Equal(t, "state_full", must(unpriced.Outcome(w.ctx))(t).Operations[0].Outcome)
+
 	w.run(t, 2, add, "now costs 2.00 USD, not 1.00 USD", "--max-fee")
 	w.run(t, 2, add+" --max-fee 1.99", "now costs 2.00 USD")
 	w.run(t, 0, add+" --max-fee 2", "now costs 2.00 USD")

@@ -76,13 +76,14 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 		if err == nil {
 			err = k.checkRights(ctx, c, public, account)
 		}
-		if err == nil {
-			err = k.checkFee(ctx, out, c)
-		}
 		if err != nil {
 			return err
 		}
-		tx, err := k.do(ctx, out, c, client.AddKey(public, !k.FullRights))
+		maxFee, err := k.agreeFee(ctx, out, c)
+		if err != nil {
+			return err
+		}
+		tx, err := k.do(ctx, out, c, client.AddKeyFor(public, !k.FullRights, maxFee))
 		if err == nil {
 			err = k.checkRights(ctx, c, public, account) // another command may have added it meanwhile
 		}
@@ -93,25 +94,26 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-// checkFee refuses a spare key that costs more than genesis lists, unless the user has agreed to that.
-func (k keyAddCmd) checkFee(ctx context.Context, out *Output, c *client.Client) error {
+// agreeFee refuses a spare key that costs more than genesis lists, unless the user has agreed to that.
+// It returns the highest fee to sign for, or 0 for the usual one.
+func (k keyAddCmd) agreeFee(ctx context.Context, out *Output, c *client.Client) (uint64, error) {
 	usual := c.Genesis().Fees.AddKey
 	_, agreed, err := c.ParseAmount(k.MaxFee + " " + c.Genesis().Assets[genesis.BondAsset].Symbol)
 	if err != nil {
-		return usage(err)
+		return 0, usage(err)
 	}
 	fee, err := c.KeyFee(ctx)
 	if err != nil {
-		return fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+		return 0, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
 	} else if fee <= usual {
-		return nil
+		return 0, nil
 	}
 	price := fmt.Sprintf("the key table is full, so a key now costs %s, not %s", c.FormatAmount(genesis.BondAsset, fee), c.FormatAmount(genesis.BondAsset, usual))
 	if fee > agreed {
-		return usage(fmt.Errorf("%s; agree to that with --max-fee", price))
+		return 0, usage(fmt.Errorf("%s; agree to that with --max-fee", price))
 	}
 	out.Progress("Note that %s.", price)
-	return nil
+	return agreed, nil
 }
 
 // checkRights refuses a key that works in the account with other rights. A second entry would not end those.

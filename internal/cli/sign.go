@@ -118,7 +118,7 @@ func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops
 	if err != nil {
 		return nil, err
 	}
-	out.Progress("The ledger has %s, and will post it within %v.", sent.ID, blocksTime(c, c.Genesis().Limits.InboxBlocks))
+	out.Progress("The ledger has %s, and will post it within %d blocks, or about %v.", sent.ID, c.Genesis().Limits.InboxBlocks, blocksTime(c, c.Genesis().Limits.InboxBlocks))
 	return sent.Outcome(ctx)
 }
 
@@ -184,6 +184,9 @@ func failure(c *client.Client, tx *api.Transaction) error {
 		return nil
 	}
 	remedy := remedies[failed.Outcome]
+	if failed.Kind == "add_key" && failed.Outcome == "state_full" {
+		remedy = "the key table is full, and has no spare key at that fee; if there are dearer ones, the same command will now name their price"
+	}
 	fees := c.Genesis().Fees
 	fee := map[string]uint64{"withdraw": fees.Withdrawal, "add_key": fees.AddKey}[failed.Kind]
 	if fee > 0 && strings.HasPrefix(failed.Outcome, "insufficient_") {

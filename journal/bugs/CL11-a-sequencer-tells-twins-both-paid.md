@@ -6,11 +6,14 @@ Status: partly fixed
 
 **Cause.** Their bytes were equal, so the chain could not tell them apart.
 
-**Fix.** With such a key, a transaction that never expires names a random last block past 2⁶². The two then have different ids, and a verifier tells the loser that it was not taken.
+**Fix.** With such a key, each transaction carries a random salt, which edition 1 allows and ignores. The two then have different ids, and a verifier tells the loser that it was not taken.
 
 **Tests.** "a sequencer cannot tell two programs without signAfresh that both have paid" in `sdk/typescript/test/scripted.test.ts`, and "so it is with a key that always gives the same signature" in `cluster.test.ts`.
 
-**Cost.** 10 bytes in each such transaction. Such a signer reads the rules from a verifier before its first, and on edition 0 every 7.5 s, so that it notices the upgrade.
+**Cost.** A new guest, and 9 bytes in each such transaction. Such a signer reads the rules from a verifier before its first, and on edition 0 every 7.5 s, so that it notices the upgrade.
 
-**What is left.** On edition 0, and where the transaction does expire, no field is free to hold randomness. The test "known bug CL11" shows both.
-Calling every such fate unknown would leave a hardware key with no way to confirm an order, even with a key of its own and honest sequencers. An added operation would change the outcomes that programs read.
+**Failed attempt.** A random last block, too far off to be reached, did nothing for a transaction that expires.
+
+**What is left.** Edition 0, as the test "known bug CL11" shows. There a body has one spelling and no free field, and a signature cannot be varied without the secret.
+So twins are the same bytes, and nothing on the chain can say whose they were.
+Calling every such fate unknown would leave a hardware key with no way to confirm an order, even with a key of its own and honest sequencers. An added operation that holds randomness always fails, so `tx`, feeds and the explorer would show a failure in every payment.

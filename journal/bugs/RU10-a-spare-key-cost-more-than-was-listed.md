@@ -1,17 +1,16 @@
 # RU10: a spare key cost more than the chain and the commands said
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** With a full key table, `GetChain` and `quayside markets` gave the usual fee, and `key add` paid up to 32,768 times that without a word.
 
-**Cause.** The fix for K7 made the price depend on the state, and clients knew only genesis.
+**Cause.** The fix for K7 made the price depend on the state. Clients knew only genesis, and a transaction named no price.
 
-**Fix.** `add_key_fee` in `GetChain` is the price now, and the Go client has `KeyFee`. `key add` refuses a price above the usual one
-unless `--max-fee` covers it. `markets`, which needs no verifier, says that short room costs more.
+**Fix.** `add_key` pays more than the usual fee only up to a highest fee that it names, and otherwise answers `state_full`, as a full table does under edition 0.
+`add_key_fee` in `GetChain` is the price now. The Go client has `KeyFee` and `AddKeyFor`, and TypeScript `keyFee` and `maxFee`. `key add` signs for `--max-fee` once the price has risen.
 
-**Test.** `TestASpareKeyCostsNoMoreThanItsUserAgreedTo` in `e2e/jobs`. Without the fix the command pays double and exits with 0.
+**Tests.** `exchange.TestAKeyCostsNoMoreThanWhenItWasSignedFor`, `machine.TestGuestNativeAndModelAgreeOnSaltsAndKeysFees` and `TestASpareKeyCostsNoMoreThanItsUserAgreedTo` in `e2e/jobs`.
 
-**Cost.** `key add` makes two more reads.
+**Cost.** A flag and a field in edition 1, and so a new guest. `key add` makes two more reads. A program must name a fee to get past the first lot of spare keys.
 
-**What is left.** A transaction names no price. If others use up the lot between the read and the block, it pays the next lot's.
-Closing that needs a new field in the operation, and so a new guest (`exchange.TestAKeyCostsNoMoreThanWhenItWasSignedFor`).
+**Failed attempt.** Reading the price first was not enough: others could use up the lot between the read and the block.

@@ -1,6 +1,7 @@
 package exchange_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -13,14 +14,38 @@ import (
 )
 
 func TestADepositOpensAnAccountForNoLessThanItsFee(t *testing.T) {
-	const symptom = "the key table can be filled at a discount"
+	const symptom, amount, opened = "the key table can be filled at a discount", 1000, 0
 	knownbug.Expect(t, knownbug.Bug{ID: "K7", Symptom: symptom}, func(t *testing.T) {
-		const amount, opened = 1000, 0
 		fees, setup := genesis.DefaultFees(), testSetup
 		setup.Fees.OpenAccount = fees.OpenAccount
 		x := openWith(t, setup)
 		require.Equal(t, []exchange.Outcome{exchange.OK}, x.deposit(frame.DepositItem{Account: frame.NewAccount, PublicKey: goodKey(), Amount: amount}))
-		require.GreaterOrEqual(t, fees.Ledger+fees.InboxItem+amount-x.Balance(opened, usd).Available, fees.OpenAccount, symptom)
+		// Many deposits can share the fee of one ledger transaction.
+		require.GreaterOrEqual(t, fees.InboxItem+amount-x.Balance(opened, usd).Available, fees.OpenAccount, symptom)
+	})
+}
+
+func TestBalancesOfFurtherAssetsHaveAPrice(t *testing.T) {
+	const symptom, payer, payee = "the state grew for nothing", 0, 1
+	knownbug.Expect(t, knownbug.Bug{ID: "K7", Symptom: symptom}, func(t *testing.T) {
+		setup, all := testSetup, make([]exchange.Holding, exchange.MaxAssets)
+		setup.Assets = exchange.MaxAssets
+		for asset := range all {
+			all[asset] = exchange.Holding{Asset: uint8(asset), Amount: funds}
+		}
+		x := openWith(t, setup, all, all[:3])
+		size := func() int {
+			var snapshot bytes.Buffer
+			require.NoError(t, x.host.State.WriteSnapshot(&snapshot))
+			return snapshot.Len()
+		}
+		before := size()
+		for _, held := range all[3:] {
+			x.do(payer, pay(payee, held.Asset, 1))
+		}
+		if grown := size() - before; grown > 0 {
+			require.Less(t, x.Balance(payer, usd).Total(), uint64(funds), "%s, by %d bytes", symptom, grown)
+		}
 	})
 }
 
@@ -47,19 +72,4 @@ func TestAStolenTradingKeyCannotEmptyItsAccount(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestAKeyCostsNoMoreThanWhenItWasSignedFor(t *testing.T) {
-	const symptom = "the price rose after it was read"
-	knownbug.Expect(t, knownbug.Bug{ID: "RU10", Symptom: symptom}, func(t *testing.T) {
-		const owner, other = 2, 1
-		x := fillKeys(t, exchange.Edition)
-		x.expect(exchange.OK, other, pay(owner, usd, 10*testFees.AddKey))
-		quoted, before := x.KeyFee(), x.Balance(owner, usd).Available
-		for range 2 {
-			x.expect(exchange.OK, other, slices.Repeat([]frame.Op{addKey(true)}, 128)...)
-		}
-		x.do(owner, addKey(false))
-		require.LessOrEqual(t, before-x.Balance(owner, usd).Available, quoted, symptom)
-	})
 }

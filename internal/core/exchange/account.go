@@ -42,9 +42,10 @@ func (x *exchange) keyFee() (fee uint64, room bool) {
 	return max(fee, 1) << (taken / lot), true
 }
 
-func (x *exchange) addKey(public *[32]byte, tradeOnly bool) Outcome {
+// addKey finds no room at a price above both the usual one and what the signer has agreed to.
+func (x *exchange) addKey(public *[32]byte, tradeOnly bool, agreed uint64) Outcome {
 	switch fee, room := x.keyFee(); {
-	case !room:
+	case !room || fee > max(x.params.fees.AddKey, agreed):
 		return StateFull
 	case !x.host.UsableKey(public):
 		return BadKey

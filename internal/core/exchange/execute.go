@@ -186,7 +186,7 @@ func (x *exchange) operation(op *frame.Op) Outcome {
 	case frame.OpenAccount:
 		return x.openAccount(&op.PublicKey)
 	case frame.AddKey:
-		return x.addKey(&op.PublicKey, op.TradeOnly)
+		return x.addKey(&op.PublicKey, op.TradeOnly, op.MaxFee)
 	default:
 		return x.revokeKey(op.Key)
 	}

@@ -1,6 +1,7 @@
 package exchange_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -118,15 +119,36 @@ func TestSpareKeysDoubleInPrice(t *testing.T) {
 	for doublings := range 16 {
 		before := x.Balance(1, usd).Available
 		for range 2 {
-			x.expect(exchange.OK, 1, slices.Repeat([]frame.Op{addKey(true)}, 128)...)
+			x.expect(exchange.OK, 1, slices.Repeat([]frame.Op{addKeyFor(math.MaxUint64)}, 128)...)
 		}
 		require.Equal(t, 256*testFees.AddKey<<doublings, before-x.Balance(1, usd).Available)
 		x.expect(exchange.StateFull, 1, openAccount())
 		if doublings == 0 {
-			x.expect(exchange.InsufficientFee, 2, addKey(false))
+			x.expect(exchange.InsufficientFee, 2, addKeyFor(math.MaxUint64))
 		}
 	}
-	x.expect(exchange.StateFull, 1, addKey(false))
+	x.expect(exchange.StateFull, 1, addKeyFor(math.MaxUint64))
+	x.audit()
+}
+
+func addKeyFor(maxFee uint64) frame.Op {
+	return frame.Op{Kind: frame.AddKey, PublicKey: goodKey(), MaxFee: maxFee}
+}
+
+func TestAKeyCostsNoMoreThanWhenItWasSignedFor(t *testing.T) {
+	const owner, other = 2, 1
+	x := fillKeys(t, exchange.Edition)
+	x.expect(exchange.OK, other, pay(owner, usd, 10*testFees.AddKey))
+	quoted, before := x.KeyFee(), x.Balance(owner, usd).Available
+	for range 2 {
+		x.expect(exchange.OK, other, slices.Repeat([]frame.Op{addKey(true)}, 128)...)
+	}
+	x.do(owner, addKey(false))
+	require.LessOrEqual(t, before-x.Balance(owner, usd).Available, quoted, "the price rose after it was read")
+
+	require.Equal(t, []exchange.Outcome{exchange.StateFull, exchange.OK, exchange.OK, exchange.OK, exchange.StateFull},
+		x.do(owner, addKeyFor(2*quoted-1), addKeyFor(2*quoted), addKeyFor(100*quoted), pay(owner, usd, 2*quoted), addKey(false)))
+	require.Equal(t, before-4*quoted, x.Balance(owner, usd).Available)
 	x.audit()
 }
 

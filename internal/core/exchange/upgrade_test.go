@@ -34,6 +34,8 @@ func TestEdition0CannotReadTheNewEncodings(t *testing.T) {
 		sequenced(100, unsigned(2, 0, pay(1, usd, 1)), unsigned(1, 0, invoice("INV-7", pay(2, usd, 1)))),
 		sequenced(100, expiring(3, 0, 9, pay(2, usd, 1))),
 		{Kind: frame.Forced, Bytes: expiring(3, 0, 9, pay(2, usd, 1))},
+		sequenced(100, unsigned(2, 1, addKeyFor(1))),
+		sequenced(100, slices.Insert(unsigned(2, 2, pay(1, usd, 1)), 2, []byte("\x8athe salt")...)),
 	}
 	before := x.host.State.Root()
 	for _, p := range frames {

@@ -17,6 +17,7 @@ const (
 	flawTrailing
 	flawReference
 	flawLastBlock
+	flawFee
 )
 
 // cursor decodes from the front of data. After a flaw it yields junk but never
@@ -95,7 +96,13 @@ func (c *cursor) uvarint32() uint32 {
 func (c *cursor) body(tx *Entry) {
 	tx.Start = c.at
 	tx.Key, tx.Sequence = c.uvarint(), c.uvarint()
-	tx.LastBlock = c.lastBlock()
+	if tx.LastBlock = 0; c.optional(tagLastBlock) {
+		tx.LastBlock = c.positive(flawLastBlock)
+	}
+	if c.optional(tagSalt) {
+		c.edition = 1
+		c.skip(saltSize)
+	}
 	tx.opsAt, tx.Ops, tx.Cancels, tx.CancelAlls = c.at, 0, 0, 0
 	var op Op
 	for more := true; more; tx.Ops++ {
@@ -115,16 +122,21 @@ func (c *cursor) body(tx *Entry) {
 	tx.End = c.at
 }
 
-// lastBlock decodes the last block that a transaction names, or returns 0 if it names none.
-func (c *cursor) lastBlock() uint64 {
-	if c.at >= len(c.data) || c.data[c.at] != tagLastBlock {
-		return 0
+// optional takes the next byte if it is this tag.
+func (c *cursor) optional(tag byte) bool {
+	if c.at >= len(c.data) || c.data[c.at] != tag {
+		return false
 	}
 	c.at++
+	return true
+}
+
+// positive decodes one of edition 1's numbers, which are left out where they would be 0.
+func (c *cursor) positive(ifZero flaw) uint64 {
 	c.edition = 1
-	last := c.uvarint()
-	if last == 0 {
-		c.fail(flawLastBlock)
+	value := c.uvarint()
+	if value == 0 {
+		c.fail(ifZero)
 	}
-	return last
+	return value
 }

@@ -1,7 +1,7 @@
 // Package frame is the format of posted data: operations, signed transactions,
 // and the frames that carry them to the base ledger.
 //
-//	body        = varint key index ‖ varint sequence ‖ [0x89 ‖ varint last block] ‖ 1 to 256 operations
+//	body        = varint key index ‖ varint sequence ‖ [0x89 ‖ varint last block] ‖ [0x8a ‖ 8 bytes of salt] ‖ 1 to 256 operations
 //	message     = domain ‖ chain id ‖ body               signed, and hashed for the id
 //	transaction = body ‖ R ‖ s                           what a client sends
 //	frame       = header ‖ (body ‖ R)* ‖ s               what the operator posts

@@ -30,6 +30,7 @@ func anyOp(t *rapid.T) frame.Op {
 		{Kind: frame.Withdraw, Asset: a, PublicKey: key, Amount: b},
 		{Kind: frame.OpenAccount, PublicKey: key},
 		{Kind: frame.AddKey, PublicKey: key, TradeOnly: a%2 == 1},
+		{Kind: frame.AddKey, PublicKey: key, TradeOnly: a%2 == 1, MaxFee: b},
 		{Kind: frame.RevokeKey, Key: b},
 	}).Draw(t, "op")
 }
@@ -44,6 +45,9 @@ func reencode(kind frame.Kind, data []byte) (txs [][]byte, ok bool) {
 			ops = append(ops, op)
 		}
 		body := frame.AppendExpiringBody(nil, tx.Key, tx.Sequence, tx.LastBlock, ops)
+		if head := len(frame.AppendExpiringBody(nil, tx.Key, tx.Sequence, tx.LastBlock, nil)); data[tx.Start+head] == 0x8a {
+			body = slices.Insert(body, head, data[tx.Start+head:][:9]...) // the salt
+		}
 		txs = append(txs, slices.Concat(body, tx.R(data)[:], frame.S(data)[:]))
 	}
 	return txs, r.Done()
@@ -85,14 +89,19 @@ func TestMalformedTransactionsNameTheirFlaw(t *testing.T) {
 		"07028901":                     "middle of a field",
 		"0702890189010400":             "unknown kind",
 		"0702840089010400":             "unknown kind",
+		"07028a01020304050607":         "middle of a field",
 		"07021100010100":               "printable ASCII",
 		"070211000101010a":             "printable ASCII",
 		"07021100010125" + strings.Repeat("61", 37): "printable ASCII",
-		"07022100010100": "middle of a field",
-		"070231000101":   "undefined flags",
-		"0702040000":     "bytes follow",
-		"0702" + strings.Repeat("8400", 256) + "0400": "more than 256",
-		strings.Repeat("00", frame.MaxTxSize):         "the limit is",
+		"07022100010100":                      "middle of a field",
+		"070231000101":                        "undefined flags",
+		"07028a0102030405060708" + "89010400": "unknown kind",
+		"07028a0102030405060708" + "8a01020304050607080400": "unknown kind",
+		"070227" + strings.Repeat("01", 32) + "00":          "highest fee is 0",
+		"070247" + strings.Repeat("01", 32):                 "undefined flags",
+		"0702040000":                                        "bytes follow",
+		"0702" + strings.Repeat("8400", 256) + "0400":       "more than 256",
+		strings.Repeat("00", frame.MaxTxSize):               "the limit is",
 	} {
 		data, err := hex.DecodeString(body)
 		require.NoError(t, err)
@@ -163,7 +172,8 @@ func TestBridgeEncodings(t *testing.T) {
 // Whatever decodes must encode back to the same bytes, and admission must
 // agree with replay on what is a transaction.
 func FuzzDecode(f *testing.F) { // fault V4
-	for _, v := range buildVectors().Transactions {
+	f.Add(append([]byte("\x07\x02\x89\x01\x8athe salt\x04\x00"), noSignature...))
+	for _, v := range slices.Concat(buildVectors().Transactions, buildVectors().Edition1) {
 		f.Add([]byte(v.Transaction))
 		f.Add(frame.AppendFrame(nil, [][]byte{v.Transaction, v.Transaction}, new([32]byte), 1))
 	}

@@ -13,7 +13,7 @@ const (
 	CancelAll   OpKind = 4 // Market, which may be AllMarkets
 	Withdraw    OpKind = 5 // Asset, PublicKey (the ledger address), Amount
 	OpenAccount OpKind = 6 // PublicKey
-	AddKey      OpKind = 7 // TradeOnly (in the tag); PublicKey
+	AddKey      OpKind = 7 // TradeOnly (in the tag); PublicKey, and MaxFee if it is not 0
 	RevokeKey   OpKind = 8 // Key
 )
 
@@ -56,6 +56,7 @@ type Op struct {
 	Account     uint64    // the receiver
 	Key         uint64    // an index in the key table
 	Amount      uint64    // in the asset's smallest unit
+	MaxFee      uint64    // what the added key may cost, if that is over the usual fee
 	Price       uint64    // in ticks
 	Lots        uint64
 	PublicKey   [32]byte
@@ -74,6 +75,15 @@ const (
 
 	// tagLastBlock may come before the first operation, with a varint. It is no operation itself.
 	tagLastBlock = tagMore | 9
+	// tagSalt may come next, with saltSize bytes that only make the transaction's id its own.
+	tagSalt  = tagMore | 10
+	saltSize = 8
+)
+
+// The flags of an AddKey.
+const (
+	tradingKey = 1
+	pricedKey  = 2
 )
 
 // invalidFlags is a value that no operation may carry. A side or time in force
@@ -91,8 +101,13 @@ func (op *Op) tag(more bool) byte {
 		flags = invalidFlags
 	case op.Kind == PlaceOrder:
 		flags = byte(op.TimeInForce)<<1 | byte(op.Side)
-	case op.Kind == AddKey && op.TradeOnly:
-		flags = 1
+	case op.Kind == AddKey:
+		if op.TradeOnly {
+			flags = tradingKey
+		}
+		if op.MaxFee != 0 {
+			flags |= pricedKey
+		}
 	}
 	tag := flags<<tagFlagsShift | byte(op.Kind)
 	if more {
@@ -120,6 +135,9 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 		dst = binary.AppendUvarint(dst, op.Amount)
 	case OpenAccount, AddKey:
 		dst = append(dst, op.PublicKey[:]...)
+		if op.Kind == AddKey && op.MaxFee != 0 {
+			dst = binary.AppendUvarint(dst, op.MaxFee)
+		}
 	case RevokeKey:
 		dst = binary.AppendUvarint(dst, op.Key)
 	}
@@ -154,8 +172,11 @@ func (c *cursor) op(op *Op) (more bool) {
 	case OpenAccount:
 		c.key(&op.PublicKey)
 	case AddKey:
-		maxFlags, op.TradeOnly = 1, flags == 1
+		maxFlags, op.TradeOnly = tradingKey|pricedKey, flags&tradingKey != 0
 		c.key(&op.PublicKey)
+		if op.MaxFee = 0; flags&pricedKey != 0 {
+			op.MaxFee = c.positive(flawFee)
+		}
 	case RevokeKey:
 		op.Key = c.uvarint()
 	default:

@@ -33,7 +33,8 @@ func (f flaw) String() string {
 		fmt.Sprintf("there are more than %d operations", MaxOps),
 		"bytes follow the last operation",
 		fmt.Sprintf("a readable reference is not 1 to %d bytes of printable ASCII", MaxReferenceText),
-		"the last block is 0")
+		"the last block is 0",
+		"a key's highest fee is 0")
 }
 
 func (c ChainID) String() string { return hex.EncodeToString(c[:]) }

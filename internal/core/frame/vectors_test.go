@@ -70,6 +70,9 @@ func describe(op frame.Op) map[string]any {
 	if !op.Reference.IsZero() {
 		fields["reference"] = op.Reference.String()
 	}
+	if op.MaxFee != 0 {
+		fields["maxFee"] = decimal(op.MaxFee)
+	}
 	fields["kind"] = op.Kind.String()
 	return fields
 }
@@ -135,6 +138,8 @@ func buildVectors() vectors {
 		invoice("a digest stands for itself", frame.NewReference("Fattura n° 5").String(), 0),
 		sign("an order that expires", sequenced, 7, 3, most, order(frame.Buy, frame.GoodTillCancelled)),
 		sign("a forced withdrawal that expires", frame.DomainForced, 7, 0, 1, withdraw),
+		sign("keys for up to a fee", sequenced, 7, 6, 0,
+			frame.Op{Kind: frame.AddKey, PublicKey: public, MaxFee: 200}, frame.Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: true, MaxFee: most}),
 	}
 
 	var txs [][]byte

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha512"
 	"encoding/binary"
 	"fmt"
@@ -196,6 +197,33 @@ func TestGuestNativeAndModelAgreeOnRareRules(t *testing.T) {
 		exchange.OK, exchange.InsufficientFee, exchange.OK, exchange.CutShort, exchange.NoSuchOrder, exchange.CutShort, exchange.OK,
 	}, slices.Compact(did.Outcomes))
 	require.EqualValues(t, 4, exchange.NewView(x.host.State).AccountCount())
+}
+
+func TestGuestNativeAndModelAgreeOnSaltsAndKeysFees(t *testing.T) {
+	const table, lot = 1 << 16, 256 // the smallest table that has spare keys
+	key := func(maxFee uint64) frame.Op {
+		return frame.Op{Kind: frame.AddKey, PublicKey: publicKey(0), MaxFee: maxFee}
+	}
+	for edition, want := range [][]exchange.Outcome{
+		{exchange.OK, exchange.StateFull}, {exchange.OK, exchange.StateFull, exchange.OK, exchange.StateFull},
+	} {
+		setup := setupOf(uint32(edition))
+		setup.Room.NewKeys = 1
+		x := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, table-1))
+		send := func(index uint64, salt string, ops ...frame.Op) {
+			body := slices.Insert(frame.AppendBody(nil, index, 0, ops), 2, []byte(salt)...)
+			signature := ed25519.Sign(seeded.PrivateKey(1, 0), frame.AppendMessage(nil, testChain, frame.DomainForced, body))
+			x.add(frame.Placed{Kind: frame.Forced, First: true, Height: uint64(edition), Bytes: append(body, signature...)}, true)
+		}
+		send(0, "", key(0))
+		send(1, "", slices.Repeat([]frame.Op{key(0)}, lot/2)...)
+		send(2, "", slices.Repeat([]frame.Op{key(0)}, lot/2)...)
+		send(3, "", key(0), key(2*setup.Fees.AddKey-1), key(2*setup.Fees.AddKey))
+		send(4, "\x8athe salt", key(0))
+		_, did := x.replay(t)
+		requireModelAgrees(t, setup, x)
+		require.Equal(t, want, slices.Compact(did.Outcomes))
+	}
 }
 
 func FuzzEditions(f *testing.F) {

@@ -28,6 +28,9 @@ export interface SignedTransaction {
 
 const CHAIN_ID_BYTES = 20;
 const LAST_BLOCK_TAG = 0x89;
+const SALT_TAG = 0x8a;
+const SALT_BYTES = 8;
+const MAX_FEE = 0x20;
 const TEXT_REFERENCE = 0x10;
 const DIGEST_REFERENCE = 0x20;
 const DIGEST_BYTES = 16;
@@ -148,11 +151,14 @@ function encodeOperation(op: Operation, follows: number): number[] {
       ];
     case "open_account":
       return [follows | 6, ...parseOwner(op.publicKey, "publicKey")];
-    case "add_key":
+    case "add_key": {
+      const maxFee = whole("maxFee", op.maxFee ?? 0);
       return [
-        follows | 7 | flag("tradeOnly", TRADE_ONLY_FLAGS, op.tradeOnly),
+        follows | 7 | flag("tradeOnly", TRADE_ONLY_FLAGS, op.tradeOnly) | (maxFee ? MAX_FEE : 0),
         ...parseOwner(op.publicKey, "publicKey"),
+        ...(maxFee ? varint("maxFee", maxFee) : []),
       ];
+    }
     case "revoke_key":
       return [follows | 8, ...varint("key", op.key)];
     default:
@@ -165,6 +171,11 @@ export function encodeOperations(operations: readonly Operation[]): number[] {
     throw new InputError(`a transaction has 1 to ${MAX_OPERATIONS} operations, not ${operations.length}`);
   }
   return operations.flatMap((op, i) => encodeOperation(op, i + 1 < operations.length ? ANOTHER_FOLLOWS : 0));
+}
+
+/** Puts randomness before the operations, so that no other program signs the same message. */
+export function salted(encodedOperations: number[]): number[] {
+  return [SALT_TAG, ...crypto.getRandomValues(new Uint8Array(SALT_BYTES)), ...encodedOperations];
 }
 
 /** Makes the messages that one key signs on one chain. */

@@ -8,12 +8,11 @@ type Asked = Whole | "never" | undefined;
 /** The share of an order's life that may have passed since the ledger's height was learnt. */
 const STALEST = 1 / 8;
 
-const DISTANT = 1n << 62n;
-
 const hasOrder = (operations: readonly Operation[]) => operations.some(({ kind }) => kind === "place_order");
 
 function needsNewRules(operations: readonly Operation[], asked: Asked): boolean {
-  return (asked ?? "never") !== "never" || operations.some((op) => op.kind === "transfer" && Boolean(op.reference));
+  const isNew = (op: Operation) => Boolean(op.kind === "transfer" ? op.reference : op.kind === "add_key" && op.maxFee);
+  return (asked ?? "never") !== "never" || operations.some(isNew);
 }
 
 /**
@@ -49,16 +48,9 @@ export class Expiry {
     return ages && performance.now() - this.#standing.learnt > STALEST * lifeMs;
   }
 
-  /**
-   * Returns what a transaction that never expires names, if its key repeats: a random block that no ledger will reach.
-   * Then no other program signs the same message. Otherwise it returns 0.
-   */
-  distantBlock(): bigint {
-    if (!this.repeats || !this.#standing.newRules) {
-      return 0n;
-    }
-    const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
-    return DISTANT + (random % DISTANT);
+  /** Whether transactions get a salt: the key needs one, and the rules can read it. */
+  get salts(): boolean {
+    return this.repeats && this.#standing.newRules;
   }
 
   /** Returns 0 for none. */

@@ -11,7 +11,7 @@ export interface SigningKey {
   sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
   /**
    * Returns a valid signature that no other call returns. With it, a signer can always tell its transaction from the
-   * same one of another program that has the key. Without it, that can rest on the sequencers' word, or be unknown.
+   * same one of another program that has the key. Without it, on old rules, that rests on the sequencers' word.
    */
   signAfresh?(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
 }

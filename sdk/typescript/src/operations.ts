@@ -29,7 +29,7 @@ export type Operation =
   | { kind: "cancel_all"; market: number }
   | { kind: "withdraw"; address: string; asset: number; amount: Whole }
   | { kind: "open_account"; publicKey: string }
-  | { kind: "add_key"; publicKey: string; tradeOnly: boolean }
+  | { kind: "add_key"; publicKey: string; tradeOnly: boolean; maxFee?: Whole }
   | { kind: "revoke_key"; key: Whole };
 
 export const MAX_OPERATIONS = 256;
@@ -75,9 +75,12 @@ export function openAccount(publicKey: string): Operation {
   return { kind: "open_account", publicKey };
 }
 
-/** Lets another key sign for the account, or only place and cancel its orders. */
-export function addKey(publicKey: string, { tradeOnly }: { tradeOnly: boolean }): Operation {
-  return { kind: "add_key", publicKey, tradeOnly };
+/**
+ * Lets another key sign for the account, or only place and cancel its orders. Once a full key table has raised the fee,
+ * the outcome is `state_full` unless `maxFee`, in units of asset 0, covers it: see `Reader.keyFee`.
+ */
+export function addKey(publicKey: string, { tradeOnly, maxFee }: { tradeOnly: boolean; maxFee?: Whole }): Operation {
+  return { kind: "add_key", publicKey, tradeOnly, ...(maxFee === undefined ? {} : { maxFee }) };
 }
 
 /** Ends the rights of the account's key at this index of the key table. */

@@ -90,7 +90,7 @@ export async function openSession(options: ReaderOptions): Promise<Session> {
  * whichever node answers. Batches and disputes keep that order among themselves, but may run ahead of the rest.
  */
 export class Reader {
-  /** What genesis fixes: the chain's id, fees and parameters. */
+  /** The chain's id, fees and parameters, as they were on connecting. {@link keyFee} has the price of a key now. */
   readonly chain: GetChainResponse;
   readonly catalog: Catalog;
   protected readonly life: Life;
@@ -134,6 +134,15 @@ export class Reader {
   /** One verifier's health and progress. It describes that node, so it can go back when another answers. */
   status(options?: CallOptions) {
     return this.#ask(options, this.#seen, (node, _, call) => node.getVerifierStatus({}, call));
+  }
+
+  /** What `addKey` costs now, in units of asset 0. Once the key table is full, it doubles with each lot of spare keys. */
+  async keyFee(options?: CallOptions): Promise<bigint> {
+    const { addKeyFee } = await this.#read(options, async (node, atLeast, call) => ({
+      ...(await node.getKey({ atLeast }, call)), // getChain does not say how fresh it is
+      addKeyFee: (await node.getChain({}, call)).addKeyFee,
+    }));
+    return addKeyFee;
   }
 
   /** An account's balances and newest keys. If `moreKeys` is set, give the first key's index as `keysBefore` for older ones. */

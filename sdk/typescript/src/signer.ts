@@ -1,6 +1,6 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
-import { encodeOperations, idOf, Messages, withSignature } from "./encoding.js";
+import { encodeOperations, idOf, Messages, salted, withSignature } from "./encoding.js";
 import { Expiry } from "./expiry.js";
 import { ClosedError, InputError, NotTakenError, OutcomeError } from "./errors.js";
 import type { Key, Transaction } from "./gen/quayside/v1/verifier_pb.js";
@@ -191,10 +191,10 @@ export class Signer {
 
   #admit(operations: number[], lastBlock: bigint, unwanted: () => Error | undefined): Sent {
     const sequence = this.#next++;
-    const distant = lastBlock === 0n ? this.#expiry.distantBlock() : 0n;
-    const message = this.#messages.at(sequence, operations, lastBlock || distant);
+    const { salts } = this.#expiry;
+    const message = this.#messages.at(sequence, salts ? salted(operations) : operations, lastBlock);
     const sent = new Tracker(idOf(message), this.key, sequence, this.#parts.reader, this.#parts.clientLife);
-    sent.unique = distant > 0n || this.#parts.key.signAfresh !== undefined;
+    sent.unique = salts || this.#parts.key.signAfresh !== undefined;
     this.#outbox.add(sent, this.#sign(message, sent), unwanted);
     return sent;
   }

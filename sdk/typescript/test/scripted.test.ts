@@ -6,7 +6,9 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError, createConnectRouter, type ServiceImpl } from "@connectrpc/connect";
 import { createFetchHandler } from "@connectrpc/connect/protocol";
 import {
+  addKey,
   Client,
+  generatePem,
   importKey,
   openAccount,
   placeOrder,
@@ -222,14 +224,24 @@ async function twinsToldFirst(t: TestContext, rulesEdition: number, options: Sen
 test("a sequencer cannot tell two programs without signAfresh that both have paid", async (t) => {
   assert.deepEqual(await twinsToldFirst(t, 1), ["paid", "NotTakenError"]);
   assert.deepEqual(await twinsToldFirst(t, 1, { lastBlock: "never" }), ["paid", "NotTakenError"]);
+  assert.deepEqual(await twinsToldFirst(t, 1, { lastBlock: 100 }), ["paid", "NotTakenError"]);
 });
 
-test("known bug CL11: it can, on old rules or under a last block that both name", async (t) => {
-  for (const ends of [await twinsToldFirst(t, 0), await twinsToldFirst(t, 1, { lastBlock: 100 })]) {
-    const right = () => assert.notEqual(ends[1], "paid");
-    assert.throws(right, { actual: "paid" }, "CL11 did not show: if it is fixed, make this an ordinary test");
-  }
+test("known bug CL11: it can, on old rules", async (t) => {
+  const ends = await twinsToldFirst(t, 0);
+  const right = () => assert.notEqual(ends[1], "paid");
+  assert.throws(right, { actual: "paid" }, "CL11 did not show: if it is fixed, make this an ordinary test");
   reportKnownBug(t, "CL11");
+});
+
+test("a key's fee is the one in force, and is not signed for on old rules", async (t) => {
+  const chain = { chainId: vectors.chain, blockTimeMs: 10n, addKeyFee: 100n };
+  const { client, signer, requests } = await scripted(t, { verifier: { getChain: () => chain, getKey: () => ({}) } });
+  chain.addKeyFee = 200n;
+  assert.equal(await client.keyFee(), 200n);
+  const { publicKey } = await importKey(await generatePem());
+  await assert.rejects(signer.send(addKey(publicKey, { tradeOnly: true, maxFee: 200 })), { name: "OldRulesError" });
+  assert.deepEqual(requests, []);
 });
 
 test("a mark of another log covers nothing, so what is overdue is sent again", async (t) => {

@@ -14,7 +14,7 @@ interface File {
   })[];
 }
 
-const WIDE = ["key", "sequence", "lastBlock", "account", "amount", "price", "lots"];
+const WIDE = ["key", "sequence", "lastBlock", "account", "amount", "price", "lots", "maxFee"];
 const PKCS8_HEAD = "302e020100300506032b657004220420";
 
 /** The signing vectors that the Go code is checked against too. */

@@ -26,10 +26,13 @@ const (
 	postOnlyFlag  = 0x40
 	textFlag      = 0x10
 	digestFlag    = 0x20
+	maxFeeFlag    = 0x20
 	lastBlockTag  = 0x89
+	saltTag       = 0x8a
 
 	maxText     = 36
 	digestBytes = 16
+	saltBytes   = 8
 
 	maxOps          = 256
 	maxFrameSigners = 256
@@ -44,7 +47,7 @@ type op struct {
 	kind, flags   byte
 	asset, market byte
 	target        uint64 // an account, a key or an order's id
-	amount        uint64 // of an asset, or of lots
+	amount        uint64 // of an asset, or of lots, or the most that a key may cost
 	price         uint64
 	key           [32]byte
 	reference     string
@@ -57,6 +60,7 @@ type Tx struct {
 	R             [32]byte
 	ops           []op
 	lastBlock     uint64
+	salted        bool
 }
 
 // Frame is a decoded sequenced or forced frame.
@@ -121,7 +125,11 @@ func (r *reader) op() (o op, more bool) {
 	case openAccount:
 		o.key = [32]byte(r.take(32))
 	case addKey:
-		o.key, allowed = [32]byte(r.take(32)), tradeOnlyFlag
+		o.key, allowed = [32]byte(r.take(32)), tradeOnlyFlag|maxFeeFlag
+		if o.flags&maxFeeFlag != 0 {
+			o.amount = r.varint()
+			r.bad = r.bad || o.amount == 0
+		}
 	case revokeKey:
 		o.target = r.varint()
 	default:
@@ -140,6 +148,9 @@ func (r *reader) tx() Tx {
 		r.take(1)
 		tx.lastBlock = r.varint()
 		r.bad = r.bad || tx.lastBlock == 0
+	}
+	if tx.salted = len(r.rest) > 0 && r.rest[0] == saltTag; tx.salted {
+		r.take(1 + saltBytes)
 	}
 	for more := true; more && !r.bad; {
 		var o op

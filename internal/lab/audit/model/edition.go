@@ -55,7 +55,7 @@ func (x *Exchange) Upgrade(data []byte) {
 // Reads reports whether the edition in force can read a frame. To an earlier one it is malformed.
 func (x *Exchange) Reads(f Frame) bool {
 	return x.terms.Edition >= 1 || !slices.ContainsFunc(f.Txs, func(tx Tx) bool {
-		return tx.lastBlock != 0 || slices.ContainsFunc(tx.ops, func(o op) bool { return o.reference != "" })
+		return tx.lastBlock != 0 || tx.salted || slices.ContainsFunc(tx.ops, func(o op) bool { return o.reference != "" || o.kind == addKey && o.amount != 0 })
 	})
 }
 

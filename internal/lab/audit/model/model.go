@@ -306,7 +306,7 @@ func (x *Exchange) register(payer uint64, o *op) string {
 		fee, spare = x.keyFee()
 	}
 	switch {
-	case !spare && !x.roomForKey():
+	case !spare && !x.roomForKey(), spare && !fits(fee <= x.terms.AddKeyFee || fee <= o.amount, &x.Crowded.Keys):
 		return outcomeFull
 	case !x.terms.UsableKey(&o.key):
 		return "bad_key"

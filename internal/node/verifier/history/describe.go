@@ -69,7 +69,7 @@ func describeDeposit(d *frame.DepositItem) *api.Operation {
 
 func describeOp(op *frame.Op) *api.Operation {
 	out := &api.Operation{
-		Kind: op.Kind.String(), Asset: uint32(op.Asset), Amount: op.Amount, To: op.Account,
+		Kind: op.Kind.String(), Asset: uint32(op.Asset), Amount: max(op.Amount, op.MaxFee), To: op.Account,
 		Market: uint32(op.Market), Price: op.Price, Lots: op.Lots, OrderId: op.OrderID, TradeOnly: op.TradeOnly, Key: op.Key,
 		Reference: op.Reference.String(),
 	}
