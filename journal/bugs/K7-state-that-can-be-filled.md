@@ -13,10 +13,16 @@ over 50 billion units at the default room and fee.
 
 **Cost.** A new guest image, and up to a sixteenth more keys. Past a full table `add_key` can cost more than the fee in genesis.
 
-**What is left.** A deposit opens an account for a fifth of `open_account`'s fee, so about 42 million units shut newcomers out
-(`TestADepositOpensAnAccountForNoLessThanItsFee`). Balances of further assets and ledger accounts have no room, and no genesis is refused for its worst state.
+**What is left.** Deposits that share a ledger transaction open accounts for a tenth of `open_account`'s fee, so about 21 million units shut newcomers out
+(`exchange.TestADepositOpensAnAccountForNoLessThanItsFee`). Balances of further assets are free (`exchange.TestBalancesOfFurtherAssetsHaveAPrice`).
+Ledger accounts have no cap (`ledger.TestTheSupplyCannotBuyMoreAccountsThanACheckpointHolds`, which measures 50 and extrapolates). No genesis is refused for its worst state.
+
+**Failed attempt.** An `inbox_item` fee equal to `open_account`'s closed the discount. But the ledger ranks by fee, so bulk senders then outbid a lone forced exit at the usual fee
+(`ledger.TestHeavyInboxTransactionsKeepNoUserOut`). That is worse than a table which fills for a tenth of the price, and it was undone. Charging only deposits that name a key would rank them above exits in the same way.
 
 **Rejected.** Reusing a revoked key's cell: frames that it signed must stay authentic, and verifiers check signatures a block ahead.
 One spare key for each account: a thief would use it up, and it could double the table.
+Taking the fee out of a deposit: it may be in another asset. A fee or a room for balances: a fill and a deposit make them too, and neither can be refused or charged.
+A cap on ledger accounts: whoever filled it would stop payouts to new addresses, which go in order.
 
 Second reading: the checker's `full-keys` fills a table and goes into the second lot, and its model agrees. Clients did not know the price, which is RU10.

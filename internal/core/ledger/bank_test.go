@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestASendMovesMoneyOnce(t *testing.T) {
@@ -30,6 +31,21 @@ func TestPayingOneselfCostsOnlyTheFee(t *testing.T) { // fault X1
 	w.block(w.sign(alice, &Send{Sequence: 1, To: addressOf(alice), Asset: teu, Amount: wealth}))
 	expect(t, "USD", w.Balance(addressOf(alice), usd), wealth-2*fee)
 	expect(t, "TEU", w.Balance(addressOf(alice), teu), wealth)
+}
+
+func TestTheSupplyCannotBuyMoreAccountsThanACheckpointHolds(t *testing.T) {
+	const symptom, fetched, sample = "no node could fetch the checkpoint", 1 << 30, 50 // the limit is ledgerclient's
+	knownbug.Expect(t, knownbug.Bug{ID: "K7", Symptom: symptom}, func(t *testing.T) {
+		w := newWorld(t)
+		before := len(w.Marshal())
+		for i, key := range newCrowd(sample).keys {
+			w.block(w.sign(alice, &Send{Sequence: uint64(i), To: addressOf(key), Amount: 1}))
+		}
+		size, price := uint64(len(w.Marshal())-before)/sample, (wealth-w.Balance(addressOf(alice), usd))/sample
+		if accounts := w.genesis.Assets[usd].Supply / price; accounts > fetched/size {
+			t.Fatalf("%s: the supply buys %d accounts, of %d bytes each", symptom, accounts, size)
+		}
+	})
 }
 
 func TestBadPaymentsAreRefusedByName(t *testing.T) {
