@@ -22,6 +22,7 @@ type benchDrillCmd struct {
 	Arrival    cast.Arrival `group:"The liars" default:"first" help:"When they come: first, challenge, waves or last-block."`
 	Batches    int          `group:"The liars" default:"1" help:"Spread them over this many batches."`
 	Delay      uint64       `group:"The liars" help:"Hold them all back until this many blocks after the first batch is sealed."`
+	Overtime   bool         `group:"The liars" help:"Keep every batch undecided until the backlog is full, and then spread the liars over all of it."`
 
 	Set          map[string]uint64 `group:"A cluster of its own" mapsep:"," placeholder:"NAME=N" help:"Set a parameter, such as limits.floor.work=2800000."`
 	Accounts     int               `group:"A cluster of its own" default:"3000000" help:"Accounts in the opening state."`
@@ -43,7 +44,7 @@ func (benchDrillCmd) Help() string {
 
 func (c *benchDrillCmd) Run(ctx context.Context, out *Output) (err error) {
 	config := bench.DrillConfig{
-		Hostile: c.config(c.Attack), FalseRoots: c.FalseRoots, Arrival: c.Arrival, Batches: c.Batches, Delay: c.Delay,
+		Hostile: c.config(c.Attack), FalseRoots: c.FalseRoots, Arrival: c.Arrival, Batches: c.Batches, Delay: c.Delay, Overtime: c.Overtime,
 		Seed: seedOrDraw(c.Seed), Progress: out.Progress,
 		Genesis: load.Genesis(c.BlockTime), Accounts: c.Accounts, Ledgers: c.Ledger, VerifierCPUs: c.VerifierCPUs, Keep: c.Keep,
 	}

@@ -14,7 +14,9 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/lab/hostile"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 	"github.com/tidewell/quayside/internal/lab/workload"
@@ -39,8 +41,10 @@ type DrillConfig struct {
 	Arrival    cast.Arrival
 	Batches    int    // over which the liars are spread
 	Delay      uint64 // as in [liar.Config]
-	Seed       uint64
-	Progress   func(format string, args ...any)
+	// Overtime holds every window open until the backlog is full, and only then do the liars come, spread over all of it.
+	Overtime bool
+	Seed     uint64
+	Progress func(format string, args ...any)
 
 	// Network, if set, is a cluster that is running already, with one challenger, no sequencer
 	// and no frame posted yet. Whoever runs it restarts the verifier. The rest is for a cluster of the drill's own.
@@ -62,6 +66,9 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 	attack.Dir, attack.Frugal, attack.Delay = os.TempDir(), true, c.Delay
 	if c.Network != nil {
 		attack.Key, attack.Genesis = c.Liars, c.Network.Genesis
+		if c.Overtime && attack.Genesis.Game != withCrowd(attack.Genesis.Terms()) {
+			return nil, fmt.Errorf("overtime needs a chain founded with game.tables.backings=1,game.tables.calm=%d", withCrowd(attack.Genesis.Terms()).Tables.Calm)
+		}
 		if err := attack.Check(); err != nil {
 			return nil, err
 		}
@@ -72,7 +79,9 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 	if c.Accounts < 1 || c.Ledgers < 1 {
 		return nil, errors.New("a drill needs at least one account and one ledger node")
 	}
-	attack.Genesis = c.Genesis
+	if attack.Genesis = c.Genesis; c.Overtime {
+		c.Genesis.Game = withCrowd(c.Genesis.Terms())
+	}
 	if err := errors.Join(attack.Check(), checkCPUs(c.VerifierCPUs)); err != nil {
 		return nil, err
 	}
@@ -106,6 +115,14 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 	}
 	result, err := c.run(cluster.Context(), cluster, population, attack)
 	return result, cmp.Or(context.Cause(cluster.Context()), err) // a node that crashed explains any other error
+}
+
+// withCrowd returns a game in which the verifier's own backings hold the windows open, for as long as batches are sealed.
+// A real crowd can do that under any terms, but its stakes would take over some of the verifier's duels.
+func withCrowd(t genesis.Terms) game.Params {
+	const calmBatches = 4 // the liars may be that far behind the verifier
+	t.Game.Tables.Backings, t.Game.Tables.Calm = 1, min(calmBatches*t.Limits.BatchBlocks, t.Game.Window)
+	return t.Game
 }
 
 func startForDrill(cluster *devnet.Cluster) error {
@@ -179,11 +196,18 @@ func (c *DrillConfig) run(ctx context.Context, cluster *devnet.Cluster, populati
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	ctx, stop := context.WithCancel(ctx)
+	posting, rest := context.WithCancel(ctx)
+	defer rest()
 	w := &drillWatch{ctx: ctx, tasks: tasks, cluster: cluster, operator: operator, delay: c.Delay, progress: c.Progress}
+	if c.Overtime {
+		attack.Batches = min(max(attack.Batches, int(ledger.BacklogLimit(g.Terms())/every)), g.Game.Open)
+		attack.Spread, attack.Together = true, true
+		w.delay, w.rest, w.Overtime = uint64(attack.Batches)*every, rest, new(Overtime)
+	}
 	w.Seed, w.Attack, w.Caps, w.Floor = c.Seed, c.Hostile.Attack, g.Limits.AtCaps(), g.Limits.AtFloor()
 	attack.eachStep = w.block
 	tasks.Go(func() error {
-		operator.run(ctx, up, g.BlockTime(), from)
+		operator.run(posting, up, g.BlockTime(), from)
 		return nil
 	})
 	tasks.Go(func() (err error) {

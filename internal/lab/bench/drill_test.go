@@ -46,9 +46,9 @@ func TestADrillFailsWithUnderAThirdOfTheClockToSpare(t *testing.T) {
 
 func TestADrillKillsItsVerifierOnlyOnceTheLiarsHaveCome(t *testing.T) {
 	p, w := game.DefaultParams(), &drillWatch{delay: 280}
-	w.Blocks = 290
+	w.elapsed = 290
 	require.False(t, w.timeToKill(0, p))
 	require.True(t, w.timeToKill(p.Splits-1, p))
-	w.Blocks = 280 + 250
+	w.elapsed = 280 + 250
 	require.True(t, w.timeToKill(0, p))
 }

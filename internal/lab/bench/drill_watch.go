@@ -38,6 +38,7 @@ type DrillResult struct {
 	Caps   genesis.Floor  `json:"caps"`
 	Floor  genesis.Floor  `json:"floor"`
 	*DisputeFigures
+	Overtime *Overtime `json:"overtime,omitempty"`
 
 	Blocks     int `json:"blocks"`
 	HighBlocks int `json:"high_blocks"`
@@ -54,6 +55,12 @@ type DrillResult struct {
 	Restarts       int    `json:"verifier_restarts"`
 	VerifierRSSMB  int64  `json:"verifier_peak_rss_mb"`
 	VerifierDiskMB int64  `json:"verifier_peak_disk_mb,omitempty"`
+}
+
+// Overtime is how much was undecided.
+type Overtime struct {
+	Backlog uint64 `json:"backlog"` // its weight, when the first false root came
+	Full    uint64 `json:"full"`    // and when the ledger would take no more, or no more batches could be backed
 }
 
 func (r *DrillResult) String() string {
@@ -74,6 +81,9 @@ func (r *DrillResult) err(clock uint64) error {
 	if r.Fill < drillMinFill {
 		failures = append(failures, fmt.Errorf("the drill proves nothing, since blocks were only %.0f%% full: give the operator and the ledger more cores", 100*r.Fill))
 	}
+	if o := r.Overtime; o != nil && (o.Full == 0 || float64(o.Backlog) < drillMinFill*float64(o.Full)) {
+		failures = append(failures, errors.New("the drill proves nothing, since the liars came before the backlog was full: raise --batches"))
+	}
 	if r.Restarts == 0 {
 		failures = append(failures, errors.New("the drill proves nothing, since the verifier was not restarted"))
 	}
@@ -87,9 +97,11 @@ type drillWatch struct {
 	cluster  *devnet.Cluster // with no nodes, if they are not the drill's own
 	operator *drillOperator
 	delay    uint64 // of the liars
+	rest     func() // stops the operator, so that overtime can end
 	progress func(format string, args ...any)
 
 	killed  bool
+	elapsed uint64     // blocks since the first full one
 	mu      sync.Mutex // guards the rest
 	height  uint64     // the verifier's, when it last answered
 	started float64
@@ -109,7 +121,13 @@ func (w *drillWatch) block(r *referee, v *ledgerView) {
 	if w.Blocks == 0 && len(v.effects.Frames) == 0 {
 		return
 	}
-	w.measure(v, had)
+	if w.Overtime == nil || w.Overtime.Full == 0 {
+		w.measure(v, had)
+	}
+	if w.Overtime != nil {
+		w.measureOvertime(r, v)
+	}
+	w.elapsed++
 	lag := now - min(now, w.height)
 	w.LagMaxBlocks = max(w.LagMaxBlocks, lag)
 	if now%drillReportBlocks == 0 {
@@ -130,7 +148,7 @@ func (w *drillWatch) block(r *referee, v *ledgerView) {
 // timeToKill waits until duels are inside their frames, so that the verifier must rebuild
 // every witness. If the liars never go so deep, it waits for most of a window after they come.
 func (w *drillWatch) timeToKill(deepest int, p game.Params) bool {
-	return deepest >= p.Splits-1 || uint64(w.Blocks) >= w.delay+p.Window*5/6
+	return deepest >= p.Splits-1 || w.elapsed >= w.delay+p.Window*5/6
 }
 
 func (w *drillWatch) measure(v *ledgerView, had *nextBlock) {
@@ -151,6 +169,18 @@ func (w *drillWatch) measure(v *ledgerView, had *nextBlock) {
 		if braked, ok := event.(game.Braked); ok {
 			w.Brakes, w.BrakedBlocks, w.Debt = w.Brakes+1, w.BrakedBlocks+braked.Blocks, braked.Stake.Debt
 		}
+	}
+}
+
+func (w *drillWatch) measureOvertime(r *referee, v *ledgerView) {
+	weight, _ := v.Backlog()
+	if w.Overtime.Backlog == 0 && r.FalseRootsAdmitted > 0 {
+		w.Overtime.Backlog = weight
+	}
+	if w.Overtime.Full == 0 && (v.Backlogged() || v.Game().Sealed() >= uint64(v.Game().Params().Open)) {
+		w.Overtime.Full = weight
+		w.progress("Block %d: the backlog is full, at a weight of %d.", v.effects.Height, weight)
+		w.rest()
 	}
 }
 
