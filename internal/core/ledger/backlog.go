@@ -8,12 +8,14 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
-// A verifier keeps what it needs to duel over every undecided batch, and in the
-// open game a batch can stay undecided for hours. So the ledger weighs the frames
-// that are not yet final, and takes no more past a limit (R12). Otherwise a verifier's disk
-// could fill, and it would lose. The last stretch before that limit comes at the floor.
+// A verifier keeps the data of every undecided batch, and a move in a duel may have to cross all of it.
+// In the open game a batch can stay undecided for hours. So the ledger weighs the frames that are
+// not yet final, and takes no more past a limit (R12). Otherwise a verifier could run out of clock,
+// or of disk, and lose. The last batch's worth before that limit comes at the floor.
+//
+// The unit is a block at the caps. No block weighs more, so no traffic can stop a chain whose batches are decided on time.
 
-// calmBatches is how many batches beyond a window an undisputed chain can have undecided at the caps, and not be slowed.
+// calmBatches is how many batches beyond a window a chain can have undecided at the caps.
 const calmBatches = 4
 
 // inboxReserve is the weight by which the inbox may pass the limit, so that users can still cancel and withdraw once the operator's chunks have filled it.
@@ -25,35 +27,30 @@ type weights struct {
 	open   uint64
 }
 
-func shareOf(used, floor uint64) uint64 {
+func shareOf(used, whole uint64) uint64 {
 	hi, lo := bits.Mul64(used, game.FloorBlock)
-	share, _ := bits.Div64(hi, lo, floor)
+	share, _ := bits.Div64(hi, lo, whole)
 	return share
 }
 
-// weightOf returns the largest share that a block's frames take of any part of the floor.
-func weightOf(load Load, size int, l genesis.Limits) uint64 {
-	floor := l.AtFloor()
+// weightOf returns the largest share that a block's frames take of any part of the floor, or of the caps.
+func weightOf(load Load, size int, of genesis.Floor) uint64 {
 	return max(
-		shareOf(uint64(load.Frames), uint64(floor.Frames)), shareOf(uint64(load.Signatures), uint64(floor.Signatures)),
-		shareOf(load.Work, floor.Work), shareOf(uint64(size), uint64(floor.Bytes)))
+		shareOf(uint64(load.Frames), uint64(of.Frames)), shareOf(uint64(load.Signatures), uint64(of.Signatures)),
+		shareOf(load.Work, of.Work), shareOf(uint64(size), uint64(of.Bytes)))
 }
 
-// floorStretch is the weight between the two limits. It is what a crowd can add to a window, so that one slows a full chain and does not stop it.
-func floorStretch(p game.Params) uint64 { return max(p.Window, p.LongestWindow()-p.Window) }
-
-// BacklogLimit returns the weight of undecided frames, in blocks at the floor, at which a ledger takes no more chunks. The ranked game has none.
+// BacklogLimit returns the weight of undecided frames, in blocks at the caps, at which a ledger takes no more chunks. The ranked game has none.
+// One verifier must pass the drill of docs/brake.md in overtime at it.
 func BacklogLimit(t genesis.Terms) uint64 {
-	l, window := t.Limits, t.Game.Window
 	if t.Game.Ranked() {
 		return 0
 	}
-	limit := uint64(t.Game.Open) * l.BatchBlocks
-	if l.HasFloor() {
-		limit = max(limit, weightOf(BlockLimit(l), l.BlockBytes, l)*(window+calmBatches*l.BatchBlocks)/game.FloorBlock+floorStretch(t.Game))
-	}
-	return limit
+	return t.Game.Window + calmBatches*t.Limits.BatchBlocks
 }
+
+// MostBacklog is [BacklogLimit] with what the inbox can add.
+func MostBacklog(t genesis.Terms) uint64 { return BacklogLimit(t) + inboxReserve }
 
 func (s *State) weigh(e *Effects) {
 	if s.game.Params().Ranked() {
@@ -64,9 +61,8 @@ func (s *State) weigh(e *Effects) {
 	for _, f := range e.Frames {
 		load, size = load.Plus(LoadOf(f.Kind, f.Bytes)), size+len(f.Bytes)
 	}
-	weight := weightOf(load, size, s.Limits())
-	s.weights.open += weight
-	s.excess += max(weight, game.FloorBlock) - game.FloorBlock
+	s.weights.open += weightOf(load, size, s.Limits().AtCaps())
+	s.excess += max(weightOf(load, size, s.Limits().AtFloor()), game.FloorBlock) - game.FloorBlock
 	if e.Sealed != nil {
 		s.weights = weights{sealed: append(s.weights.sealed, s.weights.open)}
 	}
@@ -74,7 +70,7 @@ func (s *State) weigh(e *Effects) {
 }
 
 // Backlog returns the weight of the frames that are not yet final, in blocks at
-// the floor, and the weight at which the ledger takes no more. The ranked game has neither.
+// the caps, and the weight at which the ledger takes no more. The ranked game has neither.
 func (s *State) Backlog() (weight, limit uint64) {
 	weight = s.weights.open
 	for _, batch := range s.weights.sealed {

@@ -33,7 +33,7 @@ func (s *State) Slowed() Slowdown {
 	if s.height < s.game.BrakedThrough() {
 		return Braked
 	}
-	if weight, limit := s.Backlog(); weight+floorStretch(s.game.Params()) >= limit {
+	if weight, limit := s.Backlog(); weight+s.Limits().BatchBlocks >= limit {
 		return Backlog
 	}
 	return NotSlowed

@@ -157,8 +157,8 @@ func TestABacklogSlowsTheLedgerBeforeItStopsIt(t *testing.T) { // R12
 			high++
 		}
 	}
-	// The bytes' cap is 7 floors, which sets the limits, and these blocks weigh 3.
-	require.Equal(t, []int{7 * 360 / 3, 500}, []int{high, low})
+	// A block at the floor weighs a little under a third of one at the caps, since shares are rounded down.
+	require.Equal(t, []int{345, 3*15 + 1}, []int{high, low})
 	w.restart()
 	require.Empty(t, w.block().Chunks)
 }

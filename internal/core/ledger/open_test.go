@@ -97,7 +97,7 @@ func TestABlockHasOnePacking(t *testing.T) {
 func TestDataStopsWhileTooMuchIsUndecided(t *testing.T) { // R12
 	w := newWorld(t, openGame, func(g *genesis.Genesis) { g.Limits.BlockFrames, g.Limits.InboxItems = 8, 1 })
 	_, limit := w.Backlog()
-	require.EqualValues(t, 960, limit)
+	require.EqualValues(t, 360, limit)
 	half := slices.Repeat([][]byte{testFrame(100, 1, 1)}, 4)
 	for range 2*limit - 1 {
 		w.block(w.chunk(0, half...))

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func (e *Engine) hasProbe(t *testing.T) (held bool) {
@@ -63,27 +62,24 @@ func TestTheProbeGoesAnywhereFromAnywhere(t *testing.T) {
 	}
 }
 
-// A duel's clock pays for two passes of the probe. The drill times them across one window, but liars can hold more undecided.
+// A duel's clock pays for two passes of the probe. Liars can hold more undecided than one window, but not much more.
 func TestNoPassIsLongerThanTheDrillLeavesTimeFor(t *testing.T) {
-	const symptom = "the longest pass does not fit the clock"
-	knownbug.Expect(t, knownbug.Bug{ID: "D11", Symptom: symptom}, func(t *testing.T) {
-		partsCrossed := func(undecided uint64) (parts int) {
-			s := shared()
-			e := s.create(t, small(t.TempDir()))
-			s.play(t, e, 1, undecided, true)
-			must(e.Witnesses(1, []uint32{0}))
-			check(t, e.inquire(e.batch(undecided), func(a *archivist) error {
-				last := position{undecided, e.batch(undecided).frames() - 1}
-				a.shortcut(&a.probe.cursor, last)
-				parts = len(a.spans(a.probe.at, last))
-				return nil
-			}))
-			return parts
-		}
-		const window = 6 // batches of this story
-		terms := genesis.Default().Terms()
-		disputable := min(uint64(terms.Game.Open)*terms.Limits.BatchBlocks, ledger.BacklogLimit(terms))
-		// A drill that passes has used at most two thirds of the clock.
-		require.LessOrEqual(t, partsCrossed(window*disputable/terms.Game.Window), partsCrossed(window)*3/2, symptom)
-	})
+	partsCrossed := func(undecided uint64) (parts int) {
+		s := shared()
+		e := s.create(t, small(t.TempDir()))
+		s.play(t, e, 1, undecided, true)
+		must(e.Witnesses(1, []uint32{0}))
+		check(t, e.inquire(e.batch(undecided), func(a *archivist) error {
+			last := position{undecided, e.batch(undecided).frames() - 1}
+			a.shortcut(&a.probe.cursor, last)
+			parts = len(a.spans(a.probe.at, last))
+			return nil
+		}))
+		return parts
+	}
+	const window = 6 // batches of this story
+	terms := genesis.Default().Terms()
+	disputable := min(uint64(terms.Game.Open)*terms.Limits.BatchBlocks, ledger.MostBacklog(terms))
+	// A drill that passes has used at most two thirds of the clock.
+	require.LessOrEqual(t, partsCrossed(window*disputable/terms.Game.Window), partsCrossed(window)*3/2, "the longest pass does not fit the clock")
 }

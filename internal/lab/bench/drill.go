@@ -66,8 +66,8 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 	attack.Dir, attack.Frugal, attack.Delay = os.TempDir(), true, c.Delay
 	if c.Network != nil {
 		attack.Key, attack.Genesis = c.Liars, c.Network.Genesis
-		if c.Overtime && attack.Genesis.Game != withCrowd(attack.Genesis.Terms()) {
-			return nil, fmt.Errorf("overtime needs a chain founded with game.tables.backings=1,game.tables.calm=%d", withCrowd(attack.Genesis.Terms()).Tables.Calm)
+		if c.Overtime && attack.Genesis.Game != withCrowd(attack.Genesis.Game) {
+			return nil, fmt.Errorf("overtime needs a chain founded with game.tables.backings=1,game.tables.calm=%d", withCrowd(attack.Genesis.Game).Tables.Calm)
 		}
 		if err := attack.Check(); err != nil {
 			return nil, err
@@ -80,7 +80,7 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 		return nil, errors.New("a drill needs at least one account and one ledger node")
 	}
 	if attack.Genesis = c.Genesis; c.Overtime {
-		c.Genesis.Game = withCrowd(c.Genesis.Terms())
+		c.Genesis.Game = withCrowd(c.Genesis.Game)
 	}
 	if err := errors.Join(attack.Check(), checkCPUs(c.VerifierCPUs)); err != nil {
 		return nil, err
@@ -119,10 +119,9 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 
 // withCrowd returns a game in which the verifier's own backings hold the windows open, for as long as batches are sealed.
 // A real crowd can do that under any terms, but its stakes would take over some of the verifier's duels.
-func withCrowd(t genesis.Terms) game.Params {
-	const calmBatches = 4 // the liars may be that far behind the verifier
-	t.Game.Tables.Backings, t.Game.Tables.Calm = 1, min(calmBatches*t.Limits.BatchBlocks, t.Game.Window)
-	return t.Game
+func withCrowd(p game.Params) game.Params {
+	p.Tables.Backings, p.Tables.Calm = 1, p.Window/2 // the liars may be that far behind the verifier
+	return p
 }
 
 func startForDrill(cluster *devnet.Cluster) error {

@@ -44,6 +44,14 @@ func TestADrillFailsWithUnderAThirdOfTheClockToSpare(t *testing.T) {
 	require.ErrorContains(t, r.err(159), "used 107 blocks")
 }
 
+func TestADrillInOvertimeFailsUnlessTheBacklogWasFull(t *testing.T) {
+	r := DrillResult{Overtime: &Overtime{Backlog: 350, Full: 360}, Fill: 1, Restarts: 1}
+	require.NoError(t, r.err(159))
+	for _, *r.Overtime = range []Overtime{{Backlog: 300, Full: 360}, {Backlog: 350}} {
+		require.ErrorContains(t, r.err(159), "before the backlog was full")
+	}
+}
+
 func TestADrillKillsItsVerifierOnlyOnceTheLiarsHaveCome(t *testing.T) {
 	p, w := game.DefaultParams(), &drillWatch{delay: 280}
 	w.elapsed = 290

@@ -14,11 +14,11 @@ const journalBytesPerWork = 10
 
 // disputeDiskBytes returns what the undecided batches can take before the ledger stops taking data (R12).
 func disputeDiskBytes(t genesis.Terms) int64 {
-	floor, blocks := t.Limits.AtFloor(), ledger.BacklogLimit(t)
+	caps, blocks := t.Limits.AtCaps(), ledger.MostBacklog(t)
 	if t.Game.Ranked() {
 		blocks = t.Game.Bound()
 	}
-	return int64(blocks) * (int64(floor.Bytes) + journalBytesPerWork*int64(floor.Work))
+	return int64(blocks) * (int64(caps.Bytes) + journalBytesPerWork*int64(caps.Work))
 }
 
 // checkDiskForDisputes says at a challenger's start if a long dispute could fill its disk.
