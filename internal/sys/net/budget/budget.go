@@ -14,6 +14,10 @@
 // Say that a pool has 512 MiB, and eight addresses start uploads and never finish
 // them. At 256 MiB each has a share of 32. A ninth client that holds little is
 // under its share, so it is served, and the stalled uploads make way for it.
+//
+// A rich attacker can be thousands of stakers, and make the share smaller than one request of
+// moves. So a staker is not held to a share under [stakerBytes]. If that fills 7/8 of the pool, the
+// connections with the oldest calls make way, among the clients that are over an equal share.
 package budget
 
 import (
@@ -29,6 +33,8 @@ const (
 	sweepEvery = 20 * time.Millisecond
 	// stallAfter is how long a call may take over one message before it counts as stalled.
 	stallAfter = 500 * time.Millisecond
+	// stakerBytes covers the moves of the most duels that one stake can have, and following the ledger meanwhile.
+	stakerBytes = 16 << 20
 )
 
 // Standing says whose room a client uses.
@@ -177,15 +183,41 @@ func (p *pool) sweep() {
 	if !p.over(4) {
 		return
 	}
-	now := time.Now()
-	if now.Sub(p.swept) < sweepEvery {
+	now, stakers := time.Now(), p.standing == Staker
+	if now.Sub(p.swept) < sweepEvery && (!stakers || !p.over(8)) {
 		return
 	}
-	p.swept, p.share = now, equalShare(p.clients, p.limits.Bytes/2)
-	conns := slices.DeleteFunc(slices.Collect(maps.Keys(p.conns)), func(c *conn) bool { return c.bytes == 0 || c.client.bytes <= p.share })
+	equal := equalShare(p.clients, p.limits.Bytes/2)
+	if p.swept, p.share = now, max(equal, 2*callBytes); stakers {
+		p.share = max(equal, stakerBytes)
+	}
+	conns := p.heldBeyond(p.share)
 	slices.SortFunc(conns, func(a, b *conn) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, c := range conns {
 		if c.client.bytes > p.share && (p.over(7) || c.stalledAt(now)) {
+			p.drop(c)
+		}
+	}
+	if stakers && p.over(7) {
+		p.dropOldest(equal, now)
+	}
+}
+
+func (p *pool) heldBeyond(share int64) []*conn {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(p.conns)), func(c *conn) bool { return c.bytes == 0 || c.client.bytes <= share })
+}
+
+// dropOldest spares what is quick, as a defender's calls are. To beat one, an attacker must renew all of its own in less time.
+func (p *pool) dropOldest(share int64, now time.Time) {
+	conns, ages := p.heldBeyond(share), map[*conn]time.Duration{}
+	for _, c := range conns {
+		for k := range c.calls {
+			ages[c] = max(ages[c], now.Sub(k.began))
+		}
+	}
+	slices.SortFunc(conns, func(a, b *conn) int { return cmp.Compare(ages[b], ages[a]) })
+	for _, c := range conns {
+		if c.client.bytes > share && p.over(7) {
 			p.drop(c)
 		}
 	}
@@ -200,7 +232,7 @@ func equalShare(clients map[string]*client, total int64) int64 {
 	slices.Sort(held)
 	for i, bytes := range held {
 		if share := total / int64(len(held)-i); bytes > share {
-			return max(share, 2*callBytes)
+			return share
 		}
 		total -= bytes
 	}

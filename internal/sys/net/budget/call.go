@@ -31,6 +31,7 @@ var errorWriter = connect.NewErrorWriter()
 // call is one request in progress. The budget's lock guards the fields up to the blank line.
 type call struct {
 	conn           *conn
+	began          time.Time
 	bytes          int64
 	received       int64 // the part of bytes that is for requests
 	bodyOpen       bool
@@ -47,7 +48,7 @@ type call struct {
 // Meter charges each call of next to its client, and refuses those that the budget does not allow.
 func Meter(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		k := &call{conn: connOf(r.Context()), ResponseWriter: w}
+		k := &call{conn: connOf(r.Context()), began: time.Now(), ResponseWriter: w}
 		defer k.end()
 		refusal := k.begin(r.ContentLength != 0)
 		if refusal == nil && !k.awaitTurn(r.Context()) {

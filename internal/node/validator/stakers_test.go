@@ -1,0 +1,100 @@
+package validator_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"flag"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/pass"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+var stakersMiB = flag.Int("stakers-mib", 32, "the room that TestADefenderIsHeardAmongAnyNumberOfStakers fills; a node's default is 512")
+
+// showing is a client with a pass of its own, and its own connection.
+type showing struct {
+	*http.Client
+	pass string
+}
+
+func (s showing) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set(pass.Header, s.pass)
+	return s.Client.Do(request)
+}
+
+// loiter has each key keep so many calls waiting at node 0, for a block that never comes. It returns once the room is tight.
+func (w *world) loiter(keys []ed25519.PrivateKey, calls int) {
+	ctx, stop := context.WithCancel(w.t.Context())
+	var all sync.WaitGroup
+	w.t.Cleanup(all.Wait)
+	w.t.Cleanup(stop)
+	for _, key := range keys {
+		client := showing{serve.NewClient(), pass.Sign(key, w.state.ID(), w.Addresses[0])}
+		w.t.Cleanup(client.CloseIdleConnections)
+		node := apiconnect.NewLedgerServiceClient(client, serve.URL(w.Addresses[0]))
+		_, _ = node.GetStatus(ctx, &api.LedgerGetStatusRequest{}) // so that the calls share a connection
+		for range calls {
+			all.Go(func() {
+				for again := true; again; again = clock.Sleep(ctx, 250*time.Millisecond) {
+					_, _ = node.GetHeader(ctx, &api.LedgerGetHeaderRequest{Height: 1 << 40})
+				}
+			})
+		}
+	}
+	w.eventually("the stakers' room is tight", func() bool {
+		return w.metric(0, `quayside_client_bytes{standing="staker"}`) > float64(*stakersMiB<<20)*0.74
+	})
+}
+
+// A key with a bond's worth of money has a staker's room, and risks nothing by filling it.
+func TestADefenderIsHeardAmongAnyNumberOfStakers(t *testing.T) { // assumptions A5 and A6
+	room := *stakersMiB << 20 / (32 << 10) // in calls
+	for name, calls := range map[string]int{"many with two calls": 2, "some with eight": 8} {
+		t.Run(name, func(t *testing.T) {
+			defender, crowd := validatortest.Key("defender"), make([]ed25519.PrivateKey, room*15/16/calls)
+			w := newWorld(t, 1, func(g *genesis.Genesis) {
+				g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(defender), Amount: g.Game.MinBond})
+				for i := range crowd {
+					crowd[i] = validatortest.Key(fmt.Sprint("staker ", i))
+					g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(crowd[i]), Amount: g.Game.MinBond})
+				}
+			})
+			w.Nodes[0].Config.ClientMiB = uint32(*stakersMiB)
+			w.StartAll()
+			entry := game.Entry{Batch: w.sealBatch(&chunker{id: w.state.ID()}), Parent: w.state.Final().Root, Root: merkle.Hash{1}}
+			txs := [][]byte{w.sign(defender, &ledger.Play{Tx: &game.Back{Amount: w.Genesis.Game.MinBond, Entries: []game.Entry{entry}}})}
+			for duel := range game.DuelID(200) {
+				txs = append(txs, w.sign(defender, &ledger.Play{Tx: &game.Move{Duel: duel + 1, Hashes: make([]merkle.Hash, w.Genesis.Game.Parts)}}))
+			}
+			w.loiter(crowd, calls)
+
+			up := w.Client()
+			up.Identify(defender)
+			results := up.SubmitEach(t.Context(), txs...)
+			require.NoError(t, results[0], "the pool did not take the backing")
+			for i, err := range results[1:] {
+				if refusal, ok := errors.AsType[*ledgerclient.RefusedError](err); !ok || refusal.Code != "no_duel" {
+					t.Fatalf("the pool did not see move %d: %v", i, err)
+				}
+			}
+		})
+	}
+}

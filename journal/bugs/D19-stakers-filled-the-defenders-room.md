@@ -1,0 +1,23 @@
+# D19: idle stakers filled the room that a defender's moves need
+
+Status: fixed
+
+**How it showed.** Keys that each had a bond's worth of money, and staked nothing, kept calls waiting at a validator. It then refused a defender's backing and moves as `resource_exhausted`.
+Done at every validator, that runs out its clock. The test needs 120 such keys for a room of 32 MiB. The default room takes sixteen times the calls, and one key can be eight clients.
+
+**Cause.** Stakers share a pool equally. Among many, the share was as little as 64 KiB, and a request of moves is charged about 400. The others were within their shares, so they never made way.
+
+**Fix.** A staker's share is at least 16 MiB. When that fills the pool, the connections with the oldest calls are closed, among the clients that hold more than an equal part.
+
+**Test.** `validator.TestADefenderIsHeardAmongAnyNumberOfStakers`. Without the fix the backing is refused.
+
+**Measured,** once, with one validator, the default room, 20,000 funded keys and 2 s blocks. The node and the flood shared two cores, and the limit on open files left stakers 2,500 connections.
+
+| the flood | time until the pool had seen 900 moves, in 12 tries |
+| --- | --- |
+| 2,000 connections with 8 waiting calls each, which kept 451 MiB in use | 13 to 379 ms |
+| 4,000 that also send forged backings and redial under new keys | 1.2 to 2.3 s in 9; in the first 3, 413 to 708 moves were unseen when the try ended after 6 s |
+
+**Cost.** In such a flood an honest staker that has waited long on a call can lose its connection, and dials again.
+
+**Not shown.** That a defender keeps its clock against a flood with machines of its own, which renews its calls or connections faster than the defender's requests finish.
