@@ -19,3 +19,6 @@ No rule gives both a window to every root and a bound that ignores the number of
 **Not changed.** The ranked game's blocks must replay. There, a batch whose backers are all out still gets a new window each time, and each is decided or emptied within 562 blocks.
 
 Second reading, of the changed test only: its limit rose from 60,748 blocks to the new bound, which is this fix's cost. It also counts the restarts.
+
+Second reading, of the fix: run. The simulator's checker now keeps its own count of restarts, and after each block requires every restart that is owed, none past the limit, and no later duel once they are used up.
+In `gamesim.TestRandomRelay` liars use them up before the verifiers start. Three weakenings of the limit are caught. No fault was found.

@@ -1,7 +1,6 @@
 package gamesim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,15 +19,14 @@ type openChecker struct {
 	firstLie    map[game.StakeID]uint64 // the batch
 	firstOpened map[uint64]uint64       // by batch: the opening of the window that the first verifier joined
 	restarted   map[uint64]bool         // since then
-	backers     map[uint64][]game.Backing
-	out         map[game.StakeID]bool
+	restartChecker
 }
 
 func newOpenChecker() openChecker {
 	return openChecker{
 		crowded: []bool{false}, sentSince: map[uint64]uint64{}, lastBacked: map[game.StakeID]uint64{}, closedAt: map[uint64]uint64{},
 		wentAhead: map[game.StakeID]bool{}, firstLie: map[game.StakeID]uint64{}, firstOpened: map[uint64]uint64{},
-		restarted: map[uint64]bool{}, backers: map[uint64][]game.Backing{}, out: map[game.StakeID]bool{},
+		restarted: map[uint64]bool{}, restartChecker: newRestartChecker(),
 	}
 }
 
@@ -56,11 +54,6 @@ func (c *checker) closes(opened, now uint64) (last uint64, closed bool) {
 		}
 	}
 	return 0, false
-}
-
-// hasEarlyBacker reports whether a batch's fork on the true chain has a live backer that came early in that window.
-func (c *checker) hasEarlyBacker(batch, opened uint64) bool {
-	return slices.ContainsFunc(c.backers[batch], func(b game.Backing) bool { return !c.out[b.Stake] && b.At <= opened+c.Params.Early() })
 }
 
 func (c *checker) openLane(lane []game.Signed, sound bool) error {
@@ -94,9 +87,6 @@ func (c *checker) openEvent(s *game.State, e game.Event) error {
 	switch e := e.(type) {
 	case game.Backed:
 		c.lastBacked[e.Stake] = now
-		if !e.Late && cmp.Or(c.firstLie[e.Stake], e.Batch) >= e.Batch {
-			c.backers[e.Batch] = append(c.backers[e.Batch], e.Backing)
-		}
 		if _, closed := c.closes(e.Opened, now); closed != e.Late {
 			return fmt.Errorf("R3: a backing in block %d of its window is late: %v", now-e.Opened+1, e.Late)
 		}
@@ -107,16 +97,7 @@ func (c *checker) openEvent(s *game.State, e game.Event) error {
 			c.result.BackingWait = max(c.result.BackingWait, now-since+1)
 			delete(c.sentSince, e.Batch)
 		}
-	case game.Out:
-		c.out[e.Stake.ID] = true
-	case game.Restarted:
-		if c.onTrueFork(e) && c.hasEarlyBacker(e.Batch, e.Was) {
-			return fmt.Errorf("R3: the window of batch %d restarted, and has an early backer", e.Batch)
-		}
 	case game.Finalized:
-		if !c.hasEarlyBacker(e.Batch, e.Opened) {
-			return fmt.Errorf("R3: batch %d is final with no early backer", e.Batch)
-		}
 		if _, closed := c.closes(e.Opened, now); !closed || e.ByRank {
 			return fmt.Errorf("R8: batch %d is final in block %d of its window, by rank: %v", e.Batch, now-e.Opened+1, e.ByRank)
 		}

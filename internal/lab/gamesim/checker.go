@@ -27,6 +27,7 @@ type Result struct {
 	HonestDuels int    // most at once
 	BackingWait uint64 // most blocks from an honest entry's sending to its landing
 	Load        int    // of the fullest block's moves
+	Capped      int    // batches decided with no early backer, since no restart was left
 	Pace        PaceResult
 }
 
@@ -66,10 +67,6 @@ func (c *checker) onTrueChain(b game.Backing) bool {
 	return b.Parent == c.toy.Root(b.Batch-1) && (c.Params.Ranked() || !lied)
 }
 
-func (c *checker) onTrueFork(e game.Restarted) bool {
-	return cmp.Or(c.firstLie[e.Stake], e.Batch) >= e.Batch
-}
-
 // sent notes that the first verifier has sent a backing for block now.
 func (c *checker) sent(back *game.Back, now uint64) {
 	c.backingSent = true
@@ -93,7 +90,7 @@ func (c *checker) block(s *game.State, lane []game.Signed, events []game.Event, 
 		if ranked {
 			continue
 		}
-		if err := c.openEvent(s, e); err != nil {
+		if err := errors.Join(c.restartEvent(e, s.Height()), c.openEvent(s, e)); err != nil {
 			return err
 		}
 	}
@@ -113,11 +110,16 @@ func (c *checker) block(s *game.State, lane []game.Signed, events []game.Event, 
 	if opened, ok := c.opened[next]; ranked && ok && s.Height() >= max(opened+c.Params.Window+2*c.Params.Clock+2, c.finalAt) {
 		return fmt.Errorf("GAME-5: batch %d opened in block %d and is not decided", next, opened)
 	}
-	if s.Height() > c.sealedAt(uint64(c.Batches))+uint64(c.Batches+c.Attack.Count)*c.Params.Bound() {
+	if s.Height() > c.sealedAt(uint64(c.Batches))+uint64(c.Batches+c.Attack.Count+c.Relay)*c.Params.Bound() {
 		return fmt.Errorf("GAME-5: the run does not end: batch %d is final, with %+v", next-1, s.Counts())
 	}
 	if ranked {
 		return nil
+	}
+	if len(events) > 0 {
+		if err := c.checkRestarts(s); err != nil {
+			return err
+		}
 	}
 	return c.openBlock(s)
 }
@@ -198,7 +200,7 @@ func (c *checker) rootEvent(e game.Event, now uint64) error {
 			return fmt.Errorf("R3: a backing landed in block %d of its window", e.At-e.Opened)
 		}
 	case game.Restarted:
-		if _, held := c.opened[e.Batch]; held && c.onTrueFork(e) {
+		if _, held := c.opened[e.Batch]; held && c.onTrueFork(e.Stake, e.Batch) {
 			if c.restarted[e.Batch] {
 				return fmt.Errorf("GAME-5: batch %d has an honest backer, and its window restarted twice", e.Batch)
 			}
@@ -323,7 +325,7 @@ func (c *checker) end(s *game.State, balances map[game.Key]uint64) error {
 			return fmt.Errorf("GAME-7: verifier %d has %d of its %d", i, balances[verifierKey(i)], v.Stake)
 		}
 	}
-	if lost := c.opening[gangKey] + c.opening[siegeKey] - balances[gangKey] - balances[siegeKey]; lost < c.result.LiarLoss/2 {
+	if lost := c.opening[gangKey] + c.opening[siegeKey] + c.opening[relayKey] - balances[gangKey] - balances[siegeKey] - balances[relayKey]; lost < c.result.LiarLoss/2 {
 		return fmt.Errorf("R9: the liars forfeited %d and are only %d poorer", c.result.LiarLoss, lost)
 	}
 	if counts := s.Counts(); counts != (game.Counts{}) {

@@ -26,6 +26,7 @@ type Scenario struct {
 	Partial   bool // liars send each transaction to only some pools
 	Siege     bool // every bond that is left tries to keep the first verifier's backing out
 	SiegeLies bool // with false roots, of which it wins half back
+	Relay     int  // restarts of batch 1 that liars use up before anybody else starts
 	Pace      *Pace
 }
 
@@ -81,13 +82,27 @@ func Random(seed uint64) Scenario {
 	return sc
 }
 
+// RandomRelay is Random for verifiers that start when batch 1 has few restarts left, or none.
+func RandomRelay(seed uint64) Scenario {
+	sc := Random(seed)
+	if sc.Params.Window > sc.Params.Early()+game.Reaction+sc.Params.Tables.Calm {
+		sc.Relay = sc.Params.Tables.Seats - 1 - int(seed%4/3)
+		sc.Params.Tables.Stakes += sc.Relay + 1
+	}
+	return sc
+}
+
 // bonds returns how many the verifiers and the liars have.
 func (sc Scenario) bonds() uint64 {
-	funds := sc.Attack.Funds()
+	funds := sc.Attack.Funds() + sc.relayFunds()
 	for _, v := range sc.Verifiers {
 		funds += v.Stake
 	}
 	return funds / sc.Params.MinBond
+}
+
+func (sc Scenario) relayFunds() uint64 {
+	return uint64(sc.Relay+min(sc.Relay, 1)) * sc.Params.MinBond
 }
 
 func smallOpenGame(r *rand.Rand) (game.Params, game.Ledger) {

@@ -55,6 +55,8 @@ type sim struct {
 	old      []game.Signed
 	check    *checker
 	pacer    *pacer // if there is a Pace
+
+	relayEnded uint64
 }
 
 type pool struct {
@@ -82,7 +84,7 @@ func Run(sc Scenario) (Result, error) {
 func newSim(sc Scenario) *sim {
 	m := &sim{
 		Scenario: sc, random: rand.New(rand.NewPCG(sc.Seed, 2)),
-		balances: map[game.Key]uint64{gangKey: sc.Attack.Funds()},
+		balances: map[game.Key]uint64{gangKey: sc.Attack.Funds(), relayKey: sc.relayFunds()},
 	}
 	for range max(sc.Pools, 1) {
 		m.pools = append(m.pools, newPool())
@@ -128,7 +130,7 @@ func (sc Scenario) sealedAt(batch uint64) uint64 { return 1 + (batch-1)*sc.Ledge
 // roots returns the roots known to a replay that runs lag blocks behind.
 func (m *sim) roots(lag uint64) player.Roots {
 	return func(batch uint64) (merkle.Hash, bool) {
-		if batch > 0 && (batch > m.state.Sealed() || m.state.Height() < m.sealedAt(batch)+lag) {
+		if batch > 0 && (batch > m.state.Sealed() || m.state.Height() < max(m.sealedAt(batch), m.relayEnded)+lag) {
 			return merkle.Hash{}, false
 		}
 		return m.toy.Root(batch), true
@@ -168,7 +170,10 @@ func (m *sim) pooled(d game.Duel) bool {
 	return !slices.ContainsFunc(m.pools, func(p *pool) bool { return p.sent[d.ID] != d.Depth+1 })
 }
 
-func (m *sim) block() error {
+func (m *sim) play() error {
+	if m.playRelay() {
+		return nil
+	}
 	if err := m.playLiars(); err != nil {
 		return err
 	}
@@ -181,6 +186,13 @@ func (m *sim) block() error {
 		if err := m.playVerifier(i); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (m *sim) block() error {
+	if err := m.play(); err != nil {
+		return err
 	}
 	now := m.state.Height() + 1
 	lane := m.pools[now%uint64(len(m.pools))].Build(m.state, m.env, m.Ledger.Slots, laneBytes)

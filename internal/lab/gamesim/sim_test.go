@@ -63,6 +63,20 @@ func TestRandom(t *testing.T) {
 	}
 }
 
+func TestRandomRelay(t *testing.T) {
+	capped := 0
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds/12, 1); seed++ {
+		sc := RandomRelay(seed)
+		result, err := Run(sc)
+		if capped += result.Capped; err != nil {
+			t.Fatalf("%v\n%+v", err, sc)
+		}
+	}
+	if t.Logf("%d batches were decided with no restart left", capped); *seeds >= 1000 && capped == 0 {
+		t.Error("no run needed a restart more than it had")
+	}
+}
+
 func TestRandomRanked(t *testing.T) {
 	out := playSeeds(t, RandomRanked, game.RankedParams())
 	if *seeds >= 1000 && min(out[game.ByProof], out[game.ByClock], out[game.ByRank], out[game.ByParent]) == 0 {

@@ -73,12 +73,18 @@ var openWeakenings = []weakening{
 	{"R11: a block takes any number of moves", "game/draft.go", "d.load+load > p.Tables.Moves", "false", "R11"},
 }
 
+var relayWeakenings = []weakening{
+	{"R3: restarts never run out", "game/restart.go", "if s.RestartsLeft() == 0 {\n\t\treturn false", "if s.RestartsLeft() == 0 {\n\t\treturn true", "R3"},
+	{"R3: the next batch inherits the count", "game/decide.go", "s.restarts = 0", "", "R3"},
+	{"R4: later batches keep their rooms", "game/rooms.go", "if s.RestartsLeft() == 0 {", "if false {", "R4"},
+}
+
 // The simulator can fail: with any one rule weakened, its random attacks do.
 func TestEachWeakenedRuleIsCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("compiles the simulator once for each rule")
 	}
-	for test, weakenings := range map[string][]weakening{"TestRandom": openWeakenings, "TestRandomRanked": rankedWeakenings} {
+	for test, weakenings := range map[string][]weakening{"TestRandom": openWeakenings, "TestRandomRelay": relayWeakenings, "TestRandomRanked": rankedWeakenings} {
 		for _, w := range weakenings {
 			t.Run(test+"/"+w.name, func(t *testing.T) {
 				t.Parallel()

@@ -1,0 +1,106 @@
+package gamesim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+)
+
+// restartChecker follows the windows of the true chain, by rule R3.
+type restartChecker struct {
+	backers  map[uint64][]game.Backing // by batch, but for late ones
+	window   map[uint64]uint64         // by undecided batch: when it last opened
+	out      map[game.StakeID]bool
+	decided  uint64
+	restarts int // of the next batch
+}
+
+func newRestartChecker() restartChecker {
+	return restartChecker{backers: map[uint64][]game.Backing{}, window: map[uint64]uint64{}, out: map[game.StakeID]bool{}}
+}
+
+// onTrueFork reports whether a stake has told no lie before a batch.
+func (c *checker) onTrueFork(stake game.StakeID, batch uint64) bool {
+	return cmp.Or(c.firstLie[stake], batch) >= batch
+}
+
+func (c *checker) mayRestart(batch uint64) bool {
+	return batch > c.decided+1 || c.restarts < c.Params.Tables.Seats-1
+}
+
+// firstLive returns a batch's oldest live backer, if it has one, and whether that came early in its window.
+func (c *checker) firstLive(batch uint64) (found, early bool) {
+	at := slices.IndexFunc(c.backers[batch], func(b game.Backing) bool { return !c.out[b.Stake] })
+	return at >= 0, at >= 0 && c.backers[batch][at].At <= c.window[batch]+c.Params.Early()
+}
+
+func (c *checker) owedRestart(batch uint64) bool {
+	found, early := c.firstLive(batch)
+	return found && !early && c.mayRestart(batch)
+}
+
+func (c *checker) openWindow(batch, now uint64) {
+	if c.window[batch] != 0 && batch == c.decided+1 && c.mayRestart(batch) {
+		c.restarts++
+	}
+	c.window[batch] = now
+}
+
+func (c *checker) restartEvent(e game.Event, now uint64) error {
+	switch e := e.(type) {
+	case game.Backed:
+		if e.Late || !c.onTrueFork(e.Stake, e.Batch) {
+			return nil
+		}
+		if found, _ := c.firstLive(e.Batch); !found {
+			c.openWindow(e.Batch, now)
+		}
+		if e.Opened != c.window[e.Batch] {
+			return fmt.Errorf("R3: the window of batch %d opened in block %d, not %d", e.Batch, c.window[e.Batch], e.Opened)
+		}
+		c.backers[e.Batch] = append(c.backers[e.Batch], e.Backing)
+	case game.Out:
+		c.out[e.Stake.ID] = true
+	case game.Restarted:
+		if !c.onTrueFork(e.Stake, e.Batch) {
+			return nil
+		}
+		if !c.owedRestart(e.Batch) {
+			return fmt.Errorf("R3: the window of batch %d restarted, and has an early backer or no restart left", e.Batch)
+		}
+		c.openWindow(e.Batch, now)
+	case game.Finalized:
+		if c.owedRestart(e.Batch) || e.Opened != c.window[e.Batch] {
+			return fmt.Errorf("R3: batch %d is final with no early backer", e.Batch)
+		}
+		if _, early := c.firstLive(e.Batch); !early {
+			c.result.Capped++
+		}
+		delete(c.window, e.Batch)
+		c.decided, c.restarts = e.Batch, 0
+	}
+	return nil
+}
+
+// checkRestarts runs after each block that changed something.
+func (c *checker) checkRestarts(s *game.State) error {
+	for batch := range c.window {
+		if c.owedRestart(batch) {
+			return fmt.Errorf("R3: batch %d has only late backers, and its window has not restarted", batch)
+		}
+	}
+	if left := c.Params.Tables.Seats - 1 - c.restarts; s.RestartsLeft() != uint64(left) {
+		return fmt.Errorf("R3: the next batch has %d restarts left, not %d", left, s.RestartsLeft())
+	}
+	if c.mayRestart(c.decided + 1) {
+		return nil
+	}
+	for d := range s.Duels() {
+		if d.Batch > c.decided+1 {
+			return fmt.Errorf("R4: batch %d has a duel, and the next has no restart left", d.Batch)
+		}
+	}
+	return nil
+}
