@@ -15,6 +15,8 @@ type Prospect struct {
 	Running bool
 	// Opened is when its window opened, or the next block if that is still to come.
 	Opened uint64
+	// DecidesAt is as in [Fork], if some root on its parent has a live backer.
+	DecidesAt uint64
 }
 
 // Prospects follows a chain from the last final root, for as long as roots knows it.
@@ -34,7 +36,7 @@ func (s *State) Prospects(roots func(batch uint64) (merkle.Hash, bool)) iter.Seq
 			if f != nil && f.liveRoots > 0 {
 				c := in.claims[claimName{f, root}]
 				p.Backed, p.Closed, p.Opened = c != nil && c.live > 0, !s.takes(f), f.opened
-				p.Running = !p.Closed
+				p.Running, p.DecidesAt = !p.Closed, s.decidesAt(f)
 			}
 			if !yield(p) {
 				return

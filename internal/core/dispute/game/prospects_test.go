@@ -9,7 +9,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/player"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // offered returns the batches that hal would back, on a ledger that is at tip.
@@ -109,57 +108,20 @@ func TestAPlayerDefendsAWindowThatRunsBehindALostParent(t *testing.T) {
 }
 
 func TestAPlayerStakesOnALostParentOnlyAsFarAsWindowsRun(t *testing.T) {
-	for name, p := range map[string]game.Params{"ranked": small, "open": smallOpen} {
-		t.Run(name, func(t *testing.T) {
-			g := newTable(t, p, 3)
-			g.backAs(lia, falseA)
-			g.endThrough(30)
-			g.backAs(mia, falseB)
-			g.endThrough(32)
-			bait := g.chainOf(0, truth, falseB)
-			if p.Ranked() {
-				bait.Until, bait.Entries = 0, bait.Entries[1:]
-			}
-			g.apply(chartered, bait)
-			g.end()
-			require.Contains(t, g.offered(g.Height()), uint64(2))
-			require.NotContains(t, g.offered(g.Height()), uint64(3))
-		})
-	}
-}
-
-// baitBehindALostParent has liars hold batch 1 of a ranked game past its window, and open batch 2 on the true parent.
-func (g *table) baitBehindALostParent() {
+	g := newTable(t, smallOpen, 3)
 	g.backAs(lia, falseA)
 	g.endThrough(30)
 	g.backAs(mia, falseB)
 	g.endThrough(32)
-	bait := g.chainOf(0, truth, falseB)
-	bait.Until, bait.Entries = 0, bait.Entries[1:]
-	g.apply(chartered, bait)
+	g.backAs(chartered, truth, falseB)
 	g.end()
-}
+	require.Contains(t, g.offered(g.Height()), uint64(2))
+	require.NotContains(t, g.offered(g.Height()), uint64(3))
 
-func TestANewStakeOnALostParentIsOneBond(t *testing.T) {
-	g := newTable(t, small, 3)
-	roots, funds := g.truth.(cast.Truth).Roots, 100*small.MinBond
-	require.Equal(t, funds, player.Wager(g.State, funds, roots, g.Height()))
-	g.baitBehindALostParent()
-	require.Equal(t, small.MinBond, player.Wager(g.State, funds, roots, g.Height()))
-}
-
-func TestAnOldStakeRisksOneBondOnALostParent(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "DF10", Symptom: "it risks more than a bond"}, func(t *testing.T) {
-		g := newTable(t, small, 3)
-		roots := g.truth.(cast.Truth).Roots
-		// The player backs batch 3 alone, which stands for any stake that it locked before it went down.
-		old := g.chainOf(0, truth, truth, truth)
-		old.Until, old.Amount, old.Entries = 0, 2*small.MinBond, old.Entries[2:]
-		g.apply(hal, old)
-		g.baitBehindALostParent()
-		back, err := player.Backing(g.State, hal, small.MinBond, roots)
-		require.NoError(t, err)
-		require.NotNil(t, back)
-		require.LessOrEqual(t, back.Amount, small.MinBond, "it risks more than a bond")
-	})
+	g = newTable(t, small, 4)
+	g.claim(lia, 0, 1, 2, falseA)
+	g.endThrough(32)
+	g.claim(mia, 0, 1, 3, falseB)
+	g.end()
+	require.Equal(t, []uint64{1, 3}, g.offered(g.Height()))
 }

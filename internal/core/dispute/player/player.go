@@ -121,20 +121,11 @@ func AtTip(s *game.State, back *game.Back, roots Roots, tip uint64) *game.Back {
 	if p := s.Params(); !p.Ranked() {
 		back.Until = max(s.Height(), tip) + p.Life()
 	}
-	last, _ := lastHope(s, roots, tip)
+	last := lastHope(s, roots, tip)
 	if back.Entries = InTime(s, through(last, back.Entries), tip); len(back.Entries) == 0 {
 		return nil
 	}
 	return back
-}
-
-// Wager returns how much of funds a new stake should lock, on a ledger that is at tip. One that
-// must build on a closed window is probably forfeited, so it is the least that can defend.
-func Wager(s *game.State, funds uint64, roots Roots, tip uint64) uint64 {
-	if _, pastClosed := lastHope(s, roots, tip); pastClosed {
-		return min(funds, s.Params().MinBond)
-	}
-	return funds
 }
 
 // lastHope returns the last batch that is worth a stake, on a ledger that is at tip. A root that
@@ -144,21 +135,32 @@ func Wager(s *game.State, funds uint64, roots Roots, tip uint64) uint64 {
 // A player that is behind may not know whether a window has closed. It then offers that root
 // without its children, which costs nothing if it is late. One that is in step, or sees a crowd, holds nothing
 // back: a faulty proposer could land its shorter backing, and send it to the back of the queue (A5).
-func lastHope(s *game.State, roots Roots, tip uint64) (last uint64, pastClosed bool) {
+func lastHope(s *game.State, roots Roots, tip uint64) uint64 {
 	unsure := s.Params().Ranked() || tip > s.Height()+game.Reaction && !s.Crowded()
-	last, doubtful := s.LastOpen(), false
+	last := s.LastOpen()
+	var lost game.Prospect
 	for p := range s.Prospects(roots) {
-		switch {
-		case doubtful && p.Running:
-			last, pastClosed = p.Batch, true
+		switch doubtful := lost.Batch != 0; {
+		case doubtful && p.Running && mustDefend(s, lost, p):
+			last = p.Batch
 		case doubtful || p.Backed:
 		case p.Closed:
-			last, doubtful = p.Batch-1, true
+			last, lost = p.Batch-1, p
 		case unsure && p.Opened+s.Params().Window <= tip+1:
-			last, doubtful = p.Batch, true
+			last, lost = p.Batch, p
 		}
 	}
-	return last, pastClosed
+	return last
+}
+
+// mustDefend reports whether a window that runs behind a lost root needs a stake now. In the ranked game that
+// risks all that the player has, since a smaller stake can lose by rank. So it lets a window be if that will outlast the
+// lost batch's decision, or was already running when the player missed that batch, and so was never watched whole.
+func mustDefend(s *game.State, lost, running game.Prospect) bool {
+	p := s.Params()
+	toLand := max(p.Window/10, 2*game.Reaction)
+	canWait := lost.Batch == s.Final().Batch+1 && lost.DecidesAt+toLand < running.Opened+p.Window
+	return !p.Ranked() || !canWait && running.Opened >= lost.Opened+p.Window
 }
 
 func through(batch uint64, entries []game.Entry) []game.Entry {
@@ -184,7 +186,7 @@ func Entries(s *game.State, key game.Key, tag uint32, roots Roots) []game.Entry 
 	if stake, ok := s.StakeByTag(key, tag); ok {
 		backed = s.BackingsOf(stake.ID)
 	}
-	last, _ := lastHope(s, roots, s.Height())
+	last := lastHope(s, roots, s.Height())
 	if !s.Params().Ranked() {
 		if entries := through(last, chain(s, backed, roots)); s.WouldBack(key, tag, entries) {
 			return entries

@@ -57,7 +57,7 @@ func (s *Scheduler) backing(b Block) *game.Back {
 		return nil
 	}
 	g := b.State.Game()
-	funds := player.Wager(g, s.funds(b.State), b.backable, b.Tip)
+	funds := s.funds(b.State)
 	backing, err := player.Backing(g, s.owner, funds, b.backable)
 	const cannot = "this node cannot back the true roots"
 	if errors.Is(err, player.ErrUnfunded) {
