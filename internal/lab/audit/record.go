@@ -188,7 +188,9 @@ func Fetch(ctx context.Context, dir string) error {
 	if err := disk.ReplaceBytes(filepath.Join(dir, openingFile), 0o644, opening); err != nil {
 		return err
 	}
-	blocks, err := createPieces(filepath.Join(dir, blocksFile))
+	// The record may have blocks that every node has pruned since, so they stay until new ones are whole.
+	path := filepath.Join(dir, blocksFile)
+	blocks, err := createPieces(path + ".new")
 	if err != nil {
 		return err
 	}
@@ -199,9 +201,12 @@ func Fetch(ctx context.Context, dir string) error {
 		return nil
 	})
 	if !errors.Is(err, errEnough) {
-		return errors.Join(err, blocks.abandon())
+		return errors.Join(err, blocks.abandon(), disk.Remove(path+".new"))
 	}
-	return blocks.close()
+	if err := blocks.close(); err != nil {
+		return err
+	}
+	return disk.Rename(path+".new", path)
 }
 
 // Calls streams the calls of the record in dir, its annexes' too, in the order that they ended.

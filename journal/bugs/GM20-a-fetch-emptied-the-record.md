@@ -1,0 +1,13 @@
+# GM20: fetching from a pruned ledger destroyed a record's blocks
+
+Status: fixed
+
+**How it showed.** `audit --fetch` on a whole record failed because the ledger had pruned its first blocks. The record could then never be judged again.
+
+**Cause.** The fetch emptied the file of blocks before it had the new ones.
+
+**Fix.** It writes a new file, and renames that once it is whole.
+
+**Test.** `audit.TestFetchingFromAPrunedLedgerKeepsTheRecordsBlocks`.
+
+**Cost.** Room for both files while it runs.
