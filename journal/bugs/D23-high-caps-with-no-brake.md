@@ -13,3 +13,6 @@ Status: fixed
 **Cost.** A chain that wants higher caps must take a floor with them.
 
 Second reading: read. It touches only amendments, which b792e2f does not have.
+
+The rest of that case showed no fault: `ledger.TestTheBooksMoveOnceTheDuelsAreOverWhateverElseIsDecreed` moves the books with a duel in the pause, an unpaid withdrawal, no operator,
+a decree that is cancelled and renewed, and an amendment before, during or after the move. It runs the ledger on a toy machine; `exchange.TestFullBooksMoveInTheFramesThatTheLedgerGivesThem` has the full books.
