@@ -8,6 +8,9 @@ Status: open
 No duel reaches a step, so the ledger sees the same blocks. In the second run it must make Y final, since every dispute must end and no valid root may be removed. So Y is final in the first.
 Taking challenges only in a window's first blocks escapes this, but that is just a shorter window.
 
+Second reading, of the argument: it holds, given that a challenge is heard until the close and that the ledger runs only a step that both sides have reached. Playing the absent side's moves at random would not tell the runs apart,
+since one wrong step in 2^42 is enough. Keeping neither root removes a valid one, and waiting has no bound. Only a proof of the whole batch escapes, and that is no longer a bisection game.
+
 **What was done.** [ROOT-7](ROOT-7-late-root-inherited-the-window.md) gives the late root a whole window, in which any verifier can beat it.
 
 **Test.** `game.TestATrueRootOutlastsAVerifierThatLeavesForGood`, which is expected to fail.
