@@ -134,14 +134,15 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	log.Info("sequencer started", "name", cfg.Name, "listen", cfg.Listen, "chain", n.chain.String())
 
 	var parts sync.WaitGroup
-	serving, closePort := context.WithCancel(running)
+	lasting := context.WithoutCancel(running) // a node that fails owes its clients their answers too
+	serving, closePort := context.WithCancel(lasting)
 	parts.Go(func() { stop(server.Run(serving, cfg.Config)) })
 	parts.Go(func() {
 		defer closePort()
 		<-n.stopping.Done()
 		if !cfg.abrupt {
 			n.handOver(running)
-			n.desk.TurnAway(running)
+			n.desk.TurnAway(lasting)
 		}
 	})
 	parts.Go(func() { stop(n.member.Run(running, n.roleChanged.Notify)) })

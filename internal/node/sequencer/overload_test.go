@@ -3,6 +3,7 @@ package sequencer
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -55,6 +56,28 @@ func TestAStoppingNodeAnswersWhatItHasTaken(t *testing.T) {
 		c.start(node)
 		c.awaitReady(0, 1, 2)
 	}
+}
+
+// A request that met the port as it closed would get no answer. A log that proves to be stray stops a node in the same way.
+func TestANodeThatFailsTurnsClientsAwayBeforeItClosesItsPort(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	leader, follower, _ := c.roles()
+	m := c.members[follower]
+	c.stop(follower)
+	m.cfg.abrupt = false
+	c.start(follower)
+	c.post(follower, c.pay(1, 0))
+	sound := time.Now()
+	m.disk.FailNextSync()
+	c.accept(leader, c.pay(1, 1))
+	c.await("the port is closed", func() bool {
+		conn, err := net.Dial("tcp", m.cfg.Listen)
+		return err != nil || conn.Close() != nil
+	})
+	require.GreaterOrEqual(t, time.Since(sound), 250*time.Millisecond)
+	require.Error(t, c.exit(follower))
+	c.start(follower)
 }
 
 // One key sends in turn through every node, and one way is half a second slower.
