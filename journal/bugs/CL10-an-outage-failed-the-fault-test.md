@@ -10,8 +10,8 @@ So the test was wrong: it wanted every outage to be short, which nothing promise
 In one run 12 later transactions also answered `out_of_work`, since the leader had not foreseen the expiry. That is what is left of [SQ3](SQ3-one-user-spends-others-work.md).
 
 **Fix.** The test sends orders that expire, as it did. It checks that each got its whole life, that it expired exactly if it was late, and that balances, trades and the book match the outcomes to the cent.
-If none expired, it asks all that it asked before. It accepts SQ3's outcomes only within two lives of an expiry, and then reports that bug.
+If none expired, it asks all that it asked before.
 
 **Failed attempt.** Signing its orders to last passed, but left the default expiry with no fault test, and hid SQ3.
 
-Second reading: the first replacement accepted SQ3's outcomes for the rest of the run, and in silence. It is still less strict than the original in the blocks after an expiry, until SQ3 is fixed.
+Second reading: the first replacement accepted SQ3's outcomes for the rest of the run, and in silence. Since SQ3's second fix it accepts them nowhere.

@@ -16,10 +16,21 @@ Where that would take over half of a block, it refuses such transactions for now
 **Cost.** The leader reads each transaction's operations once more. On a busy chain a last block within about four blocks is never met.
 An inbox item that is in doubt cannot be refused, so its sender can hold trades to `block_frames` a block for a few blocks.
 
-**What is left.** The preview can still be wrong through a fault that no user chooses: a stall that lets orders expire, an overdue inbox item, a payout that frees a full outbox, or a new leader,
-who does not know the last one's doubts. Only work declared for each transaction would end that, which changes the frame format.
-`TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer` shows it, as a known bug.
+**What that left.** The preview can still be wrong through a fault that no user chooses: a stall that lets orders expire, an overdue inbox item, a payout that frees a full outbox, or a new leader,
+who does not know the last one's doubts. It showed with honest users too: a frozen leader let 20 orders expire, and 12 later transactions answered `out_of_work`.
+
+**Second fix.** In edition 1 a frame keeps back the fixed work of all its operations, which their bytes alone decide. Fills, dear prices and a `cancel_all`'s removals get only the rest.
+So whatever the preview thought, no transfer, withdrawal, cancel or change of keys is starved by its frame. The leader's margin also has a fill for each order that was seen to need none.
+
+**Its tests.** `exchange.TestNoTradeStarvesAnOperationOfFixedWork`; in `leader`, `TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer` and `TestEveryOrderCanMeetOneThatAStallLeftInTheBook`;
+and the TypeScript fault test, which again allows only `ok` and `expired`.
+
+**Its cost.** Edition 1's rules and guest image changed. A frame must declare 4,096 units for a transaction that passes its own limit, and the fixed work of one with a wrong number.
+The orders' margin fills more of a block that has room, and shrinks with the rest of the margin under load.
+
+**What is left.** After such a fault, a sweep that was not foreseen can still use up the fills of the orders behind it in its frame. They answer `cut_short`, or `out_of_work` if they could not pay to rest.
+`TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder` shows it, as a known bug. Keeping a fill back for every order would triple the least that an order costs, and still not cover one that meets two.
+Edition 0 is released, so there any operation can still be starved, as can those of a frame that was accepted under it and is posted after the upgrade.
 
 **Rejected.** Refusing all that is in doubt would end short expiries. Keeping apart only the user's own account fails, since a cancel that expires leaves orders for anybody to sweep.
-
-Second reading: what is left also shows with honest users: a frozen leader let 20 orders expire, and 12 later transactions answered `out_of_work`. A new leader could doubt all that it inherits, but each election on a busy chain would then hold trades to `block_frames` a block. No fix was tried.
+A new leader could doubt all that it inherits, but each election on a busy chain would then hold trades to `block_frames` a block.

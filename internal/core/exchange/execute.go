@@ -108,24 +108,30 @@ func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, au
 }
 
 func (x *exchange) runFrame(scratch *Scratch, entries []frame.Entry, forced bool, data []byte, work uint32) {
+	var later uint32
+	for i := range entries {
+		later += x.reserved(&entries[i])
+	}
 	for i := range entries {
 		tx := &entries[i]
+		own := x.reserved(tx)
+		later -= own
 		x.host.BeginTx(i)
 		ops := scratch.operations(i, data)
-		status, used := x.transaction(tx, forced, &ops, min(work, frame.TxWork))
+		status, used := x.transaction(tx, forced, &ops, x.share(work, own, later))
 		x.host.recordTx(tx, x.account, status, used)
 		work -= used
 	}
 }
 
 // transaction runs one well-signed transaction, and returns the work that it used.
-func (x *exchange) transaction(tx *frame.Entry, forced bool, ops *opReader, allowance uint32) (Status, uint32) {
+func (x *exchange) transaction(tx *frame.Entry, forced bool, ops *opReader, g grant) (Status, uint32) {
 	status := x.signIn(tx, forced)
 	if status != Executed {
 		return status, 0
 	}
-	x.work.start(x.params.edition, tx, allowance)
-	if tx.LastBlock != 0 && x.height > tx.LastBlock {
+	x.work.start(x.params.edition, tx, g)
+	if x.expired(tx) {
 		for range tx.Ops {
 			x.host.recordOutcome(Expired)
 		}
@@ -138,6 +144,8 @@ func (x *exchange) transaction(tx *frame.Entry, forced bool, ops *opReader, allo
 	}
 	return Executed, x.work.used
 }
+
+func (x *exchange) expired(tx *frame.Entry) bool { return tx.LastBlock != 0 && x.height > tx.LastBlock }
 
 // signIn finds a transaction's account and rights, and uses up its sequence number if that is the next.
 func (x *exchange) signIn(tx *frame.Entry, forced bool) (status Status) {

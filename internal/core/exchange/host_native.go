@@ -67,7 +67,7 @@ func (h *Host) NewBlock() {
 // ExecuteTx runs one sequenced transaction, whose signature the caller has
 // checked, with the full allowance, and returns the work that it used. A frame
 // of such transactions, run from the same state, gets the same outcomes if it
-// declares at least their sum. The recorder sees a frame of one transaction.
+// declares at least the sum of their [Recorder.WorkToDeclare]. The recorder sees a frame of one transaction.
 func (h *Host) ExecuteTx(tx *frame.Tx, height uint64) (Status, uint32) {
 	h.scratch.DecodeTxs([]frame.Tx{*tx})
 	var x exchange
@@ -94,7 +94,7 @@ func (x *exchange) try(s *Scratch, i int, tx *frame.Tx) (status Status, work uin
 	status, x.account = UnknownKey, NoAccount
 	if x.canTry(tx) {
 		ops := s.operations(i, nil)
-		status, work = x.transaction(&tx.Entry, false, &ops, frame.TxWork)
+		status, work = x.transaction(&tx.Entry, false, &ops, whole(frame.TxWork))
 	}
 	x.host.recordTx(&tx.Entry, x.account, status, work)
 	x.host.recordFrame(Applied)

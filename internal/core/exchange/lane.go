@@ -125,7 +125,7 @@ func (l *lane) run(f *plan, t task, op *frame.Op) {
 	r, changes := extend(&out.results), len(out.changes)
 	l.out, l.result, l.mark = out, r, f.marks[t.number]
 	x.account = t.account
-	x.work.start(x.params.edition, &l.noCancels, min(out.work, frame.TxWork))
+	x.work.start(x.params.edition, &l.noCancels, whole(min(out.work, frame.TxWork)))
 	r.number, r.market, r.asked = t.number, t.op.where, false
 	r.outcome = x.tradeOn(&l.host, t.op.where, op)
 	r.changes, r.work, r.exhausted = uint16(len(out.changes)-changes), uint16(x.work.used), x.work.exhausted

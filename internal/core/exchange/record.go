@@ -70,6 +70,18 @@ func (r *Recorder) TxsOf(f FrameResult) []TxResult { return r.Txs[f.FirstTx:][:f
 // OutcomesOf returns a transaction's outcomes, one for each operation.
 func (r *Recorder) OutcomesOf(tx *TxResult) []Outcome { return r.Outcomes[tx.FirstOutcome:][:tx.Ops] }
 
+// WorkToDeclare returns what a frame must declare for a transaction to get the same outcomes again.
+// A frame keeps work back even for operations that turn out not to run.
+func (r *Recorder) WorkToDeclare(tx *frame.Entry, result *TxResult) uint32 {
+	switch {
+	case result.Status != Executed:
+		return FixedWork(tx)
+	case slices.Contains(r.OutcomesOf(result), OutOfWork):
+		return frame.TxWork
+	}
+	return result.Work
+}
+
 // EventsOf returns a transaction's events, in order.
 func (r *Recorder) EventsOf(tx *TxResult) []Event { return r.Events[tx.FirstEvent:][:tx.Events] }
 

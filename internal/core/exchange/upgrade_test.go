@@ -134,20 +134,22 @@ func TestASweepDoesNotStarveTheCancelsSignedWithIt(t *testing.T) {
 	sweep := with(frame.ImmediateOrCancel, buy(999, 10, 600))
 	require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OutOfWork}, prepare(openOld(t)).do(2, sweep, cancel(0)))
 
-	for _, work := range []uint32{frame.TxWork, 30} { // also when the sequencer foresaw a short sweep
+	for work, paid := range map[uint32]exchange.Outcome{frame.TxWork: exchange.OutOfWork, 30: exchange.OK} { // also when the sequencer foresaw a short sweep
 		x := prepare(open(t))
-		require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OK, exchange.OutOfWork, exchange.OK},
+		require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OK, paid, exchange.OK},
 			x.apply(sequenced(work, x.next(2, sweep, cancel(0), pay(1, usd, 1), cancel(1)))))
 	}
 	x := prepare(open(t))
 	require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OK}, x.do(2, sweep, cancelAll(0)))
 	require.Empty(t, x.Orders(2, 0))
 
-	// The work that a transaction was seen to use gives it the same outcomes again.
+	// The work that a transaction was seen to need gives it the same outcomes again.
 	for _, ops := range [][]frame.Op{{sweep, cancel(0), sweep, cancel(1)}, {sweep, cancelAll(0), sweep}, {cancelAll(0), sweep, cancel(0)}} {
 		seen, again := prepare(open(t)), prepare(open(t))
-		outcomes := seen.do(2, ops...)
-		require.Equal(t, outcomes, again.apply(sequenced(seen.log.Txs[0].Work, again.next(2, ops...))))
+		outcomes, data := seen.do(2, ops...), again.next(2, ops...)
+		tx, err := frame.ParseTx(data)
+		require.NoError(t, err)
+		require.Equal(t, outcomes, again.apply(sequenced(seen.log.WorkToDeclare(&tx.Entry, &seen.log.Txs[0]), data)))
 		require.Equal(t, seen.host.State.Root(), again.host.State.Root())
 	}
 }

@@ -103,7 +103,7 @@ func (c *cursor) body(tx *Entry) {
 		c.edition = 1
 		c.skip(saltSize)
 	}
-	tx.opsAt, tx.Ops, tx.Cancels, tx.CancelAlls = c.at, 0, 0, 0
+	tx.opsAt, tx.Ops, tx.Counts = c.at, 0, Counts{}
 	var op Op
 	for more := true; more; tx.Ops++ {
 		if tx.Ops == MaxOps {
@@ -112,6 +112,17 @@ func (c *cursor) body(tx *Entry) {
 		}
 		more = c.op(&op)
 		switch op.Kind {
+		case Transfer:
+			if op.HasReference() {
+				tx.References++
+				op.Reference = Reference{}
+			}
+		case PlaceOrder:
+			tx.Orders++
+		case Withdraw, OpenAccount, AddKey:
+			tx.PublicKeys++
+		case RevokeKey:
+			tx.Revocations++
 		case Cancel:
 			tx.Cancels++
 		case CancelAll:

@@ -8,9 +8,15 @@ type Entry struct {
 	LastBlock  uint64 // the last in which it may take effect, or 0 for any
 	Ops        int    // how many operations it has
 	Start, End int    // the body is data[Start:End], and R follows it
-	// How many of its operations are a Cancel, and how many a CancelAll.
-	Cancels, CancelAlls uint16
-	opsAt               int
+	Counts
+	opsAt int
+}
+
+// Counts sorts a transaction's operations by what they cost. The others are transfers with no reference.
+type Counts struct {
+	Orders, Cancels, CancelAlls, Revocations uint16
+	References                               uint16 // transfers that have one
+	PublicKeys                               uint16 // withdrawals, new accounts and new keys
 }
 
 // Body returns the entry's signed bytes, within the frame's data.

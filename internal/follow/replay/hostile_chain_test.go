@@ -213,8 +213,8 @@ func (c *hostileChain) postAsASequencer() {
 	preview := pick(c.hostile, execute.New, execute.New, execute.NewUnrecorded)(c.store.Copy())
 	preview.Cores, preview.Insist = 3, true
 	preview.Try(txs, c.height, c.paid, &foreseen)
-	for _, tx := range foreseen.Txs {
-		work += tx.Work
+	for i := range foreseen.Txs {
+		work += foreseen.WorkToDeclare(&txs[i].Entry, &foreseen.Txs[i])
 	}
 	p := frame.Placed{Bytes: frame.AppendFrame(nil, signed, &s, min(work, frame.MaxFrameWork))}
 	if work <= frame.MaxFrameWork && c.authentic(p) {

@@ -11,7 +11,6 @@ import * as quayside from "../src/index.js";
 import { createKeyFile, openNetwork, readKeyFile } from "../src/node.js";
 import { launchChromium } from "./chromium.js";
 import { Devnet, eventually, repository, run } from "./devnet.js";
-import { reportKnownBug } from "./knownbug.js";
 import { vectorPem, vectors } from "./vectors.js";
 
 const { addKey, cancelAll, openAccount, placeOrder, revokeKey, transfer, withdraw } = quayside;
@@ -246,28 +245,20 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   const balances = [await dollars(carrier.signer.account), await dollars(shipper.signer.account)];
   const end = await client.book("LAX-USD", { depth: 1000 });
   await eventually(() => seen.posted.length >= sent.length && book?.next === end.position?.transactions);
-  // Known bug SQ3: an expiry that the leader did not foresee can leave later transactions short of work.
-  // The leader learns of it within an order's life, and what it had accepted by then lands or expires within another.
-  const starved = ["out_of_work", "cut_short"];
-  let starvedThrough = 0n;
   const done = { payments: 0n, buys: 0n, sells: 0n };
   let expired = 0;
   for (const { id, height, lastBlock, operations } of seen.posted) {
     assert.ok(lastBlock >= (livesUntil.get(id) ?? 0n), `${id} had too short a life`);
-    const right = height > lastBlock ? ["expired"] : ["ok", ...(height <= starvedThrough ? starved : [])];
+    const right = height > lastBlock ? "expired" : "ok";
     if (height > lastBlock) {
       expired++;
-      starvedThrough = height + 2n * life;
     }
     for (const { kind, outcome, side, price } of operations) {
-      assert.ok(right.includes(outcome), `${id}, in block ${height}, answered ${outcome}`);
+      assert.equal(outcome, right, `${id}, in block ${height}, answered ${outcome}`);
       if (outcome === "ok" && price <= 1n) {
         done[kind === "transfer" ? "payments" : side === quayside.verifier.OrderSide.BUY ? "buys" : "sells"]++;
       }
     }
-  }
-  if (seen.posted.some(({ operations }) => operations.some(({ outcome }) => starved.includes(outcome)))) {
-    reportKnownBug(t, "SQ3");
   }
   const trades = done.buys < done.sells ? done.buys : done.sells;
   assert.deepEqual(balances, [paid + done.payments + trades, held - done.payments - done.buys]);

@@ -190,9 +190,13 @@ func (x *Exchange) Credit(d Deposit) string {
 
 // Run runs an authentic frame, and passes each transaction's result to yield.
 func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
-	left := f.work - x.youngKeyWork(f, forced)
+	left, kept := f.work-x.youngKeyWork(f, forced), uint64(0)
+	for i := range f.Txs {
+		kept += x.fixedWork(&f.Txs[i])
+	}
 	for i := range f.Txs {
 		tx := &f.Txs[i]
+		kept -= x.fixedWork(tx)
 		next := &x.Keys[tx.Key].Next
 		if forced {
 			next = &x.Keys[tx.Key].NextForced
@@ -202,11 +206,11 @@ func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
 			continue
 		}
 		*next++
-		if tx.lastBlock != 0 && tx.lastBlock < x.height {
+		if x.expired(tx) {
 			yield(tx, Result{Applied: true, Outcomes: slices.Repeat([]string{outcomeExpired}, len(tx.ops))})
 			continue
 		}
-		x.work, x.trades, x.used.mayPassOutbox = budget{allowance: min(left, txWork)}, nil, forced
+		x.work, x.trades, x.used.mayPassOutbox = x.budgetOf(tx, left, kept), nil, forced
 		outcomes := make([]string, len(tx.ops))
 		for n := range tx.ops {
 			x.work.later = tx.ops[n+1:]

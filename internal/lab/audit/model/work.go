@@ -15,8 +15,47 @@ var laterWork = [...]uint64{transfer: 4, placeOrder: 4, withdraw: 32, openAccoun
 // budget is the running transaction's work.
 type budget struct {
 	allowance, used uint64
-	halted          bool // one of its steps did not fit
-	later           []op // the operations after the running one
+	spare           uint64 // what meetings and removals may still use
+	halted          bool   // one of its steps did not fit
+	later           []op   // the operations after the running one
+}
+
+func (x *Exchange) priceOf(o *op) uint64 {
+	switch {
+	case x.terms.Edition == 0 || o.kind == cancel || o.kind == cancelAll:
+		return opWork[o.kind]
+	case o.reference != "":
+		return referenceWork
+	}
+	return laterWork[o.kind]
+}
+
+func (x *Exchange) expired(tx *Tx) bool { return tx.lastBlock != 0 && tx.lastBlock < x.height }
+
+// fixedWork returns what a transaction costs before any meeting or removal.
+func (x *Exchange) fixedWork(tx *Tx) (work uint64) {
+	for i := 0; i < len(tx.ops) && !x.expired(tx); i++ {
+		work += x.priceOf(&tx.ops[i])
+	}
+	return min(work, txWork)
+}
+
+// budgetOf is for a transaction whose frame has left units, and must keep kept of them for its later transactions.
+func (x *Exchange) budgetOf(tx *Tx, left, kept uint64) budget {
+	b := budget{allowance: min(left, txWork), spare: 2 * txWork}
+	if x.terms.Edition >= 1 && left < kept+txWork {
+		b.spare = left - min(left, kept+x.fixedWork(tx))
+	}
+	return b
+}
+
+// fromSpare pays for a step whose need depends on the books.
+func (x *Exchange) fromSpare(work uint64, pay func() bool) bool {
+	if x.work.spare < work || !pay() {
+		return false
+	}
+	x.work.spare -= work
+	return true
 }
 
 // setAside returns what the cancels still to come will cost, and whether a cancel_all is among them.
@@ -44,15 +83,10 @@ func (x *Exchange) step(work uint64) bool {
 }
 
 func (x *Exchange) payForOp(o *op) bool {
-	switch {
-	case x.terms.Edition == 0:
-		return x.step(opWork[o.kind])
-	case o.kind == cancel || o.kind == cancelAll:
-		return x.spend(opWork[o.kind], 0)
-	case o.reference != "":
-		return x.step(referenceWork)
+	if x.terms.Edition >= 1 && (o.kind == cancel || o.kind == cancelAll) {
+		return x.spend(x.priceOf(o), 0)
 	}
-	return x.step(laterWork[o.kind])
+	return x.step(x.priceOf(o))
 }
 
 func (x *Exchange) payForResting(o *Order) bool {
@@ -65,13 +99,15 @@ func (x *Exchange) payForResting(o *Order) bool {
 }
 
 func (x *Exchange) payForMeeting() bool {
-	if _, all := x.setAside(); all && x.work.used+meetingWork > sweepLimit {
-		x.work.halted = true
-	}
-	return x.step(meetingWork)
+	return x.fromSpare(meetingWork, func() bool {
+		if _, all := x.setAside(); all && x.work.used+meetingWork > sweepLimit {
+			x.work.halted = true
+		}
+		return x.step(meetingWork)
+	})
 }
 
 func (x *Exchange) payForRemoval() bool {
 	leaving, _ := x.setAside()
-	return (x.terms.Edition >= 1 || !x.work.halted) && x.spend(orderWork, leaving)
+	return x.fromSpare(orderWork, func() bool { return (x.terms.Edition >= 1 || !x.work.halted) && x.spend(orderWork, leaving) })
 }

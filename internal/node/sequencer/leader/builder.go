@@ -138,27 +138,29 @@ func (b *builder) measure(next batch) {
 		if f.newestKey >= next.oldKeys {
 			surcharge = exchange.YoungKeyWork
 		}
-		first, work, traded := f.first, uint32(0), false
+		first, work, wanted, traded := f.first, uint32(0), uint32(maxMargin), false
 		for i := f.first; i < f.end; i++ {
-			if work+b.work[i]+surcharge+maxMargin > frame.MaxFrameWork || traded && d.txs[i].Key != d.txs[i-1].Key {
-				b.write(appendFrame(nil, d.txs[first:i]), work)
-				first, work, traded = i, 0, false
+			margin := marginOf(&d.parsed[i].Entry, b.work[i])
+			if work+b.work[i]+surcharge+wanted+margin > frame.MaxFrameWork || traded && d.txs[i].Key != d.txs[i-1].Key {
+				b.write(appendFrame(nil, d.txs[first:i]), work, wanted)
+				first, work, wanted, traded = i, 0, maxMargin, false
 			}
-			work, traded = work+b.work[i]+surcharge, traded || apart && trades(&d.parsed[i])
+			work, wanted = work+b.work[i]+surcharge, wanted+margin
+			traded = traded || apart && d.parsed[i].Orders+d.parsed[i].CancelAlls > 0
 		}
 		if first == f.first {
-			b.write(d.data(f), work)
+			b.write(d.data(f), work, wanted)
 		} else {
-			b.write(appendFrame(nil, d.txs[first:f.end]), work)
+			b.write(appendFrame(nil, d.txs[first:f.end]), work, wanted)
 		}
 	}
 }
 
-// write declares the work of the next frame that has been run, and adds it to the entry.
-func (b *builder) write(data []byte, work uint32) {
+// write declares the work of the next frame that has been run, with up to the margin wanted, and adds it to the entry.
+func (b *builder) write(data []byte, work, wanted uint32) {
 	now := time.Now()
 	header, _ := frame.ReadHeader(data)
-	header.Work = work + b.margins.grant(work, b.room.Block.Work, now)
+	header.Work = work + b.margins.grant(work, wanted, b.room.Block.Work, now)
 	header.Append(data[:0])
 	size := backlog.SizeOf(data)
 	if b.size.Frames > 0 && b.size.Plus(size).Per(b.room.Chunk) > 1 {

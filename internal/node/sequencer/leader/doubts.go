@@ -11,7 +11,8 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 )
 
-// A frame's work is one pool, so a trade that needs more than the preview foresaw takes it from those behind it.
+// A frame's work for fills is one pool, and in edition 0 all its work is. So a trade that needs
+// more than the preview foresaw takes it from those behind it.
 // A user can mislead the preview with a transaction whose outcome depends on which block takes it: one that
 // names an account or a key that is still unposted, or whose last block is near, or an order just before
 // trade reopens. Such a transaction is in doubt.
@@ -123,15 +124,4 @@ func (d *doubts) mark(items []ledger.InboxItem, ticket uint64) {
 			d.note(t, ticket)
 		}
 	}
-}
-
-// trades reports whether a transaction's work depends on the state.
-func trades(tx *frame.Tx) bool {
-	ops := tx.OpReader()
-	for op := (frame.Op{}); ops.Next(&op); {
-		if isTrade(&op) {
-			return true
-		}
-	}
-	return false
 }

@@ -61,11 +61,12 @@ func doubtRig(t *testing.T, blockFrames int) (r *rig, sign func(key, sequence, l
 
 var openAccount = frame.Op{Kind: frame.OpenAccount, PublicKey: workload.NewPopulation(1, doubtAccounts).PublicKey(1)}
 
-const spoiled = "another user's transfers had no effect"
+const spoiled = "another user's order had no effect"
 
 // mislead has the preview take a user's money for gone, and so its buy for unfunded. The payment is to an account
 // that has just been opened or, if it has a life in blocks, expires. In the block, the buy sweeps the user's own orders.
-func mislead(t *testing.T, life uint64) {
+// Another user's transfers follow it, and an order, of which mislead reports whether it rests.
+func mislead(t *testing.T, life uint64) (rests bool) {
 	const user, victim, payee, orders = 1, 2, 3, 200
 	r, sign := doubtRig(t, 1<<14)
 	market := workload.Markets()[0]
@@ -82,6 +83,7 @@ func mislead(t *testing.T, life uint64) {
 
 	pay := frame.Op{Kind: frame.Transfer, Account: payee, Amount: 1}
 	buy := frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel, OrderID: orders, Price: 1000, Lots: orders}
+	bid := frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, Price: 1, Lots: 1}
 	r.inOneBlock(t, int(life), func(height uint64) {
 		drain, lastBlock := frame.Op{Kind: frame.Transfer, Account: doubtAccounts, Asset: market.Quote, Amount: balance(user, market.Quote).Available}, uint64(0)
 		if life > 0 {
@@ -89,14 +91,15 @@ func mislead(t *testing.T, life uint64) {
 		}
 		r.order(t, sign(4, 0, 0, openAccount))
 		r.order(t, sign(user, 1, lastBlock, drain))
-		r.order(t, sign(user, 2, 0, buy), sign(victim, 0, 0, pay), sign(victim, 1, 0, pay), sign(victim, 2, 0, pay))
+		r.order(t, sign(user, 2, 0, buy), sign(victim, 0, 0, pay), sign(victim, 1, 0, pay), sign(victim, 2, 0, bid, pay))
 	})
 	require.Less(t, balance(user, market.Base).Held, held, "the preview was not misled")
-	require.Equal(t, before+3, balance(payee, 0).Available, spoiled)
+	require.Equal(t, before+3, balance(payee, 0).Available, "another user's transfers had no effect")
 
 	for n := uint64(0); len(r.post(t, sign(5, n, 0, frame.Op{Kind: frame.CancelAll}), sign(6, n, 0, pay))) > 1; n++ {
 		require.Less(t, n, uint64(200), "trades are kept apart for good")
 	}
+	return balance(victim, market.Quote).Held > 0
 }
 
 func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
@@ -104,14 +107,36 @@ func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
 	for trick, life := range map[string]uint64{"a payee in the block that opens it": 0, "a payment that expires": 1} {
 		t.Run(trick, func(t *testing.T) {
 			t.Parallel()
-			mislead(t, life)
+			require.True(t, mislead(t, life), spoiled)
 		})
 	}
 }
 
 func TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "SQ3", Symptom: spoiled}, func(t *testing.T) { mislead(t, 10) })
+	mislead(t, 10)
+}
+
+func TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ3", Symptom: spoiled}, func(t *testing.T) { require.True(t, mislead(t, 10), spoiled) })
+}
+
+// The preview takes the maker's order for cancelled, and so each buy for unfilled.
+func TestEveryOrderCanMeetOneThatAStallLeftInTheBook(t *testing.T) {
+	t.Parallel()
+	const maker, taker, orders, life = 1, 2, 200, 10
+	r, sign := doubtRig(t, 1<<14)
+	market := workload.Markets()[0]
+	var before, after uint64
+	r.leader.view.Read(func(posted exchange.View) { before = posted.Balance(taker, market.Base).Available })
+	r.post(t, sign(maker, 0, 0, frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, Price: 1000, Lots: orders}))
+	buy := frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel, Price: 1000, Lots: 1}
+	r.inOneBlock(t, life, func(height uint64) {
+		r.order(t, sign(maker, 1, height+life, frame.Op{Kind: frame.Cancel}), sign(taker, 0, 0, slices.Repeat([]frame.Op{buy}, orders)...))
+	})
+	r.leader.view.Read(func(posted exchange.View) { after = posted.Balance(taker, market.Base).Available })
+	require.Equal(t, before+orders*market.Lot, after)
 }
 
 // A user must not be able to have the blocks of a busy chain filled with small frames.
