@@ -1,9 +1,10 @@
 # READ-4: a verifier that was 15 short blocks behind called its answers fresh
 
-Status: open
+Status: fixed
 
 - **How it showed.** In [a check of the promises](../promise-checks/README.md), a rebuilt verifier answered from block 416 as fresh, over 6 s after the ledger had passed it.
-- **Cause.** By reading: a node allows itself three blocks or 2 s, whichever is more, and turns its lag into time by the nominal block time. That ledger ran far slower than its genesis says. With blocks of 667 ms or more the limit is three blocks, and this cannot happen.
-- **Fix.** None has been tried. The lag's age should come from when the node first heard of the next block.
-- **Test.** `TestAnAnswerFromFifteenShortBlocksAgoIsStaleOnceTheyAreOld`, which is expected to fail.
-- **Cost.** None yet.
+- **Cause.** A node allows itself three blocks or 2 s, whichever is more, and turned its lag into time by the nominal block time. That ledger ran far slower than its genesis says.
+- **Fix.** The node remembers the tips that it was sure of in the last 2 s. An answer that is over three blocks behind is fresh only if it has reached one of them.
+- **Tests.** In `verifier`: `TestAnAnswerFromFifteenShortBlocksAgoIsStaleOnceTheyAreOld`, `TestANodeThatLagsAcrossAHaltStaysStale` and `TestALagOfShortBlocksIsJudgedByTheClock`.
+- **Cost.** With blocks under 667 ms, a node that wakes or starts is stale until it is within three blocks.
+- **Wrong guess.** Timing the lag from when the node first heard of the next block. A node that has just started or woken hears of old blocks now.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +16,8 @@ import (
 
 const (
 	// An answer is stale if the node is over staleBlocks behind, or has heard of
-	// no new block for that long. With short blocks, minSilence is allowed instead.
+	// no new block for that long. With short blocks, minSilence is allowed instead,
+	// by the clock: a ledger can be far slower than its genesis says.
 	staleBlocks = 3
 	minSilence  = 2 * time.Second
 
@@ -38,6 +40,8 @@ type contact struct {
 
 	// assured is when the tip was last known to be right.
 	assured atomic.Pointer[time.Time]
+	// tips are those that were known to be right within a silence of that, oldest first.
+	tips atomic.Pointer[[]ledgerclient.Tip]
 	// floor is the height that no earlier life of this node can have answered
 	// beyond. It counts once called is set.
 	floor  atomic.Uint64
@@ -56,7 +60,7 @@ func (c *contact) keep(ctx context.Context) error {
 		tip := c.up.Tip()
 		if assured := c.assured.Load(); assured != nil && since(*assured) <= c.silence {
 			if tip.Advanced.After(*assured) {
-				c.assured.Store(&tip.Advanced)
+				c.assure(tip)
 			}
 		} else if assured == nil || tip.Advanced.After(*assured) {
 			if c.callRoll(ctx, patience) {
@@ -84,8 +88,26 @@ func (c *contact) callRoll(ctx context.Context, patience time.Duration) bool {
 		c.raiseFloor(fresh.Height)
 		c.called.Store(true)
 	}
-	c.assured.Store(&began)
+	c.assure(ledgerclient.Tip{Height: c.up.Tip().Height, Advanced: began})
 	return true
+}
+
+// assure notes that the ledger was no further than a tip at its time.
+func (c *contact) assure(tip ledgerclient.Tip) {
+	var tips []ledgerclient.Tip
+	if before := c.tips.Load(); before != nil {
+		tips = slices.DeleteFunc(slices.Clone(*before), c.isOld)
+	}
+	c.tips.Store(new(append(tips, tip)))
+	c.assured.Store(&tip.Advanced)
+}
+
+func (c *contact) isOld(tip ledgerclient.Tip) bool { return since(tip.Advanced) > c.silence }
+
+// wasTipLately reports whether the ledger is known to have been no further than a height within a silence.
+func (c *contact) wasTipLately(height uint64) bool {
+	tips := c.tips.Load()
+	return tips != nil && slices.ContainsFunc(*tips, func(tip ledgerclient.Tip) bool { return tip.Height <= height && !c.isOld(tip) })
 }
 
 func (c *contact) raiseFloor(height uint64) {
@@ -125,7 +147,7 @@ func (c *contact) freshness(height uint64) *api.Freshness {
 	case since(*assured) > c.silence:
 		f.Reason = fmt.Sprintf("the node has heard of no new block for %v: it was paused or cut off, or the ledger has halted",
 			since(*assured).Round(time.Second))
-	case time.Duration(f.BlocksBehind)*c.genesis.BlockTime() > c.silence:
+	case time.Duration(f.BlocksBehind)*c.genesis.BlockTime() > c.silence, f.BlocksBehind > staleBlocks && !c.wasTipLately(height):
 		f.Reason = fmt.Sprintf("the position is %d blocks behind the ledger", f.BlocksBehind)
 	}
 	f.Stale = f.Reason != ""
