@@ -37,7 +37,7 @@ type Start struct {
 	Cells  *state.Store
 	Batch  uint64
 	Root   merkle.Hash
-	Source string // for the log
+	Source string // where it came from; empty for a node's own
 }
 
 // Machine is a node's own part: it runs frames, and keeps checkpoints. One goroutine calls it.

@@ -9,16 +9,19 @@ The same happened if one block decided both, and on a node that started from a s
 
 **Fix.** Every decided batch is compared. The first false one is written to `data/diverged`, which outlives restarts and rebuilds. From then on the node calls nothing later final, and serves no snapshot.
 A node that starts from a snapshot checks that escrow covers the exchange's totals and unpaid withdrawals, at its start and as the roots that it took on trust are decided. The refill of history checks those roots themselves.
+That check is owed in `data/on-trust`, so it also runs when history has no room for the old blocks, and the status says so until it is done.
+Reads call those batches final meanwhile: the ledger has made them so, and refusing would leave a new node useless for as long as a replay from block 1 takes, or for ever on a pruned ledger.
 
 **What is left.** If every ledger node has pruned the false root's blocks, the source is dishonest, and the thief took no more than a withdrawal that it displaced, a new node has nothing to go by.
 The ledger's state and the snapshot are then those of an honest chain, but for who was paid.
 No check can mend that in general: a false root that only moves money between accounts leaves a state which some honest history also leaves, and only the blocks tell the two apart.
-The refill also checks nothing while history has no room for the old blocks.
 
-**Tests.** In `verifier`: `TestATrueRootDoesNotHideAnEarlierFalseOne`, `TestTheAlarmOutlivesARebuild`, `TestANodeThatStartsFromASnapshotSeesThatEscrowIsShort` and `TestARefillChecksTheRootsBeforeASnapshot`.
+**Tests.** In `verifier`: `TestATrueRootDoesNotHideAnEarlierFalseOne`, `TestTheAlarmOutlivesARebuild`, `TestANodeThatStartsFromASnapshotSeesThatEscrowIsShort`, `TestARefillChecksTheRootsBeforeASnapshot`,
+`TestOldRootsAreCheckedThoughHistoryHasNoRoom` and `TestTrueOldRootsAreCheckedOnce`.
 `TestANewNodeSeesATheftThatWasPruned` shows what is left, and is expected to fail.
 
 **Cost.** An alarm that came from the node's own damaged state also stays until `data/` is deleted.
+Each start from a snapshot costs one replay from block 1, on a quarter of the cores and a second state, whatever `history_mib` says. So does the first start on an earlier release's home with a short history.
 
 **Wrong guess.** Checking escrow only at the start. A snapshot's ledger state is from its batch's seal, which is usually before the theft.
 

@@ -94,6 +94,11 @@ func (f *follower) Adopt(_ context.Context, start follow.Start) error {
 	if err := replay.Remove(f.engineConfig()); err != nil {
 		return err
 	}
+	if start.Source != "" { // or it is the node's own, salvaged
+		if err := f.trustThrough(start.Batch); err != nil {
+			return err
+		}
+	}
 	if err := f.writeFirstCheckpoint(start); err != nil {
 		return err
 	}
@@ -151,6 +156,9 @@ func (n *node) load(engine *replay.Engine) (*checkpoint, *ledger.State, error) {
 		return nil, nil, err
 	}
 	if err := n.history.LeaveFree(n.diskReserve()); err != nil {
+		return nil, nil, err
+	}
+	if err := n.recallTrust(base.Final().Batch); err != nil {
 		return nil, nil, err
 	}
 	return saved, base, historyChainFormat.WriteBytes(n.historyChainPath(), n.id[:])

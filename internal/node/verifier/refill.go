@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewell/quayside/api"
@@ -26,6 +28,7 @@ import (
 // A start from a snapshot, a slow disk and damage all leave gaps in history. What
 // a transaction did depends on all that came before it, so they are filled by a
 // second follower, which replays the chain from its opening on a state of its own.
+// It also checks the roots that the node has taken on trust, and runs for those alone if need be.
 const (
 	// coresPerRefiller leaves most of the cores to replay and duels.
 	coresPerRefiller = 4
@@ -53,7 +56,7 @@ func (n *node) refill(ctx context.Context) error {
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		pause = n.genesis.BlockTime()
 		gaps := n.history.Gaps()
-		if len(gaps) == 0 {
+		if len(gaps) == 0 && n.trusted.Load() == 0 {
 			n.refilled.Store(nil)
 			continue
 		}
@@ -98,7 +101,12 @@ func (r *refiller) run(ctx context.Context) error {
 			return err
 		}
 	}
-	n.log.Info("refilling history from the ledger", "from_block", r.gaps[0].From.Height+1, "to_block", r.target())
+	if len(r.gaps) > 0 {
+		n.log.Info("refilling history from the ledger", "from_block", r.gaps[0].From.Height+1, "to_block", r.target())
+	}
+	if batch := n.trusted.Load(); batch != 0 {
+		n.log.Info("checking the roots that were taken on trust", "to_batch", batch)
+	}
 	n.refilled.Store(&refillProgress{target: r.target()})
 	err := follow.Run(ctx, follow.Config{
 		Genesis: n.genesis, Data: n.up, Machine: r, Saves: refillSaves, Log: n.log,
@@ -113,7 +121,16 @@ func (r *refiller) run(ctx context.Context) error {
 	return errors.Join(err, disk.RemoveAll(r.Path))
 }
 
-func (r *refiller) target() uint64 { return r.gaps[len(r.gaps)-1].To.Height }
+// target returns the last block of the gaps, or 0 if none is left.
+func (r *refiller) target() uint64 {
+	if len(r.gaps) == 0 {
+		return 0
+	}
+	return r.gaps[len(r.gaps)-1].To.Height
+}
+
+// inGap reports whether a block is past the start of the next gap.
+func (r *refiller) inGap(height uint64) bool { return len(r.gaps) > 0 && height > r.gaps[0].From.Height }
 
 // giveWay waits while the node has more urgent work.
 func (r *refiller) giveWay(ctx context.Context, height uint64) error {
@@ -129,7 +146,7 @@ func (r *refiller) giveWay(ctx context.Context, height uint64) error {
 
 func (r *refiller) Resume(ctx context.Context) (*ledger.State, error) {
 	base, err := r.Replica.Resume(ctx)
-	if err != nil || base.Height() > r.gaps[0].From.Height {
+	if err != nil || r.inGap(base.Height()) {
 		return nil, follow.ErrEmpty // whatever is wrong with it, the opening state will do
 	}
 	var note refillNote
@@ -151,7 +168,7 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 		return err
 	}
 	b := newBlock(followed)
-	if b.Height > r.gaps[0].From.Height && len(b.Frames) > 0 {
+	if r.inGap(b.Height) && len(b.Frames) > 0 {
 		b.Results = &r.results
 		b.Results.Reset()
 	}
@@ -163,16 +180,16 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 	if err != nil {
 		return err
 	}
-	if b.Height > r.gaps[0].From.Height {
+	if r.inGap(b.Height) {
 		if err := r.record(ctx, b, decided, followed.State); err != nil {
 			return err
 		}
 	}
-	if len(r.gaps) == 0 {
+	if len(r.gaps) == 0 && r.node.trusted.Load() == 0 {
 		return errFilled
 	}
 	r.node.refilled.Store(&refillProgress{height: b.Height, target: r.target()})
-	if followed.Save {
+	if followed.Save && !r.node.historyNeedsRoom() { // the last of the disk is replay's
 		return r.save(followed)
 	}
 	return nil
@@ -184,6 +201,11 @@ func (r *refiller) observe(chronicle *disputelog.Chronicle, effects *ledger.Effe
 	decided, _ := chronicle.Observe(effects, base.Game())
 	if err := r.node.checkDecided(r.truth, decided); err != nil {
 		return nil, err
+	}
+	if batch := r.node.trusted.Load(); batch != 0 && batch <= min(base.Final().Batch, r.truth.Last()) {
+		if err := r.node.trustThrough(0); err != nil {
+			return nil, err
+		}
 	}
 	judge := disputelog.Judge{Params: base.Game().Params(), Truth: r.truth, Height: base.Height(), FalseFrom: r.node.alarm.from.Load()}
 	for _, story := range decided {
@@ -270,8 +292,14 @@ func (n *node) isRefilling() bool {
 	return len(n.history.Gaps()) > 0 && (progress == nil || !errors.Is(progress.problem, ledgerclient.ErrPruned))
 }
 
-// historyNote says how far back history reaches and why, or returns "" if it is whole.
+// historyNote says what the node lacks of the past, or returns "" if nothing.
 func (n *node) historyNote(recorded *history.View) string {
+	notes := slices.DeleteFunc([]string{n.gapNote(recorded), n.trustNote()}, func(note string) bool { return note == "" })
+	return strings.Join(notes, "; ")
+}
+
+// gapNote says how far back history reaches and why, or returns "" if it is whole.
+func (n *node) gapNote(recorded *history.View) string {
 	start := recorded.Start()
 	if start.Height == 0 {
 		return ""
@@ -280,7 +308,7 @@ func (n *node) historyNote(recorded *history.View) string {
 	switch progress := n.refilled.Load(); {
 	case len(n.history.Gaps()) == 0:
 		return note + ": there is no room for more; raise history_mib or free some disk, and a restart refills it"
-	case progress == nil:
+	case progress == nil || progress.problem == nil && progress.target == 0:
 		return note + ": it will be refilled from the ledger once the node has time"
 	case progress.problem != nil:
 		return fmt.Sprintf("%s: it cannot be refilled for now: %v", note, progress.problem)

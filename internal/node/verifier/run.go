@@ -69,6 +69,8 @@ type node struct {
 	stateReads atomic.Uint64
 	braking    atomic.Bool
 	alarm      alarm
+	// trusted is the last batch whose root the node has taken on trust, or 0.
+	trusted atomic.Uint64
 
 	toReplay    chan *block
 	toRecord    chan *block

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/node/sequencer/poster"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 )
 
@@ -179,6 +180,9 @@ func (a *Answer) row() Row {
 		if v.Position != nil {
 			row.Height, row.Detail = v.Position.Height, fmt.Sprintf("%s, %d blocks of safety", kind, v.SafetyBlocks)
 			row.Detail += fmt.Sprintf(", history from block %d", v.HistoryFrom.GetHeight()+1)
+			if strings.Contains(v.HistoryNote, disputelog.OnTrust) {
+				row.Detail += ", old roots " + disputelog.OnTrust
+			}
 		}
 	}
 	return row

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/sys/home"
 )
@@ -93,6 +94,14 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 			require.Contains(t, strings.Join(append(r.Stuck, r.Warnings...), "\n"), tc.says)
 		})
 	}
+}
+
+func TestARowSaysThatOldRootsAreOnTrust(t *testing.T) {
+	s := sound()
+	s.Nodes[verifier0].Verifier.HistoryNote = "the final roots through batch 2 are " + disputelog.OnTrust
+	rows := s.Diagnose().Nodes
+	require.Contains(t, rows[verifier0].Detail, "old roots taken on trust")
+	require.NotContains(t, rows[verifier0+1].Detail, "trust")
 }
 
 func lacksKey(a *Answer) {

@@ -9,6 +9,9 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
+// OnTrust is how a node's status tells of final roots that it has not computed.
+const OnTrust = "taken on trust"
+
 // Truth is the roots that a node has computed itself, for a run of batches.
 // It is a value, so one judgement sees one set of roots.
 type Truth struct {
