@@ -21,7 +21,7 @@ No check can mend that in general: a false root that only moves money between ac
 `TestANewNodeSeesATheftThatWasPruned` shows what is left, and is expected to fail.
 
 **Cost.** An alarm that came from the node's own damaged state also stays until `data/` is deleted.
-Each start from a snapshot costs one replay from block 1, on a quarter of the cores and a second state, whatever `history_mib` says. So does the first start on an earlier release's home with a short history.
+A start from a snapshot that it has not seen decided costs one replay from block 1, on a quarter of the cores and a second state, whatever `history_mib` says. So does the first start on an earlier release's home with a short history.
 
 **Wrong guess.** Checking escrow only at the start. A snapshot's ledger state is from its batch's seal, which is usually before the theft.
 

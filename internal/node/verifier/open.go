@@ -94,6 +94,7 @@ func (f *follower) Adopt(_ context.Context, start follow.Start) error {
 	if err := replay.Remove(f.engineConfig()); err != nil {
 		return err
 	}
+	trustedBefore, unknown := f.readTrust()
 	if start.Source != "" { // or it is the node's own, salvaged
 		if err := f.trustThrough(start.Batch); err != nil {
 			return err
@@ -107,7 +108,13 @@ func (f *follower) Adopt(_ context.Context, start follow.Start) error {
 	if err == nil {
 		_, err = f.open(engine)
 	}
-	return err
+	if err != nil || unknown != nil || start.Source == "" {
+		return err
+	}
+	if seen, _ := f.history.HasDispute(start.Batch); seen { // an earlier life saw that batch decided; in doubt, it is checked again
+		return f.trustThrough(min(trustedBefore, start.Batch))
+	}
+	return nil
 }
 
 // open brings the rest of the node to the engine's checkpoint, publishes that and

@@ -44,17 +44,25 @@ func (n *node) trustNote() string {
 	}
 }
 
+func (n *node) readTrust() (uint64, error) {
+	note, err := trustFormat.ReadBytes(n.trustPath())
+	if err != nil {
+		return 0, err
+	} else if len(note) != 8 {
+		return 0, fmt.Errorf("%s: %w: it has %d bytes", n.trustPath(), disk.ErrDamaged, len(note))
+	}
+	return binary.LittleEndian.Uint64(note), nil
+}
+
 // recallTrust needs history to be open. With no file, only a whole history shows that the node has run every block.
 func (n *node) recallTrust(final uint64) error {
-	switch note, err := trustFormat.ReadBytes(n.trustPath()); {
-	case err == nil && len(note) == 8:
-		n.trusted.Store(binary.LittleEndian.Uint64(note))
-		return nil
+	switch batch, err := n.readTrust(); {
 	case errors.Is(err, os.ErrNotExist) && n.history.View().Start().Height == 0:
 		return n.trustThrough(0)
-	case err == nil, errors.Is(err, os.ErrNotExist), isDamage(err):
+	case errors.Is(err, os.ErrNotExist), isDamage(err):
 		return n.trustThrough(final)
 	default:
+		n.trusted.Store(batch)
 		return err
 	}
 }
