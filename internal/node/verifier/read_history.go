@@ -36,6 +36,7 @@ func (s *service) stateOf(batch uint64) (api.PostedState, uint64) {
 // GetTransaction implements the API.
 func (s *service) GetTransaction(ctx context.Context, r *api.GetTransactionRequest) (*api.GetTransactionResponse, error) {
 	var find func(history.View) (*api.Transaction, error)
+	var h *head // which history has reached
 	switch by := r.By.(type) {
 	case *api.GetTransactionRequest_Id:
 		var id merkle.Hash
@@ -48,11 +49,18 @@ func (s *service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 	case *api.GetTransactionRequest_Number:
 		find = func(v history.View) (*api.Transaction, error) { return v.ByNumber(by.Number) }
 	case *api.GetTransactionRequest_Deposit:
-		find = func(v history.View) (*api.Transaction, error) { return deposit(v, by.Deposit, r.AfterHeight) }
+		if by.Deposit == 0 {
+			return nil, refuse(connect.CodeInvalidArgument, "the inbox's items are numbered from 1")
+		}
+		find = func(v history.View) (*api.Transaction, error) { return deposit(v, by.Deposit, h.inboxPlaced) }
 	default:
 		return nil, refuse(connect.CodeInvalidArgument, "give one of id, key_sequence, number and deposit")
 	}
-	view, err := s.awaitHistory(ctx, r.AtLeast)
+	h, err := s.awaitHead(ctx, r.AtLeast)
+	if err != nil {
+		return nil, err
+	}
+	view, err := s.awaitRecorded(ctx, h)
 	if err != nil {
 		return nil, err
 	}
@@ -88,19 +96,24 @@ func (s *service) byID(view history.View, id merkle.Hash, after uint64) (*api.Tr
 	return tx, nil
 }
 
-// deposit says "not found" only of one that the ledger has not placed, or if it has searched every block after a height.
-func deposit(view history.View, inboxNumber, after uint64) (*api.Transaction, error) {
+// deposit says "not found" only of one that the ledger has not placed. Even a whole history may
+// not find the others, since earlier releases recorded neither a deposit's number nor a block's count.
+func deposit(view history.View, inboxNumber, placed uint64) (*api.Transaction, error) {
 	tx, err := view.Deposit(inboxNumber)
-	if !errors.Is(err, history.ErrNotFound) || !view.LacksTransactions() || view.Start().Height <= after {
+	if !errors.Is(err, history.ErrNotFound) {
 		return tx, err
 	}
 	last, err := view.Blocks(view.End().Height, view.End().Height)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if len(last) > 0 && inboxNumber > last[0].InboxPlaced {
+	case len(last) > 0 && inboxNumber > max(placed, last[0].InboxPlaced):
 		return nil, history.ErrNotFound
+	case len(last) == 0 || view.LacksTransactions():
+		return nil, history.ErrDropped
 	}
-	return nil, history.ErrDropped
+	return nil, refuse(connect.CodeOutOfRange, "item %d of the inbox is posted, but it is no deposit, or an earlier release recorded it without its number; "+
+		"look in the account's statement", inboxNumber)
 }
 
 // mend repairs or cuts out the damage that a read met, and returns that read's answer.
