@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -122,7 +123,10 @@ func (v View) Batches(first, last uint64, disputed bool, limit int) ([]*api.Batc
 	if disputed {
 		s = disputedBatches
 	}
-	return messages[api.Batch](v.numbered(s, first, last), batchPrefixBytes, limit)
+	found, err := messages[api.Batch](v.numbered(s, first, last), batchPrefixBytes, limit)
+	// A refill can store a story before the block that decided it.
+	slices.SortFunc(found, func(a, b *api.Batch) int { return cmp.Compare(a.Number, b.Number) })
+	return found, err
 }
 
 // Dispute returns the story of a final batch.
