@@ -57,7 +57,7 @@ func (n *node) ready() error {
 }
 
 func divergence(h *head) string {
-	return fmt.Sprintf("the ledger has made a root final that this node did not compute, after batch %d", h.agreed)
+	return fmt.Sprintf("%s, after batch %d", disputelog.Diverged, h.agreed)
 }
 
 func position(h *facts) *api.Position {
@@ -105,7 +105,7 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 	params, fresh := a.view.params, n.contact.freshness(a.head.Height)
 	add(a.head.diverged(), "diverged", "%s", divergence(a.head))
 	add(a.blocksLeft < int64(params.Window/4), "low_safety",
-		"a root that this node has not checked or beaten could be final in %d blocks", max(a.blocksLeft, 0))
+		"a root that this node has not checked or beaten %s %d blocks", disputelog.LowSafety, max(a.blocksLeft, 0))
 	add(a.Invalid > 0, "invalid_root", "invalid roots that are not beaten yet: %d", a.Invalid)
 	add(n.braking.Load(), "braking", "replay is %d blocks behind, so this node is braking the ledger to its floor, which adds to its stake's debt",
 		fresh.BlocksBehind)

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/node/sequencer/poster"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
@@ -84,10 +83,11 @@ func (s Survey) Diagnose() Report {
 
 	halted := s.halted()
 	if halted != "" {
-		r.Stuck = append(r.Stuck, halted)
+		r.Stuck = []string{halted, s.diverged()}
 	} else {
-		r.Stuck = slices.DeleteFunc([]string{s.closed(r, cursors), cmp.Or(s.diverged(), s.unguarded(), s.endangered())}, func(why string) bool { return why == "" })
+		r.Stuck = []string{s.closed(r, cursors), cmp.Or(s.diverged(), s.unguarded(), s.endangered())}
 	}
+	r.Stuck = slices.DeleteFunc(r.Stuck, func(why string) bool { return why == "" })
 	r.Slowed = cursors.GetSlowed()
 	if r.Slowed != "" && halted == "" {
 		r.Warnings = append(r.Warnings, "the chain takes fewer transactions than usual: "+r.Slowed)
@@ -302,12 +302,14 @@ func (s Survey) unguarded() string {
 	return "Nobody here backs true roots or fights false ones: " + why + "."
 }
 
-// diverged names the verifiers that are in step with the ledger, and disagree with a final root.
+// says reports whether a verifier has raised an alert. Every release has the same words for these.
+func (a *Answer) says(alert string) bool {
+	return a.Err == nil && slices.ContainsFunc(a.problems(""), func(problem string) bool { return strings.Contains(problem, alert) })
+}
+
+// diverged names the verifiers that disagree with a final root.
 func (s Survey) diverged() string {
-	names := s.names(deploy.Verifier, func(a *Answer) bool {
-		v := a.Verifier
-		return a.Err == nil && v.NotReady != "" && v.Position != nil && !v.Freshness.GetStale() && v.SafetyBlocks <= 0
-	})
+	names := s.names(deploy.Verifier, func(a *Answer) bool { return a.says(disputelog.Diverged) })
 	if len(names) == 0 {
 		return ""
 	}
@@ -317,13 +319,9 @@ func (s Survey) diverged() string {
 // endangered returns why a false root is close to being final, if every ready verifier thinks so.
 func (s Survey) endangered() string {
 	ready := s.names(deploy.Verifier, (*Answer).working)
-	low := s.names(deploy.Verifier, func(a *Answer) bool { return a.working() && lowSafety(s.Genesis, a.Verifier) })
+	low := s.names(deploy.Verifier, func(a *Answer) bool { return a.working() && a.says(disputelog.LowSafety) })
 	if len(low) == 0 || len(low) < len(ready) {
 		return ""
 	}
 	return "A root that is invalid or unchecked could soon be final: every ready verifier has under a quarter of the window left."
-}
-
-func lowSafety(g *genesis.Genesis, v *api.GetVerifierStatusResponse) bool {
-	return v.SafetyBlocks < int64(g.Game.Window/4)
 }

@@ -138,3 +138,31 @@ func TestAChallengerWithNothingToBackYetStillGuards(t *testing.T) {
 	}
 	require.Equal(t, Degraded, s.Diagnose().Condition)
 }
+
+func TestAFalseFinalRootIsToldWhateverElseIsWrong(t *testing.T) {
+	const alarm, says = "the ledger has made a root final that this node did not compute, after batch 0", "false by the replay of verifier0."
+	stuck := func(s Survey) string { return strings.Join(s.Diagnose().Stuck, "\n") }
+	s := sound()
+	v := s.Nodes[verifier0].Verifier
+	v.NotReady, v.SafetyBlocks = "it is catching up after a start", -1
+	require.NotContains(t, stuck(s), says)
+
+	v.Freshness, v.Alerts = &api.Freshness{Stale: true}, []string{alarm}
+	require.Contains(t, stuck(s), says, "the node is behind")
+	for _, a := range s.Nodes[:sequencer0] {
+		a.Err = errors.New("refused")
+	}
+	require.Contains(t, stuck(s), says, "the ledger is down")
+}
+
+func TestSafetyIsJudgedByTheWindowInForce(t *testing.T) {
+	s := sound()
+	for _, a := range s.Nodes[verifier0:] {
+		a.Verifier.SafetyBlocks = int64(s.Genesis.Game.Window / 5) // all of a window that a decree has shortened
+	}
+	require.Equal(t, Healthy, s.Diagnose().Condition)
+	for _, a := range s.Nodes[verifier0:] {
+		a.Verifier.SafetyBlocks, a.Verifier.Alerts = int64(s.Genesis.Game.Window), []string{"could be final in 300 blocks"}
+	}
+	require.Equal(t, Stuck, s.Diagnose().Condition)
+}

@@ -9,8 +9,12 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
-// OnTrust is how a node's status tells of final roots that it has not computed.
-const OnTrust = "taken on trust"
+// Words of a node's status that others look for.
+const (
+	OnTrust   = "taken on trust" // of final roots that it has not computed yet
+	Diverged  = "the ledger has made a root final that this node did not compute"
+	LowSafety = "could be final in"
+)
 
 // Truth is the roots that a node has computed itself, for a run of batches.
 // It is a value, so one judgement sees one set of roots.
