@@ -168,7 +168,7 @@ function Connected({ chain }: { chain: Chain }) {
         {status.data?.diverged && <Alarm agreedBatch={status.data.agreedBatch} />}
         <Health status={status} />
         {status.data?.historyNote && (
-          <Notice tone="warn" title="Statements and lists may be short.">
+          <Notice tone="warn" title="This verifier lacks some of the past.">
             {sentence(status.data.historyNote)}
           </Notice>
         )}

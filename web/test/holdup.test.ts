@@ -3,8 +3,10 @@ import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
 import { verifier } from "@tidewell/quayside";
 import { falseRootsRemoved, holdupOf } from "../src/dispute/holdup.js";
+import { Story } from "../src/dispute/story.js";
+import { stageOf } from "../src/pages/batches.js";
 
-const { BatchSchema, Standing, Verdict } = verifier;
+const { BatchSchema, GetDisputeResponseSchema, PostedState, Standing, Verdict } = verifier;
 
 test("a valid root that was removed does not count as a false one thrown out", () => {
   const roots = [
@@ -25,4 +27,15 @@ test("a dispute past its window holds up its own batch and later ones, and no ea
     [1n, 2n, 3n, 4n].map((batch) => holdupOf(batches, batch)),
     [undefined, holdup, holdup, holdup],
   );
+});
+
+test("a valid root after a false one is called neither false, unchecked nor final", () => {
+  const batch = create(BatchSchema, { finalHeight: 9n, trueRoot: "aa", finalRoot: "aa", state: PostedState.CLAIMED });
+  const { tone, text } = new Story(create(GetDisputeResponseSchema), batch).headline();
+  assert.equal(tone, "bad");
+  assert.match(text, /an earlier batch/);
+  assert.deepEqual(stageOf(batch), { word: "after a false root", tone: "bad" });
+  assert.equal(stageOf({ ...batch, trueRoot: "" }).word, "not yet checked");
+  assert.equal(stageOf({ ...batch, finalRoot: "bb" }).word, "false root final");
+  assert.equal(stageOf({ ...batch, state: PostedState.FINAL }).word, "final");
 });

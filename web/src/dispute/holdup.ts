@@ -2,10 +2,15 @@
 import { verifier } from "@tidewell/quayside";
 import { sentence } from "../format.js";
 
-const { Standing, Verdict } = verifier;
+const { PostedState, Standing, Verdict } = verifier;
 
 export function falseRootIsFinal({ trueRoot, finalRoot }: verifier.Batch): boolean {
   return trueRoot !== "" && finalRoot !== "" && finalRoot !== trueRoot;
+}
+
+/** Whether the ledger made the valid root final, after a false one of an earlier batch. */
+export function followsFalseRoot({ trueRoot, finalRoot, state }: verifier.Batch): boolean {
+  return trueRoot !== "" && finalRoot === trueRoot && state !== PostedState.FINAL;
 }
 
 /** Whether a batch's own dispute has outlasted its window. The batches after it only wait. */

@@ -2,7 +2,7 @@
 import { verifier } from "@tidewell/quayside";
 import { counted } from "../format.js";
 import type { Tone } from "../parts/states.js";
-import { falseRootIsFinal, validRootRemoved } from "./holdup.js";
+import { falseRootIsFinal, followsFalseRoot, validRootRemoved } from "./holdup.js";
 
 const { Defeat, PostedState, Verdict } = verifier;
 type Dispute = verifier.GetDisputeResponse;
@@ -100,6 +100,9 @@ export class Story {
     }
     if (!trueRoot) {
       return { tone: "warn", text: "This node has not replayed the batch yet, so it cannot say which root is valid." };
+    }
+    if (followsFalseRoot(this.batch)) {
+      return { tone: "bad", text: "The ledger took the valid root, but a false one is final for an earlier batch." };
     }
     if (finalHeight > 0n) {
       return {

@@ -1,6 +1,6 @@
 import { verifier } from "@tidewell/quayside";
 import { type Chain, useChain } from "../chain.js";
-import { falseRootIsFinal, falseRootsRemoved, inOvertime } from "../dispute/holdup.js";
+import { falseRootIsFinal, falseRootsRemoved, followsFalseRoot, inOvertime } from "../dispute/holdup.js";
 import { number, spaced } from "../format.js";
 import { Badge, Card, Hash, Meter, Table, Title } from "../parts/layout.js";
 import { Loaded, type Tone } from "../parts/states.js";
@@ -14,6 +14,9 @@ const DISPUTES_PAGE = 500;
 /** A batch's state, unless something about it matters more. */
 export function stageOf(batch: verifier.Batch): { word: string; tone: Tone } {
   const { PostedState } = verifier;
+  if (followsFalseRoot(batch)) {
+    return { word: "after a false root", tone: "bad" };
+  }
   if (batch.finalHeight > 0n && batch.state !== PostedState.FINAL) {
     return falseRootIsFinal(batch)
       ? { word: "false root final", tone: "bad" }

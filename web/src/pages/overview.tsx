@@ -118,7 +118,7 @@ function Headlines({ status, blocks }: { status: Status; blocks: Block[] }) {
         value={status.finalBatch > 0n ? number(status.finalBatch) : "none yet"}
         tone={status.diverged ? "bad" : "plain"}
       >
-        {status.diverged && "Its root is false. "}
+        {status.diverged && "Its root or an earlier one is false. "}
         {number(status.sealedBatch)} sealed, {number(status.checkedBatch)} checked by this node
       </Stat>
       <Stat
@@ -153,6 +153,7 @@ function BatchLine({ batches }: { batches: verifier.Batch[] }) {
       <ol class="line">
         {shown.map((batch) => {
           const { word, tone } = stageOf(batch);
+          const decided = tone === "good" ? "final" : "unsure";
           const left = batch.overtime ? "waits" : countdown(Number(batch.blocksToFinal) * chain.blockMs);
           return (
             <li key={batch.number}>
@@ -163,7 +164,7 @@ function BatchLine({ batches }: { batches: verifier.Batch[] }) {
               >
                 <i style={{ height: percent(progressOf(batch, chain)) }} />
                 <b>{batch.number}</b>
-                <span>{falseRootIsFinal(batch) ? "false" : batch.finalHeight > 0n ? "final" : left}</span>
+                <span>{falseRootIsFinal(batch) ? "false" : batch.finalHeight > 0n ? decided : left}</span>
               </a>
             </li>
           );
