@@ -8,3 +8,6 @@ Status: fixed
 - **Tests.** In `verifier`: `TestAnAnswerFromFifteenShortBlocksAgoIsStaleOnceTheyAreOld`, `TestANodeThatLagsAcrossAHaltStaysStale` and `TestALagOfShortBlocksIsJudgedByTheClock`.
 - **Cost.** With blocks under 667 ms, a node that wakes or starts is stale until it is within three blocks.
 - **Wrong guess.** Timing the lag from when the node first heard of the next block. A node that has just started or woken hears of old blocks now.
+
+The other places that turn blocks into time were read. Timers, retries and expiry err on the safe side when the ledger is slow, and most messages say "about" or "at the soonest".
+`leave` gave the inbox's bound as a time, and now gives it in blocks; that wording has no test. The explorer's "in overtime for" is still blocks at the nominal rate.

@@ -131,7 +131,7 @@ func (r *run) drainInbox(ctx context.Context) error {
 	if err != nil || first.InboxPlaced == first.InboxAdded {
 		return err
 	}
-	r.Tell("Waiting for what is already in the ledger's inbox, at most %v.", r.blocks(r.Network.Genesis.Limits.InboxBlocks))
+	r.Tell("Waiting for what is already in the ledger's inbox, %s.", r.inboxWait())
 	return r.each(ctx, func() (bool, error) {
 		now, err := r.cursors(ctx)
 		return now.GetInboxPlaced() >= first.InboxAdded, err
@@ -201,13 +201,13 @@ func (r *run) force(ctx context.Context, entry *api.Key, p plan) (tx *api.Transa
 		if p.topUp == 0 {
 			return nil
 		}
-		r.Tell("Depositing %s for the withdrawal fee; it takes at most %v.", r.money(p.topUp), r.blocks(g.Limits.InboxBlocks))
+		r.Tell("Depositing %s for the withdrawal fee; it takes %s.", r.money(p.topUp), r.inboxWait())
 		return r.client.Deposit(ctx, r.Payer, entry.Account, genesis.BondAsset, p.topUp)
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.Tell("Forcing the withdrawal through the ledger's inbox; it takes at most %v.", r.blocks(g.Limits.InboxBlocks))
+	r.Tell("Forcing the withdrawal through the ledger's inbox; it takes %s.", r.inboxWait())
 	err = r.Moving(func() error {
 		sent, err := r.client.Force(ctx, r.Payer, r.Key, entry, p.ops...)
 		if err == nil {
@@ -250,4 +250,10 @@ func (r *run) remind(state, format string, args ...any) {
 		r.told, r.toldAt = state, time.Now()
 		r.Tell(format, args...)
 	}
+}
+
+// inboxWait gives the bound in blocks, since a slow ledger keeps none in time.
+func (r *run) inboxWait() string {
+	n := r.Network.Genesis.Limits.InboxBlocks
+	return fmt.Sprintf("at most %d blocks (about %v)", n, r.blocks(n))
 }
