@@ -16,3 +16,6 @@ It replaces the lines of `TestATrueRootDoesNotHideAnEarlierFalseOne` that asked 
 **Cost.** Payouts go on after a theft, so the last to withdraw bear it. Anybody with a bond could have made those roots final anyway.
 
 Second reading, of the changed test only: the five lines that went had asserted this bug, and the new test asserts the opposite.
+
+Second reading, on a devnet of the open game with each node a process: after a false root of batch 1 and the true one of batch 2, a challenger with the alarm beat a slow liar on batch 3, though it was killed during the duel.
+The fix was not undone.

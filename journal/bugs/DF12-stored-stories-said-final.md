@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `verifier.TestStoriesThatWereStoredBeforeTheAlarmNoLongerSayFinal`.
 
 **Cost.** None.
+
+Second reading, on a devnet with each node a process: a build with no alarm served a snapshot, and stored batch 3 as final. The real build then started on that home, found the false root, and listed batch 3 as `claimed`.
+That run found [VE5](VE5-the-alarm-ended-the-refill.md), and reading found [VE4](VE4-a-valid-root-shown-as-false.md). The fix was not undone.

@@ -136,12 +136,22 @@ func (r *refiller) inGap(height uint64) bool { return len(r.gaps) > 0 && height 
 func (r *refiller) giveWay(ctx context.Context, height uint64) error {
 	n := r.node
 	n.pause("refill", height)
-	for n.ready() != nil || n.atRisk() || n.pressed().Late || n.recorded.get().End().Height+staleBlocks < n.head.get().Height {
+	for n.hasUrgentWork() {
 		if !clock.Sleep(ctx, historyPatience) {
 			break
 		}
 	}
 	return ctx.Err()
+}
+
+func (n *node) hasUrgentWork() bool {
+	h := n.head.get()
+	if h == nil || n.pressed().Late || n.recorded.get().End().Height+staleBlocks < h.Height {
+		return true
+	} else if h.diverged() { // it will never be ready or safe again
+		return n.contact.freshness(h.Height).Stale || n.pressed().AwaitsReplay || n.ledger.get().duels > 0
+	}
+	return n.ready() != nil || n.atRisk()
 }
 
 func (r *refiller) Resume(ctx context.Context) (*ledger.State, error) {

@@ -59,3 +59,13 @@ func TestTrueOldRootsAreCheckedOnce(t *testing.T) {
 	p.gateAt("refill").shut(t)
 	require.NotContains(t, p.start().status().HistoryNote, "taken on trust")
 }
+
+func TestTheAlarmDoesNotEndTheRefill(t *testing.T) {
+	t.Parallel()
+	w := newTheft(t, true)
+	p := w.watcher()
+	p.config.Snapshot = []string{w.snapshot}
+	p.launch().until("history is whole", func(s *status) bool { return s.Diverged && s.HistoryNote == "" })
+	require.Contains(t, p.log(), "started from a snapshot")
+	w.requireAlarm(p)
+}
