@@ -130,7 +130,9 @@ func (r *refiller) target() uint64 {
 }
 
 // inGap reports whether a block is past the start of the next gap.
-func (r *refiller) inGap(height uint64) bool { return len(r.gaps) > 0 && height > r.gaps[0].From.Height }
+func (r *refiller) inGap(height uint64) bool {
+	return len(r.gaps) > 0 && height > r.gaps[0].From.Height
+}
 
 // giveWay waits while the node has more urgent work.
 func (r *refiller) giveWay(ctx context.Context, height uint64) error {
