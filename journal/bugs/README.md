@@ -12,17 +12,16 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [D11](D11-disk-too-small-for-overtime.md) | a challenger did not say that a long dispute could fill its disk | partly fixed |
 | [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | partly fixed |
-| [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | open |
+| [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
 | [GM2](GM2-crowd-outlasts-the-window.md) | with over 211 stakes, a verifier must stay past the window | open |
 | [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
+| [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
-| [READ-4](READ-4-fresh-though-behind.md) | a verifier that was 15 short blocks behind called its answers fresh | open |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
-| [RU10](RU10-a-spare-key-cost-more-than-was-listed.md) | a spare key cost more than the chain and the commands said | partly fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | partly fixed |
 | [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
 | [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
@@ -56,6 +55,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [D12](D12-no-warning-of-a-last-bond.md) | a challenger with one bond got no warning that it could not stake again | fixed |
 | [D13](D13-paid-twice-across-the-upgrade.md) | `pay` could pay a row twice across the upgrade to references | fixed |
 | [D17](D17-late-validators-lost-turns.md) | a validator that was fetching a block's chunks lost its turn to a faulty one | fixed |
+| [D19](D19-stakers-filled-the-defenders-room.md) | idle stakers filled the room that a defender's moves need | fixed |
 | [D21](D21-backlog-shut-the-inbox.md) | a long dispute shut the inbox along with the chunks | fixed |
 | [D23](D23-high-caps-with-no-brake.md) | a decree could raise the caps of a chain that has no brake | fixed |
 | [DF1](DF1-drill-restarted-before-the-duels.md) | the drill over a whole window restarted its verifier before any duel | fixed |
@@ -90,6 +90,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM5](GM5-a-parted-chain-moved-a-window.md) | a liar could make a verifier report a later close for a window | fixed |
 | [GM6](GM6-votes-never-expired.md) | a decree with its votes never expired | fixed |
 | [GM10](GM10-safety-rested-on-a-liars-stake.md) | blocks of safety rested on a liar's stake | fixed |
+| [GM20](GM20-a-fetch-emptied-the-record.md) | fetching from a pruned ledger destroyed a record's blocks | fixed |
 | [H1](H1-short-history.md) | a short history passed for a whole one | fixed |
 | [H2](H2-history-lost-for-good.md) | history was gone once both verifiers were replaced | fixed |
 | [H3](H3-history-of-ninety-minutes.md) | history lasted 1.5 hours by default | fixed |
@@ -107,6 +108,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [L2](L2-challenger-locked-everything.md) | a challenger locked money that came to it | fixed |
 | [L3](L3-no-way-to-leave.md) | a carrier could not leave with the operator gone | fixed |
 | [L4](L4-no-money-for-the-fee.md) | an account with credits and no USD could not withdraw | fixed |
+| [LE1](LE1-a-lost-disk-forgot-its-lock.md) | a validator that lost its disk forgot its lock, and the ledger forked | fixed |
+| [LE2](LE2-a-slow-download-never-ended.md) | a thin link or a large checkpoint kept a node out for good | fixed |
+| [LE3](LE3-a-log-of-an-earlier-release-held-a-false-block.md) | a false block in an earlier release's consensus log stopped the node at every start | fixed |
+| [LE4](LE4-a-node-listed-twice-agreed-with-itself.md) | a ledger node that was listed twice agreed with itself | fixed |
 | [LG1](LG1-junk-held-back-a-proposal.md) | one validator took every turn, and a false root became final | fixed |
 | [LG2](LG2-two-blocks-with-one-hash.md) | a proposer crashed honest validators, and each restart crashed again | fixed |
 | [LG3](LG3-an-empty-last-part.md) | one valid block poisoned the chain for good | fixed |
@@ -123,7 +128,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LG-D](LG-D-a-slow-peer-kept-a-node-out.md) | a slow peer kept a wiped validator out of a pruned ledger | fixed |
 | [LG-E](LG-E-a-changed-reminder.md) | a changed reminder halted the ledger | fixed |
 | [LG-F](LG-F-a-peer-filled-the-log.md) | a peer filled the node's text log | fixed |
-| [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | fixed |
 | [M1](M1-octal-account.md) | an account with a leading zero was read as octal | fixed |
 | [M2](M2-paid-twice-from-another-folder.md) | `pay` paid rows again from another folder | fixed |
 | [M3](M3-two-keys-one-file.md) | two keys of one account both paid a file | fixed |
@@ -159,7 +163,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP11](OP11-old-image-after-upgrade.md) | `GetChain` named the old guest image after an upgrade | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
+| [PC11](PC11-a-failing-sequencer-closed-its-port-at-once.md) | a sequencer that dropped its log reset its clients' connections | fixed |
+| [READ-4](READ-4-fresh-though-behind.md) | a verifier that was 15 short blocks behind called its answers fresh | fixed |
 | [ROOT-6](ROOT-6-richer-liars-won.md) | richer liars made a false root final | fixed |
+| [RU10](RU10-a-spare-key-cost-more-than-was-listed.md) | a spare key cost more than the chain and the commands said | fixed |
 | [S1](S1-caps-too-high-for-one-verifier.md) | the default caps were too high for one verifier | fixed |
 | [SE1](SE1-second-disk-lost-during-catch-up.md) | a false `posted` when a second disk was lost while the first was catching up | fixed |
 | [SE2](SE2-false-state-full.md) | the leader's preview foresaw `state_full` for withdrawals that had room | fixed |
@@ -202,6 +209,11 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [V6](V6-account-0-filled-the-key-table.md) | account 0 could fill the key table for nothing | fixed |
 | [V8](V8-false-snapshot-hangs-a-start.md) | a false snapshot held up a starting verifier for minutes | fixed |
 | [V9, U15](V9-a-live-key-hidden.md) | a live key could be hidden from its account's owner | fixed |
+| [VE1](VE1-an-old-deposit-denied.md) | an upgraded verifier said that a posted deposit was not posted | fixed |
+| [VE2](VE2-batches-out-of-order.md) | a refilled history listed batches out of order | fixed |
+| [VE3](VE3-status-misjudged-a-false-root.md) | `status` missed a false final root, or made one up | fixed |
+| [VE4](VE4-a-valid-root-shown-as-false.md) | the explorer called a valid root false | fixed |
+| [VE5](VE5-the-alarm-ended-the-refill.md) | the `diverged` alarm stopped the refill for good | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
 | [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |
@@ -239,4 +251,4 @@ These were found in release b792e2f or foreseen from a design.
 | OP9, V7 | `verifier.TestShortHistoryNeverPassesForNothing` |
 | V10 | `verifier.TestAMissingStateFileDoesNotCostHistory` |
 
-Not yet tried: D19 (a flood of stakers on the sockets), D23's move of the books with duels open, and K14 (runs that the audit cannot judge).
+Not yet tried: K14 (runs that the audit cannot judge).
