@@ -2704,6 +2704,8 @@ type GetWithdrawalRequest struct {
 	Number  uint64    `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	AtLeast *Position `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+	// That gain was not measured. It is off so that a short history never passes for a whole one.
+	// Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
 	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3901,6 +3903,8 @@ type GetStatementRequest struct {
 	// Covers the latest `limit` lines instead, whatever `from` says.
 	Latest bool `protobuf:"varint,5,opt,name=latest,proto3" json:"latest,omitempty"`
 	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+	// That gain was not measured. It is off so that a short history never passes for a whole one.
+	// Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
 	Partial       bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4290,6 +4294,8 @@ type ListTradesRequest struct {
 	// 50 by default, 1,000 at most.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+	// That gain was not measured. It is off so that a short history never passes for a whole one.
+	// Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
 	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4755,6 +4761,8 @@ type ListBatchesRequest struct {
 	// Only batches that had an invalid root.
 	Disputed bool `protobuf:"varint,4,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+	// That gain was not measured. It is off so that a short history never passes for a whole one.
+	// Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
 	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -59,6 +59,8 @@ const maxAnswerBytes = 32 << 20
 type Client struct {
 	// Tip is paid on top of the fee of each ledger transaction, in units of asset 0,
 	// to go ahead of others when blocks are full. Set it before the client is used.
+	// It is 0 by default, since it buys nothing while blocks have room. Set it when ledger transactions
+	// wait; the time saved was not measured. See journal/independent-reading.md.
 	Tip uint64
 	// OrderBlocks is how many ledger blocks a transaction that places an order may take to
 	// be posted, or [Forever]. After that none of it takes effect: see [ErrExpired].

@@ -8,9 +8,11 @@ import (
 )
 
 type auditCmd struct {
-	Record  string `arg:"" type:"existingdir" help:"The record's folder."`
-	Fetch   bool   `help:"First fetch the blocks from the ledger that the record names."`
-	Partial bool   `help:"Pass even if some promises were not exercised."`
+	Record string `arg:"" type:"existingdir" help:"The record's folder."`
+	Fetch  bool   `help:"First fetch the blocks from the ledger that the record names."`
+	// It lets a short run be judged; that was not measured. It is off so that a promise that was never tested
+	// cannot pass for kept. Use it for a record that was not meant to test them all. See journal/audit-design.md.
+	Partial bool `help:"Pass even if some promises were not exercised."`
 }
 
 func (auditCmd) Help() string {

@@ -16,9 +16,10 @@ import (
 const defaultDevnet = ".quayside"
 
 type devnetCmd struct {
-	Dir       string        `default:"${devnet}" help:"Where the devnet is kept. The flags below shape a new one only."`
-	Ledger    int           `default:"5" help:"Ledger nodes."`
-	Verifiers int           `default:"2" help:"Verifiers."`
+	Dir       string `default:"${devnet}" help:"Where the devnet is kept. The flags below shape a new one only."`
+	Ledger    int    `default:"5" help:"Ledger nodes."`
+	Verifiers int    `default:"2" help:"Verifiers."`
+	// Off by default: see sequencer.Config.GatewayKeys for what they gain and when, and journal/gateways.md.
 	Gateways  int           `help:"Gateways, which take clients for the sequencers."`
 	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks. A withdrawal takes about 320 blocks."`
 	foundingFlags

@@ -28,8 +28,9 @@ type initCmd struct {
 	Ledger     []string `required:"" placeholder:"HOST" help:"The ledger nodes' machines, as HOST or HOST:PORT. Ports 7100 and 7101 by default."`
 	Sequencers []string `required:"" placeholder:"HOST" help:"The sequencers' machines. Ports 7200 and 7201 by default."`
 	Verifiers  []string `required:"" placeholder:"HOST" help:"The verifiers' machines. Port 7400 by default."`
-	Gateways   []string `placeholder:"HOST" help:"Machines that take clients and check signatures for the sequencers. Port 7300 by default."`
-	TLS        bool     `default:"true" negatable:"" help:"Make a certificate authority, and turn on TLS at every client port."`
+	// Off by default: see sequencer.Config.GatewayKeys for what they gain and when, and journal/gateways.md.
+	Gateways []string `placeholder:"HOST" help:"Machines that take clients and check signatures for the sequencers. Port 7300 by default."`
+	TLS      bool     `default:"true" negatable:"" help:"Make a certificate authority, and turn on TLS at every client port."`
 
 	foundingFlags
 
@@ -38,6 +39,8 @@ type initCmd struct {
 	Bonds     int               `default:"2" help:"Each verifier's money, in bonds. It stakes one, and another if that is put out."`
 	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it. The treasury's excess is reserved. By default, the whole supply."`
 
+	// It lets the test tools run; that was not measured. It is off because anyone can derive the development
+	// keys. Turn it on only for a chain with no real money. No journal entry is about it; the nearest is journal/operating.md.
 	Devnet       bool   `help:"Mark the chain as a devnet, on which development keys and liars work."`
 	LoadAccounts int    `placeholder:"N" help:"Found a devnet with the N accounts, assets and markets that quayside load drives."`
 	Seed         uint64 `default:"1" help:"The seed of those accounts."`

@@ -55,9 +55,13 @@ func printKey(out *Output, key ed25519.PrivateKey) error {
 
 type keyAddCmd struct {
 	signerFlags
-	PublicKey  string `arg:"" help:"The other key, as from 'quayside key show'."`
-	FullRights bool   `help:"Let it also transfer, withdraw and change keys. By default it can only place and cancel orders."`
-	MaxFee     string `default:"0" help:"Agree to a fee up to this, in the fee's asset. It is needed only once a full key table has raised the fee."`
+	PublicKey string `arg:"" help:"The other key, as from 'quayside key show'."`
+	// It makes a key that can replace a lost one; that was not measured. It is off because its thief could
+	// withdraw everything. Use it for an owner's spare key, and not a program's. See journal/bugs/M17-trading-key-called-safe.md.
+	FullRights bool `help:"Let it also transfer, withdraw and change keys. By default it can only place and cancel orders."`
+	// It gets a key from a full table; that was not measured. It is off because the price can be 32,768 times the
+	// usual fee. Give it when the command names a price that you accept. See journal/bugs/RU10-a-spare-key-cost-more-than-was-listed.md.
+	MaxFee string `default:"0" help:"Agree to a fee up to this, in the fee's asset. It is needed only once a full key table has raised the fee."`
 }
 
 func (keyAddCmd) Help() string {

@@ -36,6 +36,8 @@ func (a amountArg) parse(c *client.Client) (asset uint8, units uint64, err error
 
 // tipFlag lets a ledger transaction outbid others.
 type tipFlag struct {
+	// A tip outbids others for a full block; the time saved was not measured. It is off because it buys nothing
+	// while blocks have room. Give one when a ledger transaction waits. See journal/independent-reading.md.
 	Tip string `default:"0" help:"Pay the ledger this much more than its fee, in the fee's asset, to go first when blocks are full."`
 }
 
@@ -54,7 +56,9 @@ type depositCmd struct {
 	Key     string  `required:"" env:"QUAYSIDE_KEY" type:"path" help:"Your key file."`
 	From    string  `type:"path" help:"The key file whose ledger address pays. By default, your own."`
 	Account *uint64 `help:"The account to credit. By default, $$QUAYSIDE_ACCOUNT if your key is in it, or the one that your key opened, or else a new one."`
-	Open    bool    `help:"Open an account for the key although it has been added to another. The key then has full rights over this money."`
+	// It lets a key that a stranger has added to an account open its own; that was not measured. It is off because
+	// a trading key would get full rights over the money. Use it only for a key that is yours alone. See journal/bugs/U4-deposit-for-the-wrong-owner.md.
+	Open bool `help:"Open an account for the key although it has been added to another. The key then has full rights over this money."`
 }
 
 func (depositCmd) Help() string {

@@ -28,6 +28,8 @@ type keyFlags struct {
 // signerFlags say who signs a transaction, and how it travels.
 type signerFlags struct {
 	keyFlags
+	// It is posted within 30 blocks whatever the operator does. It is off because it costs a ledger fee and
+	// takes scarce block space. Use it when the sequencers are gone or refuse you. See journal/leaving.md.
 	Force bool `help:"Go through the ledger's inbox, which needs no sequencer. The key's ledger address pays a fee."`
 	tipFlag
 }

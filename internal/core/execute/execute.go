@@ -47,6 +47,8 @@ type Executor struct {
 	// Cores is how many goroutines a call may keep busy, with its caller's. Below 2 it uses only the caller's.
 	Cores int
 	// Insist, which is for tests, uses them however little work there is and however much has been wasted.
+	// Small tests then reach the parallel code; no gain in speed was measured. It is off because an operator
+	// could waste a verifier's time with wrong guesses. Never turn it on in a node. See journal/lanes.md.
 	Insist bool
 
 	host        *exchange.Host

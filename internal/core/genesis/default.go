@@ -22,6 +22,10 @@ func Default() *Genesis {
 
 // DefaultLimits returns the limits of docs/parameters.md. One verifier must pass the drill of
 // docs/brake.md at them. The floor is within one amendment of the first releases' caps.
+//
+// Caps above the floor's work and signatures are off. They raised the ceiling from 110,000 to 1.15 million a second,
+// but one verifier then failed the drill, 164 blocks behind. Raise them only to caps at which the chain's own
+// verifiers pass it. See journal/bugs/S1-caps-too-high-for-one-verifier.md and journal/brake.md.
 func DefaultLimits() Limits {
 	return Limits{
 		BlockTxs:   300,

@@ -16,10 +16,19 @@ import (
 type Config struct {
 	serve.Config
 
-	Ledger     []string `toml:"ledger" comment:"Client addresses of ledger nodes. List all that you can reach."`
-	Stake      uint64   `toml:"stake,omitempty" comment:"Most to lock as one stake, in the bond asset's smallest unit. By default, one bond, or in ranked duels the balance at its first stake."`
-	Snapshot   []string `toml:"snapshot,omitempty" comment:"Verifiers to fetch a snapshot from when the disk is empty or damaged, or the ledger has pruned the next block. They need not be trusted. With none, replay starts at genesis."`
-	HistoryMiB uint64   `toml:"history_mib,omitempty" comment:"Most disk for transaction history. The oldest is dropped past it. By default, all is kept while the disk has room."`
+	Ledger []string `toml:"ledger" comment:"Client addresses of ledger nodes. List all that you can reach."`
+	// A limit bounds what the key can forfeit in ranked duels; the gain was not measured. It is off
+	// because a smaller stake can lose there by rank, and the open game locks only one bond anyway. Set it
+	// on a ranked chain if the key has money that must not be risked. See journal/bugs/L2-challenger-locked-everything.md.
+	Stake uint64 `toml:"stake,omitempty" comment:"Most to lock as one stake, in the bond asset's smallest unit. By default, one bond, or in ranked duels the balance at its first stake."`
+	// A source spares a replay from genesis; the time saved was not measured. It is off unless init has
+	// named the cluster's verifiers, since a node knows no others. Set it on a long chain, and always on
+	// a pruned ledger. See journal/one-follower.md, and journal/bugs/V2-alarm-switched-off.md for the risk.
+	Snapshot []string `toml:"snapshot,omitempty" comment:"Verifiers to fetch a snapshot from when the disk is empty or damaged, or the ledger has pruned the next block. They need not be trusted. With none, replay starts at genesis."`
+	// A limit saves 72 bytes for each transaction that it drops. It is off because old statements go with
+	// them: 16 GiB lasted 1.5 hours at 40,000 a second. Set it if the disk is shared with another node.
+	// See journal/bugs/H3-history-of-ninety-minutes.md.
+	HistoryMiB uint64 `toml:"history_mib,omitempty" comment:"Most disk for transaction history. The oldest is dropped past it. By default, all is kept while the disk has room."`
 
 	// Key, if set, is used in place of node.key.
 	Key ed25519.PrivateKey `toml:"-"`

@@ -49,6 +49,8 @@ type Options struct {
 	Accounts iter.Seq[exchange.OpeningAccount] // by default, only the faucet key's
 
 	// TLS puts every client port behind TLS, with an authority of the devnet's own.
+	// A test then meets a real cluster's handshakes; their cost alone was not measured. It is off so that curl
+	// and browsers work with no setup. Turn it on to test certificates. See journal/operating.md.
 	TLS bool
 	// Via is deploy.Plan's.
 	Via func(from, to, address string) string

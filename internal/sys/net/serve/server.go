@@ -46,7 +46,10 @@ const (
 
 // Config says where a node takes clients.
 type Config struct {
-	Listen  string `toml:"listen" comment:"Address of the client port."`
+	Listen string `toml:"listen" comment:"Address of the client port."`
+	// TLS keeps others from reading or changing what clients are told; its cost alone was not measured.
+	// It is off without a certificate, which a devnet and a watcher lack, and init turns it on. Set it
+	// for any port that another machine can reach. See journal/operating.md.
 	TLSCert string `toml:"tls_cert,omitempty" comment:"PEM certificate chain. With tls_key, it turns on TLS."`
 	TLSKey  string `toml:"tls_key,omitempty"`
 

@@ -1291,6 +1291,8 @@ export type GetWithdrawalRequest = Message<"quayside.v1.GetWithdrawalRequest"> &
 
   /**
    * If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+   * That gain was not measured. It is off so that a short history never passes for a whole one.
+   * Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
    *
    * @generated from field: bool partial = 3;
    */
@@ -1962,6 +1964,8 @@ export type GetStatementRequest = Message<"quayside.v1.GetStatementRequest"> & {
 
   /**
    * If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+   * That gain was not measured. It is off so that a short history never passes for a whole one.
+   * Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
    *
    * @generated from field: bool partial = 6;
    */
@@ -2174,6 +2178,8 @@ export type ListTradesRequest = Message<"quayside.v1.ListTradesRequest"> & {
 
   /**
    * If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+   * That gain was not measured. It is off so that a short history never passes for a whole one.
+   * Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
    *
    * @generated from field: bool partial = 4;
    */
@@ -2443,6 +2449,8 @@ export type ListBatchesRequest = Message<"quayside.v1.ListBatchesRequest"> & {
 
   /**
    * If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
+   * That gain was not measured. It is off so that a short history never passes for a whole one.
+   * Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
    *
    * @generated from field: bool partial = 5;
    */
