@@ -167,6 +167,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [READ-4](READ-4-fresh-though-behind.md) | a verifier that was 15 short blocks behind called its answers fresh | fixed |
 | [ROOT-6](ROOT-6-richer-liars-won.md) | richer liars made a false root final | fixed |
 | [RU10](RU10-a-spare-key-cost-more-than-was-listed.md) | a spare key cost more than the chain and the commands said | fixed |
+| [RU20](RU20-starved-cancel-alls-passed-the-step-limit.md) | a frame of starved cancel-alls passed the machine's step limit | fixed |
 | [S1](S1-caps-too-high-for-one-verifier.md) | the default caps were too high for one verifier | fixed |
 | [SE1](SE1-second-disk-lost-during-catch-up.md) | a false `posted` when a second disk was lost while the first was catching up | fixed |
 | [SE2](SE2-false-state-full.md) | the leader's preview foresaw `state_full` for withdrawals that had room | fixed |

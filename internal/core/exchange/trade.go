@@ -157,14 +157,22 @@ func (x *exchange) cancelAll(number uint8) Outcome {
 		if !x.isPresent(x.account, number) {
 			return OK
 		}
-		return x.tradeIn(number, &op)
+		return x.cancelAllIn(number, &op)
 	}
 	for first := uint64(0); first < x.params.markets; first += marketsPerWord {
 		for market, present := uint8(first), x.presence(x.account, uint8(first)); present != 0; market, present = market+1, present>>1 {
-			if present&1 != 0 && x.tradeIn(market, &op) == More {
+			if present&1 != 0 && x.cancelAllIn(market, &op) == More {
 				return More
 			}
 		}
 	}
 	return OK
+}
+
+// cancelAllIn does not search for an order that it could not pay to remove. A host that defers has searched already.
+func (x *exchange) cancelAllIn(market uint8, op *frame.Op) Outcome {
+	if !x.host.defers() && !x.work.affordsRemoval() {
+		return More
+	}
+	return x.tradeIn(market, op)
 }

@@ -147,7 +147,12 @@ func (m *meter) removal() bool {
 	if m.edition == 0 {
 		return m.step(CancelWork)
 	}
-	return m.spare >= CancelWork && m.take(CancelWork, m.setAside) && m.draw(CancelWork)
+	return m.affordsRemoval() && m.take(CancelWork, m.setAside) && m.draw(CancelWork)
+}
+
+// affordsRemoval refuses as edition 1's removal would, and pays nothing.
+func (m *meter) affordsRemoval() bool {
+	return m.spare >= CancelWork && m.take(0, CancelWork+m.setAside)
 }
 
 func (m *meter) draw(work uint32) bool {

@@ -39,24 +39,40 @@ func TestHeaviestCancelAllsAmongAllMarketsFitTheStepLimit(t *testing.T) {
 	})
 }
 
-// A cancel-all that cannot pay for an order has still searched for it, for one unit. That
-// uses up its transaction's allowance, so a frame has at most three transactions of them.
+// A cancel-all that cannot pay for an order has paid one unit, and a frame with no spare work can be full of them.
 func TestHeaviestStarvedCancelAllsFitTheStepLimit(t *testing.T) {
-	const starved, byteInstructions = (fullTxs + 1) * frame.MaxOps, 220
-	x := withAllMarkets(exchange.Edition)
-	x.bury(0)
-	x.forced(0, []frame.Op{sell(0, dear)})
-	steps := func(work uint32) uint32 {
-		data := oneKeyFrame(0, fill(frame.MaxOps, always(cancelEverywhere))[:1])
-		x.reopen()
-		x.frames = []frame.Placed{{First: true, Height: 1, Bytes: withWork(data, work)}}
-		frames, did := x.replay(t)
-		require.NotContains(t, did.Outcomes, exchange.OK)
-		return frames[0].end.Steps
+	for name, spare := range map[string]uint32{"by their frame": 0, "by their transaction's allowance": frame.TxWork} {
+		t.Run(name, func(t *testing.T) {
+			x, txs := withAllMarkets(exchange.Edition), fill(frame.MaxOps, always(cancelEverywhere))
+			for account := range uint64(len(txs)) {
+				var ops []frame.Op
+				for digit := range 9 { // the lowest id is at the bottom of its trie, in the last market
+					ops = append(ops, sell(0xeeeeeeee|uint32(uint64(1)<<(4*digit)), dear))
+					ops[digit].Market = exchange.MaxMarkets - 1
+				}
+				x.forced(account, ops)
+			}
+			if spare > 0 {
+				txs = txs[:1]
+				for id := range uint32(frame.TxWork / exchange.CancelWork) {
+					op := sell(id, dear)
+					op.Market = exchange.MaxMarkets - 1
+					x.forced(0, []frame.Op{op})
+				}
+			}
+			data := oneKeyFrame(0, txs)
+			x.reopen()
+			run := func(work uint32) (replayed, *exchange.Recorder) {
+				x.frames = []frame.Placed{{First: true, Height: 1, Bytes: withWork(data, work)}}
+				frames, did := x.replay(t)
+				return frames[0], did
+			}
+			full, did := run(uint32(len(txs))*frame.MaxOps + spare)
+			require.Equal(t, []exchange.Outcome{exchange.More}, slices.Compact(did.Outcomes))
+			idle, _ := run(0)
+			requireFits(t, full, idle)
+		})
 	}
-	each := (steps(frame.MaxOps) - steps(0)) / frame.MaxOps
-	t.Logf("%d instructions for each", each)
-	require.Less(t, byteInstructions*frame.MaxFrameSize+exchange.UnitInstructions*frame.MaxFrameWork+starved*each, uint32(lastStep))
 }
 
 // Resting at a price that has a queue costs the least work, and may still search both tries to the bottom.
