@@ -111,10 +111,10 @@ func (f accountFlags) account(ctx context.Context, c *client.Client) (uint64, er
 }
 
 // catchUp makes later reads include the ledger's newest block. A verifier may be a few blocks behind and not stale,
-// which is too far to conclude that a key was never added.
-func catchUp(ctx context.Context, c *client.Client, public client.Address) error {
-	const ledgerLag = 2 // the ledger's own answer may be this many blocks old
-	ledger, err := c.LedgerAccount(ctx, public)
+// which is too far to conclude that something never happened. Question is what the caller then could not tell.
+func catchUp(ctx context.Context, c *client.Client, question string) error {
+	const ledgerLag = 2                                       // the ledger's own answer may be this many blocks old
+	ledger, err := c.LedgerAccount(ctx, c.Genesis().Operator) // any address would do
 	for err == nil {
 		var at *api.Position
 		if at, err = c.Position(ctx); err != nil || at.Height >= ledger.Height+ledgerLag {
@@ -124,9 +124,22 @@ func catchUp(ctx context.Context, c *client.Client, public client.Address) error
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("cannot tell where key %s works, since what the verifiers say may be out of date: %w", public.Short(), err)
+		return fmt.Errorf("cannot tell %s, since what the verifiers say may be out of date: %w", question, err)
 	}
 	return nil
+}
+
+func whereKeyWorks(public client.Address) string { return "where key " + public.Short() + " works" }
+
+// lookUp reads something, and believes that it does not exist only once the verifiers have caught up.
+func lookUp[T any](ctx context.Context, c *client.Client, read func() (T, error)) (T, error) {
+	found, err := read()
+	if client.IsNotFound(err) {
+		if err = catchUp(ctx, c, "whether it was posted"); err == nil {
+			return read()
+		}
+	}
+	return found, err
 }
 
 // parseAddress reads a public key that can own money.

@@ -161,7 +161,7 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 		// A key can be added twice, and is not revoked while any entry works.
 		entry, err := c.KeyIn(ctx, public, account)
 		if errors.Is(err, client.ErrNoAccount) {
-			if err = catchUp(ctx, c, public); err == nil {
+			if err = catchUp(ctx, c, whereKeyWorks(public)); err == nil {
 				entry, err = c.KeyIn(ctx, public, account)
 			}
 		}

@@ -117,7 +117,7 @@ func (d depositCmd) checkOwner(ctx context.Context, c *client.Client, public cli
 		return err
 	} else if d.Open {
 		return nil
-	} else if err := catchUp(ctx, c, public); err != nil {
+	} else if err := catchUp(ctx, c, whereKeyWorks(public)); err != nil {
 		return err
 	}
 	added, err := c.FindKey(ctx, public, func(key *api.Key) bool { return !key.OpenedAccount })
@@ -188,11 +188,29 @@ func (t transferCmd) checkSpelling(ctx context.Context, out *Output, c *client.C
 		return err
 	}
 	key.release()
+	if !t.Force {
+		signer, err := key.signer(ctx, out, c)
+		if err != nil {
+			return err
+		}
+		defer signer.Close()
+		if _, err := payrun.AwaitAccepted(ctx, c, signer.Key, signer.Next()); err != nil {
+			return fmt.Errorf("nothing was sent, because this key's earlier transactions may yet make the payment: %w", err)
+		}
+	}
+	if err := catchUp(ctx, c, "whether this is already paid"); err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
 	earlier, err := payrun.PaidAs(ctx, c, key.entry.Account, p, *t.Reference)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if earlier == "" {
+	case earlier == "":
 		return tellReferenceFee(ctx, out, c)
+	case payrun.IsHash(earlier):
+		return usage(fmt.Errorf("nothing was sent, because %s was already paid to account %d under %s, which may be the hash of this reference. "+
+			"If this is a further payment, write its reference with both capitals and small letters, or in fewer and plainer characters",
+			c.FormatAmount(p.Asset, p.Amount), p.Account, earlier))
 	}
 	return usage(fmt.Errorf("nothing was sent, because %s was already paid to account %d under %q. "+
 		"If this is a further payment, give it a reference that differs in more than case, punctuation or zeros",

@@ -65,6 +65,9 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
+		if err := catchUp(ctx, c, "which rows are paid"); err != nil {
+			return fmt.Errorf("no payment was sent: %w", err)
+		}
 		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Rest: p.Rest, Since: p.Since}
 		stop := out.meter("payments", func() (done, due int64) { return run.Done.Load(), run.Due.Load() })
 		out.mayMove()

@@ -32,7 +32,7 @@ func (t txCmd) find(ctx context.Context, c *client.Client) (*api.GetTransactionR
 
 func (t txCmd) Run(ctx context.Context, out *Output) error {
 	return t.with(ctx, func(ctx context.Context, c *client.Client) error {
-		found, err := t.find(ctx, c)
+		found, err := lookUp(ctx, c, func() (*api.GetTransactionResponse, error) { return t.find(ctx, c) })
 		if err != nil {
 			return err
 		}

@@ -124,7 +124,7 @@ func (withdrawalCmd) Help() string { return "Example:\n\n  quayside withdrawal 1
 
 func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 	return w.with(unhurried, func(ctx context.Context, c *client.Client) error {
-		state, err := c.Withdrawal(ctx, w.Number)
+		state, err := lookUp(ctx, c, func() (*api.GetWithdrawalResponse, error) { return c.Withdrawal(ctx, w.Number) })
 		if err == nil && w.Wait && !state.Paid {
 			state, err = w.waitPaid(unhurried, out, c, w.Number)
 		}

@@ -9,6 +9,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | id | what went wrong | status |
 | --- | --- | --- |
 | [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | partly fixed |
+| [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [D11](D11-disk-too-small-for-overtime.md) | a challenger did not say that a long dispute could fill its disk | partly fixed |
 | [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | partly fixed |
@@ -36,6 +37,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL10](CL10-an-outage-failed-the-fault-test.md) | the TypeScript fault test came out some cents short | fixed |
 | [CL12](CL12-one-validator-chose-a-deposits-outcome.md) | one validator could point a deposit at another's outcome | fixed |
 | [CL13](CL13-another-key-forgot-pending-payments.md) | pay forgot payments that another key still had on the wire | fixed |
+| [CL21](CL21-a-lagging-verifier-said-unpaid.md) | commands believed a lagging verifier that nothing had been paid | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |

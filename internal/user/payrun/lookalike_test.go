@@ -1,11 +1,14 @@
 package payrun
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func transfer(account, cents uint64, reference string) *api.StatementLine {
@@ -71,4 +74,40 @@ func TestNoAdviceWouldPayAFilesPaidRowsAgain(t *testing.T) {
 			require.NotContains(t, err.Error(), harmful)
 		}
 	}
+}
+
+func TestAHashedReferenceInOneCaseMayHaveBeenPaid(t *testing.T) {
+	const long = "Invoice-for-the-March-deliveries-No-1001"
+	statement := []*api.StatementLine{
+		transfer(20, 100, client.ReferenceOf("Rechnung März 2027")), transfer(20, 100, "INV-1"), transfer(21, 100, "INV-2"),
+	}
+	for row, want := range map[string]error{
+		"20,1,USD,RECHNUNG MÄRZ 2027":          ErrAmbiguous,
+		"20,1,USD,rechnung märz 2027":          ErrAmbiguous,
+		"20,1,USD," + strings.ToUpper(long):    ErrAmbiguous,
+		"20,1,USD,STRAßE 5":                    ErrAmbiguous,
+		"20,2,USD,RECHNUNG MÄRZ 2027":          nil,
+		"21,1,USD,RECHNUNG MÄRZ 2027":          nil,
+		"20,1,USD,Rechnung März 2028":          nil,
+		"20,1,USD,INV-3":                       nil,
+		"20,1,USD,請求書 4月":                      nil,
+		"20,1,USD," + strings.Repeat("ab", 32): nil,
+	} {
+		f := read(t, "account,amount,asset,reference\n"+row+"\n")
+		require.ErrorIs(t, f.checkLookalikes(f.rows((*Row).unpaid), statement, 1), want, row)
+	}
+}
+
+func TestAHashedReferenceInAnotherMixOfCapitalsIsNotPaidAgain(t *testing.T) {
+	const symptom = "it would be paid again"
+	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: symptom}, func(t *testing.T) {
+		f := read(t, "account,amount,asset,reference\n20,1,USD,Müller Gmbh 1001\n")
+		chain := uses{"Müller GmbH 1001": f.Rows[0].money()}
+		due, err := plan(t, f, chain)
+		require.NoError(t, err)
+		if len(due) > 0 {
+			statement := []*api.StatementLine{transfer(20, 100, client.ReferenceOf("Müller GmbH 1001"))}
+			require.ErrorIs(t, f.checkLookalikes(f.rows((*Row).unpaid), statement, 1), ErrAmbiguous, symptom)
+		}
+	})
 }

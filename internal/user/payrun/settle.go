@@ -40,18 +40,25 @@ func (r *Run) settle(ctx context.Context) error {
 
 // catchUp waits until reads include all that the key has had accepted.
 func (r *Run) catchUp(ctx context.Context) error {
-	for next := r.Signer.Next(); ; {
-		key, err := r.Client.Key(ctx, r.Signer.Key)
-		switch {
-		case err != nil:
-			return err
-		case key.Key.TradeOnly:
-			return refused(errors.New("the key can only trade"))
-		case key.Key.NextSequence >= next:
-			r.checked = next
-			return nil
-		case !clock.Sleep(ctx, min(r.Client.Genesis().BlockTime()/4, 100*time.Millisecond)):
-			return context.Cause(ctx)
+	next := r.Signer.Next()
+	key, err := AwaitAccepted(ctx, r.Client, r.Signer.Key, next)
+	if err != nil {
+		return err
+	} else if key.TradeOnly {
+		return refused(errors.New("the key can only trade"))
+	}
+	r.checked = next
+	return nil
+}
+
+// AwaitAccepted waits until reads include a key's transactions before next, and returns its entry. A key that can only trade has paid nobody.
+func AwaitAccepted(ctx context.Context, c *client.Client, index, next uint64) (*api.Key, error) {
+	for {
+		found, err := c.Key(ctx, index)
+		if err != nil || found.Key.TradeOnly || found.Key.NextSequence >= next {
+			return found.GetKey(), err
+		} else if !clock.Sleep(ctx, min(c.Genesis().BlockTime()/4, 100*time.Millisecond)) {
+			return nil, context.Cause(ctx)
 		}
 	}
 }

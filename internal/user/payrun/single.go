@@ -8,7 +8,7 @@ import (
 	"github.com/tidewell/quayside/client"
 )
 
-// PaidAs returns another spelling of a reference under which the payer has made this very payment, or "".
+// PaidAs returns another spelling of a reference under which the payer has made this very payment, a hash that may be one, or "".
 // The chain compares references exactly, so it would pay again. It looks where a file's run does.
 func PaidAs(ctx context.Context, c *client.Client, payer uint64, p Payment, typed string) (string, error) {
 	reference := Clean(typed)
@@ -31,8 +31,11 @@ func PaidAs(ctx context.Context, c *client.Client, payer uint64, p Payment, type
 	}
 	statement, err := c.LatestStatement(ctx, payer)
 	for _, line := range statement.GetLines() {
-		if paid, ok := paymentIn(line); ok && paid == p && line.Reference != "" && line.Reference != reference &&
-			gist(strings.TrimSuffix(line.Reference, Qualified("", p.Account))) == gist(reference) {
+		if paid, ok := paymentIn(line); !ok || paid != p || line.Reference == "" || line.Reference == client.ReferenceOf(reference) {
+			continue
+		}
+		if gist(strings.TrimSuffix(line.Reference, Qualified("", p.Account))) == gist(reference) ||
+			IsHash(line.Reference) && mayBeRecased(reference, p.Account) {
 			return line.Reference, nil
 		}
 	}

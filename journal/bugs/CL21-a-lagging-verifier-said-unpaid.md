@@ -1,0 +1,11 @@
+# CL21: commands believed a lagging verifier that nothing had been paid
+
+Status: fixed
+
+- **Found by** a tester of the clients.
+- **Showed:** with the verifiers cut off, `INV-1001` was posted and the command exited with 4. `transfer --reference inv-1001` then paid again, as did `pay` with a second key.
+  And after the documented settling, `tx` could exit with 8 for a payment that was made, from a verifier that was under three blocks behind.
+- **Cause:** each command is a new client, which has seen no block, and took any verifier's "no".
+- **Fix:** `pay` and `transfer --reference` first wait until a verifier has passed the ledger's newest block, and `transfer` also for its own key's accepted transactions. `tx` and `withdrawal` do so before they say "not found".
+- **Test:** `jobs.TestALaggingVerifierIsNotBelievedThatNothingWasPaid`. No test holds back an accepted transaction of `transfer`'s own key.
+- **Cost:** about two blocks for each such command. They now need the ledger's nodes, and exit with 1 while it is halted.
