@@ -17,3 +17,6 @@ Status: partly fixed
 **What is left.** Edition 0, as the test "known bug CL11" shows. There a body has one spelling and no free field, and a signature cannot be varied without the secret.
 So twins are the same bytes, and nothing on the chain can say whose they were.
 Calling every such fate unknown would leave a hardware key with no way to confirm an order, even with a key of its own and honest sequencers. An added operation that holds randomness always fails, so `tx`, feeds and the explorer would show a failure in every payment.
+
+Second reading: on real processes with an honest sequencer, two programs with one such key sent the same payment at once, 12 times, half of them with a last block. Each time one was told that it had paid and the other that it had not, and 12 were paid.
+Salted transactions kept their ids and outcomes on two verifiers. The changed test is stricter.

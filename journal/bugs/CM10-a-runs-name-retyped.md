@@ -9,3 +9,5 @@ Status: fixed
 - **Failed attempt:** looking up a few spellings of the name. A second reading found that it missed `March Payroll` retyped as `march payroll`, and `2027-02` as `2027-2`. Those paid again with `--rest`, and long or non-ASCII names with no question. Folding only case and zeros left the same true of `2027/02`.
 - **Test:** `payrun.TestARunsNameTypedAnotherWayPaysNobodyAgain`.
 - **Cost:** statements show `May 02 Payroll` as `may-2-payroll`, and `1.05` and `1/5` name one run.
+
+Second reading: on real processes, eight retypings with other punctuation, case, zeros, wide digits or combining accents paid nobody again. `GROSSKUNDEN MÄRZ` after `Großkunden März` paid again with no question, since ß has no single capital.

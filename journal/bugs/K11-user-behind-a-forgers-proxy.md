@@ -26,3 +26,6 @@ A connection can now spoil nine batches of the new connections' lane in 10 s, as
 
 **What is left.** A forger who names over 8 keys, or the user's own, still slows those on its connection. A connection and a claimed key are all that a node knows before it has checked a signature, and the forger chooses the key.
 `TestAUserBehindTheProxyOfAForgerOfManyKeysIsServedAsOthersAre` shows it, as a known bug.
+
+Second reading: on real processes, a user who shared a connection with 60 bad signatures under one key was accepted 60 times of 60, and so was that key's next good one. That load was too light to fail before the fix.
+The changed tests ask as much as before, of a forger who names nine keys.

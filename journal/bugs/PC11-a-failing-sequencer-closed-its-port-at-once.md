@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `TestANodeThatFailsTurnsClientsAwayBeforeItClosesItsPort`, with a failed disk.
 
 **Cost.** Such a node exits, or starts again, up to 2 s later.
+
+Second reading: on real processes, a leader's or a follower's writes were made to fail under 16 clients, four times. No call was reset, where 15 were before the fix, and none of 26,374 accepted transactions was lost.
+Calls that the node had already taken end `unknown`, as they did.

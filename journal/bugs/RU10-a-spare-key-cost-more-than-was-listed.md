@@ -14,3 +14,6 @@ Status: fixed
 **Cost.** A flag and a field in edition 1, and so a new guest. `key add` makes two more reads. A program must name a fee to get past the first lot of spare keys.
 
 **Failed attempt.** Reading the price first was not enough: others could use up the lot between the read and the block.
+
+Second reading: on real processes, one transaction that crossed into the second lot paid only where its highest fee covered the price, and its statement added up. `key add` paid the price and not `--max-fee`, also with `--force`. The changed tests are as strict.
+`transfer` and `pay` also name a reference's fee, but only as it is when they start: with a room of 64, a file of 50 rows that began while references were free burned 6,142 units without a word.

@@ -13,3 +13,6 @@ The fix for SQ3 let a frame starve them all. The test took the 768 as given, and
 **Test.** `machine.TestHeaviestStarvedCancelAllsFitTheStepLimit` now runs a whole frame of them, in the last market. Without the fix the guest runs out of steps.
 
 **Cost.** A new guest image.
+
+Second reading: before the fix, on real processes, `liar padding` beat the verifier by a step proof and its root became final, in 3 runs of 3 in which it staked second. After it the liar lost, with 12 markets and with 255, where the frame took 10.1 million steps.
+The new test is stricter than the old. Frames of paid removals, and of orders that cannot meet or rest, fit too. An order whose id misses at the top of a deep trie takes 1,032 instructions a unit, which passes the tested ceiling but not the 1,450 that would void a frame.

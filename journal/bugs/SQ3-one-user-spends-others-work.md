@@ -34,3 +34,6 @@ Edition 0 is released, so there any operation can still be starved, as can those
 
 **Rejected.** Refusing all that is in doubt would end short expiries. Keeping apart only the user's own account fails, since a cancel that expires leaves orders for anybody to sweep.
 A new leader could doubt all that it inherits, but each election on a busy chain would then hold trades to `block_frames` a block.
+
+Second reading: the second fix let a false root become final, which is [RU20](RU20-starved-cancel-alls-passed-the-step-limit.md). On real processes, in four stalls, an unforeseen sweep starved none of 480 transfers, withdrawals, cancels and new keys behind it. None of the 80 orders there could rest.
+Verifiers on one thread and on four agreed, and a watcher replayed a chain of b792e2f with 600 starved operations to the same outcomes and roots. The changed tests are as strict.

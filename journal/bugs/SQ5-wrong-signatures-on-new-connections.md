@@ -21,3 +21,5 @@ The lane may now hold 32 MiB, and what other addresses have in it is not all for
 Before a signature is checked, nothing else tells senders apart. `TestReplaysFromANewUsersOwnAddressLeaveItRoom` shows it, as a known bug.
 
 Second reading: found SE12. Sorting out spent numbers would not close what is left, since a key's owner can as well sign numbers that never come due.
+
+Second reading of the second fix: on real processes, beside 24 senders of replays from another address, a user on new connections was accepted 108 times in 6 s, and 31 times before the fix. Neither build refused it. No pressure was left afterwards. The changed tests are as strict.
