@@ -12,6 +12,7 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -118,7 +119,7 @@ var (
 // runName is the one spelling of a run's name that goes into references: its letters in lower case
 // and its numbers with no leading zeros, with a hyphen on each inner side of a number.
 func runName(typed string) (string, error) {
-	lower := strings.ToLower(strings.ToUpper(norm.NFKC.String(Clean(typed)))) // by way of capitals, since Σ has two small forms
+	lower := norm.NFC.String(cases.Fold().String(strings.ToUpper(norm.NFKC.String(Clean(typed))))) // by way of capitals, since I has two small forms
 	if !nameForm.MatchString(lower) {
 		return "", fmt.Errorf("a run's name has letters and the digits 0 to 9, with spaces or punctuation only between them; %q does not", typed)
 	}
