@@ -3,7 +3,7 @@ package main
 // A model of docs/exchange.md: balances and books.
 //
 // It works out the outcome of each transfer, order, cancel, withdrawal, new account and new key by itself. It takes the
-// chain's word for where work ran out, which a client cannot know, and for keys' rights. No scenario crowds a book enough for its fee.
+// chain's word for keys' rights, and for where work ran out, if model_work.go allows that it did. No scenario crowds a book enough for its fee.
 
 import (
 	"cmp"
@@ -13,7 +13,8 @@ import (
 
 var (
 	knownKinds    = []string{"transfer", "place_order", "cancel", "cancel_all", "withdraw", "deposit", "open_account", "add_key"}
-	knownOutcomes = []string{"ok", "insufficient_funds", "no_such_account", "no_such_order", "zero_amount", "would_cross", "unfilled", "cut_short", "more"}
+	knownOutcomes = []string{"ok", "insufficient_funds", "no_such_account", "no_such_order", "zero_amount", "would_cross", "unfilled", "cut_short", "more",
+		"out_of_work", "expired", "duplicate_reference", "reference_conflict"}
 )
 
 type Amounts [assets]Num
@@ -21,8 +22,9 @@ type Amounts [assets]Num
 type holder struct {
 	available, held Amounts
 	orders          map[orderName]*resting
-	opened          Num          // the block that made it
-	leftFree        [assets]bool // it has had its one withdrawal with no fee
+	references      map[string]Order // no scenario lasts until one is forgotten, or has a fee
+	opened          Num              // the block that made it
+	leftFree        [assets]bool     // it has had its one withdrawal with no fee
 }
 
 func (h *holder) total() (sum Amounts) {
@@ -55,12 +57,16 @@ type Model struct {
 	deposited   Amounts
 	// keys counts the key table, which is full at fullKeys.
 	keys, fullKeys Num
+	// reopens is the first block with trades after an upgrade, and heldBack how long after it that is.
+	reopens, heldBack Num
+	// shared is the most work that the running transaction has taken beyond its operations' first figures.
+	shared Num
 	// lost says why the model can no longer follow the chain, if it cannot.
 	lost string
 }
 
 func newModel(start *Start) *Model {
-	m := &Model{chain: start.Chain, sequences: map[Num]Num{}, keys: Num(start.Accounts), fullKeys: Num(start.Accounts) + start.Chain.NewKeys}
+	m := &Model{chain: start.Chain, heldBack: 2 * start.InboxBlocks, sequences: map[Num]Num{}, keys: Num(start.Accounts), fullKeys: Num(start.Accounts) + start.Chain.NewKeys}
 	for range start.Accounts {
 		m.accounts = append(m.accounts, &holder{available: start.Opening})
 		for asset, amount := range start.Opening {
@@ -78,9 +84,13 @@ func (m *Model) apply(tx *Tx) (ops []Op) {
 	if !tx.applied() {
 		return nil
 	}
+	if tx.Route == upgraded {
+		m.reopens = tx.Height + m.heldBack
+	}
 	if tx.Route == sequenced {
 		m.sequences[tx.Key] = tx.Sequence + 1
 	}
+	m.shared = 0
 	for _, posted := range tx.Operations {
 		ops = append(ops, m.run(tx, posted))
 	}
@@ -89,7 +99,10 @@ func (m *Model) apply(tx *Tx) (ops []Op) {
 
 func (m *Model) run(tx *Tx, posted Op) Op {
 	op := Op{Order: posted.Order, Outcome: "ok"}
-	if slices.Contains([]string{"out_of_work", "not_allowed", "key_revoked"}, posted.Outcome) {
+	if tx.LastBlock > 0 && tx.Height > tx.LastBlock {
+		return Op{Order: posted.Order, Outcome: "expired"}
+	}
+	if posted.Outcome == "not_allowed" || posted.Outcome == "key_revoked" || posted.Outcome == "out_of_work" && !m.keptBack(tx) {
 		return posted
 	}
 	// The commands use more than this model has, and a later release's more still. Their accounts never deal with the traffic's.
@@ -116,13 +129,14 @@ func (m *Model) run(tx *Tx, posted Op) Op {
 	case op.Kind == "cancel_all" && posted.Outcome != "more":
 		for name, order := range from.orders {
 			if name.market == op.Market || op.Market == 255 {
+				m.shared += removalWork
 				m.remove(order)
 			}
 		}
 	case op.Kind == "withdraw":
 		op.Outcome, op.Withdrawal = m.withdraw(from, op.Order)
 	case op.Kind == "open_account" || op.Kind == "add_key":
-		op.Outcome = m.register(from, op.Kind, tx.Height)
+		op.Outcome = m.register(from, op.Order, tx.Height)
 	case op.Kind == "deposit" && posted.Outcome == "ok":
 		from.available[op.Asset] += op.Amount
 		m.deposited[op.Asset] += op.Amount
@@ -134,16 +148,27 @@ func (m *Model) run(tx *Tx, posted Op) Op {
 }
 
 func (m *Model) transfer(from *holder, o Order, height Num) string {
+	paid, used := from.references[o.Reference]
 	switch {
 	case int(o.To) >= len(m.accounts) || m.accounts[o.To].opened == height:
 		return "no_such_account"
 	case o.Amount == 0:
 		return "zero_amount"
+	case used && paid == o:
+		return "duplicate_reference"
+	case used:
+		return "reference_conflict"
 	case from.available[o.Asset] < o.Amount:
 		return "insufficient_funds"
 	}
 	from.available[o.Asset] -= o.Amount
 	m.accounts[o.To].available[o.Asset] += o.Amount
+	if o.Reference != "" {
+		if from.references == nil {
+			from.references = map[string]Order{}
+		}
+		from.references[o.Reference] = o
+	}
 	return "ok"
 }
 
@@ -186,9 +211,12 @@ func (m *Model) place(tx *Tx, posted Op) (outcome string, trades []Trade) {
 		return "insufficient_funds", nil
 	}
 	for maker := m.reached(o); maker != nil && o.Lots > 0; maker = m.reached(o) {
+		m.shared += meetingWork
 		switch {
 		case o.TimeInForce == "post_only":
 			return "would_cross", nil
+		case tx.Height < m.reopens:
+			return "reopening", nil
 		case posted.Outcome == "cut_short" && len(trades) == len(posted.Trades):
 			return "cut_short", trades
 		case maker.owner == tx.Account:
@@ -204,6 +232,11 @@ func (m *Model) place(tx *Tx, posted Op) (outcome string, trades []Trade) {
 		return "unfilled", nil
 	}
 	if o.TimeInForce != "ioc" && o.Lots > 0 {
+		if m.dear(o) {
+			if m.shared += restingWork; posted.Outcome == "cut_short" && len(trades) > 0 || posted.Outcome == "out_of_work" && len(trades) == 0 {
+				return posted.Outcome, trades
+			}
+		}
 		m.rest(&resting{o, tx.Account})
 	}
 	return "ok", trades

@@ -11,10 +11,11 @@ func (m *Model) open(height Num) {
 }
 
 // register opens an account or adds a key. Edition 0 pays the fee to account 0, and later ones burn it.
-func (m *Model) register(payer *holder, kind string, height Num) string {
+func (m *Model) register(payer *holder, o Order, height Num) string {
 	fee, room := m.chain.OpenAccountFee, m.keys < m.fullKeys
-	if kind == "add_key" {
+	if o.Kind == "add_key" {
 		fee, room = m.keyFee()
+		room = room && fee <= max(m.chain.AddKeyFee, o.Amount)
 	}
 	switch {
 	case !room:
@@ -27,7 +28,7 @@ func (m *Model) register(payer *holder, kind string, height Num) string {
 	if payer.available[0] -= fee; m.chain.RulesEdition == 0 {
 		m.accounts[0].available[0] += fee
 	}
-	if kind == "add_key" {
+	if o.Kind == "add_key" {
 		m.keys++
 	} else {
 		m.open(height)

@@ -84,7 +84,7 @@ func playHistory(r *Run) {
 	r.need("withdraw", "--key", invoice.key, "--to", r.payees[0], "1", "USD")
 	r.observe()
 	r.send(traffic(r.options.Rate / 10))
-	if !until(r.blocks(2*rankedBound(r.chain)), func() bool { return r.ledger("GetCursors", "").FinalBatch >= 3 }) {
+	if !r.within(2*rankedBound(r.chain), func() bool { return r.ledger("GetCursors", "").FinalBatch >= 3 }) {
 		abort("no root became final")
 	}
 	for i, n := range r.verifiers() {
@@ -123,13 +123,49 @@ func (r *Run) askHistory(when, id string, account Num) {
 	}
 }
 
-func playPruned(r *Run) {
+// beginPruned starts a chain on which every ledger node keeps as little as it may.
+func (r *Run) beginPruned() {
 	r.prepare(quick)
 	for _, n := range r.ledgers() {
 		config := filepath.Join(n.Home, "node.toml")
 		must(os.WriteFile(config, []byte("keep_blocks = 300\n"+readFile(config)), 0o600))
 	}
 	r.launch()
+}
+
+// playPrunedFaults takes the posted order from a watcher that is never struck, since no other can replay the chain.
+func playPrunedFaults(r *Run) {
+	r.beginPruned()
+	r.noteCuts()
+	keeper := r.watcher("keeper")
+	keeper.start()
+	r.attack(Gang{Lie: "mixed", Count: 4, Styles: "prompt,slow", After: r.blocks(400)})
+	r.load(r.options.Rate / 5)
+	time.Sleep(2 * time.Second)
+	backUpLive(r.Nodes...)
+	if !r.within(1500, func() bool {
+		return !slices.ContainsFunc(r.ledgers(), func(n *Node) bool { return zeroIfNil(r.askLedger(n, "GetStatus", "")).OldestHeight < 100 })
+	}) {
+		abort("the ledger nodes did not prune")
+	}
+	// The backups are now from before any block that a ledger node has.
+	for _, kinds := range [][]string{{"old disk"}, {"empty disk"}, {"empty disk", "old disk", "crash loop"}, faultKinds, faultKinds} {
+		if !r.strikeMinority(r.oneOfEach(), r.drawFaults(kinds)) {
+			break
+		}
+	}
+	r.strike("kill", time.Second, r.Nodes...)
+	r.rejoined("NODE-7", "a kill of every node, with every ledger node pruned", r.Nodes...)
+	r.drain()
+	r.awaitPayouts()
+	r.readers.stop()
+	if !r.auditBy(keeper) {
+		abort("%s did not give its whole feed", keeper.Name)
+	}
+}
+
+func playPruned(r *Run) {
+	r.beginPruned()
 	depositor := r.fund("slow depositor", 1_000_00)
 	r.observe()
 	r.send(traffic(r.options.Rate / 10))

@@ -78,6 +78,20 @@ func (r *Run) noteCuts() {
 	}
 }
 
+var faultKinds = []string{"kill", "term", "pause", "cut", "empty disk", "old disk", "crash loop"}
+
+// oneOfEach draws a node of each role. The sequencer is the leader half the time.
+func (r *Run) oneOfEach() []*Node {
+	leader, follower := r.leader()
+	return []*Node{pick(r.rng, r.ledgers()), pick(r.rng, []*Node{leader, follower}), pick(r.rng, r.verifiers())}
+}
+
+// drawFaults gives each of some victims one of the kinds.
+func (r *Run) drawFaults(kinds []string) func(int) string {
+	plan := shuffled(r.rng, kinds)
+	return func(i int) string { return plan[i%len(plan)] }
+}
+
 func playFaults(r *Run) {
 	r.begin(steady)
 	r.noteCuts()
@@ -85,7 +99,7 @@ func playFaults(r *Run) {
 	r.load(r.options.Rate)
 	time.Sleep(3 * time.Second)
 	backUpLive(r.Nodes...)
-	kinds := []string{"kill", "term", "pause", "cut", "empty disk", "old disk", "crash loop"}
+	kinds := faultKinds
 	for pass := range 2 {
 		plans := [][]string{shuffled(r.rng, kinds), shuffled(r.rng, kinds), shuffled(r.rng, kinds), shuffled(r.rng, kinds)}
 		for round := range kinds {
@@ -104,7 +118,11 @@ func playFaults(r *Run) {
 
 // strikeMinority gives each victim its own fault, at about the same time.
 func (r *Run) strikeMinority(victims []*Node, kind func(int) string) (rejoined bool) {
-	var steps []func()
+	return r.strikeEach("minority", victims, kind)
+}
+
+// strikeEach does so in a span of any kind, and runs the steps meanwhile.
+func (r *Run) strikeEach(span string, victims []*Node, kind func(int) string, steps ...func()) (rejoined bool) {
 	story, longest := "", time.Duration(0)
 	for i, n := range victims {
 		story += fmt.Sprintf("%s: %s; ", n.Name, kind(i))
@@ -119,9 +137,13 @@ func (r *Run) strikeMinority(victims []*Node, kind func(int) string) (rejoined b
 			steps = append(steps, func() { time.Sleep(delay); r.strike(kind(i), hold, n) })
 		}
 	}
-	r.during(Span{Kind: "minority", Detail: story}, func() {
+	r.during(Span{Kind: span, Detail: story}, func() {
 		together(append(steps, func() { time.Sleep(longest); r.heal() })...)
-		rejoined = r.rejoined("NODE-1", story, r.Nodes...)
+		nodes := r.Nodes
+		if span == "pause" { // of a decree, in which no sequencer is ready
+			nodes = r.role("ledger", "verifier")
+		}
+		rejoined = r.rejoined("NODE-1", story, nodes...)
 	})
 	return rejoined
 }

@@ -31,6 +31,8 @@ func playGateways(r *Run) {
 	for i, n := range gateways {
 		receipt := r.sendOnce(n, Num(70+i), 0, true, []Order{{Kind: "transfer", To: 72, Amount: 1}})[0]
 		r.check("GATE-2", n.Name+" has a transaction posted after the faults", receipt.Status == "POSTED", receipt)
+		receipt = r.sendOnce(n, Num(70+i), 0, false, []Order{{Kind: "transfer", To: 72, Amount: 2}})[0]
+		r.check("POST-5", n.Name+" calls that number used when another transaction has it", receipt.Status == "USED", receipt)
 	}
 	r.drain()
 	r.audit()

@@ -12,8 +12,8 @@ func playFullKeys(r *Run) {
 	f := steady
 	f.Flags = []string{"--set", fmt.Sprint("room.new_keys=", lotPer-accounts)}
 	r.begin(f)
-	post := func(key, sequence Num, kind string, count int) {
-		order := Order{Kind: kind, PublicKey: address(deriveKey(r.seed, "filler"))}
+	post := func(key, sequence Num, kind string, count int, highestFee Num) {
+		order := Order{Kind: kind, Amount: highestFee, PublicKey: address(deriveKey(r.seed, "filler"))}
 		if !until(rejoinLimit, func() bool {
 			return slices.ContainsFunc(r.sequencers(), func(n *Node) bool {
 				receipts := r.sendOnce(n, key, sequence, false, slices.Repeat([]Order{order}, count))
@@ -23,14 +23,19 @@ func playFullKeys(r *Run) {
 			abort("key %d's number %d was not taken", key, sequence)
 		}
 	}
-	post(1, 0, "open_account", opened)
+	post(1, 0, "open_account", opened, 0)
 	payers := []Num{0, 1}
-	for n := range Num(lotPer-accounts-opened)/perTx + 4 { // into the second lot of spare keys
-		if post(firstPayer+n/perPayer, n%perPayer, "add_key", perTx); n%perPayer == 0 {
+	for n := range Num(lotPer-accounts-opened)/perTx + 4 { // through the first lot of spare keys
+		if post(firstPayer+n/perPayer, n%perPayer, "add_key", perTx, 0); n%perPayer == 0 {
 			payers = append(payers, firstPayer+n/perPayer)
 		}
 	}
-	post(1, 1, "open_account", 1)
+	post(1, 1, "open_account", 1, 0)
+	if r.chain.RulesEdition > 0 { // the second lot costs twice the fee, and only those who agree to that pay it
+		for i, highest := range []Num{2*r.chain.AddKeyFee - 1, 2 * r.chain.AddKeyFee, 5 * r.chain.AddKeyFee, 0} {
+			post(1, Num(2+i), "add_key", perTx/2, highest)
+		}
+	}
 	r.drain()
 	r.readAccounts(payers...)
 

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -22,23 +23,40 @@ func playReferences(r *Run) {
 
 // outcome posts one operation, and returns the transaction as a verifier shows it.
 func (r *Run) outcome(key, sequence, lastBlock Num, order Order, meanwhile func()) *Tx {
+	sent := r.handIn(Signed{Key: key, Sequence: sequence, LastBlock: lastBlock, Orders: []Order{order}})
+	meanwhile()
+	return r.shown(sent[0])
+}
+
+func (r *Run) attempt(s Signed) *attempt {
+	a := &attempt{Signed: s}
+	a.bytes, a.ID = s.sign(deriveKey(r.seed, int(s.Key)), r.chainID)
+	return a
+}
+
+// handIn sends transactions in one request, to each sequencer in turn until all are taken.
+func (r *Run) handIn(transactions ...Signed) (attempts []*attempt) {
+	for _, s := range transactions {
+		attempts = append(attempts, r.attempt(s))
+	}
 	s := &sender{Load: Load{Name: "once"}, run: r, api: r.api}
-	a := &attempt{Signed: Signed{Key: key, Sequence: sequence, Orders: []Order{order}}}
-	a.bytes, a.ID = signUntil(deriveKey(r.seed, int(key)), r.chainID, key, sequence, lastBlock, a.Orders)
-	var receipt Receipt
+	var receipts []Receipt
 	if !until(rejoinLimit, func() bool {
 		s.node++
-		receipt = s.submit([]*attempt{a})[0]
-		return receipt.ticketed() || receipt.Status == "USED"
+		receipts = s.submit(attempts)
+		return !slices.ContainsFunc(receipts, func(receipt Receipt) bool { return !receipt.ticketed() && receipt.Status != "USED" })
 	}) {
-		abort("key %d's number %d was not taken: %+v", key, sequence, receipt)
+		abort("key %d's number %d, or one sent with it, was not taken: %s", attempts[0].Key, attempts[0].Sequence, lazy{receipts})
 	}
-	meanwhile()
+	return attempts
+}
+
+func (r *Run) shown(a *attempt) *Tx {
 	var found Answer
 	if !until(rejoinLimit, func() bool { // not recorded, since it may ask before the transaction is posted
 		return r.api.call(r.verifiers()[0], "VerifierService/GetTransaction", readLimit, Query{ID: a.ID}, &found) == nil
 	}) {
-		abort("key %d's number %d was taken, and no verifier shows it", key, sequence)
+		abort("key %d's number %d was taken, and no verifier shows it", a.Key, a.Sequence)
 	}
 	return found.Transaction
 }

@@ -42,6 +42,16 @@ func batchDamage(change func(b *Batch)) func(*Event) bool {
 	})
 }
 
+// outcomeDamage gives a transfer that failed another reason, so that all balances stay right.
+func outcomeDamage(outcome string) func(*Event) bool {
+	return readDamage(auditor, "WatchTransactions", func(a *Answer) bool {
+		return slices.ContainsFunc(a.Transactions, func(tx Tx) bool {
+			op := &tx.Operations[0]
+			return set(op.Kind == "transfer" && op.Outcome == "insufficient_funds", &op.Outcome, outcome)
+		})
+	})
+}
+
 // set makes a change if it applies, and says whether it did.
 func set[T any](applies bool, place *T, value T) bool {
 	if applies {
@@ -88,6 +98,9 @@ func damages(events []Event) []damage {
 				return set(tx.Operations[0].Outcome == "insufficient_funds", &tx.Operations[0].Outcome, "ok")
 			})
 		})},
+		{"RULE-1", "a transfer is starved of work", outcomeDamage("out_of_work")},
+		{"RULE-1", "a transfer with no last block expires", outcomeDamage("expired")},
+		{"RULE-1", "a transfer with no reference is called a duplicate", outcomeDamage("duplicate_reference")},
 		{"READ-1", "a balance is off by one", readDamage("", "GetAccount", func(a *Answer) bool { return set(true, &a.Balances[0].Available, a.Balances[0].Available+1) })},
 		{"READ-1", "a book lacks a level", readDamage("", "GetBook", func(a *Answer) bool { return cutOne(&a.Bids) })},
 		{"READ-2", "a feed has a gap", readDamage("all", "WatchTransactions", func(a *Answer) bool { return cutOne(&a.Transactions) })},
@@ -137,7 +150,9 @@ func damages(events []Event) []damage {
 			return set(e.Mark != nil && e.At < posted.At, e, Event{At: posted.End, End: posted.End, Node: posted.Node, State: &State{Now: "term"}})
 		}},
 		{"NODE-9", "modest users starve after a storm", inject(Event{At: end, End: end + time.Second, Span: &Span{Kind: "after a storm"}})},
-		{"EXIT-1", "a command that paid says that it is safe to repeat", func(e *Event) bool { return e.Owed != nil && set(e.Owed.Least == 1, &e.Owed.Most, 0) }},
+		{"EXIT-1", "a command that paid says that it is safe to repeat", func(e *Event) bool {
+			return e.Owed != nil && set(e.Owed.Promise == "EXIT-1" && e.Owed.Least == 1, &e.Owed.Most, 0)
+		}},
 		{"NODE-1", "a scenario sees a node fail to rejoin", func(e *Event) bool { return e.Check != nil && set(e.Check.Promise == "NODE-1", &e.Check.Held, false) }},
 	}
 }

@@ -14,6 +14,7 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | fc5e910 | [684514339](fc5e910-684514339.txt) | `calm` | 39 s | none |
 | 494f8eb | [213089180](494f8eb-213089180.txt) | **all 26, and each finished** | 5 min | ROOT-7 and so BRIEF-2, NODE-8; 80 held and 18 are by hand |
 | b570798 | [101034750](b570798-101034750.txt) | **all 26, and each finished** | 5 min | ROOT-7 and so BRIEF-2, READ-4, WATCH-1, NODE-8; 77 held, 18 are by hand, and GATE-1 was not exercised |
+| 18e34f1 | 916453248; **its record was lost** | all, on too few cores; `window-again` did not finish | | ROOT-7 and so BRIEF-2, NODE-8, NODE-1; in new scenarios POST-4, and the move to the open game |
 
 The runs on 494f8eb and b570798 were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
@@ -28,6 +29,10 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | **ROOT-7** | 54017359, 561836424 | **A false root was final.** It came in the window's last block, and the verifiers stopped at the close. The batch opened in block 33. It was decided in 638 on 8e6fe30, and in 937 on 9edb7da, whose window restarts. Verifiers that come back for that window win. |
 | **ROOT-7** | 213089180 | **A false root was final again:** the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). The true root was backed in block 33 and the false one in 330, and the verifiers stopped at the close. The true root was removed, the window restarted, nobody came back, and the false root was final in 937. |
 | **ROOT-7** | 101034750 | **A false root was final again** in `window-only`, the case of the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| **ROOT-7**, NODE-8 | 916453248 | [GM1](../bugs/GM1-verifier-leaves-for-good.md) again, and b792e2f's nodes again. All that is given for this seed is at second hand. |
+| **NODE-1** | 916453248 | PC10. A validator on an empty or old disk was not ready in 45 s: 2 of 12 checks in `faults`, and 1 of 14 in `outages`. |
+| POST-4 | 916453248 | [PC11](../bugs/PC11-a-failing-sequencer-closed-its-port-at-once.md), once. |
+| **no defender** | 916453248 | PC12. The move to the open game left the chain with no defender. |
 | **READ-4** | 101034750 | **New, and [open](../bugs/READ-4-fresh-though-behind.md).** In `history`, a rebuilt verifier that was catching up gave three answers from block 416 as fresh. The ledger was at about 431, and had passed 416 over 6 s before. By reading: a node multiplies its lag by the nominal block time, so 15 blocks counted as under 2 s, while the ledger made about two a second. |
 | WATCH-1 | 101034750 | In `rebuilt-challenger`, the new watcher locked a stake, but its backing was not seen within the wait. That is 120 blocks by the clock, 15 s, in which the ledger made under 30. The slow ledger is the probable cause; that is not proved, and why it was slow is unknown. WATCH-2 held just afterwards. |
 | NODE-8 | 101034750 | In `upgrade`, 3 of 17 checks: each sequencer cut off requests at its SIGTERM. In that scenario the signal goes to b792e2f, which does not drain. |
@@ -46,7 +51,9 @@ It found all 45 damages in the record of `calm` with seed 54017359. With seed 56
 Once it took any asset, it found all 45 there too.
 
 [Two later runs](self-tests.txt): it found all 45 with seed 213089180, and 44 with 684514339. That record has no payout to double, since only batch 1 was final and its first withdrawal is in batch 2.
-So the self-test still reports a miss when `calm` leaves PAY-1 not exercised.
+`calm` now waits for a payout.
+
+With seed 727265425 it found 47 of 48. The damage for EXIT-1 had changed a payment that is judged under PAY-5. Once it took only its own promise's, it found all 48 in that record.
 
 ## Not exercised
 

@@ -1,0 +1,83 @@
+package main
+
+// Transactions that expire between their acceptance and their block, so that the posted state is not the one that was foreseen.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+func playExpiring(r *Run) {
+	r.begin(steady)
+	if r.chain.RulesEdition == 0 || !r.canCut {
+		r.note("nothing was made to expire: that needs edition 1, root, ip and nft")
+		return
+	}
+	r.sweepPastExpiredCancel()
+	load := traffic(r.options.Rate / 2)
+	load.Dated = true
+	r.observe()
+	r.send(load)
+	for range 4 {
+		time.Sleep(2 * time.Second)
+		leader, _ := r.leader()
+		r.cut(r.sequencers(), r.ledgers())
+		if time.Sleep(between(r.rng, time.Second, 4*time.Second)); r.rng.IntN(2) == 0 {
+			r.strike("kill", 0, leader)
+		}
+		r.heal()
+		r.rejoined("NODE-1", "a cut between the sequencers and the ledger", r.Nodes...)
+	}
+	r.drain()
+	r.audit()
+}
+
+// sweepPastExpiredCancel has an order meet 200 others that the sequencer saw cancelled, with bystanders behind it in the request.
+func (r *Run) sweepPastExpiredCancel() {
+	const maker, taker, firstBystander, bystanders, asks, price = 90, 91, 100, 20, 200, 1000
+	var offers []Order
+	for id := range Num(asks) {
+		offers = append(offers, Order{Kind: "place_order", Market: 1, OrderID: 1 + id, Side: sell, Price: price, Lots: 1, TimeInForce: "gtc"})
+	}
+	r.shown(r.handIn(Signed{Key: maker, Orders: offers})[0])
+	last := r.ledger("GetCursors", "").Height + 25
+	request := []Signed{
+		{Key: maker, Sequence: 1, LastBlock: last, Orders: []Order{{Kind: "cancel_all", Market: 1}}},
+		{Key: taker, Orders: []Order{{Kind: "place_order", Market: 1, OrderID: 1, Side: buy, Price: price, Lots: asks, TimeInForce: "ioc"}}},
+	}
+	for i := range Num(bystanders) {
+		request = append(request, Signed{Key: firstBystander + i, Orders: []Order{
+			{Kind: "transfer", To: taker, Amount: 1}, {Kind: "withdraw", Amount: 1, PublicKey: r.payees[0]}, {Kind: "cancel", OrderID: 1}}})
+	}
+	r.cut(r.sequencers(), r.ledgers())
+	sent := r.handIn(request...)
+	r.within(50, func() bool { return r.ledger("GetCursors", "").Height > last })
+	r.heal()
+	if cancel, sweep := r.shown(sent[0]).Operations[0], r.shown(sent[1]).Operations[0]; cancel.Outcome != "expired" || sweep.Outcome != "cut_short" {
+		abort("no trade ran out of work: the cancel answered %s, and the order %s", cancel.Outcome, sweep.Outcome)
+	}
+	for _, a := range sent[2:] {
+		ops := r.shown(a).Operations
+		starved := slices.ContainsFunc(ops, func(op Op) bool { return op.Outcome == "out_of_work" })
+		r.check("WORK-1", "a transfer, a withdrawal and a cancel run behind a trade that was cut short", !starved, lazy{ops})
+	}
+}
+
+// date gives some transactions a near last block or a salt, and some transfers one of a few references.
+func (s *sender) date(tx *Signed) {
+	if s.rng.IntN(3) == 0 {
+		tx.LastBlock = Num(s.run.height.Load()) + 8 + Num(s.rng.IntN(10))
+	}
+	if s.rng.IntN(3) == 0 {
+		tx.Salt = Num(s.rng.Uint64())
+	}
+	for i := range tx.Orders {
+		switch o := &tx.Orders[i]; {
+		case o.Kind == "cancel_all": // the record cannot show how far one got that answers `more`
+			o.Kind = "cancel"
+		case o.Kind == "transfer" && s.rng.IntN(4) == 0:
+			o.Reference, o.To, o.Amount = fmt.Sprint("INV-", s.rng.IntN(50)), firstTrader+Num(s.rng.IntN(2)), 1+Num(s.rng.IntN(2))
+		}
+	}
+}
