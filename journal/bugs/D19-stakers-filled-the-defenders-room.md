@@ -21,3 +21,5 @@ Done at every validator, that runs out its clock. The test needs 120 such keys f
 **Cost.** In such a flood an honest staker that has waited long on a call can lose its connection, and dials again.
 
 **Not shown.** That a defender keeps its clock against a flood with machines of its own, which renews its calls or connections faster than the defender's requests finish.
+
+Second reading: read, and its test passes. No flood was run against a real challenger. Its wait for the next block is a long call, so a flood that renews its calls faster than blocks come would have that connection closed first.

@@ -25,3 +25,6 @@ The cost is that a window of the second kind is lost if liars give up the batch 
 **Still open, and no player can mend it.** Liars can keep an earlier batch undecided until the bait's window has closed, and only then keep the lost batch or give it up. The two games are the same until then.
 If they give up, only the whole stake wins (`game.TestOnlyAWholeStakeDefendsAWindowThatClosesBeforeALostParentIsDecided`). If they keep it, that stake is forfeited whole, by rules that old blocks must replay under
 (`game.TestAStakeRisksOneBondOnALostParent`, expected to fail). The player defends, since the promise comes before its own money. A false root is final in every game in which it loses that stake.
+
+Second reading of the ranked rule, on a real chain: a challenger that was funded in the last block of the missed window never defended a window that opened in that block, and a false root became final, in three runs of three.
+One block later it won, and so did the build before this rule. The rule leaves no time for a backing to land. The ranked half of `TestAPlayerStakesOnALostParentOnlyAsFarAsWindowsRun` was changed to fit it.

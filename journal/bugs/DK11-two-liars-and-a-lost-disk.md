@@ -19,3 +19,6 @@ Status: partly fixed
 One liar does the same to a devnet of four. The rule was tried there, and one cut link then kept a new chain from ever starting.
 
 **What an operator can do.** While two validators are away, restore a third without its `data/consensus/`, which makes it wait.
+
+Second reading: on seven real nodes with two away, an empty disk waited in both tries. But a copy that was 12 to 55 blocks old voted in five tries of seven, and in all three with 50 ms on its links.
+A peer's last commit need hold only five votes, so a copy of any age can go unnoticed. No liar was run.

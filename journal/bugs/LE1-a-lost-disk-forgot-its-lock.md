@@ -15,3 +15,7 @@ The manual counted such a node as faulty, so this was past its stated bound, but
 **Not taken.** Prevoting for no block: a quorum of those unlocks the others. Taking over the locks that peers claim: a liar could then halt the ledger at a plain restart.
 
 **What remains.** A precommit that reached no honest validator that is up cannot be recalled. That is part of [DK11](DK11-two-liars-and-a-lost-disk.md).
+
+Second reading: real nodes, five and seven, alone and beside release b792e2f, went through 201 kills, lost disks, old disks and lost logs with no fork or halt. No liar was run.
+But when four of five lost their disks in the middle of a vote, and the survivor had three precommits and not the block, the ledger halted for good with all five up, in two runs of two.
+The build before this fix went on. A restart did not help; removing `data/consensus/` on every node did.

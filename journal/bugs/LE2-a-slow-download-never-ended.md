@@ -12,3 +12,6 @@ though the reader doubled its own patience for both. A reader also gave each chu
 
 **Cost.** A slow reader keeps its seat for longer, unless it has the most and gives way. A peer that drips a chunk doubles the time until those that lacked it are asked again.
 One try at a checkpoint still ends after 30 minutes, which is 5 Mbit/s for each GiB and each peer that is sending.
+
+Second reading: a real node sent a checkpoint of 1.5 MB whole to readers that took 42 and 54 s. It cut off one whose link delivered only 45 kbit/s, which is under the 64 KiB in 10 s that counts as a stall.
+The chunks' longer tries were only read. With no cap on a checkpoint's size, a liar that is [listed twice](LE4-a-node-listed-twice-agreed-with-itself.md) can crash a reader.

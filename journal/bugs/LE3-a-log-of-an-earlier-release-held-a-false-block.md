@@ -10,3 +10,5 @@ Status: fixed
 **Tests.** `comet.TestALogWithAFalseBlockStopsNoValidator`, whose log the test writes, and `TestALogKeepsALastPartOnlyOfAWholeBlockThatIsSoundOrLocked`.
 
 **Cost.** A start decodes the open height's blocks once more.
+
+Second reading: read, and its tests pass. Real nodes that were killed in the middle of a height on release b792e2f, and started on this one, all went on. No real log with a false block was tried.

@@ -19,3 +19,5 @@ The signed hash does not cover the state's size, so nothing bounds it beforehand
 A proof of each part's size would close it, and needs a new request, which nodes of earlier releases do not answer. That was not built.
 
 Second reading: no real inbox item is shorter than the new bound, so old checkpoints open. The test failed under the race detector, where `slices.Grow` allocates twice. The decoder now allocates once, and the test is unchanged.
+
+Second reading of the order of tries: one node of five stated a checkpoint of 2^60 bytes, and `quayside decree caps` worked in all 12 runs. Too few offers to outvote a liar were tried only in the tests.

@@ -16,3 +16,5 @@ Larger ones could still lose that race. So once a pool has turned one away for w
 **Cost.** A pool may hold 32 MiB more. In a crowded pool, a new stake waits one block if its own key has offered the same money in a transaction of over 16 KiB.
 
 Second reading: the first limit, 4 KiB, still let one transaction of 256 operations be kept out. The test now has that case. Only pools changed, so blocks replay as before.
+
+Second reading of the wait: on a real node, 33 large bids kept an honest one out, and their backings came before the block. One bid was paid in that block, and the next took the honest transaction and the other 32 backings.
