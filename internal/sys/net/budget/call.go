@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,6 +25,8 @@ const (
 	// ReaderPatience is how long a client may take over one message that is sent to it, or each pieceBytes of a long one.
 	ReaderPatience = 10 * time.Second
 	pieceBytes     = 256 << 10
+	// lookahead is how far past a message a body is read, to learn whether more of it is buffered.
+	lookahead = 16
 )
 
 var errorWriter = connect.NewErrorWriter()
@@ -35,6 +38,7 @@ type call struct {
 	bytes          int64
 	received       int64 // the part of bytes that is for requests
 	bodyOpen       bool
+	starved        bool      // it is waiting for more of its body, and found none buffered
 	reading        time.Time // since when a message has been arriving, or zero
 	writing        time.Time // since when one has been leaving, or zero
 	refusalCounted bool
@@ -58,7 +62,7 @@ func Meter(next http.Handler) http.Handler {
 			_ = errorWriter.Write(k, r, refusal) // it fails only if the client has gone
 		} else {
 			metered := *r
-			metered.Body = &body{ReadCloser: r.Body, ctx: r.Context(), call: k, enveloped: enveloped(r)}
+			metered.Body = &body{Closer: r.Body, from: bufio.NewReaderSize(&source{Reader: r.Body, call: k, emptied: true}, lookahead), ctx: r.Context(), call: k, enveloped: enveloped(r)}
 			next.ServeHTTP(k, &metered)
 		}
 		if r.ProtoMajor > 1 {
@@ -120,10 +124,18 @@ func (k *call) closeBody() {
 	if k.bodyOpen {
 		k.conn.openBodies--
 	}
+	k.setStarved(false)
 	k.bodyOpen, k.reading = false, time.Time{}
-	if k.conn.openBodies == 0 {
-		k.conn.setUnread(0)
+	k.conn.forgetFraming()
+}
+
+func (k *call) setStarved(starved bool) {
+	if starved = starved && k.bodyOpen; starved && !k.starved {
+		k.conn.starved++
+	} else if !starved && k.starved {
+		k.conn.starved--
 	}
+	k.starved = starved
 }
 
 func (k *call) stalledAt(now time.Time) bool {
@@ -185,12 +197,37 @@ func (k *call) send(bytes int, write func()) {
 	k.locked(func() {
 		k.writing = time.Time{}
 		k.conn.charge(-cost)
+		k.conn.forgetFraming()
 	})
+}
+
+// source takes a request's body from the server's buffer. Only a short read shows that this is empty.
+type source struct {
+	io.Reader
+	call    *call
+	emptied bool
+}
+
+func (s *source) Read(p []byte) (int, error) {
+	k := s.call
+	if s.emptied {
+		k.locked(func() { k.setStarved(true) })
+	}
+	n, err := s.Reader.Read(p)
+	s.emptied = n < len(p)
+	k.locked(func() {
+		k.conn.setUnread(k.conn.unread - int64(n))
+		k.setStarved(s.emptied)
+		k.conn.forgetFraming()
+		k.setStarved(false)
+	})
+	return n, err
 }
 
 // body counts a request as it arrives, so one that stalls holds only what it has really sent.
 type body struct {
-	io.ReadCloser
+	io.Closer
+	from      *bufio.Reader
 	ctx       context.Context
 	call      *call
 	slow      bool
@@ -202,7 +239,10 @@ func (b *body) Read(p []byte) (int, error) {
 	if b.slow {
 		p = p[:min(len(p), slowRead)]
 	}
-	n, err := b.ReadCloser.Read(p)
+	if len(p) >= lookahead { // handlers ask for just a message's length, so its last byte must come by a read that asks for more
+		p = p[:len(p)-1]
+	}
+	n, err := b.from.Read(p)
 	if b.slow {
 		b.call.pause(b.ctx, n)
 	}
@@ -212,10 +252,6 @@ func (b *body) Read(p []byte) (int, error) {
 		b.envelopes.pass(p[:n])
 	}
 	k.locked(func() {
-		k.conn.setUnread(k.conn.unread - int64(n))
-		if n < len(p) && k.conn.openBodies == 1 {
-			k.conn.setUnread(0)
-		}
 		// A stream is done with its earlier requests, unless their answers are held up.
 		if begins && n > 0 && k.writing.IsZero() {
 			_ = k.charge(-k.received)

@@ -27,6 +27,7 @@ type conn struct {
 	// much it holds. Unread is what has arrived, less what handlers have taken.
 	unread     int64
 	openBodies int
+	starved    int // of the open bodies, those with nothing buffered
 }
 
 type listener struct {
@@ -139,6 +140,14 @@ func (c *conn) setUnread(bytes int64) {
 	change := bytes - c.unread
 	c.unread = bytes
 	c.charge(change)
+}
+
+// forgetFraming clears unread if no body has anything buffered. What is left of it then is
+// the frames' headers, pings and acknowledgements, which no handler ever takes.
+func (c *conn) forgetFraming() {
+	if c.starved == c.openBodies {
+		c.setUnread(0)
+	}
 }
 
 // charge counts memory that is already in use, or has been freed.
