@@ -907,7 +907,9 @@ type Challenger struct {
 	// The money that it may still lock pays for a stake.
 	CanStake bool `protobuf:"varint,9,opt,name=can_stake,json=canStake,proto3" json:"can_stake,omitempty"`
 	// What its stake owes for braking the ledger. It is burned when the stake is paid out.
-	Debt          uint64 `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
+	Debt uint64 `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
+	// Its `stake` setting: the most that it may lock as one stake. 0 if that is not set.
+	StakeLimit    uint64 `protobuf:"varint,11,opt,name=stake_limit,json=stakeLimit,proto3" json:"stake_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1010,13 @@ func (x *Challenger) GetCanStake() bool {
 func (x *Challenger) GetDebt() uint64 {
 	if x != nil {
 		return x.Debt
+	}
+	return 0
+}
+
+func (x *Challenger) GetStakeLimit() uint64 {
+	if x != nil {
+		return x.StakeLimit
 	}
 	return 0
 }
@@ -7016,7 +7025,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fhistory_note\x18\x16 \x01(\tR\vhistoryNote\x12\x18\n" +
 	"\aexposed\x18\x17 \x01(\bR\aexposed\x121\n" +
 	"\bovertime\x18\x18 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12\x16\n" +
-	"\x06slowed\x18\x19 \x01(\tR\x06slowed\"\xae\x02\n" +
+	"\x06slowed\x18\x19 \x01(\tR\x06slowed\"\xcf\x02\n" +
 	"\n" +
 	"Challenger\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
@@ -7030,7 +7039,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x11clock_blocks_left\x18\b \x01(\x04R\x0fclockBlocksLeft\x12\x1b\n" +
 	"\tcan_stake\x18\t \x01(\bR\bcanStake\x12\x12\n" +
 	"\x04debt\x18\n" +
-	" \x01(\x04R\x04debt\"\xdd\x01\n" +
+	" \x01(\x04R\x04debt\x12\x1f\n" +
+	"\vstake_limit\x18\v \x01(\x04R\n" +
+	"stakeLimit\"\xdd\x01\n" +
 	"\bOvertime\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12!\n" +
 	"\fsince_height\x18\x02 \x01(\x04R\vsinceHeight\x12\x1d\n" +

@@ -47,15 +47,17 @@ func TestARankedChainMovesToTheOpenGameUnderLoad(t *testing.T) {
 	s.refuses("once a decree has scheduled", "decree", "reserve", "--key", faucet, idle)
 	s.refuses("too small for the supply", "decree", "game", "first.json", "--bond", "1000")
 	s.refuses("need a clock of", "decree", "game", "first.json", "--set", "game.clock=10")
-	first := decode[govern.Motion](t, s.run("decree", "game", "first.json", "--at", "100000", "--json"))
+	s.refuses("to "+verifier.Checksummed(), "decree", "game", "first.json")
+	first := decode[govern.Motion](t, s.run("decree", "game", "first.json", "--at", fmt.Sprint(govern.Never), "--json"))
 	require.Equal(t, game.DefaultParams().Clock, first.Terms.Game.Clock, "a short window does not shorten the clock")
 	s.decree("first.json")
 	s.run("decree", "reserve", "--key", faucet, idle)
-	second := decode[govern.Motion](t, s.run("decree", "game", "second.json", "--set", "game.clock=100", "--json"))
-	bond := second.Terms.Game.MinBond
+	bond := decode[govern.Motion](t, s.run("decree", "game", "quote.json", "--at", fmt.Sprint(govern.Never), "--json")).Terms.Game.MinBond
 	require.Less(t, bond, first.Terms.Game.MinBond/10)
-	s.decree("second.json")
+	s.refuses("no verifier is known to be able to lock", "decree", "game", "second.json")
 	require.NoError(t, s.client.LedgerSend(s.ctx, s.Faucet, verifier, genesis.BondAsset, bond))
+	bond = decode[govern.Motion](t, s.run("decree", "game", "second.json", "--set", "game.clock=100", "--json")).Terms.Game.MinBond
+	s.decree("second.json")
 
 	s.until("the verifier has one stake, which is the new bond", func() bool {
 		stakes, err := s.client.Stakes(s.ctx, verifier)

@@ -13,11 +13,13 @@ import (
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ops/govern"
+	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
-// govern runs use on the ledger alone.
+// govern runs use on the ledger, and needs no sequencer.
 func (f clusterFlags) govern(ctx context.Context, use func(context.Context, govern.Ledger) error) error {
 	n, err := f.load()
 	if err != nil {
@@ -30,7 +32,10 @@ func (f clusterFlags) govern(ctx context.Context, use func(context.Context, gove
 	defer up.Close()
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	return use(ctx, govern.Ledger{Genesis: n.Genesis, Client: up})
+	verifiers := func(ctx context.Context) []*health.Answer {
+		return health.Take(ctx, &network.Network{Genesis: n.Genesis, Verifiers: n.Verifiers}).Nodes
+	}
+	return use(ctx, govern.Ledger{Genesis: n.Genesis, Client: up, Verifiers: verifiers})
 }
 
 type rotateCmd struct {
@@ -107,10 +112,15 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 		g, window, deadline := chain.Genesis, state.Game().Params().Window, ""
 		if order.Pauses() {
 			order.Height = cmp.Or(order.Height, state.Height()+3*window)
+		}
+		if order.Pauses() && order.Height < govern.Never {
 			left := time.Duration(order.Height-2*window-state.Height()) * g.BlockTime()
 			deadline = fmt.Sprintf(", and must be sent within %v", left.Round(time.Second))
 		}
 		m, err := govern.Draft(state, order)
+		if err == nil {
+			err = chain.CheckStakeable(ctx, state, order)
+		}
 		if err == nil {
 			err = m.Write(f.File)
 		}

@@ -29,6 +29,17 @@ func (s *State) GameEdition() int {
 	return 2
 }
 
+// AfterSwitch returns what an address could stake after a change of the game: its balance, and its stakes, which come back whole.
+func (s *State) AfterSwitch(owner Address) uint64 {
+	wealth := s.bank.balance(bond(owner))
+	for _, stake := range s.game.StakesOf(game.Key(owner)) {
+		if !stake.Forfeited {
+			wealth += stake.Amount
+		}
+	}
+	return wealth
+}
+
 // OwedTo returns what stakes hold for an address, oldest first.
 func (s *State) OwedTo(owner Address) []Owed {
 	var all []Owed

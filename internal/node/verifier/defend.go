@@ -60,7 +60,7 @@ func (v *ledgerView) tellGame(out *api.GetVerifierStatusResponse) {
 		return
 	}
 	out.Challenger = &api.Challenger{
-		Address: s.Owner.String(), Staked: s.Staked, CanStake: s.CanStake, Debt: s.Debt,
+		Address: s.Owner.String(), Staked: s.Staked, CanStake: s.CanStake, Debt: s.Debt, StakeLimit: s.Limit,
 		Chartered: s.Chartered, OutrankedBy: uint32(s.OutrankedBy), CoverLeft: int32(s.CoverLeft),
 		Duels: uint32(s.Duels), MovesDue: uint32(s.MovesDue), ClockBlocksLeft: s.ClockLeft,
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/light"
+	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/user/devkeys"
@@ -30,6 +31,8 @@ import (
 type Ledger struct {
 	Genesis *genesis.Genesis
 	Client  *ledgerclient.Client
+	// Verifiers asks the cluster's verifiers how they are. Only a change of the game needs it.
+	Verifiers func(context.Context) []*health.Answer
 }
 
 // Cursors returns where the ledger stands, and keeps trying until ctx ends.
@@ -105,6 +108,15 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 	if sent = at.Decrees <= m.Serial; sent {
 		if err := m.checkNeeded(at); err != nil {
 			return false, err
+		}
+		if m.Action == Amend { // the verifiers' money may have moved since the draft
+			state, err := l.State(ctx)
+			if err == nil {
+				err = l.CheckStakeable(ctx, state, m.Order)
+			}
+			if err != nil {
+				return false, err
+			}
 		}
 		_, carrier, _ := ed25519.GenerateKey(nil) // any key may carry a decree, and the system's generator never fails
 		at, err = l.include(ctx, ledger.Sign(carrier, l.Genesis.ID(), decree), func(at *api.LedgerGetCursorsResponse) bool { return at.Decrees > m.Serial })

@@ -40,7 +40,7 @@ func start(t *testing.T, edition int) chain {
 	t.Cleanup(up.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	return chain{govern.Ledger{Genesis: g, Client: up}, t, ctx}
+	return chain{govern.Ledger{Genesis: g, Client: up, Verifiers: answering(challenger("rich", 0))}, t, ctx}
 }
 
 func (c chain) draft(o govern.Order) (*govern.Motion, error) {

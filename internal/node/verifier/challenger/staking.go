@@ -24,18 +24,12 @@ func (s *Scheduler) funds(state *ledger.State) uint64 {
 }
 
 // shortOfNextBond says why the key could not stake after a decree that is pending, if it could not.
-// Its stakes come back at the switch, so they count.
 func (s *Scheduler) shortOfNextBond(state *ledger.State) string {
 	next, pending := state.Amendment()
 	if !pending || next.Game == state.Game().Params() {
 		return ""
 	}
-	wealth := state.Balance(genesis.Address(s.owner), genesis.BondAsset)
-	for _, stake := range state.Game().StakesOf(s.owner) {
-		if !stake.Forfeited {
-			wealth += stake.Amount
-		}
-	}
+	wealth := state.AfterSwitch(genesis.Address(s.owner))
 	return s.shortOf(next.Game.MinBond, wealth, fmt.Sprintf("this node will not be able to back the true roots after block %d", next.Height))
 }
 

@@ -20,6 +20,7 @@ type Status struct {
 	Owner    game.Key
 	Staked   uint64 // its stake that is not out, or 0
 	CanStake bool   // what it may lock pays for a new stake, and nothing else stops it
+	Limit    uint64 // the most that it may lock as one stake, or 0 for any amount
 	NextTag  uint32
 	// Debt and BarredFrom are those of its stake, as in [game.Stake].
 	Debt, BarredFrom uint64
@@ -43,7 +44,7 @@ type Status struct {
 func (s *Scheduler) Status(state *ledger.State) Status {
 	g := state.Game()
 	params, funds := g.Params(), s.funds(state)
-	status := Status{Owner: s.owner, Trouble: cmp.Or(s.trouble, s.shortOfNextBond(state))}
+	status := Status{Owner: s.owner, Limit: s.limit, Trouble: cmp.Or(s.trouble, s.shortOfNextBond(state))}
 	status.CanStake = funds >= params.MinBond && s.trouble == ""
 	stake, staked := player.Current(g, s.owner)
 	status.Staked, status.Debt, status.BarredFrom, status.NextTag = stake.Amount, stake.Debt, stake.BarredFrom, player.NextTag(g, s.owner)
