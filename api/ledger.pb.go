@@ -727,8 +727,10 @@ type LedgerGetCursorsResponse struct {
 	Bond uint64 `protobuf:"varint,21,opt,name=bond,proto3" json:"bond,omitempty"`
 	// If a decree has scheduled the move to the open game: the block from which data pauses for it.
 	GameMoveHeight uint64 `protobuf:"varint,22,opt,name=game_move_height,json=gameMoveHeight,proto3" json:"game_move_height,omitempty"`
-	// So many frames wait for a decision that the ledger takes no more until a batch is final.
+	// So many frames wait for a decision that the ledger takes no chunk until a batch is final.
 	Backlogged bool `protobuf:"varint,23,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	// The inbox has used up its reserve beyond that limit, so it takes nothing either.
+	InboxBacklogged bool `protobuf:"varint,27,opt,name=inbox_backlogged,json=inboxBacklogged,proto3" json:"inbox_backlogged,omitempty"`
 	// The last block that a brake holds to the floor.
 	BrakedThrough uint64 `protobuf:"varint,24,opt,name=braked_through,json=brakedThrough,proto3" json:"braked_through,omitempty"`
 	// The weight that blocks have had above the floor since genesis. A block at the floor weighs 2^20.
@@ -891,6 +893,13 @@ func (x *LedgerGetCursorsResponse) GetGameMoveHeight() uint64 {
 func (x *LedgerGetCursorsResponse) GetBacklogged() bool {
 	if x != nil {
 		return x.Backlogged
+	}
+	return false
+}
+
+func (x *LedgerGetCursorsResponse) GetInboxBacklogged() bool {
+	if x != nil {
+		return x.InboxBacklogged
 	}
 	return false
 }
@@ -1513,7 +1522,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x04debt\x18\a \x01(\x04R\x04debt\x12\x1f\n" +
 	"\vbarred_from\x18\b \x01(\x04R\n" +
 	"barredFrom\"\x19\n" +
-	"\x17LedgerGetCursorsRequest\"\xba\x05\n" +
+	"\x17LedgerGetCursorsRequest\"\xe5\x05\n" +
 	"\x18LedgerGetCursorsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x1d\n" +
@@ -1538,7 +1547,8 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x10game_move_height\x18\x16 \x01(\x04R\x0egameMoveHeight\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18\x17 \x01(\bR\n" +
-	"backlogged\x12%\n" +
+	"backlogged\x12)\n" +
+	"\x10inbox_backlogged\x18\x1b \x01(\bR\x0finboxBacklogged\x12%\n" +
 	"\x0ebraked_through\x18\x18 \x01(\x04R\rbrakedThrough\x12\x16\n" +
 	"\x06excess\x18\x19 \x01(\x04R\x06excess\x12\x16\n" +
 	"\x06slowed\x18\x1a \x01(\tR\x06slowed\"0\n" +

@@ -104,7 +104,8 @@ const (
 	// There is no leader, the node is catching up or stopping, or the ledger is
 	// out of reach. Try another node, or this one later.
 	Refusal_UNAVAILABLE Refusal_Code = 7
-	// The ledger takes no data while the rules are upgraded.
+	// The ledger takes no data during an upgrade or an amendment, or while too much
+	// waits for a dispute to end.
 	Refusal_PAUSED Refusal_Code = 8
 	// It has a reference or a last block, and this chain's rules are too old for those.
 	Refusal_OLD_RULES Refusal_Code = 9

@@ -29,7 +29,7 @@ func (c *Client) checkOpen(what ledgerCall, now *api.LedgerGetCursorsResponse) e
 	switch {
 	case what.kind == wallet.KindInbox && (closes(now.UpgradeHeight) || closes(now.GameMoveHeight)):
 		return errors.New("the ledger's inbox is paused for an upgrade or an amendment, until the batches before it are final")
-	case what.kind == wallet.KindInbox && now.Backlogged:
+	case what.kind == wallet.KindInbox && now.InboxBacklogged:
 		return fmt.Errorf("the ledger's inbox is paused until batch %d is decided", now.FinalBatch+1)
 	case what.kind == wallet.KindReserve && now.GameEdition == rankedDuels && now.GameMoveHeight == 0:
 		return errors.New("money can be reserved once a decree has scheduled the open game")

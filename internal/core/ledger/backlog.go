@@ -79,8 +79,11 @@ func (s *State) Backlog() (weight, limit uint64) {
 	return weight / game.FloorBlock, BacklogLimit(s.Terms())
 }
 
-// Backlogged reports whether the next block can take no chunk, until a batch is decided. The inbox may be closed too.
+// Backlogged reports whether the next block can take no chunk, until a batch is decided.
 func (s *State) Backlogged() bool { return s.backloggedBy(0) }
+
+// InboxBacklogged reports whether the inbox has used up its reserve, and so is closed too.
+func (s *State) InboxBacklogged() bool { return s.backloggedBy(inboxReserve) }
 
 func (s *State) backloggedBy(reserve uint64) bool {
 	weight, limit := s.Backlog()

@@ -121,8 +121,10 @@ func TestTheInboxOutlastsTheChunksInABacklogButNotForEver(t *testing.T) { // R12
 		w.block(w.chunk(0, slices.Repeat([][]byte{testFrame(100, 1, 1)}, 4)...))
 	}
 	for weight, limit := w.Backlog(); weight < limit+30; weight, _ = w.Backlog() {
+		require.False(t, w.InboxBacklogged())
 		require.Len(t, w.block(w.sign(bob, w.forced(w.Sequence(addressOf(bob)), 1))).Inbox, 1)
 	}
+	require.True(t, w.InboxBacklogged())
 	w.refuses(ErrBacklog, w.sign(carol, deposits(0, 1)))
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 )
 
 const slowDisk = time.Second
@@ -44,7 +45,7 @@ func (n *node) problems() (problems []string, ready bool) {
 	case !n.view.Synced():
 		note("catching up with the ledger: block %d of %d", ran.Height, tip.Height)
 	case ran.Pausing:
-		note("the ledger takes no data until its upgrade of the rules is done")
+		note("%s", whyPaused(ran))
 	case n.poster.Waited() > n.patience():
 		note("the ledger makes blocks, but has not taken chunk %d for %v", ran.Chunk.Number+1, n.poster.Waited().Round(time.Second))
 	}
@@ -64,6 +65,13 @@ func (n *node) problems() (problems []string, ready bool) {
 	}
 	closed := n.closed()
 	return problems, doubt == "" && connected && (closed == job.NoRefusal || closed == job.Overloaded)
+}
+
+func whyPaused(head *posted.Head) string {
+	if head.Backlogged {
+		return "the ledger takes no chunk until a batch is decided, since so much data waits for that"
+	}
+	return "the ledger takes no data until its upgrade or amendment is done"
 }
 
 // ready backs /readyz. A node that is overloaded is still ready, since the others are too.

@@ -124,7 +124,8 @@ func (s *service) GetCursors(ctx context.Context, _ *api.LedgerGetCursorsRequest
 		InboxAdded: state.InboxAdded(), InboxPlaced: state.InboxPlaced(),
 		SealedBatch: state.Sealed(), FinalBatch: state.Final().Batch, PaidWithdrawals: state.Paid(),
 		Rotations: state.Rotations(), Decrees: state.Decrees(), Image: image[:],
-		GameEdition: uint32(state.GameEdition()), Bond: state.Game().Params().MinBond, Backlogged: state.Backlogged(),
+		GameEdition: uint32(state.GameEdition()), Bond: state.Game().Params().MinBond,
+		Backlogged: state.Backlogged(), InboxBacklogged: state.InboxBacklogged(),
 		BrakedThrough: state.Game().BrakedThrough(), Excess: state.Excess(), Slowed: state.Slowed().String(),
 	}
 	if amendment, ok := state.Amendment(); ok {

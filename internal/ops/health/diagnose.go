@@ -250,8 +250,12 @@ func (s Survey) halted() string {
 
 // closed returns why no transaction is accepted, if none is.
 func (s Survey) closed(r Report, cursors *api.LedgerGetCursorsResponse) string {
-	if cursors.GetBacklogged() {
+	if cursors.GetInboxBacklogged() {
 		return "Nothing is posted: so much data waits for a decision that the ledger takes no more. It resumes by itself once a batch is final."
+	}
+	if cursors.GetBacklogged() {
+		return "No transaction is accepted: so much data waits for a decision that the ledger takes only deposits and forced transactions. " +
+			"It resumes by itself once a batch is final."
 	}
 	up := s.names(deploy.Sequencer, func(a *Answer) bool { return !down(a) })
 	if len(up) > 0 && len(s.names(deploy.Sequencer, (*Answer).lacksKey)) == len(up) {

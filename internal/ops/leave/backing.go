@@ -25,7 +25,7 @@ const (
 // inboxOpen reports whether no backlog, upgrade or amendment keeps items out of the inbox.
 func inboxOpen(c *api.LedgerGetCursorsResponse, inboxBlocks uint64) bool {
 	near := func(pause uint64) bool { return pause != 0 && c.Height+inboxBlocks >= pause }
-	return !c.Backlogged && !near(c.UpgradeHeight) && !near(c.GameMoveHeight)
+	return !c.InboxBacklogged && !near(c.UpgradeHeight) && !near(c.GameMoveHeight)
 }
 
 // awaitOpenInbox waits out a decree's pause or a backlog. Both end only when roots become final.

@@ -66,6 +66,7 @@ type Head struct {
 	Operator    genesis.Address
 	Rotations   uint64 // of the operator's key
 	Pausing     bool   // a decree or a long dispute has stopped data, or is about to
+	Backlogged  bool   // it is the dispute
 	Paid        uint64
 	InboxPlaced uint64
 	Inbox       []ledger.InboxItem // waiting
@@ -304,7 +305,8 @@ func headOf(s *ledger.State, taken []Taken) *Head {
 		Paid: s.Paid(), InboxPlaced: s.InboxPlaced(), Inbox: s.InboxWaiting(), Limits: s.Limits(), Slowed: s.Slowed(), Room: roomOf(s)}
 	head.Chunk.Number, head.Chunk.Hash = s.LastChunk()
 	pause, scheduled := s.PausesAt()
-	head.Pausing = scheduled && s.Height()+pauseNotice >= pause || s.Backlogged() || s.Moving()
+	head.Backlogged = s.Backlogged()
+	head.Pausing = scheduled && s.Height()+pauseNotice >= pause || head.Backlogged || s.Moving()
 	return head
 }
 

@@ -272,7 +272,8 @@ export enum Refusal_Code {
   UNAVAILABLE = 7,
 
   /**
-   * The ledger takes no data while the rules are upgraded.
+   * The ledger takes no data during an upgrade or an amendment, or while too much
+   * waits for a dispute to end.
    *
    * @generated from enum value: PAUSED = 8;
    */
