@@ -16,11 +16,12 @@ The first two gave up, so batch 1's window restarted, and the verifier won it. T
 Second reading: run, in the open game, with liars who back any chain at any time against a verifier that comes and goes (`game.TestAWindowThatIsWatchedIsWonWhateverCameBefore`). No watched window was lost.
 
 **In ranked duels** that stake is the whole balance. A closed window there opens again if all its backers go out, so staking nothing would bring this bug back.
-The player now leaves two kinds of window alone: one that will outlast the lost batch's decision, for which it can wait, and one that was already running when it missed that batch, which it cannot have watched whole.
-So it loses no stake on a missed batch that is the next to be decided. Tests: `game.TestAnOldStakeIsNotRiskedOnALostParentThatIsDecidedNext` and `game.TestAPlayerThatWaitedForALostParentDefendsWithItsRankIfItReopens`.
-The cost is that a window of the second kind is lost if liars give up the batch before it. On a chain whose window is not a tenth longer than its grace, the player cannot always wait.
+The player now waits if a window will outlast the lost batch's decision. Tests: `game.TestAnOldStakeIsNotRiskedOnAWindowThatOutlastsALostParent` and `game.TestAPlayerThatWaitedForALostParentDefendsWithItsRankIfItReopens`.
+On a chain whose window is not a tenth longer than its grace, it cannot always wait.
 
 **Undone.** A new stake there was one bond. That let a false root win a watched window by rank, against liars of two bonds each, and the stake stayed that small for good.
+Leaving alone a window that was already running when the player missed the batch did the same ([DF20](DF20-a-running-window-was-left-alone.md)).
+So such a window can cost it its stake (`game.TestAnOldStakeIsNotRiskedOnAWindowThatClosesSooner`, expected to fail).
 
 **Still open, and no player can mend it.** Liars can keep an earlier batch undecided until the bait's window has closed, and only then keep the lost batch or give it up. The two games are the same until then.
 If they give up, only the whole stake wins (`game.TestOnlyAWholeStakeDefendsAWindowThatClosesBeforeALostParentIsDecided`). If they keep it, that stake is forfeited whole, by rules that old blocks must replay under

@@ -154,13 +154,13 @@ func lastHope(s *game.State, roots Roots, tip uint64) uint64 {
 }
 
 // mustDefend reports whether a window that runs behind a lost root needs a stake now. In the ranked game that
-// risks all that the player has, since a smaller stake can lose by rank. So it lets a window be if that will outlast the
-// lost batch's decision, or was already running when the player missed that batch, and so was never watched whole.
+// risks all that the player has, since a smaller stake can lose by rank. So it waits if the window will outlast the lost batch's decision.
+// Any other may have been watched whole: the state does not show since when the player has been able to act.
 func mustDefend(s *game.State, lost, running game.Prospect) bool {
 	p := s.Params()
 	toLand := max(p.Window/10, 2*game.Reaction)
 	canWait := lost.Batch == s.Final().Batch+1 && lost.DecidesAt+toLand < running.Opened+p.Window
-	return !p.Ranked() || !canWait && running.Opened >= lost.Opened+p.Window
+	return !p.Ranked() || !canWait
 }
 
 func through(batch uint64, entries []game.Entry) []game.Entry {
