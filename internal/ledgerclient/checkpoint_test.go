@@ -2,7 +2,9 @@ package ledgerclient_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
+	"io"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -137,5 +139,15 @@ func TestACheckpointOfEmptyInboxItemsCostsLittle(t *testing.T) {
 		allocated, err := decode(at, count, items*itemBytes)
 		require.ErrorIs(t, err, ledger.ErrDamaged)
 		require.Less(t, allocated, uint64(4*items*itemBytes), "%d items", count)
+	}
+}
+
+func TestALargeAnswerIsReadWhole(t *testing.T) {
+	sent := make([]byte, 33<<20+1)
+	_, _ = rand.Read(sent)
+	for _, size := range []int{0, 1, 16 << 20, 16<<20 + 1, len(sent)} {
+		got, err := ledgerclient.ReadAll(&http.Response{ContentLength: int64(size), Body: io.NopCloser(bytes.NewReader(sent))}, size)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(sent[:size], got), "%d bytes", size)
 	}
 }

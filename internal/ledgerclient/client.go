@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -89,12 +90,20 @@ func New(g *genesis.Genesis, addresses []string) (*Client, error) {
 	}
 	c.life, c.end = context.WithCancel(context.Background())
 	for _, address := range addresses {
+		if c.NodeAt(address) >= 0 {
+			continue // or a liar that is listed twice would vouch for itself
+		}
 		url := call.URL(address)
 		api := apiconnect.NewLedgerServiceClient(c.http, url, call.Bounded(maxAnswerBytes))
 		c.nodes = append(c.nodes, &node{url: url, api: api, held: newHeld()})
 	}
 	c.ranking = newRanking(len(c.nodes), g.BlockTime())
 	return c, nil
+}
+
+// NodeAt returns the number of the node at address, or -1. One that is listed twice has one number.
+func (c *Client) NodeAt(address string) int {
+	return slices.IndexFunc(c.nodes, func(n *node) bool { return n.url == call.URL(address) })
 }
 
 // Close abandons the transactions that have not gone out, and frees the connections.

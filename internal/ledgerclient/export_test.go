@@ -15,7 +15,7 @@ func (c *Client) Gather(ctx context.Context, labels []ledger.Label, atHand func(
 
 func (c *Client) SetChunkTimeout(timeout time.Duration) { c.chunkTimeout = timeout }
 
-var CheckpointLimits = checkpointLimits
+var CheckpointLimits, ReadAll = checkpointLimits, readAll
 
 func (c *Client) AskFirst(node int) {
 	c.ranking.replace(c.ranking.order(time.Now())[0], node, time.Now())

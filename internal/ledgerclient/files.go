@@ -15,6 +15,8 @@ import (
 
 const (
 	maxGenesisBytes = 64 << 20
+	// maxOnTrustBytes is the room that a stated length gets. More is made only as the bytes come.
+	maxOnTrustBytes = 16 << 20
 	// An opening account is a key and, for each asset, a number and an amount.
 	openingBytesPerAccount, openingBytesPerAsset = 64, 16
 	maxErrorBytes                                = 256
@@ -79,9 +81,15 @@ func readAll(response *http.Response, limit int) ([]byte, error) {
 	if response.ContentLength < 0 || response.ContentLength > int64(limit) {
 		return nil, fmt.Errorf("the answer's stated length is %d, and must be from 0 to %d", response.ContentLength, limit)
 	}
-	content := make([]byte, response.ContentLength)
-	_, err := io.ReadFull(response.Body, content)
-	return content, err
+	var content []byte
+	for size := int(response.ContentLength); len(content) < size; {
+		grown := make([]byte, min(size, max(2*len(content), maxOnTrustBytes)))
+		if _, err := io.ReadFull(response.Body, grown[copy(grown, content):]); err != nil {
+			return nil, fmt.Errorf("an answer of %d bytes is cut short: %w", size, err)
+		}
+		content = grown
+	}
+	return content, nil
 }
 
 func download(ctx context.Context, client *http.Client, url string, limit int) ([]byte, error) {

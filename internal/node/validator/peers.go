@@ -15,16 +15,16 @@ import (
 
 // peers are the other validators' client ports, from which this node fetches blocks and chunks.
 type peers struct {
-	*ledgerclient.Client         // nil if there are none
-	places               []uint8 // of the client's nodes, in the genesis's list
+	*ledgerclient.Client                  // nil if there are none
+	apis                 map[uint8]string // by place in the genesis's list
 }
 
 func (s *setup) newPeers() (*peers, error) {
-	p := new(peers)
+	p := &peers{apis: map[uint8]string{}}
 	var addresses []string
 	for _, peer := range s.cfg.Peers {
 		if peer.Key != s.self {
-			addresses, p.places = append(addresses, peer.API), append(p.places, uint8(slices.Index(s.genesis.Validators, peer.Key)))
+			addresses, p.apis[uint8(slices.Index(s.genesis.Validators, peer.Key))] = append(addresses, peer.API), peer.API
 		}
 	}
 	if len(addresses) == 0 {
@@ -61,7 +61,8 @@ func (n *node) atHand(of ledger.Summary) *ledger.Data {
 // fetchReported fetches the chunks that peers have, and that no sequencer has sent here.
 func (n *node) fetchReported(ctx context.Context) error {
 	fetchers, ctx := errgroup.WithContext(ctx)
-	for node, place := range n.peers.places {
+	for place, address := range n.peers.apis {
+		node := n.peers.NodeAt(address)
 		fetchers.Go(func() error {
 			return n.chunks.FetchReported(ctx, place, func(ctx context.Context, of ledger.Summary) (*ledger.Data, error) {
 				return n.fetched(n.peers.ChunkFrom(ctx, node, of))
