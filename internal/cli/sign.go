@@ -110,11 +110,9 @@ func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
 	}
-	for _, earlier := range waiting {
-		if slices.Equal(earlier.Ops, ops) {
-			out.Progress("The ledger already has the same from this key, as %s. Waiting for that, and sending nothing more.", earlier.Sent.ID)
-			return adopt(ctx, c, earlier)
-		}
+	if at := standIn(waiting, ops); at >= 0 {
+		out.Progress("The ledger already has the same from this key, as %s. Waiting for that, and sending nothing more.", waiting[at].Sent.ID)
+		return adopt(ctx, c, waiting[at])
 	}
 	sent, err := c.Force(ctx, key.private, key.private, key.entry, ops...)
 	if err != nil {
@@ -124,13 +122,25 @@ func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops
 	return sent.Outcome(ctx)
 }
 
+// standIn returns the place of a waiting transaction that ops would only repeat, or -1.
+// One that pays nothing counts only if it is the last, since a cancel would miss an order behind it.
+func standIn(waiting []client.Waiting, ops []client.Op) int {
+	for at, earlier := range waiting {
+		if slices.Equal(earlier.Ops, ops) && (at == len(waiting)-1 || slices.ContainsFunc(ops, pays)) {
+			return at
+		}
+	}
+	return -1
+}
+
+func pays(op client.Op) bool {
+	return op.Kind == frame.Transfer || op.Kind == frame.Withdraw || op.Kind == frame.PlaceOrder
+}
+
 // adopt waits for a transaction that another command forced. That may have been an interrupted try at this one,
 // or another program's equal payment, which has been reported to its own user. So a payment is not called done.
 func adopt(ctx context.Context, c *client.Client, earlier client.Waiting) (*api.Transaction, error) {
 	tx, err := earlier.Sent.Outcome(ctx)
-	pays := func(op client.Op) bool {
-		return op.Kind == frame.Transfer || op.Kind == frame.Withdraw || op.Kind == frame.PlaceOrder
-	}
 	if err != nil || failure(c, tx) != nil || !slices.ContainsFunc(earlier.Ops, pays) {
 		return tx, err
 	}

@@ -6,7 +6,10 @@ Status: partly fixed
 - **Showed:** `Rechnung März 2027` was paid, and then `RECHNUNG MÄRZ 2027` too, by `pay` and by `transfer`, with exit 0.
 - **Cause:** such a reference is posted as a hash. The commands guessed three spellings, none with two capitals, and could not compare the statement's text.
 - **Fix:** they stop if the same payee got the same amount under a hash, and the new reference is hashed and all in capitals, or is words with no capital.
-- **Test:** `payrun.TestAHashedReferenceInOneCaseMayHaveBeenPaid`.
-- **Cost:** a regular payment under such references needs `--rest`, or for `transfer` another way of writing them.
-- **What is left:** any other respelling, such as `GmbH` to `Gmbh`, is a new reference. `TestAHashedReferenceInAnotherMixOfCapitalsIsNotPaidAgain` shows it, and is expected to fail.
+- **Of the same kind,** from the same tester: `INV20270142` after `INV-2027-0142`, since the grouping of digits counted; any retyping once 50,000 lines had passed; and a file that had lost its column of references, where history was short.
+  Now the grouping does not count, the journal keeps the gist of each reference, and a row with no reference is asked about when the statement is partial.
+- **Tests:** in `payrun`, `TestAHashedReferenceInOneCaseMayHaveBeenPaid`, `TestDigitsThatAreGroupedAnotherWayAreAskedAbout` and `TestTheJournalKnowsARetypedReferenceHoweverOldOrHashed`; `jobs.TestAShortHistoryDoesNotShowThatARowWithNoReferenceIsUnpaid`.
+- **Cost:** a regular payment under such references needs `--rest`, or for `transfer` another way of writing them. `1-12` and `11-2` now look alike. The journal grows by about 18 bytes a row.
+- **What is left:** with no journal, a respelling is a new reference if the first is hashed, not yet posted, or not on the statement that verifiers keep. The chain can be asked only about exact references. `TestAHashedReferenceInAnotherMixOfCapitalsIsNotPaidAgain` shows it, and is expected to fail.
 - **Rejected:** hashing the text in lower case, since ids that differ only in case would then pass for paid. Asking about every equal payment under a hash would stop all regular payments in most languages.
+  Asking about every row when history is short would ask always, since a busy chain writes 250 GB of it a day.

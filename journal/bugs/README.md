@@ -38,6 +38,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL12](CL12-one-validator-chose-a-deposits-outcome.md) | one validator could point a deposit at another's outcome | fixed |
 | [CL13](CL13-another-key-forgot-pending-payments.md) | pay forgot payments that another key still had on the wire | fixed |
 | [CL21](CL21-a-lagging-verifier-said-unpaid.md) | commands believed a lagging verifier that nothing had been paid | fixed |
+| [CL23](CL23-a-forced-cancel-missed-an-order.md) | a forced cancel said that all were cancelled, and left an order | fixed |
+| [CL24](CL24-a-stale-verifier-denied-an-account.md) | the TypeScript client took a stale verifier's word that a key had no account | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |

@@ -99,6 +99,11 @@ func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
 	if err != nil {
 		return err
 	}
+	if statement.Partial && (r.Since == nil || *r.Since < statement.From) {
+		if err := r.File.checkUnseen(due, statement); err != nil {
+			return err
+		}
+	}
 	// A later line may be a copy's, of these rows.
 	return r.File.checkLookalikes(due, statement.Lines, r.rules.Position.GetHeight())
 }

@@ -36,7 +36,8 @@ type transaction struct {
 	ID            string
 	Key, Sequence uint64
 	Payments      []Payment
-	Referenced    bool // its transfers carry references
+	Gists         []gist // of their references; earlier releases kept none
+	Referenced    bool   // its transfers carry references
 
 	Height    uint64         // where it was last seen posted, or 0
 	Failures  map[int]string // outcomes other than "ok", by payment
@@ -129,6 +130,7 @@ func (j *journal) accept(f *File) {
 type stray struct {
 	Payment
 	referenced bool
+	gist       gist
 }
 
 // match gives each row the result of its attempt that got furthest.
@@ -145,7 +147,11 @@ func (j *journal) match(rows []Row) (strays []stray) {
 			switch row, result := byPayment[payment], tx.result(at); {
 			case tx.void:
 			case row == nil && result != Failed:
-				strays = append(strays, stray{payment, tx.Referenced})
+				s := stray{Payment: payment, referenced: tx.Referenced}
+				if at < len(tx.Gists) {
+					s.gist = tx.Gists[at]
+				}
+				strays = append(strays, s)
 			case row != nil && (row.unpaid() || result == Paid):
 				row.take(tx, at)
 			}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/tidewell/quayside/api"
@@ -15,15 +16,12 @@ import (
 
 // checkLookalikes asks about the rows that may be among a statement's payments up to a height.
 func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height uint64) error {
-	type alike struct {
-		Payment
-		gist string
-	}
-	equal, hashed, similar := map[Payment]*api.StatementLine{}, map[Payment]*api.StatementLine{}, map[alike]*api.StatementLine{}
+	equal, hashed, similar := map[Payment]*api.StatementLine{}, map[Payment]*api.StatementLine{}, lookalikes[api.StatementLine]{}
 	for _, line := range lines {
 		if payment, ok := paymentIn(line); ok && line.Height <= height {
 			reference := strings.TrimSuffix(line.Reference, Qualified("", payment.Account))
-			equal[payment], similar[alike{payment, gist(reference)}] = line, line
+			equal[payment] = line
+			similar.add(payment, gistOf(reference), line)
 			if IsHash(line.Reference) {
 				hashed[payment] = line
 			}
@@ -35,7 +33,7 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 			continue
 		}
 		reference := cmp.Or(row.reference, row.onChain) // which has the run's name
-		line := similar[alike{row.money(), gist(reference)}]
+		line := similar.find(row.Payment, gistOf(reference))
 		if line == nil && mayBeRecased(row.reference, row.Account) {
 			line = hashed[row.money()]
 		}
@@ -52,6 +50,17 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 	return ask(retyped, "If they are those payments, put their references or their run's name back. If they are further ones, add --rest to make them.")
 }
 
+// checkUnseen asks about the rows that have no reference, when the statement lacks its earlier lines.
+func (f *File) checkUnseen(due []*Row, statement *api.GetStatementResponse) error {
+	doubts := &sheet.RowsError{Path: f.Path}
+	for _, row := range due {
+		if row.Reference == 0 {
+			doubts.Add(row.Number, fmt.Errorf("it has no reference, and no verifier can show whether it was paid before transaction %d", statement.From))
+		}
+	}
+	return ask(doubts, fmt.Sprintf("Give the rows references. Or, if you know that none of them has been paid, add --since %d.", statement.Next))
+}
+
 // IsHash reports whether a reference on the chain stands for text that it does not show.
 func IsHash(reference string) bool { return len(reference) > frame.MaxReferenceText }
 
@@ -66,19 +75,42 @@ func mayBeRecased(reference string, payee uint64) bool {
 // isSmall is false for a letter such as ß, which stays in a text that is put in capitals.
 func isSmall(r rune) bool { return unicode.IsLower(r) && unicode.ToUpper(r) != r }
 
-// gist is a reference's letters in lower case, and its numbers without their leading zeros.
-func gist(reference string) string {
-	var out []rune
+// gist is what retyping leaves of a reference, as two hashes. Both have its letters in lower case.
+// One has its numbers without their leading zeros, and the other its digits however they were grouped.
+type gist [2]uint64
+
+func gistOf(reference string) gist {
+	numbers, digits := []rune{}, []rune{' '}
 	inNumber, leading := false, false
-	for _, r := range norm.NFKC.String(reference) { // so that wide letters equal plain ones
+	for _, r := range cases.Fold().String(norm.NFKC.String(reference)) { // so that wide letters equal plain ones
 		digit := unicode.IsDigit(r)
 		if digit && !inNumber {
-			out, leading = append(out, '#'), true
+			numbers, leading = append(numbers, '#'), true
 		}
 		inNumber, leading = digit, leading && r == '0'
-		if !leading && (digit || unicode.IsLetter(r)) {
-			out = append(out, unicode.ToLower(r))
+		if digit || unicode.IsLetter(r) {
+			if digits = append(digits, r); !leading {
+				numbers = append(numbers, r)
+			}
 		}
 	}
-	return string(out)
+	return gist{hash(string(numbers)), hash(string(digits))}
+}
+
+func (g gist) matches(other gist) bool { return g[0] == other[0] || g[1] == other[1] }
+
+// lookalikes finds payments by their money and the gist of their references.
+type lookalikes[T any] map[lookalike]*T
+
+type lookalike struct {
+	Payment
+	gist uint64
+}
+
+func (l lookalikes[T]) add(p Payment, g gist, payment *T) {
+	l[lookalike{p.money(), g[0]}], l[lookalike{p.money(), g[1]}] = payment, payment
+}
+
+func (l lookalikes[T]) find(p Payment, g gist) *T {
+	return cmp.Or(l[lookalike{p.money(), g[0]}], l[lookalike{p.money(), g[1]}])
 }

@@ -1,6 +1,7 @@
 package payrun
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -110,4 +111,28 @@ func TestAHashedReferenceInAnotherMixOfCapitalsIsNotPaidAgain(t *testing.T) {
 			require.ErrorIs(t, f.checkLookalikes(f.rows((*Row).unpaid), statement, 1), ErrAmbiguous, symptom)
 		}
 	})
+}
+
+func TestDigitsThatAreGroupedAnotherWayAreAskedAbout(t *testing.T) {
+	statement := []*api.StatementLine{transfer(20, 100, "INV-2027-0142"), transfer(20, 100, "1144")}
+	for reference, want := range map[string]error{
+		"INV20270142": ErrAmbiguous, "inv 2027/142": ErrAmbiguous, `"1,144"`: ErrAmbiguous, "INV-2027-1420": nil, "11440": nil,
+	} {
+		f := read(t, heading+"20,1,USD,"+reference)
+		require.ErrorIs(t, f.checkLookalikes(f.rows((*Row).unpaid), statement, 1), want, reference)
+	}
+}
+
+func TestTheJournalKnowsARetypedReferenceHoweverOldOrHashed(t *testing.T) {
+	paid := read(t, heading+"20,1,USD,Müller GmbH 1001\n20,1,USD,000000001202")
+	tx, _ := (&Run{rules: &api.FindReferencesResponse{RulesEdition: 1}}).transfers(paid.rows((*Row).unpaid))
+	path := filepath.Join(t.TempDir(), "journal")
+	require.NoError(t, (&journal{Transactions: []*transaction{tx}, path: path}).save())
+	j, err := openJournal(path, "", 0)
+	require.NoError(t, err)
+	for reference, want := range map[string]error{"Müller Gmbh/1001": ErrAmbiguous, "1202": ErrAmbiguous, "Müller GmbH 1002": nil} {
+		f := read(t, heading+"20,1,USD,"+reference)
+		strays := j.match(f.Rows)
+		require.ErrorIs(t, f.checkEdits(f.rows((*Row).unpaid), strays), want, reference)
+	}
 }

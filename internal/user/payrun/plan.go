@@ -168,8 +168,10 @@ func (f *File) checkEdits(due []*Row, strays []stray) error {
 		return nil
 	}
 	alike, equal, unseen := map[uint64]stray{}, map[Payment]stray{}, map[uint64]int{}
+	retyped := lookalikes[stray]{}
 	for _, s := range strays {
 		alike[s.Reference], equal[s.money()] = s, s
+		retyped.add(s.Payment, s.gist, &s)
 	}
 	for _, row := range f.rows(func(r *Row) bool { return r.Result == Paid && r.tx == nil }) {
 		unseen[row.Reference] = row.Number
@@ -178,8 +180,10 @@ func (f *File) checkEdits(due []*Row, strays []stray) error {
 	for _, row := range due {
 		gone, isGone := alike[row.Reference]
 		named := row.reference == "" && f.name != ""
-		// Two different references on the chain are two payments. Anything less may be one.
+		// Two different references on the chain are two payments, unless they look alike. Anything less may be one.
 		if s, ok := equal[row.money()]; ok && !named && (!s.referenced || s.Reference == 0 || row.reference == "") {
+			gone, isGone = s, true
+		} else if ok && row.reference != "" && retyped.find(row.Payment, gistOf(row.reference)) != nil {
 			gone, isGone = s, true
 		}
 		switch other := unseen[row.Reference]; {

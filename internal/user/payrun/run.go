@@ -42,7 +42,7 @@ type Run struct {
 	// Rest answers [ErrAmbiguous]: the rows that look paid are paid, and the others are to be.
 	Rest bool
 	// Since is the user's word that no row was paid before this transaction number, nor is being paid
-	// with another key. It matters only where payments may have been made under edition 0.
+	// with another key. It matters only where payments may have been made under edition 0, or history is short.
 	Since *uint64
 	// Due and Done count the payments that this run sends, and those with an outcome. Read them at any time.
 	Due, Done atomic.Int64
@@ -171,6 +171,7 @@ func (r *Run) transfers(rows []*Row) (*transaction, []client.Op) {
 	tx, ops := &transaction{Payments: make([]Payment, len(rows)), Referenced: r.hasReferences()}, make([]client.Op, len(rows))
 	for i, row := range rows {
 		tx.Payments[i], ops[i] = row.Payment, client.Transfer(row.Account, row.Asset, row.Amount)
+		tx.Gists = append(tx.Gists, gistOf(row.reference))
 		if tx.Referenced {
 			ops[i] = client.Pay(row.Account, row.Asset, row.Amount, row.onChain)
 		}

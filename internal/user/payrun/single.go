@@ -34,7 +34,7 @@ func PaidAs(ctx context.Context, c *client.Client, payer uint64, p Payment, type
 		if paid, ok := paymentIn(line); !ok || paid != p || line.Reference == "" || line.Reference == client.ReferenceOf(reference) {
 			continue
 		}
-		if gist(strings.TrimSuffix(line.Reference, Qualified("", p.Account))) == gist(reference) ||
+		if gistOf(strings.TrimSuffix(line.Reference, Qualified("", p.Account))).matches(gistOf(reference)) ||
 			IsHash(line.Reference) && mayBeRecased(reference, p.Account) {
 			return line.Reference, nil
 		}

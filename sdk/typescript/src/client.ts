@@ -1,3 +1,4 @@
+import { Code, ConnectError } from "@connectrpc/connect";
 import { parseAddress } from "./address.js";
 import type { CallOptions } from "./deadline.js";
 import { forbiddenKeys } from "./devkeys.js";
@@ -71,6 +72,10 @@ export class Client extends Reader {
         from = key.index + 1n;
       }
       more = page.more;
+      if (!more && page.freshness?.stale) {
+        const why = `those that answer are out of date: ${page.freshness.reason}`;
+        throw new ConnectError(`no verifier can tell where key ${publicKey} works, since ${why}`, Code.Unavailable);
+      }
     }
     throw new NoAccountError(
       account === undefined

@@ -94,6 +94,15 @@ async function scripted(t: TestContext, script: Script) {
   return { client, signer: await client.signer(script.key ?? key, { account: 3 }), requests, submittedTo };
 }
 
+test("only a current verifier can say that a key has no account", async (t) => {
+  for (const [stale, name] of [
+    [true, "ConnectError"],
+    [false, "NoAccountError"],
+  ] as const) {
+    await assert.rejects(scripted(t, { verifier: { findKeys: () => ({ freshness: { stale } }) } }), { name });
+  }
+});
+
 test("every gateway is tried before a sequencer", async (t) => {
   const { signer, submittedTo } = await scripted(t, {
     gateways: ["g0:1", "g1:1", "g2:1"],

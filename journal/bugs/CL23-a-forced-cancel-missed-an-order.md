@@ -1,0 +1,10 @@
+# CL23: a forced cancel said that all were cancelled, and left an order
+
+Status: fixed
+
+- **Found by** a tester of the clients.
+- **Showed:** a forced `cancel-all` and then an order waited in the inbox. A second `cancel-all --force` waited for the first, and exited with 0. The order then came to rest.
+- **Cause:** the command took any equal transaction in the inbox for its own.
+- **Fix:** one that pays nothing stands in only if it is the key's last.
+- **Test:** `cli.TestAForcedCancelIsSentAgainIfAnOrderWaitsBehindTheFirst`.
+- **Cost:** a second ledger fee in that case.
