@@ -162,18 +162,18 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		op := client.Transfer(t.To, asset, units)
+		op, check := client.Transfer(t.To, asset, units), func(*heldKey) error { return nil }
 		if t.Reference != nil {
 			reference := payrun.Clean(*t.Reference)
 			if reference == "" {
 				return usage(errors.New("the reference is empty"))
 			}
-			if err := t.checkSpelling(ctx, out, c, payrun.Payment{Account: t.To, Asset: asset, Amount: units}); err != nil {
-				return err
+			check = func(key *heldKey) error {
+				return t.checkSpelling(ctx, out, c, key, payrun.Payment{Account: t.To, Asset: asset, Amount: units})
 			}
 			op = client.Pay(t.To, asset, units, reference)
 		}
-		tx, err := t.do(ctx, out, c, op)
+		tx, err := t.doIf(ctx, out, c, check, op)
 		if err != nil {
 			return err
 		}
@@ -182,12 +182,7 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 }
 
 // checkSpelling refuses a payment that was made under what is most likely the same reference, typed another way.
-func (t transferCmd) checkSpelling(ctx context.Context, out *Output, c *client.Client, p payrun.Payment) error {
-	key, err := t.hold(ctx, out, c)
-	if err != nil {
-		return err
-	}
-	key.release()
+func (t transferCmd) checkSpelling(ctx context.Context, out *Output, c *client.Client, key *heldKey, p payrun.Payment) error {
 	if !t.Force {
 		signer, err := key.signer(ctx, out, c)
 		if err != nil {

@@ -78,12 +78,21 @@ func (f keyFlags) hold(ctx context.Context, out *Output, c *client.Client) (*hel
 
 // do posts one transaction and returns its record, or an error unless all of it was "ok".
 func (f signerFlags) do(ctx context.Context, out *Output, c *client.Client, ops ...client.Op) (*api.Transaction, error) {
+	return f.doIf(ctx, out, c, func(*heldKey) error { return nil }, ops...)
+}
+
+// doIf is do with a check that comes first. No other command on this machine signs with the key between the two.
+func (f signerFlags) doIf(ctx context.Context, out *Output, c *client.Client, check func(*heldKey) error, ops ...client.Op) (*api.Transaction, error) {
 	if err := f.offer(c); err != nil {
 		return nil, err
 	}
 	for {
 		key, err := f.hold(ctx, out, c)
 		if err != nil {
+			return nil, err
+		}
+		if err := check(key); err != nil {
+			key.release()
 			return nil, err
 		}
 		post := sequence

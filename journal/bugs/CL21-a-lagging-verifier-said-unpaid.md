@@ -7,5 +7,6 @@ Status: fixed
   And after the documented settling, `tx` could exit with 8 for a payment that was made, from a verifier that was under three blocks behind.
 - **Cause:** each command is a new client, which has seen no block, and took any verifier's "no".
 - **Fix:** `pay` and `transfer --reference` first wait until a verifier has passed the ledger's newest block, and `transfer` also for its own key's accepted transactions. `tx` and `withdrawal` do so before they say "not found".
-- **Test:** `jobs.TestALaggingVerifierIsNotBelievedThatNothingWasPaid`. No test holds back an accepted transaction of `transfer`'s own key.
-- **Cost:** about two blocks for each such command. They now need the ledger's nodes, and exit with 1 while it is halted.
+- **Test:** `jobs.TestALaggingVerifierIsNotBelievedThatNothingWasPaid`. `TestTwoSpellingsThatAreSentAtOnceWithOneKeyFilePayOnce` covers `transfer`'s own key.
+- **Cost:** about two blocks for each such command. Referenced transfers with one key file take turns, of about three blocks each. They now need the ledger's nodes, and exit with 1 while it is halted.
+- **Second reading:** the tester's cases now pass. But two transfers a second apart both paid, since each let go of the key before it looked. It now keeps the key until its own is accepted.
