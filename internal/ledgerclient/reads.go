@@ -8,6 +8,9 @@ import (
 	"github.com/tidewell/quayside/api"
 )
 
+// LostBlock ends the problem of a stalled node that may vote for no block but one that it has lost.
+const LostBlock = "this node is bound to a block that it signed and has lost"
+
 // NodeStatus is what one node says of itself, or why it said nothing.
 type NodeStatus struct {
 	Address string

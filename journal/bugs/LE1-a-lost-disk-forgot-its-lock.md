@@ -10,7 +10,7 @@ The manual counted such a node as faulty, so this was past its stated bound, but
 
 **Tests.** `comet.TestALiarAndTwoLostDisksSignNoSecondBlockAtTheOpenHeight`, `TestARememberedLockOutlastsLaterVotesAndARestart`, `TestOnlyALaterQuorumForSomethingElseReleasesALock`.
 
-**Cost.** Reports have one more field and the signer's file two, which earlier releases ignore. If nobody else holds the block, and the node's vote is needed, the ledger may wait for a validator that is away.
+**Cost.** Reports have one more field and the signer's file two, which earlier releases ignore. If nobody else holds the block, and the node's vote is needed, the ledger may wait for a validator that is away. If nobody holds it at all, the ledger halts ([LE6](LE6-a-block-that-every-holder-has-lost.md)).
 
 **Not taken.** Prevoting for no block: a quorum of those unlocks the others. Taking over the locks that peers claim: a liar could then halt the ledger at a plain restart.
 

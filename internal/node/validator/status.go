@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 )
 
 // status judges the node by what its peers have just reported. CometBFT's own
@@ -34,6 +35,9 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 	case idle > n.timing.Overdue:
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_STALLED
 		s.Problem = fmt.Sprintf("stalled: no block for %v, though %d validators are heard", idle.Round(time.Second), s.ValidatorsHeard)
+		if standing.LostBlock {
+			s.Problem += "; " + ledgerclient.LostBlock
+		}
 	default:
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_CURRENT
 		if standing.Voting && standing.InDoubt {

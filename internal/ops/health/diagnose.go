@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/sequencer/poster"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
@@ -229,6 +230,7 @@ func (s Survey) halted() string {
 	up := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) })
 	hearing := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && int(a.Ledger.ValidatorsHeard) >= quorum })
 	begun := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && a.Ledger.Height > 0 })
+	bound := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && strings.HasSuffix(a.Ledger.Problem, ledgerclient.LostBlock) })
 	switch {
 	case len(up) == 0:
 		return "No ledger node answers: the cluster is down, or this machine cannot reach it."
@@ -244,6 +246,12 @@ func (s Survey) halted() string {
 	case len(lost) > 0 && len(s.names(deploy.Ledger, awaitsAll)) > 0:
 		return fmt.Sprintf(what+"too many validators have just started, and those that are down may hold later blocks. "+
 			"Start %s, with the same disk if it survives. If that is lost for good, install the node's folder on a new machine.", strings.Join(lost, ", "))
+	case len(bound) > 0 && len(up)-len(bound) < quorum && len(lost) > 0:
+		return fmt.Sprintf(what+"the next block was signed and then lost by %s, and no other can be made without them. Start %s, with the same disk if it survives.",
+			strings.Join(bound, ", "), strings.Join(lost, ", "))
+	case len(bound) > 0 && len(up)-len(bound) < quorum:
+		return fmt.Sprintf(what+"the next block was signed and then lost by %s, and a reader may have it, so they vote for no other. "+
+			`If this lasts, see "A block that every holder has lost" in docs/ledger-node.md.`, strings.Join(bound, ", "))
 	}
 	return what + "a quorum is in touch, but has decided no block lately. If this lasts, look for a slow disk or link in their logs."
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/ops/deploy"
@@ -35,6 +36,19 @@ func sound() Survey {
 		}})
 	}
 	return s
+}
+
+// boundUpTo stalls the ledger, with the validators up to last bound to a block that they have lost.
+func boundUpTo(last, absent string) func(*Answer) {
+	return func(a *Answer) {
+		a.Ledger.Condition, a.Ledger.Problem = api.LedgerCondition_LEDGER_CONDITION_STALLED, "stalled"
+		if a.Name <= last {
+			a.Ledger.Problem += "; " + ledgerclient.LostBlock
+		}
+		if a.Name == absent {
+			a.Err = errors.New("refused")
+		}
+	}
 }
 
 func TestDiagnosisNamesTheFirstCause(t *testing.T) {
@@ -69,6 +83,9 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 				a.Ledger.ValidatorsHeard = 1
 			}
 		}, Stuck, "the peer ports of ledger2."},
+		{"a block that every holder has lost", 0, 5, boundUpTo("ledger2", ""), Stuck, "lost by ledger0, ledger1, ledger2, and a reader may have it"},
+		{"one that an absent validator may hold", 0, 5, boundUpTo("ledger0", "ledger4"), Stuck, "without them. Start ledger4, with the same disk"},
+		{"one that too few are bound to", 0, 5, boundUpTo("ledger0", ""), Stuck, "look for a slow disk"},
 		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
 		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
 		{"two sequencers lack the posting key", sequencer0, verifier0 - 1, lacksKey, Degraded, "sequencer1: cannot post"},

@@ -286,12 +286,15 @@ type Standing struct {
 	InDoubt bool
 	// AwaitsAll is why the node will not vote until every validator has reported, if that is so.
 	AwaitsAll string
+	// LostBlock says that it precommitted to a block that it no longer has, and may prevote for no other.
+	LostBlock bool
 }
 
 // Standing judges by what the peers have just reported, for the block at height.
 func (e *Engine) Standing(height int64) Standing {
 	peers, all := e.rollCall.count(height), len(e.Genesis.Validators)
 	s := Standing{Heard: peers.heard + 1, Voting: e.signer.signsAt(height), InDoubt: e.signer.inDoubtAt(height)}
+	s.LostBlock = e.signer.lostBlock.Load() == height
 	var cause string
 	switch quorum := e.Genesis.Quorum(); {
 	case s.Voting || s.Heard >= all:

@@ -12,6 +12,9 @@ import (
 // A validator that has precommitted to a block is locked: it prevotes for that block until a quorum has prevoted
 // otherwise in a later round. That is what keeps a second block from being signed. CometBFT holds the lock only
 // in its log, so the signer keeps it too, and a peer's reminder restores it to a disk that has lost it.
+//
+// If every holder of the block has lost it, that halts the ledger. It must: one of them may have completed the commit
+// and served the block, and the validators would see just the same. Only their owners can ask the readers.
 
 // locks is what the signer needs of consensus to keep a lock. It is called on the goroutine of consensus.
 type locks interface {
@@ -72,5 +75,7 @@ func (e *Engine) released(lock *cmtproto.Vote, round int32) bool {
 }
 
 func (e *Engine) castInstead(vote *types.Vote) {
+	e.Log.Warn("this node is bound to a block that it has lost, and prevotes for no other; if the ledger has stopped, see \"A block that every holder has lost\" in docs/ledger-node.md",
+		"height", vote.Height, "round", vote.Round, "block", vote.BlockID.Hash.String())
 	go func() { _ = e.cast(vote) }() // it only queues the vote, and the queue may be full
 }

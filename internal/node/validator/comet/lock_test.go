@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func (m *member) voteOf(by *member, kind cmtproto.SignedMsgType, round int32) *types.Vote {
@@ -38,10 +40,7 @@ func TestALiarAndTwoLostDisksSignNoSecondBlockAtTheOpenHeight(t *testing.T) {
 	w.awaitEach(signers, "a precommit", func(m *member) bool { return sound.voteOf(m, cmtproto.PrecommitType, 0) != nil })
 
 	for _, m := range lost {
-		m.stop()
-		m.dir = t.TempDir()
-		m.start(nil)
-		w.await("its vote", func() bool { return w.liar.connect(m) != nil && m.engine.Standing(1).Voting })
+		m.restartOn(t.TempDir())
 	}
 	w.liar.vote(cmtproto.PrecommitType, 1, types.BlockID{}, w.honest...)
 	var other types.BlockID
@@ -62,6 +61,71 @@ func TestALiarAndTwoLostDisksSignNoSecondBlockAtTheOpenHeight(t *testing.T) {
 		m.holdRelay(0)
 	}
 	require.Equal(t, own.Hash, w.decided(1).Commit.BlockID.Hash, "a second block was signed")
+}
+
+// loseEveryCopy has three validators precommit the liar's block, and then lose their disks. The fourth never gets the block.
+// It returns the disks, once each validator has had a turn to propose, or one has a block.
+func loseEveryCopy(t *testing.T) (w *cluster, own offer, disks []string) {
+	w = newCluster(t, 1)
+	own = plainly(w.liar.block())
+	survivor, signers := w.honest[0], w.honest[1:]
+	for _, m := range signers {
+		m.holdRelay(patience)
+	}
+	w.liar.propose(own, signers...)
+	w.liar.vote(cmtproto.PrevoteType, 1, own.BlockID, signers...)
+	w.awaitEach(signers, "a precommit", func(m *member) bool { return survivor.voteOf(m, cmtproto.PrecommitType, 0) != nil })
+	for _, m := range signers {
+		disks = append(disks, m.dir)
+		m.restartOn(t.TempDir())
+	}
+	w.grace.Store(0)
+	w.liarAway.Store(true)
+	w.liar.vote(cmtproto.PrecommitType, 1, types.BlockID{}, w.honest...)
+	w.await("a turn for each", func() bool {
+		return survivor.Progress().Height > 0 || survivor.engine.consensus.GetRoundState().Round > 4
+	})
+	return w, own, disks
+}
+
+func (m *member) restartOn(dir string) {
+	m.stop()
+	m.dir = dir
+	m.start(nil)
+	m.await("its vote", func() bool { return m.liar.connect(m) != nil && m.engine.Standing(m.Progress().Height+1).Voting })
+}
+
+// No rule passes both this and the next test: a reader may hold that block, with the liar's precommit or a lost one.
+func TestTheLedgerGoesOnByItselfAfterABlockThatEveryHolderHasLost(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "LE6", Symptom: "the ledger has halted"}, func(t *testing.T) {
+		w, _, _ := loseEveryCopy(t)
+		require.NotZero(t, w.honest[0].Progress().Height, "the ledger has halted")
+	})
+}
+
+func TestValidatorsSayThatTheyAwaitALostBlockAndOneDiskBringsItBack(t *testing.T) {
+	w, own, disks := loseEveryCopy(t)
+	require.Zero(t, w.honest[0].Progress().Height, "a second block was signed")
+	require.False(t, w.honest[0].engine.Standing(1).LostBlock)
+	w.awaitEach(w.honest[1:], "word of the lost block", func(m *member) bool {
+		return m.engine.Standing(1).LostBlock && strings.Contains(m.logged(), "bound to a block that it has lost")
+	})
+	w.honest[1].restartOn(disks[0])
+	require.Equal(t, own.Hash, w.decided(1).Commit.BlockID.Hash)
+	require.False(t, w.honest[2].engine.Standing(2).LostBlock)
+}
+
+func TestOwnersCanGiveUpALostBlockTogether(t *testing.T) {
+	w, own, _ := loseEveryCopy(t)
+	for _, m := range w.honest {
+		m.stop()
+		m.dir = t.TempDir()
+	}
+	for _, m := range w.honest {
+		m.start(nil)
+		w.liar.connect(m)
+	}
+	require.NotEqual(t, own.Hash, w.decided(1).Commit.BlockID.Hash)
 }
 
 // prevotes stands in for consensus. A quorum has prevoted for no block in round unlocking.

@@ -69,6 +69,8 @@ type signer struct {
 	// fence is the last height of which the disk may have forgotten something.
 	fence atomic.Int64
 	locks locks
+	// lostBlock is the height at which the key's last prevote was for a lock that consensus does not hold, or 0.
+	lostBlock atomic.Int64
 
 	mu     sync.Mutex
 	last   lastSigned
@@ -136,7 +138,11 @@ func (s *signer) SignVote(_ string, vote *cmtproto.Vote) error {
 	defer s.mu.Unlock()
 	if s.signsAt(vote.Height) {
 		if lock := s.bound(vote); lock != nil && !s.locks.released(lock, vote.Round) {
+			s.lostBlock.Store(vote.Height)
 			return s.prevoteFor(lock, *vote)
+		}
+		if vote.Type == cmtproto.PrevoteType {
+			s.lostBlock.Store(0)
 		}
 		return s.signVote(vote)
 	}
