@@ -5,15 +5,19 @@ Status: partly fixed
 
 **Cause.** Two quorums of seven share three members. A lost disk is the third faulty one.
 
-**Wrong guess.** That no rule could help, since the node sees just what it would if its disk were sound. That is untrue of an empty disk, and of one that lacks a vote of its own which a peer shows, in a reminder or in its last commit.
+**Wrong guess.** That no rule could help, since the node sees just what it would if its disk were sound. That is untrue of an empty disk, and of one that lacks a vote of its own which a peer shows, in a reminder or in its last commit, or which is in a block that it fetches.
 
 **Fix.** Such a disk is marked until the key next signs. Its node waits until the sound peers that it hears include an honest member of every quorum. Of seven that takes five, where four did.
 
-**Tests.** `validator.TestTwoLiarsAndALostDiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold`, `TestADiskThatLacksAVoteWhichAPeerHasWaitsAsAnEmptyOneDoes`.
+At first the blocks were not looked at. A tester of recent fixes found that a copy of any age then passed, since a distant validator is never among the first five votes of a peer's last commit.
+Each block also has the late votes for the one before. Proof from them may come after the guard has settled, which then starts over.
+
+**Tests.** `validator.TestTwoLiarsAndALostDiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold`, `TestADiskThatLacksAVoteWhichAPeerHasWaitsAsAnEmptyOneDoes`, `TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes`.
 
 **Cost.** With two of seven down, a third that has lost its disk waits for one of them.
 
-**What remains.** A copy of a disk that is so recent that no honest peer which is up can show a later vote. That node must vote, or two silent validators could halt the ledger for good at any restart.
+**What remains.** A copy of a disk whose later votes are in no block that it runs, and with no honest peer that is up. Either it is very recent, or the node was down for the other blocks, or it skips them by a checkpoint.
+It looks like a sound disk that was switched off, and that node must vote, or two silent validators could halt the ledger for good at any restart.
 `TestTwoLiarsAndARecentCopyOfADiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold` is expected to fail. Nor can waiting help if the lost votes reached only liars, who then hold the only commit.
 
 One liar does the same to a devnet of four. The rule was tried there, and one cut link then kept a new chain from ever starting.

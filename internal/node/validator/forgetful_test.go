@@ -131,6 +131,34 @@ func TestADiskThatLacksAVoteWhichAPeerHasWaitsAsAnEmptyOneDoes(t *testing.T) {
 	w.eventually("the node votes", func() bool { return w.status(0).GetVoting() })
 }
 
+// The last commit has the first five votes that a peer saw, so a distant validator's are only in the blocks before.
+func TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7)
+	w.StartAll()
+	w.advance(3)
+	w.eventually("the node has signed", w.hasSigned(0))
+	restore := w.copyDisk(0)
+	blocksWithout := func(nodes ...int) {
+		for _, i := range nodes {
+			w.Stop(i)
+		}
+		before := w.status(1).GetHeight()
+		w.eventually("blocks", func() bool { return w.status(1).GetHeight() > before+3 })
+	}
+	w.StartAll()
+	blocksWithout(5, 6)
+	w.StartAll()
+	blocksWithout(0)
+	w.Stop(5)
+	w.Stop(6)
+	restore()
+	w.Restart(0)
+	w.awaitsAllOf(5, 0)
+	w.Restart(6)
+	w.eventually("the node votes", func() bool { return w.status(0).GetVoting() })
+}
+
 func (w *world) hasSigned(node int) func() bool {
 	return func() bool {
 		_, err := os.Stat(filepath.Join(w.Data(node), "consensus", "signed"))

@@ -83,9 +83,12 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 		Config: cfg, validators: signed.NewValidators(g), timing: NewTiming(g.BlockTime()), evidence: spare(cfg.Log),
 		store: new(blockStore), trimmer: walTrimmer{path: wal}, ingesting: make(chan struct{}, 1),
 	}
-	e.store.save = func(b Block) error {
-		e.gate.decided(b.Height)
-		return cfg.App.Save(b)
+	e.store.save = func(block *types.Block, parts *types.PartSet, commit *types.Commit) error {
+		e.gate.decided(block.Height)
+		if err := e.rollCall.remindFrom(block, commit); err != nil {
+			return err
+		}
+		return cfg.App.Save(encode(block, parts, commit))
 	}
 	if last := cfg.Last; last != nil {
 		e.store.add(last.Block, last.Parts(), last.Commit)
@@ -107,6 +110,11 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 		validators: e.validators, timing: e.timing, store: e.store, signer: e.signer, consensus: e.consensus,
 		fail: cfg.Fail, log: spare(cfg.Log), started: time.Now(), links: map[p2p.ID]*link{}, quorum: g.Quorum(), turns: len(g.Validators),
 		receiving: e.receiving,
+	}
+	if last := cfg.Last; last != nil { // it may have come with a peer's checkpoint
+		if err := e.rollCall.remindFrom(last.Block, last.Commit); err != nil {
+			return nil, err
+		}
 	}
 	grace := func() time.Duration { return e.App.Progress().Grace }
 	away := func(proposer p2p.ID, height int64) bool { return e.rollCall.away(proposer, height, grace()) }

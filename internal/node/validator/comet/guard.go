@@ -29,7 +29,7 @@ const rollCallGrace = 2 * time.Second
 // a new chain. A node that has had that word, and has reached the tip, is in doubt no longer.
 //
 // No rule can ask more of a disk that may be sound: faulty validators could then halt the ledger at any restart,
-// by keeping silent. But a disk that is empty, or lacks a vote that a peer shows, is known to have forgotten.
+// by keeping silent. But a disk that is empty, or lacks a vote that a peer or a block shows, is known to have forgotten.
 // That node waits until those it hears include an honest member of every quorum, not counting itself.
 type guard struct {
 	peers, quorum int
@@ -61,6 +61,14 @@ const (
 	aboveFence                // sign above the fence
 	needed                    // sign at the tip as well
 )
+
+// learn notes whether the disk is known to have forgotten, and reports whether that voids what the guard has settled.
+// The proof can be in any block that the node fetches, long after the peers have answered.
+func (g *guard) learn(forgot bool) (void bool) {
+	void = g.settled && !g.heardAll && forgot && !g.forgot
+	g.forgot, g.settled = forgot, g.settled && !void
+	return void
+}
 
 // mayBeLost reports whether a validator that has not answered may hold blocks, where nobody else does.
 func (g *guard) mayBeLost(s survey) bool {

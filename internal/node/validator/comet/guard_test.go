@@ -210,3 +210,20 @@ func TestADiskThatIsKnownToHaveForgottenNeedsAnHonestMemberOfEveryQuorum(t *test
 		}
 	}
 }
+
+func TestLateProofOfAForgottenVoteVoidsAFenceThatTooFewVouchedFor(t *testing.T) {
+	for answered, want := range map[int]verdict{4: holdAll, 5: needed, 6: needed} {
+		g := guard{peers: 6, quorum: 5}
+		s := survey{now: time.Now(), height: 3, tip: 50, answered: answered, voting: 4, inDoubt: 1}
+		g.decide(s)
+		s.now = s.now.Add(time.Hour)
+		if got := g.decide(s); got != aboveFence {
+			t.Fatalf("behind, with %d answers: verdict %d", answered, got)
+		}
+		void := g.learn(true)
+		s.height = s.tip
+		if got := g.decide(s); got != want || void != (answered < 6) || g.learn(true) {
+			t.Errorf("with %d answers: verdict %d, void %v", answered, got, void)
+		}
+	}
+}

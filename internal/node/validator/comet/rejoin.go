@@ -42,7 +42,9 @@ func (e *Engine) askGuard(g *guard) error {
 	// The tip and the signer are read last, so that they cover every report that was counted.
 	peers := e.rollCall.count(p.Height + 1)
 	tip := e.rollCall.knownTip()
-	g.forgot = e.signer.forgot()
+	if g.learn(e.signer.forgot()) {
+		e.signer.hold()
+	}
 	from, round, doubt := p.Height+1, peers.round, int64(0)
 	switch g.decide(survey{
 		now: time.Now(), height: p.Height, tip: tip, idle: time.Since(p.At),

@@ -216,21 +216,40 @@ func (r *rollCall) Receive(e p2p.Envelope) {
 }
 
 // remind shows the signer each vote of its key that a report holds.
-func (r *rollCall) remind(theirs report) (err error) {
+func (r *rollCall) remind(theirs report) error {
 	if theirs.Memory == nil {
 		return nil
 	}
 	votes := [][]byte{theirs.Memory.Vote, theirs.Memory.Lock}
-	index, _ := r.validators.Set().GetByAddress(r.signer.key.PubKey().Address())
-	if commit, err := signed.DecodeCommit(theirs.Commit); err == nil && int(index) < len(commit.Signatures) {
-		votes = append(votes, signed.Marshal(commit.GetVote(index).ToProto()))
+	if commit, err := signed.DecodeCommit(theirs.Commit); err == nil {
+		votes = append(votes, r.ownVoteIn(commit))
 	}
+	return r.remindOf(votes...)
+}
+
+// remindFrom looks for a forgotten vote in a block that is about to be saved. A block has the late votes for the one before, which a peer's commit lacks.
+func (r *rollCall) remindFrom(block *types.Block, commit *types.Commit) error {
+	if r.signer.signsAt(block.Height) || r.signer.forgot() { // there is nothing to learn, and each reminder costs a sync
+		return nil
+	}
+	return r.remindOf(r.ownVoteIn(commit), r.ownVoteIn(block.LastCommit))
+}
+
+func (r *rollCall) remindOf(votes ...[]byte) (err error) {
 	for _, vote := range votes {
 		if err == nil && r.namesThisNode(vote) {
 			err = r.signer.remind(vote)
 		}
 	}
 	return err
+}
+
+func (r *rollCall) ownVoteIn(commit *types.Commit) []byte {
+	index, _ := r.validators.Set().GetByAddress(r.signer.key.PubKey().Address())
+	if int(index) >= commit.Size() {
+		return nil
+	}
+	return signed.Marshal(commit.GetVote(index).ToProto())
 }
 
 // namesThisNode checks the fields of a vote that its signature does not cover.

@@ -84,8 +84,7 @@ type signer struct {
 
 func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, error) {
 	s := &signer{key: key, chainName: chainName, path: path}
-	s.from.Store(math.MaxInt64)
-	s.fence.Store(math.MaxInt64)
+	s.hold()
 	content, err := signerFormat.ReadBytes(path)
 	if errors.Is(err, os.ErrNotExist) {
 		s.last.Forgot = true
@@ -104,6 +103,12 @@ func (s *signer) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
+}
+
+// hold lets the key sign nothing until [signer.allow].
+func (s *signer) hold() {
+	s.from.Store(math.MaxInt64)
+	s.fence.Store(math.MaxInt64)
 }
 
 func (s *signer) signsAt(height int64) bool { return height >= s.from.Load() }

@@ -43,7 +43,7 @@ func Encode(r *signed.Record) (Block, error) {
 type blockStore struct {
 	sm.BlockStore // nil: CometBFT calls nothing but the methods below, with vote extensions off
 
-	save   func(Block) error
+	save   func(*types.Block, *types.PartSet, *types.Commit) error
 	mu     sync.RWMutex
 	recent []*storedBlock // consecutive, and empty only before block 1
 }
@@ -56,7 +56,7 @@ type storedBlock struct {
 
 // SaveBlock has no way to fail but to panic, which stops the node.
 func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
-	if err := s.save(encode(block, parts, commit)); err != nil {
+	if err := s.save(block, parts, commit); err != nil {
 		panic(fmt.Errorf("save block %d: %w", block.Height, err))
 	}
 	s.add(block, parts, commit)
