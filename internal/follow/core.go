@@ -155,7 +155,9 @@ func (c *Core) seek(source int) Action {
 func (c *Core) apply(signed ledgerclient.Block) Action {
 	b := &Block{Block: signed, State: c.ledger, PostedBefore: c.ledger.Posted()}
 	var err error
-	b.Effects, err = signed.Apply(c.ledger)
+	if b.Effects, err = signed.Apply(c.ledger); err == nil {
+		err = c.ledger.CheckImage() // or a machine could save a state that the next release cannot go on from
+	}
 	if err != nil {
 		return Halt{Err: err}
 	}

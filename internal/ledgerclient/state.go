@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ func (b Block) Apply(state *ledger.State) (*ledger.Effects, error) {
 	if b.Height != state.Height()+1 {
 		return nil, fmt.Errorf("block %d does not follow block %d", b.Height, state.Height())
 	}
-	if err := matchState(state, b.PriorState[:]); err != nil {
+	if err := cmp.Or(state.CheckImage(), matchState(state, b.PriorState[:])); err != nil {
 		return nil, err
 	}
 	effects, err := state.Apply(b.Txs, b.Data...)

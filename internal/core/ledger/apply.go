@@ -159,6 +159,5 @@ func (s *State) endBlock(e *Effects) {
 	s.weigh(e)
 	s.finishAmendment(e)
 	s.finishUpgrade(e)
-	s.repeatUpgrade(e)
 	s.rehash()
 }

@@ -237,8 +237,13 @@ func (s *State) upgradeFrame() []byte {
 func (s *State) finishUpgrade(e *Effects) {
 	if s.upgrade != nil && s.height >= s.upgrade.Height && len(s.sealed) == 0 {
 		s.image, s.upgrade, e.Upgraded = s.upgrade.Image, nil, true
-		// The inbox is empty by now, and a marked item goes before any chunk.
-		e.Inbox = append(e.Inbox, s.inbox.add(s.height+1, frame.Upgrade, s.upgradeFrame()))
-		s.inbox.marked = s.inbox.added()
+		s.queueUpgrade(e)
 	}
+}
+
+// queueUpgrade follows a switch from e.Image. The inbox is empty by now, and a marked item goes before any chunk.
+func (s *State) queueUpgrade(e *Effects) {
+	e.Inbox = append(e.Inbox, s.inbox.add(s.height+1, frame.Upgrade, s.upgradeFrame()))
+	s.repeatUpgrade(e)
+	s.inbox.marked = s.inbox.added()
 }

@@ -26,6 +26,13 @@ func BuiltIn() Machines {
 	return machines
 }
 
+// CheckImage returns [ErrUnknownImage] if this build cannot go on. The state may then differ
+// from the validators', since only a build that has an image knows what the switch to it queues.
+func (s *State) CheckImage() error {
+	_, err := s.machine()
+	return err
+}
+
 func (s *State) machine() (Machine, error) {
 	run, ok := s.machines[s.image]
 	if !ok {

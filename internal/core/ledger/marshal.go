@@ -154,6 +154,7 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 	if err := s.CheckMoney(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
+	s.mendSwitch()
 	return s, nil
 }
 

@@ -32,7 +32,7 @@ func (s *State) checkUpgrade(b *Decree) error {
 
 // repeatUpgrade follows the upgrade's frame, if the block has ended edition 0, with the rest of the move.
 func (s *State) repeatUpgrade(e *Effects) {
-	if !e.Upgraded || retired.Edition(e.Image) > 0 || s.Edition() == 0 {
+	if retired.Edition(e.Image) > 0 || s.Edition() == 0 {
 		return
 	}
 	var item frame.UpgradeItem
@@ -45,7 +45,18 @@ func (s *State) repeatUpgrade(e *Effects) {
 		}
 		e.Inbox = append(e.Inbox, s.inbox.add(s.height+1+uint64(n/perBlock), frame.Upgrade, item.Append(nil)))
 	}
-	s.inbox.marked = s.inbox.added()
+}
+
+// mendSwitch completes a state that one of the first releases saved after the block that ended edition 0.
+// They run that block before they stop, but queue a bare frame in place of the move, which no later edition does.
+func (s *State) mendSwitch() {
+	waiting := s.inbox.waiting
+	if s.version() != firstVersion || s.Edition() == 0 || len(waiting) != 1 || waiting[0].Kind != frame.Upgrade || len(waiting[0].Bytes) != len(s.image) {
+		return
+	}
+	s.inbox.waiting = nil
+	s.queueUpgrade(&Effects{Image: retired.Images()[0].Hash})
+	s.rehash()
 }
 
 // Moving reports whether the next block cannot finish the move, and so takes no data.

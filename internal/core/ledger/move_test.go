@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -40,6 +42,30 @@ func TestNothingIsPlacedBeforeTheBooksHaveMoved(t *testing.T) {
 		w.refuses(ErrTerms, back)
 		_, next := w.schedule(merkle.Hash{9, 9}, 700)
 		w.block(next)
+	}
+}
+
+func TestAStateThatTheFirstReleasesSavedAtTheSwitchIsMended(t *testing.T) {
+	for _, image := range []merkle.Hash{newImage, firstImage} {
+		for _, room := range []uint32{1, exchange.DefaultRoom().Orders, 1 << 24} {
+			w := newWorld(t, onEdition0(room))
+			w.block(w.sign(alice, deposits(0, 1)))
+			_, decree := w.schedule(image, 700)
+			w.block(decree)
+			w.runUntil(w.Paused)
+			w.block(w.back(alice, w.genesis.Game.MinBond, 1, merkle.Hash{5}))
+			w.runUntil(func() bool { return w.upgrade == nil })
+
+			old := w.follower // as their finishUpgrade leaves it
+			old.inbox.waiting = nil
+			old.inbox.marked = old.inbox.add(old.height+1, frame.Upgrade, image[:]).Number
+			old.rehash()
+			var err error
+			w.follower, err = toys.Unmarshal(w.genesis, old.Marshal())
+			require.NoError(t, err)
+			require.Equal(t, w.Hash(), w.follower.Hash())
+			w.block()
+		}
 	}
 }
 

@@ -73,7 +73,7 @@ func (m Machines) New(g *genesis.Genesis) (*State, error) {
 	}
 	s := m.blank(g)
 	s.operator, s.image, s.game = g.Operator, g.Image, game.New(s.gameConfig())
-	if _, err := s.machine(); err != nil {
+	if err := s.CheckImage(); err != nil {
 		return nil, err
 	}
 	for asset, total := range g.Opening.Totals {

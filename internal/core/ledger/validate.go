@@ -16,7 +16,7 @@ func (s *State) Validate(txs [][]byte) error {
 }
 
 func (s *State) planBlock(raws [][]byte) (*plan, error) {
-	if _, err := s.machine(); err != nil {
+	if err := s.CheckImage(); err != nil {
 		return nil, err
 	}
 	txs, err := s.decodeBlock(raws)

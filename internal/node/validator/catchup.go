@@ -2,6 +2,7 @@ package validator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,8 +93,10 @@ func (n *node) conflictWith(b ledgerclient.Block) error {
 			return fmt.Errorf("%w: block %d is %s here, and %s at its peers", errForked, p.Height, ours, theirs)
 		}
 	}
-	if p.Hash != b.PriorState {
-		return fmt.Errorf("after block %d: %w", p.Height, ledgerclient.ErrStateMismatch)
+	if p.Hash == b.PriorState {
+		return nil
 	}
-	return nil
+	n.app.mu.RLock()
+	defer n.app.mu.RUnlock()
+	return cmp.Or(n.app.state.CheckImage(), fmt.Errorf("after block %d: %w", p.Height, ledgerclient.ErrStateMismatch))
 }

@@ -223,7 +223,8 @@ func (n *node) advise(err error) error {
 	case disk.Full(err):
 		return fmt.Errorf("the disk is full: %w; free some space or lower history_mib, and start again; nothing is lost", err)
 	case errors.Is(err, ledgerclient.ErrStateMismatch):
-		return fmt.Errorf("%w; the ledger is not the one that this node followed; to follow it anyway, delete %s", err, n.data)
+		return fmt.Errorf("%w; either this node's release differs from the validators', or the ledger is not the one that it followed. "+
+			"Keep %s, which may be the only copy of its history. To follow the ledger afresh, give that folder another name", err, n.data)
 	}
 	return err
 }
