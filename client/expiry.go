@@ -41,7 +41,7 @@ func (c *Client) Rules(ctx context.Context) (Rules, error) {
 	return Rules{References: found.GetRulesEdition() > 0, Expiry: found.GetRulesEdition() > 0}, err
 }
 
-// References returns those of up to 4,096 references that an account has paid under. It needs no history.
+// References returns those of up to 1,024 references that an account has paid under. It needs no history.
 func (c *Client) References(ctx context.Context, account uint64, references []string) (*api.FindReferencesResponse, error) {
 	request := &api.FindReferencesRequest{Account: account, AtLeast: c.atLeast()}
 	for _, text := range references {

@@ -20,6 +20,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
+| [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
@@ -38,8 +39,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL12](CL12-one-validator-chose-a-deposits-outcome.md) | one validator could point a deposit at another's outcome | fixed |
 | [CL13](CL13-another-key-forgot-pending-payments.md) | pay forgot payments that another key still had on the wire | fixed |
 | [CL21](CL21-a-lagging-verifier-said-unpaid.md) | commands believed a lagging verifier that nothing had been paid | fixed |
+| [CL22](CL22-clients-refused-the-inbox-reserve.md) | our own clients would not use the inbox's reserve | fixed |
 | [CL23](CL23-a-forced-cancel-missed-an-order.md) | a forced cancel said that all were cancelled, and left an order | fixed |
 | [CL24](CL24-a-stale-verifier-denied-an-account.md) | the TypeScript client took a stale verifier's word that a key had no account | fixed |
+| [CL25](CL25-an-order-that-traded-was-said-to-fail.md) | the explorer said that an order which had traded failed | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |
@@ -65,6 +68,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [DF1](DF1-drill-restarted-before-the-duels.md) | the drill over a whole window restarted its verifier before any duel | fixed |
 | [DF11](DF11-alarm-ended-the-defence.md) | the `diverged` alarm left every later batch undefended | fixed |
 | [DF12](DF12-stored-stories-said-final.md) | batches after a false root were still called final | fixed |
+| [DF20](DF20-a-running-window-was-left-alone.md) | in ranked duels, a false root won a watched window that opened as a missed one closed | fixed |
 | [DK1](DK1-waiting-for-a-pruned-chunk.md) | a node waited for ever for a chunk that all its peers had pruned | fixed |
 | [DK10](DK10-a-liar-and-two-lost-disks.md) | a liar and two old or empty disks forked a ledger of five | fixed |
 | [DK12](DK12-status-hid-the-wait.md) | `status` called a node in doubt sound, and blamed a slow disk for a wait | fixed |
@@ -116,6 +120,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE2](LE2-a-slow-download-never-ended.md) | a thin link or a large checkpoint kept a node out for good | fixed |
 | [LE3](LE3-a-log-of-an-earlier-release-held-a-false-block.md) | a false block in an earlier release's consensus log stopped the node at every start | fixed |
 | [LE4](LE4-a-node-listed-twice-agreed-with-itself.md) | a ledger node that was listed twice agreed with itself | fixed |
+| [LE5](LE5-a-node-listed-twice-vouched-for-its-checkpoint.md) | a node that was listed twice vouched for its own checkpoint, whose stated length crashed the reader | fixed |
 | [LG1](LG1-junk-held-back-a-proposal.md) | one validator took every turn, and a false root became final | fixed |
 | [LG2](LG2-two-blocks-with-one-hash.md) | a proposer crashed honest validators, and each restart crashed again | fixed |
 | [LG3](LG3-an-empty-last-part.md) | one valid block poisoned the chain for good | fixed |
@@ -165,9 +170,11 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP7](OP7-rotation-strands-a-sequencer.md) | a rotation of the posting key stranded a restarting sequencer | fixed |
 | [OP10](OP10-late-cancel-reported-success.md) | a cancel that came after its upgrade reported success | fixed |
 | [OP11](OP11-old-image-after-upgrade.md) | `GetChain` named the old guest image after an upgrade | fixed |
+| [OP20](OP20-a-checkpoint-of-the-switch.md) | a node that met the rules' switch on b792e2f might never start again | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
 | [PC11](PC11-a-failing-sequencer-closed-its-port-at-once.md) | a sequencer that dropped its log reset its clients' connections | fixed |
+| [PC12](PC12-a-bond-that-no-verifier-could-lock.md) | a decree set a bond that no verifier could lock | fixed |
 | [READ-4](READ-4-fresh-though-behind.md) | a verifier that was 15 short blocks behind called its answers fresh | fixed |
 | [ROOT-6](ROOT-6-richer-liars-won.md) | richer liars made a false root final | fixed |
 | [RU10](RU10-a-spare-key-cost-more-than-was-listed.md) | a spare key cost more than the chain and the commands said | fixed |
@@ -219,6 +226,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE3](VE3-status-misjudged-a-false-root.md) | `status` missed a false final root, or made one up | fixed |
 | [VE4](VE4-a-valid-root-shown-as-false.md) | the explorer called a valid root false | fixed |
 | [VE5](VE5-the-alarm-ended-the-refill.md) | the `diverged` alarm stopped the refill for good | fixed |
+| [VE6](VE6-a-long-stream-was-charged-for-its-framing.md) | a long stream stayed charged for HTTP/2's framing | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
 | [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |

@@ -213,7 +213,7 @@ export class Reader {
     return this.#read(options, (node, atLeast, call) => node.getStatement({ ...request, atLeast }, call));
   }
 
-  /** Which of up to 4,096 references an account has paid under. It comes from the state, and needs no history. */
+  /** Which of up to 1,024 references an account has paid under. It comes from the state, and needs no history. */
   async references(account: Whole, references: readonly string[], options?: CallOptions) {
     const request = { account: whole("account", account), references: references.map(referenceOf) };
     return this.#read(options, (node, atLeast, call) => node.findReferences({ ...request, atLeast }, call));

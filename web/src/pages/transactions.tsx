@@ -14,6 +14,12 @@ const { Effect, PostedState, Route } = verifier;
 const PAGE = 25n;
 const PAGE_TIMEOUT_MS = 8000;
 
+/** Outcomes of operations that stopped part way, and may have traded or cancelled before that. */
+const unfinished = ["cut_short", "more"];
+
+export const failuresOf = ({ operations }: verifier.Transaction) =>
+  operations.filter(({ outcome }) => outcome !== "ok" && !unfinished.includes(outcome));
+
 /** Takes one page from the feed, within the history that the node keeps. By default, the latest. */
 async function page(reader: Reader, from: bigint | undefined, signal: AbortSignal) {
   const status = await reader.status({ signal });
@@ -136,7 +142,7 @@ function Record({
   answer: verifier.GetTransactionResponse;
 }) {
   const known = hasAccount(tx);
-  const failures = tx.operations.filter(({ outcome }) => outcome !== "ok");
+  const failures = failuresOf(tx);
   const failed = tx.effect !== Effect.APPLIED || failures.length > 0;
   const steps = [
     { reached: true, name: "posted", text: `In ledger block ${number(tx.height)}. Its outcome is fixed.` },
@@ -171,6 +177,11 @@ function Record({
           }
         >
           {[...new Set(failures.map(({ outcome }) => spaced(outcome)))].join(", ")}.
+        </Notice>
+      )}
+      {tx.operations.some(({ outcome }) => unfinished.includes(outcome)) && (
+        <Notice tone="warn" title="It ran out of work:">
+          what it had traded or cancelled by then stands.
         </Notice>
       )}
       <ol class={failed ? "steps failed" : "steps"}>
