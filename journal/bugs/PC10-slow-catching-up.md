@@ -1,6 +1,6 @@
 # PC10: a validator on an empty or old disk was not ready in 45 s
 
-Status: no fault found; the node was short of processor time. Nothing was changed.
+Status: not a bug. The node was short of processor time, and nothing was changed.
 
 - **Showed:** the tester of the promises saw it fetch 7 to 10 blocks a second, under load on 200 ms blocks, on a machine short of cores (NODE-1, seed 916453248).
 - **Suspected:** a fixed wait for each block, which a fast ledger would outrun.

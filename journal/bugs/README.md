@@ -173,6 +173,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP20](OP20-a-checkpoint-of-the-switch.md) | a node that met the rules' switch on b792e2f might never start again | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
+| [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | not a bug |
 | [PC11](PC11-a-failing-sequencer-closed-its-port-at-once.md) | a sequencer that dropped its log reset its clients' connections | fixed |
 | [PC12](PC12-a-bond-that-no-verifier-could-lock.md) | a decree set a bond that no verifier could lock | fixed |
 | [READ-4](READ-4-fresh-though-behind.md) | a verifier that was 15 short blocks behind called its answers fresh | fixed |
