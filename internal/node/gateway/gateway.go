@@ -72,7 +72,7 @@ func Run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) erro
 	defer context.AfterFunc(ctx, leave)()
 
 	server := serve.New(n.chain, n.ready)
-	server.Paced, server.Drain = true, front.DrainTime
+	server.Paced, server.Drain, server.Linger = true, front.DrainTime, front.LingerTime
 	n.desk = front.New(front.Options{
 		Chain: n.chain, BlockTime: blockTime, Gate: n.gate, Node: n, Stopping: n.stopping,
 		Ready: n.ready, Metrics: n.registerMetrics(server.Metrics),

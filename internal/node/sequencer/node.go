@@ -125,7 +125,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	server := serve.New(n.chain, n.ready)
 	server.Paced = true // or a crowd of clients would hold up the heartbeats, and cost the group its leader
 	if !cfg.abrupt {
-		server.Drain = front.DrainTime
+		server.Drain, server.Linger = front.DrainTime, front.LingerTime
 	}
 	n.desk = front.New(front.Options{Chain: n.chain, BlockTime: n.genesis.BlockTime(), Gate: n.gate, Node: admission{n},
 		Stopping: n.stopping, Ready: n.ready, Metrics: n.registerMetrics(server.Metrics)})

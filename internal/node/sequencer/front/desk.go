@@ -24,6 +24,8 @@ const (
 
 	// DrainTime is how long calls may go on once the client port has closed. Each submission is answered within it.
 	DrainTime = job.AnswerWithin + 200*time.Millisecond
+	// LingerTime is how much of that an open connection has for one more call.
+	LingerTime = 500 * time.Millisecond
 	// A node that is stopping keeps its port open until no submission has come for quietSpell, and at most for turnAwayTime.
 	quietSpell   = 250 * time.Millisecond
 	turnAwayTime = 2 * time.Second

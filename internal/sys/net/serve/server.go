@@ -65,6 +65,8 @@ type Server struct {
 	Standing func(key [32]byte) budget.Standing
 	// Drain is how long calls in progress may go on once the server is told to stop.
 	Drain time.Duration
+	// Linger is the first part of Drain, in which the port is closed and each open connection may still make a call.
+	Linger time.Duration
 	// Paced puts the node's own work ahead of all its clients', whatever their standing.
 	Paced bool
 
@@ -119,7 +121,9 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 	defer running.await()
 	calls, endCalls := context.WithCancel(context.WithoutCancel(ctx))
 	defer endCalls()
-	handler, errorLog := running.track(s.stamp(s.admitPasses(anyOrigin.Handler(budget.Meter(s.Mux))))), s.errorLog(log.Writer())
+	var open connections
+	handler := running.track(lastCall(ctx, s.stamp(s.admitPasses(anyOrigin.Handler(budget.Meter(s.Mux))))))
+	errorLog := s.errorLog(log.Writer())
 	// There is no IdleTimeout. HTTP/2 sets its timer again after a connection with open streams has ended,
 	// which keeps all of that connection's memory until it fires. The budget closes idle ones when it needs the room.
 	newServer := func(streams int) *http.Server {
@@ -133,6 +137,7 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 			MaxHeaderBytes:    maxHeaderBytes,
 			ReadHeaderTimeout: headerTimeout,
 			ErrorLog:          errorLog,
+			ConnState:         open.count,
 			BaseContext:       func(net.Listener) context.Context { return calls },
 			ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return withVisitor(budget.ConnContext(ctx, c)) },
 		}
@@ -140,33 +145,29 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 	server, strict := newServer(maxStreams), newServer(budget.WastefulStreams)
 	defer strict.Close()
 	defer server.Close()
-	failed := make(chan error, 1)
-	go func() { failed <- s.serve(server, strict, cfg) }()
-	select {
-	case err := <-failed:
+	if err := s.serve(ctx, server, strict, cfg); ctx.Err() == nil || !errors.Is(err, net.ErrClosed) {
 		return fmt.Errorf("client port %s: %w", cfg.Listen, err)
-	case <-ctx.Done():
 	}
 	draining, cancel := context.WithTimeout(calls, s.Drain)
 	defer cancel()
+	open.await(draining, s.Linger)
 	_ = errors.Join(server.Shutdown(draining), strict.Shutdown(draining)) // the calls that are left are cut off
-	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("client port %s: %w", cfg.Listen, err)
-	}
 	return nil
 }
 
-func (s *Server) serve(server, strict *http.Server, cfg Config) error {
+// serve accepts connections until ctx ends, and leaves them open.
+func (s *Server) serve(ctx context.Context, server, strict *http.Server, cfg Config) error {
 	room, err := s.newBudget(cfg)
 	if err != nil {
 		return err
 	}
-	listener, err := tcp.Listen(cfg.Listen)
+	port, err := tcp.Listen(cfg.Listen)
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
-	listener = room.Listener(listener)
+	defer port.Close()
+	defer context.AfterFunc(ctx, func() { _ = port.Close() })()
+	listener := room.Listener(port)
 	if s.Paced {
 		listener = pacedListener{listener, newPacer(parallel.Cores())}
 	}
