@@ -15,5 +15,5 @@ Status: not a bug. The node was short of processor time, and nothing was changed
 
   There is no fixed wait: the quickest block took 3.5 ms, and the median wait for the next one was under 5 µs in each row. With one peer frozen, it fetched 43 loaded blocks of 100 ms a second.
 - **Cause:** the rate is the node's share of a core over the work of a block. A fifth of a core gives the tester's figure. That work is about half a voting peer's, so a node with a peer's share gains on the ledger. One with much less does not: beside eight busy loops it fetched 4 a second, while the ledger made 9.
-- **The first case again:** `faults` with that seed, on three cores where it asks for four, broke NODE-1 in 2 of 12 checks. A node fetched 7 to 8 blocks a second, and in the one case that shows both ends the gap fell from 438 blocks to 171. The scenario has not been rerun on an idle machine.
+- **The first case again:** `faults` with that seed ran twice on three cores, where it asks for four, and broke NODE-1 both times. In the first run a stray load process took a quarter of a core: 2 of 12 checks broke, at 7 to 8 blocks a second. Without it, 1 of 15 broke, at 14 a second, and under the same fault nothing was posted for 9 s (NODE-2), which was not looked into. The scenario has not been rerun on an idle machine, so the promise is not yet shown to hold there.
 - **Test:** none, since there is no change to hold.
