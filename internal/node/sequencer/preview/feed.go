@@ -84,6 +84,7 @@ type Feed struct {
 	logID   uint64
 	readers int
 	unread  uint64 // a ticket of the last frame that was run for no reader
+	halted  bool   // a record has been withheld since the last reset
 }
 
 // wants reports whether anyone will read the frame that has this ticket, which is about to be run.
@@ -108,21 +109,30 @@ func (f *Feed) Open() (c *Cursor, leave func()) {
 	}
 }
 
+// publish withholds all that follows a gap, until a reset. A frame that the rules skip leaves one, having no results.
 func (f *Feed) publish(record *Record) {
 	if record == nil {
 		return
 	}
 	f.mu.Lock()
-	f.ring[f.count%keptRecords] = record
-	f.count, f.next = f.count+1, record.Ticket+uint64(record.count)
+	if f.halted = f.halted || record.Ticket != f.next; !f.halted {
+		f.ring[f.count%keptRecords] = record
+		f.count, f.next = f.count+1, record.Ticket+uint64(record.count)
+	}
 	f.mu.Unlock()
 	f.Grew.Notify()
+}
+
+func (f *Feed) needsReset() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.halted
 }
 
 func (f *Feed) reset(ticket, logID uint64) {
 	f.mu.Lock()
 	f.build, f.built, f.first, f.next, f.logID = f.build+1, f.count, ticket, ticket, logID
-	f.unread = 0 // what was run and not published is run again
+	f.unread, f.halted = 0, false // what was run and not published is run again
 	f.mu.Unlock()
 	f.Grew.Notify()
 }

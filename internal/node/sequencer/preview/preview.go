@@ -148,8 +148,8 @@ func (p *Preview) rebuild() {
 		store.Release()
 		return
 	}
-	r := &run{Runner: posted.NewRunner(store), chain: p.chain, logID: log.ID, position: position, height: head.Height,
-		inboxPlaced: head.InboxPlaced, feed: &p.Feed}
+	r := &run{Runner: posted.NewRunner(store), chain: p.chain, logID: log.ID, position: position,
+		forkedAt: head.Height, height: head.Height, inboxPlaced: head.InboxPlaced, feed: &p.Feed}
 	ticket := log.Tickets + 1
 	if position < log.End() {
 		ticket = log.From(position)[0].Ticket

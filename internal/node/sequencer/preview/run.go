@@ -18,6 +18,7 @@ type run struct {
 	chain    frame.ChainID
 	logID    uint64
 	position uint64   // of the next step
+	forkedAt uint64   // the block that it began from
 	height   uint64   // blocks through this one went as foreseen
 	prints   []uint64 // of the frames run that no block has confirmed yet
 	stale    bool     // a block went otherwise
@@ -94,6 +95,8 @@ func (r *run) placeInbox(through uint64, head *posted.Head) bool {
 // confirm compares the blocks through ran with what was foreseen. A follower
 // can hear of a block before Raft brings it the block's chunks, and then that block waits.
 func (r *run) confirm(blocks []posted.Block, ran uint64, log *backlog.Log) {
+	// A run from the same block would skip the same frame, which names a key that it has not seen posted.
+	r.stale = r.stale || ran > r.forkedAt && r.feed.needsReset()
 	for _, block := range blocks {
 		if block.Height != r.height+1 || block.Height > ran {
 			continue
