@@ -58,3 +58,84 @@ So they run under it, and only a race fails that stage.
 
 `bash .ci/run` takes 13 minutes on a 32-core virtual machine with a warm build cache. The last five are the search for races in the verifier's package, of which the other race tests fill three and a half.
 `go test ./...` takes 20 minutes on 8 cores and 55 on 2, without the tests that need Prometheus or QEMU.
+
+## Repeated runs
+
+The aim is 20 passes of each test that was added or changed since b792e2f, or 5 if it takes over a minute.
+Runs were shuffled, without the race detector, and shared seven cores that were about 90% busy.
+A test counts as changed if its own function is. A run counts only if the function was as it is at e370e34, though the product may have been older.
+
+**134 of 864 Go tests have had their runs.** No run failed.
+
+These packages are complete, with their number of such tests: `lab/flood` 1, `ledgerclient/signed` 3, `node/gateway` 3, `sys/disk` 2, `sys/disk/disktest` 2, `sys/home` 1, `sys/keyfile` 1, `sys/knownbug` 2, `sys/net/call` 3.
+The runs of `sys`, `node/gateway`, `lab/flood` and `ledgerclient/signed` were mostly made earlier, and are not in this count's logs.
+
+These are not. Passes in CI, and those that a test's author made, are not counted.
+
+| package | tests | complete | passes of the others |
+| --- | --- | --- | --- |
+| `client` | 19 | 0 | all: 3 |
+| `e2e` | 8 | 0 | 6 tests: 4; `TestAStakeIsSeenAndReleased`, `TestEachLieIsThrownOutAndHonestMoneyIsPaid`: 3 |
+| `e2e/jobs` | 15 | 4 | 8 tests: 5; `TestALaggingVerifierIsNotBelievedThatNothingWasPaid`, `TestAShortHistoryDoesNotShowThatARowWithNoReferenceIsUnpaid`, `TestTwoSpellingsThatAreSentAtOnceWithOneKeyFilePayOnce`: 0 |
+| `e2e/operate` | 13 | 0 | 4 tests: 3; 8 tests: 2; `TestARankedChainMovesToTheOpenGameUnderLoad`: 0 |
+| `e2e/released` | 6 | 4 | `TestARunOnEdition0StopsWhereAnotherTookItsNumber`, `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`: 5 |
+| `internal` | 2 | 0 | all: 0 |
+| `cli` | 16 | 0 | all: 0 |
+| `core/dispute/game` | 43 | 0 | all: 0 |
+| `core/dispute/player` | 4 | 0 | all: 0 |
+| `core/exchange` | 62 | 0 | all: 0 |
+| `core/execute` | 15 | 0 | all: 0 |
+| `core/frame` | 7 | 0 | all: 0 |
+| `core/genesis` | 4 | 0 | all: 0 |
+| `core/ledger` | 45 | 0 | all: 0 |
+| `core/machine` | 26 | 0 | all: 0 |
+| `core/state` | 15 | 0 | all: 0 |
+| `core/vector` | 1 | 0 | all: 0 |
+| `data` | 20 | 0 | all: 0 |
+| `follow` | 5 | 0 | all: 2 |
+| `follow/delta` | 3 | 0 | all: 0 |
+| `follow/replay` | 36 | 0 | all: 0 |
+| `lab/audit` | 8 | 1 | 7 tests: 0 |
+| `lab/audit/model` | 1 | 0 | all: 0 |
+| `lab/bench` | 9 | 2 | 7 tests: 0 |
+| `lab/chaos` | 5 | 0 | all: 0 |
+| `lab/gamesim` | 11 | 0 | all: 0 |
+| `lab/liar` | 4 | 0 | `TestAReportCountsOnlyThisRunsRealLosses`, `TestEveryLieLosesAtItsStep`, `TestRefusesWhatCannotBePlayed`: 2; `TestAGangOfEveryStyleLoses`: 1 |
+| `lab/load` | 9 | 0 | all: 0 |
+| `lab/sim/defence` | 6 | 0 | all: 0 |
+| `lab/workload` | 1 | 0 | all: 0 |
+| `ledgerclient` | 26 | 4 | 22 tests: 2 |
+| `ledgerclient/light` | 3 | 0 | all: 0 |
+| `node/sequencer` | 36 | 1 | 20 tests: 8; 15 tests: 7 |
+| `node/sequencer/backlog` | 3 | 0 | all: 0 |
+| `node/sequencer/intake` | 27 | 6 | 21 tests: 2 |
+| `node/sequencer/leader` | 12 | 4 | 8 tests: 2 |
+| `node/sequencer/peer` | 2 | 0 | all: 2 |
+| `node/sequencer/posted` | 4 | 0 | all: 2 |
+| `node/sequencer/poster` | 2 | 0 | all: 2 |
+| `node/sequencer/preview` | 1 | 0 | all: 0 |
+| `node/sequencer/relay` | 3 | 0 | all: 0 |
+| `node/sequencer/replication` | 18 | 1 | 17 tests: 2 |
+| `node/sequencer/replication/pledge` | 2 | 0 | all: 2 |
+| `node/sequencer/wal` | 7 | 0 | all: 0 |
+| `node/validator` | 65 | 6 | 58 tests: 5; `TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes`: 0 |
+| `node/validator/comet` | 65 | 60 | 5 tests: 0 |
+| `node/verifier` | 53 | 7 | 46 tests: 5 |
+| `node/verifier/challenger` | 1 | 0 | all: 0 |
+| `node/verifier/challenger/trace` | 1 | 0 | all: 0 |
+| `node/verifier/disputelog` | 10 | 0 | all: 0 |
+| `node/verifier/history` | 5 | 0 | all: 0 |
+| `node/verifier/history/segmentlog` | 12 | 0 | all: 0 |
+| `ops/deploy` | 1 | 0 | all: 0 |
+| `ops/founding` | 3 | 0 | all: 0 |
+| `ops/govern` | 7 | 0 | all: 2 |
+| `ops/health` | 7 | 0 | all: 0 |
+| `ops/leave` | 4 | 0 | all: 0 |
+| `sys/net/budget` | 1 | 0 | all: 0 |
+| `sys/net/serve` | 20 | 16 | 4 tests: 0 |
+| `user/disputetext` | 1 | 0 | all: 0 |
+| `user/outfile` | 4 | 0 | all: 0 |
+| `user/payrun` | 12 | 0 | all: 0 |
+| `user/sheet` | 4 | 0 | all: 0 |
+| `user/statement` | 1 | 0 | all: 0 |
+| `promises` | 4 | 0 | all: 0 |
