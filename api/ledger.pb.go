@@ -307,7 +307,9 @@ type LedgerGetStatusResponse struct {
 	// The signatures on block `height`, as a tendermint.types.Commit.
 	Commit []byte `protobuf:"bytes,12,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The hash of the ledger's state after block `height`.
-	StateHash     []byte `protobuf:"bytes,13,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	StateHash []byte `protobuf:"bytes,13,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// True if it is to keep every block, and still lacks some below `oldest_height`.
+	Gap           bool `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +433,13 @@ func (x *LedgerGetStatusResponse) GetStateHash() []byte {
 		return x.StateHash
 	}
 	return nil
+}
+
+func (x *LedgerGetStatusResponse) GetGap() bool {
+	if x != nil {
+		return x.Gap
+	}
+	return false
 }
 
 type LedgerGetAccountRequest struct {
@@ -1485,7 +1494,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"\x18\n" +
-	"\x16LedgerGetStatusRequest\"\xaa\x03\n" +
+	"\x16LedgerGetStatusRequest\"\xbc\x03\n" +
 	"\x17LedgerGetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\fR\tvalidator\x12:\n" +
@@ -1502,7 +1511,8 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x06voting\x18\v \x01(\bR\x06voting\x12\x16\n" +
 	"\x06commit\x18\f \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
-	"state_hash\x18\r \x01(\fR\tstateHash\"3\n" +
+	"state_hash\x18\r \x01(\fR\tstateHash\x12\x10\n" +
+	"\x03gap\x18\x0e \x01(\bR\x03gap\"3\n" +
 	"\x17LedgerGetAccountRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xa5\x01\n" +
 	"\x18LedgerGetAccountResponse\x12\x16\n" +

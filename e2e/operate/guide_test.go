@@ -59,14 +59,38 @@ func TestARestoreFromBeforeTwoRotationsPostsAgain(t *testing.T) {
 	s.pay().finish()
 }
 
+// backUpBlocks follows the guide on a node that has these files under data/blocks.
+func (s *site) backUpBlocks(files string) (output string, _ error) {
+	s.shell("rm -rf machines; mkdir -p machines/ledger0/data/blocks; cd machines/ledger0/data/blocks; "+
+		"mkdir -p 0 chunks/0; touch ../checkpoint chunks/0/1 %s", files)
+	return s.follow("Back up", onThisMachine)
+}
+
+func TestABackupThatLacksBlocksKeepsTheLastOne(t *testing.T) {
+	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
+	_, err := s.backUpBlocks("0/2 0/3")
+	require.Error(t, err, "even a first backup needs block 1")
+	_, err = s.backUpBlocks("0/1 0/2 0/3")
+	require.NoError(t, err)
+	for name, files := range map[string]string{"pruned": "0/4 0/5 0/6 0/7", "a gap": "0/1 0/2 0/3 0/10", "behind": "0/1 0/2", "empty": ""} {
+		s.shell("cp ledger.tar good.tar")
+		output, err := s.backUpBlocks(files)
+		require.Error(t, err, name)
+		require.Contains(t, output, "lacks blocks", name)
+		s.shell("cmp ledger.tar good.tar")
+	}
+	_, err = s.backUpBlocks("$(seq -f 0/%g 12)")
+	require.NoError(t, err)
+	s.shell("tar -tf ledger.tar | grep blocks/0/12")
+}
+
 func TestAFailedBackupKeepsTheLastOne(t *testing.T) {
 	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
-	s.shell("mkdir -p machines/ledger0/data/blocks; cd machines/ledger0/data; touch checkpoint blocks/1")
-	_, err := s.follow("Back up", onThisMachine)
+	_, err := s.backUpBlocks("0/1")
 	require.NoError(t, err)
 	good, err := os.ReadFile(filepath.Join(s.dir, "ledger.tar"))
 	require.NoError(t, err)
-	require.Contains(t, string(good), "blocks/1")
+	require.Contains(t, string(good), "blocks/0/1")
 
 	_, _ = s.follow("Back up", "\non() { case $2 in *'tar -C'*) echo half; return 255;; esac; }\n") // the link breaks
 	kept, err := os.ReadFile(filepath.Join(s.dir, "ledger.tar"))

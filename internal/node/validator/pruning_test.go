@@ -73,6 +73,8 @@ func TestANodeThatKeepsEveryBlockKeepsThemThroughAnOutageAndFetchesTheRest(t *te
 	w.Restart(0)
 	w.agree(0)
 	require.Greater(t, w.status(0).GetOldestHeight(), missed.Height, "the gap must show")
+	require.True(t, w.status(0).GetGap())
+	require.False(t, w.status(2).GetGap(), "it prunes on purpose")
 	leapt := w.checkpointHeight(0)
 	w.asBlocksPass(0, "two more checkpoints", func() bool { return w.checkpointHeight(0) >= leapt+200 })
 	code, _ := w.get(0, fmt.Sprint("/v1/blocks/", early.Height))
@@ -81,6 +83,7 @@ func TestANodeThatKeepsEveryBlockKeepsThemThroughAnOutageAndFetchesTheRest(t *te
 
 	w.Restart(1)
 	w.eventually("the gap is filled", func() bool { return w.status(0).GetOldestHeight() == 1 })
+	require.False(t, w.status(0).GetGap())
 	w.serves(missed, 0)
 	w.up, w.state = w.Client(0), must(ledger.New(w.Genesis))
 	w.agree(0) // by a replay from genesis, of its blocks alone

@@ -21,6 +21,7 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		ValidatorsHeard: uint32(standing.Heard), Quorum: uint32(n.genesis.Quorum()),
 		Voting: standing.Voting,
 	}
+	s.Gap = n.store.keepsAll && s.OldestHeight > 1
 	switch {
 	case tip > p.Height+1: // one block behind is where every node is for a moment
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_BEHIND

@@ -103,6 +103,7 @@ func (s Survey) Diagnose() Report {
 			}
 		}
 	}
+	r.Warnings = append(r.Warnings, s.gaps()...)
 	switch {
 	case len(r.Stuck) > 0:
 		r.Condition = Stuck
@@ -115,7 +116,27 @@ func (s Survey) Diagnose() Report {
 }
 
 // degrades reports whether a warning is more than advice, which no wait would end.
-func degrades(warning string) bool { return !strings.Contains(warning, challenger.NoSpareBond) }
+func degrades(warning string) bool {
+	return !strings.Contains(warning, challenger.NoSpareBond) && !strings.HasSuffix(warning, lastingGap)
+}
+
+const lastingGap = "no node that is up offers them; keep every backup and old disk"
+
+// gaps names the ledger nodes that are to keep every block, and lack some.
+func (s Survey) gaps() (warnings []string) {
+	for _, a := range s.Nodes {
+		if down(a) || !a.Ledger.GetGap() {
+			continue
+		}
+		outlook := lastingGap
+		holders := s.names(deploy.Ledger, func(peer *Answer) bool { return !down(peer) && peer.Ledger.OldestHeight < a.Ledger.OldestHeight })
+		if len(holders) > 0 {
+			outlook = "it is fetching them from " + strings.Join(holders, ", ")
+		}
+		warnings = append(warnings, fmt.Sprintf("%s: it lacks blocks before %d, so it cannot be backed up: %s", a.Name, a.Ledger.OldestHeight, outlook))
+	}
+	return warnings
+}
 
 // waiting returns why a node that answered is not doing its job, if it is not.
 func (a *Answer) waiting() string {

@@ -51,6 +51,8 @@ func boundUpTo(last, absent string) func(*Answer) {
 	}
 }
 
+func hasAGap(a *Answer) { a.Ledger.OldestHeight, a.Ledger.Gap = 7, true }
+
 func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 	for _, tc := range []struct {
 		name     string
@@ -86,6 +88,9 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		{"a block that every holder has lost", 0, 5, boundUpTo("ledger2", ""), Stuck, "lost by ledger0, ledger1, ledger2, and a reader may have it"},
 		{"one that an absent validator may hold", 0, 5, boundUpTo("ledger0", "ledger4"), Stuck, "without them. Start ledger4, with the same disk"},
 		{"one that too few are bound to", 0, 5, boundUpTo("ledger0", ""), Stuck, "look for a slow disk"},
+		{"a ledger node that prunes", 0, 1, func(a *Answer) { a.Ledger.OldestHeight = 7 }, Healthy, ""},
+		{"one with a gap that its peers can fill", 0, 1, hasAGap, Degraded, "ledger0: it lacks blocks before 7"},
+		{"a gap that no wait would close", 0, 5, hasAGap, Healthy, "keep every backup"},
 		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
 		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
 		{"two sequencers lack the posting key", sequencer0, verifier0 - 1, lacksKey, Degraded, "sequencer1: cannot post"},
