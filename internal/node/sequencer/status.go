@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ func (n *node) problems() (problems []string, ready bool) {
 		note("a write to the disk has taken %v so far", stall.Round(time.Second))
 	}
 	switch ran, tip := n.view.Ran(), n.ledger.Tip(); {
+	case n.view.Lost() != nil:
+		note("%v", n.view.Lost())
 	case n.view.Stuck() != nil:
 		note("cannot follow the ledger: %v", n.view.Stuck())
 	case ran == nil:
@@ -93,7 +96,7 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 	if r := s.member.Raft(); r != nil {
 		status.Role, status.Term = strings.ToLower(r.State().String()), r.CurrentTerm()
 	}
-	if ran := s.view.Ran(); ran != nil {
+	if ran := cmp.Or(s.view.Ran(), s.view.Head()); ran != nil { // a checkpoint shows before it is proved
 		status.LedgerHeight = ran.Height
 		s.view.Read(func(posted exchange.View) { status.Keys, status.RulesEdition = posted.KeyCount(), posted.Edition() })
 	}

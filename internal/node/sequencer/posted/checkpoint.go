@@ -61,7 +61,7 @@ func (v *View) restore(r *bufio.Reader) (*ledger.State, error) {
 	}
 	cells, err := state.ReadSnapshot(r)
 	if err == nil {
-		v.install(headOf(base, taken), cells)
+		v.install(headOf(base, taken), nil, cells)
 	}
 	return base, err
 }

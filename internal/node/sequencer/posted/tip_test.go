@@ -9,14 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
 // oldBlocks is a ledger of which block 5 has been fetched, and whose nodes answer as the test says.
 type oldBlocks struct {
-	follow.Data
+	Ledger
 	answers chan ledgerclient.NodeStatus
 	ended   <-chan struct{}
 }

@@ -11,6 +11,8 @@ package posted
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -98,6 +100,7 @@ type Ledger interface {
 	follow.Data
 	Tip() ledgerclient.Tip
 	Statuses(context.Context) []ledgerclient.NodeStatus
+	FreshHeight(context.Context) (ledgerclient.Fresh, error)
 }
 
 // Options is what a view is made of.
@@ -134,7 +137,7 @@ type View struct {
 
 	tipUnknown atomic.Bool // see [View.learnTip]
 
-	stuck atomic.Pointer[error]
+	stuck, lost atomic.Pointer[error]
 
 	doubt   doubt
 	running sync.WaitGroup // a block's frames
@@ -159,7 +162,8 @@ func New(options Options) *View {
 // Head returns the newest block's head, or nil while the state is being loaded.
 func (v *View) Head() *Head { return v.head.Load() }
 
-// Ran returns the head of the last block whose frames have been run, or nil.
+// Ran returns the head of the last block whose frames have been run, or nil. A checkpoint does not
+// count until the next block has proved it, since it may be of blocks that the ledger has lost.
 func (v *View) Ran() *Head { return v.ran.Load() }
 
 // Recent returns the last blocks that were run, in order.
@@ -182,7 +186,7 @@ func (v *View) Synced() bool {
 	return true
 }
 
-// Read passes read the state after some frame of block Ran or the next. Ran must not be nil.
+// Read passes read the state after some frame of block Ran or the next. Head must not be nil.
 func (v *View) Read(read func(exchange.View)) {
 	v.cells.RLock()
 	defer v.cells.RUnlock()
@@ -213,13 +217,19 @@ func (v *View) Run(ctx context.Context) error {
 	defer cancel()
 	v.tipUnknown.Store(true)
 	asking.Go(func() { v.learnTip(ctx) })
-	return follow.Run(ctx, follow.Config{
+	asking.Go(func() { v.watchForLoss(ctx) })
+	err := follow.Run(ctx, follow.Config{
 		Genesis: v.Genesis, Data: v.Ledger, Sources: v.Sources, Machine: v, Saves: v.Saves, Log: v.Log,
 		Stuck: func(why error) error {
 			v.stuck.Store(&why)
 			return nil
 		},
 	})
+	if errors.Is(err, ledgerclient.ErrStateMismatch) {
+		return fmt.Errorf("%w; either this node's release differs from the validators', or the ledger is not the one that it followed. "+
+			"If that was restored from a backup, rename data/ and start again", err)
+	}
+	return err
 }
 
 // Wait returns once the last block has been run, and any checkpoint written.
@@ -237,20 +247,20 @@ func (v *View) Adopt(_ context.Context, start follow.Start) error {
 	if head.Chunk.Number > 0 { // the log may not have heard that this one was posted
 		head.Taken = []Taken{{head.Chunk, head.Height}}
 	}
-	v.install(head, start.Cells)
+	v.install(head, head, start.Cells)
 	v.due = start.Batch > 0
 	v.saveIfDue(start.Ledger)()
 	return nil
 }
 
-func (v *View) install(head *Head, cells *state.Store) {
+func (v *View) install(head, ran *Head, cells *state.Store) {
 	runner := NewRunner(cells)
 	v.cells.Lock()
 	v.runner = runner
 	v.cells.Unlock()
 	v.oldKeys.Store(exchange.NewView(cells).UsableKeys())
 	v.head.Store(head)
-	v.ran.Store(head)
+	v.ran.Store(ran)
 	v.synced.Store(false)
 	v.stuck.Store(nil)
 	v.Advanced.Notify()
@@ -260,6 +270,7 @@ func (v *View) install(head *Head, cells *state.Store) {
 // Execute implements [follow.Machine]. It returns while the block's frames are
 // being run, so the next head, and the marks that follow from it, need not wait for them.
 func (v *View) Execute(ctx context.Context, block *follow.Block) error {
+	v.ran.CompareAndSwap(nil, v.Head())
 	effects, head := block.Effects, nextHead(v.Head(), block)
 	v.head.Store(head)
 	v.stuck.Store(nil)

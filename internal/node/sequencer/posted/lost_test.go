@@ -1,0 +1,85 @@
+package posted
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+)
+
+// restored is a ledger that stands at its tip. Its roll calls wait for the test, and the next block is of another history.
+type restored struct {
+	tipAt
+	rollCalls chan ledgerclient.Fresh
+	blocks    chan ledgerclient.Block
+}
+
+func (restored) Statuses(context.Context) []ledgerclient.NodeStatus {
+	return []ledgerclient.NodeStatus{{Status: &api.LedgerGetStatusResponse{Voting: true}}}
+}
+
+func (l restored) FreshHeight(ctx context.Context) (ledgerclient.Fresh, error) {
+	select {
+	case fresh := <-l.rollCalls:
+		return fresh, nil
+	case <-ctx.Done():
+		return ledgerclient.Fresh{}, ctx.Err()
+	}
+}
+
+func (l restored) Follow(ctx context.Context, _ uint64, use func(ledgerclient.Block) error) error {
+	select {
+	case block := <-l.blocks:
+		return use(block)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func TestACheckpointOfBlocksThatTheLedgerHasLostIsNotUsed(t *testing.T) {
+	const tip, saved = 5, 9
+	g, stop := validatortest.Genesis(validatortest.Keys(1)), func(err error) { t.Error(err) }
+	up := restored{tipAt: tipAt{height: tip}, rollCalls: make(chan ledgerclient.Fresh), blocks: make(chan ledgerclient.Block)}
+	options := Options{Genesis: g, Ledger: up, Replica: backlog.NewReplica(stop),
+		Path: filepath.Join(t.TempDir(), "checkpoint"), Stop: stop, Log: slog.New(slog.DiscardHandler)}
+	base, err := ledger.New(g)
+	for err == nil && base.Height() < saved {
+		_, err = base.Apply(nil)
+	}
+	require.NoError(t, err)
+	earlier := New(options)
+	require.NoError(t, earlier.Adopt(t.Context(), follow.Start{Ledger: base, Cells: state.New(), Batch: 1}))
+	earlier.Wait()
+
+	v := New(options)
+	_, err = v.Resume(t.Context())
+	require.NoError(t, err)
+	require.False(t, v.Synced())
+	require.Nil(t, v.Ran(), "keys and sequence numbers would be read from it")
+
+	stopped := make(chan error, 1)
+	go func() { stopped <- v.Run(t.Context()) }()
+	answer := func(fresh ledgerclient.Fresh) { // the second is taken once the first has been judged
+		up.rollCalls <- fresh
+		up.rollCalls <- fresh
+	}
+	answer(ledgerclient.Fresh{Height: tip})
+	require.NoError(t, v.Lost(), "too few validators have answered")
+	answer(ledgerclient.Fresh{Height: tip, Proven: true})
+	require.ErrorContains(t, v.Lost(), "checkpoint is of block 9")
+
+	up.blocks <- ledgerclient.Block{Height: saved + 1}
+	err = <-stopped
+	require.ErrorIs(t, err, ledgerclient.ErrStateMismatch)
+	require.ErrorContains(t, err, "rename data/")
+}
