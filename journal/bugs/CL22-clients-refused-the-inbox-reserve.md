@@ -12,3 +12,6 @@ Status: fixed
 **Test.** `client.TestABacklogStopsInboxItemsOnlyOnceTheReserveIsUsed`, `leave.TestEveryPauseClosesTheInbox` and `ledger.TestTheInboxOutlastsTheChunksInABacklogButNotForEver`.
 
 **Cost.** One more field in an answer.
+
+Second reading: on a real chain that was loaded until it took no chunk, `deposit`, `withdraw --force` and `leave` all worked, and `status` and the sequencers named the backlog. The reserve was not used up.
+The changed case in `TestEveryPauseClosesTheInbox` is as strict as before.

@@ -23,3 +23,7 @@ Done at every validator, that runs out its clock. The test needs 120 such keys f
 **Not shown.** That a defender keeps its clock against a flood with machines of its own, which renews its calls or connections faster than the defender's requests finish.
 
 Second reading: read, and its test passes. No flood was run against a real challenger. Its wait for the next block is a long call, so a flood that renews its calls faster than blocks come would have that connection closed first.
+
+Since run against a real challenger and 200 liars, with one validator, a room of 32 MiB and 1 s blocks, all on two cores. 550 stakers kept two calls each waiting, and renewed them every 200 to 600 ms.
+The challenger's connection was closed again and again: it used at least 19 to 56, against one with no flood. It beat every liar in three runs, and a fourth was ended unfinished after 113 blocks.
+In the two runs that measured it, no move waited more than 10 blocks, and its clock was never seen below 145, from 159.

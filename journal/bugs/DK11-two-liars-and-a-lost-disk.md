@@ -26,3 +26,6 @@ One liar does the same to a devnet of four. The rule was tried there, and one cu
 
 Second reading: on seven real nodes with two away, an empty disk waited in both tries. But a copy that was 12 to 55 blocks old voted in five tries of seven, and in all three with 50 ms on its links.
 A peer's last commit need hold only five votes, so a copy of any age can go unnoticed. No liar was run.
+
+Second reading of the look at blocks: on seven real nodes with two away, and 60 ms on the restored node's links, a copy that was 12 to 40 blocks old waited in all three tries. So did an empty disk.
+The ledger went on each time that a sixth came back. No liar was run, nor a start from a checkpoint.

@@ -10,3 +10,6 @@ Status: fixed
 **Test.** `ledgerclient.TestALiarsStatedLengthIsNotAllocatedHoweverItIsListed`.
 
 **Cost.** A download of over 16 MiB is copied as it grows, and briefly takes up to twice its size. A liar that is listed under two names still counts twice.
+
+Second reading: with five real nodes, and a mock in front of one that stated 2^60 bytes, `quayside decree caps` succeeded in 12 runs of 12 with the liar listed twice, and in 12 with it listed once.
+No large checkpoint was fetched from a real node.

@@ -16,3 +16,7 @@ any one of their disks, or else giving the block up once no reader has it. A rea
 `comet.TestTheLedgerGoesOnByItselfAfterABlockThatEveryHolderHasLost` is expected to fail.
 
 **Not taken.** Dropping the lock after some rounds, or once every validator says that it lacks the block. Both fork in the second case. Undoing LE1 brings back a fork that takes fewer faults than this halt.
+
+Second reading: five real nodes halted in both tries, and `status` named the right three. With one of their disks back, the same block was decided 31 s later. With `consensus/` renamed on all, another came in 1 s. No reader was run.
+The argument holds for its case, but not for every such halt. In the engine's test cluster, a liar showed its prevote to one validator, which precommitted and lost its disk. While the liar kept silent no block came in 11 rounds; with that disk kept, one did.
+The other three had precommitted to no block, so nobody could hold a commit. A rule could release a lock once 3 of 5, or 5 of 7, have precommitted otherwise in its round and in each before. It is untried.
