@@ -8,14 +8,14 @@ import (
 )
 
 func playBacklog(r *Run) {
-	const perBlock, inboxItems, limitBlocks = 100, 4, 360
-	const signatures = perBlock + 2*inboxItems
+	const perBlock, inboxItems, limitBlocks = 504, 4, 360
+	const signatures = perBlock + 2*inboxItems // the least that genesis allows
 	founding := quick
 	founding.Flags = []string{"--set", fmt.Sprint("limits.inbox_items=", inboxItems), "--set", fmt.Sprint("limits.block_signatures=", signatures)}
 	r.begin(founding)
 	each(r.verifiers(), (*Node).kill)
 	r.observe()
-	load := traffic(1.5 * perBlock / founding.BlockTime.Seconds())
+	load := traffic(1.2 * perBlock / founding.BlockTime.Seconds())
 	load.Waits = false
 	r.send(load, modest)
 	var stopped LedgerAnswer

@@ -54,13 +54,13 @@ func (r *Run) sweepPastExpiredCancel() {
 	sent := r.handIn(request...)
 	r.within(50, func() bool { return r.ledger("GetCursors", "").Height > last })
 	r.heal()
-	if cancel, sweep := r.shown(sent[0]).Operations[0], r.shown(sent[1]).Operations[0]; cancel.Outcome != "expired" || sweep.Outcome != "cut_short" {
-		abort("no trade ran out of work: the cancel answered %s, and the order %s", cancel.Outcome, sweep.Outcome)
-	}
 	for _, a := range sent[2:] {
 		ops := r.shown(a).Operations
 		starved := slices.ContainsFunc(ops, func(op Op) bool { return op.Outcome == "out_of_work" })
-		r.check("WORK-1", "a transfer, a withdrawal and a cancel run behind a trade that was cut short", !starved, lazy{ops})
+		r.check("WORK-1", "a transfer, a withdrawal and a cancel run behind a trade that needs more work than was foreseen", !starved, lazy{ops})
+	}
+	if cancel, sweep := r.shown(sent[0]).Operations[0], r.shown(sent[1]).Operations[0]; cancel.Outcome != "expired" || sweep.Outcome != "cut_short" {
+		abort("no trade ran out of work: the cancel answered %s, and the order %s", cancel.Outcome, sweep.Outcome)
 	}
 }
 

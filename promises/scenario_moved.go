@@ -88,6 +88,9 @@ func (r *Run) enact(action string) {
 		abort("the chain did not switch")
 	}
 	r.rejoined("NODE-1", "the pause of the decree "+action, r.Nodes...)
+	if action == "game" {
+		r.rankedUntil = pause
+	}
 	r.chain, r.bound = r.terms()
 	r.rec.add(Event{Switch: &Switch{Paused: pause, Chain: r.chain, DisputeBlocks: r.bound}})
 }
