@@ -15,7 +15,7 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 494f8eb | [213089180](494f8eb-213089180.txt) | **all 26, and each finished** | 5 min | ROOT-7 and so BRIEF-2, NODE-8; 80 held and 18 are by hand |
 | b570798 | [101034750](b570798-101034750.txt) | **all 26, and each finished** | 5 min | ROOT-7 and so BRIEF-2, READ-4, WATCH-1, NODE-8; 77 held, 18 are by hand, and GATE-1 was not exercised |
 | 18e34f1 | 916453248; **its record was lost** | all, on too few cores; `window-again` did not finish | | ROOT-7 and so BRIEF-2, NODE-8, NODE-1; in new scenarios POST-4, and the move to the open game |
-| 0cd8847 | [727265425](0cd8847-727265425.txt) | **all 37, and each finished,** `backlog` at its second try | 35 min | ROOT-7 and so BRIEF-2; POST-4 and so BRIEF-4 and GATE-1; STAKE-1, by the checker's mistake; 83 held and 14 are by hand |
+| 0cd8847 | [727265425](0cd8847-727265425.txt) | **all 37, and each finished,** `backlog` at its second try | 37 min | ROOT-7 and so BRIEF-2; POST-4 and so BRIEF-4 and GATE-1; STAKE-1, by the checker's mistake; 83 held and 14 are by hand |
 | 801c493 | [727265425](801c493-727265425.txt) | `moved`, `pay`, `restored-ledger`, `leave`, `history`, `commands`, `full-keys`, and `expiring` twice | 6 min | none |
 | 801c493 | [916453248](801c493-916453248.txt) | `faults`, `outages` | 6 min | none |
 | 18e34f1 | [727265425](18e34f1-727265425.txt) | `expiring` twice, as a control; neither finished | 16 s | WORK-1 |
