@@ -23,6 +23,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
+| [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | partly fixed |
 | [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
@@ -171,6 +172,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP10](OP10-late-cancel-reported-success.md) | a cancel that came after its upgrade reported success | fixed |
 | [OP11](OP11-old-image-after-upgrade.md) | `GetChain` named the old guest image after an upgrade | fixed |
 | [OP20](OP20-a-checkpoint-of-the-switch.md) | a node that met the rules' switch on b792e2f might never start again | fixed |
+| [OP21](OP21-a-backup-with-a-gap-replaced-the-good-one.md) | a backup with a gap replaced the only good one | fixed |
+| [OP22](OP22-a-sequencer-answered-from-blocks-that-the-ledger-had-lost.md) | a sequencer answered from blocks that the ledger had lost | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | not a bug |
@@ -187,6 +190,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SE10](SE10-dropped-log-beside-a-dead-peer.md) | a sequencer that dropped its log waited for a dead peer | fixed |
 | [SE11](SE11-refused-for-a-number-accepted-elsewhere.md) | a node went on refusing a key whose refused number another node had accepted | fixed |
 | [SE12](SE12-forgeries-count-as-backlog.md) | bad signatures that waited for their check got everybody refused | fixed |
+| [SE20](SE20-a-gap-in-the-provisional-feed.md) | a follower's provisional feed skipped a transaction, with no reset | fixed |
 | [SQ1](SQ1-lost-answer-after-a-snapshot.md) | one lost answer after a snapshot wedged a follower | fixed |
 | [SQ2](SQ2-disk-from-before-a-wipe.md) | one sequencer's disk from before a wipe overwrote the others' log | fixed |
 | [SQ4](SQ4-replays-use-up-a-share.md) | a stranger with no key had a chosen user refused under overload | fixed |
