@@ -24,6 +24,7 @@ import (
 	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/user/amount"
 	"github.com/tidewell/quayside/internal/user/devkeys"
 )
 
@@ -109,12 +110,14 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 		if err := m.checkNeeded(at); err != nil {
 			return false, err
 		}
-		if m.Action == Amend { // the verifiers' money may have moved since the draft
-			state, err := l.State(ctx)
-			if err == nil {
-				err = l.CheckStakeable(ctx, state, m.Order)
+		var before *ledger.State
+		if m.Action == Amend || m.Action == CancelAmendment {
+			if before, err = l.State(ctx); err != nil {
+				return false, err
 			}
-			if err != nil {
+		}
+		if m.Action == Amend { // the verifiers' money may have moved since the draft
+			if err := l.CheckStakeable(ctx, before, m.Order); err != nil {
 				return false, err
 			}
 		}
@@ -123,11 +126,38 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 		if err != nil {
 			return false, err
 		}
+		if m.Action == CancelAmendment {
+			if took, err := l.tookCancel(ctx, before, m.Serial); took || err != nil {
+				return took, err
+			}
+		}
 	}
 	if took, err := l.inForce(ctx, m.Order, at); took || err != nil {
 		return sent, err
 	}
 	return false, errors.New("the ledger does not show the decree's effect: it came too late, or has lapsed since another came first; see `quayside status`, and draft it again")
+}
+
+// tookCancel follows the ledger from state to the decree of that serial, which must have come, and reports whether
+// it cancelled an amendment. A later state may be the same after a cancel as after the switch.
+func (l Ledger) tookCancel(ctx context.Context, state *ledger.State, serial uint64) (took bool, _ error) {
+	if state.Decrees() > serial {
+		return false, nil
+	}
+	reached := errors.New("reached")
+	err := l.Client.FollowState(ctx, state, func(_ ledgerclient.Block, e *ledger.Effects) error {
+		for _, tx := range e.Txs {
+			if d, ok := tx.Body.(*ledger.Decree); ok && d.Serial == serial {
+				took = d.Action == ledger.CancelAmendment
+				return reached
+			}
+		}
+		return nil
+	})
+	if !errors.Is(err, reached) {
+		return false, fmt.Errorf("it may have taken effect, and is safe to send again: %w", err)
+	}
+	return took, nil
 }
 
 // checkNeeded refuses an order that would change nothing.
@@ -162,6 +192,10 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 	}
 	scheduled, pending := state.Amendment()
 	switched := state.Height() >= o.Height && state.Terms() == o.Terms
+	if back := o.Return; back.Amount > 0 && !pending && switched { // the terms may never have been others
+		return false, fmt.Errorf("a decree of this number has been enacted, and the ledger does not record whether it was this one, or the money was returned: "+
+			"%s has %s in reserve now", back.Address.Checksummed(), amount.Of(l.Genesis.Assets).Format(genesis.BondAsset, state.ReserveOf(back.Address)))
+	}
 	stake, found := state.Game().Stake(o.Stake)
 	switch o.Action {
 	case Amend:

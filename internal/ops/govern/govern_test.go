@@ -31,10 +31,13 @@ type chain struct {
 }
 
 // start runs a chain with a short window, under an edition of the rules.
-func start(t *testing.T, edition int) chain {
+func start(t *testing.T, edition int, changes ...func(*genesis.Genesis)) chain {
 	g := validatortest.Genesis(validators)
 	g.Image = machine.Editions()[edition].Hash()
 	g.Game.Window, g.Limits.InboxBlocks = 40, 4
+	for _, change := range changes {
+		change(g)
+	}
 	up, err := ledgerclient.New(g, validatortest.Start(t, g, validators, validatortest.Opening).Addresses)
 	require.NoError(t, err)
 	t.Cleanup(up.Close)

@@ -41,7 +41,7 @@ var actions = map[Action]ledger.Action{
 
 var errSameKey = errors.New("that is the posting key already, so nothing would change; make another with `quayside key new`")
 
-// Order is what a motion's votes are for. One to cancel has the Height, and the Image or Terms, of what it cancels.
+// Order is what a motion's votes are for. One to cancel has the Height, and the Image or the Terms and Return, of what it cancels.
 type Order struct {
 	Chain    string          `json:"chain_id"`
 	Serial   uint64          `json:"serial"`
@@ -134,6 +134,9 @@ func Draft(state *ledger.State, o Order) (*Motion, error) {
 		o.Image, o.Height = upgrade.Image, upgrade.Height
 	case o.Action == CancelAmendment:
 		o.Terms, o.Height = amendment.Terms, amendment.Height
+		if len(amendment.Returns) > 0 {
+			o.Return = amendment.Returns[0]
+		}
 	case o.Action == Forgive || o.Action == Bar:
 		if err := state.Game().CheckDebtor(o.Stake, o.Action == Bar); err != nil {
 			return nil, err

@@ -1,0 +1,70 @@
+package govern_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/ops/govern"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// startWithReserve returns a chain, and an order that returns its reserve and leaves the terms as they are.
+func startWithReserve(t *testing.T) (chain, govern.Order) {
+	o := govern.Order{Action: govern.Amend, Return: genesis.Reserve{Address: address("rich"), Amount: 1000}}
+	c := start(t, 1, func(g *genesis.Genesis) {
+		g.Limits.ChunkBytes = 0 // so that a chunk is one transaction
+		state, err := ledger.New(g)
+		require.NoError(t, err)
+		o.Terms, err = govern.OpenTerms(state, o.Return.Amount, func(*genesis.Genesis) error { return nil })
+		require.NoError(t, err)
+		*g = *g.Under(o.Terms)
+		g.Reserves = []genesis.Reserve{o.Return}
+	})
+	return c, o
+}
+
+func (c chain) until(done func(*ledger.State) bool) {
+	for {
+		state, err := c.State(c.ctx)
+		require.NoError(c.t, err)
+		if done(state) {
+			return
+		}
+		require.True(c.t, clock.Sleep(c.ctx, c.Genesis.BlockTime()))
+	}
+}
+
+func TestALapsedReturnOfAReserveIsNotCalledInForce(t *testing.T) {
+	t.Parallel()
+	c, order := startWithReserve(t)
+	lapsed := c.voted(order)
+	c.enact(c.voted(operator("next")))
+	c.until(func(s *ledger.State) bool { return s.Height() > lapsed.Height })
+	c.refuses(lapsed, "has 10.00 USD in reserve")
+}
+
+func TestAReturnThatIsCancelledInItsPauseIsCalledCancelled(t *testing.T) {
+	t.Parallel()
+	c, order := startWithReserve(t)
+	data := frame.Header{Length: 100, Signatures: 1, Work: 1}.Append(nil)
+	chunk := ledger.Sign(validatortest.Key("operator"), c.Genesis.ID(), &ledger.Chunk{Number: 1, Frames: [][]byte{append(data, make([]byte, 100)...)}})
+	c.until(func(s *ledger.State) bool { // nobody backs its batch, so the pause does not end
+		_ = c.Client.Submit(c.ctx, chunk) // only a block is an answer
+		return s.Sealed() > 0
+	})
+	m := c.voted(order)
+	c.enact(m)
+	c.until(func(s *ledger.State) bool { return s.Height() > m.Height })
+
+	cancel := c.voted(govern.Order{Action: govern.CancelAmendment})
+	sent, err := c.Enact(c.ctx, cancel)
+	require.NoError(t, err)
+	require.True(t, sent)
+	c.refuses(cancel, "has 10.00 USD in reserve")
+	c.refuses(m, "has 10.00 USD in reserve")
+}

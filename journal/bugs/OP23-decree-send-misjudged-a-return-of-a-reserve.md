@@ -1,0 +1,15 @@
+# OP23: `decree send` misjudged a decree that only returns a reserve
+
+Status: fixed
+
+**How it showed.** Found by a tester of the operator's tools. Such a draft had lapsed, and was called "in force already", with exit code 0, though nothing was returned.
+A cancel of one, sent in its pause, worked and was called "too late".
+
+**Cause.** The command took an amendment to have switched if its block had passed and its terms were in force. That is always so when the terms do not change.
+
+**Fix.** A cancel that the command has just sent is looked up in the blocks. The ledger's state does not say which decree had a number, so where a return
+cannot be judged, the command says so, gives the reserve, and exits with 1. The reserve cannot decide it: its owner may add to it, and a later decree may return it.
+
+**Test.** `govern.TestALapsedReturnOfAReserveIsNotCalledInForce` and `govern.TestAReturnThatIsCancelledInItsPauseIsCalledCancelled`.
+
+**Cost.** Sending a return again after its switch exits with 1, even if it did take effect. The draft of a cancel names the return, which the votes do not cover.
