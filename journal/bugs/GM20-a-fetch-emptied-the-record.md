@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `audit.TestFetchingFromAPrunedLedgerKeepsTheRecordsBlocks`.
 
 **Cost.** Room for both files while it runs.
+
+Second reading: `audit --fetch` took a devnet's blocks, and was run again once every ledger node had pruned them. It failed with that cause, left the file of blocks the same byte for byte, and left no other file.
+The fix was not undone.

@@ -19,3 +19,7 @@ A follower, and a ledger node that is catching up, name the missing image and no
 **Test.** `ledger.TestAStateThatTheFirstReleasesSavedAtTheSwitchIsMended` and `follow.TestNothingIsSavedAtASwitchToAnImageThatThisBuildLacks`.
 
 **Cost.** None. b792e2f's own advice to delete `data/` cannot be changed, so the guide contradicts it.
+
+Second reading: on devnets founded by b792e2f, with each node a process. The first case passed twice, with the switch on a ledger node's checkpoint and on a verifier's.
+So did three runs in which all ten nodes were late, one of them under load: after the release and a kill of every node, all posted transactions were there, and a new verifier agreed from genesis.
+No run put the switch on a sequencer's checkpoint on purpose, and the stop at an image that this release lacks was only read.

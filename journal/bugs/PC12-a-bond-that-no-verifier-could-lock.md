@@ -10,3 +10,6 @@ Status: fixed
 - **Cost:** a change of the game needs one verifier that answers, and is funded before the draft, not just before the switch. The decree that only lets a ranked chain reserve money must be `--at 1000000000` or later: a nearer one, if forgotten, would be this bug. No release had `decree game`.
 - **Not covered:** money that leaves every verifier's key, or a `stake` that is lowered, after the decree is enacted. `unstaked` then shows, and `decree cancel --game` is the way back.
 - **Rejected:** a rule of the ledger. It cannot tell an honest stake from a liar's.
+
+Second reading: a devnet of b792e2f was moved as the guide says. The draft was refused one cent short and at block 999,999,999, and `decree send` with the one funded verifier down or its `stake` too low. With exactly one bond, that verifier then beat three liars.
+All three tests fail with the check switched off. The changed test of the move keeps every assertion, but the bound of a tenth is now on a draft that is not sent; the enacted bond is held to the money sent for that draft.

@@ -11,3 +11,6 @@ Status: fixed
 
 The other places that turn blocks into time were read. Timers, retries and expiry err on the safe side when the ledger is slow, and most messages say "about" or "at the soonest".
 `leave` gave the inbox's bound as a time, and now gives it in blocks; that wording has no test. The explorer's "in overtime for" is still blocks at the nominal rate.
+
+Second reading: on a devnet whose 20 ms blocks took 85 and 162 ms, a verifier was paused, stuttered and killed under 5,360 reads in two runs. No fresh answer had been four blocks behind for over 1.93 s.
+Left alone, it called none of 1,286 stale. The changed test has the same assertion as before. The fix was not undone.

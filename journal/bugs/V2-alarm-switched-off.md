@@ -28,3 +28,7 @@ A start from a snapshot that it has not seen decided costs one replay from block
 Second reading: the alarm also ended the defence ([DF11](DF11-alarm-ended-the-defence.md)), and missed stored stories ([DF12](DF12-stored-stories-said-final.md)).
 Reading found no false alarm from refunds, burned fees, a cleared outbox, quiet checkpoints, salvage, or the checkpoints of b792e2f.
 Homes that b792e2f wrote, with withdrawals and deposits under way, raised none through two restarts.
+
+Second reading: with each node a process, a watcher took a snapshot from b792e2f after a false root and two true ones. It said that they were on trust, and then raised the alarm.
+It also did after a kill before the check, with `replay/`, `history/` or `on-trust` lost. A history with no room was not tried.
+One case failed, in 2 runs of 2: a home on which b792e2f had itself seen those roots raised no alarm on this release, and `status` was healthy. Its whole history was taken to mean that the roots were checked.

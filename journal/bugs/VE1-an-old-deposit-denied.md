@@ -7,3 +7,6 @@ Status: fixed
 - **Fix:** `not_found` is only for an item that the ledger has not placed. Any other miss is `out_of_range`, and points to the account's statement.
 - **Test:** `released.TestADepositOfAnEarlierReleaseIsNotDenied`.
 - **Cost:** the number of a forced transaction also gets `out_of_range`, and 0 is refused. An old deposit is still found only by its transaction number or a statement.
+
+Second reading: a deposit was made on a devnet of b792e2f, and its verifiers were upgraded. They answered `out_of_range` for its number, and `not_found` for numbers not yet placed. A watcher that had always run this release found it.
+The fix was not undone.

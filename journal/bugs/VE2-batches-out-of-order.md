@@ -7,3 +7,6 @@ Status: fixed
 - **Fix:** lists are sorted by number.
 - **Test:** `verifier.TestBatchesAreListedInOrderAfterManyGaps`.
 - **Cost:** none. The latest disputed batches are still chosen by the order of storing, so the oldest on a full page can be a neighbour of the right one.
+
+Second reading: on a devnet with 51 batches, two of a verifier's five history files were removed. After the refill, 99 lists with different starts and limits were the same as another verifier's.
+The fix was not undone, so the run may not have met the bad order.

@@ -8,3 +8,6 @@ Status: fixed
 - **Fix:** it goes by the alerts that the verifiers raise, whose words are the same in b792e2f.
 - **Tests:** `health.TestAFalseFinalRootIsToldWhateverElseIsWrong` and `TestSafetyIsJudgedByTheWindowInForce`.
 - **Cost:** none.
+
+Second reading: on a devnet after a false final root, `status` named it with the ledger up, and again with all five ledger nodes stopped.
+A window that a decree had changed was not tried.

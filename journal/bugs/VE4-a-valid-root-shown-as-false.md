@@ -7,3 +7,6 @@ Status: fixed
 - **Fix:** they say that it comes after a false root.
 - **Test:** "a valid root after a false one is called neither false, unchecked nor final", in `web/test/holdup.test.ts`.
 - **Cost:** none.
+
+Second reading: in a browser, on a devnet with a false final root and two true ones after it, the overview, the list and both batches' pages said what the fix says.
+`quayside dispute show` had the same fault: of such a batch it said "A root that this verifier did not compute is final".

@@ -7,3 +7,6 @@ Status: fixed
 - **Fix:** such a node's refill waits only while it is behind, or a duel is on.
 - **Test:** `verifier.TestTheAlarmDoesNotEndTheRefill`.
 - **Cost:** none.
+
+Second reading: on a devnet after a false final root, a watcher that started from a snapshot raised the alarm during its refill, and still made its history whole, in 8 runs of 8. Six of them included a kill.
+The fix was not undone.

@@ -8,3 +8,6 @@ Status: fixed
 - **Test:** `serve.TestALongStreamIsNotChargedForWhatItOnceSent` and `serve.TestALongAnswerIsNotChargedForItsAcknowledgements`.
 - **Cost:** one or two more small reads for each request, and the budget's lock for each.
 - **Wrong guess:** that the messages' own bytes stayed charged. Those are freed when the next begins.
+
+Second reading: three streams to a sequencer's process sent 6,390 requests of 70 sizes, singly, in bursts and cut near their ends. Each was answered.
+Idle afterwards, they were charged 100 KB in all, and 238 KB on a build without the fix. Closing them freed it all.
