@@ -13,3 +13,6 @@ Status: partly fixed
 - **What is left:** with no journal, a respelling is a new reference if the first is hashed, not yet posted, or not on the statement that verifiers keep. The chain can be asked only about exact references. `TestAHashedReferenceInAnotherMixOfCapitalsIsNotPaidAgain` shows it, and is expected to fail.
 - **Rejected:** hashing the text in lower case, since ids that differ only in case would then pass for paid. Asking about every equal payment under a hash would stop all regular payments in most languages.
   Asking about every row when history is short would ask always, since a busy chain writes 250 GB of it a day.
+- **Second reading:** on real processes, a row that was retyped in place was asked about, hashed or 51,000 lines old, and so were rows in journals of release b792e2f. A short history stopped a row with no reference.
+  Two cases paid twice. One is a hashed or old reference that is retyped in an added row, while the paid row stays: the journal's gists count only for rows that are gone.
+  The other is `transfer --force`, while the same key's other spelling is accepted and not yet posted.

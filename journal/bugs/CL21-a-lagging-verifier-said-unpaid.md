@@ -10,3 +10,5 @@ Status: fixed
 - **Test:** `jobs.TestALaggingVerifierIsNotBelievedThatNothingWasPaid`. `TestTwoSpellingsThatAreSentAtOnceWithOneKeyFilePayOnce` covers `transfer`'s own key.
 - **Cost:** about two blocks for each such command. Referenced transfers with one key file take turns, of about three blocks each. They now need the ledger's nodes, and exit with 1 while it is halted.
 - **Second reading:** the tester's cases now pass. But two transfers a second apart both paid, since each let go of the key before it looked. It now keeps the key until its own is accepted.
+- **Second reading, of that:** eight transfers at once with one key file, four of them spellings of one reference, paid five times. With one verifier cut off, `tx` found each payment, and each retyping was refused.
+  With both cut off, `transfer` and `tx` exited with 1. A dead or paused ledger node did not delay them. `--force` does not wait for the key's accepted transactions: see CL20.

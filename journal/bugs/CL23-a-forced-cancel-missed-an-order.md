@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** one that pays nothing stands in only if it is the key's last.
 - **Test:** `cli.TestAForcedCancelIsSentAgainIfAnOrderWaitsBehindTheFirst`.
 - **Cost:** a second ledger fee in that case.
+- **Second reading:** with the sequencers down, `cancel-all` and `cancel` were sent again behind the key's own order, and left none.
+  Behind an order from the account's trading key, `cancel-all` still waited for the first, exited with 0 and left the order, in 3 of 3 tries.

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** a stale answer gives a `ConnectError` that says so.
 - **Test:** "only a current verifier can say that a key has no account", in `sdk/typescript/test/scripted.test.ts`.
 - **Cost:** none.
+- **Second reading:** the tester's case, on real processes, gave a `ConnectError` that named the stale verifier's reason, in 2 of 2 tries. With no cut it gave the signer.

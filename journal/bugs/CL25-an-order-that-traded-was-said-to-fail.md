@@ -9,3 +9,5 @@ Status: fixed
 - **Test:** "an operation that stopped part way is not said to have failed", in `web/test/outcomes.test.ts`.
 - **Cost:** none.
 - **Also:** both clients' comments promised 4,096 references to a call, where verifiers take 1,024.
+- **Second reading:** in Chromium, on a real chain, a `cut_short` order and a `cancel_all` that answered `more` both showed "It ran out of work".
+  A cancel of no order still showed "It failed", and beside a good order "1 of its 2 operations failed".

@@ -11,3 +11,6 @@ Status: fixed
 - **Cost:** statements show `May 02 Payroll` as `may-2-payroll`, and `1.05` and `1/5` name one run.
 
 Second reading: on real processes, eight retypings with other punctuation, case, zeros, wide digits or combining accents paid nobody again. `GROSSKUNDEN MÄRZ` after `Großkunden März` paid again with no question, since ß has no single capital. Names now go through Unicode's full case folding, and the test has that case.
+
+Second reading, of that: `GROSSKUNDEN` now pays nobody again, and the changed test only gained cases. But the folding makes two characters of the Turkish İ.
+So `İZMİR` after `İzmir`, and `Nisan` after `NİSAN`, paid again with no question, where the build before it paid once.

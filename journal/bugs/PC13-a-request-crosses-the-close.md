@@ -22,3 +22,6 @@ Clients that leave at the first `UNAVAILABLE` met neither: 0 of 80.
 **Test.** `serve.TestAnOpenConnectionGetsALastAnswerAfterThePortHasClosed`. `serve.TestARequestThatCrossesTheCloseOfItsConnectionIsAnswered` is expected to fail.
 
 **Cost.** A node with an idle client exits 0.5 s later. The bound of 5 s stands, since that time is part of the drain.
+
+**Second reading.** Each role got SIGTERM twice with TLS and twice without, under six busy kept connections and three silent ones. Every node exited with 0 within 2.4 s, and a transfer at that time was paid once.
+Sequencers and the gateway left none of 96 busy clients unanswered. Ledger nodes and verifiers do not linger, and cut off 46 of 48.

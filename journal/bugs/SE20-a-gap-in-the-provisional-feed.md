@@ -12,3 +12,5 @@ Rebuilding at once, as the tester suggested, would repeat without end while the 
 **Test.** `preview.TestTheFeedShowsNothingPastASkippedFrameUntilItIsRebuilt`. The tester's case then had no gap in 8 tries, two of them with a reset.
 
 **Cost.** In that case the follower's feed waits for its next block.
+
+**Second reading.** The tester's case had no gap in 8 tries, five of them with a reset. Three sequencers' feeds had none in 33,000 transactions and 98 rebuilds, while they were restarted, wiped, restored and cut off.
