@@ -54,15 +54,43 @@ func (n *node) readTrust() (uint64, error) {
 	return binary.LittleEndian.Uint64(note), nil
 }
 
-// recallTrust needs history to be open. With no file, only a whole history shows that the node has run every block.
+// recallTrust needs history to be open. With no file, only history can show that the node has computed every root.
 func (n *node) recallTrust(final uint64) error {
-	switch batch, err := n.readTrust(); {
-	case errors.Is(err, os.ErrNotExist) && n.history.View().Start().Height == 0:
-		return n.trustThrough(0)
-	case errors.Is(err, os.ErrNotExist), isDamage(err):
-		return n.trustThrough(final)
-	default:
+	batch, err := n.readTrust()
+	if !errors.Is(err, os.ErrNotExist) && !isDamage(err) {
 		n.trusted.Store(batch)
 		return err
 	}
+	compared, err := n.checkStored(final)
+	if err != nil {
+		return err
+	} else if compared == final {
+		return n.trustThrough(0)
+	}
+	return n.trustThrough(final)
+}
+
+// checkStored compares the final and the true root of each batch that history has, up to final, and counts those batches.
+// The first releases stored both, but dropped their alarm at the next true root.
+func (n *node) checkStored(final uint64) (compared uint64, _ error) {
+	const pageBatches = 1000
+	recorded := n.history.View()
+	for first := uint64(1); first <= final; first += pageBatches {
+		page, err := recorded.Batches(first, min(first+pageBatches-1, final), false, pageBatches)
+		if err != nil && !isDamage(err) { // what is damaged stays uncounted, so the refill checks it
+			return 0, err
+		}
+		for _, b := range page {
+			if b.TrueRoot == "" {
+				continue
+			}
+			compared++
+			if b.FinalRoot != b.TrueRoot {
+				if err := n.diverge(b.Number); err != nil {
+					return 0, err
+				}
+			}
+		}
+	}
+	return compared, nil
 }

@@ -1,8 +1,12 @@
 package verifier
 
 import (
+	"bufio"
+	"encoding/gob"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -68,4 +72,44 @@ func TestTheAlarmDoesNotEndTheRefill(t *testing.T) {
 	p.launch().until("history is whole", func(s *status) bool { return s.Diverged && s.HistoryNote == "" })
 	require.Contains(t, p.log(), "started from a snapshot")
 	w.requireAlarm(p)
+}
+
+// stopAfterSealing posts the next batch, and stops p once it would restart from there. The node that it returns has only p's paths.
+func (w *world) stopAfterSealing(p *peer, batch uint64) *node {
+	n := &node{data: filepath.Join(p.home, "data")}
+	w.post(w.traffic.Frame(1))
+	w.until("that batch has the only checkpoint", func() bool {
+		return slices.Equal(must(filepath.Glob(filepath.Join(n.data, "checkpoint-*"))), []string{n.checkpointPath(batch)})
+	})
+	p.stop()
+	return n
+}
+
+// The first releases wrote neither file, and agreed with any final root of their own, whatever came before it.
+func TestAFalseRootThatTheFirstReleasesForgotRaisesTheAlarm(t *testing.T) {
+	t.Parallel()
+	w := newTheft(t, false)
+	p := w.witness
+	n := w.stopAfterSealing(p, 3)
+	var saved checkpoint
+	check(t, checkpointFormat.Read(n.checkpointPath(3), func(r *bufio.Reader) error { return gob.NewDecoder(r).Decode(&saved) }))
+	saved.Agreed = 2
+	check(t, errors.Join(n.writeCheckpoint(&saved), os.Remove(n.alarmPath()), os.Remove(n.trustPath())))
+
+	p.gateAt("refill").shut(t) // as if no ledger node had those blocks
+	w.requireAlarm(p.launch())
+}
+
+func TestTrueRootsThatTheFirstReleasesComputedAreNotCheckedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	p := w.challenger().start()
+	p.settle(w.trade(2))
+	n := w.stopAfterSealing(p, p.status().CheckedBatch+1)
+	check(t, os.Remove(n.trustPath()))
+
+	p.gateAt("refill").shut(t)
+	s := p.start().status()
+	require.False(t, s.Diverged)
+	require.Empty(t, s.HistoryNote)
 }

@@ -50,6 +50,7 @@ func TestReportSaysHowItStands(t *testing.T) {
 		{func(t Teller) { t.Batch.TrueRoot = "" }, []string{"cannot say which root is valid"}},
 		{func(t Teller) { t.Rivals[0].Out, t.OutByClock = api.Defeat_DEFEAT_CLOCK, 1 }, []string{"No stake stands behind the valid root"}},
 		{func(t Teller) { t.Batch.FinalHeight = 300 }, []string{"did not compute is final"}},
+		{func(t Teller) { t.Batch.FinalHeight, t.Batch.FinalRoot = 300, "aa" }, []string{"valid root won in block 300, but after a false root"}},
 		{func(t Teller) {
 			t.Batch.FinalHeight, t.Batch.State, t.Batch.RemovedRoots = 300, api.PostedState_POSTED_STATE_FINAL, 1
 		}, []string{"final since block 300. The ledger threw out 1 false root."}},

@@ -83,6 +83,8 @@ func (t Teller) headline() string {
 		return fmt.Sprintf("The valid root is final since block %d. The ledger threw out %s.", batch.FinalHeight, amount.Counted(batch.RemovedRoots, "false root"))
 	case batch.TrueRoot == "":
 		return "This verifier has not replayed the batch yet, so it cannot say which root is valid."
+	case batch.FinalRoot == batch.TrueRoot:
+		return fmt.Sprintf("The valid root won in block %d, but after a false root of an earlier batch. Do not trust this chain's payouts.", batch.FinalHeight)
 	case batch.FinalHeight != 0:
 		return "A root that this verifier did not compute is final. Do not trust this chain's payouts."
 	case batch.RootCount == 0:
