@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,4 +87,19 @@ func TestAStakeComesBack(t *testing.T) {
 	w.run(t, 0, "stake release --key challenger.key --wait", "Released "+locked)
 	w.run(t, 0, "balance --key challenger.key --ledger", "\n  "+w.FormatAmount(usd, before.Balances[usd]+before.Stakes[0].Amount))
 	w.run(t, 0, "stake release --key challenger.key", "no stake")
+}
+
+func TestLeavingSeesAWithdrawalBehindAPageOfTheStatement(t *testing.T) {
+	t.Parallel()
+	const pageOfTransactions = 50_000/client.MaxOps + 1
+	w := smallChain(t, len(machine.Editions())-1)
+	signer := w.signer(t, house)
+	must(signer.Do(w.ctx, client.Transfer(firstPayee, usd, riches-100-w.Genesis().Fees.Withdrawal-pageOfTransactions*client.MaxOps)))(t)
+	w.cluster.Of(deploy.Verifier)[0].Kill() // so that nobody backs the withdrawal's root
+	last := must(signer.Send(w.ctx, client.Withdraw(client.AddressOf(keyOf(house)), usd, 100)))(t)
+	for range pageOfTransactions {
+		last = must(signer.Send(w.ctx, slices.Repeat([]client.Op{client.Transfer(firstPayee, usd, 1)}, client.MaxOps)...))(t)
+	}
+	check(t, last.Posted(w.ctx))
+	w.run(t, 10, "leave --key 3.key", "Nobody backs")
 }

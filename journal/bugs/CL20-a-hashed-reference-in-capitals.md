@@ -16,3 +16,5 @@ Status: partly fixed
 - **Second reading:** on real processes, a row that was retyped in place was asked about, hashed or 51,000 lines old, and so were rows in journals of release b792e2f. A short history stopped a row with no reference.
   Two cases paid twice. One is a hashed or old reference that is retyped in an added row, while the paid row stays: the journal's gists count only for rows that are gone.
   The other is `transfer --force`, while the same key's other spelling is accepted and not yet posted.
+- **After a second reading:** a retyped row that was added beside its paid one was paid again, since only rows that had left the file were compared. It is now asked about (`TestARetypedRowBesideItsPaidOneIsAskedAbout`).
+  `--force` still cannot see a spelling that the sequencers hold. Waiting for them would let the operator block a forced payment.

@@ -14,3 +14,4 @@ Second reading: on real processes, eight retypings with other punctuation, case,
 
 Second reading, of that: `GROSSKUNDEN` now pays nobody again, and the changed test only gained cases. But the folding makes two characters of the Turkish İ.
 So `İZMİR` after `İzmir`, and `Nisan` after `NİSAN`, paid again with no question, where the build before it paid once.
+That folding made `İZMİR` differ from `İzmir`, as a tester of the fix found. Names now go to capitals and back before they are folded.

@@ -44,6 +44,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL23](CL23-a-forced-cancel-missed-an-order.md) | a forced cancel said that all were cancelled, and left an order | fixed |
 | [CL24](CL24-a-stale-verifier-denied-an-account.md) | the TypeScript client took a stale verifier's word that a key had no account | fixed |
 | [CL25](CL25-an-order-that-traded-was-said-to-fail.md) | the explorer said that an order which had traded failed | fixed |
+| [CL26](CL26-leave-missed-an-earlier-withdrawal.md) | `leave` said that all was paid while a withdrawal was not | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |
@@ -174,6 +175,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP20](OP20-a-checkpoint-of-the-switch.md) | a node that met the rules' switch on b792e2f might never start again | fixed |
 | [OP21](OP21-a-backup-with-a-gap-replaced-the-good-one.md) | a backup with a gap replaced the only good one | fixed |
 | [OP22](OP22-a-sequencer-answered-from-blocks-that-the-ledger-had-lost.md) | a sequencer answered from blocks that the ledger had lost | fixed |
+| [OP23](OP23-decree-send-misjudged-a-return-of-a-reserve.md) | `decree send` misjudged a decree that only returns a reserve | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | not a bug |

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
@@ -77,24 +76,28 @@ func (r *run) withdrawalsThroughLast(ctx context.Context, account uint64) (uint6
 	if err != nil {
 		return 0, err
 	}
-	statement, err := r.client.LatestStatement(ctx, account)
-	if err != nil {
-		return 0, err
-	}
-	count := escrow.WithdrawalsFinal
-	for _, line := range slices.Backward(statement.Lines) {
-		if line.Reason != "withdrawal" {
-			continue
+	var last *api.StatementLine
+	for page, err := range r.client.Statement(ctx, account, nil) {
+		if err != nil {
+			return 0, err
 		}
-		found, err := r.client.TransactionNumbered(ctx, line.Transaction)
-		for _, op := range found.GetTransaction().GetOperations() {
-			if op.Withdrawal != nil {
-				count = max(count, op.Withdrawal.Number+1)
+		for _, line := range page.Lines {
+			if line.Reason == "withdrawal" {
+				last = line
 			}
 		}
-		return count, err
 	}
-	return count, nil
+	count := escrow.WithdrawalsFinal
+	if last == nil {
+		return count, nil
+	}
+	found, err := r.client.TransactionNumbered(ctx, last.Transaction)
+	for _, op := range found.GetTransaction().GetOperations() {
+		if op.Withdrawal != nil {
+			count = max(count, op.Withdrawal.Number+1)
+		}
+	}
+	return count, err
 }
 
 // seeBacked lends a bond if the true roots up to a batch have gone without a backer, or are under attack.

@@ -12,9 +12,6 @@ import (
 	"strings"
 	"unicode"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/amount"
 	"github.com/tidewell/quayside/internal/user/outfile"
@@ -119,7 +116,7 @@ var (
 // runName is the one spelling of a run's name that goes into references: its letters in lower case
 // and its numbers with no leading zeros, with a hyphen on each inner side of a number.
 func runName(typed string) (string, error) {
-	lower := norm.NFC.String(cases.Fold().String(strings.ToUpper(norm.NFKC.String(Clean(typed))))) // by way of capitals, since I has two small forms
+	lower := caseless(Clean(typed))
 	if !nameForm.MatchString(lower) {
 		return "", fmt.Errorf("a run's name has letters and the digits 0 to 9, with spaces or punctuation only between them; %q does not", typed)
 	}

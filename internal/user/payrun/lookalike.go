@@ -6,9 +6,6 @@ import (
 	"strings"
 	"unicode"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/user/sheet"
@@ -82,7 +79,7 @@ type gist [2]uint64
 func gistOf(reference string) gist {
 	numbers, digits := []rune{}, []rune{' '}
 	inNumber, leading := false, false
-	for _, r := range cases.Fold().String(norm.NFKC.String(reference)) { // so that wide letters equal plain ones
+	for _, r := range caseless(reference) {
 		digit := unicode.IsDigit(r)
 		if digit && !inNumber {
 			numbers, leading = append(numbers, '#'), true

@@ -19,7 +19,7 @@ func transfer(account, cents uint64, reference string) *api.StatementLine {
 func TestARunsNameTypedAnotherWayPaysNobodyAgain(t *testing.T) {
 	const rows = "account,amount,asset\n20,1,USD\n20,1,USD\n"
 	chain := uses{}
-	for _, name := range []string{"März", "07", "March 2027 Office Payroll", "März Löhne", "March Payroll", "2027-02", "Μάρτιος", "Großkunden"} {
+	for _, name := range []string{"März", "07", "March 2027 Office Payroll", "März Löhne", "March Payroll", "2027-02", "Μάρτιος", "Großkunden", "İzmir"} {
 		f, err := readNamed(t, rows, name)
 		require.NoError(t, err)
 		chain[f.Rows[0].onChain] = f.Rows[0].money()
@@ -29,7 +29,7 @@ func TestARunsNameTypedAnotherWayPaysNobodyAgain(t *testing.T) {
 	}
 	for name, due := range map[string]int{
 		"März": 0, "märz": 0, "MÄRZ": 0, "7": 1, "April": 2,
-		"march 2027 office payroll": 0, "märz löhne": 0, "march payroll": 0, "ΜΆΡΤΙΟΣ": 0, "GROSSKUNDEN": 0, "GROẞKUNDEN": 0,
+		"march 2027 office payroll": 0, "märz löhne": 0, "march payroll": 0, "ΜΆΡΤΙΟΣ": 0, "GROSSKUNDEN": 0, "GROẞKUNDEN": 0, "İZMİR": 0, "IZMIR": 0, "izmir": 0,
 		"2027-2": 0, "2027-002": 0, "2027-20": 2, "227-02": 2, "70": 2, "0": 2,
 		"2027/02": 0, "2027 – 2": 0, "２０２７.０２": 0, "march_2027, office-payroll": 0, "March2027OfficePayroll": 0, "März/Löhne": 0,
 		"202-72": 2, "2027-2-0": 2, "March Payroll 2": 2,
@@ -134,5 +134,13 @@ func TestTheJournalKnowsARetypedReferenceHoweverOldOrHashed(t *testing.T) {
 		f := read(t, heading+"20,1,USD,"+reference)
 		strays := j.match(f.Rows)
 		require.ErrorIs(t, f.checkEdits(f.rows((*Row).unpaid), strays), want, reference)
+	}
+}
+
+func TestARetypedRowBesideItsPaidOneIsAskedAbout(t *testing.T) {
+	for reference, want := range map[string]error{"Rechnung März 1004": ErrAmbiguous, "Rechnung März/1005": nil} {
+		f := read(t, heading+"20,1,USD,Rechnung März/1004\n20,1,USD,"+reference)
+		f.Rows[0].Result = Paid
+		require.ErrorIs(t, f.checkEdits(f.rows((*Row).unpaid), nil), want, reference)
 	}
 }

@@ -176,6 +176,10 @@ func (f *File) checkEdits(due []*Row, strays []stray) error {
 	for _, row := range f.rows(func(r *Row) bool { return r.Result == Paid && r.tx == nil }) {
 		unseen[row.Reference] = row.Number
 	}
+	paid := lookalikes[Row]{}
+	for _, row := range f.rows(func(r *Row) bool { return r.reference != "" && (r.Result == Paid || r.Result == Unknown) }) {
+		paid.add(row.Payment, gistOf(row.reference), row)
+	}
 	doubts, answers := &sheet.RowsError{Path: f.Path}, backOrRest
 	for _, row := range due {
 		gone, isGone := alike[row.Reference]
@@ -186,9 +190,12 @@ func (f *File) checkEdits(due []*Row, strays []stray) error {
 		} else if ok && row.reference != "" && retyped.find(row.Payment, gistOf(row.reference)) != nil {
 			gone, isGone = s, true
 		}
+		twin := paid.find(row.Payment, gistOf(row.reference))
 		switch other := unseen[row.Reference]; {
 		case isGone:
 			doubts.Add(row.Number, fmt.Errorf("it is unpaid, and this file has sent %s for a row that is now changed or gone", f.describe(gone.Payment)))
+		case twin != nil && row.reference != "":
+			doubts.Add(row.Number, fmt.Errorf("it is unpaid, and row %d has sent the same under %q", twin.Number, twin.reference))
 		case other != 0:
 			doubts.Add(row.Number, fmt.Errorf("it is unpaid, and row %d, with the same reference, was paid from another file", other))
 		default:

@@ -6,6 +6,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 )
@@ -29,6 +30,11 @@ func Clean(reference string) string {
 		return r
 	}, reference)
 	return norm.NFC.String(strings.Join(strings.Fields(visible), " "))
+}
+
+// caseless gives one spelling to a text in any case or width. Folding alone, which ß needs, would keep ı and İ apart from i.
+func caseless(text string) string {
+	return norm.NFC.String(cases.Fold().String(strings.ToLower(strings.ToUpper(norm.NFKC.String(text)))))
 }
 
 // Qualified is what goes on the chain for a payee whose reference the payer has already used for another.

@@ -1,0 +1,10 @@
+# CL26: `leave` said that all was paid while a withdrawal was not
+
+Status: fixed
+
+- **Found by** a tester of the core, by reading, and shown by a tester of the clients' fixes.
+- **Showed:** an account withdrew, and then paid 60,000 rows that emptied it. `leave` exited with 0, and so would not have backed the withdrawal's root.
+- **Cause:** it looked for the account's last withdrawal in the statement's last 50,000 lines.
+- **Fix:** it reads all of the statement that its verifier has.
+- **Test:** `jobs.TestLeavingSeesAWithdrawalBehindAPageOfTheStatement`.
+- **Cost:** one more read for each 50,000 lines.
