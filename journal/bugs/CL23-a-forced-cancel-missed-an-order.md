@@ -5,7 +5,8 @@ Status: fixed
 - **Found by** a tester of the clients.
 - **Showed:** a forced `cancel-all` and then an order waited in the inbox. A second `cancel-all --force` waited for the first, and exited with 0. The order then came to rest.
 - **Cause:** the command took any equal transaction in the inbox for its own.
-- **Fix:** one that pays nothing stands in only if it is the key's last.
+- **Fix:** a `cancel-all` never stands in. Anything else that pays nothing does so only if it is the key's last.
+- **Failed attempt:** the second rule alone, which missed an order by another key of the account.
 - **Test:** `cli.TestAForcedCancelIsSentAgainIfAnOrderWaitsBehindTheFirst`.
 - **Cost:** a second ledger fee in that case.
 - **Second reading:** with the sequencers down, `cancel-all` and `cancel` were sent again behind the key's own order, and left none.

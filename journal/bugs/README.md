@@ -176,6 +176,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP21](OP21-a-backup-with-a-gap-replaced-the-good-one.md) | a backup with a gap replaced the only good one | fixed |
 | [OP22](OP22-a-sequencer-answered-from-blocks-that-the-ledger-had-lost.md) | a sequencer answered from blocks that the ledger had lost | fixed |
 | [OP23](OP23-decree-send-misjudged-a-return-of-a-reserve.md) | `decree send` misjudged a decree that only returns a reserve | fixed |
+| [OP26](OP26-a-zeroed-file-passed-for-a-later-release.md) | a zeroed file passed for a later release's, and its node never started | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | not a bug |
@@ -234,6 +235,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE4](VE4-a-valid-root-shown-as-false.md) | the explorer called a valid root false | fixed |
 | [VE5](VE5-the-alarm-ended-the-refill.md) | the `diverged` alarm stopped the refill for good | fixed |
 | [VE6](VE6-a-long-stream-was-charged-for-its-framing.md) | a long stream stayed charged for HTTP/2's framing | fixed |
+| [VE20](VE20-an-upgrade-forgot-a-false-root.md) | a home of the last release forgot a false final root | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
 | [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |

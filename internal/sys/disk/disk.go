@@ -147,9 +147,9 @@ func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionRea
 	if _, err := file.ReadAt(stored[:], end); err != nil {
 		return nil, err
 	}
-	// A checksum that fits this version shows that the version itself is what is damaged.
+	// A checksum that fits this version shows that the version itself is what is damaged. No release writes version 0.
 	fits, version := binary.LittleEndian.Uint32(stored[:]) == sum.Sum32(), binary.LittleEndian.Uint32(header[nameBytes:])
-	if version != f.Version && !fits {
+	if version != f.Version && version != 0 && !fits {
 		return nil, fmt.Errorf("%w: it is %s version %d, and this release reads version %d; run the release that wrote it, or a later one",
 			ErrVersion, f.Name, version, f.Version)
 	}

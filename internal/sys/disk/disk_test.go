@@ -55,3 +55,19 @@ func TestFailedWriteKeepsTheOldFile(t *testing.T) {
 		t.Errorf("ReadBytes = %q, %v", body, err)
 	}
 }
+
+func TestAFileThatIsZeroedFromAnyByteIsDamagedAndNotALaterReleases(t *testing.T) {
+	path := written(t, notes)
+	whole, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for from := range len(whole) - checksumBytes {
+		if err := os.WriteFile(path, append(whole[:from:from], make([]byte, len(whole)-from)...), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := notes.ReadBytes(path); !errors.Is(err, ErrDamaged) {
+			t.Errorf("from byte %d: got %v, want %v", from, err, ErrDamaged)
+		}
+	}
+}
