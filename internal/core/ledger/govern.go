@@ -236,8 +236,8 @@ func (s *State) upgradeFrame() []byte {
 // next frame is the upgrade's own, which tells the native rules to switch too.
 func (s *State) finishUpgrade(e *Effects) {
 	if s.upgrade != nil && s.height >= s.upgrade.Height && len(s.sealed) == 0 {
-		s.image, s.upgrade, e.Upgraded = s.upgrade.Image, nil, true
-		s.queueUpgrade(e)
+		s.switchTo(s.upgrade.Image, e)
+		s.upgrade, e.Upgraded = nil, true
 	}
 }
 

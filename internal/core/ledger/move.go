@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/machine/retired"
+	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
 // A chain that leaves edition 0 moves its books to a new layout, a part in each
@@ -17,17 +18,27 @@ func (s *State) orderRoom() uint32 {
 	return cmp.Or(s.genesis.Setup().Room, exchange.DefaultRoom()).Orders
 }
 
-// checkUpgrade refuses an image that could not read the chain's books.
+// tooBigFor reports whether the books may not fit in the layout of an image.
+func (s *State) tooBigFor(image merkle.Hash) bool {
+	return retired.Edition(image) > 0 && s.Edition() == 0 && s.orderRoom() > exchange.MaxMovedOrders
+}
+
+// checkUpgrade refuses an image that could not read the chain's books. It is for pools alone: the first releases' blocks may hold such a decree.
 func (s *State) checkUpgrade(b *Decree) error {
-	switch edition := retired.Edition(b.Upgrade.Image); {
-	case b.Action != ScheduleUpgrade:
-	case edition == 0 && s.Edition() > 0:
-		return fmt.Errorf("%w: edition 0 of the rules cannot read the books of edition %d", ErrTerms, s.Edition())
-	case edition > 0 && s.Edition() == 0 && s.orderRoom() > exchange.MaxMovedOrders:
+	if b.Action == ScheduleUpgrade && s.tooBigFor(b.Upgrade.Image) {
 		return fmt.Errorf("%w: the books have room for %d orders, and at most %d can be moved to edition %d",
-			ErrTerms, s.orderRoom(), exchange.MaxMovedOrders, edition)
+			ErrTerms, s.orderRoom(), exchange.MaxMovedOrders, retired.Edition(b.Upgrade.Image))
 	}
 	return nil
+}
+
+// switchTo puts an image in force, unless the books are too big for it: then the upgrade lapses, as one to the image in force.
+// An image that this build lacks still stops the node, since only the release that has it knows what it can move.
+func (s *State) switchTo(image merkle.Hash, e *Effects) {
+	if _, known := s.machines[image]; !known || !s.tooBigFor(image) {
+		s.image = image
+	}
+	s.queueUpgrade(e)
 }
 
 // repeatUpgrade follows the upgrade's frame, if the block has ended edition 0, with the rest of the move.
@@ -54,8 +65,9 @@ func (s *State) mendSwitch() {
 	if s.version() != firstVersion || s.Edition() == 0 || len(waiting) != 1 || waiting[0].Kind != frame.Upgrade || len(waiting[0].Bytes) != len(s.image) {
 		return
 	}
-	s.inbox.waiting = nil
-	s.queueUpgrade(&Effects{Image: retired.Images()[0].Hash})
+	next := s.image
+	s.image, s.inbox.waiting = retired.Images()[0].Hash, nil
+	s.switchTo(next, &Effects{Image: s.image})
 	s.rehash()
 }
 

@@ -47,17 +47,17 @@ func TestNothingIsPlacedBeforeTheBooksHaveMoved(t *testing.T) {
 
 func TestAStateThatTheFirstReleasesSavedAtTheSwitchIsMended(t *testing.T) {
 	for _, image := range []merkle.Hash{newImage, firstImage} {
-		for _, room := range []uint32{1, exchange.DefaultRoom().Orders, 1 << 24} {
+		for _, room := range []uint32{1, exchange.DefaultRoom().Orders, 1 << 24, exchange.MaxMovedOrders + 1} {
 			w := newWorld(t, onEdition0(room))
 			w.block(w.sign(alice, deposits(0, 1)))
 			_, decree := w.schedule(image, 700)
-			w.block(decree)
+			w.apply(decree)
 			w.runUntil(w.Paused)
 			w.block(w.back(alice, w.genesis.Game.MinBond, 1, merkle.Hash{5}))
 			w.runUntil(func() bool { return w.upgrade == nil })
 
 			old := w.follower // as their finishUpgrade leaves it
-			old.inbox.waiting = nil
+			old.image, old.inbox.waiting = image, nil
 			old.inbox.marked = old.inbox.add(old.height+1, frame.Upgrade, image[:]).Number
 			old.rehash()
 			var err error
@@ -72,5 +72,22 @@ func TestAStateThatTheFirstReleasesSavedAtTheSwitchIsMended(t *testing.T) {
 func TestBooksThatMayNotFitAreNotMoved(t *testing.T) {
 	w := newWorld(t, onEdition0(exchange.MaxMovedOrders+1))
 	_, decree := w.schedule(newImage, 700)
-	w.refuses(ErrTerms, decree)
+	require.ErrorIs(t, w.offer(decree), ErrTerms)
+
+	w.apply(decree) // the first releases took it, and their blocks must replay
+	w.restart()
+	w.runUntil(func() bool { return w.upgrade == nil })
+	require.Equal(t, firstImage, w.Image())
+	placed := w.block(w.chunk(0, testFrame(50, 1, 1))).Frames
+	require.Len(t, placed, 2)
+	require.Equal(t, firstImage[:], placed[0].Bytes)
+}
+
+// A release that has the image may be able to move such books.
+func TestAnUpgradeToAnUnknownImageDoesNotLapse(t *testing.T) {
+	w := newWorld(t, onEdition0(exchange.MaxMovedOrders+1))
+	_, decree := w.schedule(merkle.Hash{9, 9}, 700)
+	w.apply(decree)
+	w.runUntil(func() bool { return w.upgrade == nil })
+	require.ErrorIs(t, w.CheckImage(), ErrUnknownImage)
 }

@@ -170,7 +170,7 @@ func (p *plan) addDecree(b *Decree) error {
 	if err := checkTurn("decree", b.Serial, p.decrees); err != nil {
 		return err
 	}
-	if err := cmp.Or(p.s.checkKnown(b), p.s.checkOrder(b, p.height), p.s.checkUpgrade(b)); err != nil {
+	if err := cmp.Or(p.s.checkKnown(b), p.s.checkOrder(b, p.height)); err != nil {
 		return err
 	}
 	if p.decrees++; b.Action == SetOperator {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
@@ -62,7 +63,7 @@ func (p *Pool) Add(tx *Tx) error {
 	case *Payout:
 		return p.payouts.add(tx)
 	case *Decree:
-		if err := p.s.checkCancel(b); err != nil { // even where a block may hold it
+		if err := cmp.Or(p.s.checkCancel(b), p.s.checkUpgrade(b)); err != nil { // even where a block may hold it
 			return err
 		}
 		return p.addOnly(&p.decree, tx)
