@@ -176,6 +176,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP21](OP21-a-backup-with-a-gap-replaced-the-good-one.md) | a backup with a gap replaced the only good one | fixed |
 | [OP22](OP22-a-sequencer-answered-from-blocks-that-the-ledger-had-lost.md) | a sequencer answered from blocks that the ledger had lost | fixed |
 | [OP23](OP23-decree-send-misjudged-a-return-of-a-reserve.md) | `decree send` misjudged a decree that only returns a reserve | fixed |
+| [OP25](OP25-an-old-decree-did-not-replay.md) | a decree that the last release had enacted did not replay | fixed |
 | [OP26](OP26-a-zeroed-file-passed-for-a-later-release.md) | a zeroed file passed for a later release's, and its node never started | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
