@@ -2,6 +2,7 @@ package operate
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -19,17 +20,30 @@ nodes() { (cd cluster && ls -d $1); }
 on() { sh -c "$(printf %s "$2" | sed -E "s|/var/lib/quayside|$PWD/machines|g; s/(chown quayside:|systemctl [a-z]+) [a-z0-9.-]+/true/g")"; }
 `
 
-// follow runs the last shell block under a heading of docs/operating.md.
-func (s *site) follow(heading, functions string) (output string, _ error) {
+// steps returns the shell blocks under a heading of docs/operating.md.
+func (s *site) steps(heading string) (blocks []string) {
 	guide, err := os.ReadFile("../../docs/operating.md")
 	require.NoError(s.t, err)
 	_, section, _ := strings.Cut(string(guide), "### "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n#")
-	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
+		blocks = append(blocks, match[1])
+	}
 	require.NotEmpty(s.t, blocks, heading)
-	cmd := s.command("bash", "-c", `quayside() { "$QUAYSIDE" "$@"; }`+functions+blocks[len(blocks)-1][1])
+	return blocks
+}
+
+// script returns a shell in which quayside is the site's.
+func (s *site) script(text string) *exec.Cmd {
+	cmd := s.command("bash", "-c", `quayside() { "$QUAYSIDE" "$@"; }`+text)
 	cmd.Env = append(cmd.Env, "QUAYSIDE="+s.binary)
-	text, err := cmd.CombinedOutput()
+	return cmd
+}
+
+// follow runs the last shell block under a heading.
+func (s *site) follow(heading, functions string) (output string, _ error) {
+	blocks := s.steps(heading)
+	text, err := s.script(functions + blocks[len(blocks)-1]).CombinedOutput()
 	return string(text), err
 }
 

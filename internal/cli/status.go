@@ -24,8 +24,9 @@ const statusPoll = 250 * time.Millisecond
 // networkFlag names a cluster, for commands that need no exchange client.
 type statusCmd struct {
 	networkFlag
-	Wait time.Duration `help:"Keep asking for this long, until the cluster is healthy."`
-	Node string        `help:"Wait for this node alone to be ok, and exit with 0 if it is."`
+	Wait     time.Duration `help:"Keep asking for this long, until the cluster is healthy."`
+	Node     string        `help:"Wait for this node alone to be ok, and exit with 0 if it is." xor:"goal"`
+	Replayed bool          `help:"Wait only until the verifiers have replayed the ledger's last block, as before a restored ledger goes on, and exit with 0 if they have." xor:"goal"`
 }
 
 func (statusCmd) Help() string {
@@ -64,7 +65,7 @@ func (c statusCmd) Run(ctx context.Context, out *Output) error {
 }
 
 func (c statusCmd) satisfied(r health.Report) bool {
-	return r.Condition == health.Healthy ||
+	return r.Condition == health.Healthy || c.Replayed && r.Replayed ||
 		slices.ContainsFunc(r.Nodes, func(row health.Row) bool { return row.Name == c.Node && row.State == "ok" })
 }
 

@@ -48,6 +48,8 @@ type Report struct {
 	Exposed        bool   `json:"exposed"`
 	GameMoveHeight uint64 `json:"game_move_height,omitempty"` // from which data pauses for the move to the open game
 	Slowed         string `json:"slowed,omitempty"`           // why the ledger is held to its floor
+	// Replayed is set if every verifier that answers stands at Height, and one of them is a challenger.
+	Replayed bool `json:"replayed"`
 
 	Nodes    []Row    `json:"nodes"`
 	Stuck    []string `json:"stuck"`    // what is, and why
@@ -82,9 +84,11 @@ func (s Survey) Diagnose() Report {
 	r.UpgradeImage = hex.EncodeToString(cursors.GetUpgradeImage())
 	r.Exposed, r.GameMoveHeight = cursors.GetGameEdition() == rankedGame, cursors.GetGameMoveHeight()
 
+	var unreplayed string
+	r.Replayed, unreplayed = s.replayed(r.Height)
 	halted := s.halted()
 	if halted != "" {
-		r.Stuck = []string{halted, s.diverged()}
+		r.Stuck = []string{unreplayed, halted, s.diverged()}
 	} else {
 		r.Stuck = []string{s.closed(r, cursors), cmp.Or(s.diverged(), s.unguarded(), s.endangered())}
 	}
@@ -275,6 +279,20 @@ func (s Survey) halted() string {
 			`If this lasts, see "A block that every holder has lost" in docs/ledger-node.md.`, strings.Join(bound, ", "))
 	}
 	return what + "a quorum is in touch, but has decided no block lately. If this lasts, look for a slow disk or link in their logs."
+}
+
+// replayed returns [Report.Replayed], and why a ledger that has halted at that height should stay so, if it should.
+func (s Survey) replayed(height uint64) (all bool, whyWait string) {
+	at := func(a *Answer) uint64 { return a.Verifier.GetPosition().GetHeight() }
+	up := s.names(deploy.Verifier, func(a *Answer) bool { return !down(a) })
+	there := s.names(deploy.Verifier, func(a *Answer) bool { return !down(a) && at(a) == height })
+	guards := s.names(deploy.Verifier, func(a *Answer) bool { return !down(a) && at(a) == height && a.Verifier.Challenger != nil })
+	behind := s.names(deploy.Verifier, func(a *Answer) bool { return !down(a) && at(a) < height })
+	if height > 0 && len(guards) == 0 && (len(behind) > 0 || len(up) == 0) {
+		whyWait = fmt.Sprintf("No challenger has replayed to block %d, so a false root could become final once the ledger goes on. "+
+			"Start the verifiers first, and no more ledger nodes until `quayside status --replayed` passes.", height)
+	}
+	return height > 0 && len(guards) > 0 && len(there) == len(up), whyWait
 }
 
 // closed returns why no transaction is accepted, if none is.

@@ -188,3 +188,35 @@ func TestSafetyIsJudgedByTheWindowInForce(t *testing.T) {
 	}
 	require.Equal(t, Stuck, s.Diagnose().Condition)
 }
+
+func TestAHaltedLedgerIsToWaitForAChallenger(t *testing.T) {
+	const gone = -1
+	for name, tc := range map[string]struct {
+		heights        [2]int
+		replayed, wait bool
+	}{
+		"both have replayed":      {[2]int{9, 9}, true, false},
+		"the other is down":       {[2]int{9, gone}, true, false},
+		"the other is replaying":  {[2]int{9, 3}, false, false},
+		"both are replaying":      {[2]int{8, 3}, false, true},
+		"both are down":           {[2]int{gone, gone}, false, true},
+		"one has kept lost data":  {[2]int{20, 3}, false, true},
+		"absent nodes have block": {[2]int{10, 10}, false, false},
+	} {
+		s := sound()
+		s.Nodes[0].Ledger.Condition, s.Nodes[0].Ledger.ValidatorsHeard = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 1
+		for _, a := range s.Nodes[1:sequencer0] {
+			a.Err = errors.New("refused")
+		}
+		for i, a := range s.Nodes[verifier0:] {
+			if tc.heights[i] == gone {
+				a.Err = errors.New("refused")
+			} else {
+				a.Verifier.Position.Height = uint64(tc.heights[i])
+			}
+		}
+		r := s.Diagnose()
+		require.Equal(t, tc.replayed, r.Replayed, name)
+		require.Equal(t, tc.wait, strings.Contains(r.Stuck[0], "No challenger has replayed"), name)
+	}
+}
