@@ -111,3 +111,14 @@ func TestAFailedBackupKeepsTheLastOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, good, kept)
 }
+
+func TestADamagedBackupKeepsTheLastOne(t *testing.T) {
+	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
+	_, err := s.backUpBlocks("0/1")
+	require.NoError(t, err)
+	s.shell("cp ledger.tar good.tar")
+	s.binary = devnettest.Binary(t) // which finds the empty files damaged
+	output, _ := s.backUpBlocks("0/1 0/2")
+	require.Contains(t, output, "file is damaged")
+	s.shell("cmp ledger.tar good.tar")
+}

@@ -55,6 +55,7 @@ func TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed(t *testing.T) 
 	s := found(t, 2)
 	s.pay().finish()
 	s.backUp("ledger.tar")
+	s.run("check-backup", "ledger.tar")
 	s.client = s.dial()
 	s.pay().finish() // so that every node's data is ahead of the backup
 	for _, n := range s.Of(deploy.Ledger) {

@@ -121,6 +121,25 @@ func (f Format) ReadInto(buffer []byte, path string) ([]byte, error) {
 	return buffer, nil
 }
 
+// CheckSum reads a file of that size, in any [Format], and reports whether it is what was written.
+func CheckSum(file io.Reader, size int64) error {
+	if size < headerBytes+checksumBytes {
+		return fmt.Errorf("%w: it has only %d bytes", ErrDamaged, size)
+	}
+	sum := crc32.New(castagnoli)
+	if _, err := io.CopyN(sum, file, size-checksumBytes); err != nil {
+		return err
+	}
+	var stored uint32
+	if err := binary.Read(file, binary.LittleEndian, &stored); err != nil {
+		return err
+	}
+	if stored != sum.Sum32() {
+		return fmt.Errorf("%w: its checksum does not match", ErrDamaged)
+	}
+	return nil
+}
+
 // check has add write the body to its checksum.
 func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionReader) error) (body io.Reader, err error) {
 	info, err := file.Stat()
