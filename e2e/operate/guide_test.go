@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // onThisMachine stands for the guide's functions, with no SSH, users or systemd.
@@ -24,7 +25,7 @@ on() { sh -c "$(printf %s "$2" | sed -E "s|/var/lib/quayside|$PWD/machines|g; s/
 func (s *site) steps(heading string) (blocks []string) {
 	guide, err := os.ReadFile("../../docs/operating.md")
 	require.NoError(s.t, err)
-	_, section, _ := strings.Cut(string(guide), "### "+heading+"\n")
+	_, section, _ := strings.Cut(string(guide), "# "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n#")
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
 		blocks = append(blocks, match[1])
@@ -121,4 +122,30 @@ func TestADamagedBackupKeepsTheLastOne(t *testing.T) {
 	output, _ := s.backUpBlocks("0/1 0/2")
 	require.Contains(t, output, "file is damaged")
 	s.shell("cmp ledger.tar good.tar")
+}
+
+// Empty ledger nodes that are all up would found the chain again, and post what the restore then discards.
+func TestAWholeRestoreInstallsNewMachinesAndStartsNone(t *testing.T) {
+	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
+	s.shell("mkdir -p cluster/ledger0 cluster/ledger1 cluster/sequencer0")
+	functions, _, _ := strings.Cut(s.steps("Restore")[1], "stop_all &&")
+	output, err := s.script("\n" + s.steps("Start it")[0] + functions + `on() { echo "$2"; }; BINARY=/dev/null; stop_all`).Output()
+	require.NoError(t, err)
+	for _, node := range []string{"ledger0", "ledger1", "sequencer0"} {
+		require.Contains(t, string(output), "systemctl enable quayside-"+node+" && systemctl stop quayside-"+node)
+	}
+	require.NotContains(t, string(output), "start")
+}
+
+func TestABackupThatLacksAChunkIsRefused(t *testing.T) {
+	const symptom = "the archive passes its check"
+	devnettest.Parallel(t)
+	knownbug.Expect(t, knownbug.Bug{ID: "OP27", Symptom: symptom}, func(t *testing.T) {
+		s := found(t, 1)
+		s.pay().finish()
+		s.backUp("ledger.tar")
+		s.shell(`tar --delete -f ledger.tar "$(tar -tf ledger.tar | grep -m1 'chunks/[0-9]*/[0-9]')"`)
+		_, _, code := s.try("check-backup", "ledger.tar")
+		require.NotZero(t, code, symptom)
+	})
 }

@@ -13,6 +13,9 @@ The same order now serves after a lost block that a reader holds, and when every
 
 The ledger cannot hold itself back, since it does not know who will challenge. An operator who starts every ledger node regardless is still exposed.
 
+**Failed attempt.** The first text said to install any new machines beforehand. A tester of the fix showed that this started five empty ledger nodes, which founded the chain again and posted a payment that the restore discarded.
+The procedure now installs them stopped (`operate.TestAWholeRestoreInstallsNewMachinesAndStartsNone`).
+
 **Test.** `operate.TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed` runs the guide's commands. `health.TestAHaltedLedgerIsToWaitForAChallenger` has the other cases.
 
 **Cost.** A restored ledger pays nothing out until the replay ends. Sequencers could accept nothing before then anyway.

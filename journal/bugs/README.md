@@ -11,7 +11,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
-| [D11](D11-disk-too-small-for-overtime.md) | a challenger did not say that a long dispute could fill its disk | partly fixed |
 | [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
@@ -23,6 +22,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
+| [OP27](OP27-a-damaged-backup-replaced-the-good-one.md) | a backup with a damaged file replaced the good one | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | partly fixed |
@@ -61,6 +61,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [D1](D1-wrong-marks-ran-far-ahead.md) | wrong marks made a lane do far more than was paid for | fixed |
 | [D4](D4-machines-that-split-the-batches.md) | machines that split the batches lost the duel if one was down | fixed |
 | [D5](D5-a-decree-stopped-old-verifiers.md) | a new kind of decree stopped earlier verifiers without notice | fixed |
+| [D11](D11-disk-too-small-for-overtime.md) | a long dispute could fill a challenger's disk, or outlast its clock | fixed |
 | [D12](D12-no-warning-of-a-last-bond.md) | a challenger with one bond got no warning that it could not stake again | fixed |
 | [D13](D13-paid-twice-across-the-upgrade.md) | `pay` could pay a row twice across the upgrade to references | fixed |
 | [D17](D17-late-validators-lost-turns.md) | a validator that was fetching a block's chunks lost its turn to a faulty one | fixed |
@@ -176,6 +177,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP21](OP21-a-backup-with-a-gap-replaced-the-good-one.md) | a backup with a gap replaced the only good one | fixed |
 | [OP22](OP22-a-sequencer-answered-from-blocks-that-the-ledger-had-lost.md) | a sequencer answered from blocks that the ledger had lost | fixed |
 | [OP23](OP23-decree-send-misjudged-a-return-of-a-reserve.md) | `decree send` misjudged a decree that only returns a reserve | fixed |
+| [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | fixed |
 | [OP25](OP25-an-old-decree-did-not-replay.md) | a decree that the last release had enacted did not replay | fixed |
 | [OP26](OP26-a-zeroed-file-passed-for-a-later-release.md) | a zeroed file passed for a later release's, and its node never started | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
