@@ -13,7 +13,8 @@ test("in overtime a withdrawal says which dispute it waits for", async () => {
   const file = join(devnet.folder, "leaver.key");
   const key = await createKeyFile(file);
   await devnet.deposit(file, "100 USD");
-  const attack = devnet.quayside("liar", "halt", "--count", "3", "--style", "stall", "--arrival", "last-block");
+  // The last wave aims at the window's last block, and may miss it. Those before it also stall past the window.
+  const attack = devnet.quayside("liar", "halt", "--count", "10", "--style", "stall", "--arrival", "waves");
   const signer = await eventually(() => client.signer(key).catch(() => undefined));
   await signer.execute(withdraw(key.publicKey, { asset: 0, units: 1234 }));
   const { batch } = await eventually(async () => (await client.status()).overtime);
