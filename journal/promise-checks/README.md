@@ -67,8 +67,42 @@ Once it took any asset, it found all 45 there too.
 
 With seed 727265425 it found 47 of 48. The damage for EXIT-1 had changed a payment that is judged under PAY-5. Once it took only its own promise's, it found all 48 in that record, and in that of 794b963.
 
+## A second reading of the checker
+
+The changes of 550245d and 7f99e49 were read against 18e34f1, and against the list as first saved. They were not run for this. They drop no row, and raise no bound that a row states.
+The mend of STAKE-1 is sound: it skips only the batches of `moved` that were sealed before the open game, and 801c493 still has a check of it. These places are weaker:
+
+| since | where | what |
+| --- | --- | --- |
+| 18e34f1 | `place` in model.go, RULE-1 | An order that has traded, and would rest at a dear price, may now answer `cut_short`. exchange.md allows that, but the model does not ask whether the work could have run out. It is stricter on `out_of_work`. |
+| 18e34f1 | the row of POST-2 | It is suspended when two disks go, not only three, as sequencer.md already said. Only the new `restored-most` uses that, and it suspends POST-6, POST-7 and POST-8 too. |
+| 18e34f1 | the rows of NODE-6 and BASE-1 | The new `full-disks` does not judge NODE-6. The new `cheats` does not read the count of double signatures, so it would miss an honest node's. Neither row says so. |
+| 18e34f1 | the rows of DATA-5 and BRAKE-3 | They can now hold with no move of a node, no new certificate and no check of the slowing. The rows say so. |
+| 18e34f1 | scenarios.go | Nine scenarios get more cores. `history` and `rebuilt-challenger`, which once broke READ-4 and WATCH-1 on a slow ledger, go from 2 to 5. `faults` and `outages`, which broke NODE-1, go from 4 to 5. |
+| 18e34f1 | `within` in run.go | Waits count blocks, and so may take ten times as long by the clock. Of the older verdicts, only ROOT-9's rests on one. |
+| the first list | ROOT-3 | The bound was 562 blocks. In the open game it is 620, 1,120 or 30,374, and counts again after one restart. 18e34f1 had this already. |
+| the first list | `auditStakes`, ROOT-5 | A stake on a true root may forfeit if it lied in another batch. 18e34f1 had this already. |
+
+## The rows that are by hand
+
+Each was tried on 2998ea2, with every node a process of its own. Several clusters shared two cores, with blocks of 200 ms to 1 s. None broke.
+
+| id | verdict | what was seen |
+| --- | --- | --- |
+| AUTH-2 | held | Another chain's validator and sequencer were given this one's peer addresses. The sequencer was refused in the handshake, the validator's log showed no block, and this chain stayed healthy. No RPC is administrative. |
+| HIST-4 | held | With `history_mib = 100`, history was at most 99 MiB, read every 10 s. Transaction 0 answered `out_of_range`, and `tx 0` exited with 11. No disk was filled. |
+| CLIENT-1 | held | The leader, a verifier and a validator were killed together, six times a run. b792e2f's examples paid 46 of 46 transfers once, showed 31 of 31 fills once, and made 7 of 7 trades in TypeScript. This build's paid 112 of 112, and made 7 of 7. b792e2f's Go client cannot read a new chain's genesis, so it ran on a chain that b792e2f had founded. |
+| REF-3 | **not done** | No setting shortens a day. A build patched to days of 2 blocks paid in block 74, refused seven repeats through block 242, and paid again in 266. The rule says 256. |
+| ROOT-8 | held | With 200 liars who came first, the batch was decided in 300 blocks. With 200 in the window's last block, it took 465. |
+| STAKE-3 | held | A challenger that was killed in a duel got back 900 of 1,000 USD. The winner got 500 of the liar's 1,000. The burning of the rest was not read. |
+| VIEW-1 | held | Each page showed in Chromium during `liar mixed --count 200`, with the verdicts of `dispute show`. It said `stale` with the ledger paused, and `offline` with the verifier killed. All 404 requests went to that verifier. |
+| WARN-1 | held for 15 of 27 alerts | A healthy cluster raised none. `SlowLink` fired on starved cores and after a pause, and no thin link was tried. Nor were the causes of `CoverLow`, `HistoryAtRisk`, `Braking`, `Barred`, `LedgerSlowed`, `DuelWouldNotFit`, `SurveysOwed`, `ForeignChunk`, `Overloaded`, `DiskFilling` and `CertificateExpiring`. |
+| BRAKE-1 | held, in a small drill | With 30,000 accounts, a floor of 150,000 work and a cap of 1,000,000, the verifier fell 38 blocks behind, braked, and removed all 21 false roots. |
+| BRAKE-2 | held | That drill's 77 braked blocks cost 1/30,000 of a bond each, rounded up to a unit. Restarts under light load cost nothing. The limit of half a bond was not reached. |
+| BASE-3 | held for time | One of four validators was a `rogue` that hurried, and the ledger made 59 blocks of 500 ms in 30 s. The blocks' dates were not read, and no clock was wrong. |
+
 ## Not exercised
 
-Of the 14 rows that are by hand, only API-1 was done: every command of the tutorial succeeded on 801c493. So nothing here tests the brake, the alerts or the brief's scale.
+Of the rows that are by hand, API-1 was done on 801c493, where every command of the tutorial succeeded, and [eleven more](#the-rows-that-are-by-hand) were tried on 2998ea2. SCALE-1 and WATCH-4 were not, so nothing here tests the brief's scale.
 The checker tries no gRPC stream, and its `storm` is far below the real caps. NODE-8 held in `upgrade` with seed 727265425 only by timing: b792e2f dropped a request that it had held for 15 ms, and the judge counts from 50.
 On 8e6fe30 and 9edb7da its disputes ended within 1,000 blocks, so the bound for a crowd of stakes was never near.
