@@ -15,3 +15,6 @@ A gap that no node can fill is a warning alone, since every procedure waits for 
 **Test.** `operate.TestABackupThatLacksBlocksKeepsTheLastOne`, `health.TestDiagnosisNamesTheFirstCause` and `validator.TestANodeThatKeepsEveryBlockKeepsThemThroughAnOutageAndFetchesTheRest`.
 
 **Cost.** A backup lists two archives, and replacing a machine waits for its whole history. An operator's own copy of the old commands has no check.
+
+Second reading: on real processes, the guide's backup refused a node that was filling a gap, one that pruned, and one with a gap that no peer could fill. Each time it kept the old archive.
+`status` exited with 6 for the first, and warned and exited with 0 for the last. A home begun by release b792e2f passed. The changed tests are as strict as before.

@@ -16,3 +16,6 @@ The group does not drop the log by itself. That needs a new kind of entry, which
 
 **Cost.** A restarted sequencer refuses with `CATCHING_UP` until it has one block after its checkpoint. So one that cannot reach the ledger no longer passes transactions on.
 After the slip, the sequencers stay closed until the operator has renamed all three folders.
+
+Second reading: on real processes, 22 rounds of killing sequencers, often with some or all ledger nodes, each ended healthy. All 5,060 transactions were posted, and no sampled `Status` advised renaming a folder.
+A sequencer that kept its disk through a restore closed all three with that advice, which worked. One that came back after the others had gone on answered truly. The changed test is as strict as before.

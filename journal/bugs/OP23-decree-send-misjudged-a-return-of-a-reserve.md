@@ -13,3 +13,6 @@ cannot be judged, the command says so, gives the reserve, and exits with 1. The 
 **Test.** `govern.TestALapsedReturnOfAReserveIsNotCalledInForce` and `govern.TestAReturnThatIsCancelledInItsPauseIsCalledCancelled`.
 
 **Cost.** Sending a return again after its switch exits with 1, even if it did take effect. The draft of a cancel names the return, which the votes do not cover.
+
+Second reading: on real processes, returns and cancels were sent lapsed, early, in the pause, late and twice. No answer contradicted the balances. The changed test is as strict as before.
+A neighbouring case was wrong, 2 times of 2: a lapsed cancel is called "in force already", with exit code 0, once the game has changed a second time.

@@ -19,3 +19,6 @@ The procedure now installs them stopped (`operate.TestAWholeRestoreInstallsNewMa
 **Test.** `operate.TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed` runs the guide's commands. `health.TestAHaltedLedgerIsToWaitForAChallenger` has the other cases.
 
 **Cost.** A restored ledger pays nothing out until the replay ends. Sequencers could accept nothing before then anyway.
+
+Second reading: the guide's commands restored a chain of 1.8 million transactions on real processes, with a liar waiting. The ledger stood for the 31 s of replay, and the liar was out 15 blocks later.
+They also restored a backup taken in an upgrade's pause. The failed attempt above was found this way. With the new text, no payment was taken before the restore ended, whether all machines were new or only the ledger's.
