@@ -6,3 +6,4 @@
 - **Fix:** ten stalling liars come in waves. The last still aims at the last block, and those before it also stall past the window. The assertions are unchanged.
 - **Test:** `web/test/trouble.test.ts`. With the same pauses it passed 3 runs in 3, in one of which only nine roots were admitted.
 - **Cost:** the test takes longer, since more liars stall. Nothing in the product changed.
+- **Second reading:** read, and not run. The test still needs overtime to come, and asserts all that it did.

@@ -201,7 +201,12 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 	case Amend:
 		return pending && scheduled.Height == o.Height && scheduled.Terms == o.Terms && slices.Equal(scheduled.Returns, o.Amendment().Returns) || !pending && switched, nil
 	case CancelAmendment:
-		return o.Height != 0 && !pending && !switched, nil
+		gone := o.Height != 0 && !pending && !switched
+		if gone && state.Height() >= o.Height { // it may have switched, and been changed again
+			return false, errors.New("a decree of this number has been enacted, and the ledger does not record whether it was this cancel: " +
+				"the terms that it names are neither in force nor pending now")
+		}
+		return gone, nil
 	case Bar:
 		return !found || stake.BarredFrom != 0, nil
 	default: // a stake that is braking may owe something again

@@ -68,3 +68,22 @@ func TestAReturnThatIsCancelledInItsPauseIsCalledCancelled(t *testing.T) {
 	c.refuses(cancel, "has 10.00 USD in reserve")
 	c.refuses(m, "has 10.00 USD in reserve")
 }
+
+func TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain(t *testing.T) {
+	t.Parallel()
+	c, order := startWithReserve(t)
+	order.Return = genesis.Reserve{}
+	raiseBond := func() *govern.Motion {
+		order.Terms.Game.MinBond++
+		m := c.voted(order)
+		c.enact(m)
+		return m
+	}
+	awaitSwitch := func() { c.until(func(s *ledger.State) bool { return s.Terms() == order.Terms }) }
+	raiseBond()
+	lapsed := c.voted(govern.Order{Action: govern.CancelAmendment})
+	awaitSwitch()
+	raiseBond()
+	awaitSwitch()
+	c.refuses(lapsed, "does not record")
+}
