@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by a reader of the design, and shown by a developer.
+
 **How it showed.** Keys that each had a bond's worth of money, and staked nothing, kept calls waiting at a validator. It then refused a defender's backing and moves as `resource_exhausted`.
 Done at every validator, that runs out its clock. The test needs 120 such keys for a room of 32 MiB. The default room takes sixteen times the calls, and one key can be eight clients.
 

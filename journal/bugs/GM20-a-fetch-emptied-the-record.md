@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by a developer, by reading.
+
 **How it showed.** `audit --fetch` on a whole record failed because the ledger had pruned its first blocks. The record could then never be judged again.
 
 **Cause.** The fetch emptied the file of blocks before it had the new ones.

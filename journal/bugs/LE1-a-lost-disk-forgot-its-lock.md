@@ -1,6 +1,8 @@
 # LE1: a validator that lost its disk forgot its lock, and the ledger forked
 Status: fixed
 
+Found by a developer, by reading.
+
 **How it showed.** Of five, a liar kept the commit of its own block to itself. Two of its signers lost their disks in turn, heard every validator, and helped to sign another block in the next round. Two liars and one lost disk of seven are the same count.
 The manual counted such a node as faulty, so this was past its stated bound, but lost disks should cost a wait and never a fork.
 

@@ -1,7 +1,7 @@
 # LE2: a thin link or a large checkpoint kept a node out for good
 Status: fixed
 
-**How it showed.** Found by reading, and shown in tests. A node cut off every download after 30 s, however well it was moving, and the reader began again from the first byte. So a checkpoint that took longer never came, nor did a block,
+**How it showed.** Found by a developer, by reading, and shown in tests. A node cut off every download after 30 s, however well it was moving, and the reader began again from the first byte. So a checkpoint that took longer never came, nor did a block,
 though the reader doubled its own patience for both. A reader also gave each chunk just 30 s, and refused any checkpoint over 1 GiB, which the ledger's accounts can outgrow.
 
 **Cause.** Fixed limits on the whole of a transfer.

@@ -1,6 +1,8 @@
 # LE3: a false block in an earlier release's consensus log stopped the node at every start
 Status: fixed
 
+Found by a developer, by reading.
+
 **How it showed.** A log with [LG2](LG2-two-blocks-with-one-hash.md)'s twin, and the votes for the true block, made consensus panic as it replayed them. An upgrade did not help.
 
 **Cause.** The gate checks what peers send, and a replay goes past it.

@@ -16,5 +16,5 @@ cannot be judged, the command says so, gives the reserve, and exits with 1. The 
 
 Second reading: on real processes, returns and cancels were sent lapsed, early, in the pause, late and twice. No answer contradicted the balances. The changed test is as strict as before.
 A neighbouring case was wrong, 2 times of 2: a lapsed cancel is called "in force already", with exit code 0, once the game has changed a second time.
-A tester of the fix also showed a lapsed `cancel --game` called in force, once the game had changed a second time. A cancel that is sent again after the block of its change now says that the ledger cannot tell, and exits with 1
+So a cancel that is sent again after the block of its change now says that the ledger cannot tell, and exits with 1
 (`govern.TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain`).

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by the tester who checks the promises.
+
 **How it showed.** In the promise check, a running sequencer found its log to be stray and started again. A submission of 427 transactions got "connection reset by peer", and no answer. Nothing was lost.
 
 **Cause.** Only a node that was told to stop turned clients away before it closed its port. One that stopped itself closed it at once.

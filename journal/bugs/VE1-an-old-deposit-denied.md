@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by a developer, in a fresh reading of the verifier.
+
 - **Showed:** on the stored homes of both releases, `GetTransaction` for deposit 1 gave `not_found`. A program that believed it could deposit again.
 - **Cause:** those releases recorded a deposit without its number in the inbox, and a whole history took a miss for proof.
 - **Fix:** `not_found` is only for an item that the ledger has not placed. Any other miss is `out_of_range`, and points to the account's statement.

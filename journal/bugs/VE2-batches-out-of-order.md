@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by a developer, in a fresh reading of the verifier.
+
 - **Showed:** after a refill of several gaps within one window, `ListBatches` gave batch 11 in the place of batch 3. A slow disk leaves such gaps. Whoever pages by the last number would skip or repeat batches.
 - **Cause:** at a gap's end the refill stores the stories of all batches sealed so far that history lacks, also those decided in a later gap. Lists followed the order of storing.
 - **Fix:** lists are sorted by number.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by a developer, in a fresh reading of the verifier.
+
 - **Showed:** by reading, and then on made-up surveys. With the ledger halted, it said nothing of a verifier's `diverged` alarm. With that verifier behind, it was a mere warning.
   A verifier that was catching up with no safety left was said to have found a false final root. After a decree changed the window, a sound chain could be called stuck.
 - **Cause:** it guessed both alarms from other fields, and from the window in the genesis.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by a developer, in a fresh reading of the verifier.
+
 - **Showed:** for a batch whose valid root became final after an earlier false one, its page said "A false root is final for this batch. Nobody backed the valid one in time". Its badge said "not yet checked", and the overview "final".
 - **Cause:** since [V2](V2-alarm-switched-off.md) such a batch is decided and not `final`, which the pages took to mean one of two other things.
 - **Fix:** they say that it comes after a false root.

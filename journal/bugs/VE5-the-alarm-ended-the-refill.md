@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by a developer, in a fresh reading of the verifier.
+
 - **Showed:** on a devnet after a theft, a node said for ever that history was being refilled, at block 359 of 360. It would also have gone on trusting earlier roots.
 - **Cause:** the refill waits until the node is ready and safe, which a node with that alarm never is.
 - **Fix:** such a node's refill waits only while it is behind, or a duel is on.
