@@ -18,3 +18,5 @@ Status: partly fixed
   The other is `transfer --force`, while the same key's other spelling is accepted and not yet posted.
 - **After a second reading:** a retyped row that was added beside its paid one was paid again, since only rows that had left the file were compared. It is now asked about (`TestARetypedRowBesideItsPaidOneIsAskedAbout`).
   `--force` still cannot see a spelling that the sequencers hold. Waiting for them would let the operator block a forced payment.
+- **Second reading, of that:** on real processes, an added row was asked about, above or below its paid one, hashed or 51,000 lines old.
+  `--rest` paid it once, and a row with another number was paid with no question. The changed test only gained cases.

@@ -11,3 +11,5 @@ Status: fixed
 - **Cost:** a second ledger fee in that case.
 - **Second reading:** with the sequencers down, `cancel-all` and `cancel` were sent again behind the key's own order, and left none.
   Behind an order from the account's trading key, `cancel-all` still waited for the first, exited with 0 and left the order, in 3 of 3 tries.
+- **Second reading, of that:** the same case left no order, in 2 of 2 tries. Four forced `cancel-all`s in a row behind an order left none either.
+  The changed test is as strict: its old checks now use `cancel`, and `cancel-all` has a stricter one.

@@ -8,3 +8,6 @@ Status: fixed
 - **Fix:** it reads all of the statement that its verifier has.
 - **Test:** `jobs.TestLeavingSeesAWithdrawalBehindAPageOfTheStatement`.
 - **Cost:** one more read for each 50,000 lines.
+- **Second reading:** on real processes, `leave` now waited for a withdrawal behind 60,000 lines, in 2 of 2 tries.
+  With under 1 GiB of disk free, it still said that all was paid, in 2 of 2 tries: its verifier had dropped the withdrawal's history, behind 3 million payments of other accounts.
+  On a roomy disk it waited.

@@ -15,3 +15,6 @@ Second reading: on real processes, eight retypings with other punctuation, case,
 Second reading, of that: `GROSSKUNDEN` now pays nobody again, and the changed test only gained cases. But the folding makes two characters of the Turkish İ.
 So `İZMİR` after `İzmir`, and `Nisan` after `NİSAN`, paid again with no question, where the build before it paid once.
 That folding made `İZMİR` differ from `İzmir`, as a tester of the fix found. Names now go to capitals and back before they are folded.
+
+Second reading, of that: on real processes, eight pairs of names, with the four that showed it, paid once, as did Greek and German ones. The changed test only gained cases.
+`İzmir Şube` still paid again after Python had put it in small letters, which makes `i` and a combining dot of İ. The build of 0cd8847 does so too.

@@ -9,3 +9,6 @@ Status: fixed
 - **Its kind:** the two releases' checks of blocks, transactions, ranked moves and the genesis were compared by reading. No other refusal of what b792e2f accepts was found.
 - **Tests:** `ledger.TestBooksThatMayNotFitAreNotMoved`, `ledger.TestAStateThatTheFirstReleasesSavedAtTheSwitchIsMended` and `ledger.TestAnUpgradeToAnUnknownImageDoesNotLapse`. The first had required the refusal of the block, and now requires that the books stay under edition 0.
 - **Cost:** such a chain has an upgrade's pause for nothing, unless the decree is cancelled.
+- **Second reading:** on real processes under load, the upgrade lapsed on a chain of b792e2f, with this release installed before the switch, and again with it installed after.
+  All of over 3,000 transactions were posted each time, and every withdrawal was paid. A new watcher and a wiped validator replayed the chain, and in the first run a lie after the lapse lost by proof.
+  The changed tests are as strict, but for the refusal of the block, which was the bug. Two other tests still require a block with a step back to edition 0 to be refused.

@@ -9,3 +9,5 @@ Status: fixed
 - **Test:** `disk.TestAFileThatIsZeroedFromAnyByteIsDamagedAndNotALaterReleases`.
 - **Cost:** none.
 - **Not changed:** other garbage from that very byte on still stops the node. Taking it for damage could discard a later release's file, whose checksum may be another.
+- **Second reading:** on real processes, a sequencer started with `chain` or `raft/ballot` zeroed from byte 8 or 12, and the cluster went on with the right balance.
+  A verifier started with `on-trust`, `replay/snapshot` or `history/chain` zeroed from byte 0, 8, 12 or 16. No existing test was changed.

@@ -9,3 +9,6 @@ Status: fixed
 - **Also:** `dispute show` said of a valid root after a false one that the verifier had not computed it, as the explorer had in [VE4](VE4-a-valid-root-shown-as-false.md).
 - **Tests:** `verifier.TestAFalseRootThatTheFirstReleasesForgotRaisesTheAlarm`, `verifier.TestTrueRootsThatTheFirstReleasesComputedAreNotCheckedAgain`, and a row of `disputetext.TestReportSaysHowItStands`.
 - **Cost:** the first start after the upgrade reads one record for each batch.
+- **Second reading:** on real processes, the first case now raised the alarm on a verifier and a watcher, and `status` exited with 7. `dispute show` told the false root from the valid ones after it.
+  No sound home of b792e2f raised one: after a dispute, after ten kills, from a snapshot, with history, state or checkpoints lost, with history damaged, or with 1,183 final batches.
+  Homes with a whole history were not replayed. The changed tests only gained cases.
