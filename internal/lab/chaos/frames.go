@@ -57,17 +57,19 @@ func (s *strike) badFrames() error {
 		last      *ledger.Data // chunk of the ledger's
 		honest    []byte       // a frame that has been posted
 		rested    = badFramesEvery
+		won       bool
 	)
 	err = up.Follow(s.ctx, from, func(b ledgerclient.Block) error {
 		for _, d := range b.Data {
 			if last = d; racing[d.Hash] != 0 {
-				rested = 0
+				rested, won = 0, true
 			} else if d.Frames > 0 {
 				header, _ := frame.ReadHeader(d.Pieces()[0])
 				honest = d.Pieces()[0][:header.Size()]
 			}
 		}
-		if time.Now().After(end) {
+		// Each try is a race with the sequencers, so the fault lasts until one is won.
+		if late := time.Since(end); late > 0 && won || late > recoveryLimit {
 			return over
 		}
 		if rested++; rested < badFramesEvery || honest == nil {
