@@ -11,3 +11,5 @@ Status: fixed
 - **Second reading:** on real processes, `leave` now waited for a withdrawal behind 60,000 lines, in 2 of 2 tries.
   With under 1 GiB of disk free, it still said that all was paid, in 2 of 2 tries: its verifier had dropped the withdrawal's history, behind 3 million payments of other accounts.
   On a roomy disk it waited.
+
+So if the record of the oldest open withdrawal is gone, `leave` now waits for all that the chain has made so far, and may lend a bond for them (`leave.TestAWithdrawalThatHistoryHasDroppedIsNotTakenForFinal`).

@@ -18,3 +18,4 @@ That folding made `İZMİR` differ from `İzmir`, as a tester of the fix found. 
 
 Second reading, of that: on real processes, eight pairs of names, with the four that showed it, paid once, as did Greek and German ones. The changed test only gained cases.
 `İzmir Şube` still paid again after Python had put it in small letters, which makes `i` and a combining dot of İ. The build of 0cd8847 does so too.
+That dot is now dropped, and the test has the case.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Showed:** a draft test, left as a suspicion, which the developer ran. After 4,000 small requests an idle stream was charged 105 KB where it held 33 KB. The excess grows by 18 bytes a request, up to 1 MiB a connection. A feed grew too, by its reader's acknowledgements. By arithmetic, 256 old connections would take half of the default budget, where refusals begin, and 448 would get some of them closed.
+- **Showed:** a draft test, left by a developer who had read the code, which another ran. After 4,000 small requests an idle stream was charged 105 KB where it held 33 KB. The excess grows by 18 bytes a request, up to 1 MiB a connection. A feed grew too, by its reader's acknowledgements. By arithmetic, 256 old connections would take half of the default budget, where refusals begin, and 448 would get some of them closed.
 - **Cause:** the budget takes what a connection has received, less what handlers have read, for what HTTP/2 has buffered. No handler reads frame headers, pings or acknowledgements. They were forgotten only when the last body closed, or at a short read of the only body, and Connect asks for exactly a message's length, so it makes none.
 - **Fix:** a body is read 16 bytes ahead, so the end of a message shows whether more is buffered. The count is cleared after a read or a write that finds every open body with nothing buffered.
 - **Test:** `serve.TestALongStreamIsNotChargedForWhatItOnceSent` and `serve.TestALongAnswerIsNotChargedForItsAcknowledgements`.

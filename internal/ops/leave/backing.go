@@ -65,12 +65,18 @@ func (r *run) awaitPayout(ctx context.Context, account uint64) error {
 		default:
 			r.remind("posted", "Waiting for somebody to back its root.")
 		}
+		if w.Partial { // its batch is unknown
+			c, err := r.cursors(ctx)
+			if err != nil {
+				return false, err
+			}
+			w.Batch = c.SealedBatch
+		}
 		return false, r.seeBacked(ctx, w.Batch)
 	})
 }
 
-// withdrawalsThroughLast counts the chain's withdrawals up to the account's last. A verifier
-// that started from a snapshot has no record of those before it, but they are all final.
+// withdrawalsThroughLast counts the chain's withdrawals up to the account's last.
 func (r *run) withdrawalsThroughLast(ctx context.Context, account uint64) (uint64, error) {
 	escrow, err := r.client.Escrow(ctx)
 	if err != nil {
@@ -89,7 +95,7 @@ func (r *run) withdrawalsThroughLast(ctx context.Context, account uint64) (uint6
 	}
 	count := escrow.WithdrawalsFinal
 	if last == nil {
-		return count, nil
+		return r.countUnseen(ctx, escrow)
 	}
 	found, err := r.client.TransactionNumbered(ctx, last.Transaction)
 	for _, op := range found.GetTransaction().GetOperations() {
@@ -98,6 +104,19 @@ func (r *run) withdrawalsThroughLast(ctx context.Context, account uint64) (uint6
 		}
 	}
 	return count, err
+}
+
+// countUnseen counts the withdrawals that may be the account's though its statement shows none: the final
+// ones, or all if history has dropped one that is not final, as on a disk that is nearly full.
+func (r *run) countUnseen(ctx context.Context, escrow *api.GetEscrowResponse) (uint64, error) {
+	if escrow.WithdrawalsFinal == escrow.Withdrawals {
+		return escrow.Withdrawals, nil
+	}
+	oldest, err := r.client.Withdrawal(ctx, escrow.WithdrawalsFinal)
+	if oldest.GetPartial() || oldest.GetState() == api.PostedState_POSTED_STATE_FINAL { // a final one does not say if its record is gone
+		return escrow.Withdrawals, nil
+	}
+	return escrow.WithdrawalsFinal, err
 }
 
 // seeBacked lends a bond if the true roots up to a batch have gone without a backer, or are under attack.

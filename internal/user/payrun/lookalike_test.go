@@ -29,7 +29,7 @@ func TestARunsNameTypedAnotherWayPaysNobodyAgain(t *testing.T) {
 	}
 	for name, due := range map[string]int{
 		"März": 0, "märz": 0, "MÄRZ": 0, "7": 1, "April": 2,
-		"march 2027 office payroll": 0, "märz löhne": 0, "march payroll": 0, "ΜΆΡΤΙΟΣ": 0, "GROSSKUNDEN": 0, "GROẞKUNDEN": 0, "İZMİR": 0, "IZMIR": 0, "izmir": 0,
+		"march 2027 office payroll": 0, "märz löhne": 0, "march payroll": 0, "ΜΆΡΤΙΟΣ": 0, "GROSSKUNDEN": 0, "GROẞKUNDEN": 0, "İZMİR": 0, "IZMIR": 0, "i\u0307zmir": 0, "izmir": 0,
 		"2027-2": 0, "2027-002": 0, "2027-20": 2, "227-02": 2, "70": 2, "0": 2,
 		"2027/02": 0, "2027 – 2": 0, "２０２７.０２": 0, "march_2027, office-payroll": 0, "March2027OfficePayroll": 0, "März/Löhne": 0,
 		"202-72": 2, "2027-2-0": 2, "March Payroll 2": 2,

@@ -34,7 +34,8 @@ func Clean(reference string) string {
 
 // caseless gives one spelling to a text in any case or width. Folding alone, which ß needs, would keep ı and İ apart from i.
 func caseless(text string) string {
-	return norm.NFC.String(cases.Fold().String(strings.ToLower(strings.ToUpper(norm.NFKC.String(text)))))
+	folded := cases.Fold().String(strings.ToLower(strings.ToUpper(norm.NFKC.String(text))))
+	return norm.NFC.String(strings.ReplaceAll(folded, "i\u0307", "i")) // which is what some programs make of İ
 }
 
 // Qualified is what goes on the chain for a payee whose reference the payer has already used for another.
