@@ -62,80 +62,65 @@ So they run under it, and only a race fails that stage.
 ## Repeated runs
 
 The aim is 20 passes of each test that was added or changed since b792e2f, or 5 if it takes over a minute.
-Runs were shuffled, without the race detector, and shared seven cores that were about 90% busy.
-A test counts as changed if its own function is. A run counts only if the function was as it is at e370e34, though the product may have been older.
+Runs were shuffled, without the race detector, and shared 7 to 15 cores that were mostly over 90% busy. Times are those measured there.
+A test counts as changed if its own function is. A run counts only if the function was as it is at de96595, though the product may have been older.
 
-**134 of 864 Go tests have had their runs.** No run failed.
+**404 of 883 Go tests have had their runs.**
 
-These packages are complete, with their number of such tests: `lab/flood` 1, `ledgerclient/signed` 3, `node/gateway` 3, `sys/disk` 2, `sys/disk/disktest` 2, `sys/home` 1, `sys/keyfile` 1, `sys/knownbug` 2, `sys/net/call` 3.
+Four runs of a test failed, and one more fault was found by reading:
+
+| test | cause | outcome |
+| --- | --- | --- |
+| `TestThePromisesHoldAmongCheats` | Its bad chunks lost every race. | Fixed: [FL2](bugs/FL2-bad-frames-lose-every-race.md). It then passed 12 of 12. |
+| the same, and `TestThePromisesHoldThroughFaults`, in one run | Too many tests had been started: 187 threads wanted 15 cores, and 400 ms blocks took 6 to 12 s. Service stopped for over 8 s. The audit found no broken promise. | Not changed. Neither broke that limit in any other run. |
+| `TestRulesUpgrade` | In the same overload it made about 850 blocks in its ten minutes, which ran out while an empty validator was catching up. That it was slow and not stuck was not proved. | Not changed. It then passed twice, in 190 s. |
+| the explorer in overtime | Its liars could miss the window. | Fixed: [FL1](bugs/FL1-liars-miss-the-window.md). |
+
+`TestCommandsDoWhatTheyReport` and the 180 s of `world.attack` were suspected. Neither failed, and neither has had 20 runs.
+
+These packages are complete, with their number of such tests: `client` 19, `internal` 2, `cli` 16, `core/dispute/player` 4, `core/frame` 7, `core/genesis` 4, `data` 20, `follow` 5, `follow/delta` 3, `lab/audit/model` 1, `lab/flood` 1, `lab/liar` 4, `lab/load` 9, `ledgerclient` 26, `ledgerclient/light` 3, `ledgerclient/signed` 3, `node/gateway` 3, `node/sequencer/backlog` 3, `node/sequencer/intake` 27, `node/sequencer/leader` 12, `node/sequencer/peer` 2, `node/sequencer/poster` 2, `node/sequencer/preview` 1, `node/sequencer/relay` 3, `node/sequencer/replication` 18, `node/sequencer/replication/pledge` 2, `node/sequencer/wal` 7, `node/verifier/challenger` 1, `node/verifier/challenger/trace` 1, `node/verifier/disputelog` 10, `node/verifier/history` 5, `ops/deploy` 1, `ops/founding` 3, `ops/health` 8, `sys/disk` 3, `sys/disk/disktest` 2, `sys/home` 1, `sys/keyfile` 1, `sys/knownbug` 2, `sys/net/budget` 1, `sys/net/call` 3, `user/disputetext` 1, `user/outfile` 4, `user/sheet` 4, `user/statement` 1.
 The runs of `sys`, `node/gateway`, `lab/flood` and `ledgerclient/signed` were mostly made earlier, and are not in this count's logs.
 
 These are not. Passes in CI, and those that a test's author made, are not counted.
 
 | package | tests | complete | passes of the others |
 | --- | --- | --- | --- |
-| `client` | 19 | 0 | all: 3 |
-| `e2e` | 8 | 0 | 6 tests: 4; `TestAStakeIsSeenAndReleased`, `TestEachLieIsThrownOutAndHonestMoneyIsPaid`: 3 |
-| `e2e/jobs` | 15 | 4 | 8 tests: 5; `TestALaggingVerifierIsNotBelievedThatNothingWasPaid`, `TestAShortHistoryDoesNotShowThatARowWithNoReferenceIsUnpaid`, `TestTwoSpellingsThatAreSentAtOnceWithOneKeyFilePayOnce`: 0 |
-| `e2e/operate` | 13 | 0 | 4 tests: 3; 8 tests: 2; `TestARankedChainMovesToTheOpenGameUnderLoad`: 0 |
-| `e2e/released` | 6 | 4 | `TestARunOnEdition0StopsWhereAnotherTookItsNumber`, `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`: 5 |
-| `internal` | 2 | 0 | all: 0 |
-| `cli` | 16 | 0 | all: 0 |
+| `e2e` | 8 | 2 | 6 tests: 6 |
+| `e2e/jobs` | 16 | 5 | `TestALaggingVerifierIsNotBelievedThatNothingWasPaid`, `TestAShortHistoryDoesNotShowThatARowWithNoReferenceIsUnpaid`, `TestTwoSpellingsThatAreSentAtOnceWithOneKeyFilePayOnce`: 18; 8 tests: 7 |
+| `e2e/operate` | 18 | 7 | `TestRulesUpgrade`: 5; 5 tests: 4; `TestAStolenGatewayKeyMovesNoMoneyAndIsReplaced`, `TestStatusNamesWhatIsStuck`, `TestWatchersAndAlerts`: 3; `TestARankedChainMovesToTheOpenGameUnderLoad`, `TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed`: 1 |
+| `e2e/released` | 6 | 4 | `TestARunOnEdition0StopsWhereAnotherTookItsNumber`, `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`: 6 |
 | `core/dispute/game` | 43 | 0 | all: 0 |
-| `core/dispute/player` | 4 | 0 | all: 0 |
-| `core/exchange` | 62 | 0 | all: 0 |
-| `core/execute` | 15 | 0 | all: 0 |
-| `core/frame` | 7 | 0 | all: 0 |
-| `core/genesis` | 4 | 0 | all: 0 |
-| `core/ledger` | 45 | 0 | all: 0 |
+| `core/exchange` | 62 | 0 | 58 tests: 19; 4 tests: 18 |
+| `core/execute` | 15 | 0 | `TestOrdinaryTrafficIsAllSpread`, `TestTriedSweepsThatPassALanesBoundAreNotCutShort`: 19; 13 tests: 18 |
+| `core/ledger` | 46 | 3 | `TestTheInboxOutlastsTheChunksInABacklogButNotForEver`: 15; 42 tests: 0 |
 | `core/machine` | 26 | 0 | all: 0 |
-| `core/state` | 15 | 0 | all: 0 |
+| `core/state` | 15 | 0 | `TestALaneFreesTheOutboxAsItIsCleared`: 19; 14 tests: 18 |
 | `core/vector` | 1 | 0 | all: 0 |
-| `data` | 20 | 0 | all: 0 |
-| `follow` | 5 | 0 | all: 2 |
-| `follow/delta` | 3 | 0 | all: 0 |
 | `follow/replay` | 36 | 0 | all: 0 |
-| `lab/audit` | 8 | 1 | 7 tests: 0 |
-| `lab/audit/model` | 1 | 0 | all: 0 |
-| `lab/bench` | 9 | 2 | 7 tests: 0 |
-| `lab/chaos` | 5 | 0 | all: 0 |
+| `lab/audit` | 8 | 1 | 5 tests: 3; `TestACrowdedChainIsJudged`, `TestEachPromiseCanBeFoundBroken`: 2 |
+| `lab/bench` | 9 | 2 | 7 tests: 3 |
+| `lab/chaos` | 5 | 1 | `TestABadPlanIsRefusedBeforeAnythingStarts`, `TestFiftySeedsDrawEveryFault`: 7; `TestNothingIsLostWhenASecondNodeForgets`: 5; `TestThePromisesHoldThroughFaults`: 4 |
 | `lab/gamesim` | 11 | 0 | all: 0 |
-| `lab/liar` | 4 | 0 | `TestAReportCountsOnlyThisRunsRealLosses`, `TestEveryLieLosesAtItsStep`, `TestRefusesWhatCannotBePlayed`: 2; `TestAGangOfEveryStyleLoses`: 1 |
-| `lab/load` | 9 | 0 | all: 0 |
 | `lab/sim/defence` | 6 | 0 | all: 0 |
 | `lab/workload` | 1 | 0 | all: 0 |
-| `ledgerclient` | 26 | 4 | 22 tests: 2 |
-| `ledgerclient/light` | 3 | 0 | all: 0 |
-| `node/sequencer` | 36 | 1 | 20 tests: 8; 15 tests: 7 |
-| `node/sequencer/backlog` | 3 | 0 | all: 0 |
-| `node/sequencer/intake` | 27 | 6 | 21 tests: 2 |
-| `node/sequencer/leader` | 12 | 4 | 8 tests: 2 |
-| `node/sequencer/peer` | 2 | 0 | all: 2 |
-| `node/sequencer/posted` | 4 | 0 | all: 2 |
-| `node/sequencer/poster` | 2 | 0 | all: 2 |
-| `node/sequencer/preview` | 1 | 0 | all: 0 |
-| `node/sequencer/relay` | 3 | 0 | all: 0 |
-| `node/sequencer/replication` | 18 | 1 | 17 tests: 2 |
-| `node/sequencer/replication/pledge` | 2 | 0 | all: 2 |
-| `node/sequencer/wal` | 7 | 0 | all: 0 |
-| `node/validator` | 65 | 6 | 58 tests: 5; `TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes`: 0 |
-| `node/validator/comet` | 65 | 60 | 5 tests: 0 |
-| `node/verifier` | 53 | 7 | 46 tests: 5 |
-| `node/verifier/challenger` | 1 | 0 | all: 0 |
-| `node/verifier/challenger/trace` | 1 | 0 | all: 0 |
-| `node/verifier/disputelog` | 10 | 0 | all: 0 |
-| `node/verifier/history` | 5 | 0 | all: 0 |
-| `node/verifier/history/segmentlog` | 12 | 0 | all: 0 |
-| `ops/deploy` | 1 | 0 | all: 0 |
-| `ops/founding` | 3 | 0 | all: 0 |
-| `ops/govern` | 7 | 0 | all: 2 |
-| `ops/health` | 7 | 0 | all: 0 |
-| `ops/leave` | 4 | 0 | all: 0 |
-| `sys/net/budget` | 1 | 0 | all: 0 |
-| `sys/net/serve` | 20 | 16 | 4 tests: 0 |
-| `user/disputetext` | 1 | 0 | all: 0 |
-| `user/outfile` | 4 | 0 | all: 0 |
-| `user/payrun` | 12 | 0 | all: 0 |
-| `user/sheet` | 4 | 0 | all: 0 |
-| `user/statement` | 1 | 0 | all: 0 |
+| `node/sequencer` | 37 | 1 | `TestALogFromBeforeTheLedgersRestoreTakesNothingAndSaysWhy`: 16; 20 tests: 8; 15 tests: 7 |
+| `node/sequencer/posted` | 5 | 4 | `TestACheckpointOfBlocksThatTheLedgerHasLostIsNotUsed`: 17 |
+| `node/validator` | 66 | 7 | `TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes`: 16; `TestANodeThatKeepsEveryBlockKeepsThemThroughAnOutageAndFetchesTheRest`: 15; 57 tests: 5 |
+| `node/validator/comet` | 65 | 60 | `TestOwnersCanGiveUpALostBlockTogether`: 16; 4 tests: 15 |
+| `node/verifier` | 55 | 9 | 46 tests: 5 |
+| `node/verifier/history/segmentlog` | 12 | 0 | `TestRoomIsGivenBackWithoutWaitingForASegmentToFill`: 19; 5 tests: 18; 5 tests: 17; `TestAFillSurvivesPowerLossesAsFarAsItWasFlushed`: 16 |
+| `ops/govern` | 10 | 7 | `TestALapsedReturnOfAReserveIsNotCalledInForce`, `TestAReturnThatIsCancelledInItsPauseIsCalledCancelled`: 16; `TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain`: 12 |
+| `ops/leave` | 5 | 4 | `TestAWithdrawalThatHistoryHasDroppedIsNotTakenForFinal`: 0 |
+| `sys/net/serve` | 20 | 16 | 4 tests: 15 |
+| `user/payrun` | 13 | 12 | `TestARunsNameTypedAnotherWayPaysNobodyAgain`: 0 |
 | `promises` | 4 | 0 | all: 0 |
+
+No TypeScript test failed by itself. Only the first row has had its runs.
+
+| files | passes |
+| --- | --- |
+| `web`: `format`, `holdup`, `outcomes` | 21 or more |
+| `sdk`: `catalog`, `lines`, `scripted`, `signing` | 15 |
+| `sdk`: `cases`, `cluster` | 6 |
+| `web`: `trouble`, since FL1 | 5 |
+| `web`: `explorer` | 4 |
