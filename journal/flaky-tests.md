@@ -63,9 +63,9 @@ So they run under it, and only a race fails that stage.
 
 The aim is 20 passes of each test that was added or changed since b792e2f, or 5 if it takes over a minute.
 Runs were shuffled, without the race detector, and shared 7 to 15 cores that were mostly over 90% busy. Times are those measured there.
-A test counts as changed if its own function is. A run counts only if the function was as it is at de96595, though the product may have been older.
+A test counts as changed if its own function is. A run counts only if the function was as it is at 874b69e, though the product may have been older.
 
-**404 of 883 Go tests have had their runs.**
+**511 of 883 Go tests have had their runs.**
 
 Four runs of a test failed, and one more fault was found by reading:
 
@@ -78,7 +78,7 @@ Four runs of a test failed, and one more fault was found by reading:
 
 `TestCommandsDoWhatTheyReport` and the 180 s of `world.attack` were suspected. Neither failed, and neither has had 20 runs.
 
-These packages are complete, with their number of such tests: `client` 19, `internal` 2, `cli` 16, `core/dispute/player` 4, `core/frame` 7, `core/genesis` 4, `data` 20, `follow` 5, `follow/delta` 3, `lab/audit/model` 1, `lab/flood` 1, `lab/liar` 4, `lab/load` 9, `ledgerclient` 26, `ledgerclient/light` 3, `ledgerclient/signed` 3, `node/gateway` 3, `node/sequencer/backlog` 3, `node/sequencer/intake` 27, `node/sequencer/leader` 12, `node/sequencer/peer` 2, `node/sequencer/poster` 2, `node/sequencer/preview` 1, `node/sequencer/relay` 3, `node/sequencer/replication` 18, `node/sequencer/replication/pledge` 2, `node/sequencer/wal` 7, `node/verifier/challenger` 1, `node/verifier/challenger/trace` 1, `node/verifier/disputelog` 10, `node/verifier/history` 5, `ops/deploy` 1, `ops/founding` 3, `ops/health` 8, `sys/disk` 3, `sys/disk/disktest` 2, `sys/home` 1, `sys/keyfile` 1, `sys/knownbug` 2, `sys/net/budget` 1, `sys/net/call` 3, `user/disputetext` 1, `user/outfile` 4, `user/sheet` 4, `user/statement` 1.
+These packages are complete, with their number of such tests: `client` 19, `internal` 2, `cli` 16, `core/dispute/player` 4, `core/exchange` 62, `core/execute` 15, `core/frame` 7, `core/genesis` 4, `core/state` 15, `data` 20, `follow` 5, `follow/delta` 3, `lab/audit/model` 1, `lab/flood` 1, `lab/liar` 4, `lab/load` 9, `ledgerclient` 26, `ledgerclient/light` 3, `ledgerclient/signed` 3, `node/gateway` 3, `node/sequencer/backlog` 3, `node/sequencer/intake` 27, `node/sequencer/leader` 12, `node/sequencer/peer` 2, `node/sequencer/poster` 2, `node/sequencer/preview` 1, `node/sequencer/relay` 3, `node/sequencer/replication` 18, `node/sequencer/replication/pledge` 2, `node/sequencer/wal` 7, `node/verifier/challenger` 1, `node/verifier/challenger/trace` 1, `node/verifier/disputelog` 10, `node/verifier/history` 5, `node/verifier/history/segmentlog` 12, `ops/deploy` 1, `ops/founding` 3, `ops/health` 8, `ops/leave` 5, `sys/disk` 3, `sys/disk/disktest` 2, `sys/home` 1, `sys/keyfile` 1, `sys/knownbug` 2, `sys/net/budget` 1, `sys/net/call` 3, `user/disputetext` 1, `user/outfile` 4, `user/payrun` 13, `user/sheet` 4, `user/statement` 1.
 The runs of `sys`, `node/gateway`, `lab/flood` and `ledgerclient/signed` were mostly made earlier, and are not in this count's logs.
 
 These are not. Passes in CI, and those that a test's author made, are not counted.
@@ -90,16 +90,13 @@ These are not. Passes in CI, and those that a test's author made, are not counte
 | `e2e/operate` | 18 | 7 | `TestRulesUpgrade`: 5; 5 tests: 4; `TestAStolenGatewayKeyMovesNoMoneyAndIsReplaced`, `TestStatusNamesWhatIsStuck`, `TestWatchersAndAlerts`: 3; `TestARankedChainMovesToTheOpenGameUnderLoad`, `TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed`: 1 |
 | `e2e/released` | 6 | 4 | `TestARunOnEdition0StopsWhereAnotherTookItsNumber`, `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`: 6 |
 | `core/dispute/game` | 43 | 0 | all: 0 |
-| `core/exchange` | 62 | 0 | 58 tests: 19; 4 tests: 18 |
-| `core/execute` | 15 | 0 | `TestOrdinaryTrafficIsAllSpread`, `TestTriedSweepsThatPassALanesBoundAreNotCutShort`: 19; 13 tests: 18 |
 | `core/ledger` | 46 | 3 | `TestTheInboxOutlastsTheChunksInABacklogButNotForEver`: 15; 42 tests: 0 |
 | `core/machine` | 26 | 0 | all: 0 |
-| `core/state` | 15 | 0 | `TestALaneFreesTheOutboxAsItIsCleared`: 19; 14 tests: 18 |
 | `core/vector` | 1 | 0 | all: 0 |
 | `follow/replay` | 36 | 0 | all: 0 |
 | `lab/audit` | 8 | 1 | 5 tests: 3; `TestACrowdedChainIsJudged`, `TestEachPromiseCanBeFoundBroken`: 2 |
 | `lab/bench` | 9 | 2 | 7 tests: 3 |
-| `lab/chaos` | 5 | 1 | `TestABadPlanIsRefusedBeforeAnythingStarts`, `TestFiftySeedsDrawEveryFault`: 7; `TestNothingIsLostWhenASecondNodeForgets`: 5; `TestThePromisesHoldThroughFaults`: 4 |
+| `lab/chaos` | 5 | 2 | `TestABadPlanIsRefusedBeforeAnythingStarts`, `TestFiftySeedsDrawEveryFault`: 7; `TestThePromisesHoldThroughFaults`: 4 |
 | `lab/gamesim` | 11 | 0 | all: 0 |
 | `lab/sim/defence` | 6 | 0 | all: 0 |
 | `lab/workload` | 1 | 0 | all: 0 |
@@ -108,11 +105,8 @@ These are not. Passes in CI, and those that a test's author made, are not counte
 | `node/validator` | 66 | 7 | `TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes`: 16; `TestANodeThatKeepsEveryBlockKeepsThemThroughAnOutageAndFetchesTheRest`: 15; 57 tests: 5 |
 | `node/validator/comet` | 65 | 60 | `TestOwnersCanGiveUpALostBlockTogether`: 16; 4 tests: 15 |
 | `node/verifier` | 55 | 9 | 46 tests: 5 |
-| `node/verifier/history/segmentlog` | 12 | 0 | `TestRoomIsGivenBackWithoutWaitingForASegmentToFill`: 19; 5 tests: 18; 5 tests: 17; `TestAFillSurvivesPowerLossesAsFarAsItWasFlushed`: 16 |
 | `ops/govern` | 10 | 7 | `TestALapsedReturnOfAReserveIsNotCalledInForce`, `TestAReturnThatIsCancelledInItsPauseIsCalledCancelled`: 16; `TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain`: 12 |
-| `ops/leave` | 5 | 4 | `TestAWithdrawalThatHistoryHasDroppedIsNotTakenForFinal`: 0 |
 | `sys/net/serve` | 20 | 16 | 4 tests: 15 |
-| `user/payrun` | 13 | 12 | `TestARunsNameTypedAnotherWayPaysNobodyAgain`: 0 |
 | `promises` | 4 | 0 | all: 0 |
 
 No TypeScript test failed by itself. Only the first row has had its runs.
