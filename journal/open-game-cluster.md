@@ -90,6 +90,8 @@ At a988c4f, with a clock of 159, `replay`, `silent` and half `throw` each took 3
 At 400 ms the ambush in the last block then took 477 (1649952436), and 2,000 liars 506 (977044962). In the run with 900 duels at that rate, all 8,000 moves were answered in one block. Those liars share a lie, and so probably a frame:
 [the costly case](#the-most-duels) has only been run as a benchmark.
 
+At 8b582af, with the backlog's lower limit, the ambush in the last block took 488 blocks at 2 s and 40,000 a second, and 32 of the clock (seed 321716132, on 9 cores of a busy machine). Nothing was refused in its 19 minutes, and p99 to `posted` was 2.76 s.
+
 The late verifier's backing landed 357 blocks into the window. The standby's twin was killed 534 moves into its 800. The 100 verifiers made 5,972 moves, and none braked or lost anything.
 **100 verifiers against 200 liars did not fit one machine:** its 32 GB ran out as the duels began.
 

@@ -1,5 +1,7 @@
 # FL1: the explorer's test of overtime could have no dispute
 
+Status: fixed
+
 - **How it showed:** with its liars paused for 0.6 s in every 0.9 s, "in overtime a withdrawal says which dispute it waits for" failed 1 run in 3. No false root was admitted. It has not been seen to fail by itself.
 - **Found by:** the developer, by reading.
 - **Cause:** in the test. All three liars aimed at the window's last block, with 100 ms blocks. If they were a few blocks late, the window closed and overtime never came.

@@ -1,5 +1,7 @@
 # FL2: the fault `bad-frames` could post nothing
 
+Status: fixed
+
 - **How it showed:** `chaos.TestThePromisesHoldAmongCheats` failed with "none of 12 chunks was posted", in one of five runs on cores that were over 90% busy. Other such runs posted one to three.
 - **Found by:** the developer, by repeated runs.
 - **Cause:** in the fault. Each bad chunk races the sequencers' own for its number, and the fault ended after 8 s whether or not one had won. With cores to spare nearly all win.

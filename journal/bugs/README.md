@@ -96,6 +96,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [F5](F5-uploads-stopped-posting.md) | strangers' uploads stopped all posting | fixed |
 | [F6](F6-costly-reads.md) | one connection starved all reads | fixed |
 | [F7](F7-huge-answers.md) | clients accepted an answer of any size | fixed |
+| [FL1](FL1-liars-miss-the-window.md) | the explorer's test of overtime could have no dispute | fixed |
+| [FL2](FL2-bad-frames-lose-every-race.md) | the fault `bad-frames` could post nothing | fixed |
 | [GM3](GM3-backing-expired-in-an-outage.md) | an outage that the clock allows for let a false root through | fixed |
 | [GM4](GM4-leave-ignored-an-amendments-pause.md) | `leave` did not know that an amendment closes the inbox | fixed |
 | [GM5](GM5-a-parted-chain-moved-a-window.md) | a liar could make a verifier report a later close for a window | fixed |
