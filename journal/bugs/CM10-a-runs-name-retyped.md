@@ -19,3 +19,6 @@ That folding made `İZMİR` differ from `İzmir`, as a tester of the fix found. 
 Second reading, of that: on real processes, eight pairs of names, with the four that showed it, paid once, as did Greek and German ones. The changed test only gained cases.
 `İzmir Şube` still paid again after Python had put it in small letters, which makes `i` and a combining dot of İ. The build of 0cd8847 does so too.
 That dot is now dropped, and the test has the case.
+
+Second reading, of that: on real processes, eight pairs of names paid once, among them the two that showed it, others with the dotted name first, and Greek and German ones.
+Two pairs of different names were each paid twice, as they should be. The changed test only gained a case.

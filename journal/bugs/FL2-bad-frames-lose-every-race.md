@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** it lasts at least as long as before, and then until one is posted. After two more minutes the run fails as it did.
 - **Test:** the same, unchanged. With the fault's own time cut to nothing by hand, it still posted a chunk and passed.
 - **Cost:** none in the product.
+- **Second reading:** the test is as strict as before. Its seed, load and assertions are unchanged, the fault is never shorter, and a run that posts no bad chunk still fails.
+  It passed in one run of one, on cores shared with two other clusters.

@@ -18,3 +18,7 @@ Second reading: on real processes, returns and cancels were sent lapsed, early, 
 A neighbouring case was wrong, 2 times of 2: a lapsed cancel is called "in force already", with exit code 0, once the game has changed a second time.
 So a cancel that is sent again after the block of its change now says that the ledger cannot tell, and exits with 1
 (`govern.TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain`).
+
+Second reading, of that: on real processes, the case that showed it now exits with 1. A first send of a cancel exits with 0, before the pause or in it, and so does a second one before the change's block.
+A cancel that did work, sent again while another change is pending, exits with 1 but is called too late or lapsed. By reading, that is older than this fix.
+By reading, and not run, a lapsed cancel of an upgrade is still called in force once the rules have been upgraded a second time.
