@@ -22,3 +22,6 @@ So a cancel that is sent again after the block of its change now says that the l
 Second reading, of that: on real processes, the case that showed it now exits with 1. A first send of a cancel exits with 0, before the pause or in it, and so does a second one before the change's block.
 A cancel that did work, sent again while another change is pending, exits with 1 but is called too late or lapsed. By reading, that is older than this fix.
 By reading, and not run, a lapsed cancel of an upgrade is still called in force once the rules have been upgraded a second time.
+
+A cancel that is sent again while another change is pending now says that the ledger cannot tell, too. It had advised drafting it again, which would have cancelled that one (`govern.TestACancelThatIsSentAgainDoesNotAdviseCancellingAnotherChange`).
+An upgrade's cancel cannot go wrong in that way while there is only one upgrade to make.

@@ -201,8 +201,9 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 	case Amend:
 		return pending && scheduled.Height == o.Height && scheduled.Terms == o.Terms && slices.Equal(scheduled.Returns, o.Amendment().Returns) || !pending && switched, nil
 	case CancelAmendment:
-		gone := o.Height != 0 && !pending && !switched
-		if gone && state.Height() >= o.Height { // it may have switched, and been changed again
+		stillPending := pending && scheduled.Height == o.Height && scheduled.Terms == o.Terms
+		gone := o.Height != 0 && !stillPending && !switched
+		if gone && (pending || state.Height() >= o.Height) { // it may have been replaced, or have switched and been changed again
 			return false, errors.New("a decree of this number has been enacted, and the ledger does not record whether it was this cancel: " +
 				"the terms that it names are neither in force nor pending now")
 		}

@@ -87,3 +87,15 @@ func TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain(t *testing.T)
 	awaitSwitch()
 	c.refuses(lapsed, "does not record")
 }
+
+func TestACancelThatIsSentAgainDoesNotAdviseCancellingAnotherChange(t *testing.T) {
+	t.Parallel()
+	c, order := startWithReserve(t)
+	order.Height = 1 << 30
+	c.enact(c.voted(order))
+	cancel := c.voted(govern.Order{Action: govern.CancelAmendment})
+	c.enact(cancel)
+	order.Terms.Game.MinBond++
+	c.enact(c.voted(order))
+	c.refuses(cancel, "does not record")
+}
