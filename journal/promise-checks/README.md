@@ -20,11 +20,12 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 801c493 | [916453248](801c493-916453248.txt) | `faults`, `outages` | 6 min | none |
 | 18e34f1 | [727265425](18e34f1-727265425.txt) | `expiring` twice, as a control; neither finished | 16 s | WORK-1 |
 | 794b963 | [727265425](794b963-727265425.txt) | `full-disks`, `calm` | 98 s | none |
+| e2817a0 | [934775344](e2817a0-934775344.txt) | **all 37, and each finished** | 8 min | ROOT-7 and so BRIEF-2; POST-4 and so BRIEF-4 and GATE-1; NODE-8; 83 held and 14 are by hand |
 
-The runs on 494f8eb and b570798 were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
+The runs on 494f8eb, b570798 and e2817a0 were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
 
-The last five rows had six cores of their own, on a busy machine. Those cores carried one heavy scenario or two light ones at a time, and now and then a self-test or a script.
+The five rows from 0cd8847 to 794b963 had six cores of their own, on a busy machine. Those cores carried one heavy scenario or two light ones at a time, and now and then a self-test or a script.
 
 The runs on 8e6fe30, 9edb7da and fc5e910 had five cores of a crowded machine, and the full run on 8e6fe30 was packed as if for seven (`-cores 7`). A whole CI run shared those cores during the first two runs,
 and that full run's first nine minutes: all that it lists through `restarts`. The load average was between 80 and 520.
@@ -37,6 +38,9 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | **ROOT-7** | 213089180 | **A false root was final again:** the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). The true root was backed in block 33 and the false one in 330, and the verifiers stopped at the close. The true root was removed, the window restarted, nobody came back, and the false root was final in 937. |
 | **ROOT-7** | 101034750 | **A false root was final again** in `window-only`, the case of the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 727265425 | **A false root was final again,** in block 936 of `window-only`: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| **ROOT-7** | 934775344 | **A false root was final again,** in block 921 of `window-only`, and the ledger paid a withdrawal that the true batch does not cover: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| POST-4 | 934775344 | What is left of [PC13](../bugs/PC13-a-request-crosses-the-close.md), in 1 of 28,284 checks of `full-disks`. A request of 104 transactions to `sequencer2`, whose disk was full, got "connection reset by peer" 20 ms before that node's exit. |
+| NODE-8 | 934775344 | In `upgrade`, 9 of 26 checks. In the six that the verdicts list, `sequencer1` cut off requests that it had held for 127 to 347 ms. That was its first SIGTERM, so it was still b792e2f, which does not drain. |
 | POST-4 | 727265425 | [PC13](../bugs/PC13-a-request-crosses-the-close.md), in 1 of 31,544 checks of `full-disks`. A draft of the checker excused the last second before a node's exit, which would have hidden it; that was not kept. On 794b963 the scenario held, but a script still left 1 of 32 clients unanswered. |
 | STAKE-1 | 727265425 | In `moved`, the checker held a batch of the ranked game to the open game's rule. It now judges the batches after the move, and the promise held on 801c493. |
 | WORK-1 | 727265425 | 18e34f1 keeps no work back, and starved 17 of 20 bystanders. So the scenario can fail. The first try stopped before it had judged them. |
@@ -66,6 +70,8 @@ Once it took any asset, it found all 45 there too.
 `calm` now waits for a payout.
 
 With seed 727265425 it found 47 of 48. The damage for EXIT-1 had changed a payment that is judged under PAY-5. Once it took only its own promise's, it found all 48 in that record, and in that of 794b963.
+
+With seed 934775344, on e2817a0, it found all 48.
 
 ## A second reading of the checker
 
