@@ -65,7 +65,7 @@ The aim is 20 passes of each test that was added or changed since b792e2f, or 5 
 Runs were shuffled, without the race detector, and shared 7 to 15 cores that were mostly over 90% busy. Times are those measured there.
 A test counts as changed if its own function is. A run counts only if the function was as it is at 874b69e, though the product may have been older.
 
-**511 of 883 Go tests have had their runs.**
+**661 of 883 Go tests have had their runs.**
 
 Four runs of a test failed, and one more fault was found by reading:
 
@@ -73,12 +73,13 @@ Four runs of a test failed, and one more fault was found by reading:
 | --- | --- | --- |
 | `TestThePromisesHoldAmongCheats` | Its bad chunks lost every race. | Fixed: [FL2](bugs/FL2-bad-frames-lose-every-race.md). It then passed 12 of 12. |
 | the same, and `TestThePromisesHoldThroughFaults`, in one run | Too many tests had been started: 187 threads wanted 15 cores, and 400 ms blocks took 6 to 12 s. Service stopped for over 8 s. The audit found no broken promise. | Not changed. Neither broke that limit in any other run. |
-| `TestRulesUpgrade` | In the same overload it made about 850 blocks in its ten minutes, which ran out while an empty validator was catching up. That it was slow and not stuck was not proved. | Not changed. It then passed twice, in 190 s. |
+| `TestRulesUpgrade` | In the same overload it made about 850 blocks in its ten minutes, which ran out while an empty validator was catching up. That it was slow and not stuck was not proved. | Not changed. It then passed six times. |
 | the explorer in overtime | Its liars could miss the window. | Fixed: [FL1](bugs/FL1-liars-miss-the-window.md). |
 
 `TestCommandsDoWhatTheyReport` and the 180 s of `world.attack` were suspected. Neither failed, and neither has had 20 runs.
 
 These packages are complete, with their number of such tests: `client` 19, `internal` 2, `cli` 16, `core/dispute/player` 4, `core/exchange` 62, `core/execute` 15, `core/frame` 7, `core/genesis` 4, `core/state` 15, `data` 20, `follow` 5, `follow/delta` 3, `lab/audit/model` 1, `lab/flood` 1, `lab/liar` 4, `lab/load` 9, `ledgerclient` 26, `ledgerclient/light` 3, `ledgerclient/signed` 3, `node/gateway` 3, `node/sequencer/backlog` 3, `node/sequencer/intake` 27, `node/sequencer/leader` 12, `node/sequencer/peer` 2, `node/sequencer/poster` 2, `node/sequencer/preview` 1, `node/sequencer/relay` 3, `node/sequencer/replication` 18, `node/sequencer/replication/pledge` 2, `node/sequencer/wal` 7, `node/verifier/challenger` 1, `node/verifier/challenger/trace` 1, `node/verifier/disputelog` 10, `node/verifier/history` 5, `node/verifier/history/segmentlog` 12, `ops/deploy` 1, `ops/founding` 3, `ops/health` 8, `ops/leave` 5, `sys/disk` 3, `sys/disk/disktest` 2, `sys/home` 1, `sys/keyfile` 1, `sys/knownbug` 2, `sys/net/budget` 1, `sys/net/call` 3, `user/disputetext` 1, `user/outfile` 4, `user/payrun` 13, `user/sheet` 4, `user/statement` 1.
+So are `core/dispute/game` 43, `core/ledger` 46, `core/machine` 26, `core/vector` 1, `follow/replay` 36 and `lab/workload` 1, whose every test passed 20 times at de96595.
 The runs of `sys`, `node/gateway`, `lab/flood` and `ledgerclient/signed` were mostly made earlier, and are not in this count's logs.
 
 These are not. Passes in CI, and those that a test's author made, are not counted.
@@ -89,17 +90,11 @@ These are not. Passes in CI, and those that a test's author made, are not counte
 | `e2e/jobs` | 16 | 5 | `TestALaggingVerifierIsNotBelievedThatNothingWasPaid`, `TestAShortHistoryDoesNotShowThatARowWithNoReferenceIsUnpaid`, `TestTwoSpellingsThatAreSentAtOnceWithOneKeyFilePayOnce`: 18; 8 tests: 7 |
 | `e2e/operate` | 18 | 7 | `TestRulesUpgrade`: 5; 5 tests: 4; `TestAStolenGatewayKeyMovesNoMoneyAndIsReplaced`, `TestStatusNamesWhatIsStuck`, `TestWatchersAndAlerts`: 3; `TestARankedChainMovesToTheOpenGameUnderLoad`, `TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed`: 1 |
 | `e2e/released` | 6 | 4 | `TestARunOnEdition0StopsWhereAnotherTookItsNumber`, `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`: 6 |
-| `core/dispute/game` | 43 | 0 | all: 0 |
-| `core/ledger` | 46 | 3 | `TestTheInboxOutlastsTheChunksInABacklogButNotForEver`: 15; 42 tests: 0 |
-| `core/machine` | 26 | 0 | all: 0 |
-| `core/vector` | 1 | 0 | all: 0 |
-| `follow/replay` | 36 | 0 | all: 0 |
 | `lab/audit` | 8 | 1 | 5 tests: 3; `TestACrowdedChainIsJudged`, `TestEachPromiseCanBeFoundBroken`: 2 |
 | `lab/bench` | 9 | 2 | 7 tests: 3 |
 | `lab/chaos` | 5 | 2 | `TestABadPlanIsRefusedBeforeAnythingStarts`, `TestFiftySeedsDrawEveryFault`: 7; `TestThePromisesHoldThroughFaults`: 4 |
-| `lab/gamesim` | 11 | 0 | all: 0 |
-| `lab/sim/defence` | 6 | 0 | all: 0 |
-| `lab/workload` | 1 | 0 | all: 0 |
+| `lab/gamesim` | 11 | 0 | all: 5 or more |
+| `lab/sim/defence` | 6 | 0 | all: 5 or more |
 | `node/sequencer` | 37 | 1 | `TestALogFromBeforeTheLedgersRestoreTakesNothingAndSaysWhy`: 16; 20 tests: 8; 15 tests: 7 |
 | `node/sequencer/posted` | 5 | 4 | `TestACheckpointOfBlocksThatTheLedgerHasLostIsNotUsed`: 17 |
 | `node/validator` | 66 | 7 | `TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes`: 16; `TestANodeThatKeepsEveryBlockKeepsThemThroughAnOutageAndFetchesTheRest`: 15; 57 tests: 5 |
