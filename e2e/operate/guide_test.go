@@ -65,6 +65,7 @@ func TestARestoreFromBeforeTwoRotationsPostsAgain(t *testing.T) {
 		require.NoError(t, n.Wipe())
 	}
 	s.restore("early.tar", s.Of(deploy.Ledger)...)
+	s.status(7, "it was restored from a backup, so it waits until a challenger")
 	s.start(s.Nodes...)
 	s.status(7, "no sequencer has the posting key that the ledger names, "+keys[0][:8])
 	output, err := s.follow("Restore", onThisMachine)
@@ -132,9 +133,9 @@ func TestAWholeRestoreInstallsNewMachinesAndStartsNone(t *testing.T) {
 	output, err := s.script("\n" + s.steps("Start it")[0] + functions + `on() { echo "$2"; }; BINARY=/dev/null; stop_all`).Output()
 	require.NoError(t, err)
 	for _, node := range []string{"ledger0", "ledger1", "sequencer0"} {
-		require.Contains(t, string(output), "systemctl enable quayside-"+node+" && systemctl stop quayside-"+node)
+		require.Contains(t, string(output), "systemctl disable --now quayside-"+node)
 	}
-	require.NotContains(t, string(output), "start")
+	require.NotRegexp(t, "start|enable", string(output), "not even at a reboot")
 }
 
 func TestABackupThatLacksAChunkIsRefused(t *testing.T) {

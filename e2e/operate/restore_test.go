@@ -20,6 +20,7 @@ const withServices = `
 install_node() { on $1 "systemctl $2 quayside-$1"; }
 nodes() { (cd cluster && ls -d ${1:-ledger* sequencer* verifier*} 2>/dev/null); }
 on() { sh -c "$(printf %s "$2" | sed -E "s|/var/lib/quayside|$PWD/machines|g; s/chown -R quayside: data/true/
+  s/disable --now/stop/g; s/enable --now/start/g
   s/systemctl ([a-z]+) quayside-([a-z0-9]+)/{ echo \1 \2 >\&3; read done <\&4; }/g")"; }
 `
 

@@ -11,14 +11,20 @@ while both verifiers were at block 628 of 1,220. It was paid half of escrow.
 so it takes starting all the others to spoil that. In any halt with no challenger at the last block, `status` says to start no more ledger nodes.
 The same order now serves after a lost block that a reader holds, and when every verifier has lost its state.
 
-The ledger cannot hold itself back, since it does not know who will challenge. An operator who starts every ledger node regardless is still exposed.
+That left an operator exposed who started every ledger node at once. So a node that starts with blocks and no record of its votes now keeps out of the roll call, for which the others wait.
+It goes on once a challenger listed in its `node.toml` stands at the last block, or more peers vote than may lie. The guide also disables the units that it stops, so that a reboot starts none.
+
+Images of whole disks look like a plain restart, so the guide says to rename `data/consensus/` on them. Holding at every start would cover those, but would let absent verifiers halt a ledger that has lost nothing.
+A challenger's heartbeat could not end the hold, since a liar can send one too.
 
 **Failed attempt.** The first text said to install any new machines beforehand. A tester of the fix showed that this started five empty ledger nodes, which founded the chain again and posted a payment that the restore discarded.
 The procedure now installs them stopped (`operate.TestAWholeRestoreInstallsNewMachinesAndStartsNone`).
 
 **Test.** `operate.TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed` runs the guide's commands. `health.TestAHaltedLedgerIsToWaitForAChallenger` has the other cases.
+`validator.TestARestoredLedgerWaitsForAChallengerInWhateverOrderItStarts` shows the hold, and `validator.TestOnlyAWholeRestoreWaitsForAChallenger` its limits.
 
 **Cost.** A restored ledger pays nothing out until the replay ends. Sequencers could accept nothing before then anyway.
+Homes from earlier releases need `quayside configure` before a whole restore, and `status` says so. A ledger also waits for a challenger if all its nodes restart before a new one has first voted.
 
 Second reading: the guide's commands restored a chain of 1.8 million transactions on real processes, with a liar waiting. The ledger stood for the 31 s of replay, and the liar was out 15 blocks later.
 They also restored a backup taken in an upgrade's pause. The failed attempt above was found this way. With the new text, no payment was taken before the restore ended, whether all machines were new or only the ledger's.

@@ -21,8 +21,9 @@ type Config struct {
 	// Pruning stops the disk growing by 6.4 GB an hour at 40,000 a second. It is off because only old
 	// blocks let anyone check the chain from genesis, or refill a history. Turn it on for a node whose
 	// disk would fill, and leave two unpruned. See journal/an-hour.md and journal/one-follower.md.
-	KeepBlocks uint64 `toml:"keep_blocks,omitempty" comment:"Turns pruning on: keep this many blocks from before the last final batch. 0 keeps all."`
-	Peers      []Peer `toml:"peers" comment:"The other validators."`
+	KeepBlocks uint64   `toml:"keep_blocks,omitempty" comment:"Turns pruning on: keep this many blocks from before the last final batch. 0 keeps all."`
+	Verifiers  []string `toml:"verifiers,omitempty" comment:"Client ports of challengers. After every ledger node is restored from a backup, no block is made until one has replayed."`
+	Peers      []Peer   `toml:"peers" comment:"The other validators."`
 }
 
 // Peer says how this node reaches another validator. Only the key says who it is.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -128,6 +129,7 @@ type node struct {
 	app     *app
 	engine  *comet.Engine
 	files   *budget.Seats
+	held    atomic.Bool // see [node.hold]
 }
 
 func (n *node) run(outer context.Context) error {
@@ -154,6 +156,7 @@ func (n *node) run(outer context.Context) error {
 		}
 		return err
 	}
+	n.held.Store(n.mustHold())
 	n.mount(server)
 
 	var tasks sync.WaitGroup
@@ -170,6 +173,7 @@ func (n *node) run(outer context.Context) error {
 	stop(n.engine.Run(ctx, func() {
 		n.log.Info("ledger node started", "validator", n.self.Short(), "height", n.store.Height(), "listen", n.cfg.Listen)
 		start(n.saveCheckpoints)
+		start(n.hold)
 		start(n.catchUp)
 		start(n.fillGap)
 		start(n.fetchReported)
@@ -191,7 +195,7 @@ func (n *node) engineConfig(last *signed.Record) comet.Config {
 	return comet.Config{
 		Genesis: n.genesis, Key: n.key, Listen: n.cfg.PeerListen, Peers: peers, Dir: n.disk.consensus(), Last: last,
 		App: n.app, Side: receiptPost{n.chunks, n.hooks.Tamper}, Log: n.log, Fail: n.fail, DiskFailed: diskFailed, SignedTwice: n.metrics.doubleSigns.Inc,
-		LastData: n.peers.lastData, Signed: n.hooks.Signed, Hasty: n.hooks.Hasty, Links: n.hooks.Links,
+		LastData: n.peers.lastData, Held: n.held.Load, Signed: n.hooks.Signed, Hasty: n.hooks.Hasty, Links: n.hooks.Links,
 	}
 }
 

@@ -30,6 +30,9 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
 		s.Problem = fmt.Sprintf("no quorum: this node hears %d of %d validators, itself included, and a block needs %d",
 			s.ValidatorsHeard, len(n.genesis.Validators), s.Quorum)
+	case n.held.Load():
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
+		s.Problem = "no quorum: " + ledgerclient.Restored
 	case standing.AwaitsAll != "":
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
 		s.Problem = "no quorum: " + standing.AwaitsAll

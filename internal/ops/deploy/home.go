@@ -91,6 +91,9 @@ func addressClientPort(node *Node, config *serve.Config) {
 func (p Plan) addressLedger(node *Node, config *validator.Config) {
 	addressClientPort(node, &config.Config)
 	config.PeerListen, config.Peers = node.Peer.Listen, nil
+	if p.Services { // only a lasting cluster is restored from a backup
+		config.Verifiers = p.reach(node, Verifier)
+	}
 	for _, peer := range p.Nodes {
 		if peer.Role == Ledger && peer != node {
 			config.Peers = append(config.Peers, validator.Peer{

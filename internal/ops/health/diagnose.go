@@ -255,7 +255,10 @@ func (s Survey) halted() string {
 	up := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) })
 	hearing := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && int(a.Ledger.ValidatorsHeard) >= quorum })
 	begun := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && a.Ledger.Height > 0 })
-	bound := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && strings.HasSuffix(a.Ledger.Problem, ledgerclient.LostBlock) })
+	saying := func(problem string) []string {
+		return s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && strings.HasSuffix(a.Ledger.Problem, problem) })
+	}
+	bound, held := saying(ledgerclient.LostBlock), saying(ledgerclient.Restored)
 	switch {
 	case len(up) == 0:
 		return "No ledger node answers: the cluster is down, or this machine cannot reach it."
@@ -263,6 +266,9 @@ func (s Survey) halted() string {
 		return fmt.Sprintf(what+"%d validators are up, and a block needs %d. Start %s.", len(up), quorum, strings.Join(lost, ", "))
 	case len(hearing) < quorum:
 		return fmt.Sprintf(what+"%d validators are up, but too few hear each other. Check the network between their peer ports.", len(up))
+	case len(lost) == 0 && len(held) > 0:
+		return fmt.Sprintf(what+"it was restored from a backup, so it waits until a challenger stands at its last block. That must be one that %s can reach, "+
+			"under `verifiers` in node.toml, which `quayside configure` writes. A verifier that is past that block needs its data/ renamed.", strings.Join(held, ", "))
 	case len(lost) == 0 && len(s.names(deploy.Ledger, awaitsAll)) > 0:
 		return fmt.Sprintf(what+"validators that have just started wait to hear every other. Check the network to the peer ports of %s.",
 			strings.Join(s.leastHeard(), ", "))

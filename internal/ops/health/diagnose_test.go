@@ -85,6 +85,9 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 				a.Ledger.ValidatorsHeard = 1
 			}
 		}, Stuck, "the peer ports of ledger2."},
+		{"a restored ledger", 0, 5, func(a *Answer) {
+			a.Ledger.Condition, a.Ledger.Problem = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, "no quorum: "+ledgerclient.Restored
+		}, Stuck, "waits until a challenger stands at its last block"},
 		{"a block that every holder has lost", 0, 5, boundUpTo("ledger2", ""), Stuck, "lost by ledger0, ledger1, ledger2, and a reader may have it"},
 		{"one that an absent validator may hold", 0, 5, boundUpTo("ledger0", "ledger4"), Stuck, "without them. Start ledger4, with the same disk"},
 		{"one that too few are bound to", 0, 5, boundUpTo("ledger0", ""), Stuck, "look for a slow disk"},

@@ -44,6 +44,8 @@ type Config struct {
 	SignedTwice func()
 	// LastData returns when bytes of a block or a chunk last came from a peer's client port.
 	LastData func() time.Time
+	// Held, which may be nil, says that a node that has just started must neither sign nor answer its peers' roll call yet.
+	Held func() bool
 
 	// For tests, and each may be nil: Signed is told of each signature, Hasty says when to skip
 	// the pause between blocks, and Links may wrap the reactors.
@@ -109,7 +111,7 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	e.rollCall = &rollCall{
 		validators: e.validators, timing: e.timing, store: e.store, signer: e.signer, consensus: e.consensus,
 		fail: cfg.Fail, log: spare(cfg.Log), started: time.Now(), links: map[p2p.ID]*link{}, quorum: g.Quorum(), turns: len(g.Validators),
-		receiving: e.receiving,
+		receiving: e.receiving, held: cfg.Held,
 	}
 	if last := cfg.Last; last != nil { // it may have come with a peer's checkpoint
 		if err := e.rollCall.remindFrom(last.Block, last.Commit); err != nil {
@@ -283,13 +285,17 @@ func (e *Engine) Tip() int64 { return e.rollCall.knownTip() }
 // TipRose returns a channel that is closed when a peer next proves a block that this node lacks.
 func (e *Engine) TipRose() <-chan struct{} { return e.rollCall.tipRose.Next() }
 
+// Forgot reports whether the disk is known to lack something that the key has signed.
+func (e *Engine) Forgot() bool { return e.signer.forgot() }
+
 // InStep says which validators, by their places in the genesis, have just reported that they vote and have the last blocks.
 func (e *Engine) InStep() []bool { return e.rollCall.inStep(e.Genesis.Validators) }
 
 // Standing is a node's place among the validators.
 type Standing struct {
-	Heard  int // validators, this one included
-	Voting bool
+	Heard       int // validators, this one included
+	Voting      bool
+	PeersVoting int
 	// InDoubt holds from its start until it has passed the heights that an old disk may have forgotten.
 	InDoubt bool
 	// AwaitsAll is why the node will not vote until every validator has reported, if that is so.
@@ -301,7 +307,7 @@ type Standing struct {
 // Standing judges by what the peers have just reported, for the block at height.
 func (e *Engine) Standing(height int64) Standing {
 	peers, all := e.rollCall.count(height), len(e.Genesis.Validators)
-	s := Standing{Heard: peers.heard + 1, Voting: e.signer.signsAt(height), InDoubt: e.signer.inDoubtAt(height)}
+	s := Standing{Heard: peers.heard + 1, PeersVoting: peers.voting, Voting: e.signer.signsAt(height), InDoubt: e.signer.inDoubtAt(height)}
 	s.LostBlock = e.signer.lostBlock.Load() == height
 	var cause string
 	switch quorum := e.Genesis.Quorum(); {

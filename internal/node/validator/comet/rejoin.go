@@ -38,6 +38,9 @@ func (e *Engine) rejoin(ctx context.Context) error {
 }
 
 func (e *Engine) askGuard(g *guard) error {
+	if e.rollCall.isHeld() {
+		return nil
+	}
 	p := e.App.Progress()
 	// The tip and the signer are read last, so that they cover every report that was counted.
 	peers := e.rollCall.count(p.Height + 1)

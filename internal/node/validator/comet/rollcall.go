@@ -74,6 +74,7 @@ type rollCall struct {
 	quorum     int
 	turns      int         // how many validators take them
 	receiving  func() bool // whether a block or its chunks are coming in
+	held       func() bool // see [Config.Held]
 
 	mu    sync.Mutex
 	links map[p2p.ID]*link
@@ -147,9 +148,11 @@ func (r *rollCall) keep(l *link) {
 	}
 }
 
+func (r *rollCall) isHeld() bool { return r.held != nil && r.held() }
+
 func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
 	ours := report{Clock: time.Since(r.started), Echo: theirs.Clock, SignsFrom: r.signer.from.Load()}
-	if !theirs.voting() {
+	if !theirs.voting() && !r.isHeld() {
 		ours.Memory = r.remember(to) // first, so that it is never ahead of the commit
 	}
 	if b := r.store.last(); b != nil {

@@ -1,0 +1,124 @@
+package validator_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+)
+
+// standIn is a verifier that says what the test gives it.
+type standIn struct {
+	apiconnect.UnimplementedVerifierServiceHandler
+	status atomic.Pointer[api.GetVerifierStatusResponse]
+	asked  atomic.Int64
+}
+
+func (v *standIn) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
+	v.asked.Add(1)
+	return v.status.Load(), nil
+}
+
+// guardedLedger starts five nodes that list one verifier, which has replayed nothing.
+func guardedLedger(t *testing.T) (*validatortest.Cluster, *standIn) {
+	verifier, mux := new(standIn), http.NewServeMux()
+	verifier.status.Store(new(api.GetVerifierStatusResponse))
+	mux.Handle(apiconnect.NewVerifierServiceHandler(verifier))
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	keys := validatortest.Keys(5)
+	c := validatortest.New(t, validatortest.Genesis(keys), keys, validatortest.Opening)
+	signed := make([]atomic.Bool, len(keys))
+	for i, n := range c.Nodes {
+		n.Config.Verifiers = []string{server.URL}
+		n.Hooks.Signed = func(int64, int32, int) { signed[i].Store(true) }
+	}
+	c.StartAll()
+	for i := range signed { // until then, its disk looks like a backup
+		require.Eventually(t, signed[i].Load, validatortest.Patience, 10*time.Millisecond)
+	}
+	return c, verifier
+}
+
+// asRestored leaves a node with what a backup holds.
+func asRestored(t *testing.T, c *validatortest.Cluster, node int) {
+	c.Stop(node)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Data(node), "consensus")))
+}
+
+func TestARestoredLedgerWaitsForAChallengerInWhateverOrderItStarts(t *testing.T) {
+	t.Parallel()
+	c, verifier := guardedLedger(t)
+	c.StopAll()
+	asRestored(t, c, 0)
+	for i := range c.Nodes {
+		if i > 0 {
+			c.Wipe(i)
+		}
+		c.Restart(i)
+	}
+	up := c.Client()
+	var tip uint64
+	awaitHold := func() {
+		require.Eventually(t, func() bool {
+			nodes := up.Statuses(t.Context())
+			tip = nodes[0].Status.GetHeight()
+			for _, n := range nodes {
+				if n.Status.GetValidatorsHeard() != 5 || n.Status.GetHeight() != tip {
+					return false
+				}
+			}
+			return strings.HasSuffix(nodes[0].Status.Problem, ledgerclient.Restored)
+		}, validatortest.Patience, 10*time.Millisecond)
+	}
+	awaitHold()
+	c.Restart(0) // the hold outlasts that
+	awaitHold()
+
+	chain, challenger := c.Genesis.ID().String(), new(api.Challenger)
+	for name, status := range map[string]*api.GetVerifierStatusResponse{
+		"is replaying":          {ChainId: chain, Challenger: challenger, Position: &api.Position{Height: tip - 1}},
+		"has kept a lost block": {ChainId: chain, Challenger: challenger, Position: &api.Position{Height: tip + 1}},
+		"only watches":          {ChainId: chain, Position: &api.Position{Height: tip}},
+		"is of another chain":   {Challenger: challenger, Position: &api.Position{Height: tip}},
+	} {
+		verifier.status.Store(status)
+		asked := verifier.asked.Load()
+		require.Eventually(t, func() bool { return verifier.asked.Load() > asked+2 }, validatortest.Patience, 10*time.Millisecond, "the verifier %s", name)
+		for _, n := range up.Statuses(t.Context()) {
+			require.False(t, n.Status.GetVoting(), "the verifier %s", name)
+		}
+	}
+	require.Equal(t, tip, up.Tip().Height)
+
+	verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: chain, Challenger: challenger, Position: &api.Position{Height: tip}})
+	c.StartAll()
+	ctx, cancel := context.WithTimeout(t.Context(), validatortest.Patience)
+	defer cancel()
+	_, err := up.Block(ctx, tip+1)
+	require.NoError(t, err)
+}
+
+func TestOnlyAWholeRestoreWaitsForAChallenger(t *testing.T) {
+	t.Parallel()
+	c, _ := guardedLedger(t)
+	c.StopAll()
+	c.StartAll()
+	asRestored(t, c, 0)
+	c.StartAll()
+}
