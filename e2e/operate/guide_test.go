@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // onThisMachine stands for the guide's functions, with no SSH, users or systemd.
@@ -139,14 +138,11 @@ func TestAWholeRestoreInstallsNewMachinesAndStartsNone(t *testing.T) {
 }
 
 func TestABackupThatLacksAChunkIsRefused(t *testing.T) {
-	const symptom = "the archive passes its check"
 	devnettest.Parallel(t)
-	knownbug.Expect(t, knownbug.Bug{ID: "OP27", Symptom: symptom}, func(t *testing.T) {
-		s := found(t, 1)
-		s.pay().finish()
-		s.backUp("ledger.tar")
-		s.shell(`tar --delete -f ledger.tar "$(tar -tf ledger.tar | grep -m1 'chunks/[0-9]*/[0-9]')"`)
-		_, _, code := s.try("check-backup", "ledger.tar")
-		require.NotZero(t, code, symptom)
-	})
+	s := found(t, 1)
+	s.pay().finish()
+	s.backUp("ledger.tar")
+	s.run("check-backup", "ledger.tar")
+	s.shell(`tar --delete -f ledger.tar --wildcards './blocks/chunks/0/1-*'`)
+	s.refuses("it lacks chunk 1, which block", "check-backup", "ledger.tar")
 }

@@ -13,7 +13,7 @@ type checkBackupCmd struct {
 }
 
 func (checkBackupCmd) Help() string {
-	return "It checks each file's checksum, and not whether any is missing.\n\nExample:\n\n  quayside check-backup ledger.tar"
+	return "It checks each file's checksum, and that no block lacks a chunk. The steps in docs/operating.md also look for missing blocks.\n\nExample:\n\n  quayside check-backup ledger.tar"
 }
 
 func (c checkBackupCmd) Run(out *Output) error {
@@ -26,5 +26,5 @@ func (c checkBackupCmd) Run(out *Output) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w; keep the last backup, and back up another unpruned node", c.Archive, err)
 	}
-	return out.Result(map[string]int{"files": files}, "None of its %d files is damaged.", files)
+	return out.Result(map[string]int{"files": files}, "None of its %d files is damaged, and no block lacks a chunk.", files)
 }

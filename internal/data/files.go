@@ -41,7 +41,8 @@ func (f *Files) folder(number uint64) string {
 	return filepath.Join(f.dir, strconv.FormatUint(number/chunksPerDir, 10))
 }
 
-func (f *Files) path(number uint64, hash merkle.Hash) string {
+// Path returns where a chunk is kept.
+func (f *Files) Path(number uint64, hash merkle.Hash) string {
 	return filepath.Join(f.folder(number), fmt.Sprintf("%d-%s", number, hash))
 }
 
@@ -56,7 +57,7 @@ func (f *Files) Write(label ledger.Label, d *ledger.Data) error {
 	writer := &f.writers[d.Number%uint64(len(f.writers))]
 	writer.Lock()
 	defer writer.Unlock()
-	return chunkFormat.Write(f.path(d.Number, d.Hash), func(w io.Writer) error {
+	return chunkFormat.Write(f.Path(d.Number, d.Hash), func(w io.Writer) error {
 		for _, piece := range append([][]byte{label.Append(nil)}, d.Pieces()...) {
 			if _, err := w.Write(piece); err != nil {
 				return err
@@ -68,7 +69,7 @@ func (f *Files) Write(label ledger.Label, d *ledger.Data) error {
 
 // Stream checks a chunk's file, and passes its frames to use. A missing one gives [os.ErrNotExist].
 func (f *Files) Stream(number uint64, hash merkle.Hash, use func(size int, frames io.Reader) error) error {
-	return chunkFormat.Read(f.path(number, hash), func(r *bufio.Reader) error {
+	return chunkFormat.Read(f.Path(number, hash), func(r *bufio.Reader) error {
 		var label [ledger.LabelSize]byte
 		if _, err := io.ReadFull(r, label[:]); err != nil {
 			return fmt.Errorf("%w: it has no label", disk.ErrDamaged)
@@ -81,7 +82,7 @@ func (f *Files) Stream(number uint64, hash merkle.Hash, use func(size int, frame
 func (f *Files) Load(labels []ledger.Label) ([]*ledger.Data, error) {
 	data, errs := make([]*ledger.Data, len(labels)), make([]error, len(labels))
 	parallel.For(len(labels), func(i int) {
-		path := f.path(labels[i].Number, labels[i].Hash)
+		path := f.Path(labels[i].Number, labels[i].Hash)
 		_, data[i], errs[i] = f.load(path)
 		if errors.Is(errs[i], os.ErrNotExist) {
 			errs[i] = fmt.Errorf("%s: %w: it is missing", path, disk.ErrDamaged)
@@ -100,13 +101,13 @@ func (f *Files) load(path string) (ledger.Label, *ledger.Data, error) {
 	}
 	label := ledger.ReadLabel([ledger.LabelSize]byte(body))
 	d, err := label.Open(body[ledger.LabelSize:])
-	if err != nil || path != f.path(label.Number, label.Hash) {
+	if err != nil || path != f.Path(label.Number, label.Hash) {
 		return label, nil, fmt.Errorf("%s: %w: it is not the chunk of that name", path, disk.ErrDamaged)
 	}
 	return label, d, nil
 }
 
-func (f *Files) remove(of ledger.Summary) error { return disk.RemoveAll(f.path(of.Number, of.Hash)) }
+func (f *Files) remove(of ledger.Summary) error { return disk.RemoveAll(f.Path(of.Number, of.Hash)) }
 
 // numbered is a file or a folder whose name starts with a number.
 type numbered struct {

@@ -299,7 +299,7 @@ func TestADamagedChunkThatWaitsIsDroppedAndOneThatIsPostedIsAnError(t *testing.T
 	w := newWorld(t)
 	c := w.first(1)
 	w.put(c)
-	require.NoError(t, os.Truncate(w.path(c.Number, c.Hash), 500))
+	require.NoError(t, os.Truncate(w.Path(c.Number, c.Hash), 500))
 	_, err := w.Load([]ledger.Label{c.Label})
 	require.ErrorIs(t, err, disk.ErrDamaged)
 	w.restart()

@@ -2,32 +2,79 @@ package validator
 
 import (
 	"archive/tar"
+	"bytes"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"path"
+	"slices"
+	"strconv"
 
+	"github.com/tidewell/quayside/internal/data"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-// CheckBackup checks the sum of each file in a tar archive of a node's blocks and checkpoint, and returns how many there are.
-// A node checks an old file only when it is read, so it can hold a damaged one for long.
+// CheckBackup checks a tar archive of a node's blocks and checkpoint: the sum of each file, and that every chunk
+// which a block names is there. It returns how many files there are.
+// A node checks an old file only when it is read, so it can lack one, or hold a damaged one, for long.
 func CheckBackup(archive io.Reader) (files int, _ error) {
+	found := inventory{seed: maphash.MakeSeed()}
 	for r := tar.NewReader(archive); ; {
 		entry, err := r.Next()
 		switch {
 		case errors.Is(err, io.EOF) && files == 0:
 			return 0, errors.New("it holds no file")
 		case errors.Is(err, io.EOF):
-			return files, nil
+			return files, found.checkChunks()
 		case err != nil:
 			return 0, fmt.Errorf("it is not a whole tar archive: %w", err)
 		case entry.Typeflag != tar.TypeReg || path.Ext(entry.Name) == ".tmp": // a write that a crash cut off
 			continue
 		}
-		if err := disk.CheckSum(r, entry.Size); err != nil {
+		if err := found.add(path.Clean(entry.Name), r, entry.Size); err != nil {
 			return 0, fmt.Errorf("%s: %w", entry.Name, err)
 		}
 		files++
 	}
+}
+
+// inventory is what an archive holds, in any order. It keeps hashes of paths, since a long chain has tens of millions.
+type inventory struct {
+	seed   maphash.Seed
+	others []uint64 // the files that are not blocks
+	named  []namedChunk
+}
+
+type namedChunk struct{ path, number, height uint64 }
+
+func (v *inventory) add(name string, file io.Reader, size int64) error {
+	height, notBlock := strconv.ParseUint(path.Base(name), 10, 64)
+	if notBlock != nil {
+		v.others = append(v.others, maphash.String(v.seed, name))
+		return disk.CheckSum(file, size)
+	}
+	body, err := blockFormat.ReadCopy(file, size)
+	if err != nil {
+		return err
+	}
+	record, err := readStored(bytes.NewReader(body))
+	if err != nil {
+		return fmt.Errorf("%w: it holds no block: %w", disk.ErrDamaged, err)
+	}
+	chunks := data.NewFiles(path.Join(name, "../..", chunksDir))
+	for _, label := range record.labels {
+		v.named = append(v.named, namedChunk{maphash.String(v.seed, chunks.Path(label.Number, label.Hash)), label.Number, height})
+	}
+	return nil
+}
+
+func (v *inventory) checkChunks() error {
+	slices.Sort(v.others)
+	for _, chunk := range v.named {
+		if _, found := slices.BinarySearch(v.others, chunk.path); !found {
+			return fmt.Errorf("it lacks chunk %d, which block %d names", chunk.number, chunk.height)
+		}
+	}
+	return nil
 }

@@ -9,18 +9,34 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
+func archiveOf(t testing.TB, dir string) []byte {
+	var archive bytes.Buffer
+	w := tar.NewWriter(&archive)
+	require.NoError(t, w.AddFS(os.DirFS(dir)))
+	require.NoError(t, w.Close())
+	return archive.Bytes()
+}
+
+func FuzzABlocksFileInABackup(f *testing.F) {
+	f.Add([]byte("a block"))
+	f.Add(append([]byte{0, 0, 0, 0, 1, 0, 0, 0}, make([]byte, ledger.LabelSize+4)...))
+	f.Add([]byte{0, 0, 0, 0, 255, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		dir := t.TempDir()
+		require.NoError(t, blockFormat.WriteBytes(filepath.Join(dir, "1"), body))
+		if _, err := CheckBackup(bytes.NewReader(archiveOf(t, dir))); err == nil {
+			require.True(t, le.Uint32(body) != 0 || le.Uint32(body[4:]) == 0, "it names chunks, and the archive has none")
+		}
+	})
+}
+
 func TestABackupWithADamagedFileIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	pack := func() []byte {
-		var archive bytes.Buffer
-		w := tar.NewWriter(&archive)
-		require.NoError(t, w.AddFS(os.DirFS(dir)))
-		require.NoError(t, w.Close())
-		return archive.Bytes()
-	}
+	pack := func() []byte { return archiveOf(t, dir) }
 	_, err := CheckBackup(bytes.NewReader(pack()))
 	require.ErrorContains(t, err, "no file")
 

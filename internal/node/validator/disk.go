@@ -35,8 +35,10 @@ func (d storage) blocks() string     { return filepath.Join(string(d), "blocks")
 func (d storage) checkpoint() string { return filepath.Join(string(d), "checkpoint") }
 func (d storage) consensus() string  { return filepath.Join(string(d), "consensus") }
 
-// chunks are inside the folder of blocks, so that no copy of that can lack them.
-func (d storage) chunks() string { return filepath.Join(d.blocks(), "chunks") }
+// chunksDir is inside the folder of blocks, so that no copy of that can lack it.
+const chunksDir = "chunks"
+
+func (d storage) chunks() string { return filepath.Join(d.blocks(), chunksDir) }
 
 // savedState is what the checkpoint file holds.
 type savedState struct {

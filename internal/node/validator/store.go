@@ -97,18 +97,24 @@ func (s *blockStore) write(b comet.Block) error {
 // read checks a block's file, and passes its record to use.
 func (s *blockStore) read(height int64, use func(storedRecord) error) error {
 	return blockFormat.Read(s.path(height), func(r *bufio.Reader) error {
-		var size uint32
-		var labels []ledger.Label
-		err := binary.Read(r, le, &size)
-		if err == nil && size == 0 {
-			labels, err = readLabels(r)
-			err = cmp.Or(err, binary.Read(r, le, &size))
-		}
+		record, err := readStored(r)
 		if err != nil {
 			return err
 		}
-		return use(storedRecord{r, int(size), labels})
+		return use(record)
 	})
+}
+
+// readStored reads the body of a block's file as far as its record.
+func readStored(r io.Reader) (storedRecord, error) {
+	var size uint32
+	var labels []ledger.Label
+	err := binary.Read(r, le, &size)
+	if err == nil && size == 0 {
+		labels, err = readLabels(r)
+		err = cmp.Or(err, binary.Read(r, le, &size))
+	}
+	return storedRecord{r, int(size), labels}, err
 }
 
 // storedRecord is a block's record on its way out of the store.

@@ -140,6 +140,19 @@ func CheckSum(file io.Reader, size int64) error {
 	return nil
 }
 
+// ReadCopy returns the checked body of a file of that size which comes as a stream, as from an archive.
+func (f Format) ReadCopy(file io.Reader, size int64) ([]byte, error) {
+	var whole bytes.Buffer
+	if err := CheckSum(io.TeeReader(file, &whole), size); err != nil {
+		return nil, err
+	}
+	body, ours := bytes.CutPrefix(whole.Bytes()[:size-checksumBytes], f.header())
+	if !ours {
+		return nil, fmt.Errorf("%w: it is not %s version %d", ErrVersion, f.Name, f.Version)
+	}
+	return body, nil
+}
+
 // check has add write the body to its checksum.
 func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionReader) error) (body io.Reader, err error) {
 	info, err := file.Stat()
