@@ -126,6 +126,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE3](LE3-a-log-of-an-earlier-release-held-a-false-block.md) | a false block in an earlier release's consensus log stopped the node at every start | fixed |
 | [LE4](LE4-a-node-listed-twice-agreed-with-itself.md) | a ledger node that was listed twice agreed with itself | fixed |
 | [LE5](LE5-a-node-listed-twice-vouched-for-its-checkpoint.md) | a node that was listed twice vouched for its own checkpoint, whose stated length crashed the reader | fixed |
+| [LE7](LE7-a-late-part-kept-its-block-out.md) | a part from an earlier round kept its block from a validator | fixed |
 | [LG1](LG1-junk-held-back-a-proposal.md) | one validator took every turn, and a false root became final | fixed |
 | [LG2](LG2-two-blocks-with-one-hash.md) | a proposer crashed honest validators, and each restart crashed again | fixed |
 | [LG3](LG3-an-empty-last-part.md) | one valid block poisoned the chain for good | fixed |

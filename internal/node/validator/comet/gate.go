@@ -77,7 +77,7 @@ type incomingBlock struct {
 	header types.PartSetHeader
 	into   *types.PartSet // where consensus gathers it, once that has read the proposal
 	parts  [][]byte       // nil where one is missing
-	last   p2p.Envelope   // brought the last part
+	last   p2p.Envelope   // brought the last part, which has not been judged yet
 }
 
 // decided is called before a block is saved, and with the last block at a start.
@@ -166,15 +166,17 @@ func (h *openHeight) wanted(state *cstypes.RoundState) *incomingBlock {
 		h.block = nil
 	}
 	held := state.ProposalBlockParts // from a proposal, a quorum's votes, or the log
-	if b := h.block; held != nil && (b == nil || b.into != held) {
-		if b == nil || b.into != nil || !held.HasHeader(b.header) {
-			h.block = expect(state.Round, held.Header())
-		}
-		h.block.into = held
-		for i := range h.block.parts { // peers may not send these again
-			if part := held.GetPart(i); part != nil {
-				h.block.add(part)
-			}
+	if held == nil {
+		return h.block
+	}
+	if b := h.block; b == nil || b.into != held && (b.into != nil || !held.HasHeader(b.header)) {
+		h.block = expect(state.Round, held.Header())
+	}
+	h.block.into = held
+	// At any time consensus may gain a part of its own proposal, or one that was let through in an earlier round.
+	for i := range h.block.parts {
+		if part := held.GetPart(i); part != nil {
+			h.block.add(part)
 		}
 	}
 	return h.block
@@ -196,15 +198,13 @@ func (g *gate) lacking(h *openHeight, part *types.Part) *incomingBlock {
 	if b == nil || part.Proof.Total != int64(len(b.parts)) || int(part.Index) >= len(b.parts) || b.parts[part.Index] != nil {
 		return nil
 	}
-	if b.into != nil && b.into.GetPart(int(part.Index)) != nil { // of this node's own proposal
-		return nil
-	}
 	return b
 }
 
 func (g *gate) part(h *openHeight, e p2p.Envelope, part *types.Part) {
 	h.mu.Lock()
 	before := g.lacking(h, part)
+	g.finish(h) // that look may have found the only part that was missing
 	h.mu.Unlock()
 	if before == nil || part.Proof.Verify(before.header.Hash, part.Bytes) != nil { // without the lock, so that junk holds up only its sender
 		return
@@ -212,6 +212,7 @@ func (g *gate) part(h *openHeight, e p2p.Envelope, part *types.Part) {
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	defer g.finish(h)
 	b := g.lacking(h, part)
 	if b == nil || !b.header.Equals(before.header) {
 		return
@@ -223,14 +224,21 @@ func (g *gate) part(h *openHeight, e p2p.Envelope, part *types.Part) {
 	} else {
 		g.pass(h, e)
 	}
-	if b.last.Message == nil || slices.ContainsFunc(b.parts, func(part []byte) bool { return part == nil }) {
+}
+
+// finish checks a block that has become whole, once, and lets its last part through if it passes.
+func (g *gate) finish(h *openHeight) {
+	b := h.block
+	if b == nil || b.last.Message == nil || slices.ContainsFunc(b.parts, func(part []byte) bool { return part == nil }) {
 		return
 	}
+	last := b.last
+	b.last = p2p.Envelope{}
 	if err := g.check(b.parts, h.height); err != nil {
 		g.log.Warn("refused a proposed block", "height", h.height, "cause", err)
 		return
 	}
-	g.pass(h, b.last)
+	g.pass(h, last)
 }
 
 // check says why consensus must not see a block, if it must not.
