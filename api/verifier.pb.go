@@ -2143,7 +2143,12 @@ type FindReferencesResponse struct {
 	// The first block after the last upgrade, or 0. Payments before it may have been made under edition 0.
 	UpgradedHeight uint64 `protobuf:"varint,5,opt,name=upgraded_height,json=upgradedHeight,proto3" json:"upgraded_height,omitempty"`
 	// What the next reference costs, in the fee asset. It is 0 until their room is half full.
-	Fee           uint64 `protobuf:"varint,6,opt,name=fee,proto3" json:"fee,omitempty"`
+	Fee uint64 `protobuf:"varint,6,opt,name=fee,proto3" json:"fee,omitempty"`
+	// How many references of all accounts are remembered, and how many can be.
+	Remembered uint64 `protobuf:"varint,7,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	Room       uint64 `protobuf:"varint,8,opt,name=room,proto3" json:"room,omitempty"`
+	// The number that the chain's next reference will have.
+	NextNumber    uint64 `protobuf:"varint,9,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2216,6 +2221,27 @@ func (x *FindReferencesResponse) GetUpgradedHeight() uint64 {
 func (x *FindReferencesResponse) GetFee() uint64 {
 	if x != nil {
 		return x.Fee
+	}
+	return 0
+}
+
+func (x *FindReferencesResponse) GetRemembered() uint64 {
+	if x != nil {
+		return x.Remembered
+	}
+	return 0
+}
+
+func (x *FindReferencesResponse) GetRoom() uint64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *FindReferencesResponse) GetNextNumber() uint64 {
+	if x != nil {
+		return x.NextNumber
 	}
 	return 0
 }
@@ -2299,6 +2325,227 @@ func (x *UsedReference) GetAmount() uint64 {
 	return 0
 }
 
+type ListReferencesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payer.
+	Account uint64    `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	AtLeast *Position `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// The last page's `next`, or 0 for the first page.
+	From uint64 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Only payments to these accounts, of which there are at most 256. By default, to any.
+	Payees        []uint64 `protobuf:"varint,4,rep,packed,name=payees,proto3" json:"payees,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReferencesRequest) Reset() {
+	*x = ListReferencesRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReferencesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReferencesRequest) ProtoMessage() {}
+
+func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
+func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListReferencesRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ListReferencesRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+func (x *ListReferencesRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ListReferencesRequest) GetPayees() []uint64 {
+	if x != nil {
+		return x.Payees
+	}
+	return nil
+}
+
+// A reference that is remembered from the first page to the last is on just one of them.
+type ListReferencesResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// In no useful order. A page can be empty and not the last.
+	References []*RememberedReference `protobuf:"bytes,3,rep,name=references,proto3" json:"references,omitempty"`
+	// Where the next page starts, or 0 on the last.
+	Next          uint64 `protobuf:"fixed64,4,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReferencesResponse) Reset() {
+	*x = ListReferencesResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReferencesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReferencesResponse) ProtoMessage() {}
+
+func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
+func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListReferencesResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ListReferencesResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *ListReferencesResponse) GetReferences() []*RememberedReference {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+func (x *ListReferencesResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+// The state keeps a reference's payment, and not its text.
+type RememberedReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 16 bytes of the SHA-512 of byte 1 and the posted text, or of byte 2 and the posted hash.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The references of all accounts are numbered from 0 as they are used.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	To            uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Asset         uint32 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount        uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RememberedReference) Reset() {
+	*x = RememberedReference{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RememberedReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RememberedReference) ProtoMessage() {}
+
+func (x *RememberedReference) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RememberedReference.ProtoReflect.Descriptor instead.
+func (*RememberedReference) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RememberedReference) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RememberedReference) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RememberedReference) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *RememberedReference) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *RememberedReference) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type ListOrdersRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -2313,7 +2560,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2572,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2585,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListOrdersRequest) GetAccount() uint64 {
@@ -2382,7 +2629,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2641,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2654,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListOrdersResponse) GetPosition() *Position {
@@ -2453,7 +2700,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2712,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2725,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Order) GetId() uint32 {
@@ -2528,7 +2775,7 @@ type GetBookRequest struct {
 
 func (x *GetBookRequest) Reset() {
 	*x = GetBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2787,7 @@ func (x *GetBookRequest) String() string {
 func (*GetBookRequest) ProtoMessage() {}
 
 func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2800,7 @@ func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookRequest.ProtoReflect.Descriptor instead.
 func (*GetBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetBookRequest) GetMarket() uint32 {
@@ -2592,7 +2839,7 @@ type GetBookResponse struct {
 
 func (x *GetBookResponse) Reset() {
 	*x = GetBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2851,7 @@ func (x *GetBookResponse) String() string {
 func (*GetBookResponse) ProtoMessage() {}
 
 func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2864,7 @@ func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookResponse.ProtoReflect.Descriptor instead.
 func (*GetBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetBookResponse) GetPosition() *Position {
@@ -2665,7 +2912,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2924,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2937,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Level) GetPrice() uint64 {
@@ -2722,7 +2969,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2981,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2994,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -2794,7 +3041,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +3053,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +3066,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetWithdrawalResponse) GetPosition() *Position {
@@ -2899,7 +3146,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3158,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3171,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Payout) GetNumber() uint64 {
@@ -2966,7 +3213,7 @@ type ProveBalanceRequest struct {
 
 func (x *ProveBalanceRequest) Reset() {
 	*x = ProveBalanceRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3225,7 @@ func (x *ProveBalanceRequest) String() string {
 func (*ProveBalanceRequest) ProtoMessage() {}
 
 func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3238,7 @@ func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceRequest.ProtoReflect.Descriptor instead.
 func (*ProveBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProveBalanceRequest) GetAccount() uint64 {
@@ -3032,7 +3279,7 @@ type ProveBalanceResponse struct {
 
 func (x *ProveBalanceResponse) Reset() {
 	*x = ProveBalanceResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3291,7 @@ func (x *ProveBalanceResponse) String() string {
 func (*ProveBalanceResponse) ProtoMessage() {}
 
 func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3304,7 @@ func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceResponse.ProtoReflect.Descriptor instead.
 func (*ProveBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProveBalanceResponse) GetPosition() *Position {
@@ -3117,7 +3364,7 @@ type CellProof struct {
 
 func (x *CellProof) Reset() {
 	*x = CellProof{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3376,7 @@ func (x *CellProof) String() string {
 func (*CellProof) ProtoMessage() {}
 
 func (x *CellProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3389,7 @@ func (x *CellProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellProof.ProtoReflect.Descriptor instead.
 func (*CellProof) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CellProof) GetIndex() uint64 {
@@ -3185,7 +3432,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3444,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3457,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetTransactionRequest) GetBy() isGetTransactionRequest_By {
@@ -3311,7 +3558,7 @@ type KeySequence struct {
 
 func (x *KeySequence) Reset() {
 	*x = KeySequence{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3570,7 @@ func (x *KeySequence) String() string {
 func (*KeySequence) ProtoMessage() {}
 
 func (x *KeySequence) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3583,7 @@ func (x *KeySequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySequence.ProtoReflect.Descriptor instead.
 func (*KeySequence) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeySequence) GetKey() uint64 {
@@ -3375,7 +3622,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3634,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3647,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTransactionResponse) GetPosition() *Position {
@@ -3466,7 +3713,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3725,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3738,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Transaction) GetNumber() uint64 {
@@ -3622,7 +3869,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3881,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3894,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Operation) GetKind() string {
@@ -3802,7 +4049,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +4061,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +4074,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Trade) GetTransaction() uint64 {
@@ -3921,7 +4168,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4180,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4193,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -4014,7 +4261,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4273,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4286,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetStatementResponse) GetPosition() *Position {
@@ -4115,7 +4362,7 @@ type AssetAmount struct {
 
 func (x *AssetAmount) Reset() {
 	*x = AssetAmount{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4374,7 @@ func (x *AssetAmount) String() string {
 func (*AssetAmount) ProtoMessage() {}
 
 func (x *AssetAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4387,7 @@ func (x *AssetAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetAmount.ProtoReflect.Descriptor instead.
 func (*AssetAmount) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AssetAmount) GetAsset() uint32 {
@@ -4184,7 +4431,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4196,7 +4443,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4209,7 +4456,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatementLine) GetTransaction() uint64 {
@@ -4312,7 +4559,7 @@ type ListTradesRequest struct {
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4571,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4584,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListTradesRequest) GetMarket() uint32 {
@@ -4382,7 +4629,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4641,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4654,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListTradesResponse) GetPosition() *Position {
@@ -4451,7 +4698,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4710,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4723,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListBlocksRequest) GetFrom() uint64 {
@@ -4512,7 +4759,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +4771,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +4784,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListBlocksResponse) GetPosition() *Position {
@@ -4599,7 +4846,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4611,7 +4858,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4624,7 +4871,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -4779,7 +5026,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +5038,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +5051,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -4859,7 +5106,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4871,7 +5118,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4884,7 +5131,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -4954,7 +5201,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4966,7 +5213,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4979,7 +5226,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -5111,7 +5358,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5123,7 +5370,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5136,7 +5383,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -5202,7 +5449,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +5461,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +5474,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -5296,7 +5543,7 @@ type GetDisputeResponse struct {
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5308,7 +5555,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5321,7 +5568,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -5481,7 +5728,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5493,7 +5740,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5506,7 +5753,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -5571,7 +5818,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5583,7 +5830,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5596,7 +5843,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -5727,7 +5974,7 @@ type Duel struct {
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5739,7 +5986,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5752,7 +5999,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -5875,7 +6122,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5887,7 +6134,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5900,7 +6147,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -5961,7 +6208,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5973,7 +6220,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5986,7 +6233,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -6068,7 +6315,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6080,7 +6327,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6093,7 +6340,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -6118,7 +6365,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6130,7 +6377,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6143,7 +6390,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -6201,7 +6448,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6213,7 +6460,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6226,7 +6473,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -6269,7 +6516,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6281,7 +6528,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6294,7 +6541,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -6325,7 +6572,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6337,7 +6584,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6350,7 +6597,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -6392,7 +6639,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6404,7 +6651,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6417,7 +6664,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -6465,7 +6712,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6477,7 +6724,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6490,7 +6737,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -6596,7 +6843,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6608,7 +6855,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6621,7 +6868,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -6657,7 +6904,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6669,7 +6916,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6682,7 +6929,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -6723,7 +6970,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6735,7 +6982,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6748,7 +6995,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -6778,7 +7025,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6790,7 +7037,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6803,7 +7050,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -6846,7 +7093,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6858,7 +7105,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6871,7 +7118,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -6903,7 +7150,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6915,7 +7162,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6928,7 +7175,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
 }
 
 type DownloadSnapshotResponse struct {
@@ -6941,7 +7188,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6953,7 +7200,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6966,7 +7213,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -7140,17 +7387,41 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1e\n" +
 	"\n" +
 	"references\x18\x03 \x03(\tR\n" +
-	"references\"\x91\x02\n" +
+	"references\"\xe6\x02\n" +
 	"\x16FindReferencesResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12.\n" +
 	"\x04used\x18\x03 \x03(\v2\x1a.quayside.v1.UsedReferenceR\x04used\x12#\n" +
 	"\rrules_edition\x18\x04 \x01(\rR\frulesEdition\x12'\n" +
 	"\x0fupgraded_height\x18\x05 \x01(\x04R\x0eupgradedHeight\x12\x10\n" +
-	"\x03fee\x18\x06 \x01(\x04R\x03fee\"\x81\x01\n" +
+	"\x03fee\x18\x06 \x01(\x04R\x03fee\x12\x1e\n" +
+	"\n" +
+	"remembered\x18\a \x01(\x04R\n" +
+	"remembered\x12\x12\n" +
+	"\x04room\x18\b \x01(\x04R\x04room\x12\x1f\n" +
+	"\vnext_number\x18\t \x01(\x04R\n" +
+	"nextNumber\"\x81\x01\n" +
 	"\rUsedReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
+	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x04R\x06amount\"\x8f\x01\n" +
+	"\x15ListReferencesRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x16\n" +
+	"\x06payees\x18\x04 \x03(\x04R\x06payees\"\xd7\x01\n" +
+	"\x16ListReferencesResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12@\n" +
+	"\n" +
+	"references\x18\x03 \x03(\v2 .quayside.v1.RememberedReferenceR\n" +
+	"references\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\x06R\x04next\"\x7f\n" +
+	"\x13RememberedReference\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x04R\x06amount\"\x9d\x01\n" +
@@ -7628,7 +7899,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fDEFEAT_CLOCK\x10\x02\x12\x0f\n" +
 	"\vDEFEAT_RANK\x10\x03\x12\x12\n" +
 	"\x0eDEFEAT_DROPPED\x10\x04\x12\x11\n" +
-	"\rDEFEAT_PARENT\x10\x052\x8b\x0f\n" +
+	"\rDEFEAT_PARENT\x10\x052\xeb\x0f\n" +
 	"\x0fVerifierService\x12g\n" +
 	"\x11GetVerifierStatus\x12%.quayside.v1.GetVerifierStatusRequest\x1a&.quayside.v1.GetVerifierStatusResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetChain\x12\x1c.quayside.v1.GetChainRequest\x1a\x1d.quayside.v1.GetChainResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -7636,7 +7907,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"GetAccount\x12\x1e.quayside.v1.GetAccountRequest\x1a\x1f.quayside.v1.GetAccountResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\x06GetKey\x12\x1a.quayside.v1.GetKeyRequest\x1a\x1b.quayside.v1.GetKeyResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bFindKeys\x12\x1c.quayside.v1.FindKeysRequest\x1a\x1d.quayside.v1.FindKeysResponse\"\x03\x90\x02\x01\x12^\n" +
-	"\x0eFindReferences\x12\".quayside.v1.FindReferencesRequest\x1a#.quayside.v1.FindReferencesResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\x0eFindReferences\x12\".quayside.v1.FindReferencesRequest\x1a#.quayside.v1.FindReferencesResponse\"\x03\x90\x02\x01\x12^\n" +
+	"\x0eListReferences\x12\".quayside.v1.ListReferencesRequest\x1a#.quayside.v1.ListReferencesResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
 	"ListOrders\x12\x1e.quayside.v1.ListOrdersRequest\x1a\x1f.quayside.v1.ListOrdersResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\aGetBook\x12\x1b.quayside.v1.GetBookRequest\x1a\x1c.quayside.v1.GetBookResponse\"\x03\x90\x02\x01\x12[\n" +
@@ -7672,7 +7944,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -7703,58 +7975,61 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(*FindReferencesRequest)(nil),     // 26: quayside.v1.FindReferencesRequest
 	(*FindReferencesResponse)(nil),    // 27: quayside.v1.FindReferencesResponse
 	(*UsedReference)(nil),             // 28: quayside.v1.UsedReference
-	(*ListOrdersRequest)(nil),         // 29: quayside.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),        // 30: quayside.v1.ListOrdersResponse
-	(*Order)(nil),                     // 31: quayside.v1.Order
-	(*GetBookRequest)(nil),            // 32: quayside.v1.GetBookRequest
-	(*GetBookResponse)(nil),           // 33: quayside.v1.GetBookResponse
-	(*Level)(nil),                     // 34: quayside.v1.Level
-	(*GetWithdrawalRequest)(nil),      // 35: quayside.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),     // 36: quayside.v1.GetWithdrawalResponse
-	(*Payout)(nil),                    // 37: quayside.v1.Payout
-	(*ProveBalanceRequest)(nil),       // 38: quayside.v1.ProveBalanceRequest
-	(*ProveBalanceResponse)(nil),      // 39: quayside.v1.ProveBalanceResponse
-	(*CellProof)(nil),                 // 40: quayside.v1.CellProof
-	(*GetTransactionRequest)(nil),     // 41: quayside.v1.GetTransactionRequest
-	(*KeySequence)(nil),               // 42: quayside.v1.KeySequence
-	(*GetTransactionResponse)(nil),    // 43: quayside.v1.GetTransactionResponse
-	(*Transaction)(nil),               // 44: quayside.v1.Transaction
-	(*Operation)(nil),                 // 45: quayside.v1.Operation
-	(*Trade)(nil),                     // 46: quayside.v1.Trade
-	(*GetStatementRequest)(nil),       // 47: quayside.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 48: quayside.v1.GetStatementResponse
-	(*AssetAmount)(nil),               // 49: quayside.v1.AssetAmount
-	(*StatementLine)(nil),             // 50: quayside.v1.StatementLine
-	(*ListTradesRequest)(nil),         // 51: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 52: quayside.v1.ListTradesResponse
-	(*ListBlocksRequest)(nil),         // 53: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 54: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 55: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 56: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 57: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 58: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 59: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 60: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 61: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 62: quayside.v1.Round
-	(*Rival)(nil),                     // 63: quayside.v1.Rival
-	(*Duel)(nil),                      // 64: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 65: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 66: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 67: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 68: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 69: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 70: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 71: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 72: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 73: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 74: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 75: quayside.v1.WatchTradesResponse
-	(*WatchBookRequest)(nil),          // 76: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 77: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 78: quayside.v1.LevelChange
-	(*DownloadSnapshotRequest)(nil),   // 79: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 80: quayside.v1.DownloadSnapshotResponse
+	(*ListReferencesRequest)(nil),     // 29: quayside.v1.ListReferencesRequest
+	(*ListReferencesResponse)(nil),    // 30: quayside.v1.ListReferencesResponse
+	(*RememberedReference)(nil),       // 31: quayside.v1.RememberedReference
+	(*ListOrdersRequest)(nil),         // 32: quayside.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),        // 33: quayside.v1.ListOrdersResponse
+	(*Order)(nil),                     // 34: quayside.v1.Order
+	(*GetBookRequest)(nil),            // 35: quayside.v1.GetBookRequest
+	(*GetBookResponse)(nil),           // 36: quayside.v1.GetBookResponse
+	(*Level)(nil),                     // 37: quayside.v1.Level
+	(*GetWithdrawalRequest)(nil),      // 38: quayside.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),     // 39: quayside.v1.GetWithdrawalResponse
+	(*Payout)(nil),                    // 40: quayside.v1.Payout
+	(*ProveBalanceRequest)(nil),       // 41: quayside.v1.ProveBalanceRequest
+	(*ProveBalanceResponse)(nil),      // 42: quayside.v1.ProveBalanceResponse
+	(*CellProof)(nil),                 // 43: quayside.v1.CellProof
+	(*GetTransactionRequest)(nil),     // 44: quayside.v1.GetTransactionRequest
+	(*KeySequence)(nil),               // 45: quayside.v1.KeySequence
+	(*GetTransactionResponse)(nil),    // 46: quayside.v1.GetTransactionResponse
+	(*Transaction)(nil),               // 47: quayside.v1.Transaction
+	(*Operation)(nil),                 // 48: quayside.v1.Operation
+	(*Trade)(nil),                     // 49: quayside.v1.Trade
+	(*GetStatementRequest)(nil),       // 50: quayside.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 51: quayside.v1.GetStatementResponse
+	(*AssetAmount)(nil),               // 52: quayside.v1.AssetAmount
+	(*StatementLine)(nil),             // 53: quayside.v1.StatementLine
+	(*ListTradesRequest)(nil),         // 54: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 55: quayside.v1.ListTradesResponse
+	(*ListBlocksRequest)(nil),         // 56: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 57: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 58: quayside.v1.BlockSummary
+	(*ListBatchesRequest)(nil),        // 59: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 60: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 61: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 62: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 63: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 64: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 65: quayside.v1.Round
+	(*Rival)(nil),                     // 66: quayside.v1.Rival
+	(*Duel)(nil),                      // 67: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 68: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 69: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 70: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 71: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 72: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 73: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 74: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 75: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 76: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 77: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 78: quayside.v1.WatchTradesResponse
+	(*WatchBookRequest)(nil),          // 79: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 80: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 81: quayside.v1.LevelChange
+	(*DownloadSnapshotRequest)(nil),   // 82: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 83: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	7,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
@@ -7784,136 +8059,142 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	7,   // 24: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
 	9,   // 25: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
 	28,  // 26: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
-	7,   // 27: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 28: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
-	9,   // 29: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	31,  // 30: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
-	2,   // 31: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
-	7,   // 32: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 33: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
-	9,   // 34: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
-	34,  // 35: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
-	34,  // 36: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	7,   // 37: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 38: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	9,   // 39: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	37,  // 40: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 41: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	13,  // 42: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	7,   // 43: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 44: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	9,   // 45: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	20,  // 46: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	40,  // 47: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	42,  // 48: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	7,   // 49: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 50: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	9,   // 51: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	44,  // 52: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 53: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	3,   // 54: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	4,   // 55: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	45,  // 56: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 57: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	46,  // 58: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	37,  // 59: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 60: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	7,   // 61: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 62: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	9,   // 63: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	49,  // 64: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	49,  // 65: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	50,  // 66: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	7,   // 67: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 68: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	9,   // 69: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	46,  // 70: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	7,   // 71: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 72: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	9,   // 73: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	55,  // 74: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	7,   // 75: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 76: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	9,   // 77: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	58,  // 78: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 79: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	59,  // 80: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	13,  // 81: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 82: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	5,   // 83: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	7,   // 84: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 85: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	9,   // 86: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	58,  // 87: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	63,  // 88: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	64,  // 89: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	62,  // 90: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 91: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	6,   // 92: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	65,  // 93: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	6,   // 94: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	66,  // 95: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	7,   // 96: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 97: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	9,   // 98: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	69,  // 99: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	9,   // 100: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	44,  // 101: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	9,   // 102: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	9,   // 103: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	46,  // 104: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	9,   // 105: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	78,  // 106: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 107: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	10,  // 108: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	14,  // 109: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	18,  // 110: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	22,  // 111: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	24,  // 112: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	26,  // 113: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	29,  // 114: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	32,  // 115: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	35,  // 116: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	38,  // 117: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	41,  // 118: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	47,  // 119: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	51,  // 120: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	53,  // 121: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	56,  // 122: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	60,  // 123: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	67,  // 124: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	70,  // 125: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	72,  // 126: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	74,  // 127: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	76,  // 128: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	79,  // 129: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	11,  // 130: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	15,  // 131: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	19,  // 132: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	23,  // 133: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	25,  // 134: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	27,  // 135: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	30,  // 136: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	33,  // 137: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	36,  // 138: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	39,  // 139: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	43,  // 140: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	48,  // 141: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	52,  // 142: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	54,  // 143: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	57,  // 144: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	61,  // 145: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	68,  // 146: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	71,  // 147: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	73,  // 148: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	75,  // 149: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	77,  // 150: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	80,  // 151: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	130, // [130:152] is the sub-list for method output_type
-	108, // [108:130] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	7,   // 27: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 28: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
+	9,   // 29: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	31,  // 30: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
+	7,   // 31: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 32: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
+	9,   // 33: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	34,  // 34: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
+	2,   // 35: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
+	7,   // 36: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 37: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
+	9,   // 38: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 39: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
+	37,  // 40: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
+	7,   // 41: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 42: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	9,   // 43: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	40,  // 44: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 45: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	13,  // 46: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	7,   // 47: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 48: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	9,   // 49: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	20,  // 50: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	43,  // 51: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	45,  // 52: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	7,   // 53: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 54: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	9,   // 55: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	47,  // 56: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 57: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	3,   // 58: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	4,   // 59: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	48,  // 60: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 61: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	49,  // 62: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	40,  // 63: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 64: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	7,   // 65: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 66: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	9,   // 67: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	52,  // 68: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	52,  // 69: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	53,  // 70: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	7,   // 71: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 72: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	9,   // 73: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	49,  // 74: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	7,   // 75: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 76: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	9,   // 77: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	58,  // 78: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	7,   // 79: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 80: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	9,   // 81: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	61,  // 82: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 83: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	62,  // 84: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	13,  // 85: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 86: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	5,   // 87: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	7,   // 88: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 89: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	9,   // 90: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	61,  // 91: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	66,  // 92: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	67,  // 93: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	65,  // 94: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 95: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	6,   // 96: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	68,  // 97: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	6,   // 98: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	69,  // 99: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	7,   // 100: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 101: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	9,   // 102: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	72,  // 103: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	9,   // 104: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	47,  // 105: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	9,   // 106: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	9,   // 107: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	49,  // 108: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	9,   // 109: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	81,  // 110: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 111: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	10,  // 112: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	14,  // 113: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	18,  // 114: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	22,  // 115: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	24,  // 116: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	26,  // 117: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	29,  // 118: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	32,  // 119: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	35,  // 120: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	38,  // 121: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	41,  // 122: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	44,  // 123: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	50,  // 124: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	54,  // 125: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	56,  // 126: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	59,  // 127: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	63,  // 128: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	70,  // 129: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	73,  // 130: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	75,  // 131: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	77,  // 132: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	79,  // 133: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	82,  // 134: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	11,  // 135: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	15,  // 136: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	19,  // 137: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	23,  // 138: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	25,  // 139: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	27,  // 140: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	30,  // 141: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	33,  // 142: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	36,  // 143: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	39,  // 144: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	42,  // 145: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	46,  // 146: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	51,  // 147: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	55,  // 148: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	57,  // 149: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	60,  // 150: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	64,  // 151: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	71,  // 152: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	74,  // 153: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	76,  // 154: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	78,  // 155: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	80,  // 156: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	83,  // 157: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	135, // [135:158] is the sub-list for method output_type
+	112, // [112:135] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -7922,29 +8203,29 @@ func file_quayside_v1_verifier_proto_init() {
 		return
 	}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[22].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[34].OneofWrappers = []any{
+	file_quayside_v1_verifier_proto_msgTypes[25].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[37].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),
 		(*GetTransactionRequest_KeySequence)(nil),
 		(*GetTransactionRequest_Number)(nil),
 		(*GetTransactionRequest_Deposit)(nil),
 	}
-	file_quayside_v1_verifier_proto_msgTypes[38].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[40].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[41].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[43].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[53].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[59].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[63].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[65].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[67].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[69].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[46].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[56].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[62].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[66].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[68].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[70].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[72].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   74,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -93,6 +94,35 @@ func (c *Client) AccountWithAllKeys(ctx context.Context, account uint64) (*api.G
 // Key returns one entry of the key table.
 func (c *Client) Key(ctx context.Context, index uint64) (*api.GetKeyResponse, error) {
 	return read(ctx, c, verifier.GetKey, &api.GetKeyRequest{Index: index, AtLeast: c.atLeast()})
+}
+
+// maxPayees is the most that a verifier picks references by.
+const maxPayees = 256
+
+// Remembered returns the payments under an account's references that the rules remember, to some payees or, with none, to all.
+// It needs no history.
+func (c *Client) Remembered(ctx context.Context, account uint64, payees map[uint64]bool) iter.Seq2[*api.RememberedReference, error] {
+	return func(yield func(*api.RememberedReference, error) bool) {
+		var only []uint64
+		if len(payees) <= maxPayees {
+			only = slices.Collect(maps.Keys(payees))
+		}
+		for from := uint64(0); ; {
+			page, err := read(ctx, c, verifier.ListReferences, &api.ListReferencesRequest{Account: account, From: from, Payees: only, AtLeast: c.atLeast()})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, used := range page.References {
+				if (len(payees) == 0 || payees[used.To]) && !yield(used, nil) {
+					return
+				}
+			}
+			if from = page.Next; from == 0 {
+				return
+			}
+		}
+	}
 }
 
 // Orders returns all of an account's open orders.

@@ -252,10 +252,10 @@ func (s *sender) heed(refusal *api.Refusal) {
 
 // skipAhead moves past the numbers that another user of the key has taken.
 func (s *sender) skipAhead() {
-	if next, err := s.client.nextSequence(s.life, s.Key); err == nil {
+	if next, err := s.client.NextSequences(s.life, s.Key); err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.next = max(s.next, next)
+		s.next = max(s.next, next[0])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -59,12 +60,12 @@ func (c *Client) SignerFor(ctx context.Context, key ed25519.PrivateKey, entry *a
 	if err := checkEntry(entry, key); err != nil {
 		return nil, err
 	}
-	next, err := c.nextSequence(ctx, entry.Index)
+	next, err := c.NextSequences(ctx, entry.Index)
 	if err != nil {
 		return nil, err
 	}
 	s := &Signer{
-		Account: entry.Account, Key: entry.Index, client: c, private: key, next: next,
+		Account: entry.Account, Key: entry.Index, client: c, private: key, next: next[0],
 		room: semaphore.NewWeighted(maxInFlight), queued: make(chan struct{}, 1),
 	}
 	s.standing.Store(new(standing))
@@ -80,19 +81,30 @@ func checkEntry(entry *api.Key, key ed25519.PrivateKey) error {
 	return nil
 }
 
-func (c *Client) nextSequence(ctx context.Context, key uint64) (uint64, error) {
-	return ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (uint64, bool, error) {
-		response, err := node.NextSequence(ctx, &api.NextSequenceRequest{Keys: []uint64{key}})
-		switch {
-		case IsNotFound(err): // a verifier has seen the key, so this node is just behind
-			return 0, false, errors.New(err.Error())
-		case err != nil:
-			return 0, false, err
-		case len(response.Sequences) != 1:
-			return 0, false, fmt.Errorf("%d answers for one key", len(response.Sequences))
+// maxKeysAsked is the most keys that a sequencer answers for at once.
+const maxKeysAsked = 4096
+
+// NextSequences returns the number that each key must use next, counting all that the sequencers have accepted.
+func (c *Client) NextSequences(ctx context.Context, keys ...uint64) (next []uint64, _ error) {
+	for some := range slices.Chunk(keys, maxKeysAsked) {
+		numbers, err := ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) ([]uint64, bool, error) {
+			response, err := node.NextSequence(ctx, &api.NextSequenceRequest{Keys: some})
+			switch {
+			case IsNotFound(err): // a verifier has seen the key, so this node is just behind
+				return nil, false, errors.New(err.Error())
+			case err != nil:
+				return nil, false, err
+			case len(response.Sequences) != len(some):
+				return nil, false, fmt.Errorf("%d answers for %d keys", len(response.Sequences), len(some))
+			}
+			return response.Sequences, false, nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		return response.Sequences[0], false, nil
-	})
+		next = append(next, numbers...)
+	}
+	return next, nil
 }
 
 // Next returns the sequence number that the next transaction will have.

@@ -50,6 +50,9 @@ const (
 	// VerifierServiceFindReferencesProcedure is the fully-qualified name of the VerifierService's
 	// FindReferences RPC.
 	VerifierServiceFindReferencesProcedure = "/quayside.v1.VerifierService/FindReferences"
+	// VerifierServiceListReferencesProcedure is the fully-qualified name of the VerifierService's
+	// ListReferences RPC.
+	VerifierServiceListReferencesProcedure = "/quayside.v1.VerifierService/ListReferences"
 	// VerifierServiceListOrdersProcedure is the fully-qualified name of the VerifierService's
 	// ListOrders RPC.
 	VerifierServiceListOrdersProcedure = "/quayside.v1.VerifierService/ListOrders"
@@ -116,6 +119,8 @@ type VerifierServiceClient interface {
 	// Which of some references an account has used, and for what payment. The
 	// answer comes from the state, so it needs no history.
 	FindReferences(context.Context, *api.FindReferencesRequest) (*api.FindReferencesResponse, error)
+	// The payments under all the references of an account that the rules remember. It needs no history.
+	ListReferences(context.Context, *api.ListReferencesRequest) (*api.ListReferencesResponse, error)
 	// An account's open orders.
 	ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error)
 	// A market's best price levels.
@@ -202,6 +207,13 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+VerifierServiceFindReferencesProcedure,
 			connect.WithSchema(verifierServiceMethods.ByName("FindReferences")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listReferences: connect.NewClient[api.ListReferencesRequest, api.ListReferencesResponse](
+			httpClient,
+			baseURL+VerifierServiceListReferencesProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("ListReferences")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -323,6 +335,7 @@ type verifierServiceClient struct {
 	getKey            *connect.Client[api.GetKeyRequest, api.GetKeyResponse]
 	findKeys          *connect.Client[api.FindKeysRequest, api.FindKeysResponse]
 	findReferences    *connect.Client[api.FindReferencesRequest, api.FindReferencesResponse]
+	listReferences    *connect.Client[api.ListReferencesRequest, api.ListReferencesResponse]
 	listOrders        *connect.Client[api.ListOrdersRequest, api.ListOrdersResponse]
 	getBook           *connect.Client[api.GetBookRequest, api.GetBookResponse]
 	getWithdrawal     *connect.Client[api.GetWithdrawalRequest, api.GetWithdrawalResponse]
@@ -389,6 +402,15 @@ func (c *verifierServiceClient) FindKeys(ctx context.Context, req *api.FindKeysR
 // FindReferences calls quayside.v1.VerifierService.FindReferences.
 func (c *verifierServiceClient) FindReferences(ctx context.Context, req *api.FindReferencesRequest) (*api.FindReferencesResponse, error) {
 	response, err := c.findReferences.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListReferences calls quayside.v1.VerifierService.ListReferences.
+func (c *verifierServiceClient) ListReferences(ctx context.Context, req *api.ListReferencesRequest) (*api.ListReferencesResponse, error) {
+	response, err := c.listReferences.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -536,6 +558,8 @@ type VerifierServiceHandler interface {
 	// Which of some references an account has used, and for what payment. The
 	// answer comes from the state, so it needs no history.
 	FindReferences(context.Context, *api.FindReferencesRequest) (*api.FindReferencesResponse, error)
+	// The payments under all the references of an account that the rules remember. It needs no history.
+	ListReferences(context.Context, *api.ListReferencesRequest) (*api.ListReferencesResponse, error)
 	// An account's open orders.
 	ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error)
 	// A market's best price levels.
@@ -618,6 +642,13 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		VerifierServiceFindReferencesProcedure,
 		svc.FindReferences,
 		connect.WithSchema(verifierServiceMethods.ByName("FindReferences")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceListReferencesHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceListReferencesProcedure,
+		svc.ListReferences,
+		connect.WithSchema(verifierServiceMethods.ByName("ListReferences")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -742,6 +773,8 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceFindKeysHandler.ServeHTTP(w, r)
 		case VerifierServiceFindReferencesProcedure:
 			verifierServiceFindReferencesHandler.ServeHTTP(w, r)
+		case VerifierServiceListReferencesProcedure:
+			verifierServiceListReferencesHandler.ServeHTTP(w, r)
 		case VerifierServiceListOrdersProcedure:
 			verifierServiceListOrdersHandler.ServeHTTP(w, r)
 		case VerifierServiceGetBookProcedure:
@@ -805,6 +838,10 @@ func (UnimplementedVerifierServiceHandler) FindKeys(context.Context, *api.FindKe
 
 func (UnimplementedVerifierServiceHandler) FindReferences(context.Context, *api.FindReferencesRequest) (*api.FindReferencesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.FindReferences is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) ListReferences(context.Context, *api.ListReferencesRequest) (*api.ListReferencesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.ListReferences is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error) {

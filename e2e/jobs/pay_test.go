@@ -185,10 +185,17 @@ type slowLink struct {
 	apiconnect.UnimplementedSequencerServiceHandler
 	sequencer apiconnect.SequencerServiceClient
 	held      chan *api.SubmitRequest
+	claimed   []uint64 // keys of which it says that it has accepted one more transaction
 }
 
 func (l slowLink) NextSequence(ctx context.Context, r *api.NextSequenceRequest) (*api.NextSequenceResponse, error) {
-	return l.sequencer.NextSequence(ctx, r)
+	next, err := l.sequencer.NextSequence(ctx, r)
+	for i := range next.GetSequences() {
+		if slices.Contains(l.claimed, r.Keys[i]) {
+			next.Sequences[i]++
+		}
+	}
+	return next, err
 }
 
 func (l slowLink) Submit(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
@@ -200,11 +207,12 @@ func (l slowLink) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submit
 	return nil, ctx.Err()
 }
 
-// latePayments kills a run whose transaction is still on the wire, and delivers that after the next run.
-func (w *world) latePayments(t *testing.T) {
-	w.run(t, 0, "key add --key 3.key --full-rights "+w.run(t, 0, "key new relief.key"))
-	since := w.now(t)
-	link := slowLink{held: make(chan *api.SubmitRequest), sequencer: apiconnect.NewSequencerServiceClient(serve.NewClient(), serve.URL(w.cluster.Sequencers[0]))}
+// detour returns a link to a sequencer, and the flag that makes a command use it.
+func (w *world) detour(t *testing.T, claimed ...uint64) (slowLink, string) {
+	link := slowLink{
+		held: make(chan *api.SubmitRequest), claimed: claimed,
+		sequencer: apiconnect.NewSequencerServiceClient(serve.NewClient(), serve.URL(w.cluster.Sequencers[0])),
+	}
 	_, handler := apiconnect.NewSequencerServiceHandler(link)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(answer http.ResponseWriter, request *http.Request) {
 		answer.Header().Set(call.ChainHeader, w.Genesis().ID().String())
@@ -213,13 +221,17 @@ func (w *world) latePayments(t *testing.T) {
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	detour, dir := *w.cluster.Network, t.TempDir()
 	detour.Sequencers = []string{server.URL}
 	check(t, detour.Save(dir))
+	return link, " --network " + dir
+}
 
-	w.write(t, "june.csv", heading+"10,6.01,USD,6a\n11,6.02,USD,6b\n12,6.03,USD,6c\n")
-	cmd := w.command("pay --key 3.key june.csv --network " + dir)
+// killOnTheWire kills a command whose transaction has reached no sequencer yet.
+func (w *world) killOnTheWire(t *testing.T, line string) (deliver func() *api.Receipt) {
+	link, network := w.detour(t)
+	cmd := w.command(line + network)
 	check(t, cmd.Start())
 	var late *api.SubmitRequest
 	select {
@@ -228,13 +240,22 @@ func (w *world) latePayments(t *testing.T) {
 	}
 	_ = cmd.Process.Kill()
 	_ = cmd.Wait()
+	return func() *api.Receipt { return must(link.sequencer.Submit(w.ctx, late))(t).Receipts[0] }
+}
+
+// latePayments kills a run whose transaction is still on the wire, and delivers that after the next run.
+func (w *world) latePayments(t *testing.T) {
+	w.run(t, 0, "key add --key 3.key --full-rights "+w.run(t, 0, "key new relief.key"))
+	since := w.now(t)
+	w.write(t, "june.csv", heading+"10,6.01,USD,6a\n11,6.02,USD,6b\n12,6.03,USD,6c\n")
+	deliver := w.killOnTheWire(t, "pay --key 3.key june.csv")
 
 	w.write(t, "june.csv", heading+"10,6.01,USD,6a\n11,7.02,USD,6b\n")
 	// Another key cannot spend that number, so it could not say what becomes of the rows.
 	w.run(t, 2, "pay --key relief.key --account 3 june.csv", "could still be posted")
 	w.run(t, 0, "pay --key 3.key june.csv", "2 of 2 rows are paid.")
 	w.run(t, 0, "pay --key relief.key --account 3 june.csv", "2 of 2 rows are paid")
-	if receipt := must(link.sequencer.Submit(w.ctx, late))(t).Receipts[0]; receipt.Status != api.Receipt_USED {
+	if receipt := deliver(); receipt.Status != api.Receipt_USED {
 		t.Errorf("the late transaction was answered %v", receipt)
 	}
 	w.wantPaidOnce(t, since, map[uint64]uint64{10: 601, 11: 702})

@@ -150,6 +150,9 @@ type transferCmd struct {
 	amountArg
 	To        uint64  `required:"" help:"The account to pay."`
 	Reference *string `help:"Such as an invoice's number. It is public, both statements show it, and your account can pay under it only once."`
+	// It lets a payment go on where the command would stop to ask; that was not measured. It is off because
+	// a wrong answer pays twice. Give it only when transfer asks for it. See journal/bugs/CL20-a-hashed-reference-in-capitals.md.
+	Since *uint64 `placeholder:"N" help:"With --reference, where an equal payment's reference cannot be read: this one was not made before transaction N, and is not on its way."`
 }
 
 func (transferCmd) Help() string {
@@ -183,33 +186,23 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 
 // checkSpelling refuses a payment that was made under what is most likely the same reference, typed another way.
 func (t transferCmd) checkSpelling(ctx context.Context, out *Output, c *client.Client, key *heldKey, p payrun.Payment) error {
-	if !t.Force {
+	if err := catchUp(ctx, c, "whether this is already paid"); err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	if !t.Force { // so that silent sequencers are reported as for any other transaction
 		signer, err := key.signer(ctx, out, c)
 		if err != nil {
 			return err
 		}
-		defer signer.Close()
-		if _, err := payrun.AwaitAccepted(ctx, c, signer.Key, signer.Next()); err != nil {
-			return fmt.Errorf("nothing was sent, because this key's earlier transactions may yet make the payment: %w", err)
-		}
+		signer.Close()
 	}
-	if err := catchUp(ctx, c, "whether this is already paid"); err != nil {
-		return fmt.Errorf("nothing was sent: %w", err)
-	}
-	earlier, err := payrun.PaidAs(ctx, c, key.entry.Account, p, *t.Reference)
-	switch {
-	case err != nil:
+	err := payrun.Single{Client: c, Payer: key.entry.Account, Payment: p, Typed: *t.Reference, Forced: t.Force, Since: t.Since}.Check(ctx)
+	if errors.Is(err, payrun.ErrMayBePaid) {
+		return usage(err)
+	} else if err != nil {
 		return err
-	case earlier == "":
-		return tellReferenceFee(ctx, out, c)
-	case payrun.IsHash(earlier):
-		return usage(fmt.Errorf("nothing was sent, because %s was already paid to account %d under %s, which may be the hash of this reference. "+
-			"If this is a further payment, write its reference with both capitals and small letters, or in fewer and plainer characters",
-			c.FormatAmount(p.Asset, p.Amount), p.Account, earlier))
 	}
-	return usage(fmt.Errorf("nothing was sent, because %s was already paid to account %d under %q. "+
-		"If this is a further payment, give it a reference that differs in more than case, punctuation or zeros",
-		c.FormatAmount(p.Asset, p.Amount), p.Account, earlier))
+	return tellReferenceFee(ctx, out, c)
 }
 
 func tellReferenceFee(ctx context.Context, out *Output, c *client.Client) error {

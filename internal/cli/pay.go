@@ -27,7 +27,7 @@ type payCmd struct {
 	// answer pays a row twice or not at all. Give one only when pay asks for it. See journal/paying-once.md.
 	New   string  `placeholder:"NAME" help:"The rows with no reference are new payments, even if they equal earlier ones. NAME, such as 2027-02, tells this run from the others."`
 	Rest  bool    `help:"Where the file can be read in two ways: the rows that look paid are paid, so pay the rest."`
-	Since *uint64 `placeholder:"N" help:"Where history is short, or the chain has had rules with no references: no row was paid before transaction N, or is being paid with another key."`
+	Since *uint64 `placeholder:"N" help:"Where earlier payments cannot be told from these: no row was paid before transaction N, or is being paid with another key."`
 	markFlag
 }
 

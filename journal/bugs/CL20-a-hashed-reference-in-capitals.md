@@ -1,22 +1,28 @@
-# CL20: a paid file was paid again once its references were in capitals
+# CL20: a paid file was paid again once its references were retyped
 
 Status: partly fixed
 
-- **Found by** a tester of the clients.
-- **Showed:** `Rechnung März 2027` was paid, and then `RECHNUNG MÄRZ 2027` too, by `pay` and by `transfer`, with exit 0.
-- **Cause:** such a reference is posted as a hash. The commands guessed three spellings, none with two capitals, and could not compare the statement's text.
-- **Fix:** they stop if the same payee got the same amount under a hash, and the new reference is hashed and all in capitals, or is words with no capital.
-- **Of the same kind,** from the same tester: `INV20270142` after `INV-2027-0142`, since the grouping of digits counted; any retyping once 50,000 lines had passed; and a file that had lost its column of references, where history was short.
-  Now the grouping does not count, the journal keeps the gist of each reference, and a row with no reference is asked about when the statement is partial.
-- **Tests:** in `payrun`, `TestAHashedReferenceInOneCaseMayHaveBeenPaid`, `TestDigitsThatAreGroupedAnotherWayAreAskedAbout` and `TestTheJournalKnowsARetypedReferenceHoweverOldOrHashed`; `jobs.TestAShortHistoryDoesNotShowThatARowWithNoReferenceIsUnpaid`.
-- **Cost:** a regular payment under such references needs `--rest`, or for `transfer` another way of writing them. `1-12` and `11-2` now look alike. The journal grows by about 18 bytes a row.
-- **What is left:** with no journal, a respelling is a new reference if the first is hashed, not yet posted, or not on the statement that verifiers keep. The chain can be asked only about exact references. `TestAHashedReferenceInAnotherMixOfCapitalsIsNotPaidAgain` shows it, and is expected to fail.
-- **Rejected:** hashing the text in lower case, since ids that differ only in case would then pass for paid. Asking about every equal payment under a hash would stop all regular payments in most languages.
-  Asking about every row when history is short would ask always, since a busy chain writes 250 GB of it a day.
-- **Second reading:** on real processes, a row that was retyped in place was asked about, hashed or 51,000 lines old, and so were rows in journals of release b792e2f. A short history stopped a row with no reference.
-  Two cases paid twice. One is a hashed or old reference that is retyped in an added row, while the paid row stays: the journal's gists count only for rows that are gone.
-  The other is `transfer --force`, while the same key's other spelling is accepted and not yet posted.
-- **After a second reading:** a retyped row that was added beside its paid one was paid again, since only rows that had left the file were compared. It is now asked about (`TestARetypedRowBesideItsPaidOneIsAskedAbout`).
-  `--force` still cannot see a spelling that the sequencers hold. Waiting for them would let the operator block a forced payment.
-- **Second reading, of that:** on real processes, an added row was asked about, above or below its paid one, hashed or 51,000 lines old.
-  `--rest` paid it once, and a row with another number was paid with no question. The changed test only gained cases.
+- **Found by** a tester of the clients. The developer, by reading, found the cases of two spellings in one file, and of a run that goes on.
+- **Showed:** `Rechnung März 2027` was paid, and then `RECHNUNG MÄRZ 2027` too, by `pay` and by `transfer`, with exit 0. So was `INV20270142` after `INV-2027-0142`,
+  any retyping once 50,000 lines had passed or history was short, and a spelling that another key or the inbox had on its way.
+- **Cause:** the chain compares references exactly. The commands guessed spellings and read the statement, and took whatever they could not see there for unpaid.
+- **Fix:** the state has the payee and amount under every remembered reference, however short history is, and `ListReferences` now gives them. A row that equals none of those is new.
+  One that equals some is paid unasked only if each of their references can be read, in the file or the statement, and differs in more than case, punctuation or zeros. Otherwise it needs `--since N`.
+  The commands first wait for what the sequencers and the inbox hold from any of the account's keys. A run that goes on checks the payments made since it began. Rows of one file are compared with each other, and with its journal.
+- **Tests:** `e2e/jobs/retyped_test.go`, `internal/user/payrun/lookalike_test.go` and `exchange.TestPagesListEachReferenceOnceThoughOthersAreForgottenBetweenThem`.
+- **Cost:** a regular payment of one amount to one payee needs `--since` each time, if an earlier one of the last 90 days is hashed, beyond 50,000 lines or beyond history. `1-12` and `11-2` look alike.
+  The API has one more call, and `transfer` one more flag. Each command reads its account's references, 16,384 to a call, and asks the ledger about each key with full rights.
+  `--force` waits 2 s for silent sequencers.
+- **Failed attempts:** asking about an equal hashed payment only if the new reference was in one case missed `Gmbh` for `GmbH`. Comparing only the rows that had left the file missed a retyped row beside its paid one.
+- **Rejected:** asking about every row when history is short would ask always, since a busy chain writes 250 GB of it a day.
+
+## What is left
+
+Two spellings are both paid if the second is checked while the first is signed and no node reports it: two keys send at the same moment, the first is held up on its way,
+or the second is forced while the sequencers that hold the first are silent. `jobs.TestTwoKeysThatSendTwoSpellingsAtOncePayOnce` shows it, and is expected to fail.
+
+No check by a command can fix that. The second command gets the very answers that it would get if the first had never run, and on those it must pay. Nothing can be taken back once both are posted.
+
+Only the rules see both, and they compare bytes, so both spellings would have to be posted as one folded text. We did not do that. Ids that differ only in case or punctuation could then never both be paid,
+a payee would see text that nobody wrote, and the commands would no longer meet the libraries, which post what they are given. A second, folded reference beside the first would not help:
+the operations of a transaction succeed or fail each by itself.

@@ -1,6 +1,8 @@
 package exchange_test
 
 import (
+	"crypto/sha512"
+	"encoding/hex"
 	"fmt"
 	"testing"
 
@@ -120,4 +122,48 @@ func BenchmarkReferences(b *testing.B) {
 	b.StopTimer()
 	room, _ := x.References()
 	require.GreaterOrEqual(b, room.Used, uint64(b.N))
+}
+
+func TestPagesListEachReferenceOnceThoughOthersAreForgottenBetweenThem(t *testing.T) {
+	const old, young = 300, 200
+	setup := testSetup
+	setup.ReferenceRoom = 1024
+	for _, limit := range []int{1, 7, 100, 1000} {
+		x := openWith(t, setup, nil, []exchange.Holding{{Asset: usd, Amount: funds}, {Asset: credit, Amount: funds}}, nil)
+		const year = 365 * exchange.DefaultDayBlocks
+		for n := range 2 { // so that the young ones lie across the ring's end
+			x.expect(exchange.OK, 1, invoices(1000+n*old, old)...)
+			x.height += year
+		}
+		x.expect(exchange.OK, 1, invoices(2000, old)...)
+		x.height += exchange.ReferenceDays * exchange.DefaultDayBlocks
+		x.expect(exchange.OK, 1, invoices(0, young)...)
+		x.height += exchange.DefaultDayBlocks
+
+		listed := map[exchange.ReferenceName][]exchange.Remembered{}
+		for from, more := uint64(0), true; more; more = from != 0 {
+			var page []exchange.Remembered
+			page, from = x.ListReferences(1, from, limit)
+			for _, used := range page {
+				listed[used.Name] = append(listed[used.Name], used)
+			}
+			x.expect(exchange.DuplicateReference, 1, invoices(0, 2)...) // which forgets four
+		}
+		for n, op := range invoices(0, young) {
+			name := exchange.NameOf(op.Reference)
+			want := exchange.Remembered{Payment: exchange.Payment{To: 2, Asset: credit, Amount: 1}, Name: name, Number: uint64(3*old + n)}
+			require.Equal(t, []exchange.Remembered{want}, listed[name], "limit %d", limit)
+		}
+		require.EqualValues(t, 3*old+young, x.NextReference())
+		for _, account := range []uint64{2, 99} {
+			page, next := x.ListReferences(account, 0, limit)
+			require.Empty(t, page)
+			require.Zero(t, next)
+		}
+	}
+}
+
+func TestAReferencesNameIsAsTheAPISays(t *testing.T) {
+	sum := sha512.Sum512([]byte("\x01INV-7"))
+	require.Equal(t, hex.EncodeToString(sum[:16]), exchange.NameOf(frame.NewReference("INV-7")).String())
 }

@@ -3,6 +3,10 @@
 package exchange
 
 import (
+	"encoding/binary"
+	"encoding/hex"
+	"math/bits"
+
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/hint"
 )
@@ -55,6 +59,78 @@ func (v View) FindReferences(account uint64, references []frame.Reference, found
 		}
 		descents = deeper
 	}
+}
+
+// ReferenceName is all that the state keeps of a reference's text.
+type ReferenceName digest
+
+// NameOf returns a reference's name.
+func NameOf(r frame.Reference) ReferenceName { return ReferenceName(referenceName(nil, &r)) }
+
+func (n ReferenceName) String() string {
+	return hex.EncodeToString(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, n.low), n.high))
+}
+
+// Remembered is a used reference.
+type Remembered struct {
+	Payment
+	Name   ReferenceName
+	Number uint64 // among those of all accounts, from 0
+}
+
+// ListReferences returns one page of an account's references, having read about limit cells. Next is where
+// the following page starts, or 0 after the last.
+//
+// A page is a range of ranks, and a name's rank is its path from the root, read as a number. So a reference stays
+// on its page when the forgetting of another moves it up the trie, and pages may be read at different blocks.
+func (v View) ListReferences(account, from uint64, limit int) (page []Remembered, next uint64) {
+	if account >= v.AccountCount() {
+		return nil, 0
+	}
+	var seen []ref
+	var visit func(at ref, first, span uint64) // the ranks at and below it are from first to first+span
+	visit = func(at ref, first, span uint64) {
+		if at == 0 || next != 0 || first+span < from {
+			return
+		} else if len(seen) >= limit && first > from && span > 0 {
+			next = first
+			return
+		}
+		seen = append(seen, at)
+		quarter := span>>2 + min(span, 1) // ranks are too short to tell deeper names apart
+		for branch, child := range read[referenceCell](v, at.in(referenceRegion)).children {
+			visit(child, first+uint64(branch)*quarter, span>>2)
+		}
+	}
+	visit(read[annexCell](v, annexIndex(uint32(account)))[account%annexesPerCell].references, 0, ^uint64(0))
+
+	t := read[terms](v, termsIndex)
+	for _, at := range seen {
+		c, room := read[referenceCell](v, at.in(referenceRegion)), uint64(t.referenceRoom)
+		if rank := rankOf(c.name); rank >= from && (next == 0 || rank < next) {
+			number := t.forgotten + (uint64(at)+room-uint64(t.referenceAt(t.forgotten)))%room
+			page = append(page, Remembered{Payment{To: uint64(c.payee), Asset: c.asset, Amount: c.amount}, ReferenceName(c.name), number})
+		}
+	}
+	return page, next
+}
+
+// rankOf reverses the order of a name's first 32 branches, which have two bits each.
+func rankOf(name digest) uint64 {
+	const lowBits = 0x5555555555555555
+	reversed := bits.Reverse64(name.low)
+	return reversed&lowBits<<1 | reversed>>1&lowBits
+}
+
+// NextReference returns the number that the next reference will have.
+func (v View) NextReference() uint64 { return read[terms](v, termsIndex).references }
+
+// ReferenceFee returns the most that a reference costs while so many are remembered. One that finds no room is refused, for nothing.
+func ReferenceFee(remembered, room uint64) uint64 {
+	if remembered >= room {
+		return 0
+	}
+	return (&terms{references: remembered, referenceRoom: uint32(room)}).referenceFee()
 }
 
 // References returns how many are remembered, and the most that the next one costs.

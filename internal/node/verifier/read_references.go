@@ -19,6 +19,12 @@ const (
 	maxReferencesBytes = 64 << 10
 )
 
+// Limits of one ListReferences.
+const (
+	maxPayees      = 256
+	referencesPage = 16_384
+)
+
 // roomForReferences lets that one request be larger than the others.
 func roomForReferences(spec connect.Spec) []connect.HandlerOption {
 	if spec.Procedure != apiconnect.VerifierServiceFindReferencesProcedure {
@@ -41,7 +47,8 @@ func (s *service) FindReferences(ctx context.Context, r *api.FindReferencesReque
 		h := s.readHead(func(v exchange.View) {
 			exists = r.Account < v.AccountCount()
 			out.RulesEdition, out.Used = v.Edition(), usedReferences(v, r)
-			_, out.Fee = v.References()
+			room, fee := v.References()
+			out.Remembered, out.Room, out.Fee, out.NextNumber = room.Used, room.Limit, fee, v.NextReference()
 			if from := v.TradesFrom(); from != 0 {
 				out.UpgradedHeight = from - s.genesis.Limits.ReopeningBlocks()
 			}
@@ -70,4 +77,39 @@ func usedReferences(v exchange.View, r *api.FindReferencesRequest) (used []*api.
 	})
 	slices.SortFunc(used, func(a, b *api.UsedReference) int { return cmp.Compare(a.Index, b.Index) })
 	return used
+}
+
+// ListReferences implements the API.
+func (s *service) ListReferences(ctx context.Context, r *api.ListReferencesRequest) (*api.ListReferencesResponse, error) {
+	if len(r.Payees) > maxPayees {
+		return nil, refuse(connect.CodeInvalidArgument, "%d payees are past the limit of %d", len(r.Payees), maxPayees)
+	}
+	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
+		return nil, err
+	}
+	out := new(api.ListReferencesResponse)
+	err := s.heavy(ctx, func() error {
+		var exists bool
+		var page []exchange.Remembered
+		h := s.readHead(func(v exchange.View) {
+			exists = r.Account < v.AccountCount()
+			page, out.Next = v.ListReferences(r.Account, r.From, referencesPage)
+		})
+		if !exists {
+			return s.noAccount(r.Account, h.Position)
+		}
+		for _, used := range page {
+			if len(r.Payees) == 0 || slices.Contains(r.Payees, used.To) {
+				out.References = append(out.References, &api.RememberedReference{
+					Name: used.Name.String(), Number: used.Number, To: used.To, Asset: uint32(used.Asset), Amount: used.Amount,
+				})
+			}
+		}
+		out.Position, out.Freshness = s.stamp(h.Position)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }

@@ -86,26 +86,42 @@ func (r *Run) findDue(ctx context.Context) (_ []*Row, err error) {
 	return due, err
 }
 
-// checkRecent asks about a row that equals a recent payment, and has no reference or nearly that payment's.
+// checkRecent asks about a row that equals a recent payment, unless both have references that can be seen to differ.
 // A file looks like that when it has lost its column of references, or they have been typed or saved again.
 func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
 	if r.Rest { // it answers for a retyped reference or a further equal row, and not for a row that has lost its reference
 		due = slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return row.Reference != 0 || row.Repeat > 0 })
 	}
-	if r.continues || !r.hasReferences() || len(due) == 0 {
+	if !r.hasReferences() || len(due) == 0 {
+		return nil
+	}
+	wanted, from := map[Payment]bool{}, uint64(0)
+	for _, row := range due {
+		wanted[row.money()] = true
+	}
+	if r.continues { // earlier payments were asked about before
+		from = r.journal.NextReference
+	}
+	equal, err := findEqual(ctx, r.Client, r.Signer.Account, wanted, from)
+	if err != nil {
+		return err
+	}
+	if equal.dropOwn(r.File); r.continues && len(equal) == 0 {
 		return nil
 	}
 	statement, err := r.Client.LatestStatement(ctx, r.Signer.Account)
 	if err != nil {
 		return err
 	}
-	if statement.Partial && (r.Since == nil || *r.Since < statement.From) {
-		if err := r.File.checkUnseen(due, statement); err != nil {
-			return err
-		}
+	lines := statement.Lines
+	if r.continues {
+		lines = equal.lines(statement)
+	} else if statement.Partial && (r.Since == nil || *r.Since < statement.From) {
+		err = r.File.checkUnseen(due, statement)
 	}
-	// A later line may be a copy's, of these rows.
-	return r.File.checkLookalikes(due, statement.Lines, r.rules.Position.GetHeight())
+	return cmp.Or(err,
+		r.File.checkLookalikes(due, lines, r.rules.Position.GetHeight()), // a later line may be a copy's, of these rows
+		r.File.checkUnread(due, equal.unread(statement, r.Since), statement.Next))
 }
 
 // checkAccounts refuses rows for accounts that do not exist. Numbers are dense, so it needs few reads.

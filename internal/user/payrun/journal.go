@@ -27,6 +27,8 @@ type journal struct {
 	Transactions []*transaction
 	File         version   // as the last run accepted it
 	Finished     time.Time // when that run had paid every row
+	// NextReference is the number of the chain's first reference that the last run's checks may not have seen.
+	NextReference uint64
 
 	path string
 }

@@ -7,21 +7,17 @@ import (
 	"unicode"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/user/sheet"
 )
 
 // checkLookalikes asks about the rows that may be among a statement's payments up to a height.
 func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height uint64) error {
-	equal, hashed, similar := map[Payment]*api.StatementLine{}, map[Payment]*api.StatementLine{}, lookalikes[api.StatementLine]{}
+	equal, similar := map[Payment]*api.StatementLine{}, lookalikes[api.StatementLine]{}
 	for _, line := range lines {
 		if payment, ok := paymentIn(line); ok && line.Height <= height {
 			reference := strings.TrimSuffix(line.Reference, Qualified("", payment.Account))
 			equal[payment] = line
 			similar.add(payment, gistOf(reference), line)
-			if IsHash(line.Reference) {
-				hashed[payment] = line
-			}
 		}
 	}
 	bare, retyped := &sheet.RowsError{Path: f.Path}, &sheet.RowsError{Path: f.Path}
@@ -31,9 +27,6 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 		}
 		reference := cmp.Or(row.reference, row.onChain) // which has the run's name
 		line := similar.find(row.Payment, gistOf(reference))
-		if line == nil && mayBeRecased(row.reference, row.Account) {
-			line = hashed[row.money()]
-		}
 		if row.Reference == 0 {
 			bare.Add(row.Number, fmt.Errorf("it has no reference, and %s was paid in block %d", f.describe(row.Payment), equal[row.money()].Height))
 		} else if line != nil {
@@ -58,20 +51,6 @@ func (f *File) checkUnseen(due []*Row, statement *api.GetStatementResponse) erro
 	return ask(doubts, fmt.Sprintf("Give the rows references. Or, if you know that none of them has been paid, add --since %d.", statement.Next))
 }
 
-// IsHash reports whether a reference on the chain stands for text that it does not show.
-func IsHash(reference string) bool { return len(reference) > frame.MaxReferenceText }
-
-// mayBeRecased reports whether a reference can be posted as a hash, and may have lost a mix of capitals that
-// no list of [variants] could guess. One long word with no capital is taken for a program's, which nobody retypes.
-func mayBeRecased(reference string, payee uint64) bool {
-	capitals, small := strings.ContainsFunc(reference, unicode.IsUpper), strings.ContainsFunc(reference, isSmall)
-	typed := strings.ContainsFunc(reference, func(r rune) bool { return r == ' ' || r > unicode.MaxASCII })
-	return capitals != small && (capitals || typed) && IsHash(frame.NewReference(Qualified(reference, payee)).String())
-}
-
-// isSmall is false for a letter such as ß, which stays in a text that is put in capitals.
-func isSmall(r rune) bool { return unicode.IsLower(r) && unicode.ToUpper(r) != r }
-
 // gist is what retyping leaves of a reference, as two hashes. Both have its letters in lower case.
 // One has its numbers without their leading zeros, and the other its digits however they were grouped.
 type gist [2]uint64
@@ -93,6 +72,8 @@ func gistOf(reference string) gist {
 	}
 	return gist{hash(string(numbers)), hash(string(digits))}
 }
+
+func (r *Row) gist() gist { return gistOf(cmp.Or(r.original, r.reference)) }
 
 func (g gist) matches(other gist) bool { return g[0] == other[0] || g[1] == other[1] }
 

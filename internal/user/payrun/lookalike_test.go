@@ -2,14 +2,13 @@ package payrun
 
 import (
 	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func transfer(account, cents uint64, reference string) *api.StatementLine {
@@ -77,40 +76,53 @@ func TestNoAdviceWouldPayAFilesPaidRowsAgain(t *testing.T) {
 	}
 }
 
-func TestAHashedReferenceInOneCaseMayHaveBeenPaid(t *testing.T) {
-	const long = "Invoice-for-the-March-deliveries-No-1001"
-	statement := []*api.StatementLine{
-		transfer(20, 100, client.ReferenceOf("Rechnung März 2027")), transfer(20, 100, "INV-1"), transfer(21, 100, "INV-2"),
+// doubt checks a file against a chain that remembers payments of 1 USD to account 20, and whose statement starts at transaction 5.
+func doubt(t *testing.T, rows string, unseen, shown []string, since *uint64) error {
+	t.Helper()
+	f, equal, statement := read(t, heading+rows), remembered{}, &api.GetStatementResponse{From: 5, Next: 9}
+	for _, reference := range slices.Concat(unseen, shown) {
+		equal[nameOf(reference)] = Payment{Account: 20, Amount: 100}
 	}
-	for row, want := range map[string]error{
-		"20,1,USD,RECHNUNG MÄRZ 2027":          ErrAmbiguous,
-		"20,1,USD,rechnung märz 2027":          ErrAmbiguous,
-		"20,1,USD," + strings.ToUpper(long):    ErrAmbiguous,
-		"20,1,USD,STRAßE 5":                    ErrAmbiguous,
-		"20,2,USD,RECHNUNG MÄRZ 2027":          nil,
-		"21,1,USD,RECHNUNG MÄRZ 2027":          nil,
-		"20,1,USD,Rechnung März 2028":          nil,
-		"20,1,USD,INV-3":                       nil,
-		"20,1,USD,請求書 4月":                      nil,
-		"20,1,USD," + strings.Repeat("ab", 32): nil,
-	} {
-		f := read(t, "account,amount,asset,reference\n"+row+"\n")
-		require.ErrorIs(t, f.checkLookalikes(f.rows((*Row).unpaid), statement, 1), want, row)
+	for _, reference := range shown {
+		line := transfer(20, 100, client.ReferenceOf(reference))
+		line.Transaction, statement.Lines = 7, append(statement.Lines, line)
 	}
+	equal.dropOwn(f)
+	return f.checkUnread(f.rows((*Row).unpaid), equal.unread(statement, since), statement.Next)
 }
 
-func TestAHashedReferenceInAnotherMixOfCapitalsIsNotPaidAgain(t *testing.T) {
-	const symptom = "it would be paid again"
-	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: symptom}, func(t *testing.T) {
-		f := read(t, "account,amount,asset,reference\n20,1,USD,Müller Gmbh 1001\n")
-		chain := uses{"Müller GmbH 1001": f.Rows[0].money()}
-		due, err := plan(t, f, chain)
-		require.NoError(t, err)
-		if len(due) > 0 {
-			statement := []*api.StatementLine{transfer(20, 100, client.ReferenceOf("Müller GmbH 1001"))}
-			require.ErrorIs(t, f.checkLookalikes(f.rows((*Row).unpaid), statement, 1), ErrAmbiguous, symptom)
-		}
-	})
+func TestAnEqualPaymentUnderAHashIsAskedAbout(t *testing.T) {
+	paid := []string{"Müller GmbH – 1001"}
+	for row, want := range map[string]error{
+		"20,1,USD,Müller Gmbh – 1001":                      ErrAmbiguous,
+		"20,1,USD,MÜLLER GMBH 1001":                        ErrAmbiguous,
+		"20,1,USD,müllergmbh1001":                          ErrAmbiguous,
+		"20,1,USD,INV-3":                                   ErrAmbiguous,
+		"20,2,USD,Müller GmbH 1002":                        nil,
+		"21,1,USD,Müller GmbH 1002":                        nil,
+		"20,1,USD," + paid[0] + "\n20,1,USD,Müller GmbH 2": nil,
+	} {
+		require.ErrorIs(t, doubt(t, row, nil, paid, nil), want, row)
+	}
+	require.ErrorContains(t, doubt(t, "20,1,USD,INV-3", nil, paid, new(uint64(7))), "--since 9")
+	require.NoError(t, doubt(t, "20,1,USD,INV-3", nil, paid, new(uint64(8))))
+}
+
+func TestAnEqualPaymentThatNoStatementShowsIsAskedAbout(t *testing.T) {
+	paid := []string{"INV-1"}
+	for _, row := range []string{"20,1,USD,INV/01", "20,1,USD,"} {
+		require.ErrorIs(t, doubt(t, row, paid, nil, nil), ErrAmbiguous)
+		require.ErrorIs(t, doubt(t, row, paid, nil, new(uint64(4))), ErrAmbiguous)
+		require.NoError(t, doubt(t, row, paid, nil, new(uint64(5))))
+	}
+	require.NoError(t, doubt(t, "20,1,USD,INV-2", nil, paid, nil), "its text is compared")
+}
+
+func TestTwoSpellingsInOneFileAreAskedAbout(t *testing.T) {
+	for row, want := range map[string]error{"20,1,USD,INV/01": ErrAmbiguous, "20,1,USD,INV-2": nil, "20,2,USD,INV/01": nil, "21,1,USD,INV/01": nil} {
+		f := read(t, heading+"20,1,USD,INV-1\n"+row)
+		require.ErrorIs(t, f.checkEdits(f.rows((*Row).unpaid), nil), want, row)
+	}
 }
 
 func TestDigitsThatAreGroupedAnotherWayAreAskedAbout(t *testing.T) {

@@ -178,24 +178,33 @@ func (f *File) checkEdits(due []*Row, strays []stray) error {
 	}
 	paid := lookalikes[Row]{}
 	for _, row := range f.rows(func(r *Row) bool { return r.reference != "" && (r.Result == Paid || r.Result == Unknown) }) {
-		paid.add(row.Payment, gistOf(row.reference), row)
+		paid.add(row.Payment, row.gist(), row)
+	}
+	unpaid, equals := lookalikes[Row]{}, map[Payment]int{}
+	for _, row := range due {
+		equals[row.money()]++
 	}
 	doubts, answers := &sheet.RowsError{Path: f.Path}, backOrRest
 	for _, row := range due {
 		gone, isGone := alike[row.Reference]
-		named := row.reference == "" && f.name != ""
 		// Two different references on the chain are two payments, unless they look alike. Anything less may be one.
-		if s, ok := equal[row.money()]; ok && !named && (!s.referenced || s.Reference == 0 || row.reference == "") {
+		if s, ok := equal[row.money()]; ok && !f.named(row) && (!s.referenced || s.Reference == 0 || row.reference == "") {
 			gone, isGone = s, true
 		} else if ok && row.reference != "" && retyped.find(row.Payment, gistOf(row.reference)) != nil {
 			gone, isGone = s, true
 		}
-		twin := paid.find(row.Payment, gistOf(row.reference))
+		twin, above := paid.find(row.Payment, row.gist()), (*Row)(nil)
+		if row.reference != "" && equals[row.money()] > 1 {
+			above = unpaid.find(row.Payment, row.gist())
+			unpaid.add(row.Payment, row.gist(), row)
+		}
 		switch other := unseen[row.Reference]; {
 		case isGone:
 			doubts.Add(row.Number, fmt.Errorf("it is unpaid, and this file has sent %s for a row that is now changed or gone", f.describe(gone.Payment)))
 		case twin != nil && row.reference != "":
 			doubts.Add(row.Number, fmt.Errorf("it is unpaid, and row %d has sent the same under %q", twin.Number, twin.reference))
+		case above != nil:
+			doubts.Add(row.Number, fmt.Errorf("row %d would send the same under %q; if they are one payment, delete one", above.Number, above.reference))
 		case other != 0:
 			doubts.Add(row.Number, fmt.Errorf("it is unpaid, and row %d, with the same reference, was paid from another file", other))
 		default:

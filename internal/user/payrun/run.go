@@ -42,7 +42,7 @@ type Run struct {
 	// Rest answers [ErrAmbiguous]: the rows that look paid are paid, and the others are to be.
 	Rest bool
 	// Since is the user's word that no row was paid before this transaction number, nor is being paid
-	// with another key. It matters only where payments may have been made under edition 0, or history is short.
+	// with another key. It matters only where payments may have been made under edition 0, or an equal one's reference cannot be read.
 	Since *uint64
 	// Due and Done count the payments that this run sends, and those with an outcome. Read them at any time.
 	Due, Done atomic.Int64
@@ -77,6 +77,7 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 		return err
 	}
 	r.journal.accept(r.File)
+	r.journal.NextReference = r.rules.NextNumber
 	err = r.pay(ctx, due)
 	if r.journal.Finished.IsZero() && r.File.Count(Paid)+r.File.Count(Zero) == len(r.File.Rows) {
 		r.journal.Finished = time.Now()

@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // referencesPerRead is the most that a verifier looks up in one call.
@@ -30,6 +28,9 @@ func (r *Run) settle(ctx context.Context) error {
 	if err := r.catchUp(ctx); err != nil {
 		return err
 	}
+	if err := r.awaitOthers(ctx); err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(lookups)
 	for _, tx := range r.journal.Transactions {
@@ -41,26 +42,32 @@ func (r *Run) settle(ctx context.Context) error {
 // catchUp waits until reads include all that the key has had accepted.
 func (r *Run) catchUp(ctx context.Context) error {
 	next := r.Signer.Next()
-	key, err := AwaitAccepted(ctx, r.Client, r.Signer.Key, next)
-	if err != nil {
+	key, err := awaitKey(ctx, r.Client, r.Signer.Key, next)
+	switch {
+	case err != nil:
 		return err
-	} else if key.TradeOnly {
+	case key.TradeOnly:
 		return refused(errors.New("the key can only trade"))
+	case key.NextSequence < next:
+		return fmt.Errorf("key %d has been revoked", key.Index)
 	}
 	r.checked = next
 	return nil
 }
 
-// AwaitAccepted waits until reads include a key's transactions before next, and returns its entry. A key that can only trade has paid nobody.
-func AwaitAccepted(ctx context.Context, c *client.Client, index, next uint64) (*api.Key, error) {
-	for {
-		found, err := c.Key(ctx, index)
-		if err != nil || found.Key.TradeOnly || found.Key.NextSequence >= next {
-			return found.GetKey(), err
-		} else if !clock.Sleep(ctx, min(c.Genesis().BlockTime()/4, 100*time.Millisecond)) {
-			return nil, context.Cause(ctx)
-		}
+// awaitOthers waits for the payments that the account's other keys, or the inbox, have on their way.
+func (r *Run) awaitOthers(ctx context.Context) error {
+	if rules, err := r.Client.Rules(ctx); err != nil || !rules.References {
+		return err
 	}
+	keys, err := payingKeys(ctx, r.Client, r.Signer.Account)
+	if err == nil {
+		err = awaitForced(ctx, r.Client, keys, func(op client.Op) bool { return !op.Reference.IsZero() })
+	}
+	if err != nil {
+		return err
+	}
+	return awaitSequenced(ctx, r.Client, keys)
 }
 
 func (r *Run) lookUp(ctx context.Context, tx *transaction) error {

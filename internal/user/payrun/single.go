@@ -2,42 +2,116 @@ package payrun
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// PaidAs returns another spelling of a reference under which the payer has made this very payment, a hash that may be one, or "".
-// The chain compares references exactly, so it would pay again. It looks where a file's run does.
-func PaidAs(ctx context.Context, c *client.Client, payer uint64, p Payment, typed string) (string, error) {
-	reference := Clean(typed)
-	spellings := variants(nil, reference, unmangled(typed))
-	for _, variant := range slices.Clone(spellings) {
-		spellings = append(spellings, Qualified(variant, p.Account))
+// ErrMayBePaid means that a payment may have been made under another spelling of its reference.
+var ErrMayBePaid = errors.New("nothing was sent")
+
+// Single is one payment under a reference. The chain compares references exactly, so it would
+// make it again in another spelling. Its check looks where a file's run does.
+type Single struct {
+	Client *client.Client
+	Payer  uint64
+	Payment
+	Typed  string  // the reference
+	Forced bool    // it goes past the sequencers
+	Since  *uint64 // as in [Run]
+}
+
+// Check returns an [ErrMayBePaid] unless the payment is new, or the chain itself will refuse it.
+func (s Single) Check(ctx context.Context) error {
+	if rules, err := s.Client.Rules(ctx); err != nil || !rules.References {
+		return err
 	}
-	found, err := c.References(ctx, payer, spellings)
-	if err != nil || found.RulesEdition == 0 {
-		return "", err
+	if err := s.awaitOthers(ctx); errors.Is(err, ErrHeld) {
+		at, failed := s.Client.Position(ctx)
+		if failed != nil {
+			return failed
+		}
+		return fmt.Errorf("%w, because %w. If you know that none makes this payment under another spelling, add --since %d", ErrMayBePaid, err, at.Transactions)
+	} else if err != nil {
+		return fmt.Errorf("nothing was sent, because this account's earlier transactions may yet make the payment: %w", err)
+	}
+	reference := Clean(s.Typed)
+	spellings := variants(nil, reference, unmangled(s.Typed))
+	for _, variant := range slices.Clone(spellings) {
+		spellings = append(spellings, Qualified(variant, s.Account))
+	}
+	found, err := s.Client.References(ctx, s.Payer, spellings)
+	if err != nil {
+		return err
 	}
 	for _, use := range found.Used {
-		if (Payment{Account: use.To, Asset: uint8(use.Asset), Amount: use.Amount}) != p {
+		if (Payment{Account: use.To, Asset: uint8(use.Asset), Amount: use.Amount}) != s.Payment {
 			continue
 		}
 		if use.Index == 0 { // the chain itself refuses that
-			return "", nil
+			return nil
 		}
-		return use.Reference, nil
+		return s.paidAs(use.Reference)
 	}
-	statement, err := c.LatestStatement(ctx, payer)
-	for _, line := range statement.GetLines() {
-		if paid, ok := paymentIn(line); !ok || paid != p || line.Reference == "" || line.Reference == client.ReferenceOf(reference) {
-			continue
-		}
-		if gistOf(strings.TrimSuffix(line.Reference, Qualified("", p.Account))).matches(gistOf(reference)) ||
-			IsHash(line.Reference) && mayBeRecased(reference, p.Account) {
-			return line.Reference, nil
+	return s.checkEqual(ctx, reference)
+}
+
+// awaitOthers waits for the account's transactions that are on their way.
+func (s Single) awaitOthers(ctx context.Context) error {
+	keys, err := payingKeys(ctx, s.Client, s.Payer)
+	if err != nil {
+		return err
+	}
+	err = awaitForced(ctx, s.Client, keys, func(op client.Op) bool {
+		posted := op.Reference.String()
+		return op.Kind == frame.Transfer && s.Payment == Payment{Account: op.Account, Asset: op.Asset, Amount: op.Amount} &&
+			(s.looksLike(posted) || isHash(posted) && posted != client.ReferenceOf(Clean(s.Typed)))
+	})
+	switch {
+	case err != nil || s.Forced && s.Since != nil:
+		return err
+	case s.Forced:
+		return awaitSequencedBriefly(ctx, s.Client, keys)
+	}
+	return awaitSequenced(ctx, s.Client, keys)
+}
+
+// looksLike reports whether a posted reference is another spelling of this one.
+func (s Single) looksLike(posted string) bool {
+	reference := Clean(s.Typed)
+	return posted != "" && posted != client.ReferenceOf(reference) &&
+		gistOf(strings.TrimSuffix(posted, Qualified("", s.Account))).matches(gistOf(reference))
+}
+
+func (s Single) checkEqual(ctx context.Context, reference string) error {
+	equal, err := findEqual(ctx, s.Client, s.Payer, map[Payment]bool{s.Payment: true}, 0)
+	if err != nil {
+		return err
+	}
+	delete(equal, nameOf(reference))
+	statement, err := s.Client.LatestStatement(ctx, s.Payer)
+	if err != nil {
+		return err
+	}
+	for _, line := range statement.Lines {
+		if paid, ok := paymentIn(line); ok && paid == s.Payment && s.looksLike(line.Reference) {
+			return s.paidAs(line.Reference)
 		}
 	}
-	return "", err
+	if when, ok := equal.unread(statement, s.Since)[s.Payment]; ok {
+		return s.alreadyPaid(fmt.Sprintf("%s. It may be this one, written another way. If you know that this is a further payment, add --since %d", when, statement.Next))
+	}
+	return nil
+}
+
+func (s Single) paidAs(posted string) error {
+	return s.alreadyPaid(fmt.Sprintf("under %q. If this is a further payment, give it a reference that differs in more than case, punctuation or zeros", posted))
+}
+
+func (s Single) alreadyPaid(how string) error {
+	return fmt.Errorf("%w, because %s was already paid to account %d %s", ErrMayBePaid, s.Client.FormatAmount(s.Asset, s.Amount), s.Account, how)
 }
