@@ -52,7 +52,7 @@ func (a admission) Closed() job.Verdict {
 		return job.Stopping
 	case a.view.Ran() == nil:
 		return job.CatchingUp
-	case a.keys.Lacks(a.poster):
+	case a.view.Lost() != nil, a.keys.Lacks(a.poster):
 		return job.NoLedger
 	case a.router.Hopeless():
 		return job.NoLeader
@@ -102,7 +102,7 @@ func (a admission) Log() (*backlog.Log, bool) {
 
 func (a admission) Marked() <-chan struct{} { return a.replica.Marked.Next() }
 
-func (a admission) Leaderless() bool { return a.router.Hopeless() }
+func (a admission) Leaderless() bool { return a.router.Hopeless() || a.view.Lost() != nil }
 
 func (a admission) Head() (height uint64, edition uint32) {
 	if a.view.Ran() == nil {

@@ -26,7 +26,10 @@ const (
 	minTenure = time.Minute
 )
 
-var errDeposed = errors.New("this node no longer leads")
+var (
+	errDeposed  = errors.New("this node no longer leads")
+	errOrphaned = errors.New("the ledger lacks the last block that this node has seen")
+)
 
 // session is a leader that takes jobs until its context ends.
 type session struct {
@@ -35,11 +38,11 @@ type session struct {
 	began   time.Time
 }
 
-// lead runs a session whenever Raft says that this node leads.
+// lead runs a session whenever Raft says that this node leads, unless the ledger has lost what it would answer from.
 func (n *node) lead(ctx context.Context) {
 	for ctx.Err() == nil {
-		changed := n.roleChanged.Next()
-		if r := n.member.Raft(); r != nil && r.State() == raft.Leader {
+		changed, advanced := n.roleChanged.Next(), n.view.Advanced.Next()
+		if r := n.member.Raft(); r != nil && r.State() == raft.Leader && !n.view.Orphaned() {
 			// No session can start during a handover, which yield has logged.
 			if err := n.leadOnce(ctx, r); !errors.Is(err, raft.ErrLeadershipTransferInProgress) {
 				n.log.Info("stopped leading", "cause", err.Error())
@@ -49,6 +52,7 @@ func (n *node) lead(ctx context.Context) {
 		}
 		select {
 		case <-changed:
+		case <-advanced:
 		case <-ctx.Done():
 		}
 	}
@@ -59,14 +63,19 @@ func (n *node) leadOnce(ctx context.Context, r *raft.Raft) error {
 	defer end(nil)
 	term := r.CurrentTerm()
 	go func() {
-		for changed := n.roleChanged.Next(); n.member.Leads(term); changed = n.roleChanged.Next() {
+		for ctx.Err() == nil {
+			changed, advanced := n.roleChanged.Next(), n.view.Advanced.Next()
+			if !n.member.Leads(term) {
+				end(errDeposed)
+			} else if n.view.Orphaned() {
+				end(errOrphaned)
+			}
 			select {
 			case <-changed:
+			case <-advanced:
 			case <-ctx.Done():
-				return
 			}
 		}
-		end(errDeposed)
 	}()
 	defer n.session.Store(nil)
 	return leader.Lead(ctx, leader.Options{

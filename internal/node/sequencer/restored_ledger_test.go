@@ -1,13 +1,21 @@
 package sequencer
 
 import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 // The ledger goes back to before a payment, and one sequencer keeps its log.
@@ -43,4 +51,55 @@ func TestALogFromBeforeTheLedgersRestoreTakesNothingAndSaysWhy(t *testing.T) {
 	c.wipe(0, 1, 2)
 	c.start(0, 1, 2)
 	require.Equal(t, api.Receipt_POSTED, c.post(0, lost)[0].Status)
+}
+
+// The ledger stands still after its restore, as it does while the verifiers replay, so no block can show the loss.
+func TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	lost := c.pay(1, 0)
+	c.post(0, lost)
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewLedgerServiceHandler(&emptyLedger{chain: c.genesis.ID()}))
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	c.ledger.Stop(0)
+	check(server.Listener.Close())
+	server.Listener = must(net.Listen("tcp", c.ledger.Addresses[0]))
+	server.Start()
+	defer server.Close()
+
+	for i := range c.members {
+		c.awaitProblem(i, "stop every sequencer, rename data/ on each")
+	}
+	for i, m := range c.members {
+		require.False(t, c.status(i).Ready)
+		require.Zero(t, c.status(i).Posted.GetTicket())
+		for _, receipt := range c.record.submit(m, false, lost, c.pay(2, 0)).Receipts {
+			require.Equal(t, api.Refusal_UNAVAILABLE, receipt.Refusal.GetCode(), receipt)
+		}
+		marks := must(m.WatchPosted(t.Context(), &api.WatchPostedRequest{}))
+		require.False(t, marks.Receive(), marks.Msg())
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(marks.Err()))
+		c.await("it takes no work from gateways or peers", func() bool {
+			return strings.Contains(strings.Join(c.status(i).Problems, " "), "is not taking transactions")
+		})
+	}
+
+	server.CloseClientConnections()
+	server.Close()
+	c.ledger.Restart(0) // the true disk turns up
+	c.awaitReady(0, 1, 2)
+	c.post(0, lost, c.pay(2, 0))
+}
+
+// emptyLedger is a ledger node that has no block, and makes none.
+type emptyLedger struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	chain frame.ChainID
+}
+
+func (l *emptyLedger) GetStatus(context.Context, *api.LedgerGetStatusRequest) (*api.LedgerGetStatusResponse, error) {
+	return &api.LedgerGetStatusResponse{ChainId: l.chain[:]}, nil
 }

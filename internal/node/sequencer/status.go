@@ -67,7 +67,7 @@ func (n *node) problems() (problems []string, ready bool) {
 		note("%v", head.Slowed)
 	}
 	closed := n.closed()
-	return problems, doubt == "" && connected && (closed == job.NoRefusal || closed == job.Overloaded)
+	return problems, doubt == "" && connected && n.view.Lost() == nil && (closed == job.NoRefusal || closed == job.Overloaded)
 }
 
 func whyPaused(head *posted.Head) string {
@@ -93,6 +93,9 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 		UnpostedBytes: uint64(log.Size.Bytes), UnpostedChunks: uint64(len(log.Chunks)), Pressure: s.gate.Pressure(),
 	}
 	status.Problems, status.Ready = s.problems()
+	if s.view.Lost() != nil {
+		status.Posted = new(api.PostedMark)
+	}
 	if r := s.member.Raft(); r != nil {
 		status.Role, status.Term = strings.ToLower(r.State().String()), r.CurrentTerm()
 	}

@@ -8,18 +8,62 @@ import (
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
-const lossInterval = time.Second
+const (
+	lossInterval = time.Second
+	// quietBlocks go by with no block before the ledger is asked whether it still has the last.
+	quietBlocks = 2
+)
 
 // Lost returns what this node remembers of blocks that the ledger no longer has, as after its restore
-// from a backup, and what to do. It only explains: neither [View.Ran] nor a leader goes on from such blocks.
+// from a backup, and what to do. The node must then vouch for nothing.
 func (v *View) Lost() error {
+	if v.Orphaned() {
+		return fmt.Errorf("the ledger nodes that answer lack block %d, which this node has seen: start any that is down, with its own disk. "+
+			"If all were restored from a backup, stop every sequencer, rename data/ on each, and only then start them", v.Head().Height)
+	}
 	if why := v.lost.Load(); why != nil {
 		return *why
 	}
 	return nil
 }
 
-// watchForLoss keeps [View.Lost] current. Its advice discards data, so it rests on a roll call that proves the ledger's height.
+// Orphaned reports whether the ledger seems to have lost the head while this node ran. A restored ledger can stand
+// still for hours and prove no height, so this rests on its nodes' word, and ends if the block turns up.
+// Advanced fires when it changes.
+func (v *View) Orphaned() bool {
+	orphan := v.orphan.Load()
+	return orphan != nil && orphan == v.Head()
+}
+
+// lookForHead asks the ledger nodes for a head that no block has followed. With no answer, it knows no more than before.
+func (v *View) lookForHead(ctx context.Context, head *Head) {
+	if v.Ran() == nil || time.Since(head.Seen) < max(lossInterval, quietBlocks*v.Genesis.BlockTime()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, lastRollCall)
+	defer cancel()
+	var have, lack int
+	for _, node := range v.Ledger.Statuses(ctx) {
+		switch {
+		case node.Err != nil:
+		case max(node.Status.Height, node.Status.Tip) >= head.Height:
+			have++
+		default:
+			lack++
+		}
+	}
+	if have+lack == 0 {
+		return
+	}
+	if have > 0 && lack < v.Genesis.Quorum() { // no liar's word outweighs a quorum's
+		head = nil
+	}
+	if v.orphan.Swap(head) != head {
+		v.Advanced.Notify()
+	}
+}
+
+// watchForLoss keeps [View.Lost] current. What it says for certain rests on a roll call that proves the ledger's height.
 func (v *View) watchForLoss(ctx context.Context) {
 	// The log knew this chunk to be posted before the roll call that gave this height.
 	var chunk, height uint64
@@ -28,6 +72,7 @@ func (v *View) watchForLoss(ctx context.Context) {
 		if head == nil {
 			continue
 		}
+		v.lookForHead(ctx, head)
 		switch posted := v.Replica.Log().Head.Number; {
 		case v.Ran() == nil:
 			if fresh, proven := v.provenHeight(ctx); proven && head.Height > fresh {

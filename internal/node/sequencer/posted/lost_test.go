@@ -83,3 +83,43 @@ func TestACheckpointOfBlocksThatTheLedgerHasLostIsNotUsed(t *testing.T) {
 	require.ErrorIs(t, err, ledgerclient.ErrStateMismatch)
 	require.ErrorContains(t, err, "rename data/")
 }
+
+// answering is a ledger whose nodes have these heights, or are down at 0.
+type answering struct {
+	tipAt
+	heights []uint64
+}
+
+func (l *answering) Statuses(context.Context) (nodes []ledgerclient.NodeStatus) {
+	for _, height := range l.heights {
+		nodes = append(nodes, ledgerclient.NodeStatus{Status: &api.LedgerGetStatusResponse{Height: height}})
+		if height == 0 {
+			nodes[len(nodes)-1] = ledgerclient.NodeStatus{Err: ledgerclient.ErrUnreachable}
+		}
+	}
+	return nodes
+}
+
+func TestAHeadIsOrphanedWhileTheLedgerNodesThatAnswerLackIt(t *testing.T) {
+	up, head := new(answering), &Head{Height: 9}
+	v := New(Options{Genesis: validatortest.Genesis(validatortest.Keys(5)), Ledger: up})
+	v.head.Store(head)
+	v.ran.Store(head)
+	for _, step := range []struct {
+		name     string
+		heights  []uint64
+		orphaned bool
+	}{
+		{"all are down", []uint64{0, 0, 0, 0, 0}, false},
+		{"one is restored", []uint64{8, 0, 0, 0, 0}, true},
+		{"it stops again", []uint64{0, 0, 0, 0, 0}, true},
+		{"a true disk turns up", []uint64{8, 8, 8, 9, 0}, false},
+		{"a quorum contradicts it", []uint64{8, 8, 8, 9, 8}, true},
+	} {
+		up.heights = step.heights
+		v.lookForHead(t.Context(), head)
+		require.Equal(t, step.orphaned, v.Lost() != nil, step.name)
+	}
+	v.head.Store(&Head{Height: 10})
+	require.NoError(t, v.Lost(), "a later block has followed it")
+}

@@ -138,6 +138,7 @@ type View struct {
 	tipUnknown atomic.Bool // see [View.learnTip]
 
 	stuck, lost atomic.Pointer[error]
+	orphan      atomic.Pointer[Head] // see [View.Orphaned]
 
 	doubt   doubt
 	running sync.WaitGroup // a block's frames

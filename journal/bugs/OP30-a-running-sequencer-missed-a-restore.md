@@ -1,0 +1,17 @@
+# OP30: a sequencer that ran through the ledger's restore still answered `posted`
+
+Status: fixed
+
+**How it showed.** Found by reading, and reproduced by the developer. The ledger went back 160 blocks under running sequencers. They accepted new work for 10 s,
+and called a lost payment `posted` until the ledger passed their last block, which stopped them. A ledger that waits for its verifiers would not do that for hours.
+
+**Cause.** OP22's fix checks a checkpoint or a log against the ledger. A head that came in a signed block was never doubted, and the ledger client's tip only rises.
+
+**Fix.** After two block times with no block, the view asks the ledger nodes for their heights. If all that answer lack its head, or a quorum does, the node refuses everything and shows no mark.
+A leader also ends its session, which closes its peers and gateways. All this ends if the block turns up, so it needs no proof, which a ledger that stands still could not give.
+
+No node can know of a loss before a restored ledger node answers it, and then it takes up to 3 s to ask. Refusing in every halt would narrow that, but would withhold true answers whenever the ledger is merely down.
+
+**Test.** `sequencer.TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks` and `posted.TestAHeadIsOrphanedWhileTheLedgerNodesThatAnswerLackIt`.
+
+**Cost.** A follower that reaches only ledger nodes which are behind it no longer passes transactions on. In a halt, each sequencer asks each ledger node once more a second.
