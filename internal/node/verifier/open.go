@@ -108,11 +108,14 @@ func (f *follower) Adopt(_ context.Context, start follow.Start) error {
 	if err == nil {
 		_, err = f.open(engine)
 	}
-	if err != nil || unknown != nil || start.Source == "" {
+	if err != nil {
 		return err
 	}
-	if seen, _ := f.history.HasDispute(start.Batch); seen { // an earlier life saw that batch decided; in doubt, it is checked again
+	switch seen, _ := f.history.HasDispute(start.Batch); {
+	case seen && start.Source != "" && unknown == nil: // an earlier life saw that batch decided; in doubt, it is checked again
 		return f.trustThrough(min(trustedBefore, start.Batch))
+	case !seen && f.history.View().Start().Height < at.Height: // no gap will bring its story, but the check does
+		return f.trustThrough(max(f.trusted.Load(), start.Batch))
 	}
 	return nil
 }

@@ -42,11 +42,11 @@ func (s *service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*
 			s.retract(b)
 		}
 		if first <= min(last, view.floor) {
-			oldest, err := recorded.Batches(first, first, false, 1)
+			lacking, err := s.lacksBatches(recorded, first, r.Disputed)
 			if err != nil {
 				return err
 			}
-			out.Partial = len(oldest) == 0 || !r.Disputed && uint64(len(out.Batches)) <= min(last, view.floor)-first
+			out.Partial = lacking || !r.Disputed && uint64(len(out.Batches)) <= min(last, view.floor)-first
 		}
 		for number := max(first, view.floor+1); number <= last; number++ {
 			if b := judge.Batch(view.outline(number), history.ListedRoots); b.InvalidRoots > 0 || !r.Disputed {
@@ -63,6 +63,21 @@ func (s *service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*
 		out.Partial = out.Partial && (r.From != 0 || len(out.Batches) < limit)
 		return allowPartial(out.Partial, r.Partial || r.From == 0 && !r.Disputed) // the latest show by their numbers where they start
 	})
+}
+
+// lacksBatches reports whether history lacks the first batch of a list. A list of disputed batches cannot show
+// a hole by its length, so that also needs the batch that the node started from.
+func (s *service) lacksBatches(recorded *history.View, first uint64, disputed bool) (bool, error) {
+	needed := []uint64{first}
+	if batch := s.trusted.Load(); disputed && batch > first {
+		needed = append(needed, batch)
+	}
+	for _, batch := range needed {
+		if found, err := recorded.Batches(batch, batch, false, 1); len(found) == 0 {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // GetDispute implements the API.

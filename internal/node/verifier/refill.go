@@ -188,6 +188,9 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 	if b.seals {
 		r.truth = r.truth.From(r.chronicle.Floor).With(r.Root())
 	}
+	if err := r.reopenIfUntold(followed.State); err != nil {
+		return err
+	}
 	decided, err := r.observe(r.chronicle, followed.Effects, followed.State)
 	if err != nil {
 		return err
@@ -205,6 +208,21 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 		return r.save(followed)
 	}
 	return nil
+}
+
+// reopenIfUntold makes a gap, for the next pass, of a block that history has without the story of a batch that it decided.
+// A node records such blocks if it was away for the decision, and then started from that batch or a later one.
+func (r *refiller) reopenIfUntold(base *ledger.State) error {
+	n := r.node
+	batch := min(base.Final().Batch, n.trusted.Load())
+	if batch <= r.chronicle.Floor || r.inGap(base.Height()) {
+		return nil
+	}
+	if has, err := n.history.HasDispute(batch); has || err != nil {
+		return err
+	}
+	defer n.publishHistory()
+	return n.history.Reopen(base.Height())
 }
 
 // observe returns the stories of the batches that a block made final. It also checks their

@@ -54,6 +54,43 @@ func TestAMissingStateFileDoesNotCostHistory(t *testing.T) {
 	requireWhole(t, source, p, end)
 }
 
+func TestABatchThatWasDecidedBeforeASnapshotStartIsNotLeftOutOfHistory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	source, away := w.challenger().start(), w.watcher()
+	var stopped gate // between the second batch's seal and its decision
+	var isStopped atomic.Bool
+	away.adjust = func(n *node) {
+		var since uint64
+		n.hold = func(stage string, _ uint64) {
+			if stage == "record" && n.history.View().End().Transactions == 2 {
+				if since++; since > w.g.Limits.BatchBlocks+1 {
+					isStopped.Store(true)
+					stopped.pass()
+				}
+			}
+		}
+	}
+	stopped.shut(t)
+	away.start().reach(source.settle(w.post(w.traffic.Frame(1))))
+	end := source.settle(w.post(w.traffic.Frame(1)))
+	must(source.ProveBalance(t.Context(), &api.ProveBalanceRequest{}))
+	w.until("its history has stopped", isStopped.Load)
+
+	p := w.watcher()
+	check(t, os.CopyFS(filepath.Join(p.home, "data", "history"), os.DirFS(filepath.Join(away.home, "data", "history"))))
+	p.config.Snapshot = []string{source.config.Listen}
+	refill := p.gateAt("refill")
+	refill.shut(t)
+	p.start().reach(end)
+	require.Contains(t, p.log(), "started from a snapshot")
+	require.True(t, must(p.ListBatches(t.Context(), &api.ListBatchesRequest{Disputed: true, Partial: true})).Partial)
+
+	refill.open()
+	requireWhole(t, source, p, end)
+	require.False(t, must(p.ListBatches(t.Context(), &api.ListBatchesRequest{Disputed: true})).Partial)
+}
+
 func TestAnEmptyDiskAsksItsSourceAgainOnALedgerThatPrunes(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{genesis: quick})

@@ -13,6 +13,9 @@ type Gap = segmentlog.Gap
 // Gaps returns those that there is room to fill, oldest first. Any goroutine may call it.
 func (s *Store) Gaps() []Gap { return s.log.Gaps() }
 
+// Reopen makes a gap that has the block, or history's last block if that is earlier. Any goroutine may call it.
+func (s *Store) Reopen(height uint64) error { return s.log.Reopen(height) }
+
 // HasDispute reports whether a batch's story is anywhere in history. Any goroutine may call it.
 func (s *Store) HasDispute(batch uint64) (bool, error) {
 	_, err := View{s.log.View().WithOlder(), s.chain}.Dispute(batch)

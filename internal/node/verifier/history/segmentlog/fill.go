@@ -25,6 +25,19 @@ func (l *Log) Gaps() (gaps []Gap) {
 	return gaps
 }
 
+// Reopen drops the segment that has a block, or the log's last block if that is earlier, and so leaves a gap.
+// Any goroutine may call it. After an error the log may only be closed.
+func (l *Log) Reopen(height uint64) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	height = min(height, l.View().End().Height)
+	s, found, err := l.retire(func(s segment) bool { return s.start.Height < height && height <= s.end.Height })
+	if err != nil || !found {
+		return err
+	}
+	return l.drop(s)
+}
+
 // Filler writes the blocks of gaps, beside the log's own writer. A log has one at a time.
 type Filler struct {
 	log    *Log

@@ -107,24 +107,13 @@ func (l *Log) Mend(found error) error {
 	damage, ok := errors.AsType[*damageError](found)
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	if !ok || l.closed {
+	if !ok {
 		return nil
 	}
-	hasIt := func(s segment) bool { return s.log == damage.file || s.sealed != nil && s.sealed.file == damage.file }
-	if v := l.View(); hasIt(*v.last()) {
-		if err := l.roll(v.End()); err != nil {
-			return err
-		}
-	}
-	if err := l.awaitSeal(); err != nil {
+	old, ok, err := l.retire(func(s segment) bool { return s.log == damage.file || s.sealed != nil && s.sealed.file == damage.file })
+	if err != nil || !ok { // another reader may have found it first
 		return err
 	}
-	all := l.View().all
-	i := slices.IndexFunc(all, hasIt)
-	if i < 0 { // another reader found it first
-		return nil
-	}
-	old := all[i]
 	if err := unseal(old.path); err != nil {
 		return err
 	}
@@ -142,6 +131,26 @@ func (l *Log) Mend(found error) error {
 	}
 	l.put(s)
 	return old.close()
+}
+
+// retire finds a segment, and makes sure that nothing writes to it any more. The caller holds l.writing.
+func (l *Log) retire(wanted func(segment) bool) (_ segment, found bool, _ error) {
+	if l.closed {
+		return segment{}, false, nil
+	}
+	if v := l.View(); wanted(*v.last()) {
+		if err := l.roll(v.End()); err != nil {
+			return segment{}, false, err
+		}
+	}
+	if err := l.awaitSeal(); err != nil {
+		return segment{}, false, err
+	}
+	all := l.View().all
+	if i := slices.IndexFunc(all, wanted); i >= 0 {
+		return all[i], true, nil
+	}
+	return segment{}, false, nil
 }
 
 // unseal makes sure that no restart finds a meta file that is of a longer log.
