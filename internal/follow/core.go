@@ -10,7 +10,8 @@
 //
 // If the ledger has pruned the next block, it looks for a later snapshot. If
 // there is none, it waits and asks again, since a node that has the block may
-// only be away. So nothing that others do or lose makes it give up.
+// only be away. So nothing that others do or lose makes it give up. [Run] also
+// looks while it fetches, if the few nodes that have the block are too slow with it.
 //
 // [Core] decides all this, and has no clock, socket or file. [Run] does what the
 // core asks, through three seams: [Data] gives blocks, a [Source] gives a

@@ -55,6 +55,8 @@ type Machine interface {
 type Data interface {
 	// Follow ends only with fn's error, the context's or [ledgerclient.ErrPruned].
 	Follow(ctx context.Context, from uint64, fn func(ledgerclient.Block) error) error
+	// PrunedThrough is [ledgerclient.Client.PrunedThrough].
+	PrunedThrough(ctx context.Context, next uint64) (height uint64, byAny bool)
 	// Opening returns the opening file whose hash the genesis has.
 	Opening(context.Context) ([]byte, error)
 }
@@ -119,8 +121,7 @@ func (s *shell) perform(ctx context.Context, action Action) (Action, error) {
 	case Download:
 		start, err := s.Sources[a.Source].Snapshot(ctx, a.After)
 		if err == nil {
-			s.Log.Info("started from a snapshot that matches a final root", "source", start.Source, "batch", start.Batch)
-			return s.adopt(ctx, start)
+			return s.adoptSnapshot(ctx, start)
 		} else if s.rounds%quietRounds == 0 && ctx.Err() == nil {
 			s.Log.Warn("could not start from a snapshot", "source", s.Sources[a.Source].String(), "error", err)
 		}
@@ -159,6 +160,11 @@ func (s *shell) adopt(ctx context.Context, start Start) (Action, error) {
 	return s.core.Step(Started{Ledger: start.Ledger}), nil
 }
 
+func (s *shell) adoptSnapshot(ctx context.Context, start Start) (Action, error) {
+	s.Log.Info("started from a snapshot that matches a final root", "source", start.Source, "batch", start.Batch)
+	return s.adopt(ctx, start)
+}
+
 // open checks the opening balances against all that genesis says of them: escrow was funded on its word.
 func (s *shell) open(ctx context.Context) (Action, error) {
 	opening, err := s.Data.Opening(ctx)
@@ -187,7 +193,16 @@ var errStreamEnded = errors.New("the core wants something other than the next bl
 // stream runs blocks for as long as the core asks for the next, so that they can be fetched ahead.
 func (s *shell) stream(ctx context.Context, from uint64) (next Action, _ error) {
 	var failed error
-	err := s.Data.Follow(ctx, from, func(signed ledgerclient.Block) error {
+	streaming, stop := context.WithCancel(ctx)
+	progress := newPace(from)
+	var shortcut *Start
+	var search sync.WaitGroup
+	search.Go(func() {
+		shortcut = s.awaitShortcut(streaming, progress)
+		stop()
+	})
+	err := s.Data.Follow(streaming, from, func(signed ledgerclient.Block) error {
+		defer progress.run(signed.Height)()
 		s.Applying.Lock()
 		s.rounds, next = 0, s.core.Step(Fetched{Block: signed})
 		s.Applying.Unlock()
@@ -203,11 +218,17 @@ func (s *shell) stream(ctx context.Context, from uint64) (next Action, _ error) 
 		}
 		return nil
 	})
+	stop()
+	search.Wait()
 	switch {
 	case failed != nil:
 		return nil, failed
 	case errors.Is(err, errStreamEnded):
 		return next, nil
+	case shortcut != nil && shortcut.Ledger.Height() >= progress.next:
+		return s.adoptSnapshot(ctx, *shortcut)
+	case shortcut != nil: // the blocks got there first
+		return s.core.Step(Done{}), nil
 	case errors.Is(err, ledgerclient.ErrPruned):
 		s.why = fmt.Errorf("%w; waiting for a ledger node that keeps it, or for a verifier listed under `snapshot`", err)
 		return s.core.Step(Pruned{}), nil

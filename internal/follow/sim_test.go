@@ -161,6 +161,8 @@ func (w *world) Follow(_ context.Context, from uint64, fn func(ledgerclient.Bloc
 	return errEnd
 }
 
+func (*world) PrunedThrough(context.Context, uint64) (uint64, bool) { return 0, false } // its blocks take no time
+
 type source struct {
 	*world
 	works bool

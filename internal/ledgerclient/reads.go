@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidewell/quayside/api"
@@ -33,6 +34,22 @@ func (c *Client) Statuses(ctx context.Context) []NodeStatus {
 	}
 	calls.Wait()
 	return statuses
+}
+
+// PrunedThrough reports whether any node has pruned the next block. If more have than may lie, it also says how far they have.
+// A shortcut must lead that far, or a liar could lead its reader along by old ones.
+func (c *Client) PrunedThrough(ctx context.Context, next uint64) (height uint64, byAny bool) {
+	var gone []uint64
+	for _, s := range c.Statuses(ctx) {
+		if oldest := s.Status.GetOldestHeight(); oldest > next {
+			gone = append(gone, oldest-1)
+		}
+	}
+	slices.Sort(gone)
+	if len(gone) > c.faulty() {
+		height = gone[len(gone)-1-c.faulty()]
+	}
+	return height, len(gone) > 0
 }
 
 func (c *Client) sameChain(id []byte) error {

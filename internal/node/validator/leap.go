@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,13 +67,12 @@ func (n *node) awaitShortcut(ctx context.Context, next *atomic.Uint64) *ledgercl
 		if next.Load()-before >= enough {
 			continue
 		}
-		statuses := n.peers.Statuses(ctx)
-		past, pruned := n.prunedThrough(statuses, next.Load())
+		past, pruned := n.peers.PrunedThrough(ctx, next.Load())
 		if !pruned {
 			continue
 		}
 		try, cancel := context.WithTimeout(ctx, patience)
-		checkpoint, err := n.peers.Checkpoint(try, n.hooks.Machines, past)
+		checkpoint, err := n.peers.Checkpoint(try, n.hooks.Machines, max(past, next.Load()))
 		cancel()
 		if err == nil {
 			return &checkpoint
@@ -86,22 +84,6 @@ func (n *node) awaitShortcut(ctx context.Context, next *atomic.Uint64) *ledgercl
 		}
 	}
 	return nil
-}
-
-// prunedThrough reports whether a peer has pruned the next block, and how far a checkpoint must then lead. That is
-// as far as more peers have pruned than may lie, or a liar could lead the node along by its own old checkpoints.
-func (n *node) prunedThrough(statuses []ledgerclient.NodeStatus, next uint64) (height uint64, pruned bool) {
-	var gone []uint64
-	for _, s := range statuses {
-		if oldest := s.Status.GetOldestHeight(); oldest > next {
-			gone = append(gone, oldest-1)
-		}
-	}
-	slices.Sort(gone)
-	if faulty := len(n.genesis.Validators) - n.genesis.Quorum(); len(gone) > faulty {
-		return gone[len(gone)-1-faulty], true
-	}
-	return next, len(gone) > 0
 }
 
 // prepareLeap fetches the blocks before a checkpoint that undecided batches still need, and the one after it, which

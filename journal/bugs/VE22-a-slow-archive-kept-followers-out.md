@@ -1,0 +1,14 @@
+# VE22: one slow validator kept a returning verifier or sequencer out of a pruned ledger
+Status: fixed
+
+**How it showed.** A tester of the core had four ledger nodes prune, and the fifth serve old blocks at 4 kB/s. A returning verifier and sequencer fell further behind, with a snapshot on offer.
+With that verifier as the only challenger, **a false root became final**. One lost chunk file on the fifth held a sequencer for good. With the fifth dead, both were back in a second.
+
+**Cause.** A follower looked for a snapshot only if no node gave the block. [LG-D](LG-D-a-slow-peer-kept-a-node-out.md)'s fix had reached only validators.
+
+**Fix.** While it fetches, a follower looks for a snapshot if it mostly waits, blocks come at under twice the ledger's pace, and more nodes have pruned its next one than may lie.
+The snapshot must lead past what they have pruned. Fetching goes on until one has been checked. A follower that is slow by itself takes none.
+
+**Test.** `follow.TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow`.
+
+**Cost.** Such a node takes the roots that it skips on trust until its refill has checked them, as after any snapshot (V2). A follower with sources asks each ledger node for its status every three block times.
