@@ -127,7 +127,11 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 		if err != nil {
 			return err
 		}
-		return out.Result(m, "Drafted: %v.\nIt needs %d votes%s.", m.Order, g.Quorum(), deadline)
+		replaces := ""
+		if pending, is := state.Amendment(); is && order.Action == govern.Amend {
+			replaces = fmt.Sprintf("\nIt replaces all of the change of the game that is pending for block %d.", pending.Height)
+		}
+		return out.Result(m, "Drafted: %v.%s\nIt needs %d votes%s.", m.Order, replaces, g.Quorum(), deadline)
 	})
 }
 

@@ -111,7 +111,7 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 			return false, err
 		}
 		var before *ledger.State
-		if m.Action == Amend || m.Action == CancelAmendment {
+		if m.Action == Amend || m.leavesNoMark() {
 			if before, err = l.State(ctx); err != nil {
 				return false, err
 			}
@@ -126,8 +126,8 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 		if err != nil {
 			return false, err
 		}
-		if m.Action == CancelAmendment {
-			if took, err := l.tookCancel(ctx, before, m.Serial); took || err != nil {
+		if m.leavesNoMark() {
+			if took, err := l.took(ctx, before, decree); took || err != nil {
 				return took, err
 			}
 		}
@@ -138,17 +138,19 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 	return false, errors.New("the ledger does not show the decree's effect: it came too late, or has lapsed since another came first; see `quayside status`, and draft it again")
 }
 
-// tookCancel follows the ledger from state to the decree of that serial, which must have come, and reports whether
-// it cancelled an amendment. A later state may be the same after a cancel as after the switch.
-func (l Ledger) tookCancel(ctx context.Context, state *ledger.State, serial uint64) (took bool, _ error) {
-	if state.Decrees() > serial {
+// leavesNoMark reports whether a later state may be the same with the order as without: a change may switch, and a stake may brake again.
+func (o Order) leavesNoMark() bool { return o.Action == CancelAmendment || o.Action == Forgive }
+
+// took follows the ledger from state to the decree of ours' serial, which must have come, and reports whether it did the same to the same stake.
+func (l Ledger) took(ctx context.Context, state *ledger.State, ours *ledger.Decree) (took bool, _ error) {
+	if state.Decrees() > ours.Serial {
 		return false, nil
 	}
 	reached := errors.New("reached")
 	err := l.Client.FollowState(ctx, state, func(_ ledgerclient.Block, e *ledger.Effects) error {
 		for _, tx := range e.Txs {
-			if d, ok := tx.Body.(*ledger.Decree); ok && d.Serial == serial {
-				took = d.Action == ledger.CancelAmendment
+			if d, ok := tx.Body.(*ledger.Decree); ok && d.Serial == ours.Serial {
+				took = d.Action == ours.Action && d.Stake == ours.Stake
 				return reached
 			}
 		}
@@ -190,29 +192,49 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 	if err != nil {
 		return false, fmt.Errorf("it may have taken effect, and is safe to send again: %w", err)
 	}
+	if o.Action == Amend || o.Action == CancelAmendment {
+		return o.showsInTerms(state)
+	}
+	switch stake, found := state.Game().Stake(o.Stake); {
+	case o.Action == Bar:
+		return !found || stake.BarredFrom != 0, nil
+	case !found:
+		return false, unrecorded("stake %d is gone", o.Stake)
+	case stake.BarredFrom == 0 && stake.Debt > 0:
+		return false, unrecorded("stake %d owes %s now", o.Stake, inBondAsset(state, stake.Debt))
+	default:
+		return stake.BarredFrom == 0, nil
+	}
+}
+
+// showsInTerms is [Ledger.inForce] for a change of the game, or its cancel. While another change is pending
+// it never just says no, since a new draft would replace or cancel that one.
+func (o Order) showsInTerms(state *ledger.State) (bool, error) {
 	scheduled, pending := state.Amendment()
 	switched := state.Height() >= o.Height && state.Terms() == o.Terms
-	if back := o.Return; back.Amount > 0 && !pending && switched { // the terms may never have been others
-		return false, fmt.Errorf("a decree of this number has been enacted, and the ledger does not record whether it was this one, or the money was returned: "+
-			"%s has %s in reserve now", back.Address.Checksummed(), amount.Of(l.Genesis.Assets).Format(genesis.BondAsset, state.ReserveOf(back.Address)))
+	switch {
+	case pending && scheduled.Height == o.Height && scheduled.Terms == o.Terms && slices.Equal(scheduled.Returns, o.Amendment().Returns):
+		return o.Action == Amend, nil
+	case switched && o.Return.Amount > 0: // the terms may never have been others
+		return false, unrecorded("%s has %s in reserve now", o.Return.Address.Checksummed(), inBondAsset(state, state.ReserveOf(o.Return.Address)))
+	case switched && o.Action == Amend:
+		return true, nil
+	case pending && o.Action == Amend && state.Height() < o.Height:
+		return false, fmt.Errorf("it has lapsed, or has been replaced: another change of the game is pending, for block %d", scheduled.Height)
+	case pending:
+		return false, unrecorded("another change of the game is pending, for block %d", scheduled.Height)
+	case !switched && state.Height() >= o.Height && o.Height != 0: // it may have switched, and been changed again
+		return false, unrecorded("the terms that it names are neither in force nor pending now")
 	}
-	stake, found := state.Game().Stake(o.Stake)
-	switch o.Action {
-	case Amend:
-		return pending && scheduled.Height == o.Height && scheduled.Terms == o.Terms && slices.Equal(scheduled.Returns, o.Amendment().Returns) || !pending && switched, nil
-	case CancelAmendment:
-		stillPending := pending && scheduled.Height == o.Height && scheduled.Terms == o.Terms
-		gone := o.Height != 0 && !stillPending && !switched
-		if gone && (pending || state.Height() >= o.Height) { // it may have been replaced, or have switched and been changed again
-			return false, errors.New("a decree of this number has been enacted, and the ledger does not record whether it was this cancel: " +
-				"the terms that it names are neither in force nor pending now")
-		}
-		return gone, nil
-	case Bar:
-		return !found || stake.BarredFrom != 0, nil
-	default: // a stake that is braking may owe something again
-		return stake.BarredFrom == 0 && stake.Debt <= stake.DebtFor(2*state.Game().Params().Window), nil
-	}
+	return o.Action == CancelAmendment && o.Height != 0 && !switched, nil
+}
+
+func unrecorded(format string, args ...any) error {
+	return fmt.Errorf("a decree of this number has been enacted, and the ledger does not record whether it was this one, or took effect: "+format, args...)
+}
+
+func inBondAsset(state *ledger.State, units uint64) string {
+	return amount.Of(state.Genesis().Assets).Format(genesis.BondAsset, units)
 }
 
 // include sends tx once a block, until the ledger is past it.

@@ -99,3 +99,29 @@ func TestACancelThatIsSentAgainDoesNotAdviseCancellingAnotherChange(t *testing.T
 	c.enact(c.voted(order))
 	c.refuses(cancel, "does not record")
 }
+
+func TestADecreeThatIsSentAgainAfterItsSwitchDoesNotAdviseUndoingAnotherChange(t *testing.T) {
+	t.Parallel()
+	c, order := startWithReserve(t)
+	returned := c.voted(order)
+	c.enact(returned)
+	c.until(func(s *ledger.State) bool { return s.ReserveOf(order.Return.Address) == 0 })
+
+	order.Return = genesis.Reserve{}
+	order.Terms.Game.MinBond++
+	other := order
+	other.Height = 1 << 30
+	c.enact(c.voted(other))
+	c.refuses(returned, "has 0.00 USD in reserve")
+
+	raised := c.voted(order)
+	c.enact(raised)
+	late := c.voted(govern.Order{Action: govern.CancelAmendment})
+	c.until(func(s *ledger.State) bool { return s.Terms() == order.Terms })
+	other.Terms.Game.MinBond++
+	c.enact(c.voted(other))
+	c.refuses(late, "another change of the game is pending")
+	sent, err := c.Enact(c.ctx, raised)
+	require.NoError(t, err)
+	require.False(t, sent)
+}
