@@ -281,10 +281,22 @@ func (s Survey) halted() string {
 		return fmt.Sprintf(what+"the next block was signed and then lost by %s, and no other can be made without them. Start %s, with the same disk if it survives.",
 			strings.Join(bound, ", "), strings.Join(lost, ", "))
 	case len(bound) > 0 && len(up)-len(bound) < quorum:
-		return fmt.Sprintf(what+"the next block was signed and then lost by %s, and a reader may have it, so they vote for no other. "+
-			`If this lasts, see "A block that every holder has lost" in docs/ledger-node.md.`, strings.Join(bound, ", "))
+		return fmt.Sprintf(what+"the next block was signed and then lost by %s, and %s it, so they vote for no other. "+
+			`If this lasts, see "A block that every holder has lost" in docs/ledger-node.md.`, strings.Join(bound, ", "), s.readerOfLostBlock())
 	}
 	return what + "a quorum is in touch, but has decided no block lately. If this lasts, look for a slow disk or link in their logs."
+}
+
+// readerOfLostBlock looks at history, since a verifier that has restarted stands at the last block that it could fetch again.
+func (s *Survey) readerOfLostBlock() string {
+	var last uint64
+	for _, a := range s.Nodes {
+		last = max(last, a.Ledger.GetHeight())
+	}
+	if seen := s.names(deploy.Verifier, func(a *Answer) bool { return a.Verifier.GetHistoryTo().GetHeight() > last }); len(seen) > 0 {
+		return "the history of " + strings.Join(seen, ", ") + " has"
+	}
+	return "a reader may have"
 }
 
 // replayed returns [Report.Replayed], and why a ledger that has halted at that height should stay so, if it should.

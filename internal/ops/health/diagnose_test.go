@@ -90,6 +90,13 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		}, Stuck, "waits until a challenger stands at its last block"},
 		{"a block that every holder has lost", 0, 5, boundUpTo("ledger2", ""), Stuck, "lost by ledger0, ledger1, ledger2, and a reader may have it"},
 		{"one that an absent validator may hold", 0, 5, boundUpTo("ledger0", "ledger4"), Stuck, "without them. Start ledger4, with the same disk"},
+		{"one that a verifier had before it restarted", 0, verifier0 + 1, func(a *Answer) {
+			if a.Ledger != nil {
+				boundUpTo("ledger2", "")(a)
+			} else if a.Verifier != nil {
+				a.Verifier.HistoryTo = &api.Position{Height: 10}
+			}
+		}, Stuck, "the history of verifier0 has it"},
 		{"one that too few are bound to", 0, 5, boundUpTo("ledger0", ""), Stuck, "look for a slow disk"},
 		{"a ledger node that prunes", 0, 1, func(a *Answer) { a.Ledger.OldestHeight = 7 }, Healthy, ""},
 		{"one with a gap that its peers can fill", 0, 1, hasAGap, Degraded, "ledger0: it lacks blocks before 7"},
