@@ -22,7 +22,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
-| [OP27](OP27-a-damaged-backup-replaced-the-good-one.md) | a backup with a damaged file replaced the good one | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | partly fixed |
@@ -183,6 +182,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | fixed |
 | [OP25](OP25-an-old-decree-did-not-replay.md) | a decree that the last release had enacted did not replay | fixed |
 | [OP26](OP26-a-zeroed-file-passed-for-a-later-release.md) | a zeroed file passed for a later release's, and its node never started | fixed |
+| [OP27](OP27-a-damaged-backup-replaced-the-good-one.md) | a backup with a damaged file replaced the good one | fixed |
+| [OP28](OP28-a-lapsed-forgiveness-called-in-force.md) | `decree send` called a lapsed forgiveness in force, and advised undoing other changes | fixed |
+| [OP29](OP29-status-hid-who-had-a-lost-block.md) | `status` hid that a verifier had read a lost block | fixed |
+| [OP30](OP30-a-running-sequencer-missed-a-restore.md) | a sequencer that ran through the ledger's restore still answered `posted` | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | not a bug |
@@ -242,6 +245,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE5](VE5-the-alarm-ended-the-refill.md) | the `diverged` alarm stopped the refill for good | fixed |
 | [VE6](VE6-a-long-stream-was-charged-for-its-framing.md) | a long stream stayed charged for HTTP/2's framing | fixed |
 | [VE20](VE20-an-upgrade-forgot-a-false-root.md) | a home of the last release forgot a false final root | fixed |
+| [VE21](VE21-a-dispute-left-out-after-a-snapshot-start.md) | after a start from a snapshot, a verifier denied a dispute for good | fixed |
+| [VE22](VE22-a-slow-archive-kept-followers-out.md) | one slow validator kept a returning verifier or sequencer out of a pruned ledger | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
 | [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |

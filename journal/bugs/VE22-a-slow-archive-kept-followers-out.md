@@ -9,6 +9,6 @@ With that verifier as the only challenger, **a false root became final**. One lo
 **Fix.** While it fetches, a follower looks for a snapshot if it mostly waits, blocks come at under twice the ledger's pace, and more nodes have pruned its next one than may lie.
 The snapshot must lead past what they have pruned. Fetching goes on until one has been checked. A follower that is slow by itself takes none.
 
-**Test.** `follow.TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow`.
+**Test.** `follow.TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow`. With the tester's script, both nodes were then ready in 9 s, and the liar lost.
 
 **Cost.** Such a node takes the roots that it skips on trust until its refill has checked them, as after any snapshot (V2). A follower with sources asks each ledger node for its status every three block times.
