@@ -81,6 +81,8 @@ type Client struct {
 	close context.CancelCauseFunc
 
 	height atomic.Uint64 // the highest ledger block that a verifier or the ledger has named
+	// fed counts the transactions that feeds have covered. A message can hold part of a block, which height does not show.
+	fed atomic.Uint64
 	// reported is the highest in which the sequencers say that they posted. It may be false, so calls that go past them do not wait for it.
 	reported atomic.Uint64
 	// ledgerRead is the last block that the ledger has answered from. Only reads of the ledger wait for it, as a verifier may be behind.
@@ -156,8 +158,10 @@ func raise(highest *atomic.Uint64, height uint64) {
 }
 
 func (c *Client) atLeast() *api.Position {
-	return &api.Position{Height: max(c.height.Load(), c.reported.Load())}
+	return &api.Position{Height: max(c.height.Load(), c.reported.Load()), Transactions: c.fed.Load()}
 }
 
 // atLeastSeen is atLeast without the sequencers' word.
-func (c *Client) atLeastSeen() *api.Position { return &api.Position{Height: c.height.Load()} }
+func (c *Client) atLeastSeen() *api.Position {
+	return &api.Position{Height: c.height.Load(), Transactions: c.fed.Load()}
+}

@@ -105,7 +105,9 @@ func posted[Request, T any, Message feedMessage[T]](ctx context.Context, c *Clie
 				// A node that is behind the last one has nothing to add yet.
 				if advanced || m.GetHeight() == height {
 					next, height = max(next, m.GetNext()), max(height, m.GetHeight())
-					c.saw(height)
+					if c.saw(height); next > from { // which is the caller's, and may not be posted yet
+						raise(&c.fed, next)
+					}
 					if !yield(received, nil) {
 						return false, nil
 					}
