@@ -168,3 +168,10 @@ func TestCancellingEverythingIsNotCalledNotTakenOnceItHasBegun(t *testing.T) {
 	_, err := s.CancelEverything(t.Context(), AllMarkets)
 	wantUnknown(t, err)
 }
+
+func TestAnUnknownFateNamesTheNumberAndRouteThatSettleIt(t *testing.T) {
+	sent := &Sent{Key: 7, Sequence: 3}
+	require.ErrorContains(t, sent.unknown(context.Canceled), "until key 7 has used sequence number 3 through the sequencers")
+	sent.forced = true
+	require.ErrorContains(t, sent.unknown(context.Canceled), "until key 7 has used sequence number 3 for a forced transaction")
+}

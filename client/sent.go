@@ -23,7 +23,7 @@ var (
 	// sequence number. It can never run, so its operations are safe to send again.
 	ErrOvertaken = fmt.Errorf("%w: another program is using the key", ErrNotTaken)
 	// ErrUnknown means that the transaction left, and may have run or may still.
-	// Do not send its operations again until another has been posted under its sequence number.
+	// Do not send its operations again until another has been posted under its sequence number, by the same route.
 	ErrUnknown = errors.New("the transaction's fate is unknown")
 )
 
@@ -181,7 +181,7 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 	case tx.GetId() != s.ID:
 		return nil, fmt.Errorf("%w, and sequence number %d went to transaction %s", ErrOvertaken, s.Sequence, tx.GetId())
 	case tx.SignatureTag == "":
-		return nil, s.unknown(errors.New("it ran once, and the verifier did not record whose signature it bore"))
+		return nil, fmt.Errorf("%w (id %s): it ran once, and the verifier did not record whose signature it bore", ErrUnknown, s.ID)
 	case tx.SignatureTag != hex.EncodeToString(s.tag[:]):
 		return nil, fmt.Errorf("%w, and signed the same operations under sequence number %d", ErrOvertaken, s.Sequence)
 	}
@@ -206,5 +206,9 @@ func (c *Client) awaitTransaction(ctx context.Context, which *api.GetTransaction
 func notTaken(cause error) error { return fmt.Errorf("%w: %w", ErrNotTaken, cause) }
 
 func (s *Sent) unknown(cause error) error {
-	return fmt.Errorf("%w (id %s): %w", ErrUnknown, s.ID, cause)
+	route := "through the sequencers"
+	if s.forced {
+		route = "for a forced transaction"
+	}
+	return fmt.Errorf("%w (id %s), and it can be posted until key %d has used sequence number %d %s: %w", ErrUnknown, s.ID, s.Key, s.Sequence, route, cause)
 }

@@ -60,8 +60,12 @@ export class UnknownFateError extends Error {
   constructor(
     readonly id: string,
     cause: Error,
+    place?: { key: bigint; sequence: bigint },
   ) {
-    super(`the fate of transaction ${id} is unknown: ${cause.message}`, { cause });
+    const until = place
+      ? `, and it can be posted until key ${place.key} has used sequence number ${place.sequence} through the sequencers`
+      : "";
+    super(`the fate of transaction ${id} is unknown${until}: ${cause.message}`, { cause });
   }
 }
 

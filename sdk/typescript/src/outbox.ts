@@ -167,7 +167,7 @@ export class Outbox {
   /** Tells everyone who waits what is known of their transaction. */
   #abandon(cause: Error): void {
     for (const { sent, left } of this.#accepted.concat(this.#waiting)) {
-      sent.settle(left ? new UnknownFateError(sent.id, cause) : new NotTakenError(cause));
+      sent.settle(left ? new UnknownFateError(sent.id, cause, sent) : new NotTakenError(cause));
     }
   }
 

@@ -108,7 +108,7 @@ export class Tracker implements Sent {
         const stop = onDeadline(timeoutMs, signal, (cause) => {
           this.lastCall?.();
           const why = this.refusal ? new Error(`${cause.message}; it was ${this.refusal.message}`, { cause }) : cause;
-          reject(new UnknownFateError(this.id, why));
+          reject(new UnknownFateError(this.id, why, this));
         });
         leave = () => {
           stop();
@@ -146,7 +146,7 @@ export class Tracker implements Sent {
         }
       })
       .catch((cause: unknown) => {
-        throw new UnknownFateError(this.id, toError(cause));
+        throw new UnknownFateError(this.id, toError(cause), this);
       });
     if (found.id !== this.id) {
       const cause = `its sequence number ${this.sequence} went to transaction ${found.id}`;

@@ -266,8 +266,11 @@ test("closing says unknown of what was accepted, and so does a hopeless refusal"
   const sent = await open.signer.send(pay(1));
   await sent.accepted();
   await assert.rejects(sent.posted({ timeoutMs: 10 }), { name: "UnknownFateError", id: sent.id });
+  const settledBy = { message: /until key 7 has used sequence number 0 through the sequencers/ };
+  await assert.rejects(sent.posted({ timeoutMs: 10 }), settledBy);
   open.client.close();
   await assert.rejects(sent.posted(), { name: "UnknownFateError", message: /closed/ });
+  await assert.rejects(sent.posted(), settledBy);
   await assert.rejects(open.signer.send(pay(1)), { name: "NotTakenError", message: /closed/ });
 
   const { signer } = await scripted(t, { receipt: () => refused(Refused.BAD_SIGNATURE) });
