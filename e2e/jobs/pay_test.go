@@ -185,7 +185,8 @@ type slowLink struct {
 	apiconnect.UnimplementedSequencerServiceHandler
 	sequencer apiconnect.SequencerServiceClient
 	held      chan *api.SubmitRequest
-	claimed   []uint64 // keys of which it says that it has accepted one more transaction
+	open      chan struct{} // once it is closed, all is passed on
+	claimed   []uint64      // keys of which it says that it has accepted one more transaction
 }
 
 func (l slowLink) NextSequence(ctx context.Context, r *api.NextSequenceRequest) (*api.NextSequenceResponse, error) {
@@ -201,29 +202,38 @@ func (l slowLink) NextSequence(ctx context.Context, r *api.NextSequenceRequest) 
 func (l slowLink) Submit(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
 	select {
 	case l.held <- r:
+	case <-l.open:
 	case <-ctx.Done():
 	}
-	<-ctx.Done()
-	return nil, ctx.Err()
+	select {
+	case <-l.open:
+		return l.sequencer.Submit(ctx, &api.SubmitRequest{ChainId: r.ChainId, Transactions: r.Transactions, WaitForPosted: true})
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func serveMock(t *testing.T, handler http.Handler) (address string) {
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
 }
 
 // detour returns a link to a sequencer, and the flag that makes a command use it.
 func (w *world) detour(t *testing.T, claimed ...uint64) (slowLink, string) {
 	link := slowLink{
-		held: make(chan *api.SubmitRequest), claimed: claimed,
+		held: make(chan *api.SubmitRequest), open: make(chan struct{}), claimed: claimed,
 		sequencer: apiconnect.NewSequencerServiceClient(serve.NewClient(), serve.URL(w.cluster.Sequencers[0])),
 	}
 	_, handler := apiconnect.NewSequencerServiceHandler(link)
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(answer http.ResponseWriter, request *http.Request) {
+	detour, dir := *w.cluster.Network, t.TempDir()
+	detour.Sequencers = []string{serveMock(t, http.HandlerFunc(func(answer http.ResponseWriter, request *http.Request) {
 		answer.Header().Set(call.ChainHeader, w.Genesis().ID().String())
 		handler.ServeHTTP(answer, request)
-	}))
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
-	t.Cleanup(server.Close)
-	detour, dir := *w.cluster.Network, t.TempDir()
-	detour.Sequencers = []string{server.URL}
+	}))}
 	check(t, detour.Save(dir))
 	return link, " --network " + dir
 }

@@ -1,12 +1,14 @@
 package jobs
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 )
 
@@ -47,4 +49,35 @@ func TestCommandsSayWhatAReferenceCosts(t *testing.T) {
 	w.run(t, 0, "transfer --key 3.key --to 100 1 USD --reference INV-100", "now costs 0.01 USD more")
 	w.payFile(t, 0, "dear.csv", heading+"101,1,USD,INV-101\n", "now costs 0.02 USD more")
 	w.wantBalance(t, 3, riches-(room/2+2)*100-1-2)
+}
+
+func TestPaySaysWhatReferencesWillCostWhenTheirFeeStartsInMidRun(t *testing.T) {
+	t.Parallel()
+	const room, rows, fees = 32, 20, 1 + 2 + 4 + 8
+	w := chainWith(t, 1, 1000, func(o *devnet.Options) { o.Genesis.ReferenceRoom = room })
+	text := heading
+	for row := range rows {
+		text += fmt.Sprintf("%d,1,USD,INV-%d\n", firstPayee+row, row)
+	}
+	w.run(t, 0, "transfer --key 3.key --to 4 20.14 USD")
+	w.write(t, "march.csv", text)
+	w.run(t, 2, "pay --key 4.key march.csv", "come to 20.15 USD, with the fee")
+	require.NotContains(t, w.run(t, 0, "pay --key 3.key march.csv", "will cost up to 0.15 USD in all"), "Other payers")
+	w.sync(t)
+	w.wantBalance(t, house, riches-2014-rows*100-fees)
+
+	link, network := w.detour(t)
+	w.write(t, "april.csv", heading+"100,1,USD,INV-100\n")
+	var output bytes.Buffer
+	run := w.command("pay --key 3.key april.csv" + network)
+	run.Stderr = &output
+	check(t, run.Start())
+	select {
+	case <-link.held:
+	case <-w.ctx.Done():
+	}
+	must(w.signer(t, maker).Do(w.ctx, client.Pay(house, usd, 1, "first")))(t)
+	close(link.open)
+	check(t, run.Wait())
+	require.Contains(t, output.String(), "may have cost up to 0.32 USD in all")
 }

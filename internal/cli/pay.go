@@ -68,7 +68,7 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		if err := catchUp(ctx, c, "which rows are paid"); err != nil {
 			return fmt.Errorf("no payment was sent: %w", err)
 		}
-		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Rest: p.Rest, Since: p.Since}
+		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Rest: p.Rest, Since: p.Since, Tell: out.Progress}
 		stop := out.meter("payments", func() (done, due int64) { return run.Done.Load(), run.Due.Load() })
 		out.mayMove()
 		err = run.Pay(ctx, p.Check)

@@ -163,7 +163,8 @@ func (r *Run) checkFunds(ctx context.Context, due []*Row) error {
 	for _, row := range due {
 		need[row.Asset] += row.Amount
 	}
-	fees, withFees := r.rules.Fee*uint64(len(due)), map[uint8]string{}
+	fees, _ := r.fees(r.rules.Remembered, uint64(len(due)))
+	withFees := map[uint8]string{}
 	if fees > 0 {
 		need[genesis.BondAsset] += min(fees, ^need[genesis.BondAsset])
 		withFees[genesis.BondAsset] = ", with the fee for their references"

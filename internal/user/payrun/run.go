@@ -44,6 +44,8 @@ type Run struct {
 	// Since is the user's word that no row was paid before this transaction number, nor is being paid
 	// with another key. It matters only where payments may have been made under edition 0, or an equal one's reference cannot be read.
 	Since *uint64
+	// Tell, if set, is told of fees.
+	Tell func(format string, args ...any)
 	// Due and Done count the payments that this run sends, and those with an outcome. Read them at any time.
 	Due, Done atomic.Int64
 
@@ -73,9 +75,14 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 	}
 	due, err := r.check(ctx)
 	r.Accepted = err == nil
-	if err != nil || checkOnly {
+	if err != nil {
 		return err
 	}
+	fees := r.announceFees(len(due))
+	if checkOnly {
+		return nil
+	}
+	defer r.reviewFees(ctx, fees)
 	r.journal.accept(r.File)
 	r.journal.NextReference = r.rules.NextNumber
 	err = r.pay(ctx, due)
