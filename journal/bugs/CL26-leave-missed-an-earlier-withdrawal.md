@@ -16,4 +16,4 @@ So if the record of the oldest open withdrawal is gone, `leave` now waits for al
 
 Second reading, of that: on real processes with under 1 GiB free, `leave` exited with 0 only once the withdrawal was paid, in 3 of 3 tries.
 In two of them nobody backed the roots: it lent a bond and got it back, or exited with 10 if the paying key had none.
-While the record is gone, it prints "Waiting for somebody to back its root" even when the root is backed.
+What it printed meanwhile is [CL34](CL34-a-backed-root-was-called-unbacked.md).

@@ -62,6 +62,8 @@ func (r *run) awaitPayout(ctx context.Context, account uint64) error {
 			r.remind("overtime", "%s", w.Overtime.Reason)
 		case w.State == api.PostedState_POSTED_STATE_CLAIMED:
 			r.remind("claimed", "Its root is backed, with about %v left until it is final.", r.blocks(max(1, w.BlocksToFinal)))
+		case w.Partial:
+			r.remind("unknown", "Waiting until its root is final. History has dropped its record, so the time left is unknown.")
 		default:
 			r.remind("posted", "Waiting for somebody to back its root.")
 		}
