@@ -20,6 +20,9 @@ func (c *Client) LedgerAccount(ctx context.Context, address Address) (*api.Ledge
 	})
 }
 
+// SeeLedger makes later reads of the ledger include the newest block that any of its nodes shows now. Otherwise they may be a block or two older.
+func (c *Client) SeeLedger(ctx context.Context) { raise(&c.ledgerRead, c.ledger.Tip(ctx)) }
+
 // readLedger repeats a read until its answer includes every block that the client had seen.
 func readLedger[T interface{ GetHeight() uint64 }](ctx context.Context, c *Client, call func(context.Context) (T, error)) (T, error) {
 	seen := max(c.height.Load(), c.ledgerRead.Load())

@@ -51,7 +51,7 @@ func addressOr(text, keyFile string) (client.Address, error) {
 }
 
 func showAccount(ctx context.Context, out *Output, c *client.Client, number uint64) error {
-	account, err := c.Account(ctx, number)
+	account, err := findAccount(ctx, c, number)
 	if err != nil {
 		return err
 	}
@@ -72,6 +72,7 @@ func describeBalance(assets amount.Assets, balance *api.Balance) string {
 }
 
 func showLedgerAccount(ctx context.Context, out *Output, c *client.Client, address client.Address) error {
+	c.SeeLedger(ctx) // this is how a user learns whether a payment there was made
 	account, err := c.LedgerAccount(ctx, address)
 	if err != nil {
 		return err

@@ -106,9 +106,30 @@ func (f accountFlags) account(ctx context.Context, c *client.Client) (uint64, er
 		_, err := accountFromEnvironment(ctx, c, client.AddressOf(key))
 		return *f.Account, err
 	}
-	entry, err := c.OwnKey(ctx, client.AddressOf(key))
+	entry, err := findEntry(ctx, c, client.AddressOf(key), nil)
 	return entry.GetAccount(), err
 }
+
+// findEntry looks up a key's entry in an account, or else in the one that it opened.
+func findEntry(ctx context.Context, c *client.Client, public client.Address, account *uint64) (*api.Key, error) {
+	return lookUp(ctx, c, whereKeyWorks(public), func() (*api.Key, error) {
+		if account != nil {
+			return c.KeyIn(ctx, public, *account)
+		}
+		return c.OwnKey(ctx, public)
+	})
+}
+
+// findAccount looks up an account.
+func findAccount(ctx context.Context, c *client.Client, number uint64) (*api.GetAccountResponse, error) {
+	return lookUp(ctx, c, whetherOpen, func() (*api.GetAccountResponse, error) { return c.Account(ctx, number) })
+}
+
+// Questions for [lookUp].
+const (
+	whetherOpen   = "whether the account has been opened"
+	whetherPosted = "whether it was posted"
+)
 
 // catchUp makes later reads include the ledger's newest block. A verifier may be a few blocks behind and not stale,
 // which is too far to conclude that something never happened. Question is what the caller then could not tell.
@@ -132,10 +153,10 @@ func catchUp(ctx context.Context, c *client.Client, question string) error {
 func whereKeyWorks(public client.Address) string { return "where key " + public.Short() + " works" }
 
 // lookUp reads something, and believes that it does not exist only once the verifiers have caught up.
-func lookUp[T any](ctx context.Context, c *client.Client, read func() (T, error)) (T, error) {
+func lookUp[T any](ctx context.Context, c *client.Client, question string, read func() (T, error)) (T, error) {
 	found, err := read()
-	if client.IsNotFound(err) {
-		if err = catchUp(ctx, c, "whether it was posted"); err == nil {
+	if client.IsNotFound(err) || errors.Is(err, client.ErrNoAccount) {
+		if err = catchUp(ctx, c, question); err == nil {
 			return read()
 		}
 	}

@@ -159,12 +159,7 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		// A key can be added twice, and is not revoked while any entry works.
-		entry, err := c.KeyIn(ctx, public, account)
-		if errors.Is(err, client.ErrNoAccount) {
-			if err = catchUp(ctx, c, whereKeyWorks(public)); err == nil {
-				entry, err = c.KeyIn(ctx, public, account)
-			}
-		}
+		entry, err := findEntry(ctx, c, public, &account)
 		for err == nil {
 			tx, failed := k.do(ctx, out, c, client.RevokeKey(entry.Index))
 			if failed != nil {
@@ -188,7 +183,7 @@ func (k keyListCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		account, err := c.AccountWithAllKeys(ctx, number)
+		account, err := lookUp(ctx, c, whetherOpen, func() (*api.GetAccountResponse, error) { return c.AccountWithAllKeys(ctx, number) })
 		if err != nil {
 			return err
 		}

@@ -87,6 +87,8 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 			if err := d.checkOwner(ctx, c, client.AddressOf(key)); err != nil {
 				return err
 			}
+		} else if _, err := findAccount(ctx, c, *d.Account); err != nil {
+			return err
 		}
 		payer, err := holdKey(ctx, out, cmp.Or(d.From, d.Key))
 		if err != nil {
@@ -139,7 +141,7 @@ func accountFromEnvironment(ctx context.Context, c *client.Client, public client
 	if err != nil {
 		return nil, usage(fmt.Errorf("QUAYSIDE_ACCOUNT is %q, which is no account's number", text))
 	}
-	if _, err := c.KeyIn(ctx, public, account); err != nil {
+	if _, err := findEntry(ctx, c, public, &account); err != nil {
 		return nil, fmt.Errorf("QUAYSIDE_ACCOUNT is set, but %w; unset it, or give --account", err)
 	}
 	return &account, nil

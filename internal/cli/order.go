@@ -150,7 +150,7 @@ func (o orderListCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		list, err := c.Orders(ctx, account)
+		list, err := lookUp(ctx, c, whetherOpen, func() (*api.ListOrdersResponse, error) { return c.Orders(ctx, account) })
 		if err != nil {
 			return err
 		}

@@ -64,12 +64,7 @@ func (f keyFlags) hold(ctx context.Context, out *Output, c *client.Client) (*hel
 	if err != nil {
 		return nil, err
 	}
-	if public := client.AddressOf(key.private); f.Account != nil {
-		key.entry, err = c.KeyIn(ctx, public, *f.Account)
-	} else {
-		key.entry, err = c.OwnKey(ctx, public)
-	}
-	if err != nil {
+	if key.entry, err = findEntry(ctx, c, client.AddressOf(key.private), f.Account); err != nil {
 		key.release()
 		return nil, err
 	}

@@ -35,6 +35,9 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 	}
 	return s.with(ctx, func(ctx context.Context, c *client.Client) error {
 		account, err := s.account(ctx, c)
+		if err == nil {
+			_, err = findAccount(ctx, c, account)
+		}
 		if err != nil {
 			return err
 		}

@@ -32,8 +32,11 @@ func (t txCmd) find(ctx context.Context, c *client.Client) (*api.GetTransactionR
 
 func (t txCmd) Run(ctx context.Context, out *Output) error {
 	return t.with(ctx, func(ctx context.Context, c *client.Client) error {
-		found, err := lookUp(ctx, c, func() (*api.GetTransactionResponse, error) { return t.find(ctx, c) })
-		if err != nil {
+		found, err := lookUp(ctx, c, whetherPosted, func() (*api.GetTransactionResponse, error) { return t.find(ctx, c) })
+		if client.IsNotFound(err) {
+			return fmt.Errorf("%w\nA transaction that was sent can still be posted until its own sequence number is used. "+
+				"One with --force does not use the number of one without, nor the reverse", err)
+		} else if err != nil {
 			return err
 		}
 		warnIfStale(out, found.Freshness)

@@ -74,7 +74,7 @@ func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Clien
 		}
 		if now.State != last || now.State == api.PostedState_POSTED_STATE_CLAIMED || now.Overtime != nil {
 			last, since = now.State, height
-		} else if height > since+window {
+		} else if height > since+patienceFor(now, window) {
 			return nil, stillPending(number, errors.New("no challenger is backing roots and sending payouts. "+
 				"Anyone with a bond can, with `quayside watch --key`; or take the whole account out with `quayside leave`"))
 		}
@@ -82,6 +82,14 @@ func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Clien
 			return nil, stillPending(number, context.Cause(ctx))
 		}
 	}
+}
+
+// patienceFor is how many blocks a withdrawal may stay in one state. Without its record, the window for which it is claimed does not show.
+func patienceFor(w *api.GetWithdrawalResponse, window uint64) uint64 {
+	if w.Partial && w.State == api.PostedState_POSTED_STATE_POSTED {
+		return 2 * window
+	}
+	return window
 }
 
 func stillPending(number uint64, err error) error {
@@ -99,6 +107,8 @@ func withdrawalState(c *client.Client, w *api.GetWithdrawalResponse) string {
 		return "final, and waits for a challenger to send the payout"
 	case w.Overtime != nil:
 		return word(w.State, "POSTED_STATE_") + ", and waits for a dispute. " + strings.TrimSuffix(printable(w.Overtime.Reason), ".")
+	case w.Partial:
+		return "not final yet; no verifier keeps its record, so the time left is unknown"
 	}
 	return describeState(c, w.State, w.BlocksToFinal)
 }
@@ -124,7 +134,7 @@ func (withdrawalCmd) Help() string { return "Example:\n\n  quayside withdrawal 1
 
 func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 	return w.with(unhurried, func(ctx context.Context, c *client.Client) error {
-		state, err := lookUp(ctx, c, func() (*api.GetWithdrawalResponse, error) { return c.Withdrawal(ctx, w.Number) })
+		state, err := lookUp(ctx, c, whetherPosted, func() (*api.GetWithdrawalResponse, error) { return c.Withdrawal(ctx, w.Number) })
 		if err == nil && w.Wait && !state.Paid {
 			state, err = w.waitPaid(unhurried, out, c, w.Number)
 		}
