@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the developer, by reading, after a tester of the clients noted that `balance` does not wait.
+- **Found by** the developer, by reading.
 - **Showed:** with a verifier a little behind and not stale, `balance` and others exited with 8 for a new account, and advised a deposit.
   With the ledger's nodes a block behind, `balance --ledger` lacked a payment just made, though the manual sends users there to learn whether to pay again.
 - **Cause:** as in [CL21](CL21-a-lagging-verifier-said-unpaid.md), each command is a new client that has seen no block.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients.
+- **Found by** a tester of the rules' fixes.
 - **Showed:** a file that took the room for references past half cost more than `pay` had announced.
 - **Cause:** it told the fee of the next reference, and checked the balance as if every row cost that.
 - **Fix:** it adds up the rising fee for all its rows, says so before it pays, and checks the balance against that. If other payers' references may have raised the sum, it says at the end how far.
