@@ -129,6 +129,12 @@ func TestRowsPaidAcrossTheUpgradeAreNotPaidAgain(t *testing.T) {
 		return rules.RulesEdition == 1 && rules.Position.Height > rules.UpgradedHeight+lateBlocks
 	})
 	assert.ErrorContains(t, pay(c.client, "payer", 11), "0.11 USD to account 0 was paid", "before the upgrade")
+	single := payrun.Single{Client: c.client, Payer: payer.Account, Payment: payrun.Payment{Account: payee, Asset: usd, Amount: 11}, Typed: "INV-11"}
+	assert.ErrorIs(t, single.Check(c.ctx), payrun.ErrMayBePaid, "nor by transfer")
+	single.Since = &c.references(payer.Account, "any").Position.Transactions
+	assert.NoError(t, single.Check(c.ctx), "unless the user vouches for it")
+	single.Since, single.Amount = nil, 10
+	assert.NoError(t, single.Check(c.ctx), "another amount")
 
 	c.outcome(payer, 0, client.Transfer(payee, usd, 12))
 	assert.ErrorContains(t, pay(c.client, "payer", 12), "0.12 USD to account 0 was paid", "after it")

@@ -38,7 +38,7 @@ type transaction struct {
 	ID            string
 	Key, Sequence uint64
 	Payments      []Payment
-	Gists         []gist // of their references; earlier releases kept none
+	Looks         []gist // of their references; earlier releases kept none
 	Referenced    bool   // its transfers carry references
 
 	Height    uint64         // where it was last seen posted, or 0
@@ -150,8 +150,8 @@ func (j *journal) match(rows []Row) (strays []stray) {
 			case tx.void:
 			case row == nil && result != Failed:
 				s := stray{Payment: payment, referenced: tx.Referenced}
-				if at < len(tx.Gists) {
-					s.gist = tx.Gists[at]
+				if at < len(tx.Looks) {
+					s.gist = tx.Looks[at]
 				}
 				strays = append(strays, s)
 			case row != nil && (row.unpaid() || result == Paid):

@@ -3,6 +3,8 @@ package payrun
 import (
 	"cmp"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -51,9 +53,16 @@ func (f *File) checkUnseen(due []*Row, statement *api.GetStatementResponse) erro
 	return ask(doubts, fmt.Sprintf("Give the rows references. Or, if you know that none of them has been paid, add --since %d.", statement.Next))
 }
 
-// gist is what retyping leaves of a reference, as two hashes. Both have its letters in lower case.
-// One has its numbers without their leading zeros, and the other its digits however they were grouped.
-type gist [2]uint64
+// gist is what retyping leaves of a reference, as three hashes. All have its letters in lower case.
+// One has its numbers without their leading zeros, and one its digits however they were grouped.
+// The third is the second, but for a reference that a spreadsheet would take for a number, without the zeros at either end that it would add or drop.
+type gist [3]uint64
+
+var (
+	numeric       = regexp.MustCompile(`^\d[\d.,' ]*$`)
+	fractionZeros = regexp.MustCompile(`([.,]\d*?)0+$`)
+	separators    = strings.NewReplacer(".", "", ",", "", "'", "", " ", "")
+)
 
 func gistOf(reference string) gist {
 	numbers, digits := []rune{}, []rune{' '}
@@ -70,12 +79,19 @@ func gistOf(reference string) gist {
 			}
 		}
 	}
-	return gist{hash(string(numbers)), hash(string(digits))}
+	g := gist{hash(string(numbers)), hash(string(digits))}
+	if g[2] = g[1]; numeric.MatchString(reference) {
+		short := separators.Replace(fractionZeros.ReplaceAllString(reference, "$1"))
+		g[2] = hash(" " + strings.TrimLeft(short, "0"))
+	}
+	return g
 }
 
 func (r *Row) gist() gist { return gistOf(cmp.Or(r.original, r.reference)) }
 
-func (g gist) matches(other gist) bool { return g[0] == other[0] || g[1] == other[1] }
+func (g gist) matches(other gist) bool {
+	return slices.ContainsFunc(g[:], func(h uint64) bool { return slices.Contains(other[:], h) })
+}
 
 // lookalikes finds payments by their money and the gist of their references.
 type lookalikes[T any] map[lookalike]*T
@@ -86,9 +102,11 @@ type lookalike struct {
 }
 
 func (l lookalikes[T]) add(p Payment, g gist, payment *T) {
-	l[lookalike{p.money(), g[0]}], l[lookalike{p.money(), g[1]}] = payment, payment
+	for _, h := range g {
+		l[lookalike{p.money(), h}] = payment
+	}
 }
 
 func (l lookalikes[T]) find(p Payment, g gist) *T {
-	return cmp.Or(l[lookalike{p.money(), g[0]}], l[lookalike{p.money(), g[1]}])
+	return cmp.Or(l[lookalike{p.money(), g[0]}], l[lookalike{p.money(), g[1]}], l[lookalike{p.money(), g[2]}])
 }

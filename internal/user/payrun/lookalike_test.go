@@ -135,6 +135,20 @@ func TestDigitsThatAreGroupedAnotherWayAreAskedAbout(t *testing.T) {
 	}
 }
 
+func TestZerosThatEndAFractionAreAskedAbout(t *testing.T) {
+	for pair, want := range map[[2]string]error{
+		{"2027.10", "2027.1"}: ErrAmbiguous, {"1001", "1001.0"}: ErrAmbiguous, {"1002", "1,002.00"}: ErrAmbiguous,
+		{"2027.010", "2027.01"}: ErrAmbiguous, {"01003", "1003,0"}: ErrAmbiguous, {"2027.10", "202710"}: ErrAmbiguous,
+		{"1001", "10010"}: nil, {"2027.1", "2027.11"}: nil, {"INV.1", "INV.10"}: nil,
+	} {
+		for paid, typed := range map[string]string{pair[0]: pair[1], pair[1]: pair[0]} {
+			f := read(t, heading+`20,1,USD,"`+typed+`"`)
+			require.ErrorIs(t, f.checkLookalikes(f.rows((*Row).unpaid), []*api.StatementLine{transfer(20, 100, paid)}, 1), want, pair)
+			require.Equal(t, want != nil, Single{Typed: typed}.looksLike(paid), pair)
+		}
+	}
+}
+
 func TestTheJournalKnowsARetypedReferenceHoweverOldOrHashed(t *testing.T) {
 	paid := read(t, heading+"20,1,USD,Müller GmbH 1001\n20,1,USD,000000001202")
 	tx, _ := (&Run{rules: &api.FindReferencesResponse{RulesEdition: 1}}).transfers(paid.rows((*Row).unpaid))

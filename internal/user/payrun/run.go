@@ -133,7 +133,7 @@ func (r *Run) send(ctx context.Context, due []*Row) (bool, error) {
 			txs[i], transfers[i] = r.transfers(rows)
 		}
 		submit := r.sendTogether
-		if r.unguarded() {
+		if unguarded(r.Client, r.rules) {
 			submit = r.sendInTurn
 		}
 		sent, err := submit(ctx, txs, transfers)
@@ -179,7 +179,7 @@ func (r *Run) transfers(rows []*Row) (*transaction, []client.Op) {
 	tx, ops := &transaction{Payments: make([]Payment, len(rows)), Referenced: r.hasReferences()}, make([]client.Op, len(rows))
 	for i, row := range rows {
 		tx.Payments[i], ops[i] = row.Payment, client.Transfer(row.Account, row.Asset, row.Amount)
-		tx.Gists = append(tx.Gists, gistOf(row.reference))
+		tx.Looks = append(tx.Looks, gistOf(row.reference))
 		if tx.Referenced {
 			ops[i] = client.Pay(row.Account, row.Asset, row.Amount, row.onChain)
 		}

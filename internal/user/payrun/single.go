@@ -57,7 +57,25 @@ func (s Single) Check(ctx context.Context) error {
 		}
 		return s.paidAs(use.Reference)
 	}
-	return s.checkEqual(ctx, reference)
+	if err := s.checkEqual(ctx, reference); err != nil || !unguarded(s.Client, found) {
+		return err
+	}
+	return s.checkUnreferenced(ctx, found.Position.GetTransactions())
+}
+
+// checkUnreferenced looks for the payment among those with no reference, as edition 0 made them.
+func (s Single) checkUnreferenced(ctx context.Context, now uint64) error {
+	if s.Since != nil && *s.Since >= now {
+		return nil
+	}
+	vouch := fmt.Sprintf("If you know that this payment has not been made, add --since %d", now)
+	made, err := madeUnreferenced(ctx, s.Client, s.Payer, s.Since, nil)
+	if client.IsDropped(err) {
+		return fmt.Errorf("%w, because this chain has had rules with no references, and no verifier keeps enough history to show what was paid then. %s", ErrMayBePaid, vouch)
+	} else if height, ok := made[s.Payment]; ok {
+		return s.alreadyPaid(fmt.Sprintf("in block %d with no reference, as all were before the rules were upgraded. %s", height, vouch))
+	}
+	return err
 }
 
 // awaitOthers waits for the account's transactions that are on their way.

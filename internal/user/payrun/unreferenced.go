@@ -1,6 +1,7 @@
 package payrun
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,14 +17,14 @@ const memory = 90 * 24 * time.Hour
 
 // unguarded reports whether a row may have been paid, or be being paid, with no reference. A run that began under
 // edition 0 can land its transfers at any time after the upgrade, and an earlier release never sends one.
-func (r *Run) unguarded() bool {
-	upgraded := r.rules.UpgradedHeight
-	return !r.hasReferences() || upgraded != 0 && r.rules.Position.GetHeight() <= upgraded+uint64(memory/r.Client.Genesis().BlockTime())
+func unguarded(c *client.Client, rules *api.FindReferencesResponse) bool {
+	upgraded := rules.UpgradedHeight
+	return rules.RulesEdition == 0 || upgraded != 0 && rules.Position.GetHeight() <= upgraded+uint64(memory/c.Genesis().BlockTime())
 }
 
 // checkUnreferenced refuses the rows that may have been paid with no reference, outside this file's journal.
 func (r *Run) checkUnreferenced(ctx context.Context, due []*Row) error {
-	if !r.unguarded() {
+	if !unguarded(r.Client, r.rules) {
 		return nil
 	}
 	vouch := fmt.Sprintf("If you know that none of the unpaid rows has been paid, and nobody else is paying them, add --since %d", r.rules.Position.GetTransactions())
@@ -109,17 +110,20 @@ func (r *Run) checkFirstKey(ctx context.Context, vouch string) error {
 
 // madeElsewhere returns the block of each payment with no reference that the account has made, and that the journal lacks.
 func (r *Run) madeElsewhere(ctx context.Context) (map[Payment]uint64, error) {
-	ours, made, from := map[string]bool{}, map[Payment]uint64{}, uint64(0)
+	ours := map[string]bool{}
 	for _, tx := range r.journal.Transactions {
 		ours[tx.ID] = !tx.void
 	}
-	if r.Since != nil {
-		from = *r.Since
+	if now := r.rules.Position.GetTransactions(); r.Since != nil && *r.Since > now {
+		return nil, refused(fmt.Errorf("--since is %d, and only %d transactions are posted", *r.Since, now))
 	}
-	if now := r.rules.Position.GetTransactions(); from > now {
-		return nil, refused(fmt.Errorf("--since is %d, and only %d transactions are posted", from, now))
-	}
-	for page, err := range r.Client.Statement(ctx, r.Signer.Account, &from) {
+	return madeUnreferenced(ctx, r.Client, r.Signer.Account, r.Since, ours)
+}
+
+// madeUnreferenced returns the block of each payment with no reference since a transaction, or ever, but for those of some transactions.
+func madeUnreferenced(ctx context.Context, c *client.Client, payer uint64, since *uint64, ours map[string]bool) (map[Payment]uint64, error) {
+	made := map[Payment]uint64{}
+	for page, err := range c.Statement(ctx, payer, cmp.Or(since, new(uint64))) {
 		if err != nil {
 			return nil, err
 		}
