@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -55,7 +56,7 @@ func (d *defender) Wait() {
 func (v *ledgerView) tellGame(out *api.GetVerifierStatusResponse) {
 	out.Duels, out.Exposed, out.Overtime = uint32(v.duels), v.params.Ranked(), v.overtime.Tell()
 	out.Slowed = v.slowed.String()
-	s := v.challenger
+	s := cmp.Or(v.challenger, v.resumed)
 	if s == nil {
 		return
 	}

@@ -59,7 +59,9 @@ type ledgerView struct {
 	floor      uint64 // outlines start after this batch
 	outlines   []disputelog.Outline
 	vouchers   []follow.Voucher
-	challenger *challenger.Status // nil for a watcher
+	challenger *challenger.Status // nil for a watcher, and before the first block
+	// resumed stands for it in a status until then. A restored ledger makes no block before it sees a challenger.
+	resumed *challenger.Status
 }
 
 func (v *ledgerView) outline(batch uint64) *disputelog.Outline {

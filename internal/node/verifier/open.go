@@ -133,11 +133,15 @@ func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
 	f.engine.Finalize(base.Final().Batch)
 
 	f.recorded.set(&recorded)
-	f.ledger.set(&ledgerView{facts: factsOf(base), outlines: f.chronicle.Outlines(), floor: f.chronicle.Floor, vouchers: vouch(nil, base)})
+	view := &ledgerView{facts: factsOf(base), outlines: f.chronicle.Outlines(), floor: f.chronicle.Floor, vouchers: vouch(nil, base)}
+	if f.key != nil {
+		f.defender = newDefender(f.node)
+		view.resumed = new(f.defender.Status(base))
+	}
+	f.ledger.set(view)
 	f.head.set(&head{facts: factsOf(base), truth: saved.Truth, agreed: f.agreedThrough(saved.Agreed)})
 	f.log.Info("replaying", "from_block", base.Height()+1, "batch", saved.Batch, "challenger", f.key != nil)
 	if f.key != nil {
-		f.defender = newDefender(f.node)
 		f.checkDiskForDisputes(base.Terms())
 	}
 	f.opened()

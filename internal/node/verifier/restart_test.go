@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell/quayside/api"
@@ -46,6 +47,18 @@ func requireSame(t *testing.T, reference, p *peer, at *api.Position) {
 	if !equal(answers[0], answers[1]) {
 		t.Errorf("the reference answers %v\nand the other %v", answers[0], answers[1])
 	}
+}
+
+// A restored ledger makes no block until it sees a challenger.
+func TestARestartedChallengerSaysThatItIsOneBeforeAnyBlockComes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	p := w.challenger().start()
+	w.stopAfterSealing(p, 1)
+	w.ledger.Stop(0)
+	s := p.launch().until("it has loaded its state", func(s *status) bool { return s.Position != nil })
+	require.NotEmpty(t, s.GetChallenger().GetAddress())
+	require.True(t, s.Challenger.CanStake || s.Challenger.Staked > 0)
 }
 
 // Fault R1: the node dies between each two of its writes.

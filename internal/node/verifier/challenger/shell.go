@@ -69,6 +69,13 @@ func New(cfg Config) *Challenger {
 // Wait returns once the tasks have ended, which they do when the context given to Observe has.
 func (c *Challenger) Wait() { c.tasks.Wait() }
 
+// Status describes the key in a state that it has yet to act on.
+func (c *Challenger) Status(state *ledger.State) Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.scheduler.Status(state)
+}
+
 // Observe acts on a block that has just been applied to state.
 func (c *Challenger) Observe(ctx context.Context, state *ledger.State, effects *ledger.Effects, roots player.Roots) Status {
 	c.mu.Lock()
