@@ -21,6 +21,8 @@ var (
 	ErrNotice     = errors.New("an upgrade or an amendment needs two windows of notice")
 	ErrExpired    = errors.New("the decree has expired")
 	ErrTerms      = errors.New("the chain could not run safely on the amended terms")
+	// ErrOtherHistory means that a play was signed for blocks that the ledger does not have.
+	ErrOtherHistory = errors.New("signed for another history of this chain")
 )
 
 // Refusals that may pass, as the ledger moves on or a lagging node catches up.
@@ -59,6 +61,7 @@ var codes = []struct {
 	{ErrBrokenLink, "broken_link"},
 	{ErrNotice, "short_notice"},
 	{ErrExpired, "expired"},
+	{ErrOtherHistory, "other_history"},
 	{ErrGap, "gap"},
 	{ErrFunds, "insufficient_funds"},
 	{ErrNotOperator, "not_operator"},

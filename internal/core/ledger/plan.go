@@ -72,7 +72,9 @@ func (p *plan) add(tx *Tx) error {
 	case *Decree:
 		err = p.addDecree(b)
 	case *Play:
-		err = p.draft.Add(game.Key(tx.Signer), b.Tx)
+		if err = p.s.checkBasis(b.Tx); err == nil {
+			err = p.draft.Add(game.Key(tx.Signer), b.Tx)
+		}
 	}
 	if err == nil {
 		p.pack(tx)

@@ -44,6 +44,9 @@ func (p *Pool) Add(tx *Tx) error {
 	}
 	switch b := tx.Body.(type) {
 	case *Play:
+		if err := p.s.checkBasis(b.Tx); err != nil {
+			return err
+		}
 		err := p.game.Add(p.s.game, p.s.Env(), game.Signed{Signer: game.Key(tx.Signer), Tx: b.Tx, Raw: tx.Raw})
 		if err != nil {
 			return err

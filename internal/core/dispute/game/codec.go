@@ -68,6 +68,8 @@ func (r *reader) bytes(n int) []byte {
 
 func (r *reader) hash() merkle.Hash { return merkle.Hash(r.bytes(len(merkle.Hash{}))) }
 
+func (r *reader) basis() Basis { return Basis(r.bytes(len(Basis{}))) }
+
 func (r *reader) hashes(limit int) []merkle.Hash {
 	n := r.upTo(uint64(limit))
 	if n == 0 {

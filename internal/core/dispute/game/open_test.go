@@ -205,7 +205,8 @@ func FuzzUnmarshalOpen(f *testing.F) {
 
 func FuzzOpenTx(f *testing.F) {
 	g := busyOpen(f)
-	fuzzTx(f, g, g.chainOf(0, truth, truth, truth), g.chainOf(2, falseA, truth, falseB), g.answer(1, g.lie(3, 0)), &game.Release{Stake: 2})
+	fuzzTx(f, g, g.chainOf(0, truth, truth, truth), g.chainOf(2, falseA, truth, falseB), g.answer(1, g.lie(3, 0)), &game.Release{Stake: 2},
+		&game.Back{Until: 1, Entries: make([]game.Entry, 2), Bases: make([]game.Basis, 2)}, &game.Move{Basis: new(game.Basis)})
 }
 
 // BenchmarkEveryStake times what a validator does in a block when all 20,480 stakes exist.
@@ -269,8 +270,9 @@ func TestThePublishedBytes(t *testing.T) {
 	for want, tx := range map[string]game.Tx{
 		fmt.Sprintf("04ae0800a08d060107%x%x", aa, bb): &game.Back{Until: 1070, Amount: 100_000, Entries: entries},
 		"02ac02070500020102":                          &game.Move{Duel: 300, Depth: 7, Pick: 5, Proof: []byte{1, 2}},
-		"05ae0800":                                    &game.Brake{Through: 1070},
-		"038101":                                      &game.Release{Stake: 129},
+		fmt.Sprintf("02ac02070500020102%x", bb[:16]):  &game.Move{Duel: 300, Depth: 7, Pick: 5, Proof: []byte{1, 2}, Basis: (*game.Basis)(bb)},
+		"05ae0800": &game.Brake{Through: 1070},
+		"038101":   &game.Release{Stake: 129},
 	} {
 		require.Equal(t, want, fmt.Sprintf("%x", tx.Append(nil)))
 	}

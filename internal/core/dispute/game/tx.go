@@ -45,9 +45,9 @@ const (
 // Bounds on encodings.
 const (
 	MaxTxSize   = 64 + max(MaxProof, MaxParts*32)
-	MaxBackSize = 32 + MaxEntries*(10+64)
+	MaxBackSize = 32 + MaxEntries*(10+64+len(Basis{}))
 	BrakeSize   = 1 + 10 + 5
-	moveHead    = 17 // all of a Move but its hashes and its proof
+	moveHead    = 17 + len(Basis{}) // all of a Move but its hashes and its proof
 )
 
 // LoadSize bounds the encoding of a valid Move, with envelope bytes around it, for each unit of its load.
@@ -62,6 +62,9 @@ type Entry struct {
 	Root   merkle.Hash `json:"root"`
 }
 
+// Basis is a hash of what an entry or a move was worked out from. It is optional, and the ledger checks it.
+type Basis [16]byte
+
 // Back backs roots with the signer's stake Tag. If the signer has no such
 // stake, it locks Amount as one; otherwise Amount must be the stake's.
 type Back struct {
@@ -69,6 +72,7 @@ type Back struct {
 	Amount  uint64
 	Entries []Entry // 1 to MaxEntries, by rising batch; in the open game, with no gap
 	Until   uint64  // the last block that may take it; 0 in the ranked game
+	Bases   []Basis // none, or in the open game one for each entry
 }
 
 // Move answers the last split of a duel. It picks a part, and either splits
@@ -79,6 +83,7 @@ type Move struct {
 	Pick   int           // the first part whose start the mover accepts and whose end it does not
 	Hashes []merkle.Hash // the mover's hash at the end of each new part
 	Proof  []byte
+	Basis  *Basis
 }
 
 // Release returns a stake to its owner.
@@ -95,6 +100,9 @@ func (t *Back) Append(b []byte) []byte {
 	for _, e := range t.Entries {
 		b = appendHashes(appendInts(b, e.Batch), e.Parent, e.Root)
 	}
+	for _, basis := range t.Bases {
+		b = append(b, basis[:]...)
+	}
 	return b
 }
 
@@ -102,7 +110,10 @@ func (t *Back) Append(b []byte) []byte {
 func (t *Move) Append(b []byte) []byte {
 	b = appendInts(b, kindMove, uint64(t.Duel), uint64(t.Depth), uint64(t.Pick), uint64(len(t.Hashes)))
 	b = appendInts(appendHashes(b, t.Hashes...), uint64(len(t.Proof)))
-	return append(b, t.Proof...)
+	if b = append(b, t.Proof...); t.Basis != nil {
+		b = append(b, t.Basis[:]...)
+	}
+	return b
 }
 
 // Append implements Tx.
@@ -112,6 +123,11 @@ func readBack(r *reader, until uint64) *Back {
 	back := &Back{Until: until, Tag: uint32(r.upTo(math.MaxUint32)), Amount: r.uint()}
 	for range r.upTo(MaxEntries) {
 		back.Entries = append(back.Entries, Entry{Batch: r.uint(), Parent: r.hash(), Root: r.hash()})
+	}
+	if until != 0 && len(r.rest) > 0 {
+		for range back.Entries {
+			back.Bases = append(back.Bases, r.basis())
+		}
 	}
 	return back
 }
@@ -136,6 +152,9 @@ func Decode(b []byte) (Tx, error) {
 		move := &Move{Duel: DuelID(r.uint()), Depth: int(r.upTo(64)), Pick: int(r.upTo(MaxParts)), Hashes: r.hashes(MaxParts)}
 		if n := r.upTo(MaxProof); n > 0 {
 			move.Proof = bytes.Clone(r.bytes(int(n)))
+		}
+		if len(r.rest) > 0 {
+			move.Basis = new(r.basis())
 		}
 		tx = move
 	case kindRelease:

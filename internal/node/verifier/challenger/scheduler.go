@@ -74,6 +74,7 @@ type Scheduler struct {
 // move is one that is due. It is being worked out until signed is set.
 type move struct {
 	Work
+	basis   *game.Basis
 	answer  *game.Move
 	signed  []byte
 	readyAt uint64 // the tip when it was signed
@@ -103,6 +104,7 @@ func (s *Scheduler) Observe(b Block) Actions {
 	actions.Start, actions.Abandon = s.planMoves(b)
 	s.others = nil
 	if backing := s.backing(b); backing != nil {
+		backing.Bases = b.State.BasesOf(backing.Entries)
 		s.others = append(s.others, s.sign(backing))
 	}
 	for _, release := range s.releases(b) {
@@ -155,7 +157,7 @@ func (s *Scheduler) planMoves(b Block) (start []Work, abandon []Turn) {
 		work := Work{Params: params, Duel: duel, By: player.LandBy(params, duel)}
 		m := known[work.Turn()]
 		if m == nil {
-			m, start = &move{Work: work}, append(start, work)
+			m, start = &move{Work: work, basis: b.State.BasisOf(duel)}, append(start, work)
 		}
 		m.flushed = false
 		s.due, s.moves[work.Turn()] = append(s.due, m), m
@@ -180,7 +182,9 @@ func (s *Scheduler) Worked(turn Turn, answer *game.Move, tip uint64) {
 		s.due = slices.DeleteFunc(s.due, func(other *move) bool { return other == m })
 		return
 	}
-	m.answer, m.signed, m.readyAt = answer, s.sign(answer), tip
+	bound := *answer
+	bound.Basis = m.basis
+	m.answer, m.signed, m.readyAt = answer, s.sign(&bound), tip
 }
 
 // Flush returns all that is ready and has not been flushed since the last block, the most urgent first.

@@ -1,0 +1,21 @@
+# OP31: after a whole restore, a verifier's lost backing made a false root final
+
+Status: fixed in the open game; open in the ranked game
+
+**How it showed.** Found by a tester of the operator's tools. After the guide's restore, a stranger with no money sent the verifiers' backings from the discarded blocks again.
+They landed first, on a batch of the same number with other data. With one bond each, the false root became final. With two, each verifier beat its own first stake.
+
+**Cause.** A backing signed a batch's number and not its data, and a move a duel's number. A restore keeps the chain's id and the keys, and brings those numbers round again.
+
+**Fix.** Each entry and move of a challenger signs a basis: a hash of the image, the batch, and for a move the split that it answers. Pools and blocks refuse any other than the ledger's.
+Where the basis is the same, so is the honest answer. It is optional, since it protects only its signer. One hash of a recent block would be shorter, but the ledger's state would have to keep those,
+and a verifier that is far behind could not play. One hash for all entries could not be checked once the first is decided.
+
+A release or a brake has no basis. One that is sent again backs no root: it frees a stake that has nothing undecided, or adds the debt that its signer had agreed to.
+
+**What is left.** Release b792e2f must be able to follow a ranked chain, so that game's formats cannot change. Its way out is the move to the open game, and the guide says to add a challenger with a new key until then.
+`challenger.TestARankedBackingCountsOnlyForTheDataThatItWasSignedFor` is expected to fail.
+
+**Test.** `challenger.TestABackingCountsOnlyForTheDataThatItWasSignedFor` and `TestAMoveCountsOnlyForTheSplitThatItAnswers`. `ledger.TestDecisionsDoNotVoidABackingsBases` keeps GAME-1.
+
+**Cost.** 16 bytes for each entry and move. The fullest game lane grows by 0.2 MB, to 6.25 MB, and still fits its 6 MiB.
