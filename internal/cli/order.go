@@ -54,11 +54,12 @@ func (o orderPlaceCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return usage(err)
 		}
-		tx, err := o.do(ctx, out, c, client.Place(order))
+		ops := []client.Op{client.Place(order)}
+		tx, err := o.doIf(ctx, out, c, func(key *heldKey) error { return o.takeWaitingID(ctx, c, key, &ops[0]) }, ops...)
 		if err != nil {
 			return err
 		}
-		lines, left := []string{fmt.Sprintf("Order %d is posted in block %d.", order.ID, tx.Height)}, order.Lots
+		lines, left := []string{fmt.Sprintf("Order %d is posted in block %d.", ops[0].OrderID, tx.Height)}, order.Lots
 		for _, trade := range tx.Operations[0].Trades {
 			left -= trade.Lots
 			lines = append(lines, fmt.Sprintf("  traded %s at %s", c.FormatLots(order.Market, trade.Lots), c.FormatPrice(order.Market, trade.Price)))
@@ -70,6 +71,25 @@ func (o orderPlaceCmd) Run(ctx context.Context, out *Output) error {
 		}
 		return out.Result(tx, "%s", strings.Join(lines, "\n"))
 	})
+}
+
+// takeWaitingID gives a forced order with a random number that of an equal one in the inbox, so that it is seen to repeat that.
+func (o orderPlaceCmd) takeWaitingID(ctx context.Context, c *client.Client, key *heldKey, order *client.Op) error {
+	if !o.Force || o.ID != nil {
+		return nil
+	}
+	waiting, err := c.Forcing(ctx, key.entry)
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	}
+	for _, earlier := range waiting {
+		if same := *order; len(earlier.Ops) == 1 {
+			if same.OrderID = earlier.Ops[0].OrderID; same == earlier.Ops[0] {
+				*order = same
+			}
+		}
+	}
+	return nil
 }
 
 type orderCancelCmd struct {
