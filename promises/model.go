@@ -61,12 +61,14 @@ type Model struct {
 	reopens, heldBack Num
 	// shared is the most work that the running transaction has taken beyond its operations' first figures.
 	shared Num
+	// spare is the least work that the running frame has left to share.
+	spare Num
 	// lost says why the model can no longer follow the chain, if it cannot.
 	lost string
 }
 
 func newModel(start *Start) *Model {
-	m := &Model{chain: start.Chain, heldBack: 2 * start.InboxBlocks, sequences: map[Num]Num{}, keys: Num(start.Accounts), fullKeys: Num(start.Accounts) + start.Chain.NewKeys}
+	m := &Model{chain: start.Chain, heldBack: 2 * start.InboxBlocks, spare: ample, sequences: map[Num]Num{}, keys: Num(start.Accounts), fullKeys: Num(start.Accounts) + start.Chain.NewKeys}
 	for range start.Accounts {
 		m.accounts = append(m.accounts, &holder{available: start.Opening})
 		for asset, amount := range start.Opening {
@@ -94,12 +96,13 @@ func (m *Model) apply(tx *Tx) (ops []Op) {
 	for _, posted := range tx.Operations {
 		ops = append(ops, m.run(tx, posted))
 	}
+	m.spare -= min(m.spare, m.shared)
 	return ops
 }
 
 func (m *Model) run(tx *Tx, posted Op) Op {
 	op := Op{Order: posted.Order, Outcome: "ok"}
-	if tx.LastBlock > 0 && tx.Height > tx.LastBlock {
+	if tx.expired() {
 		return Op{Order: posted.Order, Outcome: "expired"}
 	}
 	if posted.Outcome == "not_allowed" || posted.Outcome == "key_revoked" || posted.Outcome == "out_of_work" && !m.keptBack(tx) {
@@ -210,14 +213,16 @@ func (m *Model) place(tx *Tx, posted Op) (outcome string, trades []Trade) {
 	if asset, amount := m.cost(o.Market, o.Side, o.Price, o.Lots); taker.available[asset] < amount {
 		return "insufficient_funds", nil
 	}
+	unpaid := "out_of_work"
 	for maker := m.reached(o); maker != nil && o.Lots > 0; maker = m.reached(o) {
-		m.shared += meetingWork
-		switch {
-		case o.TimeInForce == "post_only":
+		if o.TimeInForce == "post_only" {
 			return "would_cross", nil
+		}
+		m.shared, unpaid = m.shared+meetingWork, "cut_short"
+		switch {
 		case tx.Height < m.reopens:
 			return "reopening", nil
-		case posted.Outcome == "cut_short" && len(trades) == len(posted.Trades):
+		case posted.Outcome == "cut_short" && len(trades) == len(posted.Trades) && m.mayRunOut(tx):
 			return "cut_short", trades
 		case maker.owner == tx.Account:
 			m.remove(maker)
@@ -233,8 +238,8 @@ func (m *Model) place(tx *Tx, posted Op) (outcome string, trades []Trade) {
 	}
 	if o.TimeInForce != "ioc" && o.Lots > 0 {
 		if m.dear(o) {
-			if m.shared += restingWork; posted.Outcome == "cut_short" && len(trades) > 0 || posted.Outcome == "out_of_work" && len(trades) == 0 {
-				return posted.Outcome, trades
+			if m.shared += restingWork; posted.Outcome == unpaid && m.mayRunOut(tx) {
+				return unpaid, trades
 			}
 		}
 		m.rest(&resting{o, tx.Account})

@@ -3,9 +3,13 @@ package main
 // Validators that lie. The checker's own readers ask only the honest ones, and nodes and commands ask all.
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 )
@@ -24,7 +28,8 @@ func playCheats(r *Run) {
 	}
 	r.launch()
 	r.noteCuts()
-	r.Nodes, r.cheated = slices.DeleteFunc(slices.Clone(all), func(n *Node) bool { return slices.Contains(rogues, n) }), true
+	r.Nodes = slices.DeleteFunc(slices.Clone(all), func(n *Node) bool { return slices.Contains(rogues, n) })
+	r.rogues = r.voterNames()[:len(rogues)]
 	r.attack(Gang{Lie: "mixed", Count: 6, Styles: "prompt,slow,jam"})
 	r.load(r.options.Rate / 3)
 	time.Sleep(3 * time.Second)
@@ -39,6 +44,18 @@ func playCheats(r *Run) {
 	r.readers.stop()
 	r.Nodes = all
 	r.audit()
+}
+
+// voterNames are the validators' names in logged votes, in the order of their folders.
+func (r *Run) voterNames() (names []string) {
+	var genesis struct{ Validators []string }
+	must(json.Unmarshal([]byte(readFile(filepath.Join(r.Dir, "genesis.json"))), &genesis))
+	for _, text := range genesis.Validators {
+		key, err := hex.DecodeString(text)
+		must(err)
+		names = append(names, fmt.Sprintf("%.6X", sha256.Sum256(key)))
+	}
+	return names
 }
 
 func (r *Run) whileCheating(rogues []*Node, lies []string) (rejoined bool) {

@@ -14,9 +14,6 @@ import (
 	"time"
 )
 
-// docs/sequencer.md allows what was accepted and not yet posted to be lost with all three disks.
-var disksLostRefile = map[string]string{"POST-2": "", "POST-6": "", "POST-7": "", "POST-8": ""}
-
 func playRestoredSequencers(r *Run) {
 	r.begin(steady)
 	r.observe()
@@ -36,6 +33,7 @@ func playRestoredSequencers(r *Run) {
 		r.note("nothing was accepted while the ledger was down, so no ticket could be given twice")
 	}
 	each(sequencers, (*Node).kill)
+	r.noteLoss(sequencers)
 	each(sequencers, (*Node).restore)
 	each(r.Nodes, (*Node).start)
 	r.rejoined("NODE-1", "a restore of every sequencer", r.Nodes...)
@@ -45,6 +43,8 @@ func playRestoredSequencers(r *Run) {
 	r.send(load)
 	time.Sleep(4 * time.Second)
 	for _, kind := range []string{"old disk", "old disk", "empty disk"} {
+		each(sequencers, (*Node).kill)
+		r.noteLoss(sequencers)
 		r.strike(kind, time.Second, sequencers...)
 		r.rejoined("NODE-1", "an "+kind+" on every sequencer", sequencers...)
 		time.Sleep(4 * time.Second)
@@ -159,6 +159,7 @@ func playPrunedFaults(r *Run) {
 	r.drain()
 	r.awaitPayouts()
 	r.readers.stop()
+	r.auditVotes()
 	if !r.auditBy(keeper) {
 		abort("%s did not give its whole feed", keeper.Name)
 	}
@@ -189,6 +190,7 @@ func playPruned(r *Run) {
 		r.check("NODE-7", "they take transactions", done.Exit == 0, done)
 	}
 	r.readers.stop()
+	r.auditVotes()
 	if !r.auditBy(keeper) {
 		abort("%s did not give its whole feed", keeper.Name)
 	}
@@ -232,6 +234,7 @@ func (r *Run) flipBit(n *Node) string {
 	content[r.rng.IntN(max(used, 1))] ^= 1 << r.rng.IntN(8)
 	must(os.WriteFile(largest, content, 0o600))
 	name, _ := filepath.Rel(r.Dir, largest)
+	n.note("damage", name)
 	return name
 }
 

@@ -89,4 +89,5 @@ func (n *Node) fillDisk(hold time.Duration) {
 	fill()
 	until(hold, func() bool { fill(); return false })
 	must(errors.Join(ballast.Close(), os.Remove(ballast.Name())))
+	n.note("room", "")
 }

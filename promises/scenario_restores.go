@@ -37,6 +37,7 @@ func (r *Run) restoreAtOnce(ledgers, others []*Node) (story string) {
 	// Two halt the ledger. A block that only four lost disks hold is lost by any design, so the fifth gets a moment to fetch it.
 	each(slices.Concat(ledgers[:min(2, len(ledgers))], others), (*Node).kill)
 	time.Sleep(time.Second)
+	r.noteLoss(others)
 	victims := slices.Concat(ledgers, others)
 	stopped := victims
 	if r.rng.IntN(2) == 0 {
@@ -57,4 +58,15 @@ func (r *Run) restoreAtOnce(ledgers, others []*Node) (story string) {
 		time.Sleep(between(r.rng, 0, time.Second))
 	}
 	return story
+}
+
+// noteLoss records it if two or three sequencers are among some killed nodes that are to lose their disks.
+func (r *Run) noteLoss(victims []*Node) {
+	switch left := slices.DeleteFunc(r.sequencers(), func(n *Node) bool { return slices.Contains(victims, n) }); len(left) {
+	case 0:
+		r.rec.add(Event{Loss: &Mark{}})
+	case 1:
+		status := r.sequencerStatus(left[0])
+		r.rec.add(Event{Loss: &Mark{Ticket: status.AcceptedTicket, LogID: status.Posted.LogID}})
+	}
 }

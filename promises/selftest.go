@@ -52,6 +52,14 @@ func outcomeDamage(outcome string) func(*Event) bool {
 	})
 }
 
+// cutShort takes an order's last trade away.
+func cutShort(a *Answer) bool {
+	return slices.ContainsFunc(a.Transactions, func(tx Tx) bool {
+		op := &tx.Operations[0]
+		return set(op.Outcome == "ok" && len(op.Trades) > 0, &op.Outcome, "cut_short") && set(true, &op.Trades, op.Trades[:len(op.Trades)-1])
+	})
+}
+
 // set makes a change if it applies, and says whether it did.
 func set[T any](applies bool, place *T, value T) bool {
 	if applies {
@@ -101,6 +109,7 @@ func damages(events []Event) []damage {
 		{"RULE-1", "a transfer is starved of work", outcomeDamage("out_of_work")},
 		{"RULE-1", "a transfer with no last block expires", outcomeDamage("expired")},
 		{"RULE-1", "a transfer with no reference is called a duplicate", outcomeDamage("duplicate_reference")},
+		{"RULE-1", "an order that has work enough is cut short", readDamage(auditor, "WatchTransactions", cutShort)},
 		{"READ-1", "a balance is off by one", readDamage("", "GetAccount", func(a *Answer) bool { return set(true, &a.Balances[0].Available, a.Balances[0].Available+1) })},
 		{"READ-1", "a book lacks a level", readDamage("", "GetBook", func(a *Answer) bool { return cutOne(&a.Bids) })},
 		{"READ-2", "a feed has a gap", readDamage("all", "WatchTransactions", func(a *Answer) bool { return cutOne(&a.Transactions) })},
@@ -145,6 +154,7 @@ func damages(events []Event) []damage {
 		{"NODE-2", "posting pauses", inject(Event{At: end, End: end + 9*time.Second, Span: &Span{Kind: "minority"}})},
 		{"NODE-4", "a flood is served too slowly", inject(Event{At: time.Second, End: end, Span: &Span{Kind: "flood", Capacity: 1 << 20}})},
 		{"NODE-6", "a node crashes", inject(Event{State: &State{Now: "exit"}})},
+		{"NODE-6", "a node blames a disk that is not full", inject(Event{State: &State{Now: "exit", Detail: "the disk is full"}})},
 		{"NODE-8", "SIGTERM cuts a request off", func(e *Event) bool {
 			set(e.At == posted.At && e.Submit != nil, e, cutOff)
 			return set(e.Mark != nil && e.At < posted.At, e, Event{At: posted.End, End: posted.End, Node: posted.Node, State: &State{Now: "term"}})
