@@ -21,9 +21,13 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 18e34f1 | [727265425](18e34f1-727265425.txt) | `expiring` twice, as a control; neither finished | 16 s | WORK-1 |
 | 794b963 | [727265425](794b963-727265425.txt) | `full-disks`, `calm` | 98 s | none |
 | e2817a0 | [934775344](e2817a0-934775344.txt) | **all 37, and each finished** | 8 min | ROOT-7 and so BRIEF-2; POST-4 and so BRIEF-4 and GATE-1; NODE-8; 83 held and 14 are by hand |
+| 49524f1 | [222159348](49524f1-222159348.txt), parts 1 and 2 | **all 37, and each finished** | 38 min | ROOT-7 and so BRIEF-2; POST-4 and so BRIEF-4 and GATE-1; NODE-2; POST-2, by a draft of the checker |
+| 49524f1 | the same, parts 3 to 7 | seven again, some on fewer cores; `rebuilt-challenger` did not finish on two | 15 min | NODE-2, on two cores |
 
 The runs on 494f8eb, b570798 and e2817a0 were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
+
+The run on 49524f1 had six cores. Race tests shared them for its first 16 minutes: all that it lists through `decrees`. The load average was then about 300.
 
 The five rows from 0cd8847 to 794b963 had six cores of their own, on a busy machine. Those cores carried one heavy scenario or two light ones at a time, and now and then a self-test or a script.
 
@@ -39,6 +43,10 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | **ROOT-7** | 101034750 | **A false root was final again** in `window-only`, the case of the open bug [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 727265425 | **A false root was final again,** in block 936 of `window-only`: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 934775344 | **A false root was final again,** in block 921 of `window-only`, and the ledger paid a withdrawal that the true batch does not cover: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| **ROOT-7** | 222159348 | **A false root was final again,** in block 921 of `window-only`, and a withdrawal was paid under it: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| **NODE-2** | 222159348 | **New, and its cause is not known.** In `decrees` the ledger made no block for 11.4 s beside the race tests, and for 10.7 s on two cores. Both rounds cut one validator of five off, and restarted a sequencer and a verifier. The second stall began as that validator came back, 17 blocks behind; the first began 4 s before its return. With the six cores to itself the scenario held, as did `faults` on four. |
+| POST-4 | 222159348 | [PC13](../bugs/PC13-a-request-crosses-the-close.md) again, in 1 of 28,062 checks of `full-disks`, 270 ms before `sequencer2` exited. |
+| POST-2 | 222159348 | In `restored-most`, after all three disks went, 136 transactions were posted a second time, to no effect. That is outside the promise's assumption, and the list had always suspended it. The checker now excuses just that, and the same record holds. |
 | POST-4 | 934775344 | What is left of [PC13](../bugs/PC13-a-request-crosses-the-close.md), in 1 of 28,284 checks of `full-disks`. A request of 104 transactions to `sequencer2`, whose disk was full, got "connection reset by peer" 20 ms before that node's exit. |
 | NODE-8 | 934775344 | In `upgrade`, 9 of 26 checks. In the six that the verdicts list, `sequencer1` cut off requests that it had held for 127 to 347 ms. That was its first SIGTERM, so it was still b792e2f, which does not drain. |
 | POST-4 | 727265425 | [PC13](../bugs/PC13-a-request-crosses-the-close.md), in 1 of 31,544 checks of `full-disks`. A draft of the checker excused the last second before a node's exit, which would have hidden it; that was not kept. On 794b963 the scenario held, but a script still left 1 of 32 clients unanswered. |
@@ -73,21 +81,24 @@ With seed 727265425 it found 47 of 48. The damage for EXIT-1 had changed a payme
 
 With seed 934775344, on e2817a0, it found all 48.
 
+With seed 222159348, on 49524f1, it found all 50.
+
 ## A second reading of the checker
 
 The changes of 550245d and 7f99e49 were read against 18e34f1, and against the list as first saved. They were not run for this. They drop no row, and raise no bound that a row states.
-The mend of STAKE-1 is sound: it skips only the batches of `moved` that were sealed before the open game, and 801c493 still has a check of it. These places are weaker:
+The mend of STAKE-1 is sound: it skips only the batches of `moved` that were sealed before the open game, and 801c493 still has a check of it. These places were weaker. 251617e narrows the first four.
 
-| since | where | what |
+| where | what was weaker | now |
 | --- | --- | --- |
-| 18e34f1 | `place` in model.go, RULE-1 | An order that has traded, and would rest at a dear price, may now answer `cut_short`. exchange.md allows that, but the model does not ask whether the work could have run out. It is stricter on `out_of_work`. |
-| 18e34f1 | the row of POST-2 | It is suspended when two disks go, not only three, as sequencer.md already said. Only the new `restored-most` uses that, and it suspends POST-6, POST-7 and POST-8 too. |
-| 18e34f1 | the rows of NODE-6 and BASE-1 | The new `full-disks` does not judge NODE-6. The new `cheats` does not read the count of double signatures, so it would miss an honest node's. Neither row says so. |
-| 18e34f1 | the rows of DATA-5 and BRAKE-3 | They can now hold with no move of a node, no new certificate and no check of the slowing. The rows say so. |
-| 18e34f1 | scenarios.go | Nine scenarios get more cores. `history` and `rebuilt-challenger`, which once broke READ-4 and WATCH-1 on a slow ledger, go from 2 to 5. `faults` and `outages`, which broke NODE-1, go from 4 to 5. |
-| 18e34f1 | `within` in run.go | Waits count blocks, and so may take ten times as long by the clock. Of the older verdicts, only ROOT-9's rests on one. |
-| the first list | ROOT-3 | The bound was 562 blocks. In the open game it is 620, 1,120 or 30,374, and counts again after one restart. 18e34f1 had this already. |
-| the first list | `auditStakes`, ROOT-5 | A stake on a true root may forfeit if it lied in another batch. 18e34f1 had this already. |
+| RULE-1 | An order could answer `cut_short` whether or not the work had run out. | The checker reads the frame's header from the ledger, and counts the work. With 8 more units in each header, the record of `expiring` breaks. It takes the chain's word, with a note, for a pruned block or whole chunks; neither arose. |
+| POST-2, POST-6 to POST-8 | They were suspended when two or three disks went. | They are judged. Only a ticket that was in no block and on no remaining disk may be lost, and only what was sent before the loss may be posted again. |
+| NODE-6 | `full-disks` did not judge it, nor did `damage`. | Both do. A node must name a fault that its own disk has. |
+| BASE-1 | `cheats` did not look for double signatures. Elsewhere a restart erased the count. | Every honest node's log is read, and must name only the rogues. **A gap is left:** in `cheats` each logged 60% to 85% of the pairs that it counted. The row and a note say so. |
+| scenarios.go | Nine scenarios got more cores. | That figure only packs scenarios, and moves no limit. On their old counts, `faults` held on four cores, and `history`, `references` and `restored-sequencers` on two. `rebuilt-challenger` held on three; on two its liar had not lost in the 20 s that it is given. The other four were not tried. |
+| DATA-5, BRAKE-3 | They can hold with no move of a node, no new certificate and no check of the slowing. | **Unchanged.** The rows say so. |
+| `within` in run.go | Waits count blocks, and so may take ten times as long by the clock. | Unchanged: ROOT-9 is promised in blocks, and a ledger that is slower still is no pass. |
+| ROOT-3 | The first list's bound was 562 blocks. In the open game it is 620, 1,120 or 30,374, and counts again after one restart. | Unchanged: the checker keeps to the row. It is the product's bound that rose. |
+| `auditStakes`, ROOT-5 | A stake on a true root may forfeit if it lied in another batch. | Unchanged: the promise is for an honest stake, and that is not one. |
 
 ## The rows that are by hand
 
@@ -98,7 +109,7 @@ Each was tried on 2998ea2, with every node a process of its own. Several cluster
 | AUTH-2 | held | Another chain's validator and sequencer were given this one's peer addresses. The sequencer was refused in the handshake, the validator's log showed no block, and this chain stayed healthy. No RPC is administrative. |
 | HIST-4 | held | With `history_mib = 100`, history was at most 99 MiB, read every 10 s. Transaction 0 answered `out_of_range`, and `tx 0` exited with 11. No disk was filled. |
 | CLIENT-1 | held | The leader, a verifier and a validator were killed together, six times a run. b792e2f's examples paid 46 of 46 transfers once, showed 31 of 31 fills once, and made 7 of 7 trades in TypeScript. This build's paid 112 of 112, and made 7 of 7. b792e2f's Go client cannot read a new chain's genesis, so it ran on a chain that b792e2f had founded. |
-| REF-3 | **not done** | No setting shortens a day. A build patched to days of 2 blocks paid in block 74, refused seven repeats through block 242, and paid again in 266. The rule says 256. |
+| REF-3 | **not done** | No setting shortens a day. A build patched to days of 2 blocks paid in block 74, refused seven repeats through block 242, and paid again in 266. The rule says 256. The same patch of 49524f1 refused 123 repeats, and paid in blocks 20, 204 and 387, where the rule allows 202 and 386. |
 | ROOT-8 | held | With 200 liars who came first, the batch was decided in 300 blocks. With 200 in the window's last block, it took 465. |
 | STAKE-3 | held | A challenger that was killed in a duel got back 900 of 1,000 USD. The winner got 500 of the liar's 1,000. The burning of the rest was not read. |
 | VIEW-1 | held | Each page showed in Chromium during `liar mixed --count 200`, with the verdicts of `dispute show`. It said `stale` with the ledger paused, and `offline` with the verifier killed. All 404 requests went to that verifier. |
@@ -109,6 +120,8 @@ Each was tried on 2998ea2, with every node a process of its own. Several cluster
 
 ## Not exercised
 
-Of the rows that are by hand, API-1 was done on 801c493, where every command of the tutorial succeeded, and [eleven more](#the-rows-that-are-by-hand) were tried on 2998ea2. SCALE-1 and WATCH-4 were not, so nothing here tests the brief's scale.
+Of the rows that are by hand, API-1 was done on 801c493, where every command of the tutorial succeeded, and [eleven more](#the-rows-that-are-by-hand) were tried on 2998ea2. WATCH-4 was not.
+SCALE-1 was tried in part on 49524f1, on six cores. With 3 million accounts, four validators and one verifier, 39,988 a second were posted and replayed for 80 s, through a kill of each role, with no refusal or violation.
+A run with five and two kept pace for 90 s, and was stopped at 12 GB of memory, before its audit. Neither had false roots.
 The checker tries no gRPC stream, and its `storm` is far below the real caps. NODE-8 held in `upgrade` with seed 727265425 only by timing: b792e2f dropped a request that it had held for 15 ms, and the judge counts from 50.
 On 8e6fe30 and 9edb7da its disputes ended within 1,000 blocks, so the bound for a crowd of stakes was never near.
