@@ -96,6 +96,19 @@ func (f *Files) load(path string) (ledger.Label, *ledger.Data, error) {
 	if err != nil {
 		return ledger.Label{}, nil, err
 	}
+	return f.open(path, body)
+}
+
+// CheckCopy checks a copy of the file at path.
+func (f *Files) CheckCopy(path string, file io.Reader, size int64) error {
+	body, err := chunkFormat.ReadCopy(file, size)
+	if err == nil {
+		_, _, err = f.open(path, body)
+	}
+	return err
+}
+
+func (f *Files) open(path string, body []byte) (ledger.Label, *ledger.Data, error) {
 	if len(body) < ledger.LabelSize {
 		return ledger.Label{}, nil, fmt.Errorf("%s: %w: it has no label", path, disk.ErrDamaged)
 	}

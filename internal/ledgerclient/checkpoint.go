@@ -38,9 +38,16 @@ func (c Checkpoint) Encode() []byte {
 	return append(binary.LittleEndian.AppendUint64(nil, uint64(c.NextStart.UnixNano())), c.State.Marshal()...)
 }
 
+// timeBytes is what an encoded checkpoint has before its state.
+const timeBytes = 8
+
+// CheckpointHeight is [ledger.HeightOf] for what [Checkpoint.Encode] wrote.
+func CheckpointHeight(encoded []byte) uint64 {
+	return ledger.HeightOf(encoded[min(timeBytes, len(encoded)):])
+}
+
 // DecodeCheckpoint reads what [Checkpoint.Encode] wrote.
 func DecodeCheckpoint(g *genesis.Genesis, machines ledger.Machines, encoded []byte) (Checkpoint, error) {
-	const timeBytes = 8
 	if len(encoded) < timeBytes {
 		return Checkpoint{}, ledger.ErrDamaged
 	}

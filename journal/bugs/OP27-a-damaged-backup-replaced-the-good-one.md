@@ -6,10 +6,12 @@ Status: fixed
 
 **Cause.** A node checks an old file only when it is read, and the backup copies files without reading them that way.
 
-**Fix.** `quayside check-backup` checks the sum of every file in the archive, and that each chunk which a block names has its file there. The guide runs it before it replaces the last one.
+**Fix.** `quayside check-backup` checks that every file in the archive is what its name says, that each chunk which a block names is there, and that the blocks reach the checkpoint. The guide runs it before it replaces the last one.
 
-**Failed attempt.** The first fix checked only the sums, so an archive that lacked a chunk's file still passed.
+**Failed attempts.** The first fix checked only the sums, so an archive that lacked a chunk's file still passed. A tester of the second edited archives, and passed a file that held another's bytes, and an archive that ended before its checkpoint.
 
-**Test.** `validator.TestABackupWithADamagedFileIsRefused`, `operate.TestABackupThatLacksAChunkIsRefused` and `operate.TestADamagedBackupKeepsTheLastOne`.
+**Test.** `validator.TestABackupWithADamagedFileIsRefused`, `validator.TestABackupWhoseSoundFilesDoNotFitTogetherIsRefused`, `operate.TestABackupThatLacksAChunkIsRefused` and `operate.TestADamagedBackupKeepsTheLastOne`.
 
-**Cost.** A backup reads the new archive once more, and keeps 32 bytes in memory for each chunk.
+**Cost.** A backup reads and hashes the new archive once more, and keeps 32 bytes in memory for each chunk.
+
+Second reading, of the second fix: it refused every archive with chunks removed. It passed 41 that were taken under load after stops and kills, and one of release b792e2f.

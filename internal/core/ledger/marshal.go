@@ -44,6 +44,15 @@ func (s *State) Marshal() []byte {
 	return append(b, s.game.Marshal()...)
 }
 
+// HeightOf returns the block after which [State.Marshal] wrote data, for a reader that has no genesis. It checks nothing.
+func HeightOf(data []byte) uint64 {
+	r := &reader{rest: data}
+	r.u8()
+	r.take(len(frame.ChainID{}))
+	r.hash()
+	return r.u64()
+}
+
 func (s *State) version() uint8 {
 	if s.game.Params().Ranked() && s.encodeAnnex() == nil {
 		return firstVersion

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
@@ -21,7 +23,19 @@ func archiveOf(t testing.TB, dir string) []byte {
 	return archive.Bytes()
 }
 
+// firstBlock returns what the file of an empty block 1 holds. Nobody has signed it.
+func firstBlock(t testing.TB) []byte {
+	block := types.MakeBlock(1, nil, new(types.Commit), nil)
+	block.ProposerAddress, block.ValidatorsHash = make([]byte, 20), make([]byte, 32)
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	require.NoError(t, err)
+	id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
+	record := signed.EncodeRecord(&types.Commit{Height: 1, BlockID: id, Signatures: []types.CommitSig{types.NewCommitSigAbsent()}}, parts)
+	return append(le.AppendUint32(nil, uint32(len(record))), record...)
+}
+
 func FuzzABlocksFileInABackup(f *testing.F) {
+	f.Add(firstBlock(f))
 	f.Add([]byte("a block"))
 	f.Add(append([]byte{0, 0, 0, 0, 1, 0, 0, 0}, make([]byte, ledger.LabelSize+4)...))
 	f.Add([]byte{0, 0, 0, 0, 255, 255, 255, 255})
@@ -41,7 +55,7 @@ func TestABackupWithADamagedFileIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "no file")
 
 	block := filepath.Join(dir, "1")
-	require.NoError(t, blockFormat.WriteBytes(block, []byte("a block")))
+	require.NoError(t, blockFormat.WriteBytes(block, firstBlock(t)))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "2.tmp"), []byte("torn"), 0o600))
 	files, err := CheckBackup(bytes.NewReader(pack()))
 	require.NoError(t, err)

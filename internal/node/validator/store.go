@@ -137,19 +137,26 @@ func readLabels(r io.Reader) (labels []ledger.Label, err error) {
 // load reads a block from disk.
 func (s *blockStore) load(height int64) (record *signed.Record, err error) {
 	err = s.read(height, func(r storedRecord) error {
-		encoded := make([]byte, r.size)
-		if _, err := io.ReadFull(r, encoded); err != nil {
-			return err
-		}
-		if record, err = signed.DecodeRecord(encoded); err != nil {
-			return fmt.Errorf("%w: %w", disk.ErrDamaged, err)
-		}
-		if record.Block.Height != height {
-			return fmt.Errorf("%w: it holds block %d", disk.ErrDamaged, record.Block.Height)
-		}
-		return nil
+		record, err = r.decode(height)
+		return err
 	})
 	return record, err
+}
+
+// decode reads the record, which must be of that height.
+func (r storedRecord) decode(height int64) (*signed.Record, error) {
+	encoded := make([]byte, r.size)
+	if _, err := io.ReadFull(r, encoded); err != nil {
+		return nil, err
+	}
+	record, err := signed.DecodeRecord(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+	}
+	if record.Block.Height != height {
+		return nil, fmt.Errorf("%w: it holds block %d", disk.ErrDamaged, record.Block.Height)
+	}
+	return record, nil
 }
 
 // stream passes a block's record to use, from memory or else from its file.
