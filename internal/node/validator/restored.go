@@ -44,6 +44,7 @@ func (n *node) hold(ctx context.Context) error {
 }
 
 // replayed reports whether a listed challenger stands at the ledger's last block. One that is past it follows a lost history.
+// One with no money counts only once all that are listed are there, since it takes a block to give it any.
 func (n *node) replayed(ctx context.Context, client *http.Client) bool {
 	ctx, cancel := context.WithTimeout(ctx, verifierPatience)
 	defer cancel()
@@ -54,7 +55,10 @@ func (n *node) replayed(ctx context.Context, client *http.Client) bool {
 		calls.Go(func() { statuses[i], _ = verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{}) }) // one that is down guards nothing
 	}
 	calls.Wait()
-	return slices.ContainsFunc(statuses, func(s *api.GetVerifierStatusResponse) bool {
-		return s.GetChainId() == n.id.String() && s.GetChallenger() != nil && s.GetPosition().GetHeight() == uint64(n.engine.Tip())
+	there := slices.DeleteFunc(statuses, func(s *api.GetVerifierStatusResponse) bool {
+		return s.GetChainId() != n.id.String() || s.GetPosition().GetHeight() != uint64(n.engine.Tip())
+	})
+	return slices.ContainsFunc(there, func(s *api.GetVerifierStatusResponse) bool {
+		return s.Challenger != nil && (s.Challenger.Staked > 0 || s.Challenger.CanStake || len(there) == len(n.cfg.Verifiers))
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 // standIn is a verifier that says what the test gives it.
@@ -121,4 +122,32 @@ func TestOnlyAWholeRestoreWaitsForAChallenger(t *testing.T) {
 	c.StartAll()
 	asRestored(t, c, 0)
 	c.StartAll()
+}
+
+func TestAChallengerWithNoMoneyEndsTheWaitOnlyIfNoOtherIsListed(t *testing.T) {
+	t.Parallel()
+	c, verifier := guardedLedger(t)
+	c.StopAll()
+	asRestored(t, c, 0)
+	listed := c.Nodes[0].Config.Verifiers
+	c.Nodes[0].Config.Verifiers = append([]string{must(serve.FreeAddress())}, listed...)
+	for i := range c.Nodes {
+		c.Restart(i)
+	}
+	up := c.Client()
+	// poor keeps the stand-in at the ledger's last block, which a node may yet find in its log.
+	poor := func() []ledgerclient.NodeStatus {
+		nodes := up.Statuses(t.Context())
+		verifier.status.Store(&api.GetVerifierStatusResponse{
+			ChainId: c.Genesis.ID().String(), Challenger: new(api.Challenger), Position: &api.Position{Height: nodes[0].Status.GetTip()},
+		})
+		return nodes
+	}
+	asked := verifier.asked.Load()
+	require.Eventually(t, func() bool { poor(); return verifier.asked.Load() > asked+10 }, validatortest.Patience, 10*time.Millisecond)
+	require.False(t, poor()[0].Status.GetVoting())
+
+	c.Nodes[0].Config.Verifiers = listed
+	c.Restart(0)
+	require.Eventually(t, func() bool { return poor()[0].Status.GetVoting() }, validatortest.Patience, 10*time.Millisecond)
 }

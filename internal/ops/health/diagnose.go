@@ -304,9 +304,13 @@ func (s Survey) replayed(height uint64) (all bool, whyWait string) {
 	at := func(a *Answer) uint64 { return a.Verifier.GetPosition().GetHeight() }
 	up := s.names(deploy.Verifier, func(a *Answer) bool { return !down(a) })
 	there := s.names(deploy.Verifier, func(a *Answer) bool { return !down(a) && at(a) == height })
-	guards := s.names(deploy.Verifier, func(a *Answer) bool { return !down(a) && at(a) == height && a.Verifier.Challenger != nil })
+	lost := s.names(deploy.Verifier, down)
+	guards := s.names(deploy.Verifier, func(a *Answer) bool { // one with no money will do only if there is no other to wait for
+		c := a.Verifier.GetChallenger()
+		return !down(a) && at(a) == height && c != nil && (c.Staked > 0 || c.CanStake || len(lost) == 0 && len(there) == len(up))
+	})
 	behind := s.names(deploy.Verifier, func(a *Answer) bool { return !down(a) && at(a) < height })
-	if height > 0 && len(guards) == 0 && (len(behind) > 0 || len(up) == 0) {
+	if height > 0 && len(guards) == 0 && (len(behind) > 0 || len(up) == 0 || len(there) > 0 && len(lost) > 0) {
 		whyWait = fmt.Sprintf("No challenger has replayed to block %d, so a false root could become final once the ledger goes on. "+
 			"Start the verifiers first, and no more ledger nodes until `quayside status --replayed` passes.", height)
 	}

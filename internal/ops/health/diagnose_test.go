@@ -228,5 +228,8 @@ func TestAHaltedLedgerIsToWaitForAChallenger(t *testing.T) {
 		r := s.Diagnose()
 		require.Equal(t, tc.replayed, r.Replayed, name)
 		require.Equal(t, tc.wait, strings.Contains(r.Stuck[0], "No challenger has replayed"), name)
+
+		s.Nodes[verifier0].Verifier.Challenger = new(api.Challenger)
+		require.Equal(t, tc.heights == [2]int{9, 9}, s.Diagnose().Replayed, "%s, and the first has no money", name)
 	}
 }
