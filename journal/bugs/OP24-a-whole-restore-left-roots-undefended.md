@@ -28,3 +28,8 @@ Homes from earlier releases need `quayside configure` before a whole restore, an
 
 Second reading: the guide's commands restored a chain of 1.8 million transactions on real processes, with a liar waiting. The ledger stood for the 31 s of replay, and the liar was out 15 blocks later.
 They also restored a backup taken in an upgrade's pause. The failed attempt above was found this way. With the new text, no payment was taken before the restore ended, whether all machines were new or only the ledger's.
+
+Second reading, of the hold: on real processes it kept a restored ledger still while verifiers were down or past its last block, and plain power cuts did not set it off. The tester found three faults.
+It never ended if the verifiers had resumed at the last block ([VE23](VE23-a-restarted-challenger-did-not-say-so.md)). A challenger with no money on the restored ledger ended it, and a false root became final while the other was away;
+such a one now counts only once all that are listed are there (`validator.TestAChallengerWithNoMoneyEndsTheWaitOnlyIfNoOtherIsListed`).
+And a power cut with one restored disk also sets it off, so a home from an earlier release waits then too, until `configure` has run. That is an upgrade step. The node cannot tell that case from a whole restore whose other nodes started empty.
