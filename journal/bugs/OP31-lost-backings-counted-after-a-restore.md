@@ -1,6 +1,6 @@
 # OP31: after a whole restore, a verifier's lost backing made a false root final
 
-Status: fixed in the open game; open in the ranked game
+Status: partly fixed
 
 **How it showed.** Found by a tester of the operator's tools. After the guide's restore, a stranger with no money sent the verifiers' backings from the discarded blocks again.
 They landed first, on a batch of the same number with other data. With one bond each, the false root became final. With two, each verifier beat its own first stake.

@@ -22,6 +22,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
+| [OP31](OP31-lost-backings-counted-after-a-restore.md) | after a whole restore, a verifier's lost backing made a false root final | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | partly fixed |
@@ -44,6 +45,14 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL24](CL24-a-stale-verifier-denied-an-account.md) | the TypeScript client took a stale verifier's word that a key had no account | fixed |
 | [CL25](CL25-an-order-that-traded-was-said-to-fail.md) | the explorer said that an order which had traded failed | fixed |
 | [CL26](CL26-leave-missed-an-earlier-withdrawal.md) | `leave` said that all was paid while a withdrawal was not | fixed |
+| [CL30](CL30-the-way-to-settle-a-fate-was-wrong.md) | the documented way to settle an unknown fate paid twice | fixed |
+| [CL31](CL31-a-read-went-back-behind-a-feed.md) | the Go client's reads went back behind its own feed | fixed |
+| [CL32](CL32-a-lagging-node-denied-an-account.md) | commands believed a lagging node that an account or a payment did not exist | fixed |
+| [CL33](CL33-a-fee-that-began-in-mid-run.md) | `pay` said nothing of a fee that began in mid-run | fixed |
+| [CL34](CL34-a-backed-root-was-called-unbacked.md) | a withdrawal whose record was gone was said to lack a backer | fixed |
+| [CL35](CL35-transfer-paid-again-across-the-upgrade.md) | `transfer --reference` paid again what `pay` had paid under edition 0 | fixed |
+| [CL36](CL36-zeros-at-the-end-of-a-reference.md) | a reference that gained or lost zeros after its decimal mark was paid again | fixed |
+| [CL37](CL37-a-repeated-forced-order-was-placed-twice.md) | a forced order that was repeated was placed twice | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |
@@ -247,6 +256,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE20](VE20-an-upgrade-forgot-a-false-root.md) | a home of the last release forgot a false final root | fixed |
 | [VE21](VE21-a-dispute-left-out-after-a-snapshot-start.md) | after a start from a snapshot, a verifier denied a dispute for good | fixed |
 | [VE22](VE22-a-slow-archive-kept-followers-out.md) | one slow validator kept a returning verifier or sequencer out of a pruned ledger | fixed |
+| [VE23](VE23-a-restarted-challenger-did-not-say-so.md) | a restored ledger waited for ever for a challenger that was there | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
 | [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |

@@ -86,7 +86,7 @@ With seed 222159348, on 49524f1, it found all 50.
 ## A second reading of the checker
 
 The changes of 550245d and 7f99e49 were read against 18e34f1, and against the list as first saved. They were not run for this. They drop no row, and raise no bound that a row states.
-The mend of STAKE-1 is sound: it skips only the batches of `moved` that were sealed before the open game, and 801c493 still has a check of it. These places were weaker. 251617e narrows the first four.
+The mend of STAKE-1 is sound: it skips only the batches of `moved` that were sealed before the open game, and 801c493 still has a check of it. These places were weaker. 40a6031 narrows the first four. A model that did not write that change read it, and found no check weaker than before.
 
 | where | what was weaker | now |
 | --- | --- | --- |
