@@ -53,8 +53,12 @@ func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 	c.kill(deploy.Sequencer, deploy.Verifier)
 	c.start(deploy.Sequencer, deploy.Verifier)
 	c.lieAbout(last.Batch + 1)
-	dispute, err := c.client.Dispute(c.ctx, last.Batch+1)
-	c.check(err)
+	var dispute *api.GetDisputeResponse
+	c.until("the verifier has seen the decision", func(ctx context.Context) bool {
+		dispute, err = c.client.Dispute(ctx, last.Batch+1)
+		c.check(err)
+		return dispute.Batch.FinalRoot != ""
+	})
 	require.Equal(t, dispute.Batch.TrueRoot, dispute.Batch.FinalRoot)
 	require.Len(t, dispute.Duels, 1)
 	require.Equal(t, api.Defeat_DEFEAT_PROOF, dispute.Duels[0].End)
