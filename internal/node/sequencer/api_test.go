@@ -34,7 +34,7 @@ func (c *cluster) sendToLedger(signer string, body ledger.Body) {
 
 func TestAnswers(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startSteadyCluster(t)
 	leader, follower, _ := c.roles()
 
 	forged := c.pay(2, 0)

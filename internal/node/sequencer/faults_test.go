@@ -239,7 +239,7 @@ func TestReaderThatStopsReadingIsDropped(t *testing.T) {
 // Faults S3 and S5.
 func TestLeaderCutOffFromItsPeers(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startSteadyCluster(t)
 	l := c.steadyLoad()
 	l.advance(500)
 	old, a, b := c.roles()

@@ -122,7 +122,7 @@ func TestAGatewayLearnsNewKeysAndIsNeverBehindOnRevocations(t *testing.T) {
 
 func TestAGatewayThatIsCutOffOrLosesItsLeaderCostsOnlyTime(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startSteadyCluster(t)
 	g := c.startGateway("gateway")
 	c.post(g, c.pay(1, 0))
 	links := func(to condition) {

@@ -20,7 +20,7 @@ import (
 // The link to the leader takes requests and gives no answer, while its heartbeats still come.
 func TestARequestThatIsStuckIsAnsweredUnknown(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startSteadyCluster(t)
 	leader, follower, _ := c.roles()
 	c.post(follower, c.pay(1, 0))
 	c.members[follower].toPeer[leader].set(deaf)

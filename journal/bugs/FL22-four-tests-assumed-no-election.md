@@ -1,0 +1,19 @@
+# FL22: four tests of the sequencers assumed that no election comes
+
+Status: fixed
+
+- **How it showed:** with the test's process stopped for 0.3 to 0.8 s about once a second. None has been seen to fail by itself.
+
+  | test | failures in 10 runs | what the election did |
+  | --- | --- | --- |
+  | `TestAnswers` | 8 | a request that was held for its gap was answered `UNKNOWN` |
+  | `TestARequestThatIsStuckIsAnsweredUnknown` | 3 | the request did not take the link that had been made deaf |
+  | `TestLeaderCutOffFromItsPeers` | 2 | the node that it cut off was a follower by then, whose feed rightly showed the committed transaction |
+  | `TestAGatewayThatIsCutOffOrLosesItsLeaderCostsOnlyTime` | 1 | the gateway had no leader, and refused before sending |
+
+- **Found by:** the developer, by stopping the process.
+- **Cause:** in the tests. A pause of 350 ms deposes a leader, and each answer was right for that case.
+  The third fails in the same words if a feed shows what never commits, so a copy that tells the two transactions apart ran 84 rounds. It showed the committed one 8 times, always at a follower, and never the other.
+- **Fix:** they use the cluster whose Raft timeout is 3 s. The assertions are unchanged.
+- **Test:** the same, which each passed 12 runs in 12 with those pauses. The first three still fail if a gap is held for 2 s, if a stuck request has no deadline, and if a feed shows steps before they commit.
+- **Cost:** each takes 5 s longer or more, beside other tests. Nothing in the product changed.
