@@ -34,7 +34,8 @@ func TestTutorial(t *testing.T) {
 	var transcript string
 	for _, script := range append(blocks(t, "tutorial.md"), strings.Join(blocks(t, "api.md"), "")) {
 		if strings.HasPrefix(script, "quayside devnet") {
-			t.Cleanup(startDevnet(t, shell("exec "+script)))
+			// With two verifiers, a command could rightly show the block before the last command's.
+			t.Cleanup(startDevnet(t, shell("exec "+strings.TrimSpace(script)+" --verifiers 1")))
 			continue
 		}
 		output, err := shell(script).CombinedOutput()

@@ -28,5 +28,6 @@ func (w *world) buriedKey(t *testing.T) {
 		require.Greater(t, key.Index, keys[i].Index)
 	}
 	require.Equal(t, thief.String(), keys[len(keys)-decoys-1].PublicKey)
+	w.syncVerifiers(t)
 	require.Contains(t, strings.ToLower(w.run(t, 0, "key list --key 4.key")), thief.String())
 }

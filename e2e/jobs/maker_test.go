@@ -86,7 +86,7 @@ func (w *world) marketMaker(t *testing.T) {
 	if open := len(must(w.Orders(w.ctx, maker))(t).Orders); open != 0 {
 		t.Errorf("%d orders are still open", open)
 	}
-	w.run(t, 0, "key revoke --key 1.key "+public)
+	w.changeKeys(t, "key revoke --key 1.key "+public)
 	w.run(t, 0, "key list --account 1", public+"  revoked")
 	if output := w.run(t, 8, "order cancel-all --key trader.key --account 1"); !strings.Contains(output, "revoked") {
 		t.Error(output)

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,20 +36,11 @@ func (w *world) outputsSpareKeys(t *testing.T) {
 	w.wantPaidOnce(t, since, nil)
 }
 
-// changeKeys runs a command, and waits until every verifier shows its effect, since the next may ask any.
+// changeKeys runs a command, and waits until every verifier shows its effect.
 func (w *world) changeKeys(t *testing.T, line string, wants ...string) {
 	t.Helper()
 	w.run(t, 0, line, wants...)
-	now := w.now(t)
-	for _, verifier := range w.cluster.Verifiers {
-		network := *w.cluster.Network
-		network.Verifiers = []string{verifier}
-		reader := must(client.New(&network))(t)
-		for must(reader.Position(w.ctx))(t).Transactions < now {
-			time.Sleep(10 * time.Millisecond)
-		}
-		reader.Close()
-	}
+	w.syncVerifiers(t)
 }
 
 func (w *world) keyAddedAgain(t *testing.T) {

@@ -25,6 +25,7 @@ func (w *world) carrier(t *testing.T) {
 	timedRun(fmt.Sprintf("transfer --key 3.key --to %d 40 L0", w.accounts))
 	w.run(t, 0, "order place --key 2.key buy 40 l0-usd --price 1,250.50")
 	timedRun("order place --key new.key sell 40 L0-USD --price 1,250", "traded 40 L0 at 1,250.50 USD")
+	w.syncVerifiers(t)
 	timedRun("balance --key new.key", "50,021.00 USD")
 	w.run(t, 5, "withdraw --key new.key 50,021.00 USD", "insufficient_fee", "a fee of 0.10 USD")
 	w.run(t, 2, "withdraw --key new.key 1.250 USD", "ambiguous")
@@ -39,6 +40,7 @@ func (w *world) accountant(t *testing.T) {
 	done()
 	w.run(t, 8, "tx "+strings.Repeat("0", 64), "no such transaction is posted as of block")
 
+	w.syncVerifiers(t)
 	done = timed(t, "statement of the clearing house")
 	w.run(t, 0, "statement --key 3.key --out statement.csv", "adds up")
 	done()

@@ -229,6 +229,20 @@ func (w *world) sync(t *testing.T) {
 	must(w.signer(t, 0).Do(w.ctx, client.Transfer(0, usd, 1)))(t)
 }
 
+// syncVerifiers waits until every verifier shows all that has been posted. A command may ask any, and one may be a few blocks behind.
+func (w *world) syncVerifiers(t *testing.T) {
+	now := w.now(t)
+	for _, verifier := range w.cluster.Verifiers {
+		network := *w.cluster.Network
+		network.Verifiers = []string{verifier}
+		reader := must(client.New(&network))(t)
+		for must(reader.Position(w.ctx))(t).Transactions < now {
+			time.Sleep(10 * time.Millisecond)
+		}
+		reader.Close()
+	}
+}
+
 func (w *world) balance(t *testing.T, account int) uint64 {
 	first := must(w.Account(w.ctx, uint64(account)))(t).Balances[0]
 	return first.Available + first.Held

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 )
 
@@ -66,7 +67,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	entry, err := c.KeyIn(ctx, client.AddressOf(key), *account)
+	entry, err := findKey(ctx, c, client.AddressOf(key))
 	if err != nil {
 		return err
 	}
@@ -95,6 +96,17 @@ func run() error {
 	}
 	fmt.Println("all orders are cancelled")
 	return nil
+}
+
+// findKey allows for a key that was just added. A verifier can be three blocks or two seconds behind, and not say so.
+func findKey(ctx context.Context, c *client.Client, public client.Address) (*api.Key, error) {
+	for tries := 1; ; tries++ {
+		entry, err := c.KeyIn(ctx, public, *account)
+		if !errors.Is(err, client.ErrNoAccount) || tries > 5 {
+			return entry, err
+		}
+		time.Sleep(max(c.Genesis().BlockTime(), time.Second/2))
+	}
 }
 
 func (m *maker) quote(ctx context.Context) error {
