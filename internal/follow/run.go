@@ -55,8 +55,8 @@ type Machine interface {
 type Data interface {
 	// Follow ends only with fn's error, the context's or [ledgerclient.ErrPruned].
 	Follow(ctx context.Context, from uint64, fn func(ledgerclient.Block) error) error
-	// PrunedThrough is [ledgerclient.Client.PrunedThrough].
-	PrunedThrough(ctx context.Context, next uint64) (height uint64, byAny bool)
+	// Pruning says who still has a block.
+	Pruning(ctx context.Context, next uint64) ledgerclient.Pruning
 	// Opening returns the opening file whose hash the genesis has.
 	Opening(context.Context) ([]byte, error)
 }

@@ -14,6 +14,9 @@ const (
 	leastLook  = 3 * time.Second
 )
 
+// windowShare is the part of a window within which a stream must get past the pruned blocks. A challenger defends nothing until then.
+const windowShare = 10
+
 // pace is how a stream of blocks is getting on.
 type pace struct {
 	mu     sync.Mutex
@@ -45,32 +48,49 @@ func (p *pace) read() (next uint64, waited time.Duration) {
 	return p.next, p.waited + time.Since(p.since)
 }
 
-// awaitShortcut returns a snapshot that leads past the pruned blocks, if those come at under twice the ledger's pace.
-// The few nodes that have them may all be slow or damaged. A machine that is slow itself is no reason to take roots on trust.
-// It returns nil when ctx ends.
+// awaitShortcut returns a snapshot that leads past the pruned blocks, if the stream is held back both before and after
+// it is fetched. One look is not enough, since a pause of this node seems the same. It returns nil when ctx ends.
 func (s *shell) awaitShortcut(ctx context.Context, p *pace) *Start {
-	look := max(lookBlocks*s.Genesis.BlockTime(), leastLook)
-	for tries := 0; ; {
-		before, waitedBefore := p.read()
-		if !clock.Sleep(ctx, look) {
-			return nil
-		}
-		next, waited := p.read()
-		if len(s.Sources) == 0 || next-before >= uint64(2*look/s.Genesis.BlockTime()) || waited-waitedBefore < look/2 {
-			continue
-		}
-		pruned, _ := s.Data.PrunedThrough(ctx, next)
+	for tries := 0; ctx.Err() == nil; {
+		pruned := s.heldBack(ctx, p)
 		if pruned == 0 {
 			continue
 		}
 		for _, source := range s.Sources {
 			start, err := source.Snapshot(ctx, pruned-1)
-			if err == nil {
+			if err == nil && s.heldBack(ctx, p) != 0 {
 				return &start
+			} else if err == nil {
+				break
 			} else if tries%quietRounds == 0 && ctx.Err() == nil {
 				s.Log.Warn("pruned blocks come too slowly, and a snapshot could not be had", "source", source.String(), "error", err)
 			}
 		}
 		tries++
 	}
+	return nil
+}
+
+// heldBack watches the stream for one look. It returns how far the ledger is pruned, if only nodes that may all be faulty have
+// the next block, and are too slow with it. Otherwise it returns 0: a slow machine is no reason to take roots on trust.
+func (s *shell) heldBack(ctx context.Context, p *pace) (pruned uint64) {
+	look := max(lookBlocks*s.Genesis.BlockTime(), leastLook)
+	before, waitedBefore := p.read()
+	if !clock.Sleep(ctx, look) {
+		return 0
+	}
+	next, waited := p.read()
+	if len(s.Sources) == 0 || waited-waitedBefore < look/2 {
+		return 0
+	}
+	pruning := s.Data.Pruning(ctx, next)
+	if pruning.Kept || pruning.Through == 0 {
+		return 0
+	}
+	made := uint64(look / s.Genesis.BlockTime()) // by the ledger, which prunes as many
+	gained := max(next-before, made) - made
+	if gained*(s.Genesis.Game.Window/windowShare) >= (pruning.Through+1-next)*made {
+		return 0
+	}
+	return pruning.Through
 }

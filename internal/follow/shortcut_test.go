@@ -26,8 +26,9 @@ type archive struct {
 	follow.Replica
 	// perBlock is how long an old block takes to come, and the others what a snapshot and the machine take.
 	perBlock, perSnapshot, perRun time.Duration
-	believed                      bool // more nodes say that they have pruned than may lie
-	hasSnapshot                   bool
+	paused                        time.Duration // before the first block
+	// Unless one of these is set, more nodes have pruned than may lie, no more than that have not, and the source answers.
+	doubted, kept, noSnapshot bool
 
 	ran []uint64
 }
@@ -35,6 +36,9 @@ type archive struct {
 func (a *archive) Opening(context.Context) ([]byte, error) { return a.opening, nil }
 
 func (a *archive) Follow(ctx context.Context, from uint64, fn func(ledgerclient.Block) error) error {
+	if !clock.Sleep(ctx, a.paused) {
+		return ctx.Err()
+	}
 	for height := from; height <= chainBlocks; height++ {
 		if height <= prunedBlocks && !clock.Sleep(ctx, a.perBlock) {
 			return ctx.Err()
@@ -46,17 +50,18 @@ func (a *archive) Follow(ctx context.Context, from uint64, fn func(ledgerclient.
 	return errEnd
 }
 
-func (a *archive) PrunedThrough(_ context.Context, next uint64) (uint64, bool) {
-	if a.believed && next <= prunedBlocks {
-		return prunedBlocks, true
+func (a *archive) Pruning(_ context.Context, next uint64) ledgerclient.Pruning {
+	p := ledgerclient.Pruning{ByAny: next <= prunedBlocks, Kept: a.kept}
+	if p.ByAny && !a.doubted {
+		p.Through = prunedBlocks
 	}
-	return 0, next <= prunedBlocks
+	return p
 }
 
 func (*archive) String() string { return "a verifier" }
 
 func (a *archive) Snapshot(ctx context.Context, after uint64) (follow.Start, error) {
-	if !a.hasSnapshot || !clock.Sleep(ctx, a.perSnapshot) {
+	if a.noSnapshot || !clock.Sleep(ctx, a.perSnapshot) {
 		return follow.Start{}, errAway
 	}
 	for after++; a.sealed[after].ledger == nil; {
@@ -82,23 +87,28 @@ func (a *archive) Execute(_ context.Context, b *follow.Block) error {
 
 func TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow(t *testing.T) {
 	c := theChain()
+	timed := *c.genesis
+	timed.BlockMillis, timed.Game.Window = 2000, 10
 	for name, test := range map[string]struct {
 		archive
 		skips bool
 	}{
-		"slow":                       {archive{perBlock: time.Second, believed: true, hasSnapshot: true}, true},
-		"silent":                     {archive{perBlock: 24 * time.Hour, believed: true, hasSnapshot: true}, true},
-		"slow, with no snapshot":     {archive{perBlock: 10 * time.Second, believed: true}, false},
-		"slow, as is the snapshot":   {archive{perBlock: time.Second, perSnapshot: time.Hour, believed: true, hasSnapshot: true}, false},
-		"pruned on a liar's word":    {archive{perBlock: time.Second, hasSnapshot: true}, false},
-		"the follower is what slows": {archive{perBlock: time.Millisecond, perRun: time.Second, believed: true, hasSnapshot: true}, false},
+		"slow":                       {archive{perBlock: 4 * time.Second}, true},
+		"silent":                     {archive{perBlock: 24 * time.Hour}, true},
+		"it gains, but too little":   {archive{perBlock: 900 * time.Millisecond}, true},
+		"slow, with no snapshot":     {archive{perBlock: 10 * time.Second, noSnapshot: true}, false},
+		"slow, as is the snapshot":   {archive{perBlock: 4 * time.Second, perSnapshot: time.Hour}, false},
+		"pruned on a liar's word":    {archive{perBlock: 4 * time.Second, doubted: true}, false},
+		"an honest node has them":    {archive{perBlock: 4 * time.Second, kept: true}, false},
+		"the follower was paused":    {archive{paused: 7 * time.Second, perBlock: time.Millisecond}, false},
+		"the follower is what slows": {archive{perBlock: time.Millisecond, perRun: 4 * time.Second}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				a := &test.archive
 				a.chain, a.Replica = c, follow.Replica{Genesis: c.genesis, Cores: 1}
 				require.ErrorIs(t, follow.Run(t.Context(), follow.Config{
-					Genesis: c.genesis, Data: a, Sources: []follow.Source{a}, Machine: a, Log: slog.New(slog.DiscardHandler),
+					Genesis: &timed, Data: a, Sources: []follow.Source{a}, Machine: a, Log: slog.New(slog.DiscardHandler),
 				}), errEnd)
 				require.Equal(t, c.roots[chainBlocks], a.Root())
 				if test.skips {

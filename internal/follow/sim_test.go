@@ -161,7 +161,8 @@ func (w *world) Follow(_ context.Context, from uint64, fn func(ledgerclient.Bloc
 	return errEnd
 }
 
-func (*world) PrunedThrough(context.Context, uint64) (uint64, bool) { return 0, false } // its blocks take no time
+// Pruning is never asked, since its blocks take no time.
+func (*world) Pruning(context.Context, uint64) (_ ledgerclient.Pruning) { return }
 
 type source struct {
 	*world

@@ -36,20 +36,32 @@ func (c *Client) Statuses(ctx context.Context) []NodeStatus {
 	return statuses
 }
 
-// PrunedThrough reports whether any node has pruned the next block. If more have than may lie, it also says how far they have.
-// A shortcut must lead that far, or a liar could lead its reader along by old ones.
-func (c *Client) PrunedThrough(ctx context.Context, next uint64) (height uint64, byAny bool) {
+// Pruning is what the nodes say of a block.
+type Pruning struct {
+	// ByAny says that a node has pruned it, and Kept that more have it than may lie.
+	ByAny, Kept bool
+	// Through is how far more nodes have pruned than may lie, or 0 if that is short of the block.
+	// A shortcut must lead that far, or a liar could lead its reader along by old ones.
+	Through uint64
+}
+
+// Pruning asks every node about the next block that a reader needs.
+func (c *Client) Pruning(ctx context.Context, next uint64) Pruning {
 	var gone []uint64
+	var keepers int
 	for _, s := range c.Statuses(ctx) {
 		if oldest := s.Status.GetOldestHeight(); oldest > next {
 			gone = append(gone, oldest-1)
+		} else if s.Status.GetHeight() >= next {
+			keepers++
 		}
 	}
 	slices.Sort(gone)
+	p := Pruning{ByAny: len(gone) > 0, Kept: keepers > c.faulty()}
 	if len(gone) > c.faulty() {
-		height = gone[len(gone)-1-c.faulty()]
+		p.Through = gone[len(gone)-1-c.faulty()]
 	}
-	return height, len(gone) > 0
+	return p
 }
 
 func (c *Client) sameChain(id []byte) error {

@@ -6,8 +6,11 @@ With that verifier as the only challenger, **a false root became final**. One lo
 
 **Cause.** A follower looked for a snapshot only if no node gave the block. [LG-D](LG-D-a-slow-peer-kept-a-node-out.md)'s fix had reached only validators.
 
-**Fix.** While it fetches, a follower looks for a snapshot if it mostly waits, blocks come at under twice the ledger's pace, and more nodes have pruned its next one than may lie.
-The snapshot must lead past what they have pruned. Fetching goes on until one has been checked. A follower that is slow by itself takes none.
+**Fix.** While it fetches, a follower looks for a snapshot if it mostly waits, more nodes have pruned its next block than may lie, and no more than that keep it.
+They must also be too slow to get it past the pruned blocks in a tenth of a window. The snapshot must lead that far. Fetching goes on until one has been checked, and is then judged once more.
+
+**Failed attempt.** The first rule asked only for one look at under twice the ledger's pace. A tester of the fix paused a verifier, which took a needless snapshot on waking, and lost its history where block 1 was pruned.
+A node that served at three times the pace also held a verifier for 72 s.
 
 **Test.** `follow.TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow`. With the tester's script, both nodes were then ready in 9 s, and the liar lost.
 

@@ -67,12 +67,12 @@ func (n *node) awaitShortcut(ctx context.Context, next *atomic.Uint64) *ledgercl
 		if next.Load()-before >= enough {
 			continue
 		}
-		past, pruned := n.peers.PrunedThrough(ctx, next.Load())
-		if !pruned {
+		pruning := n.peers.Pruning(ctx, next.Load())
+		if !pruning.ByAny {
 			continue
 		}
 		try, cancel := context.WithTimeout(ctx, patience)
-		checkpoint, err := n.peers.Checkpoint(try, n.hooks.Machines, max(past, next.Load()))
+		checkpoint, err := n.peers.Checkpoint(try, n.hooks.Machines, max(pruning.Through, next.Load()))
 		cancel()
 		if err == nil {
 			return &checkpoint
