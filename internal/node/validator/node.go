@@ -207,6 +207,9 @@ func (n *node) open(ctx context.Context) (*signed.Record, error) {
 		return nil, err
 	}
 	n.store = newBlockStore(n.disk.blocks(), oldest, n.cfg.KeepBlocks == 0)
+	if err := n.store.skipPruned(int64(checkpoint.Oldest())); err != nil {
+		return nil, err
+	}
 	n.app = &app{timing: n.timing, keepBlocks: n.cfg.KeepBlocks, metrics: n.metrics, log: n.log, fail: n.fail, censor: n.hooks.Censor}
 	n.app.save = func(b comet.Block) error { return n.save(ctx, b) }
 	n.app.awaited = func() []bool { return n.engine.InStep() }

@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"net/http"
@@ -135,6 +136,27 @@ func TestANeededNodeRejoinsWhenTheLedgerHaltedWhereACheckpointIsDue(t *testing.T
 	w.Restart(0)
 	w.eventually("the ledger goes on", func() bool { return w.status(0).GetHeight() > last+5 })
 	w.agree(0, 1, 2)
+}
+
+func TestAPrunedNodeThatIsGivenAnUnprunedCheckpointKnowsWhatItHasPruned(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, shortWindow)
+	w.prunes(0)
+	w.StartAll()
+	w.pruneAllSoFar(&chunker{id: w.state.ID()}, 0)
+	saved := func(node int) []byte { return must(os.ReadFile(filepath.Join(w.Data(node), "checkpoint"))) }
+	earlier := saved(1)
+	w.asBlocksPass(0, "the unpruned node has a later checkpoint", func() bool { return !bytes.Equal(earlier, saved(1)) })
+	w.StopAll()
+	check(os.WriteFile(filepath.Join(w.Data(0), "checkpoint"), saved(1), 0o600))
+	w.Restart(0)
+	var status int
+	w.eventually("it answers", func() bool {
+		status, _ = w.get(0, "/v1/blocks/1")
+		return status != 0
+	})
+	require.Equal(t, http.StatusGone, status)
+	w.StartAll()
 }
 
 func TestASlowPeerCannotKeepANodeFromTheCheckpoint(t *testing.T) {

@@ -275,6 +275,18 @@ func (s *blockStore) keepFrom(oldest int64) {
 	s.oldest = oldest
 }
 
+// skipPruned moves the start of a store that prunes to its first block, but not past one that is needed.
+// A checkpoint that was put back from another node, or from a backup, does not know what this one has pruned.
+func (s *blockStore) skipPruned(needed int64) error {
+	oldest := s.oldestHeight()
+	if _, err := os.Stat(s.path(oldest)); s.keepsAll || !errors.Is(err, os.ErrNotExist) {
+		return nil //nolint:nilerr // a read reports any other trouble
+	}
+	later, err := s.heightsAbove(oldest)
+	s.keepFrom(max(oldest, slices.Min(append(later, needed))))
+	return err
+}
+
 // prune removes every block that is no longer served, also those that a crash left over.
 func (s *blockStore) prune() error {
 	oldest := s.oldestHeight()
