@@ -58,11 +58,13 @@ func (s *shell) awaitShortcut(ctx context.Context, p *pace) *Start {
 		}
 		for _, source := range s.Sources {
 			start, err := source.Snapshot(ctx, pruned-1)
-			if err == nil && s.heldBack(ctx, p) != 0 {
-				return &start
-			} else if err == nil {
+			if err == nil {
+				if s.heldBack(ctx, p) != 0 {
+					return &start
+				}
 				break
-			} else if tries%quietRounds == 0 && ctx.Err() == nil {
+			}
+			if tries%quietRounds == 0 && ctx.Err() == nil {
 				s.Log.Warn("pruned blocks come too slowly, and a snapshot could not be had", "source", source.String(), "error", err)
 			}
 		}

@@ -106,6 +106,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [F7](F7-huge-answers.md) | clients accepted an answer of any size | fixed |
 | [FL1](FL1-liars-miss-the-window.md) | the explorer's test of overtime could have no dispute | fixed |
 | [FL2](FL2-bad-frames-lose-every-race.md) | the fault `bad-frames` could post nothing | fixed |
+| [FL20](FL20-a-decision-was-read-too-soon.md) | the test of the books' move read a decision before its verifier had it | fixed |
+| [FL21](FL21-commands-asked-a-verifier-that-lagged.md) | tests expected one command to see the last, whichever verifier it asked | fixed |
+| [FL22](FL22-four-tests-assumed-no-election.md) | four tests of the sequencers assumed that no election comes | fixed |
 | [GM3](GM3-backing-expired-in-an-outage.md) | an outage that the clock allows for let a false root through | fixed |
 | [GM4](GM4-leave-ignored-an-amendments-pause.md) | `leave` did not know that an amendment closes the inbox | fixed |
 | [GM5](GM5-a-parted-chain-moved-a-window.md) | a liar could make a verifier report a later close for a window | fixed |
@@ -135,6 +138,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE4](LE4-a-node-listed-twice-agreed-with-itself.md) | a ledger node that was listed twice agreed with itself | fixed |
 | [LE5](LE5-a-node-listed-twice-vouched-for-its-checkpoint.md) | a node that was listed twice vouched for its own checkpoint, whose stated length crashed the reader | fixed |
 | [LE7](LE7-a-late-part-kept-its-block-out.md) | a part from an earlier round kept its block from a validator | fixed |
+| [LE8](LE8-a-borrowed-checkpoint-stopped-a-pruned-node.md) | a pruned node that was given an unpruned node's checkpoint stopped at any read of an old block | fixed |
 | [LG1](LG1-junk-held-back-a-proposal.md) | one validator took every turn, and a false root became final | fixed |
 | [LG2](LG2-two-blocks-with-one-hash.md) | a proposer crashed honest validators, and each restart crashed again | fixed |
 | [LG3](LG3-an-empty-last-part.md) | one valid block poisoned the chain for good | fixed |
