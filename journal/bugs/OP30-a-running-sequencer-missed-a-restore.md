@@ -10,7 +10,10 @@ and called a lost payment `posted` until the ledger passed their last block, whi
 **Fix.** After two block times with no block, the view asks the ledger nodes for their heights. If all that answer lack its head, or a quorum does, the node refuses everything and shows no mark.
 A leader also ends its session, which closes its peers and gateways. All this ends if the block turns up, so it needs no proof, which a ledger that stands still could not give.
 
-No node can know of a loss before a restored ledger node answers it, and then it takes up to 3 s to ask. Refusing in every halt would narrow that, but would withhold true answers whenever the ledger is merely down.
+No node can know of a loss before a restored ledger node answers it, and it asks only once no block has come for two block times. With 2 s blocks and an instant restore, all had closed within 5 s. Refusing in every halt would narrow that, but would withhold true answers whenever the ledger is merely down.
+
+**Failed attempt.** A tester of the fix found three gaps. Heights alone were compared, so all reopened when the new history reached the lost one's height, and a lost payment was `USED`. The state's hash must now match.
+`Status` also showed the lost mark on a gateway, and on a node that had restarted. With no leader it now shows only a mark whose chunk the node has found on the ledger.
 
 **Test.** `sequencer.TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks` and `posted.TestAHeadIsOrphanedWhileTheLedgerNodesThatAnswerLackIt`.
 

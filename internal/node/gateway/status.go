@@ -70,6 +70,9 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 		LedgerHeight: o.height, Keys: uint64(len(o.keys)), RulesEdition: o.edition,
 	}
 	status.Problems, status.Ready = s.node.problems()
+	if s.node.router.Hopeless() { // its leader may have closed because the ledger has lost those blocks
+		status.Posted = new(api.PostedMark)
+	}
 	return status, nil
 }
 

@@ -57,8 +57,10 @@ func TestALogFromBeforeTheLedgersRestoreTakesNothingAndSaysWhy(t *testing.T) {
 func TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
+	sequencers, gateway := c.members[:3], c.startGateway("gateway")
 	lost := c.pay(1, 0)
-	c.post(0, lost)
+	c.post(gateway, lost)
+	c.await("the gateway has the mark", func() bool { return c.status(gateway).Posted.GetTicket() > 0 })
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewLedgerServiceHandler(&emptyLedger{chain: c.genesis.ID()}))
 	server := httptest.NewUnstartedServer(mux)
@@ -70,10 +72,10 @@ func TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks(t *testing.T) {
 	server.Start()
 	defer server.Close()
 
-	for i := range c.members {
+	for i := range sequencers {
 		c.awaitProblem(i, "stop every sequencer, rename data/ on each")
 	}
-	for i, m := range c.members {
+	for i, m := range sequencers {
 		require.False(t, c.status(i).Ready)
 		require.Zero(t, c.status(i).Posted.GetTicket())
 		for _, receipt := range c.record.submit(m, false, lost, c.pay(2, 0)).Receipts {
@@ -86,6 +88,12 @@ func TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks(t *testing.T) {
 			return strings.Contains(strings.Join(c.status(i).Problems, " "), "is not taking transactions")
 		})
 	}
+
+	c.await("the gateway shows no mark", func() bool { mark := c.status(gateway).Posted; return mark != nil && mark.Ticket == 0 })
+	c.stop(2)
+	c.start(2)
+	c.await("a node that has restarted has its log", func() bool { return c.status(2).AcceptedTicket > 0 })
+	require.Zero(t, c.status(2).Posted.GetTicket())
 
 	server.CloseClientConnections()
 	server.Close()

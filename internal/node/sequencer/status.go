@@ -93,7 +93,8 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 		UnpostedBytes: uint64(log.Size.Bytes), UnpostedChunks: uint64(len(log.Chunks)), Pressure: s.gate.Pressure(),
 	}
 	status.Problems, status.Ready = s.problems()
-	if s.view.Lost() != nil {
+	// A mark needs the word of a leader or of the ledger, since the log may be from before a restore.
+	if ran := s.view.Ran(); s.view.Lost() != nil || s.router.Hopeless() && (ran == nil || ran.Chunk.Number < log.Head.Number) {
 		status.Posted = new(api.PostedMark)
 	}
 	if r := s.member.Raft(); r != nil {

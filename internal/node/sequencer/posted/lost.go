@@ -1,6 +1,7 @@
 package posted
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -42,21 +43,24 @@ func (v *View) lookForHead(ctx context.Context, head *Head) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lastRollCall)
 	defer cancel()
-	var have, lack int
+	var have, past, lack int
 	for _, node := range v.Ledger.Statuses(ctx) {
-		switch {
+		switch s := node.Status; {
 		case node.Err != nil:
-		case max(node.Status.Height, node.Status.Tip) >= head.Height:
+		case s.Height == head.Height && bytes.Equal(s.StateHash, head.hash[:]):
 			have++
+		case s.Height != head.Height && max(s.Height, s.Tip) >= head.Height:
+			past++ // in which history, only the next block can show
 		default:
 			lack++
 		}
 	}
-	if have+lack == 0 {
-		return
-	}
-	if have > 0 && lack < v.Genesis.Quorum() { // no liar's word outweighs a quorum's
+	switch {
+	case lack >= v.Genesis.Quorum(), lack > 0 && have+past == 0: // no liar's word outweighs a quorum's
+	case have > 0:
 		head = nil
+	default:
+		return
 	}
 	if v.orphan.Swap(head) != head {
 		v.Advanced.Notify()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -88,11 +89,12 @@ func TestACheckpointOfBlocksThatTheLedgerHasLostIsNotUsed(t *testing.T) {
 type answering struct {
 	tipAt
 	heights []uint64
+	hash    merkle.Hash
 }
 
 func (l *answering) Statuses(context.Context) (nodes []ledgerclient.NodeStatus) {
 	for _, height := range l.heights {
-		nodes = append(nodes, ledgerclient.NodeStatus{Status: &api.LedgerGetStatusResponse{Height: height}})
+		nodes = append(nodes, ledgerclient.NodeStatus{Status: &api.LedgerGetStatusResponse{Height: height, StateHash: l.hash[:]}})
 		if height == 0 {
 			nodes[len(nodes)-1] = ledgerclient.NodeStatus{Err: ledgerclient.ErrUnreachable}
 		}
@@ -108,15 +110,20 @@ func TestAHeadIsOrphanedWhileTheLedgerNodesThatAnswerLackIt(t *testing.T) {
 	for _, step := range []struct {
 		name     string
 		heights  []uint64
+		forked   bool
 		orphaned bool
 	}{
-		{"all are down", []uint64{0, 0, 0, 0, 0}, false},
-		{"one is restored", []uint64{8, 0, 0, 0, 0}, true},
-		{"it stops again", []uint64{0, 0, 0, 0, 0}, true},
-		{"a true disk turns up", []uint64{8, 8, 8, 9, 0}, false},
-		{"a quorum contradicts it", []uint64{8, 8, 8, 9, 8}, true},
+		{"all are down", []uint64{0, 0, 0, 0, 0}, false, false},
+		{"one is restored", []uint64{8, 0, 0, 0, 0}, false, true},
+		{"it stops again", []uint64{0, 0, 0, 0, 0}, false, true},
+		{"another history reaches its height", []uint64{9, 9, 9, 0, 0}, true, true},
+		{"and passes it", []uint64{10, 10, 10, 10, 10}, true, true},
+		{"a true disk turns up", []uint64{8, 8, 8, 9, 0}, false, false},
+		{"a quorum contradicts it", []uint64{8, 8, 8, 9, 8}, false, true},
 	} {
-		up.heights = step.heights
+		if up.heights, up.hash = step.heights, head.hash; step.forked {
+			up.hash[0]++
+		}
 		v.lookForHead(t.Context(), head)
 		require.Equal(t, step.orphaned, v.Lost() != nil, step.name)
 	}

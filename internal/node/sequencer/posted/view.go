@@ -24,6 +24,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/follow/replay"
@@ -76,6 +77,7 @@ type Head struct {
 	Slowed      ledger.Slowdown    // why the next block takes only the floor, if it does
 	Room        backlog.Room       // in the next block
 
+	hash   merkle.Hash        // of the ledger's state
 	placed []ledger.InboxItem // the last ones, through InboxPlaced
 }
 
@@ -314,7 +316,7 @@ func nextHead(before *Head, block *follow.Block) *Head {
 
 func headOf(s *ledger.State, taken []Taken) *Head {
 	head := &Head{Height: s.Height(), Seen: time.Now(), Taken: taken, Operator: s.Operator(), Rotations: s.Rotations(),
-		Paid: s.Paid(), InboxPlaced: s.InboxPlaced(), Inbox: s.InboxWaiting(), Limits: s.Limits(), Slowed: s.Slowed(), Room: roomOf(s)}
+		Paid: s.Paid(), InboxPlaced: s.InboxPlaced(), Inbox: s.InboxWaiting(), Limits: s.Limits(), Slowed: s.Slowed(), Room: roomOf(s), hash: s.Hash()}
 	head.Chunk.Number, head.Chunk.Hash = s.LastChunk()
 	pause, scheduled := s.PausesAt()
 	head.Backlogged = s.Backlogged()
