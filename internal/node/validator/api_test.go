@@ -2,6 +2,7 @@ package validator_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -108,8 +109,12 @@ func TestABlockAtTheByteCapPassesInRoundZero(t *testing.T) { // fault C3
 	// Each case is a validator's first proposal, since it shrinks its blocks after one that was slow.
 	for excess, want := range map[int][]int{-1: {8}, 0: {8}, 1: {7, 1}} {
 		t.Run(fmt.Sprintf("%+d bytes", excess), func(t *testing.T) {
-			// Size alone must decide, so a round has the usual time, and not what a busy machine can miss.
-			w := newWorld(t, 1, wholeChunks, smallBlocks, func(g *genesis.Genesis) { g.BlockMillis = 2000 })
+			t.Parallel()
+			// Size alone must decide, so a round outlasts a stall of the disk. The pause after block 1 ends once the chunks are in.
+			w := newWorld(t, 1, wholeChunks, smallBlocks, func(g *genesis.Genesis) { g.BlockMillis = 10_000 })
+			submitting, submitted := context.WithCancel(t.Context())
+			defer submitted()
+			w.Nodes[0].Hooks.Hasty = func() bool { <-submitting.Done(); return true }
 			w.StartAll()
 			c, limits := chunker{id: w.state.ID()}, w.Genesis.Limits
 			var txs [][]byte
@@ -117,8 +122,9 @@ func TestABlockAtTheByteCapPassesInRoundZero(t *testing.T) { // fault C3
 				txs = append(txs, c.next(limits.BlockBytes/8))
 			}
 			txs = append(txs, c.next(limits.BlockBytes/8+excess))
-			slices.Reverse(txs) // none can be proposed until all are there
+			slices.Reverse(txs)
 			check(w.up.Submit(t.Context(), txs...))
+			submitted()
 			var counts []int
 			w.followUntil("the chunks", func(b ledgerclient.Block, _ *ledger.Effects) bool {
 				if len(b.Txs) > 0 {
@@ -195,11 +201,21 @@ func TestACensorDelaysAMoveByOnlyItsOwnBlocks(t *testing.T) {
 
 func TestSevenValidatorsCarryLargeBlocks(t *testing.T) { // fault C2; BenchmarkLedger times it
 	w := newWorld(t, 7, wholeChunks, func(g *genesis.Genesis) { g.BlockMillis = 1000 })
-	w.StartAll()
+	nodes := w.spawnAll() // in one process, the race detector would need tens of seconds for each such block
 	finish := w.post(9, 500_000)
 	w.advance(6)
 	if chunks := finish(); chunks < 27 {
 		t.Errorf("only %d chunks were posted", chunks)
 	}
 	w.agree(0, 6)
+	for i, p := range nodes {
+		select {
+		case <-p.exited:
+			t.Errorf("node %d stopped", i)
+		default:
+		}
+		if _, report, found := strings.Cut(w.Log(i), "WARNING: DATA RACE"); found {
+			t.Errorf("node %d had a data race:%s", i, report)
+		}
+	}
 }
