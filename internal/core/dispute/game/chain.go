@@ -87,12 +87,19 @@ func (s *State) removeChain(k *stake, heir Key) {
 	}
 }
 
+// rankedDuels is more than a ranked game can have numbered, in any history. Its moves name no basis and never
+// expire, so one from blocks that a restore has lost would count in a later duel of the same number.
+const rankedDuels = 1_000_000_000_000
+
 // Reopen moves a game with no undecided batch to the open game's parameters p. It
 // keeps the final root and the counters. Every stake is retired, and paid back whole at once:
 // a verifier may need that money for its new bond, and a crowd could keep its release out of every block.
 func (s *State) Reopen(p Params) Effects {
 	if s.sealed != s.final.Batch || p.Ranked() {
 		panic("game: only a game with every batch decided can move, and only to the open game")
+	}
+	if s.params.Ranked() {
+		s.lastDuel += rankedDuels
 	}
 	s.params, s.charters, s.chartered = p, nil, map[Key]bool{}
 	for _, k := range slices.Collect(s.stakes.all()) {
