@@ -92,6 +92,8 @@ At 400 ms the ambush in the last block then took 477 (1649952436), and 2,000 lia
 
 At 8b582af, with the backlog's lower limit, the ambush in the last block took 488 blocks at 2 s and 40,000 a second, and 32 of the clock (seed 321716132, on 9 cores of a busy machine). Nothing was refused in its 19 minutes, and p99 to `posted` was 2.76 s.
 
+At f809c3e, where plays have a basis, 200 liars met 500 ms blocks and 300 a second on four busy cores. The last block took 468 blocks and 11 of the clock (seed 2774022707), `--restart` 300 and 30 (52206275), and `--batches 20 --spread` 300 and 11 (4080787430).
+
 The late verifier's backing landed 357 blocks into the window. The standby's twin was killed 534 moves into its 800. The 100 verifiers made 5,972 moves, and none braked or lost anything.
 **100 verifiers against 200 liars did not fit one machine:** its 32 GB ran out as the duels began.
 

@@ -1,6 +1,6 @@
 # OP24: the guide's whole restore let a false root become final
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Found by a tester of the operator's tools. After the guide's restore of a chain with 2.25 million transactions, a liar won with no moves
 while both verifiers were at block 628 of 1,220. It was paid half of escrow.
@@ -15,7 +15,7 @@ That left an operator exposed who started every ledger node at once. So a node t
 It goes on once a challenger listed in its `node.toml` stands at the last block, or more peers vote than may lie. The guide also disables the units that it stops, so that a reboot starts none.
 
 Images of whole disks look like a plain restart, so the guide says to rename `data/consensus/` on them. Holding at every start would cover those, but would let absent verifiers halt a ledger that has lost nothing.
-A challenger's heartbeat could not end the hold, since a liar can send one too.
+`validator.TestALedgerThatIsRestoredFromImagesOfItsDisksWaitsForAChallenger` is expected to fail. A challenger's heartbeat could not end the hold, since a liar can send one too.
 
 **Failed attempt.** The first text said to install any new machines beforehand. A tester of the fix showed that this started five empty ledger nodes, which founded the chain again and posted a payment that the restore discarded.
 The procedure now installs them stopped (`operate.TestAWholeRestoreInstallsNewMachinesAndStartsNone`).
@@ -24,7 +24,7 @@ The procedure now installs them stopped (`operate.TestAWholeRestoreInstallsNewMa
 `validator.TestARestoredLedgerWaitsForAChallengerInWhateverOrderItStarts` shows the hold, and `validator.TestOnlyAWholeRestoreWaitsForAChallenger` its limits.
 
 **Cost.** A restored ledger pays nothing out until the replay ends. Sequencers could accept nothing before then anyway.
-Homes from earlier releases need `quayside configure` before a whole restore, and `status` says so. A ledger also waits for a challenger if all its nodes restart before a new one has first voted.
+Homes from earlier releases need `quayside configure` first, and `status` says so. A ledger also waits for a challenger if all its nodes restart before a new one has first voted.
 
 Second reading: the guide's commands restored a chain of 1.8 million transactions on real processes, with a liar waiting. The ledger stood for the 31 s of replay, and the liar was out 15 blocks later.
 They also restored a backup taken in an upgrade's pause. The failed attempt above was found this way. With the new text, no payment was taken before the restore ended, whether all machines were new or only the ledger's.

@@ -13,3 +13,5 @@ It advises no new draft while another change is pending. A draft says which pend
 **Test.** `govern.TestALapsedForgivenessIsNotCalledInForce` and `govern.TestADecreeThatIsSentAgainAfterItsSwitchDoesNotAdviseUndoingAnotherChange`.
 
 **Cost.** Sending a forgiveness again exits with 1 once the stake has braked again, though it did take effect.
+
+Second reading: on the scripts that showed it, a lapsed forgiveness exits with 1 and gives the debt, and no new draft is advised beside another pending change. A draft of caps names the change that it replaces.

@@ -11,3 +11,5 @@ as if nobody had the first. 3 runs of 3. No wrong answer followed in those runs.
 **Test.** `health.TestDiagnosisNamesTheFirstCause`, "one that a verifier had before it restarted".
 
 **Cost.** None. A sequencer that has restarted, or a verifier that has lost power, may keep no trace of the block, which is why the ledger does not decide this by itself.
+
+Second reading: on the script that showed it, `status` names the restarted verifier whose history has the lost block, and names none when nobody has it.

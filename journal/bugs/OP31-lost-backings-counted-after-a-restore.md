@@ -8,7 +8,7 @@ They landed first, on a batch of the same number with other data. With one bond 
 **Cause.** A backing signed a batch's number and not its data, and a move a duel's number. A restore keeps the chain's id and the keys, and brings those numbers round again.
 
 **Fix.** Each entry and move of a challenger signs a basis: a hash of the image, the batch, and for a move the split that it answers. Pools and blocks refuse any other than the ledger's.
-Where the basis is the same, so is the honest answer. It is optional, since it protects only its signer. One hash of a recent block would be shorter, but the ledger's state would have to keep those,
+Where the basis is the same, so is the honest answer. It is optional, since it protects only its signer. Ranked moves have none, so duel numbers jump by 10^12 when a chain leaves that game. One hash of a recent block would be shorter, but the ledger's state would have to keep those,
 and a verifier that is far behind could not play. One hash for all entries could not be checked once the first is decided.
 
 A release or a brake has no basis. One that is sent again backs no root: it frees a stake that has nothing undecided, or adds the debt that its signer had agreed to.
@@ -17,5 +17,11 @@ A release or a brake has no basis. One that is sent again backs no root: it free
 `challenger.TestARankedBackingCountsOnlyForTheDataThatItWasSignedFor` is expected to fail.
 
 **Test.** `challenger.TestABackingCountsOnlyForTheDataThatItWasSignedFor` and `TestAMoveCountsOnlyForTheSplitThatItAnswers`. `ledger.TestDecisionsDoNotVoidABackingsBases` keeps GAME-1.
+`ledger.TestARankedMoveFromLostBlocksCountsForNothingInTheOpenGame` shows the jump.
+
+**Failed attempt.** At first the numbers carried on. A tester of the fix sent a lost ranked move again after the chain had moved, and a false root became final.
+The guide had also let the extra challenger go once the batch numbers had passed the lost ones, but duel numbers advance only when a liar comes.
 
 **Cost.** 16 bytes for each entry and move. The fullest game lane grows by 0.2 MB, to 6.25 MB, and still fits its 6 MiB.
+
+Second reading: the tester found no way to void an honest play through its basis, mostly by reading. A verifier that was paused through four seals, a standby, `leave`, and the move from b792e2f's ranked game each worked once.

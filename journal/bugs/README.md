@@ -22,7 +22,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
+| [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
 | [OP31](OP31-lost-backings-counted-after-a-restore.md) | after a whole restore, a verifier's lost backing made a false root final | partly fixed |
+| [OP32](OP32-a-lost-decree-counts-again.md) | after a whole restore, a lost decree gave a stolen posting key back | open |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | partly fixed |
@@ -106,6 +108,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [F7](F7-huge-answers.md) | clients accepted an answer of any size | fixed |
 | [FL1](FL1-liars-miss-the-window.md) | the explorer's test of overtime could have no dispute | fixed |
 | [FL2](FL2-bad-frames-lose-every-race.md) | the fault `bad-frames` could post nothing | fixed |
+| [FL10](FL10-seven-nodes-under-one-detector.md) | seven nodes with large blocks overwhelmed one race detector | fixed |
+| [FL11](FL11-a-slow-sync-failed-round-zero.md) | a slow sync failed a test of a block's size | fixed |
 | [FL20](FL20-a-decision-was-read-too-soon.md) | the test of the books' move read a decision before its verifier had it | fixed |
 | [FL21](FL21-commands-asked-a-verifier-that-lagged.md) | tests expected one command to see the last, whichever verifier it asked | fixed |
 | [FL22](FL22-four-tests-assumed-no-election.md) | four tests of the sequencers assumed that no election comes | fixed |
@@ -192,7 +196,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP21](OP21-a-backup-with-a-gap-replaced-the-good-one.md) | a backup with a gap replaced the only good one | fixed |
 | [OP22](OP22-a-sequencer-answered-from-blocks-that-the-ledger-had-lost.md) | a sequencer answered from blocks that the ledger had lost | fixed |
 | [OP23](OP23-decree-send-misjudged-a-return-of-a-reserve.md) | `decree send` misjudged a decree that only returns a reserve | fixed |
-| [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | fixed |
 | [OP25](OP25-an-old-decree-did-not-replay.md) | a decree that the last release had enacted did not replay | fixed |
 | [OP26](OP26-a-zeroed-file-passed-for-a-later-release.md) | a zeroed file passed for a later release's, and its node never started | fixed |
 | [OP27](OP27-a-damaged-backup-replaced-the-good-one.md) | a backup with a damaged file replaced the good one | fixed |

@@ -14,3 +14,5 @@ Until then a list of disputed batches is partial. A node that goes back to its o
 **Cost.** A second replay from block 1, during which history is short. If no ledger node keeps all blocks, the stories stay missing, and the lists stay partial.
 
 **Not chosen.** Making the gap at the start. On a ledger that prunes, it would hide all earlier history for good.
+
+Second reading: it held under constant polling, through twelve kills after the start from a snapshot, and after an upgrade from b792e2f. It was not tried on a pruned ledger.

@@ -10,7 +10,7 @@ With that verifier as the only challenger, **a false root became final**. One lo
 They must also be too slow to get it past the pruned blocks in a tenth of a window. The snapshot must lead that far. Fetching goes on until one has been checked, and is then judged once more.
 
 **Failed attempt.** The first rule asked only for one look at under twice the ledger's pace. A tester of the fix paused a verifier, which took a needless snapshot on waking, and lost its history where block 1 was pruned.
-A node that served at three times the pace also held a verifier for 72 s.
+A node that served at three times the pace also held a verifier for 46 to over 70 s, and once a false root became final. With the present rule, that script's verifier was ready in 8 s and won.
 
 **Test.** `follow.TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow`. With the tester's script, both nodes were then ready in 9 s, and the liar lost.
 

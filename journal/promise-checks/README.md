@@ -44,7 +44,7 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | **ROOT-7** | 727265425 | **A false root was final again,** in block 936 of `window-only`: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 934775344 | **A false root was final again,** in block 921 of `window-only`, and the ledger paid a withdrawal that the true batch does not cover: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 222159348 | **A false root was final again,** in block 921 of `window-only`, and a withdrawal was paid under it: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
-| **NODE-2** | 222159348 | **New, and its cause is not known.** In `decrees` the ledger made no block for 11.4 s beside the race tests, and for 10.7 s on two cores. Both rounds cut one validator of five off, and restarted a sequencer and a verifier. The second stall began as that validator came back, 17 blocks behind; the first began 4 s before its return. With the six cores to itself the scenario held, as did `faults` on four. Five idle validators alone, beside 14 busy loops on two cores, waited 1.4 s at most in seven such cuts. |
+| **NODE-2** | 222159348 | **The cores were too few for 200 ms blocks.** In `decrees` the ledger made no block for 11.4 s beside the race tests, and for 10.7 s on two cores. Both rounds cut one validator of five off, and restarted a sequencer and a verifier. The second stall began as that validator came back, 17 blocks behind; the first began 4 s before its return. With the six cores to itself the scenario held, as did `faults` on four. On two cores, a build that logs its rounds stalled for 13.7 and 11.1 s. It went through 7 and 6 rounds meanwhile, in which proposals came too late, and waited long in none. Five idle validators alone, beside 14 busy loops on two cores, waited 1.4 s at most in seven such cuts. |
 | POST-4 | 222159348 | [PC13](../bugs/PC13-a-request-crosses-the-close.md) again, in 1 of 28,062 checks of `full-disks`, 270 ms before `sequencer2` exited. |
 | POST-2 | 222159348 | In `restored-most`, after all three disks went, 136 transactions were posted a second time, to no effect. That is outside the promise's assumption, and the list had always suspended it. The checker now excuses just that, and the same record holds. |
 | POST-4 | 934775344 | What is left of [PC13](../bugs/PC13-a-request-crosses-the-close.md), in 1 of 28,284 checks of `full-disks`. A request of 104 transactions to `sequencer2`, whose disk was full, got "connection reset by peer" 20 ms before that node's exit. |

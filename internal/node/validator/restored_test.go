@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -150,4 +152,32 @@ func TestAChallengerWithNoMoneyEndsTheWaitOnlyIfNoOtherIsListed(t *testing.T) {
 	c.Nodes[0].Config.Verifiers = listed
 	c.Restart(0)
 	require.Eventually(t, func() bool { return poor()[0].Status.GetVoting() }, validatortest.Patience, 10*time.Millisecond)
+}
+
+func TestALedgerThatIsRestoredFromImagesOfItsDisksWaitsForAChallenger(t *testing.T) {
+	t.Parallel()
+	const symptom = "it goes on while its only challenger has replayed nothing"
+	knownbug.Expect(t, knownbug.Bug{ID: "OP24", Symptom: symptom}, func(t *testing.T) {
+		c, _ := guardedLedger(t)
+		c.StopAll()
+		images := t.TempDir()
+		image := func(node int) string { return filepath.Join(images, strconv.Itoa(node)) }
+		for i := range c.Nodes {
+			require.NoError(t, os.CopyFS(image(i), os.DirFS(c.Data(i))))
+		}
+		c.StartAll()
+		c.StopAll()
+		for i := range c.Nodes {
+			c.Wipe(i)
+			require.NoError(t, os.CopyFS(c.Data(i), os.DirFS(image(i))))
+			c.Restart(i)
+		}
+		up := c.Client()
+		var first *api.LedgerGetStatusResponse
+		require.Eventually(t, func() bool {
+			first = up.Statuses(t.Context())[0].Status
+			return first.GetVoting() || strings.HasSuffix(first.GetProblem(), ledgerclient.Restored)
+		}, validatortest.Patience, 10*time.Millisecond)
+		require.False(t, first.Voting, symptom)
+	})
 }
