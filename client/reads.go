@@ -109,6 +109,9 @@ func (c *Client) Remembered(ctx context.Context, account uint64, payees map[uint
 		}
 		for from := uint64(0); ; {
 			page, err := read(ctx, c, verifier.ListReferences, &api.ListReferencesRequest{Account: account, From: from, Payees: only, AtLeast: c.atLeast()})
+			if connect.CodeOf(err) == connect.CodeUnimplemented {
+				err = fmt.Errorf("a verifier is too old to list an account's references, and needs an upgrade: %w", err)
+			}
 			if err != nil {
 				yield(nil, err)
 				return

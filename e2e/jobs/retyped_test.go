@@ -49,6 +49,25 @@ func TestARunThatGoesOnAsksOnlyAboutPaymentsThatWereMadeMeanwhile(t *testing.T) 
 	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100})
 }
 
+func TestNoAnswerCoversMoreThanWasAsked(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	w.payFile(t, 0, "march.csv", heading+"20,1,USD,März-1\n21,1,USD,INV-1\n22,1,USD,2027.1\n", "3 of 3 rows are paid.")
+	w.payFile(t, 2, "april.csv", heading+"20,1,USD,März/1\n21,1,USD,INV/1\n23,1,USD,INV-1\n",
+		"row 2: 1.00 USD to account 20 was paid", `row 3: it has the reference "INV/1"`, `row 4: "INV-1" has paid`)
+	w.run(t, 2, "pay --key 3.key april.csv --rest", "only shows as sha256:")
+	w.run(t, 2, "pay --key 3.key april.csv --rest --since 20270101", "transactions are posted")
+	w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference März/1 --since 20270101", "transactions are posted")
+	w.run(t, 2, "transfer --key 3.key --to 22 1 USD --reference 2027.10", "--since")
+	w.run(t, 0, fmt.Sprint("transfer --key 3.key --to 22 1 USD --reference 2027.10 --since ", w.now(t)))
+
+	w.write(t, "bare.csv", bare+"24,1,USD\n")
+	w.killOnTheWire(t, "pay --key 3.key bare.csv")
+	w.run(t, 0, "transfer --key 3.key --to 24 1 USD")
+	w.run(t, 2, "pay --key 3.key bare.csv", "it has no reference, and 1.00 USD to account 24 was paid")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100, 22: 200, 24: 100})
+}
+
 // withSecondKey gives the house another key, and returns the flags that use it.
 func (w *world) withSecondKey(t *testing.T) string {
 	w.run(t, 0, "key add --key 3.key --full-rights "+client.AddressOf(keyOf(taker)).String())

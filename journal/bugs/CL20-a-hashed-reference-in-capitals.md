@@ -14,6 +14,9 @@ Status: partly fixed
   The API has one more call, and `transfer` one more flag. Each command reads its account's references, 16,384 to a call, and asks the ledger about each key with full rights.
   `--force` waits 2 s for silent sequencers.
 - **Failed attempts:** asking about an equal hashed payment only if the new reference was in one case missed `Gmbh` for `GmbH`. Comparing only the rows that had left the file missed a retyped row beside its paid one.
+- **Second reading:** on real processes, all of 70,000 rows that equalled hashed or old payments were asked about, in 5.1 s against 3.8 s before. Three cases still paid twice:
+  `--rest`, advised for one row, covered others that were never shown; a `--since` beyond the last transaction turned the check off; and a run that went on missed a transfer with no reference.
+  Now all questions are shown together, only `--since` answers for an unreadable reference, it must be posted already, and such transfers are checked (`jobs.TestNoAnswerCoversMoreThanWasAsked`).
 - **Rejected:** asking about every row when history is short would ask always, since a busy chain writes 250 GB of it a day.
 
 ## What is left

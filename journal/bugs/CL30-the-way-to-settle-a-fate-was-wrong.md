@@ -10,3 +10,4 @@ Status: fixed
   It cannot do more, since an id does not show its number.
 - **Tests:** `client.TestAnUnknownFateNamesTheNumberAndRouteThatSettleIt`, and "closing says unknown of what was accepted, and so does a hopeless refusal" in `sdk/typescript/test/scripted.test.ts`.
 - **Cost:** none.
+- **Second reading:** The error names the key, number and route. After a forced revocation the late transaction was `key_revoked`, and the payee was paid once. The TypeScript case was not rerun.

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** it also keeps how many transactions its feeds have covered, and every read asks for at least those.
 - **Test:** `client.TestAReadIncludesThePartOfABlockThatAFeedHasDelivered`.
 - **Cost:** none.
+- **Second reading:** The original script no longer goes back (0 of 3).

@@ -10,3 +10,4 @@ Status: fixed
 - **Not changed:** an account's balances, orders, keys and statement can be up to three blocks old. They name their block, and are a true prefix, which is what is promised.
 - **Tests:** `jobs.TestALaggingVerifierIsNotBelievedThatThereIsNoAccount` and `jobs.TestALedgerBalanceIncludesThePaymentThatWasJustMade`.
 - **Cost:** a mistyped account or key takes about two blocks to be refused, and exits with 1 while the ledger is halted. A frozen ledger node delays `balance --ledger` until it is given up on.
+- **Second reading:** With a verifier cut off, eight commands waited and found the new account (2 of 2); the earlier build's `balance` exited 8. A lagging balance --ledger ran only in its e2e test.

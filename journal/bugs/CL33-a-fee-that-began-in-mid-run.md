@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** it adds up the rising fee for all its rows, says so before it pays, and checks the balance against that. If other payers' references may have raised the sum, it says at the end how far.
 - **Test:** `jobs.TestPaySaysWhatReferencesWillCostWhenTheirFeeStartsInMidRun`.
 - **Cost:** three more fields in `FindReferences`, and one more read in a run. The sum is an upper bound, so a balance that is enough only because old references get forgotten is refused.
+- **Second reading:** Read, and its e2e test passes. Not run by hand.

@@ -9,3 +9,4 @@ Status: fixed
 - **Fix:** they say that the record is gone and the time left unknown, and `--wait` allows two windows.
 - **Tests:** `leave.TestARootIsNotCalledUnbackedWhenTheWithdrawalsRecordIsGone` and `cli.TestAWithdrawalWithNoRecordIsNotSaidToLackABacker`.
 - **Cost:** none.
+- **Second reading:** Read only; no fault seen.

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** `transfer` looks too, for the same 90 days, and asks for `--since N` if it finds an equal one or history is short.
 - **Test:** `released.TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`.
 - **Cost:** for those days it reads the account's whole statement, unless it has `--since`.
+- **Second reading:** All three invoices are refused after the upgrade.

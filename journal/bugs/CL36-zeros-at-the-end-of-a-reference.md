@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** a reference that reads as a number is also compared without the zeros that end its fraction.
 - **Test:** `payrun.TestZerosThatEndAFractionAreAskedAbout`.
 - **Cost:** invoices `2027.1` and `2027.10` of one amount to one payee now look alike. The journal grows by about 9 bytes a row.
+- **Second reading:** All four spellings are now asked about; `--rest` got past that, as CL20 tells.

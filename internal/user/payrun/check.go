@@ -9,6 +9,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/sheet"
@@ -38,17 +39,31 @@ func (r *Run) check(ctx context.Context) ([]*Row, error) {
 	strays := r.journal.match(f.Rows)
 	r.continues = r.journal.continues(f, time.Now())
 	r.owed = r.Rest || r.continues
+	var doubts []error // all are shown together, since one --rest answers them all
+	note := func(err error) error {
+		if errors.Is(err, ErrAmbiguous) {
+			doubts, err = append(doubts, err), nil
+		}
+		return err
+	}
 	due, err := r.findDue(ctx)
-	if err == nil {
+	if err = note(err); err == nil {
 		err = f.checkChanges(due, strays)
 	}
 	if err == nil && !r.owed {
-		err = cmp.Or(f.checkBare(), f.checkEdits(due, strays))
+		err = note(errors.Join(f.checkBare(), f.checkEdits(due, strays)))
 	} else if err == nil && !r.continues {
-		err = f.checkRenamed(due, strays)
+		err = note(f.checkRenamed(due, strays))
 	}
+	if err == nil && len(due) > 0 {
+		err = refused(checkSince(r.Since, r.rules))
+	}
+	if err == nil && len(due) > 0 {
+		err = note(r.checkRecent(ctx, due))
+	}
+	err = cmp.Or(err, errors.Join(doubts...))
 	r.PaidBefore, r.Removed = f.Count(Paid), len(strays)
-	for _, check := range []func(context.Context, []*Row) error{r.checkAccounts, r.checkUnreferenced, r.checkRecent, r.checkFunds} {
+	for _, check := range []func(context.Context, []*Row) error{r.checkAccounts, r.checkUnreferenced, r.checkFunds} {
 		if err == nil && len(due) > 0 {
 			err = check(ctx, due)
 		}
@@ -89,11 +104,12 @@ func (r *Run) findDue(ctx context.Context) (_ []*Row, err error) {
 // checkRecent asks about a row that equals a recent payment, unless both have references that can be seen to differ.
 // A file looks like that when it has lost its column of references, or they have been typed or saved again.
 func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
-	if r.Rest { // it answers for a retyped reference or a further equal row, and not for a row that has lost its reference
-		due = slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return row.Reference != 0 || row.Repeat > 0 })
-	}
-	if !r.hasReferences() || len(due) == 0 {
+	if !r.hasReferences() {
 		return nil
+	}
+	asked := due
+	if r.Rest { // it answers for a retyped reference or a further equal row, and not for a row that has lost its reference
+		asked = slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return row.Reference != 0 || row.Repeat > 0 })
 	}
 	wanted, from := map[Payment]bool{}, uint64(0)
 	for _, row := range due {
@@ -106,22 +122,32 @@ func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
 	if err != nil {
 		return err
 	}
-	if equal.dropOwn(r.File); r.continues && len(equal) == 0 {
+	equal.dropOwn(r.File)
+	if r.continues && len(equal) == 0 && !slices.ContainsFunc(asked, func(row *Row) bool { return row.Reference == 0 }) {
 		return nil
 	}
 	statement, err := r.Client.LatestStatement(ctx, r.Signer.Account)
 	if err != nil {
 		return err
 	}
-	lines := statement.Lines
+	lines, vouched := statement.Lines, *cmp.Or(r.Since, new(uint64))
 	if r.continues {
-		lines = equal.lines(statement)
-	} else if statement.Partial && (r.Since == nil || *r.Since < statement.From) {
-		err = r.File.checkUnseen(due, statement)
+		lines, vouched = append(equal.lines(statement), r.journal.plainSinceChecked(lines)...), max(vouched, r.journal.NextTransaction)
 	}
-	return cmp.Or(err,
-		r.File.checkLookalikes(due, lines, r.rules.Position.GetHeight()), // a later line may be a copy's, of these rows
+	if statement.Partial && vouched < statement.From {
+		err = r.File.checkUnseen(asked, statement)
+	}
+	return errors.Join(err,
+		r.File.checkLookalikes(asked, lines, r.rules.Position.GetHeight()), // a later line may be a copy's, of these rows
 		r.File.checkUnread(due, equal.unread(statement, r.Since), statement.Next))
+}
+
+// checkSince refuses a number that is not posted yet, such as a date. It would vouch for payments still to come.
+func checkSince(since *uint64, rules *api.FindReferencesResponse) error {
+	if now := rules.Position.GetTransactions(); since != nil && *since > now {
+		return fmt.Errorf("--since is %d, and only %d transactions are posted", *since, now)
+	}
+	return nil
 }
 
 // checkAccounts refuses rows for accounts that do not exist. Numbers are dense, so it needs few reads.

@@ -27,8 +27,8 @@ type journal struct {
 	Transactions []*transaction
 	File         version   // as the last run accepted it
 	Finished     time.Time // when that run had paid every row
-	// NextReference is the number of the chain's first reference that the last run's checks may not have seen.
-	NextReference uint64
+	// The numbers of the chain's first reference and transaction that the last run's checks may not have seen.
+	NextReference, NextTransaction uint64
 
 	path string
 }
@@ -126,6 +126,17 @@ func (j *journal) accept(f *File) {
 		wanted[f.Rows[i].tx] = true
 	}
 	j.Transactions = slices.DeleteFunc(j.Transactions, func(t *transaction) bool { return t.Referenced && !wanted[t] })
+}
+
+// plainSinceChecked returns the lines with no reference that came after the last run's checks, and not from this file.
+func (j *journal) plainSinceChecked(lines []*api.StatementLine) []*api.StatementLine {
+	ours := map[string]bool{}
+	for _, tx := range j.Transactions {
+		ours[tx.ID] = !tx.void
+	}
+	return slices.DeleteFunc(slices.Clone(lines), func(line *api.StatementLine) bool {
+		return line.Reference != "" || line.Transaction < j.NextTransaction || ours[line.TransactionId]
+	})
 }
 
 // stray is a payment that may have been made from this file, and that no row asks for any more.

@@ -2,6 +2,7 @@ package payrun
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -36,10 +37,8 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 				reference, f.describe(row.Payment), line.Reference, line.Height))
 		}
 	}
-	if bare.Count > 0 {
-		return ask(bare, f.newOrOut())
-	}
-	return ask(retyped, "If they are those payments, put their references or their run's name back. If they are further ones, add --rest to make them.")
+	return errors.Join(ask(bare, f.newOrOut()),
+		ask(retyped, "If they are those payments, put their references or their run's name back. If they are further ones, add --rest to make them."))
 }
 
 // checkUnseen asks about the rows that have no reference, when the statement lacks its earlier lines.

@@ -94,13 +94,15 @@ func doubt(t *testing.T, rows string, unseen, shown []string, since *uint64) err
 func TestAnEqualPaymentUnderAHashIsAskedAbout(t *testing.T) {
 	paid := []string{"Müller GmbH – 1001"}
 	for row, want := range map[string]error{
-		"20,1,USD,Müller Gmbh – 1001":                      ErrAmbiguous,
-		"20,1,USD,MÜLLER GMBH 1001":                        ErrAmbiguous,
-		"20,1,USD,müllergmbh1001":                          ErrAmbiguous,
-		"20,1,USD,INV-3":                                   ErrAmbiguous,
-		"20,2,USD,Müller GmbH 1002":                        nil,
-		"21,1,USD,Müller GmbH 1002":                        nil,
-		"20,1,USD," + paid[0] + "\n20,1,USD,Müller GmbH 2": nil,
+		"20,1,USD,Müller Gmbh – 1001":                       ErrAmbiguous,
+		"20,1,USD,MÜLLER GMBH 1001":                         ErrAmbiguous,
+		"20,1,USD,müllergmbh1001":                           ErrAmbiguous,
+		"20,1,USD,INVOICE-FOR-THE-MARCH-DELIVERIES-NO-1001": ErrAmbiguous,
+		"20,1,USD,STRAßE 5":                                 ErrAmbiguous,
+		"20,1,USD,INV-3":                                    ErrAmbiguous,
+		"20,2,USD,Müller GmbH 1002":                         nil,
+		"21,1,USD,Müller GmbH 1002":                         nil,
+		"20,1,USD," + paid[0] + "\n20,1,USD,Müller GmbH 2":  nil,
 	} {
 		require.ErrorIs(t, doubt(t, row, nil, paid, nil), want, row)
 	}

@@ -84,7 +84,7 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 	}
 	defer r.reviewFees(ctx, fees)
 	r.journal.accept(r.File)
-	r.journal.NextReference = r.rules.NextNumber
+	r.journal.NextReference, r.journal.NextTransaction = r.rules.NextNumber, r.rules.Position.GetTransactions()
 	err = r.pay(ctx, due)
 	if r.journal.Finished.IsZero() && r.File.Count(Paid)+r.File.Count(Zero) == len(r.File.Rows) {
 		r.journal.Finished = time.Now()

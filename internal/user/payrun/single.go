@@ -27,8 +27,10 @@ type Single struct {
 
 // Check returns an [ErrMayBePaid] unless the payment is new, or the chain itself will refuse it.
 func (s Single) Check(ctx context.Context) error {
-	if rules, err := s.Client.Rules(ctx); err != nil || !rules.References {
+	if rules, err := s.Client.References(ctx, s.Payer, nil); err != nil || rules.RulesEdition == 0 {
 		return err
+	} else if err := checkSince(s.Since, rules); err != nil {
+		return fmt.Errorf("%w, because %w", ErrMayBePaid, err)
 	}
 	if err := s.awaitOthers(ctx); errors.Is(err, ErrHeld) {
 		at, failed := s.Client.Position(ctx)
@@ -55,7 +57,7 @@ func (s Single) Check(ctx context.Context) error {
 		if use.Index == 0 { // the chain itself refuses that
 			return nil
 		}
-		return s.paidAs(use.Reference)
+		return s.alreadyPaid(fmt.Sprintf("under %q. If this is a further payment, give it a reference that differs in more than case or zeros", use.Reference))
 	}
 	if err := s.checkEqual(ctx, reference); err != nil || !unguarded(s.Client, found) {
 		return err
@@ -65,9 +67,6 @@ func (s Single) Check(ctx context.Context) error {
 
 // checkUnreferenced looks for the payment among those with no reference, as edition 0 made them.
 func (s Single) checkUnreferenced(ctx context.Context, now uint64) error {
-	if s.Since != nil && *s.Since >= now {
-		return nil
-	}
 	vouch := fmt.Sprintf("If you know that this payment has not been made, add --since %d", now)
 	made, err := madeUnreferenced(ctx, s.Client, s.Payer, s.Since, nil)
 	if client.IsDropped(err) {
@@ -116,18 +115,14 @@ func (s Single) checkEqual(ctx context.Context, reference string) error {
 		return err
 	}
 	for _, line := range statement.Lines {
-		if paid, ok := paymentIn(line); ok && paid == s.Payment && s.looksLike(line.Reference) {
-			return s.paidAs(line.Reference)
+		if paid, ok := paymentIn(line); ok && paid == s.Payment && s.looksLike(line.Reference) && (s.Since == nil || line.Transaction >= *s.Since) {
+			return s.alreadyPaid(fmt.Sprintf("under %q. If you know that this is a further payment, add --since %d", line.Reference, statement.Next))
 		}
 	}
 	if when, ok := equal.unread(statement, s.Since)[s.Payment]; ok {
 		return s.alreadyPaid(fmt.Sprintf("%s. It may be this one, written another way. If you know that this is a further payment, add --since %d", when, statement.Next))
 	}
 	return nil
-}
-
-func (s Single) paidAs(posted string) error {
-	return s.alreadyPaid(fmt.Sprintf("under %q. If this is a further payment, give it a reference that differs in more than case, punctuation or zeros", posted))
 }
 
 func (s Single) alreadyPaid(how string) error {

@@ -114,9 +114,6 @@ func (r *Run) madeElsewhere(ctx context.Context) (map[Payment]uint64, error) {
 	for _, tx := range r.journal.Transactions {
 		ours[tx.ID] = !tx.void
 	}
-	if now := r.rules.Position.GetTransactions(); r.Since != nil && *r.Since > now {
-		return nil, refused(fmt.Errorf("--since is %d, and only %d transactions are posted", *r.Since, now))
-	}
 	return madeUnreferenced(ctx, r.Client, r.Signer.Account, r.Since, ours)
 }
 
