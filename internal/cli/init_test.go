@@ -72,3 +72,12 @@ func TestAHiddenFolderDoesNotVouchForARealChain(t *testing.T) {
 	succeed(t, found(defaultDevnet)...)
 	refuse(t, "not trusted unasked", "proof", "check", "proof.json")
 }
+
+func TestAFounderCanSetTheRoomForReferences(t *testing.T) {
+	t.Chdir(t.TempDir())
+	refuse(t, "the limit is", found("large", "--set", "reference_room=2000000000")...)
+	succeed(t, found("cluster", "--set", "reference_room=64")...)
+	text, err := os.ReadFile("cluster/genesis.json")
+	require.NoError(t, err)
+	require.Regexp(t, `"reference_room": ?64\b`, string(text))
+}

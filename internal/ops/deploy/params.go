@@ -14,8 +14,8 @@ import (
 // SetParameter sets a number in g by its path in genesis.json, such as "game.window".
 func SetParameter(g *genesis.Genesis, path string, value uint64) error {
 	names := strings.Split(path, ".")
-	if len(names) < 2 || !slices.Contains([]string{"limits", "game", "fees", "room"}, names[0]) {
-		return fmt.Errorf("parameter %q must start with limits., game., fees. or room.; docs/parameters.md lists them", path)
+	if path != "reference_room" && (len(names) < 2 || !slices.Contains([]string{"limits", "game", "fees", "room"}, names[0])) {
+		return fmt.Errorf("parameter %q must start with limits., game., fees. or room., or be reference_room; docs/parameters.md lists them", path)
 	}
 	var patch any = json.Number(strconv.FormatUint(value, 10))
 	for _, name := range slices.Backward(names) {

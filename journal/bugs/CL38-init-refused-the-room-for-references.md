@@ -1,0 +1,10 @@
+# CL38: `init --set` refused `reference_room`
+
+Status: fixed
+
+- **Found by** a tester of the clients' fixes.
+- **Showed:** the manual tells a founder to set it, and the command refused.
+- **Cause:** it took only parameters that lie in one of four groups, and this one is in none.
+- **Fix:** it takes this one too. Decrees still cannot change it.
+- **Test:** `cli.TestAFounderCanSetTheRoomForReferences`.
+- **Cost:** none.
