@@ -55,6 +55,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL35](CL35-transfer-paid-again-across-the-upgrade.md) | `transfer --reference` paid again what `pay` had paid under edition 0 | fixed |
 | [CL36](CL36-zeros-at-the-end-of-a-reference.md) | a reference that gained or lost zeros after its decimal mark was paid again | fixed |
 | [CL37](CL37-a-repeated-forced-order-was-placed-twice.md) | a forced order that was repeated was placed twice | fixed |
+| [CL38](CL38-init-refused-the-room-for-references.md) | `init --set` refused `reference_room` | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |
