@@ -68,6 +68,24 @@ func TestNoAnswerCoversMoreThanWasAsked(t *testing.T) {
 	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100, 22: 200, 24: 100})
 }
 
+func TestTheAnswersThatBeganARunDoNotCoverPaymentsMadeMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	w.write(t, "named.csv", bare+"20,1,USD\n")
+	w.killOnTheWire(t, "pay --key 3.key named.csv --new 2027-02")
+	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
+	w.run(t, 2, "pay --key 3.key named.csv --new 2027-02", "it has no reference, and 1.00 USD to account 20 was paid", "after this run began")
+
+	w.write(t, "rest.csv", heading+"21,1,USD,INV-7\n")
+	w.killOnTheWire(t, "pay --key 3.key rest.csv --rest")
+	w.run(t, 0, "transfer --key 3.key --to 21 1 USD --reference INV/07")
+	w.run(t, 2, "pay --key 3.key rest.csv --rest", `was paid under "INV/07"`, "after this run began")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100})
+
+	w.run(t, 0, fmt.Sprint("pay --key 3.key named.csv --new 2027-02 --since ", w.now(t)), "1 of 1 rows are paid")
+	w.run(t, 0, fmt.Sprint("pay --key 3.key rest.csv --rest --since ", w.now(t)), "1 of 1 rows are paid")
+}
+
 // withSecondKey gives the house another key, and returns the flags that use it.
 func (w *world) withSecondKey(t *testing.T) string {
 	w.run(t, 0, "key add --key 3.key --full-rights "+client.AddressOf(keyOf(taker)).String())

@@ -17,6 +17,8 @@ Status: partly fixed
 - **Second reading:** on real processes, all of 70,000 rows that equalled hashed or old payments were asked about, in 5.1 s against 3.8 s before. Three cases still paid twice:
   `--rest`, advised for one row, covered others that were never shown; a `--since` beyond the last transaction turned the check off; and a run that went on missed a transfer with no reference.
   Now all questions are shown together, only `--since` answers for an unreadable reference, it must be posted already, and such transfers are checked (`jobs.TestNoAnswerCoversMoreThanWasAsked`).
+  A tester of the fix then repeated an unfinished run with the `--rest` or `--new` that had begun it, and a row that had been paid by hand meanwhile was paid again. Only `--since` now answers for such payments
+  (`jobs.TestTheAnswersThatBeganARunDoNotCoverPaymentsMadeMeanwhile`).
 - **Rejected:** asking about every row when history is short would ask always, since a busy chain writes 250 GB of it a day.
 
 ## What is left

@@ -108,7 +108,7 @@ func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
 		return nil
 	}
 	asked := due
-	if r.Rest { // it answers for a retyped reference or a further equal row, and not for a row that has lost its reference
+	if r.Rest && !r.continues { // it answers for a retyped reference or a further equal row, and not for a row that has lost its reference
 		asked = slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return row.Reference != 0 || row.Repeat > 0 })
 	}
 	wanted, from := map[Payment]bool{}, uint64(0)
@@ -123,23 +123,26 @@ func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
 		return err
 	}
 	equal.dropOwn(r.File)
-	if r.continues && len(equal) == 0 && !slices.ContainsFunc(asked, func(row *Row) bool { return row.Reference == 0 }) {
+	if r.continues && len(equal) == 0 && !slices.ContainsFunc(asked, func(row *Row) bool { return row.reference == "" }) {
 		return nil
 	}
 	statement, err := r.Client.LatestStatement(ctx, r.Signer.Account)
 	if err != nil {
 		return err
 	}
-	lines, vouched := statement.Lines, *cmp.Or(r.Since, new(uint64))
+	vouched, height := *cmp.Or(r.Since, new(uint64)), r.rules.Position.GetHeight() // a later line may be a copy's, of these rows
+	var lookalikes error
 	if r.continues {
-		lines, vouched = append(equal.lines(statement), r.journal.plainSinceChecked(lines)...), max(vouched, r.journal.NextTransaction)
+		lines := append(equal.lines(statement), r.journal.plainSinceChecked(statement.Lines)...)
+		lines = slices.DeleteFunc(lines, func(line *api.StatementLine) bool { return line.Transaction < vouched })
+		lookalikes, vouched = r.File.checkMeanwhile(asked, lines, height, statement.Next), max(vouched, r.journal.NextTransaction)
+	} else {
+		lookalikes = r.File.checkLookalikes(asked, statement.Lines, height)
 	}
 	if statement.Partial && vouched < statement.From {
 		err = r.File.checkUnseen(asked, statement)
 	}
-	return errors.Join(err,
-		r.File.checkLookalikes(asked, lines, r.rules.Position.GetHeight()), // a later line may be a copy's, of these rows
-		r.File.checkUnread(due, equal.unread(statement, r.Since), statement.Next))
+	return errors.Join(err, lookalikes, r.File.checkUnread(due, equal.unread(statement, r.Since), statement.Next))
 }
 
 // checkSince refuses a number that is not posted yet, such as a date. It would vouch for payments still to come.

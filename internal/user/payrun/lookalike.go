@@ -15,6 +15,21 @@ import (
 
 // checkLookalikes asks about the rows that may be among a statement's payments up to a height.
 func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height uint64) error {
+	bare, retyped := f.findLookalikes(due, lines, height, func(row *Row) bool { return row.Reference == 0 })
+	return errors.Join(ask(bare, f.newOrOut()),
+		ask(retyped, "If they are those payments, put their references or their run's name back. If they are further ones, add --rest to make them."))
+}
+
+// checkMeanwhile is [File.checkLookalikes] for the payments that were made since a run began.
+// Its --rest and --new were answers about earlier ones, so only --since will do.
+func (f *File) checkMeanwhile(due []*Row, lines []*api.StatementLine, height, next uint64) error {
+	bare, retyped := f.findLookalikes(due, lines, height, func(row *Row) bool { return row.reference == "" })
+	advice := fmt.Sprintf("Those payments were made after this run began. If they were for these rows, take the rows out. If not, add --since %d.", next)
+	return errors.Join(ask(bare, advice), ask(retyped, advice))
+}
+
+// findLookalikes returns the bare rows that equal a payment, and the other rows whose references look like an equal payment's.
+func (f *File) findLookalikes(due []*Row, lines []*api.StatementLine, height uint64, isBare func(*Row) bool) (bare, retyped *sheet.RowsError) {
 	equal, similar := map[Payment]*api.StatementLine{}, lookalikes[api.StatementLine]{}
 	for _, line := range lines {
 		if payment, ok := paymentIn(line); ok && line.Height <= height {
@@ -23,22 +38,21 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 			similar.add(payment, gistOf(reference), line)
 		}
 	}
-	bare, retyped := &sheet.RowsError{Path: f.Path}, &sheet.RowsError{Path: f.Path}
+	bare, retyped = &sheet.RowsError{Path: f.Path}, &sheet.RowsError{Path: f.Path}
 	for _, row := range due {
 		if equal[row.money()] == nil {
 			continue
 		}
 		reference := cmp.Or(row.reference, row.onChain) // which has the run's name
 		line := similar.find(row.Payment, gistOf(reference))
-		if row.Reference == 0 {
+		if isBare(row) {
 			bare.Add(row.Number, fmt.Errorf("it has no reference, and %s was paid in block %d", f.describe(row.Payment), equal[row.money()].Height))
 		} else if line != nil {
 			retyped.Add(row.Number, fmt.Errorf("it has the reference %q, and %s was paid under %q in block %d",
 				reference, f.describe(row.Payment), line.Reference, line.Height))
 		}
 	}
-	return errors.Join(ask(bare, f.newOrOut()),
-		ask(retyped, "If they are those payments, put their references or their run's name back. If they are further ones, add --rest to make them."))
+	return bare, retyped
 }
 
 // checkUnseen asks about the rows that have no reference, when the statement lacks its earlier lines.
