@@ -15,3 +15,6 @@ A node that can reach its peers' client ports fetched the block there after 2 to
 **Cost.** One pass over a block's list of parts for each part that comes. Not measured by itself.
 
 **Wrong guess.** That gossip is too slow to bring a node back from three blocks behind, so that the test asked too much. It takes under 300 ms.
+
+**Second reading.** It found no order of parts, rounds and commits that still keeps a block out, or that lets an unchecked one in.
+`TestRelayingCoversACutLink` passed 20 runs of 20 under the detector, with each node's syncs held up for up to 0.6 s every few seconds.
