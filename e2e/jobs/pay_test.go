@@ -186,17 +186,19 @@ type slowLink struct {
 	sequencer apiconnect.SequencerServiceClient
 	held      chan *api.SubmitRequest
 	open      chan struct{} // once it is closed, all is passed on
-	claimed   []uint64      // keys of which it says that it has accepted one more transaction
+	// If claims has any key, it gives these next numbers, and 0 for other keys. So a slow sequencer cannot use up a command's patience.
+	claims map[uint64]uint64
 }
 
 func (l slowLink) NextSequence(ctx context.Context, r *api.NextSequenceRequest) (*api.NextSequenceResponse, error) {
-	next, err := l.sequencer.NextSequence(ctx, r)
-	for i := range next.GetSequences() {
-		if slices.Contains(l.claimed, r.Keys[i]) {
-			next.Sequences[i]++
-		}
+	if len(l.claims) == 0 {
+		return l.sequencer.NextSequence(ctx, r)
 	}
-	return next, err
+	next := new(api.NextSequenceResponse)
+	for _, key := range r.Keys {
+		next.Sequences = append(next.Sequences, l.claims[key])
+	}
+	return next, nil
 }
 
 func (l slowLink) Submit(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
@@ -223,10 +225,14 @@ func serveMock(t *testing.T, handler http.Handler) (address string) {
 }
 
 // detour returns a link to a sequencer, and the flag that makes a command use it.
+// It says that it has accepted one more transaction from each claimed key.
 func (w *world) detour(t *testing.T, claimed ...uint64) (slowLink, string) {
 	link := slowLink{
-		held: make(chan *api.SubmitRequest), open: make(chan struct{}), claimed: claimed,
+		held: make(chan *api.SubmitRequest), open: make(chan struct{}), claims: map[uint64]uint64{},
 		sequencer: apiconnect.NewSequencerServiceClient(serve.NewClient(), serve.URL(w.cluster.Sequencers[0])),
+	}
+	for i, next := range must(w.NextSequences(w.ctx, claimed...))(t) {
+		link.claims[claimed[i]] = next + 1
 	}
 	_, handler := apiconnect.NewSequencerServiceHandler(link)
 	detour, dir := *w.cluster.Network, t.TempDir()

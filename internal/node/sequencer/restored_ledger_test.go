@@ -95,6 +95,7 @@ func TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks(t *testing.T) {
 	c.await("a node that has restarted has its log", func() bool { return c.status(2).AcceptedTicket > 0 })
 	require.Zero(t, c.status(2).Posted.GetTicket())
 
+	check(server.Listener.Close()) // first, since the sequencers dial again at once
 	server.CloseClientConnections()
 	server.Close()
 	c.ledger.Restart(0) // the true disk turns up

@@ -147,8 +147,10 @@ func TestAPrunedNodeThatIsGivenAnUnprunedCheckpointKnowsWhatItHasPruned(t *testi
 	saved := func(node int) []byte { return must(os.ReadFile(filepath.Join(w.Data(node), "checkpoint"))) }
 	earlier := saved(1)
 	w.asBlocksPass(0, "the unpruned node has a later checkpoint", func() bool { return !bytes.Equal(earlier, saved(1)) })
+	later := saved(1)
+	w.agree(1, 0) // so that the pruned node has that checkpoint's block
 	w.StopAll()
-	check(os.WriteFile(filepath.Join(w.Data(0), "checkpoint"), saved(1), 0o600))
+	check(os.WriteFile(filepath.Join(w.Data(0), "checkpoint"), later, 0o600))
 	w.Restart(0)
 	var status int
 	w.eventually("it answers", func() bool {
