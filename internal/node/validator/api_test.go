@@ -2,15 +2,17 @@ package validator_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cometbft/cometbft/consensus"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
@@ -20,6 +22,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
@@ -104,17 +107,26 @@ func smallBlocks(g *genesis.Genesis) {
 	l.BlockBytes, l.DataLane.Bytes, l.OrdinaryLane.Bytes = 3<<20, l.TxBytes, l.TxBytes
 }
 
+// unwritten is a log of consensus that encodes each message, and keeps none.
+type unwritten struct{ consensus.WAL }
+
+func (unwritten) Write(message consensus.WALMessage) error {
+	return consensus.NewWALEncoder(io.Discard).Encode(&consensus.TimedWALMessage{Time: time.Now(), Msg: message})
+}
+
+func (u unwritten) WriteSync(message consensus.WALMessage) error { return u.Write(message) }
+
+func (unwritten) FlushAndSync() error { return nil }
+
 func TestABlockAtTheByteCapPassesInRoundZero(t *testing.T) { // fault C3
 	t.Parallel()
 	// Each case is a validator's first proposal, since it shrinks its blocks after one that was slow.
 	for excess, want := range map[int][]int{-1: {8}, 0: {8}, 1: {7, 1}} {
 		t.Run(fmt.Sprintf("%+d bytes", excess), func(t *testing.T) {
-			t.Parallel()
-			// Size alone must decide, so a round outlasts a stall of the disk. The pause after block 1 ends once the chunks are in.
-			w := newWorld(t, 1, wholeChunks, smallBlocks, func(g *genesis.Genesis) { g.BlockMillis = 10_000 })
-			submitting, submitted := context.WithCancel(t.Context())
-			defer submitted()
-			w.Nodes[0].Hooks.Hasty = func() bool { <-submitting.Done(); return true }
+			// Size alone must decide, so a round has the usual time, and no sync waits for the machine's disk.
+			w := newWorld(t, 1, wholeChunks, smallBlocks, func(g *genesis.Genesis) { g.BlockMillis = 2000 })
+			disktest.Mount(t, w.Data(0))
+			w.Nodes[0].Hooks.WAL = func(wal consensus.WAL) consensus.WAL { return unwritten{wal} }
 			w.StartAll()
 			c, limits := chunker{id: w.state.ID()}, w.Genesis.Limits
 			var txs [][]byte
@@ -122,9 +134,8 @@ func TestABlockAtTheByteCapPassesInRoundZero(t *testing.T) { // fault C3
 				txs = append(txs, c.next(limits.BlockBytes/8))
 			}
 			txs = append(txs, c.next(limits.BlockBytes/8+excess))
-			slices.Reverse(txs)
+			slices.Reverse(txs) // none can be proposed until all are there
 			check(w.up.Submit(t.Context(), txs...))
-			submitted()
 			var counts []int
 			w.followUntil("the chunks", func(b ledgerclient.Block, _ *ledger.Effects) bool {
 				if len(b.Txs) > 0 {
@@ -209,10 +220,8 @@ func TestSevenValidatorsCarryLargeBlocks(t *testing.T) { // fault C2; BenchmarkL
 	}
 	w.agree(0, 6)
 	for i, p := range nodes {
-		select {
-		case <-p.exited:
-			t.Errorf("node %d stopped", i)
-		default:
+		if !p.stop() {
+			t.Errorf("node %d did not run to the end and stop cleanly", i)
 		}
 		if _, report, found := strings.Cut(w.Log(i), "WARNING: DATA RACE"); found {
 			t.Errorf("node %d had a data race:%s", i, report)

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/cometbft/cometbft/consensus"
+
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/data"
@@ -48,6 +50,8 @@ type Hooks struct {
 	// Links may wrap the reactors that talk to the other validators, and Serve the handler of the client port.
 	Links func(*comet.Reactors)
 	Serve func(http.Handler) http.Handler
+	// WAL may wrap the log of consensus, which CometBFT writes without package disk.
+	WAL func(consensus.WAL) consensus.WAL
 	// Machines replaces the guest images of this build, as another release would.
 	Machines ledger.Machines
 }

@@ -195,7 +195,7 @@ func (n *node) engineConfig(last *signed.Record) comet.Config {
 	return comet.Config{
 		Genesis: n.genesis, Key: n.key, Listen: n.cfg.PeerListen, Peers: peers, Dir: n.disk.consensus(), Last: last,
 		App: n.app, Side: receiptPost{n.chunks, n.hooks.Tamper}, Log: n.log, Fail: n.fail, DiskFailed: diskFailed, SignedTwice: n.metrics.doubleSigns.Inc,
-		LastData: n.peers.lastData, Held: n.held.Load, Signed: n.hooks.Signed, Hasty: n.hooks.Hasty, Links: n.hooks.Links,
+		LastData: n.peers.lastData, Held: n.held.Load, Signed: n.hooks.Signed, Hasty: n.hooks.Hasty, Links: n.hooks.Links, WAL: n.hooks.WAL,
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -23,6 +24,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
 const (
@@ -51,13 +53,17 @@ func TestMain(m *testing.M) {
 		_, _ = os.Stdin.Read(make([]byte, 1)) // returns when the test has gone
 		os.Exit(2)
 	}()
-	fmt.Fprintln(os.Stderr, validator.Run(context.Background(), c.Home, c.Config, slog.New(slog.NewTextHandler(os.Stderr, nil))))
-	os.Exit(1)
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	if err := validator.Run(ctx, c.Home, c.Config, slog.New(slog.NewTextHandler(os.Stderr, nil))); err != nil || ctx.Err() == nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
 }
 
 type process struct {
 	*os.Process
 	exited chan struct{}
+	err    error // once it has exited
 }
 
 func (w *world) spawn(i int, maxFileBytes uint64) *process {
@@ -69,9 +75,9 @@ func (w *world) spawn(i int, maxFileBytes uint64) *process {
 	cmd.Stderr = log
 	must(cmd.StdinPipe())
 	check(cmd.Start())
-	p := &process{cmd.Process, make(chan struct{})}
+	p := &process{Process: cmd.Process, exited: make(chan struct{})}
 	go func() {
-		_ = cmd.Wait() // it is killed, or fails on purpose
+		p.err = cmd.Wait()
 		close(p.exited)
 	}()
 	w.t.Cleanup(p.kill)
@@ -81,6 +87,19 @@ func (w *world) spawn(i int, maxFileBytes uint64) *process {
 func (p *process) kill() {
 	_ = p.Kill() // it may have ended already
 	<-p.exited
+}
+
+// stop reports whether the node was running, and ended with no error when it was asked to.
+func (p *process) stop() bool {
+	if p.Signal(syscall.SIGTERM) != nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return p.err == nil
+	case <-time.After(validatortest.Patience):
+		return false
+	}
 }
 
 func (w *world) spawnAll() []*process {

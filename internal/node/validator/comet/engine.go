@@ -48,10 +48,11 @@ type Config struct {
 	Held func() bool
 
 	// For tests, and each may be nil: Signed is told of each signature, Hasty says when to skip
-	// the pause between blocks, and Links may wrap the reactors.
+	// the pause between blocks, Links may wrap the reactors, and WAL the consensus log.
 	Signed func(height int64, round int32, step int)
 	Hasty  func() bool
 	Links  func(*Reactors)
+	WAL    func(consensus.WAL) consensus.WAL
 }
 
 // Reactors send and receive the proposals and votes, and the messages of the [SideChannel].
@@ -196,6 +197,9 @@ func (e *Engine) Run(ctx context.Context, started func()) error {
 	if err := openWAL(e.consensus, e.trimmer.path); err != nil {
 		e.links.close()
 		return fmt.Errorf("open the consensus log: %w", err)
+	}
+	if e.WAL != nil {
+		*walField(e.consensus) = e.WAL(walOf(e.consensus))
 	}
 	if err := e.links.start(); err != nil {
 		closeWAL(walOf(e.consensus))
