@@ -87,6 +87,18 @@ func startSteadyCluster(t *testing.T) *cluster {
 	return startClusterWith(t, 3*time.Second)
 }
 
+// atBothTimeouts runs a fault test on a steady cluster, and with the product's timeouts, where an election may come at any time.
+func atBothTimeouts(t *testing.T, test func(t *testing.T, c *cluster, steady bool)) {
+	t.Run("steady", func(t *testing.T) {
+		t.Parallel()
+		test(t, startSteadyCluster(t), true)
+	})
+	t.Run("as shipped", func(t *testing.T) {
+		t.Parallel()
+		test(t, startCluster(t), false)
+	})
+}
+
 func startClusterWith(t *testing.T, leastTimeout time.Duration, adjust ...func(*genesis.Genesis)) *cluster {
 	t.Helper()
 	c := &cluster{t: t, population: workload.NewPopulation(1, accounts)}

@@ -239,14 +239,19 @@ func TestReaderThatStopsReadingIsDropped(t *testing.T) {
 // Faults S3 and S5.
 func TestLeaderCutOffFromItsPeers(t *testing.T) {
 	t.Parallel()
-	c := startSteadyCluster(t)
+	atBothTimeouts(t, cutOffTheLeader)
+}
+
+// A steady leader keeps its lease for longer than a request waits. As shipped, it loses the lead with the request in hand.
+func cutOffTheLeader(t *testing.T, c *cluster, steady bool) {
 	l := c.steadyLoad()
 	l.advance(500)
 	old, a, b := c.roles()
 	c.post(old, c.pay(1, 0))
 	feed := c.openFeed(old, &api.WatchProvisionalRequest{Accounts: []uint64{1}})
 	c.isolate(old, frozen)
-	lost := c.sign(1, 1, frame.Op{Kind: frame.CancelAll})
+	// The feed tells it from its rival by its two outcomes.
+	lost := c.sign(1, 1, frame.Op{Kind: frame.CancelAll}, frame.Op{Kind: frame.CancelAll})
 	for _, r := range c.record.submit(c.members[old], false, lost, c.pay(1, 0)).Receipts {
 		if r.Status != api.Receipt_UNKNOWN && r.Status != api.Receipt_REFUSED {
 			t.Errorf("a leader with no majority answered %v", r)
@@ -265,7 +270,10 @@ func TestLeaderCutOffFromItsPeers(t *testing.T) {
 		t.Errorf("the transaction that lost its number got %v", got)
 	}
 	for feed.stream.Receive() && feed.stream.Msg().Reset_ == nil {
-		if txs := feed.stream.Msg().Transactions; len(txs) > 0 {
+		txs := feed.stream.Msg().Transactions
+		if !steady && len(txs) == 1 && txs[0].Sequence == 1 && len(txs[0].Outcomes) == 1 {
+			break // it had lost the lead before it was cut off, and shows the rival, which committed
+		} else if len(txs) > 0 {
 			t.Errorf("the deposed leader's feed showed %v", txs)
 		}
 	}

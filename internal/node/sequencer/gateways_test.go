@@ -122,7 +122,10 @@ func TestAGatewayLearnsNewKeysAndIsNeverBehindOnRevocations(t *testing.T) {
 
 func TestAGatewayThatIsCutOffOrLosesItsLeaderCostsOnlyTime(t *testing.T) {
 	t.Parallel()
-	c := startSteadyCluster(t)
+	atBothTimeouts(t, cutOffAGatewayAndThenItsLeader)
+}
+
+func cutOffAGatewayAndThenItsLeader(t *testing.T, c *cluster, steady bool) {
 	g := c.startGateway("gateway")
 	c.post(g, c.pay(1, 0))
 	links := func(to condition) {
@@ -132,7 +135,10 @@ func TestAGatewayThatIsCutOffOrLosesItsLeaderCostsOnlyTime(t *testing.T) {
 	}
 
 	links(deaf)
-	if got := c.record.submit(c.members[g], false, c.pay(1, 1)).Receipts[0]; got.Status != api.Receipt_UNKNOWN {
+	if got := c.record.submit(c.members[g], false, c.pay(1, 1)).Receipts[0]; !steady && got.Refusal.GetCode() == api.Refusal_UNAVAILABLE {
+		// An election had left it with no leader, so it must have passed nothing on.
+		c.await("the refused number is still free", func() bool { next, err := c.nextSequence(0, 1); return err == nil && next == 1 })
+	} else if got.Status != api.Receipt_UNKNOWN {
 		t.Errorf("what reached the leader, and whose answer was lost, got %v", got)
 	}
 	c.await("the gateway turns clients away", func() bool { return c.refusalOf(g, c.pay(2, 0)) == api.Refusal_UNAVAILABLE })
