@@ -1,15 +1,42 @@
 package jobs
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
+
+// mayLag finds the reads whose text is checked, and which may rightly come from a verifier that lacks the last command's block.
+// The test waits before those alone. Every other command runs straight after the one before.
+var mayLag = regexp.MustCompile(`(?m)^(quayside (order list|statement|proof get) |address\(\))`)
+
+// awaitVerifiers waits until each verifier of a devnet has every block that the ledger has now.
+func awaitVerifiers(t *testing.T, dir string) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	all := must(network.Load(filepath.Join(dir, ".quayside")))(t)
+	for _, verifier := range all.Verifiers {
+		one := *all
+		one.Verifiers = []string{verifier}
+		c := must(client.New(&one))(t)
+		c.SeeLedger(ctx)
+		tip := must(c.LedgerAccount(ctx, all.Genesis.Operator))(t).Height
+		for must(c.Position(ctx))(t).Height < tip {
+			time.Sleep(10 * time.Millisecond)
+		}
+		c.Close()
+	}
+}
 
 func blocks(t *testing.T, page string) (scripts []string) {
 	text := must(os.ReadFile(filepath.Join("../../docs", page)))(t)
@@ -34,13 +61,17 @@ func TestTutorial(t *testing.T) {
 	var transcript string
 	for _, script := range append(blocks(t, "tutorial.md"), strings.Join(blocks(t, "api.md"), "")) {
 		if strings.HasPrefix(script, "quayside devnet") {
-			// With two verifiers, a command could rightly show the block before the last command's.
-			t.Cleanup(startDevnet(t, shell("exec "+strings.TrimSpace(script)+" --verifiers 1")))
+			t.Cleanup(startDevnet(t, shell("exec "+script)))
 			continue
 		}
-		output, err := shell(script).CombinedOutput()
-		if transcript += string(output); err != nil {
-			t.Fatalf("%s\n%s%v", script, output, err)
+		for i, part := range strings.Split(mayLag.ReplaceAllString(script, "\x00$0"), "\x00") {
+			if i > 0 {
+				awaitVerifiers(t, dir)
+			}
+			output, err := shell(part).CombinedOutput()
+			if transcript += string(output); err != nil {
+				t.Fatalf("%s\n%s%v", part, output, err)
+			}
 		}
 	}
 	t.Logf("%.7000s", transcript)

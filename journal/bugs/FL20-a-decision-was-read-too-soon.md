@@ -9,3 +9,4 @@ Status: fixed
 - **Test:** the same, which passes with that lag.
 - **Cost:** none in the product.
 - **Wrong guess:** that stopping the verifier at random would show it. One such run passed.
+- **Second reading:** the old test was wrong, and the new one is as strict. It waits for any final root, not for the true one, and keeps every assertion.

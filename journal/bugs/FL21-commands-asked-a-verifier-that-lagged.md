@@ -9,6 +9,8 @@ Status: fixed
   - In the tests: balances, orders, keys and statements name their block and may rightly be that old, as [CL32](CL32-a-lagging-node-denied-an-account.md) says.
   - In the product: `examples/marketmaker` gave up on a key that the tutorial had just added.
 - **Fix:** the market maker asks again for as long as a verifier can lag. `TestJobs` waits for every verifier before six such reads.
-  The tutorial's commands cannot wait, so its test gives the devnet one verifier. No assertion changed.
+  `TestTutorial` does so before `order list`, `statement`, `proof get` and the API's examples. No assertion changed.
 - **Test:** `jobs.TestTheMarketMakerWaitsForAKeyThatWasJustAdded`. `TestJobs` passes with one verifier six blocks behind and every such read sent to it.
 - **Cost:** the market maker takes five blocks, or 2.5 s if that is longer, to refuse a wrong key.
+- **Second reading:** the old tests were wrong, and `TestJobs` is as strict. The first fix to `TestTutorial` was weaker: it added `--verifiers 1`, so it ran a devnet that no reader of the tutorial starts.
+  It runs the tutorial's own command again, and every other command follows the last with no wait. It passes with one verifier six blocks behind, which every client asks first.
