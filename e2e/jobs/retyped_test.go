@@ -120,6 +120,29 @@ func TestASpellingThatWaitsInTheInboxIsNotPaidAgain(t *testing.T) {
 	w.run(t, 2, "transfer --to 20 1 USD --reference inv/1 --force"+second, `already paid to account 20 under "INV-1"`)
 }
 
+func TestAPlainTransferThatWaitsInTheInboxIsNotPaidAgain(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	second := w.withSecondKey(t)
+	w.write(t, "bare.csv", bare+"20,1,USD\n")
+	link, idle := w.detour(t)
+	link.claims[house] = 0 // so it answers with no sequencer behind it, and holds nothing
+	w.cluster.Of(deploy.Sequencer)[0].Kill()
+	faucet := must(client.ReadKey(filepath.Join(w.dir, ".quayside/faucet.key")))(t)
+	entry := must(w.OwnKey(w.ctx, client.AddressOf(keyOf(house))))(t)
+	must(w.Force(w.ctx, faucet, keyOf(house), entry, client.Transfer(20, usd, 100)))(t)
+	w.run(t, 2, "pay bare.csv --check"+second+idle, "it has no reference, and 1.00 USD to account 20 was paid")
+}
+
+func TestHeldTransactionsDoNotHideAPostedSpelling(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	second := w.withSecondKey(t)
+	w.run(t, 0, "transfer --key 3.key --to 20 1 USD --reference INV-2027-1")
+	_, holding := w.detour(t, house)
+	w.run(t, 2, "transfer --to 20 1 USD --reference INV20271 --force"+second+holding, "the sequencers hold", `under "INV-2027-1"`)
+}
+
 func TestTwoKeysThatSendTwoSpellingsAtOncePayOnce(t *testing.T) {
 	t.Parallel()
 	const symptom = "it was paid twice"

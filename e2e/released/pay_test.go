@@ -108,9 +108,9 @@ func TestRowsPaidAcrossTheUpgradeAreNotPaidAgain(t *testing.T) {
 	defer c.client.Close()
 	c.join("payer", usd).Close()
 	payer := c.key("payer")
-	pay := func(through *client.Client, key string, cents int) error {
+	pay := func(through *client.Client, key string, cents int, more ...string) error {
 		path := filepath.Join(t.TempDir(), "rows.csv")
-		c.check(os.WriteFile(path, fmt.Appendf(nil, "account,amount,asset,reference\n%d,0.%d,USD,INV-%[2]d\n", payee, cents), 0o600))
+		c.check(os.WriteFile(path, fmt.Appendf(nil, "account,amount,asset,reference\n%d,0.%d,USD,INV-%[2]d\n%s", payee, cents, strings.Join(more, "")), 0o600))
 		entry, err := through.KeyIn(c.ctx, addressOf(key), payer.Account)
 		c.check(err)
 		run := &payrun.Run{Client: through, Journal: path + ".journal"}
@@ -150,4 +150,8 @@ func TestRowsPaidAcrossTheUpgradeAreNotPaidAgain(t *testing.T) {
 	c.check(pay(c.client, "payer", 15))
 	c.outcome(payer, 0, client.Nothing())
 	require.Equal(t, "INV-15", c.lastLine(payer.Account).Reference)
+
+	both := pay(c.client, "payer", 11, "0,0.15,USD,INV/15\n")
+	assert.ErrorContains(t, both, `under "INV-15"`)
+	assert.ErrorContains(t, both, "0.11 USD to account 0 was paid", "another doubt must not hide it")
 }

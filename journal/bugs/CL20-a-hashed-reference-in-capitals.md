@@ -19,6 +19,9 @@ Status: partly fixed
   Now all questions are shown together, only `--since` answers for an unreadable reference, it must be posted already, and such transfers are checked (`jobs.TestNoAnswerCoversMoreThanWasAsked`).
   A tester of the fix then repeated an unfinished run with the `--rest` or `--new` that had begun it, and a row that had been paid by hand meanwhile was paid again. Only `--since` now answers for such payments
   (`jobs.TestTheAnswersThatBeganARunDoNotCoverPaymentsMadeMeanwhile`).
+  That tester also found two faults in the change that showed `pay`'s questions together. A `--since` that was advised for one doubt silenced another that had not been shown: a payment from before the upgrade,
+  or a posted spelling while the sequencers held transactions. Both commands now show all. And `pay` did not wait for a forced transfer with no reference.
+  `--new` and `--rest` still count as fresh answers if the last try never passed its checks, or the file has been saved again. They are then the user's word, as on a first try.
 - **Rejected:** asking about every row when history is short would ask always, since a busy chain writes 250 GB of it a day.
 
 ## What is left

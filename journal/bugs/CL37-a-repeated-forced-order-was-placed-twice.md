@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** with no `--id`, a forced order takes the number of a waiting one that equals it in all else.
 - **Test:** `jobs.TestAForcedOrderThatIsRepeatedWaitsForTheFirst`.
 - **Cost:** one more read of the inbox. Two equal orders that are meant to wait there together need `--id`.
+
+Second reading: with the sequencers down, repeated forced orders rested once, 4 times of 4. Another size or another `--id` made a second order.

@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** it takes this one too. Decrees still cannot change it.
 - **Test:** `cli.TestAFounderCanSetTheRoomForReferences`.
 - **Cost:** none.
+
+Second reading: a chain that was founded with a room of 400,000 ran 120,000 payments with references. `init` refuses 2^32, and takes 0 as the default.

@@ -61,6 +61,9 @@ func (r *Run) check(ctx context.Context) ([]*Row, error) {
 	if err == nil && len(due) > 0 {
 		err = note(r.checkRecent(ctx, due))
 	}
+	if err == nil && len(due) > 0 && len(doubts) > 0 { // a --since that one of them advises would answer this too
+		doubts = append(doubts, r.checkUnreferenced(ctx, due))
+	}
 	err = cmp.Or(err, errors.Join(doubts...))
 	r.PaidBefore, r.Removed = f.Count(Paid), len(strays)
 	for _, check := range []func(context.Context, []*Row) error{r.checkAccounts, r.checkUnreferenced, r.checkFunds} {

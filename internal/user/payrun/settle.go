@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 // referencesPerRead is the most that a verifier looks up in one call.
@@ -62,7 +63,7 @@ func (r *Run) awaitOthers(ctx context.Context) error {
 	}
 	keys, err := payingKeys(ctx, r.Client, r.Signer.Account)
 	if err == nil {
-		err = awaitForced(ctx, r.Client, keys, func(op client.Op) bool { return !op.Reference.IsZero() })
+		err = awaitForced(ctx, r.Client, keys, func(op client.Op) bool { return op.Kind == frame.Transfer })
 	}
 	if err != nil {
 		return err

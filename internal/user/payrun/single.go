@@ -37,10 +37,16 @@ func (s Single) Check(ctx context.Context) error {
 		if failed != nil {
 			return failed
 		}
-		return fmt.Errorf("%w, because %w. If you know that none makes this payment under another spelling, add --since %d", ErrMayBePaid, err, at.Transactions)
+		return errors.Join(s.checkPosted(ctx),
+			fmt.Errorf("%w, because %w. If you know that none makes this payment under another spelling, add --since %d", ErrMayBePaid, err, at.Transactions))
 	} else if err != nil {
 		return fmt.Errorf("nothing was sent, because this account's earlier transactions may yet make the payment: %w", err)
 	}
+	return s.checkPosted(ctx)
+}
+
+// checkPosted gives all its doubts together, since one --since answers them all.
+func (s Single) checkPosted(ctx context.Context) error {
 	reference := Clean(s.Typed)
 	spellings := variants(nil, reference, unmangled(s.Typed))
 	for _, variant := range slices.Clone(spellings) {
@@ -59,10 +65,11 @@ func (s Single) Check(ctx context.Context) error {
 		}
 		return s.alreadyPaid(fmt.Sprintf("under %q. If this is a further payment, give it a reference that differs in more than case or zeros", use.Reference))
 	}
-	if err := s.checkEqual(ctx, reference); err != nil || !unguarded(s.Client, found) {
-		return err
+	err = s.checkEqual(ctx, reference)
+	if unguarded(s.Client, found) {
+		err = errors.Join(err, s.checkUnreferenced(ctx, found.Position.GetTransactions()))
 	}
-	return s.checkUnreferenced(ctx, found.Position.GetTransactions())
+	return err
 }
 
 // checkUnreferenced looks for the payment among those with no reference, as edition 0 made them.
