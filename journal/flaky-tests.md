@@ -62,10 +62,12 @@ So they run under it, and only a race fails that stage.
 ## Repeated runs
 
 The aim is 20 passes of each test that was added or changed since b792e2f, or 5 if it takes over a minute.
-Runs were shuffled, without the race detector, and shared 7 to 15 cores that were mostly over 90% busy. Times are those measured there.
-A test counts as changed if its own function is. A run counts only if the function was as it is at 874b69e, though the product may have been older.
+A test counts as changed if its own function is, and a run counts only if the function was as it is at a989fa2, though the product may have been older.
+Runs shared 7 to 15 cores that were mostly over 90% busy, and times are those measured there. Passes in CI, and those that a test's author made, are not counted.
 
-**661 of 883 Go tests have had their runs.**
+**779 of 936 Go tests have had their runs.** That is a lower bound: where the first count kept only a package's least figure, each of its tests starts from that.
+
+### The first count, up to 874b69e
 
 Four runs of a test failed, and one more fault was found by reading:
 
@@ -76,40 +78,51 @@ Four runs of a test failed, and one more fault was found by reading:
 | `TestRulesUpgrade` | In the same overload it made about 850 blocks in its ten minutes, which ran out while an empty validator was catching up. That it was slow and not stuck was not proved. | Not changed. It then passed six times. |
 | the explorer in overtime | Its liars could miss the window. | Fixed: [FL1](bugs/FL1-liars-miss-the-window.md). |
 
-`TestCommandsDoWhatTheyReport` and the 180 s of `world.attack` were suspected. Neither failed, and neither has had 20 runs.
+### The second, from 49524f1
 
-These packages are complete, with their number of such tests: `client` 19, `internal` 2, `cli` 16, `core/dispute/player` 4, `core/exchange` 62, `core/execute` 15, `core/frame` 7, `core/genesis` 4, `core/state` 15, `data` 20, `follow` 5, `follow/delta` 3, `lab/audit/model` 1, `lab/flood` 1, `lab/liar` 4, `lab/load` 9, `ledgerclient` 26, `ledgerclient/light` 3, `ledgerclient/signed` 3, `node/gateway` 3, `node/sequencer/backlog` 3, `node/sequencer/intake` 27, `node/sequencer/leader` 12, `node/sequencer/peer` 2, `node/sequencer/poster` 2, `node/sequencer/preview` 1, `node/sequencer/relay` 3, `node/sequencer/replication` 18, `node/sequencer/replication/pledge` 2, `node/sequencer/wal` 7, `node/verifier/challenger` 1, `node/verifier/challenger/trace` 1, `node/verifier/disputelog` 10, `node/verifier/history` 5, `node/verifier/history/segmentlog` 12, `ops/deploy` 1, `ops/founding` 3, `ops/health` 8, `ops/leave` 5, `sys/disk` 3, `sys/disk/disktest` 2, `sys/home` 1, `sys/keyfile` 1, `sys/knownbug` 2, `sys/net/budget` 1, `sys/net/call` 3, `user/disputetext` 1, `user/outfile` 4, `user/payrun` 13, `user/sheet` 4, `user/statement` 1.
-So are `core/dispute/game` 43, `core/ledger` 46, `core/machine` 26, `core/vector` 1, `follow/replay` 36 and `lab/workload` 1, whose every test passed 20 times at de96595.
-The runs of `sys`, `node/gateway`, `lab/flood` and `ledgerclient/signed` were mostly made earlier, and are not in this count's logs.
+Outside the validator's packages, 2,476 plain runs of a test or a group of tests had no failure.
+Another 1,352 were provoked: the process was stopped for 0.3 to 1.5 s, a sync was held up, or a verifier was kept a few blocks behind. Only those found anything, and they are not counted as passes.
 
-These are not. Passes in CI, and those that a test's author made, are not counted.
+| test | cause | outcome |
+| --- | --- | --- |
+| `TestBooksMoveToEdition1WithTheirTimePriority` | It read a decision before its verifier had it. | Fixed: [FL20](bugs/FL20-a-decision-was-read-too-soon.md). |
+| `TestJobs`, `TestTutorial` | A command asked a verifier that lacked the last command's block. | Fixed: [FL21](bugs/FL21-commands-asked-a-verifier-that-lagged.md). |
+| four tests of the sequencers | They assumed no election. | Fixed: [FL22](bugs/FL22-four-tests-assumed-no-election.md). |
+| `TestOnlyATrueGapIsRefused` | A stop of 0.6 s or more, in the 0.4 s for which it holds numbers back, outlasts the leader's wait of 1 s. | Not changed. The refusal is right, and excusing it would make the test looser. |
+| `TestAMissingStateFileDoesNotCostHistory` | Its history was made about as slow as its blocks, and a read was refused as behind. | Not changed. |
+
+The audit's damages were also applied to 12 earlier answers of one record, in place of the last. Each that had such an answer was found.
+
+The validator's packages ran with and without the race detector, mostly with such stalls, and those passes are counted.
+
+| test | cause | outcome |
+| --- | --- | --- |
+| `TestSevenValidatorsCarryLargeBlocks` | Seven nodes overwhelmed one race detector. | Fixed: [FL10](bugs/FL10-seven-nodes-under-one-detector.md). |
+| `TestABlockAtTheByteCapPassesInRoundZero` | One sync took 2 s. | Fixed: [FL11](bugs/FL11-a-slow-sync-failed-round-zero.md). |
+| `serve.TestHandshakesTakeTurnsThatNoClientCanHold` | The process was stopped for 1.2 s, and a handshake may wait 1 s. | Not changed. |
+| `TestANodeThatLacksANamedChunk...` | The test alone was delayed by up to 3 s at most steps. Probably the receipts ran out. | Not changed. |
+| five tests of the validator | On badly overloaded cores they ran out of 90 s. | Not changed. |
+
+### What is complete
+
+`lab/audit` 8, `lab/bench` 9, `lab/chaos` 5, `node/sequencer/posted` 6, `sys/net/serve` 20 are complete, with their number of such tests.
+So are 526 tests in the packages that are not named here. Another 25 in those were added or changed since 49524f1, and are not counted.
 
 | package | tests | complete | passes of the others |
 | --- | --- | --- | --- |
-| `e2e` | 8 | 2 | 6 tests: 6 |
-| `e2e/jobs` | 16 | 5 | `TestALaggingVerifierIsNotBelievedThatNothingWasPaid`, `TestAShortHistoryDoesNotShowThatARowWithNoReferenceIsUnpaid`, `TestTwoSpellingsThatAreSentAtOnceWithOneKeyFilePayOnce`: 18; 8 tests: 7 |
-| `e2e/operate` | 18 | 7 | `TestRulesUpgrade`: 5; 5 tests: 4; `TestAStolenGatewayKeyMovesNoMoneyAndIsReplaced`, `TestStatusNamesWhatIsStuck`, `TestWatchersAndAlerts`: 3; `TestARankedChainMovesToTheOpenGameUnderLoad`, `TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed`: 1 |
-| `e2e/released` | 6 | 4 | `TestARunOnEdition0StopsWhereAnotherTookItsNumber`, `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`: 6 |
-| `lab/audit` | 8 | 1 | 5 tests: 3; `TestACrowdedChainIsJudged`, `TestEachPromiseCanBeFoundBroken`: 2 |
-| `lab/bench` | 9 | 2 | 7 tests: 3 |
-| `lab/chaos` | 5 | 2 | `TestABadPlanIsRefusedBeforeAnythingStarts`, `TestFiftySeedsDrawEveryFault`: 7; `TestThePromisesHoldThroughFaults`: 4 |
-| `lab/gamesim` | 11 | 0 | all: 5 or more |
-| `lab/sim/defence` | 6 | 0 | all: 5 or more |
-| `node/sequencer` | 37 | 1 | `TestALogFromBeforeTheLedgersRestoreTakesNothingAndSaysWhy`: 16; 20 tests: 8; 15 tests: 7 |
-| `node/sequencer/posted` | 5 | 4 | `TestACheckpointOfBlocksThatTheLedgerHasLostIsNotUsed`: 17 |
-| `node/validator` | 66 | 7 | `TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes`: 16; `TestANodeThatKeepsEveryBlockKeepsThemThroughAnOutageAndFetchesTheRest`: 15; 57 tests: 5 |
-| `node/validator/comet` | 65 | 60 | `TestOwnersCanGiveUpALostBlockTogether`: 16; 4 tests: 15 |
-| `node/verifier` | 55 | 9 | 46 tests: 5 |
-| `ops/govern` | 10 | 7 | `TestALapsedReturnOfAReserveIsNotCalledInForce`, `TestAReturnThatIsCancelledInItsPauseIsCalledCancelled`: 16; `TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain`: 12 |
-| `sys/net/serve` | 20 | 16 | 4 tests: 15 |
-| `promises` | 4 | 0 | all: 0 |
+| `e2e` | 8 | 0 | 8 to 13 |
+| `e2e/jobs` | 31 | 25 | 0 to 8 |
+| `e2e/operate` | 18 | 13 | `TestStatusNamesWhatIsStuck`: 5; `TestGatewaysJoinARunningClusterAndMayAllBeLost`: 6; `TestARestoreFromBeforeTwoRotationsPostsAgain`: 11; `TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed`: 11; `TestABackupThatLacksAChunkIsRefused`: 18 |
+| `e2e/released` | 6 | 4 | `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`: 2; `TestARunOnEdition0StopsWhereAnotherTookItsNumber`: 10 |
+| `lab/gamesim` | 11 | 0 | all: 5 |
+| `lab/sim/defence` | 6 | 0 | all: 5 |
+| `node/sequencer` | 40 | 34 | 13 to 19 |
+| `node/validator` | 73 | 3 | 0 to 19 |
+| `node/validator/comet` | 66 | 64 | `TestAPartFromAnEarlierRoundDoesNotKeepItsBlockOut`: 6; `TestAProposerKeepsItsTurnHoweverSlowlyItsChunksCome`: 18 |
+| `node/verifier` | 57 | 50 | 12 to 19 |
+| `ops/govern` | 13 | 12 | `TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain`: 18 |
+| `promises` | 8 | 0 | all: 0 |
 
-No TypeScript test failed by itself. Only the first row has had its runs.
+`gamesim` and `sim/defence` have fixed seeds, so they were left for last.
 
-| files | passes |
-| --- | --- |
-| `web`: `format`, `holdup`, `outcomes` | 21 or more |
-| `sdk`: `catalog`, `lines`, `scripted`, `signing` | 15 |
-| `sdk`: `cases`, `cluster` | 6 |
-| `web`: `trouble`, since FL1 | 5 |
-| `web`: `explorer` | 4 |
+No TypeScript test failed by itself. `scripted` has passed 18 times since it last changed. The others have had their runs: 20 if they take seconds, and 5 or more for `cases`, `cluster`, `trouble` and `explorer`.
