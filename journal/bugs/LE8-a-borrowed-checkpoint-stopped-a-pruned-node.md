@@ -11,3 +11,5 @@ The node then offered block 1, and exited with "block 5 is missing" when asked f
 **Test.** `validator.TestAPrunedNodeThatIsGivenAnUnprunedCheckpointKnowsWhatItHasPruned`.
 
 **Cost.** None.
+
+Second reading: a pruned node stayed up and answered 410 with a pruned peer's checkpoint, an unpruned peer's, or an old backup's.

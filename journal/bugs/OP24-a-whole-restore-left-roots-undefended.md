@@ -33,3 +33,5 @@ Second reading, of the hold: on real processes it kept a restored ledger still w
 It never ended if the verifiers had resumed at the last block ([VE23](VE23-a-restarted-challenger-did-not-say-so.md)). A challenger with no money on the restored ledger ended it, and a false root became final while the other was away;
 such a one now counts only once all that are listed are there (`validator.TestAChallengerWithNoMoneyEndsTheWaitOnlyIfNoOtherIsListed`).
 And a power cut with one restored disk also sets it off, so a home from an earlier release waits then too, until `configure` has run. That is an upgrade step. The node cannot tell that case from a whole restore whose other nodes started empty.
+
+Second reading, of that: a challenger with no money did not end the wait. The funded one did, and won. With no money on either, the ledger waited for both and went on, and `status` said that nobody defends it.

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** A backup reads and hashes the new archive once more, and keeps 32 bytes in memory for each chunk.
 
 Second reading, of the second fix: it refused every archive with chunks removed. It passed 41 that were taken under load after stops and kills, and one of release b792e2f.
+
+Of the third: it passed 37 taken under load, and 8 of b792e2f. It refused swapped files, missing chunks, and blocks that end before a checkpoint of either release.

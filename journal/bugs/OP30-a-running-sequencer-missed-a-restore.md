@@ -20,3 +20,5 @@ No node can know of a loss before a restored ledger node answers it, and it asks
 **Cost.** A follower that reaches only ledger nodes which are behind it no longer passes transactions on. In a halt, each sequencer asks each ledger node once more a second.
 
 Second reading, of the first fix: running sequencers closed within 6 s of a restore. Eight power cuts of the ledger under load, four with a restored node answering first, lost none of 2,300 transactions.
+
+Second reading, of the present fix: sequencers and a gateway stayed closed, with no mark, when another history reached the lost height. Plain halts closed none, also with ledger nodes of b792e2f, and the true disks opened them again.

@@ -25,3 +25,5 @@ The guide had also let the extra challenger go once the batch numbers had passed
 **Cost.** 16 bytes for each entry and move. The fullest game lane grows by 0.2 MB, to 6.25 MB, and still fits its 6 MiB.
 
 Second reading: the tester found no way to void an honest play through its basis, mostly by reading. A verifier that was paused through four seals, a standby, `leave`, and the move from b792e2f's ranked game each worked once.
+
+Second reading, of the jump: after the move, lost ranked moves got `no_duel`, and the liars lost. A dispute on a moved chain survived a kill of every node, and `dispute show` and the explorer gave its duel's number rightly.

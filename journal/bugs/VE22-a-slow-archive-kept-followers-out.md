@@ -15,3 +15,6 @@ A node that served at three times the pace also held a verifier for 46 to over 7
 **Test.** `follow.TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow`. With the tester's script, both nodes were then ready in 9 s, and the liar lost.
 
 **Cost.** Such a node takes the roots that it skips on trust until its refill has checked them, as after any snapshot (V2). A follower with sources asks each ledger node for its status every three block times.
+
+Second reading, of the present rule: with three keepers, none of six paused and two restarted verifiers took a snapshot. With a keeper at 44 kB/s, the challenger was back in 11 s and won.
+With one sound keeper, and block 1 pruned everywhere, 2 of 4 returning verifiers took a snapshot, and so lost their earlier history. That is a cost of the fix: a node cannot know that a lone keeper is sound.

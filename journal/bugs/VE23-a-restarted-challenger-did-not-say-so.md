@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `verifier.TestARestartedChallengerSaysThatItIsOneBeforeAnyBlockComes`. With the tester's script the ledger then went on.
 
 **Cost.** None.
+
+Second reading: with the verifiers restarted at a block that sealed a batch, a restored ledger went on, in both runs that were watched long enough.
