@@ -22,6 +22,7 @@ The suite ran in loops on 8-core and 2-core virtual machines, and on 16 cores of
 | A devnet could be given port 10080 | Browsers and Node's `fetch` refuse to call it. Found by reading. | Ports start at 10100. |
 | `slow_link` was sometimes never raised | The thin link also held up requests for blocks. They came in a rush, and the one status with the delay was gone before alerts were sampled. | The alert remembers a delay for 3 s. Holding the delay itself would also have kept the node from braking. |
 | Memory under a flood stayed at 240 to 380 MiB on two cores, where 96 is allowed | HTTP/2's idle timer kept each dropped connection for two minutes. | A dropped connection's memory is freed at once. |
+| A validator that could not fetch blocks stayed behind for good | A part of a block was in the queue as a round ended. Random stalls at each signature showed it 4 times in 18. | [LE7](bugs/LE7-a-late-part-kept-its-block-out.md). |
 
 One wrong guess: the thin link's test was first blamed on a margin of 1.4 s against 1 s, and given longer blocks. It then failed on the first try, which showed the real cause, and the test has its old figures again.
 
