@@ -23,8 +23,9 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | e2817a0 | [934775344](e2817a0-934775344.txt) | **all 37, and each finished** | 8 min | ROOT-7 and so BRIEF-2; POST-4 and so BRIEF-4 and GATE-1; NODE-8; 83 held and 14 are by hand |
 | 49524f1 | [222159348](49524f1-222159348.txt), parts 1 and 2 | **all 37, and each finished** | 38 min | ROOT-7 and so BRIEF-2; POST-4 and so BRIEF-4 and GATE-1; NODE-2; POST-2, by a draft of the checker |
 | 49524f1 | the same, parts 3 to 7 | seven again, some on fewer cores; `rebuilt-challenger` did not finish on two | 15 min | NODE-2, on two cores |
+| b917c92 | [716344742](b917c92-716344742.txt) | **all 37, and each finished** | 10 min | ROOT-7 and so BRIEF-2; NODE-1; NODE-7; NODE-8; 84 held and 14 are by hand |
 
-The runs on 494f8eb, b570798 and e2817a0 were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
+The runs on 494f8eb, b570798, e2817a0 and b917c92 were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
 
 The run on 49524f1 had six cores. Race tests shared them for its first 16 minutes: all that it lists through `decrees`. The load average was then about 300.
@@ -44,6 +45,10 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | **ROOT-7** | 727265425 | **A false root was final again,** in block 936 of `window-only`: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 934775344 | **A false root was final again,** in block 921 of `window-only`, and the ledger paid a withdrawal that the true batch does not cover: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 222159348 | **A false root was final again,** in block 921 of `window-only`, and a withdrawal was paid under it: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| **ROOT-7** | 716344742 | **A false root was final again,** in block 937 of `window-only`, after both verifiers had stopped: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| **NODE-1** | 716344742 | **A validator on an empty disk was not ready in 45 s,** in 1 of 11 checks of `faults`. It had block 390 of 427, and voted 49 s after its start. It fetched about 9 blocks a second, as in [PC10](../bugs/PC10-slow-catching-up.md). The cores were probably too few: the ledger made 1.2 blocks a second where 5 were due, and the load average was about 245 on 32 cores. That cause is not proved, and the scenario was not rerun. |
+| **NODE-7** | 716344742 | **The same with every ledger node pruned,** in 1 of 2 checks of `pruned-faults`, which then skipped its last three rounds of faults. The validator chose a checkpoint after 3 s, and took 31 s to fetch the 317 blocks that go with it. At 45 s it had block 992 of 1,076. Every node was then killed, and all were ready in time; it voted 64 s after its first start. The ledger made 2 blocks a second where 10 were due. So this too looks like PC10, but no earlier run shows it, and no other build was run beside this one to rule out a slower fetch. |
+| NODE-8 | 716344742 | In `upgrade`, 6 of 16 checks. `sequencer1` and `sequencer2` cut off requests that they had held for 242 to 369 ms. Each was at its first SIGTERM, so it was still b792e2f, which does not drain. |
 | **NODE-2** | 222159348 | **The cores were too few for 200 ms blocks.** In `decrees` the ledger made no block for 11.4 s beside the race tests, and for 10.7 s on two cores. Both rounds cut one validator of five off, and restarted a sequencer and a verifier. The second stall began as that validator came back, 17 blocks behind; the first began 4 s before its return. With the six cores to itself the scenario held, as did `faults` on four. On two cores, a build that logs its rounds stalled for 13.7 and 11.1 s. It went through 7 and 6 rounds meanwhile, in which proposals came too late, and waited long in none. Five idle validators alone, beside 14 busy loops on two cores, waited 1.4 s at most in seven such cuts. |
 | POST-4 | 222159348 | [PC13](../bugs/PC13-a-request-crosses-the-close.md) again, in 1 of 28,062 checks of `full-disks`, 270 ms before `sequencer2` exited. |
 | POST-2 | 222159348 | In `restored-most`, after all three disks went, 136 transactions were posted a second time, to no effect. That is outside the promise's assumption, and the list had always suspended it. The checker now excuses just that, and the same record holds. |
@@ -82,6 +87,8 @@ With seed 727265425 it found 47 of 48. The damage for EXIT-1 had changed a payme
 With seed 934775344, on e2817a0, it found all 48.
 
 With seed 222159348, on 49524f1, it found all 50.
+
+With seed 716344742, on b917c92, it found all 50.
 
 ## A second reading of the checker
 
