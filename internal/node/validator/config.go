@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/cometbft/cometbft/consensus"
-
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/data"
@@ -51,7 +49,7 @@ type Hooks struct {
 	Links func(*comet.Reactors)
 	Serve func(http.Handler) http.Handler
 	// WAL may wrap the log of consensus, which CometBFT writes without package disk.
-	WAL func(consensus.WAL) consensus.WAL
+	WAL comet.WALWrapper
 	// Machines replaces the guest images of this build, as another release would.
 	Machines ledger.Machines
 }

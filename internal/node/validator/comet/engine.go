@@ -52,8 +52,11 @@ type Config struct {
 	Signed func(height int64, round int32, step int)
 	Hasty  func() bool
 	Links  func(*Reactors)
-	WAL    func(consensus.WAL) consensus.WAL
+	WAL    WALWrapper
 }
+
+// WALWrapper returns a log for consensus to use in place of its own.
+type WALWrapper func(consensus.WAL) consensus.WAL
 
 // Reactors send and receive the proposals and votes, and the messages of the [SideChannel].
 type Reactors struct{ Consensus, Side p2p.Reactor }
