@@ -10,6 +10,7 @@ Status: partly fixed
   One that equals some is paid unasked only if each of their references can be read, in the file or the statement, and differs in more than case, punctuation or zeros. Otherwise it needs `--since N`.
   The commands first wait for what the sequencers and the inbox hold from any of the account's keys. A run that goes on checks the payments made since it began. Rows of one file are compared with each other, and with its journal.
 - **Tests:** `e2e/jobs/retyped_test.go`, `internal/user/payrun/lookalike_test.go` and `exchange.TestPagesListEachReferenceOnceThoughOthersAreForgottenBetweenThem`.
+  `client.TestAVerifierThatCannotListReferencesIsCalledTooOld` holds the message for a verifier that lacks the call.
 - **Cost:** a regular payment of one amount to one payee needs `--since` each time, if an earlier one of the last 90 days is hashed, beyond 50,000 lines or beyond history. `1-12` and `11-2` look alike.
   The API has one more call, and `transfer` one more flag. Each command reads its account's references, 16,384 to a call, and asks the ledger about each key with full rights.
   `--force` waits 2 s for silent sequencers.

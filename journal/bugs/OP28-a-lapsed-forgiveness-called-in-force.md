@@ -8,9 +8,9 @@ And `decree caps` replaced a pending `decree game` without a word.
 **Cause.** As in [OP23](OP23-decree-send-misjudged-a-return-of-a-reserve.md), the command guessed from the state. Any debt of up to two windows of braking counted as forgiven, since the stake might have braked again.
 
 **Fix.** A forgiveness is in force if this run saw it in a block, or the stake owes nothing. Otherwise the command says that the ledger does not record it, and gives the debt.
-It advises no new draft while another change is pending. A draft says which pending change it replaces; that line has no test.
+It advises no new draft while another change is pending. A draft says which pending change it replaces.
 
-**Test.** `govern.TestALapsedForgivenessIsNotCalledInForce` and `govern.TestADecreeThatIsSentAgainAfterItsSwitchDoesNotAdviseUndoingAnotherChange`.
+**Test.** `govern.TestALapsedForgivenessIsNotCalledInForce`, `govern.TestADecreeThatIsSentAgainAfterItsSwitchDoesNotAdviseUndoingAnotherChange` and `cli.TestADraftNamesThePendingChangeThatItReplaces`.
 
 **Cost.** Sending a forgiveness again exits with 1 once the stake has braked again, though it did take effect.
 

@@ -7,9 +7,10 @@ It then listed no disputed batch, and did not call the list partial. `quayside d
 **Cause.** Such a node never follows the batches up to its snapshot. Only the end of a gap supplied their stories, and its history had no gap.
 
 **Fix.** The check of the roots that were taken on trust makes a gap wherever history has a block without the story of a batch that it decided. The refill then fills it.
-Until then a list of disputed batches is partial. A node that goes back to its own final state asks for that check too, if its history lacks that batch; that case was found by reading, and has no test.
+Until then a list of disputed batches is partial. A node that goes back to its own final state asks for that check too, if its history lacks that batch; that case was found by reading.
 
 **Test.** `verifier.TestABatchThatWasDecidedBeforeASnapshotStartIsNotLeftOutOfHistory`. It fails without either half. The tester's script then gave equal lists on both verifiers.
+`TestABatchThatWasDecidedBeforeAReturnToTheFinalStateIsNotLeftOutOfHistory` fails if only a start from a snapshot asks for the check.
 
 **Cost.** A second replay from block 1, during which history is short. If no ledger node keeps all blocks, the stories stay missing, and the lists stay partial.
 

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"context"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -54,11 +55,10 @@ func TestAMissingStateFileDoesNotCostHistory(t *testing.T) {
 	requireWhole(t, source, p, end)
 }
 
-func TestABatchThatWasDecidedBeforeASnapshotStartIsNotLeftOutOfHistory(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, setup{genesis: shortWindow})
-	source, away := w.challenger().start(), w.watcher()
-	var stopped gate // between the second batch's seal and its decision
+// missADecision makes two batches final. It returns a history that ends between the second's seal and its decision.
+func (w *world) missADecision(source *peer) (history fs.FS, end *api.Position) {
+	t, away := w.t, w.watcher()
+	var stopped gate
 	var isStopped atomic.Bool
 	away.adjust = func(n *node) {
 		var since uint64
@@ -73,17 +73,48 @@ func TestABatchThatWasDecidedBeforeASnapshotStartIsNotLeftOutOfHistory(t *testin
 	}
 	stopped.shut(t)
 	away.start().reach(source.settle(w.post(w.traffic.Frame(1))))
-	end := source.settle(w.post(w.traffic.Frame(1)))
-	must(source.ProveBalance(t.Context(), &api.ProveBalanceRequest{}))
+	end = source.settle(w.post(w.traffic.Frame(1)))
 	w.until("its history has stopped", isStopped.Load)
+	return os.DirFS(filepath.Join(away.home, "data", "history")), end
+}
 
-	p := w.watcher()
-	check(t, os.CopyFS(filepath.Join(p.home, "data", "history"), os.DirFS(filepath.Join(away.home, "data", "history"))))
+func TestABatchThatWasDecidedBeforeASnapshotStartIsNotLeftOutOfHistory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	source, p := w.challenger().start(), w.watcher()
+	history, end := w.missADecision(source)
+	must(source.ProveBalance(t.Context(), &api.ProveBalanceRequest{}))
+
+	check(t, os.CopyFS(filepath.Join(p.home, "data", "history"), history))
 	p.config.Snapshot = []string{source.config.Listen}
+	requireUntoldBatchIsRefilled(t, source, p, end, "started from a snapshot")
+}
+
+func TestABatchThatWasDecidedBeforeAReturnToTheFinalStateIsNotLeftOutOfHistory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	source, p := w.challenger().start(), w.watcher().start()
+	history, end := w.missADecision(source)
+	w.post(w.traffic.Frame(1))
+	data := filepath.Join(p.home, "data")
+	w.until("a third checkpoint says that the second batch is final", func() bool {
+		return len(must(filepath.Glob(filepath.Join(data, "replay", "*03.batch")))) > 0
+	})
+	p.stop()
+
+	check(t, os.RemoveAll(filepath.Join(data, "history")))
+	check(t, os.CopyFS(filepath.Join(data, "history"), history))
+	damage(t, filepath.Join(data, "checkpoint-*"))
+	requireUntoldBatchIsRefilled(t, source, p, end, "going back to the last final state")
+}
+
+// requireUntoldBatchIsRefilled starts p, which must log how, and call a list of disputed batches partial until it has refilled.
+func requireUntoldBatchIsRefilled(t *testing.T, source, p *peer, end *api.Position, how string) {
+	t.Helper()
 	refill := p.gateAt("refill")
 	refill.shut(t)
 	p.start().reach(end)
-	require.Contains(t, p.log(), "started from a snapshot")
+	require.Contains(t, p.log(), how)
 	require.True(t, must(p.ListBatches(t.Context(), &api.ListBatchesRequest{Disputed: true, Partial: true})).Partial)
 
 	refill.open()
