@@ -8,10 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewell/quayside/internal/sys/net/budget"
-	"github.com/tidewell/quayside/internal/sys/net/tcp"
 )
 
 // deafConn sends, and never hears an answer until it is let go.
@@ -27,10 +27,35 @@ func (c deafConn) Read([]byte) (int, error) {
 	return 0, net.ErrClosed
 }
 
+// pipes is a listener in memory.
+type pipes chan net.Conn
+
+func (p pipes) dial() net.Conn {
+	near, far := net.Pipe()
+	p <- far
+	return near
+}
+
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, open := <-p; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p pipes) Close() error { close(p); return nil }
+
+func (pipes) Addr() net.Addr { return new(net.TCPAddr) }
+
 func TestHandshakesTakeTurnsThatNoClientCanHold(t *testing.T) {
-	const turns, clients = 2, 20
 	model := httptest.NewTLSServer(nil) // for its certificate, and a client that trusts it
 	defer model.Close()
+	// On this clock, only waiting uses up a handshake's time, and not a pause of the machine.
+	synctest.Test(t, func(t *testing.T) { shakeHandsBesideDeafClients(t, model) })
+}
+
+func shakeHandsBesideDeafClients(t *testing.T, model *httptest.Server) {
+	const turns, clients = 2, 20
 	var computing, crowded atomic.Int32
 	config := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		defer computing.Add(-1)
@@ -40,10 +65,7 @@ func TestHandshakesTakeTurnsThatNoClientCanHold(t *testing.T) {
 		time.Sleep(2 * time.Millisecond)
 		return &model.TLS.Certificates[0], nil
 	}}
-	listener, err := tcp.Listen("127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := make(pipes)
 	s := New([20]byte{}, func() error { return nil })
 	server := &http.Server{Handler: s.Mux, TLSConfig: config, ReadHeaderTimeout: time.Minute, ErrorLog: s.errorLog(t.Output())}
 	server.ConnContext = budget.ConnContext
@@ -59,10 +81,7 @@ func TestHandshakesTakeTurnsThatNoClientCanHold(t *testing.T) {
 	trust.ServerName = "example.com"
 	var stalled, done sync.WaitGroup
 	for range 2 * turns {
-		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
+		conn := listener.dial()
 		defer conn.Close()
 		stalled.Add(1)
 		go func() {
@@ -72,12 +91,11 @@ func TestHandshakesTakeTurnsThatNoClientCanHold(t *testing.T) {
 	stalled.Wait()
 	for range clients {
 		done.Go(func() {
-			conn, err := (&tls.Dialer{Config: trust}).DialContext(t.Context(), "tcp", listener.Addr().String())
-			if err != nil {
+			conn := tls.Client(listener.dial(), trust)
+			defer conn.Close()
+			if err := conn.HandshakeContext(t.Context()); err != nil {
 				t.Error(err)
-				return
 			}
-			_ = conn.Close()
 		})
 	}
 	if done.Wait(); crowded.Load() > 0 {
