@@ -11,3 +11,6 @@ Status: fixed
 - **Cost:** none in the product.
 - **Second reading:** the old test was wrong, since it timed the detector. The first fix was weaker in one way: it killed its nodes, so it missed a bad stop.
   Each is now asked to stop, and must exit with 0. A panic that was put into the stop fails it.
+- **Third reading,** by a developer who wrote neither version: as strict as the test that it first replaced, with the same load, limits and assertions. A node's race, error or bad stop each fail it.
+  It still needs processors under the detector. With about one core, it ran out of its 90 s in 2 runs of 2. In the one that was watched, blocks kept coming, every 5 to 8 s and with one chunk each.
+  Counting blocks and not seconds would be a looser limit, so it is unchanged.

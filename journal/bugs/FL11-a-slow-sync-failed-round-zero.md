@@ -12,3 +12,5 @@ Status: fixed
 - **Failed attempts:** rounds of a minute. A node that starts sits out its first round, so each case took that long. Then rounds of 10 s: see below.
 - **Second reading:** the old test was wrong about the disk, but rounds of 10 s were a looser limit. A proposer that took 3 s over a full block passed.
   The reader wrote the fix above, which that proposer fails.
+- **Third reading,** by a developer who wrote neither version: as strict about size. The round is 2 s again, and each message still meets the size check of CometBFT's encoder.
+  It no longer writes those messages to a real log, which FL10's test does with large blocks. It waits for events, but for the round itself. Unchanged.

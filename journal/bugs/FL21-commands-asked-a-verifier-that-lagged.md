@@ -14,3 +14,5 @@ Status: fixed
 - **Cost:** the market maker takes five blocks, or 2.5 s if that is longer, to refuse a wrong key.
 - **Second reading:** the old tests were wrong, and `TestJobs` is as strict. The first fix to `TestTutorial` was weaker: it added `--verifiers 1`, so it ran a devnet that no reader of the tutorial starts.
   It runs the tutorial's own command again, and every other command follows the last with no wait. It passes with one verifier six blocks behind, which every client asks first.
+- **Third reading,** by a developer who wrote neither version: both are as strict. No command or wanted text changed, and each new wait is for a position, never for the text that is then checked.
+  Each check of a read that may lag has such a wait before it. Unchanged.

@@ -21,3 +21,6 @@ Status: fixed
   The last two were weaker. A lease of 3 s outlasts a request, so the leader was no longer deposed with one in hand, and neither fault ran at the product's timeouts.
   Each now runs both ways. With the product's timeouts, the feed may show the rival that committed and nothing else, and a gateway may refuse only if the number stays free.
   Those forms passed 12 of 12 with the pauses, and both forms of the third fail if a feed shows steps before they commit.
+- **Third reading,** by a developer who wrote neither version: the steady forms keep every old assertion, and the gateway's excuse is checked against the number that it refused.
+  The third test was still weaker at the product's timeouts: it let the feed show the rival even if the node did lead when it was cut off.
+  That is now allowed only if the node says, right after the cut, that it does not lead. This form passed 12 of 12 with the pauses.

@@ -250,6 +250,7 @@ func cutOffTheLeader(t *testing.T, c *cluster, steady bool) {
 	c.post(old, c.pay(1, 0))
 	feed := c.openFeed(old, &api.WatchProvisionalRequest{Accounts: []uint64{1}})
 	c.isolate(old, frozen)
+	wasDeposed := !steady && c.status(old).Role != "leader"
 	// The feed tells it from its rival by its two outcomes.
 	lost := c.sign(1, 1, frame.Op{Kind: frame.CancelAll}, frame.Op{Kind: frame.CancelAll})
 	for _, r := range c.record.submit(c.members[old], false, lost, c.pay(1, 0)).Receipts {
@@ -271,7 +272,7 @@ func cutOffTheLeader(t *testing.T, c *cluster, steady bool) {
 	}
 	for feed.stream.Receive() && feed.stream.Msg().Reset_ == nil {
 		txs := feed.stream.Msg().Transactions
-		if !steady && len(txs) == 1 && txs[0].Sequence == 1 && len(txs[0].Outcomes) == 1 {
+		if wasDeposed && len(txs) == 1 && txs[0].Sequence == 1 && len(txs[0].Outcomes) == 1 {
 			break // it had lost the lead before it was cut off, and shows the rival, which committed
 		} else if len(txs) > 0 {
 			t.Errorf("the deposed leader's feed showed %v", txs)
