@@ -48,6 +48,12 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		return usage(err)
 	}
 	return p.with(ctx, func(ctx context.Context, c *client.Client) error {
+		run := &payrun.Run{Client: c, Journal: p.Journal, Rest: p.Rest, Since: p.Since, Tell: out.Progress}
+		if p.Rest || p.New != "" {
+			if err := run.NoteAnswer(ctx); err != nil {
+				return fmt.Errorf("no payment was sent: %w", err)
+			}
+		}
 		file, err := payrun.Read(p.File, p.DecimalMark, c.Genesis().Assets, p.New)
 		if err != nil {
 			return exitError{fmt.Errorf("no payment was sent, because %w:\n%w", payrun.ErrRefused, err), exitUsage}
@@ -68,7 +74,7 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		if err := catchUp(ctx, c, "which rows are paid"); err != nil {
 			return fmt.Errorf("no payment was sent: %w", err)
 		}
-		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Rest: p.Rest, Since: p.Since, Tell: out.Progress}
+		run.Signer, run.File = signer, file
 		stop := out.meter("payments", func() (done, due int64) { return run.Done.Load(), run.Due.Load() })
 		out.mayMove()
 		err = run.Pay(ctx, p.Check)

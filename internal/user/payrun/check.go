@@ -136,11 +136,18 @@ func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
 	vouched, height := *cmp.Or(r.Since, new(uint64)), r.rules.Position.GetHeight() // a later line may be a copy's, of these rows
 	var lookalikes error
 	if r.continues {
-		lines := append(equal.lines(statement), r.journal.plainSinceChecked(statement.Lines)...)
+		lines := append(equal.lines(statement), r.journal.plainSince(statement.Lines, r.journal.NextTransaction)...)
 		lines = slices.DeleteFunc(lines, func(line *api.StatementLine) bool { return line.Transaction < vouched })
-		lookalikes, vouched = r.File.checkMeanwhile(asked, lines, height, statement.Next), max(vouched, r.journal.NextTransaction)
+		lookalikes = r.File.checkMeanwhile(asked, lines, height, statement.Next, "Those payments were made after this run began.")
+		vouched = max(vouched, r.journal.NextTransaction)
 	} else {
 		lookalikes = r.File.checkLookalikes(asked, statement.Lines, height)
+		if next, found := r.uncovered(); found {
+			lines := append(equal.lines(statement), r.journal.plainSince(statement.Lines, next)...)
+			lines = slices.DeleteFunc(lines, func(line *api.StatementLine) bool { return line.Transaction < max(vouched, next) })
+			lookalikes = errors.Join(lookalikes, r.File.checkMeanwhile(due, lines, height, statement.Next,
+				"--new and --rest do not cover those payments, which may be later than the question or your first answer."))
+		}
 	}
 	if statement.Partial && vouched < statement.From {
 		err = r.File.checkUnseen(asked, statement)

@@ -128,14 +128,14 @@ func (j *journal) accept(f *File) {
 	j.Transactions = slices.DeleteFunc(j.Transactions, func(t *transaction) bool { return t.Referenced && !wanted[t] })
 }
 
-// plainSinceChecked returns the lines with no reference that came after the last run's checks, and not from this file.
-func (j *journal) plainSinceChecked(lines []*api.StatementLine) []*api.StatementLine {
+// plainSince returns the lines with no reference, from a transaction on, that did not come from this file.
+func (j *journal) plainSince(lines []*api.StatementLine, from uint64) []*api.StatementLine {
 	ours := map[string]bool{}
 	for _, tx := range j.Transactions {
 		ours[tx.ID] = !tx.void
 	}
 	return slices.DeleteFunc(slices.Clone(lines), func(line *api.StatementLine) bool {
-		return line.Reference != "" || line.Transaction < j.NextTransaction || ours[line.TransactionId]
+		return line.Reference != "" || line.Transaction < from || ours[line.TransactionId]
 	})
 }
 

@@ -20,11 +20,11 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 		ask(retyped, "If they are those payments, put their references or their run's name back. If they are further ones, add --rest to make them."))
 }
 
-// checkMeanwhile is [File.checkLookalikes] for the payments that were made since a run began.
+// checkMeanwhile is [File.checkLookalikes] for the payments that were made since a run began, or its questions were shown.
 // Its --rest and --new were answers about earlier ones, so only --since will do.
-func (f *File) checkMeanwhile(due []*Row, lines []*api.StatementLine, height, next uint64) error {
+func (f *File) checkMeanwhile(due []*Row, lines []*api.StatementLine, height, next uint64, why string) error {
 	bare, retyped := f.findLookalikes(due, lines, height, func(row *Row) bool { return row.reference == "" })
-	advice := fmt.Sprintf("Those payments were made after this run began. If they were for these rows, take the rows out. If not, add --since %d.", next)
+	advice := fmt.Sprintf("%s If they were for these rows, take the rows out. If not, add --since %d.", why, next)
 	return errors.Join(ask(bare, advice), ask(retyped, advice))
 }
 

@@ -28,6 +28,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
 // lookups is how many reads are open at once.
@@ -59,6 +60,8 @@ type Run struct {
 	checked   uint64 // the checks have seen all of the key's transactions below this number
 	continues bool   // it is the last run again, on an untouched file
 	owed      bool   // the user has said, in this run or the one that it continues, that unpaid rows are owed
+
+	freshAnswer bool // its --new or --rest follows no question and no failed try
 }
 
 // Pay checks the file against the chain, and pays what is due. With checkOnly it pays nothing.
@@ -74,6 +77,7 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 		return refused(err)
 	}
 	due, err := r.check(ctx)
+	err = errors.Join(err, r.noteChecked(err))
 	r.Accepted = err == nil
 	if err != nil {
 		return err
@@ -86,8 +90,11 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 	r.journal.accept(r.File)
 	r.journal.NextReference, r.journal.NextTransaction = r.rules.NextNumber, r.rules.Position.GetTransactions()
 	err = r.pay(ctx, due)
-	if r.journal.Finished.IsZero() && r.File.Count(Paid)+r.File.Count(Zero) == len(r.File.Rows) {
-		r.journal.Finished = time.Now()
+	if r.File.Count(Paid)+r.File.Count(Zero) == len(r.File.Rows) {
+		if r.journal.Finished.IsZero() {
+			r.journal.Finished = time.Now()
+		}
+		_ = disk.Remove(r.askedPath()) // if it stays, the next run only asks more
 	}
 	return errors.Join(err, r.journal.save())
 }
