@@ -17,12 +17,12 @@ Status: partly fixed
 - **Failed attempts:** asking about an equal hashed payment only if the new reference was in one case missed `Gmbh` for `GmbH`. Comparing only the rows that had left the file missed a retyped row beside its paid one.
 - **Second reading:** on real processes, all of 70,000 rows that equalled hashed or old payments were asked about, in 5.1 s against 3.8 s before. Three cases still paid twice:
   `--rest`, advised for one row, covered others that were never shown; a `--since` beyond the last transaction turned the check off; and a run that went on missed a transfer with no reference.
-  Now all questions are shown together, only `--since` answers for an unreadable reference, it must be posted already, and such transfers are checked (`jobs.TestNoAnswerCoversMoreThanWasAsked`).
+  Now all questions are shown together, only `--since` answers for an unreadable reference, it must be posted already, and such transfers are checked (`jobs.TestNoAnswerCoversMoreThanWasAsked`, seen to fail with each of the four undone).
   A tester of the fix then repeated an unfinished run with the `--rest` or `--new` that had begun it, and a row that had been paid by hand meanwhile was paid again. Only `--since` now answers for such payments
   (`jobs.TestTheAnswersThatBeganARunDoNotCoverPaymentsMadeMeanwhile`).
   That tester also found two faults in the change that showed `pay`'s questions together. A `--since` that was advised for one doubt silenced another that had not been shown: a payment from before the upgrade,
   or a posted spelling while the sequencers held transactions. Both commands now show all. And `pay` did not wait for a forced transfer with no reference.
-  `--new` and `--rest` still count as fresh answers if the last try never passed its checks, or the file has been saved again. They are then the user's word, as on a first try.
+  `--new` and `--rest` still counted as fresh answers if the last try never passed its checks, or the file had been saved again: [CL39](CL39-an-answer-covered-a-later-payment.md).
 - **Rejected:** asking about every row when history is short would ask always, since a busy chain writes 250 GB of it a day.
 
 ## What is left

@@ -7,7 +7,7 @@ Status: fixed
 - **Cause:** only an accepted run on an untouched file had a starting point. Any other try took the flag for a fresh answer about every payment so far.
 - **Fix:** `NAME.journal.asked` keeps the first transaction that an answer does not cover, until every row is paid. It is written when an answer is first given, before the file is read or a node is asked,
   and moves on only when a check passes or shows its questions with no answer given. A row that may have been paid since then needs `--since`. If no verifier answers in 2 s, or the record is damaged, a later try's answer covers nothing.
-- **Test:** `jobs.TestAnAnswerDoesNotCoverARowThatWasPaidByHandAfterIt`.
+- **Test:** `jobs.TestAnAnswerDoesNotCoverARowThatWasPaidByHandAfterIt`. It was seen to fail with the record ignored. The tester's four cases now stop and ask, and runs with no payment by hand go on unasked.
 - **Cost:** one more small file while a run is unfinished, and up to three synced writes. After a first try that reached no verifier, every row that equals an earlier payment needs `--since`.
   So do next month's equal rows, under the name of a file whose last run never finished.
 - **Rejected:** the local clock as the starting point, since it need not agree with the ledger's. A field in the journal, which is bound to an account that only the chain can name.
