@@ -19,4 +19,15 @@ any one of their disks, or else giving the block up once no reader has it. A rea
 
 Second reading: five real nodes halted in both tries, and `status` named the right three. With one of their disks back, the same block was decided 31 s later. With `consensus/` renamed on all, another came in 1 s. No reader was run.
 The argument holds for its case, but not for every such halt. In the engine's test cluster, a liar showed its prevote to one validator, which precommitted and lost its disk. While the liar kept silent no block came in 11 rounds; with that disk kept, one did.
-The other three had precommitted to no block, so nobody could hold a commit. A rule could release a lock once 3 of 5, or 5 of 7, have precommitted otherwise in its round and in each before. It is untried.
+The other three had precommitted to no block, so nobody could hold a commit.
+
+**Failed attempt.** A rule could release a lock once 3 of 5, or 5 of 7, have precommitted otherwise in its round and in each before. That proves that there is no commit only if no more validators precommit twice in a round than may lie.
+But an honest one does so too, if it loses its disk and its first precommit reached only a liar. The developer found this case of five, by reading:
+
+1. A, X and Y precommit the liar's block, and only the liar hears A. With its own precommit it has a commit. N lacks the block, and precommits to none.
+2. A and X lose their disks. X is reminded of its lock. A is not, and precommits to no block in the same round. So does the liar.
+3. That makes three, so the rule releases X. Then N, A, X and the liar sign a second block.
+
+The rule was put in a copy of the engine, and that case run in its test cluster, with the test signing A's hidden precommit. A second block was decided in 4 runs of 11, and without the rule in none of 11.
+The cluster tests of LE1 and of this bug did not notice the rule. So it is unsound: it trades a halt at one liar and one lost disk for a fork at one liar and two.
+X cannot tell the two apart, since a vote does not say that its signer has lost a disk.

@@ -46,8 +46,8 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | **ROOT-7** | 934775344 | **A false root was final again,** in block 921 of `window-only`, and the ledger paid a withdrawal that the true batch does not cover: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 222159348 | **A false root was final again,** in block 921 of `window-only`, and a withdrawal was paid under it: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 716344742 | **A false root was final again,** in block 937 of `window-only`, after both verifiers had stopped: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
-| **NODE-1** | 716344742 | **A validator on an empty disk was not ready in 45 s,** in 1 of 11 checks of `faults`. It had block 390 of 427, and voted 49 s after its start. It fetched about 9 blocks a second, as in [PC10](../bugs/PC10-slow-catching-up.md). The cores were probably too few: the ledger made 1.2 blocks a second where 5 were due, and the load average was about 245 on 32 cores. That cause is not proved, and the scenario was not rerun. |
-| **NODE-7** | 716344742 | **The same with every ledger node pruned,** in 1 of 2 checks of `pruned-faults`, which then skipped its last three rounds of faults. The validator chose a checkpoint after 3 s, and took 31 s to fetch the 317 blocks that go with it. At 45 s it had block 992 of 1,076. Every node was then killed, and all were ready in time; it voted 64 s after its first start. The ledger made 2 blocks a second where 10 were due. So this too looks like PC10, but no earlier run shows it, and no other build was run beside this one to rule out a slower fetch. |
+| **NODE-1** | 716344742 | **A validator on an empty disk was not ready in 45 s,** in 1 of 11 checks of `faults`. It had block 390 of 427, and voted 49 s after its start. It fetched about 9 blocks a second, as in [PC10](../bugs/PC10-slow-catching-up.md). The cores were probably too few: the ledger made 1.2 blocks a second where 5 were due, and the load average was about 245 on 32 cores. On an idle machine that seed held on 8393355, with 5.8 s at most, and on three cores it broke again. |
+| **NODE-7** | 716344742 | **The same with every ledger node pruned,** in 1 of 2 checks of `pruned-faults`, which then skipped its last three rounds of faults. The validator chose a checkpoint after 3 s, and took 31 s to fetch the 317 blocks that go with it. At 45 s it had block 992 of 1,076. Every node was then killed, and all were ready in time; it voted 64 s after its first start. The ledger made 2 blocks a second where 10 were due. This too is put down to PC10: on an idle machine that seed held on 8393355, with 9.0 s at most. |
 | NODE-8 | 716344742 | In `upgrade`, 6 of 16 checks. `sequencer1` and `sequencer2` cut off requests that they had held for 242 to 369 ms. Each was at its first SIGTERM, so it was still b792e2f, which does not drain. |
 | **NODE-2** | 222159348 | **The cores were too few for 200 ms blocks.** In `decrees` the ledger made no block for 11.4 s beside the race tests, and for 10.7 s on two cores. Both rounds cut one validator of five off, and restarted a sequencer and a verifier. The second stall began as that validator came back, 17 blocks behind; the first began 4 s before its return. With the six cores to itself the scenario held, as did `faults` on four. On two cores, a build that logs its rounds stalled for 13.7 and 11.1 s. It went through 7 and 6 rounds meanwhile, in which proposals came too late, and waited long in none. Five idle validators alone, beside 14 busy loops on two cores, waited 1.4 s at most in seven such cuts. |
 | POST-4 | 222159348 | [PC13](../bugs/PC13-a-request-crosses-the-close.md) again, in 1 of 28,062 checks of `full-disks`, 270 ms before `sequencer2` exited. |
