@@ -1,11 +1,16 @@
 package jobs
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -102,4 +107,24 @@ func TestLeavingSeesAWithdrawalBehindAPageOfTheStatement(t *testing.T) {
 	}
 	check(t, last.Posted(w.ctx))
 	w.run(t, 10, "leave --key 3.key", "Nobody backs")
+}
+
+// The command is held still in its wait, so it cannot end before the money has come.
+func TestLeavingNamesMoneyThatCameWhileItWaited(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	var result strings.Builder
+	cmd := w.command("leave --key 4.key --from .quayside/faucet.key")
+	cmd.Stdout = &result
+	stderr := must(cmd.StderrPipe())(t)
+	check(t, cmd.Start())
+	for lines := bufio.NewScanner(stderr); lines.Scan() && !strings.Contains(lines.Text(), "Its root is backed"); {
+		t.Log(lines.Text())
+	}
+	check(t, cmd.Process.Signal(syscall.SIGSTOP))
+	_, err := w.signer(t, house).Do(w.ctx, client.Transfer(carrier, usd, 125_050))
+	check(t, errors.Join(err, cmd.Process.Signal(syscall.SIGCONT)))
+	rest, _ := io.ReadAll(stderr)
+	require.NoError(t, cmd.Wait(), "%s", rest)
+	require.Contains(t, result.String(), "1,250.50 USD is left")
 }

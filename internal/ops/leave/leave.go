@@ -47,8 +47,9 @@ type Config struct {
 // Result is what has become of the account.
 type Result struct {
 	Account   uint64        `json:"account"`
-	Withdrawn []*api.Payout `json:"withdrawn"` // by this run
-	Left      []string      `json:"left"`      // amounts that are still in the account
+	Withdrawn []*api.Payout `json:"withdrawn"`  // by this run
+	PaidAsOf  uint64        `json:"paid_as_of"` // the block up to which all its withdrawals have been paid
+	Left      []string      `json:"left"`       // amounts that are in the account at the end
 }
 
 type run struct {
@@ -83,10 +84,18 @@ func (r *run) leave(ctx context.Context) error {
 	if err := r.withdraw(ctx, entry); err != nil {
 		return err
 	}
+	emptied, err := r.cursors(ctx)
+	if err != nil {
+		return err
+	}
 	if err := r.awaitPayout(ctx, entry.Account); err != nil {
 		return err
 	}
-	return r.takeBondBack(ctx)
+	r.result.PaidAsOf = emptied.Height
+	if err := r.takeBondBack(ctx); err != nil {
+		return err
+	}
+	return r.noteLeft(ctx, entry.Account)
 }
 
 func (r *run) entry(ctx context.Context) (entry *api.Key, err error) {
@@ -154,7 +163,6 @@ func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
 		}
 		p := emptying(account.Balances, r.To, r.Network.Genesis.Fees.Withdrawal, waived)
 		if done || len(p.ops) == 0 {
-			r.noteLeft(account.Balances)
 			return nil
 		}
 		if !client.Unfinished(failed) && p.topUp == last.topUp && slices.Equal(p.ops, last.ops) {
@@ -176,12 +184,19 @@ func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
 	}
 }
 
-func (r *run) noteLeft(balances []*api.Balance) {
-	for _, b := range balances {
+// noteLeft reads the balances last of all, since anybody may have paid the account during the wait.
+// It does not withdraw them, or a stranger could keep the command paying fees for ever.
+func (r *run) noteLeft(ctx context.Context, number uint64) error {
+	if _, err := r.cursors(ctx); err != nil {
+		return err
+	}
+	account, err := r.client.Account(ctx, number)
+	for _, b := range account.GetBalances() {
 		if all := b.Available + b.Held; all > 0 {
 			r.result.Left = append(r.result.Left, r.client.FormatAmount(uint8(b.Asset), all))
 		}
 	}
+	return err
 }
 
 func (r *run) force(ctx context.Context, entry *api.Key, p plan) (tx *api.Transaction, err error) {
