@@ -1,12 +1,25 @@
 # OP32: after a whole restore, a lost decree gave a stolen posting key back
-Status: open
+
+Status: partly fixed
 
 **How it showed.** A tester of recent fixes lost three decrees in a restore. The second had named a posting key that was later stolen. After the guide's one decree against that key,
 the thief sent the second again, and stopped all posting until a further decree. 2 runs of 2. No root or money was at risk.
 
-**Cause.** Votes sign a decree's number, which a restore brings round again. They lapse only when the restored ledger has passed their last block.
+**Cause.** Votes sign a decree's serial, which a restore brings round again. So each new decree made the next lost one good.
 
-**What was done.** The guide says to enact at least as many decrees as were lost before opening the ledger. That was not run. No fix in the rules was tried.
-Votes that signed a hash of the earlier decrees would not be enough, since the thief can send those again too.
+**Fix.** A decree with a last block moves the serial on by a 32-bit hash of itself and its block's height. After one new decree, no lost serial comes round.
+The height is there because the guide has lost decrees enacted again, and drafts of one day are equal. The carrier's signature is not, since a thief could search for one that gives a lost serial.
+On real processes, the tester's case stopped the posting before the fix, and was refused after it. 1 run each.
 
-**Test.** `ledger.TestADecreeFromLostBlocksCountsForNothing` is expected to fail.
+**What is left.** Until the first new decree, the lost ones can be sent again. No rule can prevent that: the restored state is the one in which the first of them was valid. The new decree then replaces the key for good.
+
+Under the first releases' rules, b792e2f must be able to follow, and it counts decrees in ones. Its votes sign only the chain, the serial and the order, so there is nothing else for a restore to change.
+A pool could refuse decrees that its own validator has not voted for since the restore, but one faulty proposer would place them all the same.
+There the guide says to enact as many decrees as were lost. That was run once, on a chain that b792e2f founded: after three new posting keys, all three lost decrees and the stolen key were refused.
+A decree for the key in force is refused, so the guide now says to replace the key each time.
+
+**Wrong guess.** This fix was first passed over, since a thief can send the earlier decrees again too. That holds only until the first new one.
+
+**Test.** `ledger.TestOneNewDecreeVoidsThoseOfLostBlocks`. `ledger.TestUnderTheFirstReleasesRulesOneNewDecreeVoidsThoseOfLostBlocks` is expected to fail.
+
+**Cost.** A change of the ledger's rules, for decrees that no release has taken. Serials are no longer a count, so a decree cannot be drafted before the last has landed. `quayside decree` never did that.

@@ -76,7 +76,7 @@ func (s *State) commit(tx *Tx, e *Effects) {
 	case *Rotate:
 		s.setOperator(b.Key)
 	case *Decree:
-		s.enact(b)
+		s.enact(b, e.Height)
 	case *Play:
 		played, err := s.game.Apply(s.Env(), game.Key(tx.Signer), b.Tx)
 		if err != nil {

@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
@@ -55,16 +57,61 @@ func TestARankedMoveFromLostBlocksCountsForNothingInTheOpenGame(t *testing.T) {
 	require.NoError(t, w.offer(own[0]))
 }
 
-func TestADecreeFromLostBlocksCountsForNothing(t *testing.T) {
+// nameOperator returns the decree that is next, with a last block if the chain takes one.
+func (w *world) nameOperator(key ed25519.PrivateKey) Decree {
+	d := Decree{Serial: w.Decrees(), Action: SetOperator, Operator: addressOf(key)}
+	if !w.FirstReleases() {
+		d.Until = 1000
+	}
+	return d
+}
+
+// lostDecrees returns those of blocks 1 to 3 in a history that a restore discards. The first names alice.
+func lostDecrees(t *testing.T, edits ...func(*genesis.Genesis)) (decrees [][]byte) {
+	lost := newWorld(t, edits...)
+	for i, key := range []ed25519.PrivateKey{alice, bob, carol} {
+		decrees = append(decrees, lost.decree(lost.nameOperator(key), 5))
+		lost.block(decrees[i])
+	}
+	return decrees
+}
+
+func TestOneNewDecreeVoidsThoseOfLostBlocks(t *testing.T) {
+	lost := lostDecrees(t)
+	for name, enact := range map[string]func(*world){
+		"another decree":            func(w *world) { w.block(w.decree(w.nameOperator(carol), 5)) },
+		"the same in another block": func(w *world) { w.block(); w.block(lost[0]) },
+		"after a thief's":           func(w *world) { w.block(lost[0]); w.block(w.decree(w.nameOperator(carol), 5)) },
+	} {
+		w := newWorld(t)
+		enact(w)
+		w.restart()
+		for _, key := range []ed25519.PrivateKey{operator, alice} { // nor does a later one revive them
+			for _, decree := range lost {
+				require.Error(t, w.offer(decree), name)
+				require.Error(t, w.Validate([][]byte{decree}), name)
+			}
+			w.block(w.decree(w.nameOperator(key), 5))
+		}
+	}
+}
+
+func TestTwoDecreesInABlockFollowTheSameSerialsAsTheState(t *testing.T) {
+	w := newWorld(t)
+	first := w.nameOperator(alice)
+	second := w.nameOperator(bob)
+	second.Serial = first.Serial + 1
+	w.rejects(ErrStale, w.decree(first, 5), w.decree(second, 5))
+	second.Serial = first.nextSerial(w.height + 1)
+	w.apply(w.decree(first, 5), w.decree(second, 5))
+	require.Equal(t, second.nextSerial(w.height), w.Decrees())
+}
+
+func TestUnderTheFirstReleasesRulesOneNewDecreeVoidsThoseOfLostBlocks(t *testing.T) {
 	const symptom = "the ledger takes a decree from lost blocks"
 	knownbug.Expect(t, knownbug.Bug{ID: "OP32", Symptom: symptom}, func(t *testing.T) {
-		lost := newWorld(t)
-		lost.block(lost.decree(Decree{Action: SetOperator, Operator: addressOf(alice)}, 5))
-		stolen := lost.decree(Decree{Serial: 1, Action: SetOperator, Operator: addressOf(bob)}, 5)
-		lost.block(stolen)
-
-		w := newWorld(t)
-		w.block(w.decree(Decree{Action: SetOperator, Operator: addressOf(carol)}, 5))
-		require.Error(t, w.offer(stolen), symptom)
+		w := newWorld(t, firstReleases)
+		w.block(w.decree(w.nameOperator(carol), 5))
+		require.Error(t, w.offer(lostDecrees(t, firstReleases)[1]), symptom)
 	})
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -185,8 +186,21 @@ func (b *Decree) checkVotes(g *genesis.Genesis, chain frame.ChainID) error {
 	return nil
 }
 
-func (s *State) enact(b *Decree) {
-	s.decrees++
+// nextSerial returns the serial that follows the decree, if the block at height takes it.
+//
+// A restore brings a serial round again, and anyone can send the decrees of the lost blocks. So the serial moves on by a
+// step that depends on the decree and its block, and the first new decree voids them all. Nothing that the carrier signs
+// is part of it, or a thief could search for a lost serial. The first releases count in ones, and have no last block.
+func (b *Decree) nextSerial(height uint64) uint64 {
+	if b.Until == 0 {
+		return b.Serial + 1
+	}
+	step := merkle.Leaf(b.appendOrder(nil), appendU64(nil, height))
+	return b.Serial + 1 + uint64(binary.LittleEndian.Uint32(step[:]))
+}
+
+func (s *State) enact(b *Decree, height uint64) {
+	s.decrees = b.nextSerial(height)
 	switch b.Action {
 	case SetOperator:
 		s.setOperator(b.Operator)

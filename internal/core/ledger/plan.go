@@ -175,7 +175,7 @@ func (p *plan) addDecree(b *Decree) error {
 	if err := cmp.Or(p.s.checkKnown(b), p.s.checkOrder(b, p.height)); err != nil {
 		return err
 	}
-	if p.decrees++; b.Action == SetOperator {
+	if p.decrees = b.nextSerial(p.height); b.Action == SetOperator {
 		p.rotations++
 	}
 	return nil

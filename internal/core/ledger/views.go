@@ -84,7 +84,7 @@ func (s *State) Operator() Address { return s.operator }
 // Rotations returns how often the operator's key has been replaced.
 func (s *State) Rotations() uint64 { return s.rotations }
 
-// Decrees returns how many decrees have been enacted.
+// Decrees returns the serial of the next decree. It rises with each, but not always by one.
 func (s *State) Decrees() uint64 { return s.decrees }
 
 // Image returns the hash of the guest image in force.

@@ -3,7 +3,7 @@
 // The operator replaces its own key with [Rotate]. Anything else takes a decree
 // of more than two thirds of the validators. Their keys never meet: a [Motion]
 // is a small file that goes to each validator's machine for a vote, and is then
-// sent by anyone. A motion names the chain and the number of decrees so far, so
+// sent by anyone. A motion names the chain and the next decree's serial, so
 // it takes effect once at most, and lapses when any other decree does.
 package govern
 
