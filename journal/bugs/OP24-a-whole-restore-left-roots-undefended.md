@@ -14,17 +14,26 @@ The same order now serves after a lost block that a reader holds, and when every
 That left an operator exposed who started every ledger node at once. So a node that starts with blocks and no record of its votes now keeps out of the roll call, for which the others wait.
 It goes on once a challenger listed in its `node.toml` stands at the last block, or more peers vote than may lie. The guide also disables the units that it stops, so that a reboot starts none.
 
-Images of whole disks look like a plain restart, so the guide says to rename `data/consensus/` on them. Holding at every start would cover those, but would let absent verifiers halt a ledger that has lost nothing.
-`validator.TestALedgerThatIsRestoredFromImagesOfItsDisksWaitsForAChallenger` is expected to fail. A challenger's heartbeat could not end the hold, since a liar can send one too.
+Images of whole disks keep the record of votes, and show only by their age. So a node that lists verifiers also holds if its last block is over 10 minutes old.
+A long outage looks the same, so that hold also ends once no listed verifier has answered from another block for 10 minutes.
 
-**Failed attempt.** The first text said to install any new machines beforehand. A tester of the fix showed that this started five empty ledger nodes, which founded the chain again and posted a payment that the restore discarded.
+**What is left.** Images that are under 10 minutes old, and older ones whose verifiers all stay away for 10 minutes. The guide still says to rename `data/consensus/` on them.
+`validator.TestALedgerThatIsRestoredFromRecentImagesWaitsForAChallenger` is expected to fail. No rule can close this: with its verifiers away, a node has the same disk and hears the same peers
+as after a power cut with the operator gone, when it must go on. A challenger's heartbeat could not end the hold, since a liar can send one too.
+
+**Failed attempt.** Holding at every start was built, and run once on real processes. It kept restored images still, with the verifier stopped or past their last block.
+But after a plain power cut with the operator gone, the ledger stood, with nothing to end that, and `quayside leave` could not begin. Without it, the ledger went on.
+
+**Failed attempt.** The guide's first text said to install any new machines beforehand. A tester of the fix showed that this started five empty ledger nodes, which founded the chain again and posted a payment that the restore discarded.
 The procedure now installs them stopped (`operate.TestAWholeRestoreInstallsNewMachinesAndStartsNone`).
 
 **Test.** `operate.TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed` runs the guide's commands. `health.TestAHaltedLedgerIsToWaitForAChallenger` has the other cases.
 `validator.TestARestoredLedgerWaitsForAChallengerInWhateverOrderItStarts` shows the hold, and `validator.TestOnlyAWholeRestoreWaitsForAChallenger` its limits.
+`validator.TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger` and `TestALongOutageEndsWithoutTheVerifiers` show the hold by age.
 
 **Cost.** A restored ledger pays nothing out until the replay ends. Sequencers could accept nothing before then anyway.
 Homes from earlier releases need `quayside configure` first, and `status` says so. A ledger also waits for a challenger if all its nodes restart before a new one has first voted.
+After a stop of over 10 minutes, it waits for a challenger to catch up, or 10 minutes more if all are away. A listed verifier that stays at another block, with no challenger at the last, keeps it still until that one is stopped or taken off the list.
 
 Second reading: the guide's commands restored a chain of 1.8 million transactions on real processes, with a liar waiting. The ledger stood for the 31 s of replay, and the liar was out 15 blocks later.
 They also restored a backup taken in an upgrade's pause. The failed attempt above was found this way. With the new text, no payment was taken before the restore ended, whether all machines were new or only the ledger's.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -52,6 +53,8 @@ type Hooks struct {
 	WAL comet.WALWrapper
 	// Machines replaces the guest images of this build, as another release would.
 	Machines ledger.Machines
+	// Now replaces the clock by which a node that starts judges how long the ledger has stood.
+	Now func() time.Time
 }
 
 // minKeepWindows is the least history, in challenge windows, that pruning leaves

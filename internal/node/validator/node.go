@@ -87,6 +87,9 @@ func loadSetup(homeDir string, cfg Config, hooks Hooks, log *slog.Logger) (*setu
 	if hooks.Machines == nil {
 		hooks.Machines = ledger.BuiltIn()
 	}
+	if hooks.Now == nil {
+		hooks.Now = time.Now
+	}
 	s := &setup{
 		cfg: cfg, hooks: hooks, log: log, genesis: g, id: g.ID(),
 		timing: comet.NewTiming(g.BlockTime()),
@@ -156,7 +159,7 @@ func (n *node) run(outer context.Context) error {
 		}
 		return err
 	}
-	n.held.Store(n.mustHold())
+	n.held.Store(n.mustHold(last))
 	n.mount(server)
 
 	var tasks sync.WaitGroup

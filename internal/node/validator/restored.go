@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
@@ -18,11 +19,18 @@ const (
 	// A verifier gets this long, and this many bytes, for its status.
 	verifierPatience    = 2 * time.Second
 	verifierAnswerBytes = 1 << 20
+	// longStop is the age from which a last block may be that of a disk's image, and how long such a node waits for verifiers that are away.
+	longStop = 10 * time.Minute
 )
 
-// mustHold reports whether the node has started from a backup: it has blocks, and no record of what its key signed.
+// mustHold reports whether the node, whose last block this is, may have been restored. An image of a whole disk shows only by its age.
+func (n *node) mustHold(last *signed.Record) bool {
+	return n.fromBackup() || last != nil && len(n.cfg.Verifiers) > 0 && n.hooks.Now().Sub(last.Block.Time) > longStop
+}
+
+// fromBackup reports whether the node has started from a backup: it has blocks, and no record of what its key signed.
 // A devnet that lists no verifier has no money to wait for.
-func (n *node) mustHold() bool {
+func (n *node) fromBackup() bool {
 	return n.store.Height() > 0 && n.engine.Forgot() && (len(n.cfg.Verifiers) > 0 || !n.genesis.Devnet)
 }
 
@@ -31,12 +39,25 @@ func (n *node) mustHold() bool {
 // If every node was restored, the verifiers must replay from block 1, and a window that ran meanwhile could make a false
 // root final. Validators that have all stopped wait for every one, so one that holds keeps the whole ledger still.
 // If an honest peer votes, they have not all stopped, and the verifiers have lost nothing.
+//
+// A long outage looks like an image, and must end without the operator. So a node that has kept its votes
+// also goes on once no verifier has been seen replaying, or past the last block, for [longStop].
 func (n *node) hold(ctx context.Context) error {
 	client := call.NewClient()
 	defer client.CloseIdleConnections()
+	fromBackup, astrayAt := n.fromBackup(), n.hooks.Now()
 	for n.held.Load() && clock.Sleep(ctx, holdInterval) {
 		faulty := (len(n.genesis.Validators) - 1) / 3
-		if n.engine.Standing(n.store.Height()+1).PeersVoting > faulty || n.replayed(ctx, client) {
+		if n.engine.Standing(n.store.Height()+1).PeersVoting > faulty {
+			n.held.Store(false)
+			break
+		}
+		replayed, astray := n.replayed(ctx, client)
+		now := n.hooks.Now()
+		if astray {
+			astrayAt = now
+		}
+		if replayed || !fromBackup && now.Sub(astrayAt) > longStop {
 			n.held.Store(false)
 		}
 	}
@@ -45,7 +66,8 @@ func (n *node) hold(ctx context.Context) error {
 
 // replayed reports whether a listed challenger stands at the ledger's last block. One that is past it follows a lost history.
 // One with no money counts only once all that are listed are there, since it takes a block to give it any.
-func (n *node) replayed(ctx context.Context, client *http.Client) bool {
+// It also reports whether a listed verifier is at any other block.
+func (n *node) replayed(ctx context.Context, client *http.Client) (replayed, astray bool) {
 	ctx, cancel := context.WithTimeout(ctx, verifierPatience)
 	defer cancel()
 	statuses := make([]*api.GetVerifierStatusResponse, len(n.cfg.Verifiers))
@@ -55,10 +77,11 @@ func (n *node) replayed(ctx context.Context, client *http.Client) bool {
 		calls.Go(func() { statuses[i], _ = verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{}) }) // one that is down guards nothing
 	}
 	calls.Wait()
-	there := slices.DeleteFunc(statuses, func(s *api.GetVerifierStatusResponse) bool {
-		return s.GetChainId() != n.id.String() || s.GetPosition().GetHeight() != uint64(n.engine.Tip())
+	up := slices.DeleteFunc(statuses, func(s *api.GetVerifierStatusResponse) bool { return s.GetChainId() != n.id.String() })
+	there := slices.DeleteFunc(slices.Clone(up), func(s *api.GetVerifierStatusResponse) bool {
+		return s.GetPosition().GetHeight() != uint64(n.engine.Tip())
 	})
 	return slices.ContainsFunc(there, func(s *api.GetVerifierStatusResponse) bool {
 		return s.Challenger != nil && (s.Challenger.Staked > 0 || s.Challenger.CanStake || len(there) == len(n.cfg.Verifiers))
-	})
+	}), len(there) < len(up)
 }

@@ -154,30 +154,91 @@ func TestAChallengerWithNoMoneyEndsTheWaitOnlyIfNoOtherIsListed(t *testing.T) {
 	require.Eventually(t, func() bool { return poor()[0].Status.GetVoting() }, validatortest.Patience, 10*time.Millisecond)
 }
 
-func TestALedgerThatIsRestoredFromImagesOfItsDisksWaitsForAChallenger(t *testing.T) {
+// restoreImages stops the ledger, lets it go on, and then puts every node's whole disk back, with the nodes stopped.
+func restoreImages(t *testing.T, c *validatortest.Cluster) {
+	c.StopAll()
+	images := t.TempDir()
+	image := func(node int) string { return filepath.Join(images, strconv.Itoa(node)) }
+	for i := range c.Nodes {
+		require.NoError(t, os.CopyFS(image(i), os.DirFS(c.Data(i))))
+	}
+	c.StartAll()
+	c.StopAll()
+	for i := range c.Nodes {
+		c.Wipe(i)
+		require.NoError(t, os.CopyFS(c.Data(i), os.DirFS(image(i))))
+	}
+}
+
+// holdsAtStart starts every node, and reports whether the first waits for a challenger or votes.
+func holdsAtStart(t *testing.T, c *validatortest.Cluster) bool {
+	for i := range c.Nodes {
+		c.Restart(i)
+	}
+	up := c.Client()
+	var first *api.LedgerGetStatusResponse
+	require.Eventually(t, func() bool {
+		first = up.Statuses(t.Context())[0].Status
+		return first.GetVoting() || strings.HasSuffix(first.GetProblem(), ledgerclient.Restored)
+	}, validatortest.Patience, 10*time.Millisecond)
+	return !first.Voting
+}
+
+// anHourLater moves the clocks of stopped nodes on, and returns a function that does so again.
+func anHourLater(c *validatortest.Cluster) (again func()) {
+	var hours atomic.Int64
+	hours.Store(1)
+	for _, n := range c.Nodes {
+		n.Hooks.Now = func() time.Time { return time.Now().Add(time.Duration(hours.Load()) * time.Hour) }
+	}
+	return func() { hours.Add(1) }
+}
+
+func TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger(t *testing.T) {
+	t.Parallel()
+	c, verifier := guardedLedger(t)
+	restoreImages(t, c)
+	later := anHourLater(c)
+	require.True(t, holdsAtStart(t, c), "with its verifier away")
+
+	up := c.Client()
+	standAt := func(height uint64) {
+		verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Challenger: new(api.Challenger), Position: &api.Position{Height: height}})
+	}
+	awaitQuestions := func() {
+		asked := verifier.asked.Load()
+		require.Eventually(t, func() bool { return verifier.asked.Load() > asked+20 }, validatortest.Patience, 10*time.Millisecond)
+	}
+	for _, height := range []uint64{1 << 20, 0} { // it has kept the lost blocks, and then replays
+		standAt(height)
+		awaitQuestions()
+		later()
+		awaitQuestions()
+		require.False(t, up.Statuses(t.Context())[0].Status.GetVoting())
+	}
+	require.Eventually(t, func() bool {
+		first := up.Statuses(t.Context())[0].Status
+		standAt(first.GetTip())
+		return first.GetVoting()
+	}, validatortest.Patience, 10*time.Millisecond)
+}
+
+func TestALongOutageEndsWithoutTheVerifiers(t *testing.T) {
+	t.Parallel()
+	c, _ := guardedLedger(t)
+	c.StopAll()
+	later := anHourLater(c)
+	require.True(t, holdsAtStart(t, c))
+	up := c.Client()
+	require.Eventually(t, func() bool { later(); return up.Statuses(t.Context())[0].Status.GetVoting() }, validatortest.Patience, 10*time.Millisecond)
+}
+
+func TestALedgerThatIsRestoredFromRecentImagesWaitsForAChallenger(t *testing.T) {
 	t.Parallel()
 	const symptom = "it goes on while its only challenger has replayed nothing"
 	knownbug.Expect(t, knownbug.Bug{ID: "OP24", Symptom: symptom}, func(t *testing.T) {
 		c, _ := guardedLedger(t)
-		c.StopAll()
-		images := t.TempDir()
-		image := func(node int) string { return filepath.Join(images, strconv.Itoa(node)) }
-		for i := range c.Nodes {
-			require.NoError(t, os.CopyFS(image(i), os.DirFS(c.Data(i))))
-		}
-		c.StartAll()
-		c.StopAll()
-		for i := range c.Nodes {
-			c.Wipe(i)
-			require.NoError(t, os.CopyFS(c.Data(i), os.DirFS(image(i))))
-			c.Restart(i)
-		}
-		up := c.Client()
-		var first *api.LedgerGetStatusResponse
-		require.Eventually(t, func() bool {
-			first = up.Statuses(t.Context())[0].Status
-			return first.GetVoting() || strings.HasSuffix(first.GetProblem(), ledgerclient.Restored)
-		}, validatortest.Patience, 10*time.Millisecond)
-		require.False(t, first.Voting, symptom)
+		restoreImages(t, c)
+		require.True(t, holdsAtStart(t, c), symptom)
 	})
 }

@@ -267,8 +267,9 @@ func (s Survey) halted() string {
 	case len(hearing) < quorum:
 		return fmt.Sprintf(what+"%d validators are up, but too few hear each other. Check the network between their peer ports.", len(up))
 	case len(lost) == 0 && len(held) > 0:
-		return fmt.Sprintf(what+"it was restored from a backup, so it waits until a challenger stands at its last block. That must be one that %s can reach, "+
-			"under `verifiers` in node.toml, which `quayside configure` writes. A verifier that is past that block needs its data/ renamed.", strings.Join(held, ", "))
+		return fmt.Sprintf(what+"it has stood for over 10 minutes or it was restored from a backup, so it waits until a challenger stands at its last block. That must be one that %s can reach, "+
+			"under `verifiers` in node.toml, which `quayside configure` writes. A verifier that is past that block needs its data/ renamed. "+
+			"After a mere outage it also goes on once no verifier has answered for 10 minutes, or when those nodes restart with none listed.", strings.Join(held, ", "))
 	case len(lost) == 0 && len(s.names(deploy.Ledger, awaitsAll)) > 0:
 		return fmt.Sprintf(what+"validators that have just started wait to hear every other. Check the network to the peer ports of %s.",
 			strings.Join(s.leastHeard(), ", "))
