@@ -16,6 +16,14 @@ A release or a brake has no basis. One that is sent again backs no root: it free
 **What is left.** Release b792e2f must be able to follow a ranked chain, so that game's formats cannot change. Its way out is the move to the open game, and the guide says to add a challenger with a new key until then.
 `challenger.TestARankedBackingCountsOnlyForTheDataThatItWasSignedFor` is expected to fail.
 
+**Failed attempts, for ranked duels.** The first two were played against the ledger's rules.
+
+- The challenger locks its money under a fresh tag. The lost backing was then refused for want of funds. But a move signs no stake, and a lost one at depth 2 was valid in the new stake's duel.
+- It moves its money to a fresh key. That stake had no charter, so richer liars could outrank it. And where the lost backing landed first, it locked all the money: the payment and the release were both refused.
+- By reasoning: validators refuse lost plays. They have only the backup, in whose state the lost blocks are valid, and a ranked play names no height or data. So a lost play is byte for byte what an honest challenger
+  would send in another history, and only running the exchange could tell. Asking each for a second, fresh signature would shut out challengers of b792e2f, and leave a faulty proposer free to place the play unless its block were refused too.
+- By reasoning: the restore uses up the lost numbers. Nobody knows how many there were, and b792e2f moves a duel's number only by starting a duel.
+
 **Test.** `challenger.TestABackingCountsOnlyForTheDataThatItWasSignedFor` and `TestAMoveCountsOnlyForTheSplitThatItAnswers`. `ledger.TestDecisionsDoNotVoidABackingsBases` keeps GAME-1.
 `ledger.TestARankedMoveFromLostBlocksCountsForNothingInTheOpenGame` shows the jump.
 
