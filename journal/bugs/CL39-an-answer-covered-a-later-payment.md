@@ -12,3 +12,13 @@ Status: fixed
   So do next month's equal rows, under the name of a file whose last run never finished.
 - **Rejected:** the local clock as the starting point, since it need not agree with the ledger's. A field in the journal, which is bound to an account that only the chain can name.
 - **Still the user's word:** an answer given unasked covers all that is posted when its own try checks, and so does one given under another journal. An answer is bound to a moment, not to rows, so it covers a row that is added later.
+
+Second reading, of e0da0fa on real processes: it stopped and asked after a try that reached no sequencer or no verifier, a mended file, a `--check`, a forced payment,
+and a payment between question and answer. `--since` led on from a damaged record, and three months of one file ran unasked. Four cases still paid a row twice with exit 0, each in both of two runs:
+
+- A first `--new` was still waiting for dead sequencers when a second key forced the row. The manual says that the answer does not cover that.
+- `pay` with no flag was given after the payment by hand. It asked only about last month's rows, and yet moved the record on.
+- The payment by hand was 51,000 lines back. At 49,000 it asked.
+- The first try failed on a wrong `--network`, `--key` or `--results`, before the record is written.
+
+Two commands also advised a `--since` that silenced a payment which they had not shown: `transfer` names only the first of two lookalikes, and on edition 0 a second key's `pay` names none.

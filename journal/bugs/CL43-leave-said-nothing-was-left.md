@@ -9,3 +9,6 @@ Status: fixed
 - **Test:** `jobs.TestLeavingNamesMoneyThatCameWhileItWaited`, which fails without the fix.
 - **Cost:** three more reads, and the field `paid_as_of` in its JSON.
 - **Rejected:** withdrawing the new money too. A stranger could then keep the command paying fees for ever.
+
+Second reading, on real processes: the last line, or its JSON, matched `balance` after transfers of two assets and a further withdrawal during the wait, and when nothing came.
+It also named a deposit that came while the command had a bond locked, with the sequencers gone. A second run took what was left, 3 times of 3. Nothing was found.
