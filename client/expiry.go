@@ -62,7 +62,7 @@ func needsNewRules(ops []Op, asked uint64) bool {
 }
 
 // lastBlock returns what to sign: 0 for none. An order lives from a height that the ledger
-// has reached, so by default it is dead before a cancel, forced past silent sequencers, is placed.
+// has reached, so by default it is dead before a later [Client.ForceCancel] returns.
 func (c *Client) lastBlock(at *standing, ops []Op, asked uint64) (uint64, error) {
 	switch {
 	case !at.newRules && needsNewRules(ops, asked):

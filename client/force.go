@@ -21,7 +21,7 @@ type Waiting struct {
 
 // Force sends a transaction through the ledger's inbox, which needs no sequencer.
 // The ledger posts it within 30 blocks. Payer's ledger address pays the fee.
-// It runs after any that [Client.Forcing] lists.
+// It runs after any that [Client.Forcing] lists. To cancel orders, use [Client.ForceCancel].
 func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, ops ...Op) (*Sent, error) {
 	if err := c.checkOps(ops); err != nil {
 		return nil, err

@@ -30,7 +30,6 @@ func (s *Signer) ReplaceQuotes(ctx context.Context, market uint8, quotes ...Orde
 // [AllMarkets], however many there are. It waits until that is posted, and returns the last transaction.
 func (s *Signer) CancelEverything(ctx context.Context, market uint8) (*api.Transaction, error) {
 	const perTransaction = 1023 // orders that its work covers
-	unsure := func(err error) error { return fmt.Errorf("%w: some orders may remain: %s", ErrUnknown, err.Error()) }
 	// The first need not wait for the count. The rest follow in the same block.
 	if _, err := s.Send(ctx, CancelAll(market)); err != nil {
 		return nil, err
@@ -38,16 +37,16 @@ func (s *Signer) CancelEverything(ctx context.Context, market uint8) (*api.Trans
 	for {
 		account, err := s.client.Account(ctx, s.Account)
 		if err != nil {
-			return nil, unsure(err)
+			return nil, ordersMayRemain(err)
 		}
 		for range account.OpenOrders / perTransaction {
 			if _, err := s.Send(ctx, CancelAll(market)); err != nil {
-				return nil, unsure(err)
+				return nil, ordersMayRemain(err)
 			}
 		}
 		tx, err := s.Do(ctx, CancelAll(market))
 		if errors.Is(err, ErrNotTaken) { // but the first may have been
-			return nil, unsure(err)
+			return nil, ordersMayRemain(err)
 		} else if !Unfinished(err) {
 			return tx, err
 		}

@@ -128,10 +128,12 @@ func (c *Client) Remembered(ctx context.Context, account uint64, payees map[uint
 	}
 }
 
+// allOrders is the most that a verifier lists.
+const allOrders = 100_000
+
 // Orders returns all of an account's open orders.
 func (c *Client) Orders(ctx context.Context, account uint64) (*api.ListOrdersResponse, error) {
-	const all = 100_000
-	return read(ctx, c, verifier.ListOrders, &api.ListOrdersRequest{Account: account, Limit: all, AtLeast: c.atLeast()})
+	return read(ctx, c, verifier.ListOrders, &api.ListOrdersRequest{Account: account, Limit: allOrders, AtLeast: c.atLeast()})
 }
 
 // Book returns the best depth price levels on each side of a market.

@@ -108,12 +108,39 @@ func (o orderCancelCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return usage(err)
 		}
-		tx, err := o.do(ctx, out, c, client.Cancel(market, o.ID))
+		var done client.Cancelled
+		if cancel := client.Cancel(market, o.ID); o.Force {
+			done, err = o.forceCancel(ctx, out, c, cancel)
+		} else {
+			done.Transaction, err = o.do(ctx, out, c, cancel)
+		}
 		if err != nil {
 			return err
 		}
-		return out.Result(tx, "Order %d is cancelled, in block %d.", o.ID, tx.Height)
+		return out.Result(done.Transaction, "Order %d is cancelled, in block %d.", o.ID, done.Transaction.Height)
 	})
+}
+
+func (f signerFlags) forceCancel(ctx context.Context, out *Output, c *client.Client, cancel client.Op) (done client.Cancelled, _ error) {
+	if err := f.offer(c); err != nil {
+		return done, err
+	}
+	key, err := f.hold(ctx, out, c)
+	if err != nil {
+		return done, err
+	}
+	defer key.release()
+	wait := c.Genesis().Limits.InboxBlocks
+	err = out.moving(func() (err error) {
+		done, err = c.ForceCancel(ctx, key.private, key.private, key.entry, cancel, func(sent *client.Sent) {
+			out.Progress("The ledger has %s, and will post it within %d blocks, or about %v. Waiting also until no earlier order can land.", sent.ID, wait, blocksTime(c, wait))
+		})
+		if done.Transaction != nil {
+			return failure(c, done.Transaction)
+		}
+		return err
+	})
+	return done, err
 }
 
 type orderCancelAllCmd struct {
@@ -133,31 +160,29 @@ func (o orderCancelAllCmd) Run(ctx context.Context, out *Output) error {
 				return usage(err)
 			}
 		}
-		tx, err := o.cancel(ctx, out, c, market)
+		done, err := o.cancel(ctx, out, c, market)
 		if err != nil {
 			return err
 		}
-		return out.Result(tx, "All are cancelled, as of block %d.", tx.Height)
+		return out.Result(done.Transaction, "All are cancelled, as of block %d.", done.AsOf)
 	})
 }
 
-func (o orderCancelAllCmd) cancel(ctx context.Context, out *Output, c *client.Client, market uint8) (*api.Transaction, error) {
-	for o.Force {
-		if tx, err := o.do(ctx, out, c, client.CancelAll(market)); !client.Unfinished(err) {
-			return tx, err
-		}
-		out.Progress("More orders remain; going on.")
+func (o orderCancelAllCmd) cancel(ctx context.Context, out *Output, c *client.Client, market uint8) (client.Cancelled, error) {
+	if o.Force {
+		return o.forceCancel(ctx, out, c, client.CancelAll(market))
 	}
 	key, err := o.hold(ctx, out, c)
 	if err != nil {
-		return nil, err
+		return client.Cancelled{}, err
 	}
 	defer key.release()
 	signer, err := key.signer(ctx, out, c)
 	if err != nil {
-		return nil, err
+		return client.Cancelled{}, err
 	}
-	return signer.CancelEverything(ctx, market)
+	tx, err := signer.CancelEverything(ctx, market)
+	return client.Cancelled{Transaction: tx, AsOf: tx.GetHeight()}, err
 }
 
 type orderListCmd struct{ accountFlags }

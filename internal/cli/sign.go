@@ -127,12 +127,8 @@ func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops
 }
 
 // standIn returns the place of a waiting transaction that ops would only repeat, or -1.
-// One that pays nothing counts only if it is the last, since a cancel would miss an order behind it.
-// A cancel-all never does, since it would also miss those of the account's other keys.
+// One that pays nothing counts only if it is the last, since one behind it may undo it.
 func standIn(waiting []client.Waiting, ops []client.Op) int {
-	if slices.ContainsFunc(ops, func(op client.Op) bool { return op.Kind == frame.CancelAll }) {
-		return -1
-	}
 	for at, earlier := range waiting {
 		if slices.Equal(earlier.Ops, ops) && (at == len(waiting)-1 || slices.ContainsFunc(ops, pays)) {
 			return at

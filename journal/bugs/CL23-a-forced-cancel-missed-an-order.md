@@ -7,7 +7,7 @@ Status: fixed
 - **Cause:** the command took any equal transaction in the inbox for its own.
 - **Fix:** a `cancel-all` never stands in. Anything else that pays nothing does so only if it is the key's last.
 - **Failed attempt:** the second rule alone, which missed an order by another key of the account.
-- **Test:** `cli.TestAForcedCancelIsSentAgainIfAnOrderWaitsBehindTheFirst`.
+- **Test:** `client.TestAForcedCancelIsSentAgainIfAnOrderWaitsBehindTheFirst`.
 - **Cost:** a second ledger fee in that case.
 - **Second reading:** with the sequencers down, `cancel-all` and `cancel` were sent again behind the key's own order, and left none.
   Behind an order from the account's trading key, `cancel-all` still waited for the first, exited with 0 and left the order, in 3 of 3 tries.

@@ -17,7 +17,7 @@ function needsNewRules(operations: readonly Operation[], asked: Asked): boolean 
 
 /**
  * Chooses a transaction's last block. An order lives for `inbox_blocks` from a height that the ledger has reached,
- * so it is dead by the time that a cancel, forced past silent sequencers, is placed. That guards against the
+ * so it is dead by the time that a later `quayside order cancel-all --force` reports. That guards against the
  * sequencers, so the height and the rules come from a verifier.
  */
 export class Expiry {

@@ -1,0 +1,28 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+)
+
+func TestAForcedCancelIsSentAgainIfAnOrderWaitsBehindTheFirst(t *testing.T) {
+	all, cancel := CancelAll(AllMarkets), Cancel(0, 1)
+	require.False(t, repeatsLast([]Waiting{{Ops: []Op{all}}}, all), "another key's order may wait behind it")
+	first, order := Waiting{Ops: []Op{cancel}}, Waiting{Ops: []Op{Place(Order{Price: 1, Lots: 1})}}
+	require.False(t, repeatsLast(nil, cancel))
+	require.False(t, repeatsLast([]Waiting{first, order}, cancel))
+	require.True(t, repeatsLast([]Waiting{first, order, first}, cancel))
+}
+
+func TestAForcedCancelIsRepeatedOnlyForTheOrdersThatItCovers(t *testing.T) {
+	order := &api.Order{Market: 2, Id: 7}
+	for cancel, covers := range map[Op]bool{
+		CancelAll(AllMarkets): true, CancelAll(2): true, Cancel(2, 7): true,
+		CancelAll(1): false, Cancel(1, 7): false, Cancel(2, 8): false,
+	} {
+		require.Equal(t, covers, removes(cancel, order), "%+v", cancel)
+	}
+}

@@ -1,0 +1,50 @@
+package jobs
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/machine"
+)
+
+// A sequencer that wakes places the inbox at once, and then takes the order, which is still alive.
+func TestAnOrderHeldUntilAfterAForcedCancelDoesNotRest(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	for account, tc := range map[uint64]struct{ key, cancel string }{
+		maker: {" --key 1.key", "order cancel-all --force"},
+		taker: {" --key 2.key", "order cancel LAX-USD 7 --force"},
+	} {
+		w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(int(account))).String())
+		deliver := w.killOnTheWire(t, "order place buy 1 LAX-USD --price 1 --id 7"+tc.key)
+		var output bytes.Buffer
+		cmd := w.command(tc.cancel + tc.key)
+		cmd.Stdout, cmd.Stderr = &output, &output
+		check(t, cmd.Start())
+		posted := func(forced bool) *api.Transaction {
+			for ; ; time.Sleep(10 * time.Millisecond) {
+				if found, err := w.TransactionAt(w.ctx, &api.KeySequence{Key: account, Forced: forced}); !client.IsNotFound(err) {
+					return must(found, err)(t).Transaction
+				}
+			}
+		}
+		posted(true)
+		deliver()
+		order := posted(false)
+		err := cmd.Wait()
+
+		w.sync(t)
+		require.Empty(t, must(w.Orders(w.ctx, account))(t).Orders, "%s", &output)
+		require.Greater(t, must(w.Position(w.ctx))(t).Height, order.LastBlock, "it ended while the order could land: %s", &output)
+		if order.Operations[0].Outcome == "expired" && account == taker { // on a slow machine
+			require.Contains(t, output.String(), "no_such_order")
+		} else {
+			require.NoError(t, err, "%s", &output)
+		}
+	}
+}

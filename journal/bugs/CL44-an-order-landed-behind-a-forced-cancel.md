@@ -1,0 +1,12 @@
+# CL44: an order landed behind a forced cancel that had reported success
+
+Status: fixed
+
+- **Found by** a tester of the clients.
+- **Showed:** frozen sequencers held an order, and woke 8 blocks into a `cancel-all --force`. It exited with 0, and the order rested behind the cancel, in 12 of 12 tries.
+- **Cause:** the fix of [M15](M15-stale-order.md) took a forced cancel to wait all of `inbox_blocks`. That is only its bound: a leader places the inbox at once.
+- **Fix:** `Client.ForceCancel` forces the cancel, waits until every earlier order with the default life has expired, reads the account's orders, and forces it again if one rests.
+  `order cancel` and `cancel-all` use it with `--force`, and the manuals' promise now names it. A held order can still trade before it returns, as it could before the cancel.
+- **Not chosen:** holding the cancel back until those orders are dead, which leaves all the resting ones open for up to twice as long. A rule that voids them would change the guest.
+- **Test:** `jobs.TestAnOrderHeldUntilAfterAForcedCancelDoesNotRest`.
+- **Cost:** the first cancel lands as soon as before, but the report takes about 32 blocks even with healthy sequencers. An order that lands behind it costs a second ledger fee.
