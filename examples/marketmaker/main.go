@@ -1,6 +1,6 @@
-// Marketmaker quotes both sides of every market around its last trade, from a
-// key that can only trade. It prints its fills, first provisional and then
-// posted, and cancels everything when it stops.
+// Marketmaker quotes both sides of every market around -price, and then around
+// its own last fill there, from a key that can only trade. It prints its fills,
+// first provisional and then posted, and cancels everything when it stops.
 //
 //	marketmaker -key trader.key -account 1 -for 10s
 package main
@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,7 +46,7 @@ func decimalFlag(name string, value uint64, usage string) *uint64 {
 type maker struct {
 	*client.Client
 	signer *client.Signer
-	last   []atomic.Uint64 // each market's last price
+	last   []atomic.Uint64 // the price of its last fill in each market
 }
 
 func main() {
@@ -56,7 +57,14 @@ func main() {
 }
 
 func run() error {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	signal.Ignore(syscall.SIGPIPE) // a closed pipe must not end it with its quotes in the book
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, release := signal.NotifyContext(context.Background(), signals...)
+	defer release()
+	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	c, err := client.Open(*network)
 	if err != nil {
@@ -136,6 +144,9 @@ func (m *maker) watchProvisional(ctx context.Context) error {
 		}
 		for _, tx := range update.Transactions {
 			for _, fill := range tx.Fills {
+				if tx.Account != *account && fill.MakerAccount != *account {
+					continue // the feed sends whole transactions
+				}
 				m.last[fill.Market].Store(fill.Price)
 				m.print("provisional", fill.Market, fill.Lots, fill.Price)
 			}

@@ -1,0 +1,69 @@
+package jobs
+
+import (
+	"bufio"
+	"io"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/machine"
+)
+
+// startMaker returns once the example has a bid of 24.99 in market 0.
+func (w *world) startMaker(t *testing.T) (*exec.Cmd, *bufio.Reader) {
+	cmd := exec.CommandContext(w.ctx, filepath.Join(programs, "marketmaker"), strings.Fields("-key 1.key -account 1 -levels 1")...)
+	cmd.Dir = w.dir
+	output := bufio.NewReader(must(cmd.StdoutPipe())(t))
+	check(t, cmd.Start())
+	for len(must(w.Book(w.ctx, 0, 1))(t).Bids) == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return cmd, output
+}
+
+func TestTheMarketMakerCancelsWhenItIsTerminated(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	cmd, output := w.startMaker(t)
+	check(t, cmd.Process.Signal(syscall.SIGTERM))
+	require.Contains(t, string(must(io.ReadAll(output))(t)), "all orders are cancelled")
+	check(t, cmd.Wait())
+	w.sync(t)
+	require.Empty(t, must(w.Orders(w.ctx, maker))(t).Orders)
+}
+
+func TestTheMarketMakerPrintsOnlyItsOwnFills(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	cmd, output := w.startMaker(t)
+	lines := make(chan string, 1000)
+	go func() {
+		defer close(lines)
+		for scanner := bufio.NewScanner(output); scanner.Scan(); {
+			lines <- scanner.Text()
+		}
+	}()
+	// Each sale meets another's better bid of 7 first. It is repeated, since the provisional feed may start late.
+	other, seller := w.signer(t, taker), w.signer(t, carrier)
+	for seen := false; !seen; {
+		must(other.Do(w.ctx, client.Place(client.Order{ID: 1, Side: client.Buy, Price: 2600, Lots: 7})))(t)
+		must(seller.Do(w.ctx, client.Place(client.Order{Side: client.Sell, Price: 1, Lots: 8, TimeInForce: client.ImmediateOrCancel})))(t)
+		for len(lines) > 0 {
+			line := <-lines
+			require.Contains(t, line, "fill of 1 LAX")
+			seen = seen || strings.HasPrefix(line, "provisional")
+		}
+	}
+	check(t, cmd.Process.Signal(syscall.SIGINT))
+	for line := range lines {
+		require.NotContains(t, line, "fill of 7 LAX")
+	}
+	check(t, cmd.Wait())
+}
