@@ -24,11 +24,16 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 49524f1 | [222159348](49524f1-222159348.txt), parts 1 and 2 | **all 37, and each finished** | 38 min | ROOT-7 and so BRIEF-2; POST-4 and so BRIEF-4 and GATE-1; NODE-2; POST-2, by a draft of the checker |
 | 49524f1 | the same, parts 3 to 7 | seven again, some on fewer cores; `rebuilt-challenger` did not finish on two | 15 min | NODE-2, on two cores |
 | b917c92 | [716344742](b917c92-716344742.txt) | **all 37, and each finished** | 10 min | ROOT-7 and so BRIEF-2; NODE-1; NODE-7; NODE-8; 84 held and 14 are by hand |
+| 8393355 | [716344742](8393355-716344742.txt) | `faults` and `pruned-faults`, side by side on an idle machine | 3 min | none |
+| 8393355 | [913182772](8393355-913182772.txt) | **all 37, and each finished** | 30 min | ROOT-7 and so BRIEF-2; NODE-8; 86 held and 14 are by hand |
+| 0cacf16 | [913182772](0cacf16-913182772.txt) | nine that touch the fixes since 8393355 | 7 min | none |
 
 The runs on 494f8eb, b570798, e2817a0 and b917c92 were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
 
 The run on 49524f1 had six cores. Race tests shared them for its first 16 minutes: all that it lists through `decrees`. The load average was then about 300.
+
+The runs with seed 913182772 had eight cores of a busy machine, whose load average was mostly between 115 and 270. The checks by hand shared those cores, at a low priority.
 
 The five rows from 0cd8847 to 794b963 had six cores of their own, on a busy machine. Those cores carried one heavy scenario or two light ones at a time, and now and then a self-test or a script.
 
@@ -46,6 +51,8 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | **ROOT-7** | 934775344 | **A false root was final again,** in block 921 of `window-only`, and the ledger paid a withdrawal that the true batch does not cover: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 222159348 | **A false root was final again,** in block 921 of `window-only`, and a withdrawal was paid under it: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 716344742 | **A false root was final again,** in block 937 of `window-only`, after both verifiers had stopped: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| **ROOT-7** | 913182772 | **A false root was final again** in `window-only`, after both verifiers had stopped: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| NODE-8 | 913182772 | In `upgrade`, 2 of 4 checks. `sequencer2` cut off requests that it had held for 165 and 166 ms. That was its only SIGTERM, so it was still b792e2f, which does not drain. |
 | **NODE-1** | 716344742 | **A validator on an empty disk was not ready in 45 s,** in 1 of 11 checks of `faults`. It had block 390 of 427, and voted 49 s after its start. It fetched about 9 blocks a second, as in [PC10](../bugs/PC10-slow-catching-up.md). The cores were probably too few: the ledger made 1.2 blocks a second where 5 were due, and the load average was about 245 on 32 cores. On an idle machine that seed held on 8393355, with 5.8 s at most, and on three cores it broke again. |
 | **NODE-7** | 716344742 | **The same with every ledger node pruned,** in 1 of 2 checks of `pruned-faults`, which then skipped its last three rounds of faults. The validator chose a checkpoint after 3 s, and took 31 s to fetch the 317 blocks that go with it. At 45 s it had block 992 of 1,076. Every node was then killed, and all were ready in time; it voted 64 s after its first start. The ledger made 2 blocks a second where 10 were due. This too is put down to PC10: on an idle machine that seed held on 8393355, with 9.0 s at most. |
 | NODE-8 | 716344742 | In `upgrade`, 6 of 16 checks. `sequencer1` and `sequencer2` cut off requests that they had held for 242 to 369 ms. Each was at its first SIGTERM, so it was still b792e2f, which does not drain. |
@@ -90,6 +97,8 @@ With seed 222159348, on 49524f1, it found all 50.
 
 With seed 716344742, on b917c92, it found all 50.
 
+With seed 913182772, on 8393355, it found all 50.
+
 ## A second reading of the checker
 
 The changes of 550245d and 7f99e49 were read against 18e34f1, and against the list as first saved. They were not run for this. They drop no row, and raise no bound that a row states.
@@ -124,6 +133,18 @@ Each was tried on 2998ea2, with every node a process of its own. Several cluster
 | BRAKE-1 | held, in a small drill | With 30,000 accounts, a floor of 150,000 work and a cap of 1,000,000, the verifier fell 38 blocks behind, braked, and removed all 21 false roots. |
 | BRAKE-2 | held | That drill's 77 braked blocks cost 1/30,000 of a bond each, rounded up to a unit. Restarts under light load cost nothing. The limit of half a bond was not reached. |
 | BASE-3 | held for time | One of four validators was a `rogue` that hurried, and the ledger made 59 blocks of 500 ms in 30 s. The blocks' dates were not read, and no clock was wrong. |
+
+These were tried on 8393355, with blocks of 100 or 500 ms.
+
+| id | verdict | what was seen |
+| --- | --- | --- |
+| DATA-5 | held | Under light load, a validator, a sequencer, a verifier and a gateway were each moved by the manual's steps, the first three onto empty disks. Then all 11 certificates were renewed, and the old `ca.pem` still served. All 3,410 accepted transactions were posted, and a new watcher agreed from genesis. The sequencer's move gave the log a new id, since a peer restarts while the moved node is still out of reach. The gateway was sent no traffic. |
+| BRAKE-3 | held, with the slowing | With a window of 120 and no challenger, the ledger slowed at 165 blocks' weight and stopped at 180, as R12 gives. A block had at most 48,800 work before, under a cap of 49,152; then 15,200, under a floor of 16,384; and then none for 153 blocks. A sequencer and a validator were killed in the slowing, and every sequencer at the stop. All 11,303 accepted transactions were posted once, 13 of them after waiting through the stop. |
+| REF-3 | held, **on a patched build only** | With days of 5 blocks, a forced payment was repeated in almost every block, and the verifier was wiped once. It was paid in blocks 14, 465 and 920, the first that the rule allows, and refused 925 times. Long blocks that `rogue` validators hurry would need no patch, but the command allows too few rogues. |
+| BASE-3 | held | One of five validators hurried, and dated its votes an hour ahead. The ledger made 60 blocks in 30 s. Their dates rose, and the first and last were within 1 s of the clock. No machine's clock was wrong. |
+| AUTH-2 | held | As on 2998ea2. The list of calls was not read again. |
+| API-1 | held | Every command of the tutorial succeeded. |
+| known bugs | | [OP32](../bugs/OP32-a-lost-decree-counts-again.md) showed in its one try, and not on 0cacf16. [CL20](../bugs/CL20-a-hashed-reference-in-capitals.md) did not show in four races on each build, which does not clear it. |
 
 ## Not exercised
 
