@@ -3,10 +3,15 @@ package jobs
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/machine"
 )
+
+// vouch is the user's word that no row has been paid so far.
+func (w *world) vouch(t *testing.T) string { return fmt.Sprint(" --since ", w.now(t)) }
 
 func TestAnAnswerDoesNotCoverARowThatWasPaidByHandAfterIt(t *testing.T) {
 	t.Parallel()
@@ -50,13 +55,59 @@ func TestAnAnswerDoesNotCoverARowThatWasPaidByHandAfterIt(t *testing.T) {
 	w.payFile(t, 2, "mended.csv --new 2027-02", bare+"24,1,USD\n25,1,USD\n", "to account 24 was paid", stale)
 
 	w.payFile(t, 2, "asked.csv", bare+"24,1,USD\n26,1,USD\n", "to account 24 was paid", "--new NAME")
+	answer := "asked.csv --new 2027-03" + w.vouch(t)
 	byHand(26, "")
-	w.run(t, 2, "pay --key 3.key asked.csv --new 2027-03", "to account 26 was paid", stale)
-	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100, 22: 100, 24: 100, 26: 100})
+	w.run(t, 2, "pay --key 3.key asked.csv", "--new NAME")
+	w.run(t, 2, "pay --key 3.key "+answer, "to account 26 was paid", stale)
 
-	// The answer still covers what was shown, --since covers the rest, and a paid file's next answer is a fresh one.
-	w.payFile(t, 0, "asked.csv --new 2027-03", bare+"24,1,USD\n", "1 of 1 rows are paid")
-	w.run(t, 0, fmt.Sprint("pay --key 3.key offline.csv --new 2027-02 --since ", w.now(t)), "1 of 1 rows are paid")
-	w.run(t, 0, "pay --key 3.key offline.csv --new 2027-03", "1 of 1 rows are paid")
-	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 300, 22: 100, 24: 200, 26: 100})
+	w.write(t, "mistyped.csv", bare+"27,1,USD\n")
+	fails("pay --key 3.key mistyped.csv --new 2027-02", "no/such/folder")
+	byHand(27, "")
+	w.run(t, 2, "pay --key 3.key mistyped.csv --new 2027-02", "to account 27 was paid", stale)
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100, 22: 100, 24: 100, 26: 100, 27: 100})
+
+	// --since covers what came before it, and a row that equals no payment needs none.
+	w.payFile(t, 0, answer, bare+"24,1,USD\n", "1 of 1 rows are paid")
+	w.run(t, 0, "pay --key 3.key offline.csv --new 2027-02"+w.vouch(t), "1 of 1 rows are paid")
+	w.payFile(t, 0, "unequal.csv --new 2027-03", bare+"21,2,USD\n", "1 of 1 rows are paid")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 400, 22: 100, 24: 200, 26: 100, 27: 100})
+}
+
+func TestAnAnswerDoesNotCoverAPaymentBehindAPageOfTheStatement(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	answer := " --new 2027-02" + w.vouch(t)
+	w.write(t, "begun.csv", bare+"22,1,USD\n")
+	w.killOnTheWire(t, "pay --key 3.key begun.csv")
+	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
+	w.run(t, 0, "transfer --key 3.key --to 21 1 USD --reference INV-1")
+	w.run(t, 0, "transfer --key 3.key --to 22 1 USD")
+	signer := w.signer(t, house)
+	var last *client.Sent
+	for range 50_000/client.MaxOps + 1 {
+		last = must(signer.Send(w.ctx, slices.Repeat([]client.Op{client.Transfer(23, usd, 1)}, client.MaxOps)...))(t)
+	}
+	must(last.Outcome(w.ctx))(t)
+	w.payFile(t, 2, "plain.csv"+answer, bare+"20,1,USD\n", "to account 20 was paid")
+	w.payFile(t, 2, "invoiced.csv"+answer, bare+"21,1,USD\n", "too far back")
+	w.run(t, 2, "pay --key 3.key begun.csv", "to account 22 was paid")
+	w.run(t, 0, "pay --key 3.key invoiced.csv --new 2027-02"+w.vouch(t), "1 of 1 rows are paid")
+}
+
+func TestTransferShowsEveryPaymentThatItsAdviceWouldCover(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	for _, reference := range []string{"1-12", "11/2", "März"} {
+		w.run(t, 0, "transfer --key 3.key --to 20 1 USD --reference "+reference+w.vouch(t))
+	}
+	w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference 11-2", `"1-12"`, `"11/2"`, "only shows as sha256:")
+}
+
+func TestASecondKeyIsShownThePaymentThatItsAdviceWouldCover(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, 0)
+	second := w.withSecondKey(t)
+	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
+	w.write(t, "march.csv", bare+"20,1,USD\n")
+	w.run(t, 2, "pay march.csv "+second, "the oldest key", "to account 20 was paid in block")
 }

@@ -68,10 +68,11 @@ func (w *world) nextMonth(t *testing.T) {
 	w.payFile(t, 2, "retainers.csv", bare+"23,500.00,USD\n21,750.00,USD\n", "two ways")
 	w.payFile(t, 2, "retainers.csv", bare+"23,500.00,USD\n", "a row that is now changed or gone")
 	w.payFile(t, 2, "retainers.csv", heading+"20,500.00,USD,added later\n", "changed or gone")
-	w.payFile(t, 0, "retainers.csv --new February", february, "3 of 3 rows are paid.")
+	w.payFile(t, 2, "retainers.csv --new February", february, "to account 20 was paid", "to account 21 was paid", "--since")
+	w.payFile(t, 0, "retainers.csv --new February"+w.vouch(t), february, "3 of 3 rows are paid.")
 	w.payFile(t, 0, "elsewhere.csv --new February", february, "3 of them before")
 	w.payFile(t, 2, "retainers.csv --new February", strings.Replace(february, "20,", "23,", 1), "changed or gone")
-	w.payFile(t, 0, "elsewhere.csv --rest", january+"21,750.00,USD\n", "3 of 3 rows are paid, 2 of them before")
+	w.payFile(t, 0, "elsewhere.csv --rest"+w.vouch(t), january+"21,750.00,USD\n", "3 of 3 rows are paid, 2 of them before")
 
 	const april = heading + "20,500.00,USD,April\n30,1.11,USD,April\n"
 	w.payFile(t, 0, "monthly.csv", april, "2 of 2 rows are paid.")

@@ -109,7 +109,7 @@ func (w *world) filesNamedAlike(t *testing.T) {
 	check(t, os.Chtimes(filepath.Join(w.dir, "retainers.2027.02"), modified, modified))
 	w.run(t, 2, "pay --key 3.key retainers.2027.02", "--new NAME")
 	w.run(t, 2, "pay --key 3.key retainers.2027.02 --journal retainers.2027.01.journal", "--new NAME")
-	w.run(t, 0, "pay --key 3.key retainers.2027.02 --new February", "1 of 1 rows are paid.")
+	w.run(t, 0, "pay --key 3.key retainers.2027.02 --new February"+w.vouch(t), "1 of 1 rows are paid.")
 	require.Equal(t, january, must(os.ReadFile(results[0]))(t))
 	w.wantPaidOnce(t, since, map[uint64]uint64{11: 100_000})
 }

@@ -25,7 +25,7 @@ type payCmd struct {
 
 	// These three let a run go on where it would stop to ask; that was not measured. They are off because a wrong
 	// answer pays a row twice or not at all. Give one only when pay asks for it. See journal/paying-once.md.
-	New   string  `placeholder:"NAME" help:"The rows with no reference are new payments, even if they equal earlier ones. NAME, such as 2027-02, tells this run from the others."`
+	New   string  `placeholder:"NAME" help:"The rows with no reference are new payments. If they equal earlier ones, --since is needed too. NAME, such as 2027-02, tells this run from the others."`
 	Rest  bool    `help:"Where the file can be read in two ways: the rows that look paid are paid, so pay the rest."`
 	Since *uint64 `placeholder:"N" help:"Where earlier payments cannot be told from these: no row was paid before transaction N, or is being paid with another key."`
 	markFlag
@@ -48,12 +48,6 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		return usage(err)
 	}
 	return p.with(ctx, func(ctx context.Context, c *client.Client) error {
-		run := &payrun.Run{Client: c, Journal: p.Journal, Rest: p.Rest, Since: p.Since, Tell: out.Progress}
-		if p.Rest || p.New != "" {
-			if err := run.NoteAnswer(ctx); err != nil {
-				return fmt.Errorf("no payment was sent: %w", err)
-			}
-		}
 		file, err := payrun.Read(p.File, p.DecimalMark, c.Genesis().Assets, p.New)
 		if err != nil {
 			return exitError{fmt.Errorf("no payment was sent, because %w:\n%w", payrun.ErrRefused, err), exitUsage}
@@ -74,7 +68,7 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		if err := catchUp(ctx, c, "which rows are paid"); err != nil {
 			return fmt.Errorf("no payment was sent: %w", err)
 		}
-		run.Signer, run.File = signer, file
+		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Rest: p.Rest, Since: p.Since, Tell: out.Progress}
 		stop := out.meter("payments", func() (done, due int64) { return run.Done.Load(), run.Due.Load() })
 		out.mayMove()
 		err = run.Pay(ctx, p.Check)

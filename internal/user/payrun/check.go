@@ -135,24 +135,57 @@ func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
 	}
 	vouched, height := *cmp.Or(r.Since, new(uint64)), r.rules.Position.GetHeight() // a later line may be a copy's, of these rows
 	var lookalikes error
+	why := "--new and --rest do not cover those payments, since a row may have been paid after you first gave one."
 	if r.continues {
-		lines := append(equal.lines(statement), r.journal.plainSince(statement.Lines, r.journal.NextTransaction)...)
-		lines = slices.DeleteFunc(lines, func(line *api.StatementLine) bool { return line.Transaction < vouched })
-		lookalikes = r.File.checkMeanwhile(asked, lines, height, statement.Next, "Those payments were made after this run began.")
-		vouched = max(vouched, r.journal.NextTransaction)
+		why = "Those payments were made after this run began."
 	} else {
 		lookalikes = r.File.checkLookalikes(asked, statement.Lines, height)
-		if next, found := r.uncovered(); found {
-			lines := append(equal.lines(statement), r.journal.plainSince(statement.Lines, next)...)
-			lines = slices.DeleteFunc(lines, func(line *api.StatementLine) bool { return line.Transaction < max(vouched, next) })
-			lookalikes = errors.Join(lookalikes, r.File.checkMeanwhile(due, lines, height, statement.Next,
-				"--new and --rest do not cover those payments, which may be later than the question or your first answer."))
-		}
 	}
-	if statement.Partial && vouched < statement.From {
-		err = r.File.checkUnseen(asked, statement)
+	lines := slices.DeleteFunc(equal.lines(statement), func(line *api.StatementLine) bool { return line.Transaction < vouched })
+	if r.continues {
+		vouched = max(vouched, r.journal.NextTransaction)
+	}
+	unseen := statement.Partial && vouched < statement.From
+	if r.continues || r.Rest || r.File.name != "" {
+		plain, err := r.plainSince(ctx, statement, vouched, due)
+		if unseen = client.IsDropped(err) || unseen; err != nil && !client.IsDropped(err) {
+			return err
+		}
+		lookalikes = errors.Join(lookalikes, r.File.checkMeanwhile(due, append(lines, plain...), height, statement.Next, why))
+	}
+	if unseen {
+		err = r.File.checkUnseen(due, statement)
 	}
 	return errors.Join(err, lookalikes, r.File.checkUnread(due, equal.unread(statement, r.Since), statement.Next))
+}
+
+// plainSince returns the payments with no reference, from a transaction on, that equal a row with none and did not come from this file.
+// It reads further back than the latest statement if it must.
+func (r *Run) plainSince(ctx context.Context, latest *api.GetStatementResponse, from uint64, due []*Row) (lines []*api.StatementLine, _ error) {
+	bare, ours := map[Payment]bool{}, r.journal.sent()
+	for _, row := range due {
+		if row.reference == "" {
+			bare[row.money()] = true
+		}
+	}
+	take := func(page *api.GetStatementResponse) {
+		for _, line := range page.Lines {
+			if payment, ok := paymentIn(line); ok && bare[payment] && line.Reference == "" && line.Transaction >= from && !ours[line.TransactionId] {
+				lines = append(lines, line)
+			}
+		}
+	}
+	var failed error
+	if len(bare) > 0 && from < latest.From {
+		for page, err := range r.Client.Statement(ctx, r.Signer.Account, &from) {
+			if failed = err; err != nil || page.From >= latest.From {
+				break
+			}
+			take(page)
+		}
+	}
+	take(latest)
+	return lines, failed
 }
 
 // checkSince refuses a number that is not posted yet, such as a date. It would vouch for payments still to come.

@@ -128,15 +128,13 @@ func (j *journal) accept(f *File) {
 	j.Transactions = slices.DeleteFunc(j.Transactions, func(t *transaction) bool { return t.Referenced && !wanted[t] })
 }
 
-// plainSince returns the lines with no reference, from a transaction on, that did not come from this file.
-func (j *journal) plainSince(lines []*api.StatementLine, from uint64) []*api.StatementLine {
+// sent says of a transaction's id whether it came from this file.
+func (j *journal) sent() map[string]bool {
 	ours := map[string]bool{}
 	for _, tx := range j.Transactions {
 		ours[tx.ID] = !tx.void
 	}
-	return slices.DeleteFunc(slices.Clone(lines), func(line *api.StatementLine) bool {
-		return line.Reference != "" || line.Transaction < from || ours[line.TransactionId]
-	})
+	return ours
 }
 
 // stray is a payment that may have been made from this file, and that no row asks for any more.

@@ -20,8 +20,8 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 		ask(retyped, "If they are those payments, put their references or their run's name back. If they are further ones, add --rest to make them."))
 }
 
-// checkMeanwhile is [File.checkLookalikes] for the payments that were made since a run began, or its questions were shown.
-// Its --rest and --new were answers about earlier ones, so only --since will do.
+// checkMeanwhile is [File.checkLookalikes] for a run that goes on, or has --rest or --new.
+// Nothing says when those were first given, so only --since will do.
 func (f *File) checkMeanwhile(due []*Row, lines []*api.StatementLine, height, next uint64, why string) error {
 	bare, retyped := f.findLookalikes(due, lines, height, func(row *Row) bool { return row.reference == "" })
 	advice := fmt.Sprintf("%s If they were for these rows, take the rows out. If not, add --since %d.", why, next)
@@ -59,7 +59,7 @@ func (f *File) findLookalikes(due []*Row, lines []*api.StatementLine, height uin
 func (f *File) checkUnseen(due []*Row, statement *api.GetStatementResponse) error {
 	doubts := &sheet.RowsError{Path: f.Path}
 	for _, row := range due {
-		if row.Reference == 0 {
+		if row.reference == "" {
 			doubts.Add(row.Number, fmt.Errorf("it has no reference, and no verifier can show whether it was paid before transaction %d", statement.From))
 		}
 	}

@@ -216,3 +216,5 @@ func (f *File) checkEdits(due []*Row, strays []stray) error {
 	}
 	return ask(doubts, answers)
 }
+
+func (f *File) named(row *Row) bool { return row.reference == "" && f.name != "" }

@@ -84,15 +84,13 @@ func (m remembered) unread(statement *api.GetStatementResponse, since *uint64) m
 // isHash reports whether a reference on the chain stands for text that it does not show.
 func isHash(reference string) bool { return len(reference) > frame.MaxReferenceText }
 
-// checkUnread asks about the rows that equal a payment whose reference cannot be read. A run's name has only one spelling.
+// checkUnread asks about the rows that equal a payment whose reference cannot be read.
 func (f *File) checkUnread(due []*Row, why map[Payment]string, now uint64) error {
 	doubts := &sheet.RowsError{Path: f.Path}
 	for _, row := range due {
-		if when, ok := why[row.money()]; ok && !f.named(row) {
+		if when, ok := why[row.money()]; ok {
 			doubts.Add(row.Number, fmt.Errorf("%s was paid %s", f.describe(row.Payment), when))
 		}
 	}
 	return ask(doubts, fmt.Sprintf("If they are those payments, written another way, take them out. If you know that none of them has been paid, add --since %d.", now))
 }
-
-func (f *File) named(row *Row) bool { return row.reference == "" && f.name != "" }

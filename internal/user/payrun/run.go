@@ -28,7 +28,6 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
 // lookups is how many reads are open at once.
@@ -43,7 +42,7 @@ type Run struct {
 	// Rest answers [ErrAmbiguous]: the rows that look paid are paid, and the others are to be.
 	Rest bool
 	// Since is the user's word that no row was paid before this transaction number, nor is being paid
-	// with another key. It matters only where payments may have been made under edition 0, or an equal one's reference cannot be read.
+	// with another key. Nothing else lets a row be paid beside a payment that may be its own: unlike Rest or a name, it cannot come to cover a later one.
 	Since *uint64
 	// Tell, if set, is told of fees.
 	Tell func(format string, args ...any)
@@ -60,8 +59,6 @@ type Run struct {
 	checked   uint64 // the checks have seen all of the key's transactions below this number
 	continues bool   // it is the last run again, on an untouched file
 	owed      bool   // the user has said, in this run or the one that it continues, that unpaid rows are owed
-
-	freshAnswer bool // its --new or --rest follows no question and no failed try
 }
 
 // Pay checks the file against the chain, and pays what is due. With checkOnly it pays nothing.
@@ -77,7 +74,6 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 		return refused(err)
 	}
 	due, err := r.check(ctx)
-	err = errors.Join(err, r.noteChecked(err))
 	r.Accepted = err == nil
 	if err != nil {
 		return err
@@ -90,11 +86,8 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 	r.journal.accept(r.File)
 	r.journal.NextReference, r.journal.NextTransaction = r.rules.NextNumber, r.rules.Position.GetTransactions()
 	err = r.pay(ctx, due)
-	if r.File.Count(Paid)+r.File.Count(Zero) == len(r.File.Rows) {
-		if r.journal.Finished.IsZero() {
-			r.journal.Finished = time.Now()
-		}
-		_ = disk.Remove(r.askedPath()) // if it stays, the next run only asks more
+	if r.journal.Finished.IsZero() && r.File.Count(Paid)+r.File.Count(Zero) == len(r.File.Rows) {
+		r.journal.Finished = time.Now()
 	}
 	return errors.Join(err, r.journal.save())
 }

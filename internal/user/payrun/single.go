@@ -121,15 +121,19 @@ func (s Single) checkEqual(ctx context.Context, reference string) error {
 	if err != nil {
 		return err
 	}
+	var hows []string
 	for _, line := range statement.Lines {
 		if paid, ok := paymentIn(line); ok && paid == s.Payment && s.looksLike(line.Reference) && (s.Since == nil || line.Transaction >= *s.Since) {
-			return s.alreadyPaid(fmt.Sprintf("under %q. If you know that this is a further payment, add --since %d", line.Reference, statement.Next))
+			hows = append(hows, fmt.Sprintf("under %q", line.Reference))
 		}
 	}
 	if when, ok := equal.unread(statement, s.Since)[s.Payment]; ok {
-		return s.alreadyPaid(fmt.Sprintf("%s. It may be this one, written another way. If you know that this is a further payment, add --since %d", when, statement.Next))
+		hows = append(hows, when+". It may be this one, written another way")
 	}
-	return nil
+	if len(hows) == 0 {
+		return nil
+	}
+	return s.alreadyPaid(fmt.Sprintf("%s. If you know that this is a further payment, add --since %d", strings.Join(hows, ", and "), statement.Next))
 }
 
 func (s Single) alreadyPaid(how string) error {

@@ -28,12 +28,16 @@ func (r *Run) checkUnreferenced(ctx context.Context, due []*Row) error {
 		return nil
 	}
 	vouch := fmt.Sprintf("If you know that none of the unpaid rows has been paid, and nobody else is paying them, add --since %d", r.rules.Position.GetTransactions())
+	var key error
 	if r.Since == nil {
-		if err := r.checkFirstKey(ctx, vouch); err != nil {
-			return err
-		}
+		key = r.checkFirstKey(ctx, vouch)
 	}
-	made, err := r.madeElsewhere(ctx)
+	return errors.Join(key, r.checkMadeElsewhere(ctx, due, vouch)) // one --since answers both
+}
+
+// checkMadeElsewhere refuses the rows that equal a payment with no reference which the journal lacks.
+func (r *Run) checkMadeElsewhere(ctx context.Context, due []*Row, vouch string) error {
+	made, err := madeUnreferenced(ctx, r.Client, r.Signer.Account, r.Since, r.journal.sent())
 	if client.IsDropped(err) {
 		return refused(fmt.Errorf("this chain has had payments under rules with no references, and no verifier keeps enough history "+
 			"to show whether these rows are among them: %w\n%s", err, vouch))
@@ -106,15 +110,6 @@ func (r *Run) checkFirstKey(ctx context.Context, vouch string) error {
 	}
 	return refused(fmt.Errorf("this chain's rules have no references, or had none under 90 days ago, so another of the account's keys could be paying these rows unseen; "+
 		"use the oldest key that has full rights.\n%s", vouch))
-}
-
-// madeElsewhere returns the block of each payment with no reference that the account has made, and that the journal lacks.
-func (r *Run) madeElsewhere(ctx context.Context) (map[Payment]uint64, error) {
-	ours := map[string]bool{}
-	for _, tx := range r.journal.Transactions {
-		ours[tx.ID] = !tx.void
-	}
-	return madeUnreferenced(ctx, r.Client, r.Signer.Account, r.Since, ours)
 }
 
 // madeUnreferenced returns the block of each payment with no reference since a transaction, or ever, but for those of some transactions.
