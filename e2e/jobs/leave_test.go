@@ -128,3 +128,16 @@ func TestLeavingNamesMoneyThatCameWhileItWaited(t *testing.T) {
 	require.NoError(t, cmd.Wait(), "%s", rest)
 	require.Contains(t, result.String(), "1,250.50 USD is left")
 }
+
+func TestLeavingFromAnotherFolderNamesTheBondThatIsStillLocked(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	for _, node := range w.cluster.Nodes {
+		if node.Role != deploy.Ledger {
+			node.Kill()
+		}
+	}
+	const leave = "leave --key 4.key --from .quayside/faucet.key"
+	w.interrupt(t, 4, leave, "Its root is backed")
+	w.run(t, 0, leave+" --dir elsewhere", "still has "+w.FormatAmount(usd, w.Genesis().Game.MinBond)+" locked", "quayside stake release")
+}

@@ -187,10 +187,20 @@ func (r *run) lentFile() string {
 	return filepath.Join(r.Dir, lentMark+client.AddressOf(r.Payer).String())
 }
 
+// tellOfStakes names what the payer has locked. It is not released, since the chain does
+// not show whether a run in another folder locked it, or a challenger that still needs it.
+func (r *run) tellOfStakes(ctx context.Context) error {
+	account, err := r.client.LedgerAccount(ctx, client.AddressOf(r.Payer))
+	for _, stake := range account.GetStakes() {
+		r.Tell("The paying key still has %s locked as a stake, by another program or a run with another --dir. `quayside stake release` gives it back.", r.money(stake.Amount))
+	}
+	return err
+}
+
 // takeBondBack releases the payer's stakes, if a run locked one.
 func (r *run) takeBondBack(ctx context.Context) error {
 	if _, err := os.Stat(r.lentFile()); errors.Is(err, os.ErrNotExist) {
-		return nil
+		return r.tellOfStakes(ctx)
 	}
 	r.backThrough.Store(0)
 	first, err := r.cursors(ctx)
