@@ -2,10 +2,12 @@ package statement
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestAStatementThatDoesNotAddUpIsRefused(t *testing.T) {
@@ -29,4 +31,19 @@ func TestAStatementThatDoesNotAddUpIsRefused(t *testing.T) {
 			t.Errorf("spoiling %q gave %v, %v", name, summary, err)
 		}
 	}
+}
+
+func TestAReferenceThatEndsInItsPayeesNumberIsShownWhole(t *testing.T) {
+	const symptom = "the reference is cut"
+	knownbug.Expect(t, knownbug.Bug{ID: "CL49", Symptom: symptom}, func(t *testing.T) {
+		line := &api.StatementLine{Credit: 20, Balance: 20, Reference: "lot @3"}
+		page := &api.GetStatementResponse{Next: 5, Closing: []*api.AssetAmount{{Amount: 20}}, Lines: []*api.StatementLine{line}}
+		var csv strings.Builder
+		_, err := Write(&csv, 3, []genesis.Asset{{Symbol: "USD", Decimals: 2}}, func(yield func(*api.GetStatementResponse, error) bool) { yield(page, nil) })
+		if err != nil {
+			t.Fatal(err)
+		} else if !strings.Contains(csv.String(), line.Reference) {
+			t.Fatalf("%s:\n%s", symptom, &csv)
+		}
+	})
 }
