@@ -16,7 +16,7 @@ type leaveCmd struct {
 	keyFlags
 	tipFlag
 	From     string   `type:"path" help:"The key file whose ledger address pays the fees and, if nobody backs the roots, lends a bond. By default, your own."`
-	To       string   `help:"The ledger address to pay. By default, the key's own."`
+	To       *string  `help:"The ledger address to pay. By default, the key's own."`
 	Dir      string   `type:"path" help:"Where to keep the chain's state. By default, a folder here that is named for the chain."`
 	Snapshot []string `placeholder:"ADDRESS" help:"Further verifiers to take a final state from, in place of a replay from genesis. They need not be trusted."`
 }
@@ -64,7 +64,7 @@ func (l leaveCmd) config(out *Output, c *client.Client) (cfg leave.Config, err e
 		return cfg, err
 	}
 	cfg.Network.Verifiers = append(l.Snapshot, cfg.Network.Verifiers...)
-	if cfg.To, err = addressOr(l.To, l.Key); err != nil {
+	if cfg.To, err = payee(l.To, l.Key); err != nil {
 		return cfg, err
 	}
 	if cfg.Key, err = client.ReadKey(l.Key); err != nil {

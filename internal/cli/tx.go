@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
@@ -72,6 +73,8 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 		return fmt.Sprintf("transfer of %s to account %d, for %q", amount, op.To, op.Reference)
 	case op.Kind == "transfer":
 		return fmt.Sprintf("transfer of %s to account %d", amount, op.To)
+	case op.Kind == "deposit" && tx.Account == exchange.NoAccount:
+		return "deposit of " + amount
 	case op.Kind == "deposit":
 		return fmt.Sprintf("deposit of %s into account %d", amount, tx.Account)
 	case op.Kind == "withdraw" && op.Withdrawal != nil:

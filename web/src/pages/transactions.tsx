@@ -204,7 +204,7 @@ function Record({
           }}
         />
       </Card>
-      {tx.effect === Effect.APPLIED && known ? (
+      {tx.effect === Effect.APPLIED && tx.route !== Route.UPGRADE ? (
         <Card title="Operations" note={counted(tx.operations.length, "operation")}>
           <Table
             rows={tx.operations}

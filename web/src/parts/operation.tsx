@@ -58,9 +58,10 @@ export function OperationText({ op }: { op: verifier.Operation }) {
   }
 }
 
-/** Whether the record names an account. A skipped transaction's does not, nor an upgrade's mark. */
-export function hasAccount({ effect, route }: verifier.Transaction): boolean {
-  return effect !== verifier.Effect.SKIPPED && route !== verifier.Route.UPGRADE;
+/** Whether the record names an account. A skipped transaction's does not, nor an upgrade's mark or a refund. */
+export function hasAccount({ effect, route, operations }: verifier.Transaction): boolean {
+  const refunded = operations[0]?.outcome === "refunded";
+  return effect !== verifier.Effect.SKIPPED && route !== verifier.Route.UPGRADE && !refunded;
 }
 
 /** A transaction on one line: its first operation, or why it has none. */
