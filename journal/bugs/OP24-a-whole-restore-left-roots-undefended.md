@@ -16,6 +16,7 @@ It goes on once a challenger listed in its `node.toml` stands at the last block,
 
 Images of whole disks keep the record of votes, and show only by their age. So a node that lists verifiers also holds if its last block is over 10 minutes old.
 A long outage looks the same, so that hold also ends once no listed verifier has answered from another block for 10 minutes.
+On real processes, once each: images of that age stood until the verifier had replayed, and with the operator gone the ledger went on by itself after 606 s.
 
 **What is left.** Images that are under 10 minutes old, and older ones whose verifiers all stay away for 10 minutes. The guide still says to rename `data/consensus/` on them.
 `validator.TestALedgerThatIsRestoredFromRecentImagesWaitsForAChallenger` is expected to fail. No rule can close this: with its verifiers away, a node has the same disk and hears the same peers
