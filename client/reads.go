@@ -60,6 +60,14 @@ func (c *Client) Position(ctx context.Context) (*api.Position, error) {
 	return escrow.GetPosition(), err
 }
 
+// Window returns the blocks for which a root is open to challenge. A decree may have changed the genesis's.
+func (c *Client) Window(ctx context.Context) (uint64, error) {
+	return ask(ctx, &c.verifiers, func(ctx context.Context, v verifier) (_ uint64, stale bool, _ error) {
+		chain, err := v.GetChain(ctx, &api.GetChainRequest{})
+		return chain.GetWindowBlocks(), false, err
+	})
+}
+
 // IsDropped reports whether a read failed because no verifier's history reaches back far enough to know.
 func IsDropped(err error) bool { return connect.CodeOf(err) == connect.CodeOutOfRange }
 

@@ -10,8 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/verifier"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
@@ -51,7 +53,7 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	stake, err := c.stake(g)
+	stake, err := c.stake(g, func() uint64 { return c.bondInForce(ctx, g) })
 	if err != nil {
 		return usage(fmt.Errorf("--stake: %w", err))
 	}
@@ -95,7 +97,7 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 }
 
 // stake returns the limit in the bond asset's smallest unit, or 0 if none is given.
-func (c *watchCmd) stake(g *genesis.Genesis) (uint64, error) {
+func (c *watchCmd) stake(g *genesis.Genesis, bondInForce func() uint64) (uint64, error) {
 	if c.Stake == "" {
 		return 0, nil
 	} else if c.Key == "" {
@@ -108,10 +110,29 @@ func (c *watchCmd) stake(g *genesis.Genesis) (uint64, error) {
 		return 0, fmt.Errorf("%.40q is not an amount of %s, such as %q", c.Stake, symbol, assets.Format(genesis.BondAsset, g.Game.MinBond))
 	}
 	units, err := assets.Unit(genesis.BondAsset).Parse(fields[0])
-	if err == nil && units < g.Game.MinBond {
-		err = fmt.Errorf("%s is less than a bond, which is %s", c.Stake, assets.Format(genesis.BondAsset, g.Game.MinBond))
+	if err != nil || units >= g.Game.MinBond {
+		return units, err
 	}
-	return units, err
+	if bond := bondInForce(); units < bond {
+		return 0, fmt.Errorf("%s is less than a bond, which is %s", c.Stake, assets.Format(genesis.BondAsset, bond))
+	}
+	return units, nil
+}
+
+// bondInForce asks the ledger, since a decree may have lowered the bond. With no answer it is 1, so that a defender still starts.
+func (c *watchCmd) bondInForce(ctx context.Context, g *genesis.Genesis) uint64 {
+	ledger, err := ledgerclient.New(g, c.Ledger)
+	if err != nil {
+		return 1
+	}
+	defer ledger.Close()
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	cursors, err := ledger.Cursors(ctx)
+	if err != nil {
+		return 1
+	}
+	return cmp.Or(cursors.Bond, g.Game.MinBond) // a node of an earlier release does not say
 }
 
 func (c *watchCmd) chain() (*genesis.Genesis, error) {

@@ -42,7 +42,7 @@ func (w withdrawCmd) Run(unhurried context.Context, out *Output) error {
 		number := tx.Operations[0].Withdrawal.GetNumber()
 		posted := fmt.Sprintf("Withdrawal %d, of %s, is posted in block %d.", number, c.FormatAmount(asset, units), tx.Height)
 		if !w.Wait {
-			return out.Result(tx, "%s The ledger pays it in about %v; see `quayside withdrawal %d`.", posted, blocksTime(c, c.Genesis().Game.Window+c.Genesis().Limits.BatchBlocks), number)
+			return out.Result(tx, "%s The ledger pays it after a window; `quayside withdrawal %d` shows the time left.", posted, number)
 		}
 		out.Progress("%s", posted)
 		if _, err := w.waitPaid(unhurried, out, c, number); err != nil {
@@ -58,10 +58,13 @@ func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Clien
 	var last api.PostedState
 	var since uint64 // the block from which it has been in that state
 	var told time.Time
-	window := c.Genesis().Game.Window
+	var window uint64
 	for {
 		brief, cancel := context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("gave up after %v", f.Timeout))
 		now, err := c.Withdrawal(brief, number)
+		if err == nil && !now.Paid && window == 0 {
+			window, err = c.Window(brief)
+		}
 		cancel()
 		if err != nil || now.Paid {
 			return now, stillPending(number, err)

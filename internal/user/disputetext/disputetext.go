@@ -48,8 +48,8 @@ func (t Teller) rival(stake uint64) *api.Rival {
 // Duel returns what has happened in a duel. A later answer only adds lines to the end.
 func (t Teller) Duel(duel *api.Duel) []string {
 	var l lines
-	l.add("They agree before the batch and disagree %s steps later. In turn, each cuts", amount.Count(t.Game.Steps()))
-	l.add("the first stretch that it disputes into %d parts.", t.Game.Parts)
+	l.add("They agree before the batch and disagree after it. In turn, each cuts")
+	l.add("the first stretch that it disputes into equal parts.")
 	for _, move := range duel.Moves {
 		if move.Steps > 1 {
 			l.add("block %d: %s cuts the %s steps from step %s.", move.Height, t.name(move.Stake), amount.Count(move.Steps), amount.Count(move.Start))

@@ -96,3 +96,12 @@ func TestTheValidRootsDuelIsPreferred(t *testing.T) {
 		t.Errorf("picked duel %d", best.Number)
 	}
 }
+
+func TestADuelIsNotToldByTheTermsOfGenesis(t *testing.T) {
+	amended := contest()
+	amended.Duels[0].Moves[0].Steps = 1 << 36
+	told := strings.Join(amended.Duel(amended.Duels[0]), "\n")
+	if strings.Contains(told, "4,398,046,511,104") || strings.Contains(told, "64 parts") || !strings.Contains(told, "68,719,476,736 steps") {
+		t.Error(told)
+	}
+}
