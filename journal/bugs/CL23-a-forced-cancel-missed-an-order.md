@@ -13,3 +13,5 @@ Status: fixed
   Behind an order from the account's trading key, `cancel-all` still waited for the first, exited with 0 and left the order, in 3 of 3 tries.
 - **Second reading, of that:** the same case left no order, in 2 of 2 tries. Four forced `cancel-all`s in a row behind an order left none either.
   The changed test is as strict: its old checks now use `cancel`, and `cancel-all` has a stricter one.
+- **Third reading,** after CL44 moved the test to `client`: it is as strict about when a cancel is sent again, and fails if either rule is taken out.
+  It no longer checks which waiting cancel is joined: it passes if `forceOrJoin` takes the first.

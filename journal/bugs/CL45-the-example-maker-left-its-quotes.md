@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** it catches all three, and ignores SIGPIPE. It passes over fills that are not its account's. Its header now says that "its last trade" is its own, not the market's.
 - **Test:** `jobs.TestTheMarketMakerCancelsWhenItIsTerminated` and `jobs.TestTheMarketMakerPrintsOnlyItsOwnFills`.
 - **Cost:** none.
+- **Second reading:** each signal, sent twice, left no quote. Nor did SIGTERM under `nohup`, with a closed pipe or with frozen sequencers. Of a sweep it printed only its own fill.
+  As of babbc89 it acted on a signal only at its next tick: with `-every 30s` and SIGKILL 10 s after SIGTERM, 20 quotes stayed, in 2 of 2 tries.

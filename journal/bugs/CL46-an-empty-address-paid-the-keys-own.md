@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** both refuse it.
 - **Test:** `cli.TestAnEmptyAddressIsNotTakenForTheKeysOwn`.
 - **Cost:** a script that meant the key's own address must leave the flag out.
+- **Second reading:** `withdraw`, with or without `--force`, and `leave` exit with 2. So do an empty `--to` in `send` and `transfer`, and an empty `--account` or `--reference`. A true address, and no flag, still withdraw.

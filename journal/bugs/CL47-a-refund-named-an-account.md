@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** neither names an account for a refund. The API's `account` field is unchanged.
 - **Test:** `cli.TestARefundedDepositNamesNoAccount`, and "a refunded deposit names no account" in the explorer's tests.
 - **Cost:** none.
+- **Second reading:** with a full key table, `tx` and the explorer's list and page named no account for a refund. The page still shows its operation, and the list still names a credited deposit's account.

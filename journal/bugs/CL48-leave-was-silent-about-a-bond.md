@@ -9,3 +9,4 @@ Status: fixed
 - **Not chosen:** releasing it. The chain does not show which program locked a stake, and it may be a challenger's.
 - **Test:** `jobs.TestLeavingFromAnotherFolderNamesTheBondThatIsStillLocked`.
 - **Cost:** one more read of the ledger.
+- **Second reading:** in the first case it named the amount and `stake release`, as `stake show` does. From the same folder the bond came back.

@@ -24,3 +24,4 @@ Status: fixed
 - **Third reading,** by a developer who wrote neither version: the steady forms keep every old assertion, and the gateway's excuse is checked against the number that it refused.
   The third test was still weaker at the product's timeouts: it let the feed show the rival even if the node did lead when it was cut off.
   That is now allowed only if the node says, right after the cut, that it does not lead. This form passed 12 of 12 with the pauses.
+- **Fourth reading,** of that change: stricter, since it only narrows the excuse. Both forms passed 3 of 3.

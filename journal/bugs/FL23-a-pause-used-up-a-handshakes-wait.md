@@ -10,3 +10,4 @@ Status: fixed
 - **Test:** the same. It passed 15 runs in a row under the detector, while the process was stopped three times for 1.3 s.
   It fails if a turn outlasts the server's first write, if there is one turn too many, and if the wait is 5 ms.
 - **Cost:** none in the product.
+- **Second reading:** as strict, with the same clients, turns, wait and assertions. Those three changes each fail it, and so does a turn that lasts 200 ms.
