@@ -28,32 +28,48 @@ func (f *File) checkMeanwhile(due []*Row, lines []*api.StatementLine, height, ne
 	return errors.Join(ask(bare, advice), ask(retyped, advice))
 }
 
+// shownAlike is how many of a row's lookalikes are named, for each way of looking alike.
+const shownAlike = 5
+
 // findLookalikes returns the bare rows that equal a payment, and the other rows whose references look like an equal payment's.
+// A question names only its first rows, so those with the latest payments come first: a row that was paid by hand is among them.
 func (f *File) findLookalikes(due []*Row, lines []*api.StatementLine, height uint64, isBare func(*Row) bool) (bare, retyped *sheet.RowsError) {
-	equal, similar := map[Payment]*api.StatementLine{}, lookalikes[api.StatementLine]{}
-	for _, line := range lines {
+	latest, similar := map[Payment]*api.StatementLine{}, map[lookalike][]*api.StatementLine{}
+	for _, line := range slices.Backward(slices.SortedStableFunc(slices.Values(lines), byHeight)) {
 		if payment, ok := paymentIn(line); ok && line.Height <= height {
-			reference := strings.TrimSuffix(line.Reference, Qualified("", payment.Account))
-			equal[payment] = line
-			similar.add(payment, gistOf(reference), line)
+			latest[payment] = cmp.Or(latest[payment], line)
+			for _, h := range gistOf(strings.TrimSuffix(line.Reference, Qualified("", payment.Account))) {
+				if like := (lookalike{payment, h}); len(similar[like]) < shownAlike && !slices.Contains(similar[like], line) {
+					similar[like] = append(similar[like], line)
+				}
+			}
 		}
 	}
+	due = slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return latest[row.money()] == nil })
+	slices.SortStableFunc(due, func(a, b *Row) int { return byHeight(latest[b.money()], latest[a.money()]) })
 	bare, retyped = &sheet.RowsError{Path: f.Path}, &sheet.RowsError{Path: f.Path}
 	for _, row := range due {
-		if equal[row.money()] == nil {
+		if isBare(row) {
+			bare.Add(row.Number, fmt.Errorf("it has no reference, and %s was paid in block %d", f.describe(row.Payment), latest[row.money()].Height))
 			continue
 		}
 		reference := cmp.Or(row.reference, row.onChain) // which has the run's name
-		line := similar.find(row.Payment, gistOf(reference))
-		if isBare(row) {
-			bare.Add(row.Number, fmt.Errorf("it has no reference, and %s was paid in block %d", f.describe(row.Payment), equal[row.money()].Height))
-		} else if line != nil {
-			retyped.Add(row.Number, fmt.Errorf("it has the reference %q, and %s was paid under %q in block %d",
-				reference, f.describe(row.Payment), line.Reference, line.Height))
+		var alike []string
+		for _, h := range gistOf(reference) {
+			for _, line := range similar[lookalike{row.money(), h}] {
+				if how := fmt.Sprintf("under %q in block %d", line.Reference, line.Height); !slices.Contains(alike, how) {
+					alike = append(alike, how)
+				}
+			}
+		}
+		if len(alike) > 0 {
+			retyped.Add(row.Number, fmt.Errorf("it has the reference %q, and %s was paid %s", reference, f.describe(row.Payment), strings.Join(alike, ", and ")))
 		}
 	}
 	return bare, retyped
 }
+
+func byHeight(a, b *api.StatementLine) int { return cmp.Compare(a.Height, b.Height) }
 
 // checkUnseen asks about the rows that have no reference, when the statement lacks its earlier lines.
 func (f *File) checkUnseen(due []*Row, statement *api.GetStatementResponse) error {

@@ -1,6 +1,7 @@
 package payrun
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -171,4 +172,33 @@ func TestARetypedRowBesideItsPaidOneIsAskedAbout(t *testing.T) {
 		f.Rows[0].Result = Paid
 		require.ErrorIs(t, f.checkEdits(f.rows((*Row).unpaid), nil), want, reference)
 	}
+}
+
+func TestAQuestionShowsTheLatestPaymentsFirst(t *testing.T) {
+	text, paid := "account,amount,asset\n", func(payee, height uint64, reference string) *api.StatementLine {
+		line := transfer(payee, 100, reference)
+		line.Height = height
+		return line
+	}
+	lines := []*api.StatementLine{paid(130, 9, "urgent")} // ahead of the older ones, as those with a reference are
+	for payee := uint64(100); payee <= 130; payee++ {
+		text, lines = text+fmt.Sprint(payee, ",1,USD\n"), append(lines, paid(payee, 2, ""))
+	}
+	f := read(t, text)
+	require.ErrorContains(t, f.checkMeanwhile(f.rows((*Row).unpaid), lines, 9, 0, ""), "to account 130 was paid in block 9")
+}
+
+func TestAQuestionShowsEveryReferenceThatLooksAlike(t *testing.T) {
+	f := read(t, "account,amount,asset,reference\n20,1,USD,11-2\n")
+	err := f.checkLookalikes(f.rows((*Row).unpaid), []*api.StatementLine{transfer(20, 100, "112"), transfer(20, 100, "1-12")}, 1)
+	require.ErrorContains(t, err, `"112"`)
+	require.ErrorContains(t, err, `"1-12"`)
+}
+
+func TestAPaymentTooFarBackDoesNotHideAHashedOne(t *testing.T) {
+	payment, hashed := Payment{Account: 20, Amount: 100}, client.ReferenceOf("März-Miete")
+	statement := &api.GetStatementResponse{From: 14, Lines: []*api.StatementLine{transfer(20, 100, hashed)}}
+	why := remembered{nameOf(hashed): payment, nameOf("old"): payment}.unread(statement, nil)[payment]
+	require.Contains(t, why, hashed)
+	require.Contains(t, why, "too far back")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
@@ -73,8 +74,8 @@ func (m remembered) unread(statement *api.GetStatementResponse, since *uint64) m
 	if !vouched(statement.From) {
 		unseen := fmt.Sprintf("before transaction %d, under a reference that is too far back to be read", statement.From)
 		for name, p := range m {
-			if !shown[name] {
-				why[p] = unseen
+			if !shown[name] && !strings.HasSuffix(why[p], unseen) {
+				why[p] = strings.TrimPrefix(why[p]+", and "+unseen, ", and ")
 			}
 		}
 	}
