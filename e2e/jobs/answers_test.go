@@ -1,13 +1,22 @@
 package jobs
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
+	"sync"
 	"testing"
 
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
 // vouch is the user's word that no row has been paid so far.
@@ -110,4 +119,27 @@ func TestASecondKeyIsShownThePaymentThatItsAdviceWouldCover(t *testing.T) {
 	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
 	w.write(t, "march.csv", bare+"20,1,USD\n")
 	w.run(t, 2, "pay march.csv "+second, "the oldest key", "to account 20 was paid in block")
+}
+
+func TestTheAdviceDoesNotCoverAPaymentThatLandedDuringTheCheck(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
+	const procedure = apiconnect.VerifierServiceGetStatementProcedure
+	verifier, byHand := apiconnect.NewVerifierServiceClient(call.NewClient(), call.URL(w.cluster.Verifiers[0])), w.signer(t, house)
+	var once sync.Once
+	network := w.lagging(t, func(n *client.Network) *[]string { return &n.Verifiers }, map[string]http.Handler{
+		procedure: connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, r *api.GetStatementRequest) (*api.GetStatementResponse, error) {
+			once.Do(func() {
+				_, err := byHand.Do(w.ctx, client.Transfer(21, usd, 100))
+				assert.NoError(t, err)
+			})
+			return verifier.GetStatement(ctx, r)
+		}),
+	})
+	w.write(t, "may.csv", bare+"20,1,USD\n21,1,USD\n")
+	const pay = "pay --key 3.key may.csv --new May "
+	advice := regexp.MustCompile(`--since \d+`).FindString(w.run(t, 2, pay+network, "to account 20 was paid"))
+	w.run(t, 2, pay+advice, "to account 21 was paid")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100})
 }

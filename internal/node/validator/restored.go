@@ -66,7 +66,7 @@ func (n *node) hold(ctx context.Context) error {
 
 // replayed reports whether a listed challenger stands at the ledger's last block. One that is past it follows a lost history.
 // One with no money counts only once all that are listed are there, since it takes a block to give it any.
-// It also reports whether a listed verifier is at any other block.
+// It also reports whether a listed verifier is astray: behind, or further on than the one block that an outage can leave undecided here.
 func (n *node) replayed(ctx context.Context, client *http.Client) (replayed, astray bool) {
 	ctx, cancel := context.WithTimeout(ctx, verifierPatience)
 	defer cancel()
@@ -78,10 +78,12 @@ func (n *node) replayed(ctx context.Context, client *http.Client) (replayed, ast
 	}
 	calls.Wait()
 	up := slices.DeleteFunc(statuses, func(s *api.GetVerifierStatusResponse) bool { return s.GetChainId() != n.id.String() })
-	there := slices.DeleteFunc(slices.Clone(up), func(s *api.GetVerifierStatusResponse) bool {
-		return s.GetPosition().GetHeight() != uint64(n.engine.Tip())
+	tip := uint64(n.engine.Tip())
+	there := slices.DeleteFunc(slices.Clone(up), func(s *api.GetVerifierStatusResponse) bool { return s.GetPosition().GetHeight() != tip })
+	astray = slices.ContainsFunc(up, func(s *api.GetVerifierStatusResponse) bool {
+		return s.GetPosition().GetHeight() < tip || s.GetPosition().GetHeight() > tip+1
 	})
 	return slices.ContainsFunc(there, func(s *api.GetVerifierStatusResponse) bool {
 		return s.Challenger != nil && (s.Challenger.Staked > 0 || s.Challenger.CanStake || len(there) == len(n.cfg.Verifiers))
-	}), len(there) < len(up)
+	}), astray
 }

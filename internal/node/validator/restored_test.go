@@ -233,6 +233,24 @@ func TestALongOutageEndsWithoutTheVerifiers(t *testing.T) {
 	require.Eventually(t, func() bool { later(); return up.Statuses(t.Context())[0].Status.GetVoting() }, validatortest.Patience, 10*time.Millisecond)
 }
 
+// A verifier may have read a block from one validator just before the outage. Only a vote can bring the others that block.
+func TestALongOutageEndsThoughAVerifierIsOneBlockAhead(t *testing.T) {
+	t.Parallel()
+	c, verifier := guardedLedger(t)
+	c.StopAll()
+	later := anHourLater(c)
+	require.True(t, holdsAtStart(t, c))
+	up, before := c.Client(), verifier.asked.Load()
+	require.Eventually(t, func() bool {
+		first := up.Statuses(t.Context())[0].Status
+		verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Position: &api.Position{Height: first.GetTip() + 1}})
+		if verifier.asked.Load() > before+20 { // so that no node is let go by an answer from before this one
+			later()
+		}
+		return first.GetVoting()
+	}, validatortest.Patience, 10*time.Millisecond)
+}
+
 func TestALedgerThatIsRestoredFromRecentImagesWaitsForAChallenger(t *testing.T) {
 	t.Parallel()
 	const symptom = "it goes on while its only challenger has replayed nothing"

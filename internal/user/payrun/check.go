@@ -134,6 +134,7 @@ func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
 		return err
 	}
 	vouched, height := *cmp.Or(r.Since, new(uint64)), r.rules.Position.GetHeight() // a later line may be a copy's, of these rows
+	shown := r.rules.Position.GetTransactions()                                    // so the advice must not cover it
 	var lookalikes error
 	why := "--new and --rest do not cover those payments, since a row may have been paid after you first gave one."
 	if r.continues {
@@ -151,12 +152,12 @@ func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
 		if unseen = client.IsDropped(err) || unseen; err != nil && !client.IsDropped(err) {
 			return err
 		}
-		lookalikes = errors.Join(lookalikes, r.File.checkMeanwhile(due, append(lines, plain...), height, statement.Next, why))
+		lookalikes = errors.Join(lookalikes, r.File.checkMeanwhile(due, append(lines, plain...), height, shown, why))
 	}
 	if unseen {
-		err = r.File.checkUnseen(due, statement)
+		err = r.File.checkUnseen(due, statement.From, shown)
 	}
-	return errors.Join(err, lookalikes, r.File.checkUnread(due, equal.unread(statement, r.Since), statement.Next))
+	return errors.Join(err, lookalikes, r.File.checkUnread(due, equal.unread(statement, r.Since), shown))
 }
 
 // plainSince returns the payments with no reference, from a transaction on, that equal a row with none and did not come from this file.

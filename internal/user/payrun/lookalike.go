@@ -72,14 +72,14 @@ func (f *File) findLookalikes(due []*Row, lines []*api.StatementLine, height uin
 func byHeight(a, b *api.StatementLine) int { return cmp.Compare(a.Height, b.Height) }
 
 // checkUnseen asks about the rows that have no reference, when the statement lacks its earlier lines.
-func (f *File) checkUnseen(due []*Row, statement *api.GetStatementResponse) error {
+func (f *File) checkUnseen(due []*Row, from, now uint64) error {
 	doubts := &sheet.RowsError{Path: f.Path}
 	for _, row := range due {
 		if row.reference == "" {
-			doubts.Add(row.Number, fmt.Errorf("it has no reference, and no verifier can show whether it was paid before transaction %d", statement.From))
+			doubts.Add(row.Number, fmt.Errorf("it has no reference, and no verifier can show whether it was paid before transaction %d", from))
 		}
 	}
-	return ask(doubts, fmt.Sprintf("Give the rows references. Or, if you know that none of them has been paid, add --since %d.", statement.Next))
+	return ask(doubts, fmt.Sprintf("Give the rows references. Or, if you know that none of them has been paid, add --since %d.", now))
 }
 
 // gist is what retyping leaves of a reference, as three hashes. All have its letters in lower case.
