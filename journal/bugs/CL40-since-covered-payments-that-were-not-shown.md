@@ -9,3 +9,16 @@ Status: fixed
 - **Fix:** they give all their doubts together.
 - **Tests:** `jobs.TestTransferShowsEveryPaymentThatItsAdviceWouldCover` and `TestASecondKeyIsShownThePaymentThatItsAdviceWouldCover`. Both fail without it.
 - **Cost:** a second key reads the statement before it is refused.
+
+## Second reading
+
+A tester who did not write 70abeac ran it with every node as its own process. Both cases above now show the payment, and both tests fail on the commit before.
+Five other refusals still hid a row's own payment, and the `--since` that they advised paid it again. Each did so 2 times of 2, and its control did not.
+
+| case | cause |
+| --- | --- |
+| `--new` named an old payment with no reference, and not a later one with one | the lines were not in order |
+| a monthly file's row that was paid by hand was among "11 more rows" | every row is a doubt, and only the first 20 are listed |
+| `pay` and `transfer` said "too far back", and left out a recent hashed reference | one reason overwrote the other |
+| `pay --rest` of `11-2` named `1-12`, and not `112` | one lookalike is kept for each row |
+| a second key paid rows while 200,000 were being checked | lines were shown up to the check's start, and the advice covered up to its end |
