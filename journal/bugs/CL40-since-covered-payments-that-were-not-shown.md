@@ -22,3 +22,7 @@ Five other refusals still hid a row's own payment, and the `--since` that they a
 | `pay` and `transfer` said "too far back", and left out a recent hashed reference | one reason overwrote the other |
 | `pay --rest` of `11-2` named `1-12`, and not `112` | one lookalike is kept for each row |
 | a second key paid rows while 200,000 were being checked | lines were shown up to the check's start, and the advice covered up to its end |
+
+**Those five are fixed too.** Rows with the latest payments are listed first, with up to five references for each way of looking alike, and both reasons. The advice covers only what was shown.
+Tests, each seen to fail before: `payrun.TestAQuestionShowsTheLatestPaymentsFirst`, `TestAQuestionShowsEveryReferenceThatLooksAlike`, `TestAPaymentTooFarBackDoesNotHideAHashedOne` and `jobs.TestTheAdviceDoesNotCoverAPaymentThatLandedDuringTheCheck`.
+A question still names only 20 rows, so `--since` is the user's word for the others.

@@ -10,6 +10,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | --- | --- | --- |
 | [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
+| [CL49](CL49-a-statement-cuts-a-typed-reference.md) | a CSV statement cuts a reference that ends in its payee's number | open |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
@@ -20,11 +21,13 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
+| [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md) | a ledger that restarts while one node catches up waits for a challenger | open |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
 | [OP31](OP31-lost-backings-counted-after-a-restore.md) | after a whole restore, a verifier's lost backing made a false root final | partly fixed |
-| [OP32](OP32-a-lost-decree-counts-again.md) | after a whole restore, a lost decree gave a stolen posting key back | open |
+| [OP32](OP32-a-lost-decree-counts-again.md) | after a whole restore, a lost decree gave a stolen posting key back | partly fixed |
+| [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | open |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | partly fixed |
@@ -56,6 +59,14 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL36](CL36-zeros-at-the-end-of-a-reference.md) | a reference that gained or lost zeros after its decimal mark was paid again | fixed |
 | [CL37](CL37-a-repeated-forced-order-was-placed-twice.md) | a forced order that was repeated was placed twice | fixed |
 | [CL38](CL38-init-refused-the-room-for-references.md) | `init --set` refused `reference_room` | fixed |
+| [CL39](CL39-an-answer-covered-a-later-payment.md) | `--new` or `--rest` covered a row that was paid by hand after it was given | fixed |
+| [CL40](CL40-since-covered-payments-that-were-not-shown.md) | `--since` was advised for one payment, and covered others that were not shown | fixed |
+| [CL43](CL43-leave-said-nothing-was-left.md) | `leave` said that nothing was left in an account that had been paid meanwhile | fixed |
+| [CL44](CL44-an-order-landed-behind-a-forced-cancel.md) | an order landed behind a forced cancel that had reported success | fixed |
+| [CL45](CL45-the-example-maker-left-its-quotes.md) | the example market maker left its quotes, and printed others' fills | fixed |
+| [CL46](CL46-an-empty-address-paid-the-keys-own.md) | `--to ""` paid the key's own address | fixed |
+| [CL47](CL47-a-refund-named-an-account.md) | a refunded deposit was shown as going into account 4294967295 | fixed |
+| [CL48](CL48-leave-was-silent-about-a-bond.md) | `leave` ended without a word of a bond that was still locked | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |
@@ -114,6 +125,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [FL20](FL20-a-decision-was-read-too-soon.md) | the test of the books' move read a decision before its verifier had it | fixed |
 | [FL21](FL21-commands-asked-a-verifier-that-lagged.md) | tests expected one command to see the last, whichever verifier it asked | fixed |
 | [FL22](FL22-four-tests-assumed-no-election.md) | four tests of the sequencers assumed that no election comes | fixed |
+| [FL23](FL23-a-pause-used-up-a-handshakes-wait.md) | a pause of the process used up a handshake's wait | fixed |
 | [GM3](GM3-backing-expired-in-an-outage.md) | an outage that the clock allows for let a false root through | fixed |
 | [GM4](GM4-leave-ignored-an-amendments-pause.md) | `leave` did not know that an amendment closes the inbox | fixed |
 | [GM5](GM5-a-parted-chain-moved-a-window.md) | a liar could make a verifier report a later close for a window | fixed |
@@ -203,9 +215,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP28](OP28-a-lapsed-forgiveness-called-in-force.md) | `decree send` called a lapsed forgiveness in force, and advised undoing other changes | fixed |
 | [OP29](OP29-status-hid-who-had-a-lost-block.md) | `status` hid that a verifier had read a lost block | fixed |
 | [OP30](OP30-a-running-sequencer-missed-a-restore.md) | a sequencer that ran through the ledger's restore still answered `posted` | fixed |
+| [OP33](OP33-commands-went-by-the-game-of-genesis.md) | three commands went by the genesis's game after a decree had changed it | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
-| [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | not a bug |
 | [PC11](PC11-a-failing-sequencer-closed-its-port-at-once.md) | a sequencer that dropped its log reset its clients' connections | fixed |
 | [PC12](PC12-a-bond-that-no-verifier-could-lock.md) | a decree set a bond that no verifier could lock | fixed |
 | [READ-4](READ-4-fresh-though-behind.md) | a verifier that was 15 short blocks behind called its answers fresh | fixed |
