@@ -173,6 +173,7 @@ func (j Judge) Safety(outlines []Outline) Safety {
 
 // Batch describes a batch with up to limit of its roots.
 func (j Judge) Batch(o *Outline, limit int) *api.Batch {
+	j.Params = cmp.Or(o.Game, j.Params)
 	out := &api.Batch{
 		Number: o.Number, State: j.State(o), SealedHeight: o.Height, Frames: o.Count,
 		FirstTransaction: o.First, Transactions: o.Posted - o.First,

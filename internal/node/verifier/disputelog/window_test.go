@@ -101,3 +101,13 @@ func TestALateRootCostsNoSafetyUntilItsWindowRestarts(t *testing.T) {
 	m.endThrough(470)
 	require.EqualValues(t, 459+300, m.judge().Safety(m.outlines).Until)
 }
+
+func TestABatchKeepsItsWindowWhenADecreeChangesTheGame(t *testing.T) {
+	m := newMatch(t)
+	m.back(10, 0, first)
+	m.endThrough(310)
+	require.EqualValues(t, 310, m.outlines[0].Final.Height)
+	amended := m.judge()
+	amended.Params.Window += 80
+	require.EqualValues(t, 310, amended.Batch(&m.outlines[0], 2).WindowCloses)
+}
