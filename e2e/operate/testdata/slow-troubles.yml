@@ -32,6 +32,32 @@ tests:
       - {eval_time: 6m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ForeignChunk"}', value: 1}]}
       - {eval_time: 69m, expr: 'max_over_time(ALERTS[50m])', exp_samples: []}
       - {eval_time: 72m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ForeignChunk"}', value: 1}]}
+  # A restore in minute 20 goes back from chunk 29 to chunk 3, and chunk 6 is foreign. The other sequencer is still starting.
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_sequencer_foreign_chunk{instance="a"}', values: 29x19 3x19 6x20}
+      - {series: 'quayside_sequencer_ledger_height{instance="a"}', values: 100+30x60}
+      - {series: 'quayside_sequencer_foreign_chunk{instance="b"}', values: 0x60}
+      - {series: 'quayside_sequencer_ledger_height{instance="b"}', values: 0x60}
+    promql_expr_test:
+      - {eval_time: 39m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 41m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ForeignChunk"}', value: 1}]}
+      - {eval_time: 55m, expr: ALERTS, exp_samples: []}
+  # The same, from a backup that has no chunk.
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_sequencer_foreign_chunk{instance="a"}', values: 29x19 0x19 6x20}
+      - {series: 'quayside_sequencer_ledger_height{instance="a"}', values: 100+30x60}
+    promql_expr_test:
+      - {eval_time: 39m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 41m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ForeignChunk"}', value: 1}]}
+  # A sequencer that starts passes an older foreign chunk in its log before it has caught up.
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_sequencer_foreign_chunk{instance="a"}', values: 90x9 _x9 0 7 90x10}
+      - {series: 'quayside_sequencer_ledger_height{instance="a"}', values: 100x9 _x9 0 0 100x10}
+    promql_expr_test:
+      - {eval_time: 30m, expr: 'max_over_time(ALERTS[30m])', exp_samples: []}
   # A chain that moves to the open game in minute 5, and then meets a large attack with a weak challenger.
   - interval: 1m
     input_series:

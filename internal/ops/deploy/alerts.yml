@@ -91,11 +91,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has a key, and cannot back the true roots."
-      # A sequencer that starts reports 0 until it has read its log. So the highest number is remembered here.
+      # A sequencer that starts reports 0 until it has read its log. So the number is remembered here.
+      # A restore takes chunk numbers back, so one that has caught up is believed even if its number is lower.
       - record: quayside:foreign_chunk:max
-        expr: max(quayside_sequencer_foreign_chunk or last_over_time(quayside:foreign_chunk:max[1d]))
+        expr: >-
+          max(quayside_sequencer_foreign_chunk > 0 and quayside_sequencer_ledger_height > 0)
+          or max(quayside_sequencer_foreign_chunk or last_over_time(quayside:foreign_chunk:max[1d]))
       - alert: ForeignChunk
-        expr: quayside:foreign_chunk:max > min_over_time(quayside:foreign_chunk:max[10m])
+        expr: changes(quayside:foreign_chunk:max[10m]) > 0
         labels: {severity: page}
         annotations:
           summary: "The ledger took a chunk that the sequencers did not make. The posting key may be stolen."
