@@ -7,6 +7,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"flag"
 	"fmt"
@@ -75,12 +76,8 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	entry, err := findKey(ctx, c, client.AddressOf(key))
-	if err != nil {
-		return err
-	}
 	m := &maker{Client: c, last: make([]atomic.Uint64, len(c.Genesis().Markets))}
-	if m.signer, err = c.SignerFor(ctx, key, entry); err != nil {
+	if m.signer, err = findSigner(ctx, c, key); err != nil {
 		return err
 	}
 	now, err := c.Position(ctx)
@@ -106,15 +103,35 @@ func run() error {
 	return nil
 }
 
-// findKey allows for a key that was just added. A verifier can be three blocks or two seconds behind, and not say so.
-func findKey(ctx context.Context, c *client.Client, public client.Address) (*api.Key, error) {
+// findSigner allows for a key that was just added, or revoked and added again.
+// A verifier can be three blocks or two seconds behind, and not say so.
+func findSigner(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (*client.Signer, error) {
 	for tries := 1; ; tries++ {
-		entry, err := c.KeyIn(ctx, public, *account)
-		if !errors.Is(err, client.ErrNoAccount) || tries > 5 {
-			return entry, err
+		signer, err := trySigner(ctx, c, key)
+		refused, _ := errors.AsType[*client.RefusalError](err)
+		revoked := refused != nil && refused.Refusal.GetCode() == api.Refusal_REVOKED_KEY
+		if !revoked && !errors.Is(err, client.ErrNoAccount) || tries > 5 {
+			return signer, err
 		}
 		time.Sleep(max(c.Genesis().BlockTime(), time.Second/2))
 	}
+}
+
+// trySigner returns a signer that the sequencers have accepted a transaction from.
+func trySigner(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (*client.Signer, error) {
+	entry, err := c.KeyIn(ctx, client.AddressOf(key), *account)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := c.SignerFor(ctx, key, entry)
+	if err != nil {
+		return nil, err
+	}
+	sent, err := signer.Send(ctx, client.Nothing())
+	if err != nil {
+		return nil, err
+	}
+	return signer, sent.Accepted(ctx)
 }
 
 func (m *maker) quote(ctx context.Context) error {

@@ -122,9 +122,16 @@ func (k keyAddCmd) agreeFee(ctx context.Context, out *Output, c *client.Client) 
 
 // checkRights refuses a key that works in the account with other rights. A second entry would not end those.
 func (k keyAddCmd) checkRights(ctx context.Context, c *client.Client, public client.Address, account uint64) error {
-	other, err := c.FindKey(ctx, public, func(key *api.Key) bool {
+	differs := func(key *api.Key) bool {
 		return key.Account == account && !key.Revoked && key.TradeOnly == k.FullRights
-	})
+	}
+	other, err := c.FindKey(ctx, public, differs)
+	if other != nil { // it may just have been revoked
+		if err := catchUp(ctx, c, whereKeyWorks(public)); err != nil {
+			return err
+		}
+		other, err = c.FindKey(ctx, public, differs)
+	}
 	if other == nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -177,12 +178,16 @@ func (o orderCancelAllCmd) cancel(ctx context.Context, out *Output, c *client.Cl
 		return client.Cancelled{}, err
 	}
 	defer key.release()
-	signer, err := key.signer(ctx, out, c)
-	if err != nil {
-		return client.Cancelled{}, err
+	for {
+		signer, err := key.signer(ctx, out, c)
+		if err != nil {
+			return client.Cancelled{}, err
+		}
+		tx, err := signer.CancelEverything(ctx, market)
+		if !errors.Is(err, client.ErrUnknown) || catchUp(ctx, c, whetherPosted) != nil || !key.renew(ctx, c) {
+			return client.Cancelled{Transaction: tx, AsOf: tx.GetHeight()}, err
+		}
 	}
-	tx, err := signer.CancelEverything(ctx, market)
-	return client.Cancelled{Transaction: tx, AsOf: tx.GetHeight()}, err
 }
 
 type orderListCmd struct{ accountFlags }

@@ -61,12 +61,14 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		defer key.release()
-		signer, err := key.signer(ctx, out, c)
-		if err != nil {
-			return err
-		}
-		if err := catchUp(ctx, c, "which rows are paid"); err != nil {
-			return fmt.Errorf("no payment was sent: %w", err)
+		var signer *client.Signer
+		for signer == nil || key.renew(ctx, c) {
+			if signer, err = key.signer(ctx, out, c); err != nil {
+				return err
+			}
+			if err := catchUp(ctx, c, "which rows are paid"); err != nil {
+				return fmt.Errorf("no payment was sent: %w", err)
+			}
 		}
 		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Rest: p.Rest, Since: p.Since, Tell: out.Progress}
 		stop := out.meter("payments", func() (done, due int64) { return run.Done.Load(), run.Due.Load() })

@@ -71,6 +71,31 @@ func (f keyFlags) hold(ctx context.Context, out *Output, c *client.Client) (*hel
 	return key, nil
 }
 
+// hold is keyFlags.hold. No sequencer will refuse a forced transaction of a revoked entry, so that looks again first.
+func (f signerFlags) hold(ctx context.Context, out *Output, c *client.Client) (*heldKey, error) {
+	key, err := f.keyFlags.hold(ctx, out, c)
+	if err != nil || !f.Force {
+		return key, err
+	}
+	if _, err := c.Forcing(ctx, key.entry); err != nil { // later reads include the ledger's newest block
+		key.release()
+		return nil, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	}
+	key.renew(ctx, c)
+	return key, nil
+}
+
+// renew reports whether the key has a new entry in its account, and takes that. A key that was revoked and
+// added again has one, while a verifier that lags still gives the old. So the caller catches up first.
+func (k *heldKey) renew(ctx context.Context, c *client.Client) bool {
+	entry, err := c.KeyIn(ctx, client.AddressOf(k.private), k.entry.Account)
+	if err != nil || entry.Index <= k.entry.Index {
+		return false
+	}
+	k.entry = entry
+	return true
+}
+
 // do posts one transaction and returns its record, or an error unless all of it was "ok".
 func (f signerFlags) do(ctx context.Context, out *Output, c *client.Client, ops ...client.Op) (*api.Transaction, error) {
 	return f.doIf(ctx, out, c, func(*heldKey) error { return nil }, ops...)
@@ -172,7 +197,15 @@ func sequence(ctx context.Context, out *Output, c *client.Client, key *heldKey, 
 	if err != nil {
 		return nil, err
 	}
-	if err := sent.Accepted(ctx); err != nil {
+	err = sent.Accepted(ctx)
+	if refused, ok := errors.AsType[*client.RefusalError](err); ok && refused.Refusal.GetCode() == api.Refusal_REVOKED_KEY &&
+		catchUp(ctx, c, whetherPosted) == nil {
+		// It signs again only once the chain shows that the first can never run.
+		if err = sent.Accepted(ctx); errors.Is(err, client.ErrNotTaken) && key.renew(ctx, c) {
+			return sequence(ctx, out, c, key, ops)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	key.release()

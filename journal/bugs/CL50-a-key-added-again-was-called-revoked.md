@@ -1,0 +1,14 @@
+# CL50: a key that was revoked and added again was called revoked
+
+Status: fixed
+
+- **Found by** a tester of the clients. The developer found by reading that `pay`, `order cancel-all` and `--force` shared it.
+- **Showed:** with a verifier a few seconds behind, `key add` said that a revoked key "already has full rights". Once it was added again,
+  `order place` and the example market maker said that it had been revoked. No money moved.
+- **Cause:** since [CL32](CL32-a-lagging-node-denied-an-account.md), a command waits for the verifiers if it finds no entry. It believed an old entry at once.
+- **Fix:** `key add` catches up before it refuses. A command whose entry is refused as revoked catches up, and signs with the key's new entry in the same account.
+  Unless it only cancels, it does so only once the chain shows that the first transaction can never run.
+  `pay` and `--force`, which catch up anyway, look the key up again before they sign. The market maker tries its entry with an empty transaction.
+- **Rejected:** catching up before every signature, which would delay each order and cancel by two blocks.
+- **Test:** `jobs.TestAKeyThatWasAddedAgainWorksThoughAVerifierLags`.
+- **Cost:** those refusals take about two blocks longer, or until `--timeout` if no verifier catches up. `pay` and `--force` make a few more reads, and the market maker sends one more transaction.
