@@ -66,7 +66,8 @@ The aim is 20 passes of each test that was added or changed since b792e2f, or 5 
 A test counts as changed if its own function is, and a run counts only if the function was as it is at a989fa2, though the product may have been older.
 Runs shared 7 to 15 cores that were mostly over 90% busy, and times are those measured there. Passes in CI, and those that a test's author made, are not counted.
 
-**779 of 936 Go tests have had their runs.** That is a lower bound: where the first count kept only a package's least figure, each of its tests starts from that.
+**Not every test has had its runs.** After the second count, at least 779 of 936 Go tests had. [The last table](#what-is-still-short) names what is short now.
+Its figures are lower bounds: where a count kept only a package's least figure, each of its tests starts from that.
 
 ### The first count, up to 874b69e
 
@@ -100,29 +101,40 @@ The validator's packages ran with and without the race detector, mostly with suc
 | --- | --- | --- |
 | `TestSevenValidatorsCarryLargeBlocks` | Seven nodes overwhelmed one race detector. | Fixed: [FL10](bugs/FL10-seven-nodes-under-one-detector.md). |
 | `TestABlockAtTheByteCapPassesInRoundZero` | One sync took 2 s. | Fixed: [FL11](bugs/FL11-a-slow-sync-failed-round-zero.md). |
-| `serve.TestHandshakesTakeTurnsThatNoClientCanHold` | The process was stopped for 1.2 s, and a handshake may wait 1 s. | Not changed. |
-| `TestANodeThatLacksANamedChunk...` | The test alone was delayed by up to 3 s at most steps. Probably the receipts ran out. | Not changed. |
+| `serve.TestHandshakesTakeTurnsThatNoClientCanHold` | The process was stopped for 1.2 s, and a handshake may wait 1 s. | Fixed: [FL23](bugs/FL23-a-pause-used-up-a-handshakes-wait.md). |
+| `TestANodeThatLacksANamedChunk...` | The test alone was delayed by up to 3 s at most steps. Receipts last 30 blocks, and 32 more before the chunk's release fail it. | Not changed. Holding the ledger still meanwhile means stopping two nodes inside consensus, which risks a deadlock. |
 | five tests of the validator | On badly overloaded cores they ran out of 90 s. | Not changed. |
 
-### What is complete
+### The third, on 8393355 and 0cacf16
 
-`lab/audit` 8, `lab/bench` 9, `lab/chaos` 5, `node/sequencer/posted` 6, `sys/net/serve` 20 are complete, with their number of such tests.
-So are 526 tests in the packages that are not named here. Another 25 in those were added or changed since 49524f1, and are not counted.
+These ran on 3 cores, and then 9, that were about 90% busy or more. Two tests failed, and a third when it was run apart under the race detector:
 
-| package | tests | complete | passes of the others |
-| --- | --- | --- | --- |
-| `e2e` | 8 | 0 | 8 to 13 |
-| `e2e/jobs` | 31 | 25 | 0 to 8 |
-| `e2e/operate` | 18 | 13 | `TestStatusNamesWhatIsStuck`: 5; `TestGatewaysJoinARunningClusterAndMayAllBeLost`: 6; `TestARestoreFromBeforeTwoRotationsPostsAgain`: 11; `TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed`: 11; `TestABackupThatLacksAChunkIsRefused`: 18 |
-| `e2e/released` | 6 | 4 | `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`: 2; `TestARunOnEdition0StopsWhereAnotherTookItsNumber`: 10 |
-| `lab/gamesim` | 11 | 0 | all: 5 |
-| `lab/sim/defence` | 6 | 0 | all: 5 |
-| `node/sequencer` | 40 | 34 | 13 to 19 |
-| `node/validator` | 73 | 3 | 0 to 19 |
-| `node/validator/comet` | 66 | 64 | `TestAPartFromAnEarlierRoundDoesNotKeepItsBlockOut`: 6; `TestAProposerKeepsItsTurnHoweverSlowlyItsChunksCome`: 18 |
-| `node/verifier` | 57 | 50 | 12 to 19 |
-| `ops/govern` | 13 | 12 | `TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain`: 18 |
-| `promises` | 8 | 0 | all: 0 |
+| test | cause | outcome |
+| --- | --- | --- |
+| `TestASlowPeerCannotKeepANodeFromTheCheckpoint`, `TestPruningKeepsWhatDisputesNeedAndAnEmptyDiskStillRejoins` | Each failed 4 runs of 6 when up to 54 tests of clusters shared 9 cores with other tests. They wait 90 s for 100 or 120 blocks, which came at about one a second. | Not changed. With less load each passed 8 or more runs before and 5 after. They take as long on either commit. |
+| `TestSevenValidatorsCarryLargeBlocks` | With about one core it ran out of 90 s, twice. | Not changed: see [FL10](bugs/FL10-seven-nodes-under-one-detector.md). |
+
+By reading, `TestAForcedOrderThatIsRepeatedWaitsForTheFirst` must start its second command within 80 blocks, or 8 s, and "no sequencers" in `TestJobs` within 30.
+The command needs a ledger that answers, and a test cannot hold such a ledger still, so they are not changed. The first passed 20 of 20.
+
+### What is still short
+
+Now complete are `promises`, 15 tests of `e2e/jobs` that are new or changed since 49524f1, `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`, `TestABackupThatLacksAChunkIsRefused`,
+`TestAProposerKeepsItsTurnHoweverSlowlyItsChunksCome`, `TestALapsedCancelIsNotCalledInForceOnceTheGameHasChangedAgain`, the tests of FL22 and FL23,
+`TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks` and 66 tests of `node/validator`.
+
+| package | passes of the tests that are short |
+| --- | --- |
+| `e2e` | all 8: 14 or more |
+| `e2e/jobs` | `TestTutorial`: 5. Up to 6 older ones were not run again: 0 to 8 |
+| `e2e/operate` | `TestStatusNamesWhatIsStuck`: 5; `TestGatewaysJoinARunningClusterAndMayAllBeLost`: 6; `TestARestoreFromBeforeTwoRotationsPostsAgain`: 11; `TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed`: 11 |
+| `e2e/released` | `TestARunOnEdition0StopsWhereAnotherTookItsNumber`: 10 |
+| `lab/gamesim`, `lab/sim/defence` | all 17: 5 |
+| `node/sequencer` | up to 6: 13 to 19 |
+| `node/validator` | the 9 that changed between 49524f1 and 8393355: 13 or more |
+| `node/verifier` | up to 7: 12 to 19 |
+| others | 31 that were added or changed between 49524f1 and 8393355: 14 or more |
+| any | about 30 that were added or changed after 8393355. Nine, in `e2e/jobs` and `node/validator`, had 16 as they were at 0cacf16. The rest were not part of this count |
 
 `gamesim` and `sim/defence` have fixed seeds, so they were left for last.
 
