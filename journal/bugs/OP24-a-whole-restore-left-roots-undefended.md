@@ -45,3 +45,8 @@ such a one now counts only once all that are listed are there (`validator.TestAC
 And a power cut with one restored disk also sets it off, so a home from an earlier release waits then too, until `configure` has run. That is an upgrade step. The node cannot tell that case from a whole restore whose other nodes started empty.
 
 Second reading, of that: a challenger with no money did not end the wait. The funded one did, and won. With no money on either, the ledger waited for both and went on, and `status` said that nobody defends it.
+
+Second reading of the hold by age: real nodes under a recorded load were stopped for over 10 minutes, once in each of eight ways. These included lost disks, verifiers of b792e2f and old images. Nothing posted was lost, and the images stood until a verifier had replayed.
+It found a halt, 2 runs of 2: one validator decided a block first, a verifier read it, and that validator lost its disk in the outage. The rest waited for that verifier, which was one block ahead.
+Such a verifier now counts as away. With the wait cut to 8 s, the ledger then went on by itself, 2 runs of 2.
+One node that was long down also holds the ledger, if the rest restart with the verifiers away. While that node catches up, `status` asks for the verifiers, but also blames a slow disk or link.

@@ -23,3 +23,7 @@ A decree for the key in force is refused, so the guide now says to replace the k
 **Test.** `ledger.TestOneNewDecreeVoidsThoseOfLostBlocks`. `ledger.TestUnderTheFirstReleasesRulesOneNewDecreeVoidsThoseOfLostBlocks` is expected to fail.
 
 **Cost.** A change of the ledger's rules, for decrees that no release has taken. Serials are no longer a count, so a decree cannot be drafted before the last has landed. `quayside decree` never did that.
+
+Second reading: on real processes, serials agreed through eight decrees between kills and lost disks. After the guide's restore, a lost decree sent again and one new decree, five lost ones were refused.
+A chain of b792e2f took decrees from both releases in a rolling upgrade and across the switch. Restored to before the switch, it refused its three lost decrees after three new keys. 1 run each.
+A chain on which a build from 817c4e5 to 8393355 enacted a decree with a last block no longer opens. With 8393355, a ledger node and a new watcher exited at that block, 2 runs of 2.
