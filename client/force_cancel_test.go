@@ -10,11 +10,12 @@ import (
 
 func TestAForcedCancelIsSentAgainIfAnOrderWaitsBehindTheFirst(t *testing.T) {
 	all, cancel := CancelAll(AllMarkets), Cancel(0, 1)
-	require.False(t, repeatsLast([]Waiting{{Ops: []Op{all}}}, all), "another key's order may wait behind it")
-	first, order := Waiting{Ops: []Op{cancel}}, Waiting{Ops: []Op{Place(Order{Price: 1, Lots: 1})}}
-	require.False(t, repeatsLast(nil, cancel))
-	require.False(t, repeatsLast([]Waiting{first, order}, cancel))
-	require.True(t, repeatsLast([]Waiting{first, order, first}, cancel))
+	waits := func(op Op) Waiting { return Waiting{Sent: new(Sent), Ops: []Op{op}} }
+	require.Nil(t, repeated([]Waiting{waits(all)}, all), "another key's order may wait behind it")
+	first, order, last := waits(cancel), waits(Place(Order{Price: 1, Lots: 1})), waits(cancel)
+	require.Nil(t, repeated(nil, cancel))
+	require.Nil(t, repeated([]Waiting{first, order}, cancel))
+	require.Same(t, last.Sent, repeated([]Waiting{first, order, last}, cancel))
 }
 
 func TestAForcedCancelIsRepeatedOnlyForTheOrdersThatItCovers(t *testing.T) {

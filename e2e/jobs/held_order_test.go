@@ -1,7 +1,9 @@
 package jobs
 
 import (
+	"bufio"
 	"bytes"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,4 +49,31 @@ func TestAnOrderHeldUntilAfterAForcedCancelDoesNotRest(t *testing.T) {
 			require.NoError(t, err, "%s", &output)
 		}
 	}
+}
+
+func TestAForcedCancelFreesItsKeyWhileItWaits(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(maker)).String())
+	cmd := w.command("order cancel-all --force --key 1.key")
+	progress := bufio.NewReader(must(cmd.StderrPipe())(t))
+	check(t, cmd.Start())
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	require.Contains(t, must(progress.ReadString('\n'))(t), "The ledger has")
+	check(t, cmd.Process.Signal(syscall.SIGSTOP)) // so its wait never ends
+	w.run(t, 0, "order cancel-all --key 1.key", "All are cancelled")
+}
+
+// A forced order that is held up on its way to the ledger can land until its last block.
+func TestAForcedCancelOutlastsAnEarlierForcedOrder(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(maker)).String())
+	key := keyOf(maker)
+	entry := must(w.OwnKey(w.ctx, client.AddressOf(key)))(t)
+	order := must(w.Force(w.ctx, key, key, entry, client.Place(client.Order{ID: 7, Side: client.Buy, Price: 100, Lots: 1})))(t)
+	done := must(w.ForceCancel(w.ctx, key, key, entry, client.CancelAll(client.AllMarkets), nil))(t)
+	lastBlock := must(order.Outcome(w.ctx))(t).LastBlock
+	require.NotZero(t, lastBlock)
+	require.Greater(t, done.AsOf, lastBlock, "it ended while the order could land")
 }

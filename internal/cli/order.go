@@ -5,7 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
@@ -93,8 +97,21 @@ func (o orderPlaceCmd) takeWaitingID(ctx context.Context, c *client.Client, key 
 	return nil
 }
 
+// forcedCancelTimeout covers the life of an earlier forced order, and then a last cancel's wait in the inbox: 90 blocks.
+const forcedCancelTimeout = 4 * time.Minute
+
+type cancelFlags struct{ signerFlags }
+
+// AfterApply is called by the parser.
+func (f *cancelFlags) AfterApply(command *kong.Context) error {
+	if f.Force && !slices.ContainsFunc(command.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == "timeout" }) {
+		f.Timeout = forcedCancelTimeout
+	}
+	return nil
+}
+
 type orderCancelCmd struct {
-	signerFlags
+	cancelFlags
 	Market string `arg:"" help:"The market's name."`
 	ID     uint32 `arg:"" help:"The order's number."`
 }
@@ -134,7 +151,8 @@ func (f signerFlags) forceCancel(ctx context.Context, out *Output, c *client.Cli
 	wait := c.Genesis().Limits.InboxBlocks
 	err = out.moving(func() (err error) {
 		done, err = c.ForceCancel(ctx, key.private, key.private, key.entry, cancel, func(sent *client.Sent) {
-			out.Progress("The ledger has %s, and will post it within %d blocks, or about %v. Waiting also until no earlier order can land.", sent.ID, wait, blocksTime(c, wait))
+			key.release() // the wait is long, and a later cancel that loses its number is signed again
+			out.Progress("The ledger has %s, and will post it within %d blocks, or about %v. This waits twice as long, to cancel any order that lands behind it meanwhile.", sent.ID, wait, blocksTime(c, wait))
 		})
 		if done.Transaction != nil {
 			return failure(c, done.Transaction)
@@ -145,7 +163,7 @@ func (f signerFlags) forceCancel(ctx context.Context, out *Output, c *client.Cli
 }
 
 type orderCancelAllCmd struct {
-	signerFlags
+	cancelFlags
 	Market string `arg:"" optional:"" help:"Only in this market."`
 }
 

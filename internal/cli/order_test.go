@@ -4,7 +4,9 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,4 +41,18 @@ func TestAListOfOrdersSaysThatItIsCutShort(t *testing.T) {
 	only := []string{server.URL}
 	require.NoError(t, (&network.Network{Genesis: n.Genesis, Ledger: only, Sequencers: only, Verifiers: only}).Save("cluster"))
 	require.Contains(t, succeed(t, "order", "list", "--network", "cluster", "--account", "0"), "there are more")
+}
+
+func TestAForcedCancelHasTimeToOutlastForcedOrdersByDefault(t *testing.T) {
+	for line, want := range map[string]time.Duration{
+		"": 2 * time.Minute, " --force": 4 * time.Minute, " --force --timeout 2m": 2 * time.Minute,
+	} {
+		one, all := new(root), new(root)
+		_, err := newParser(t.Context(), one).Parse(strings.Fields("order cancel --key k LAX-USD 7" + line))
+		require.NoError(t, err)
+		require.Equal(t, want, one.Order.Cancel.Timeout, line)
+		_, err = newParser(t.Context(), all).Parse(strings.Fields("order cancel-all --key k" + line))
+		require.NoError(t, err)
+		require.Equal(t, want, all.Order.CancelAll.Timeout, line)
+	}
 }

@@ -10,6 +10,7 @@ Status: fixed
 - **Not chosen:** holding the cancel back until those orders are dead, which leaves all the resting ones open for up to twice as long. A rule that voids them would change the guest.
 - **Test:** `jobs.TestAnOrderHeldUntilAfterAForcedCancelDoesNotRest`.
 - **Cost:** the first cancel lands as soon as before, but the report takes about 32 blocks even with healthy sequencers. An order that lands behind it costs a second ledger fee.
+  The fix caused [CL51](CL51-a-forced-cancel-kept-its-key-locked.md), and left [CL52](CL52-a-forced-order-outlived-a-forced-cancel.md), whose fix doubles the wait.
 - **Second reading:** the first case left no order in 18 tries, with wakes after 8, 20 and 27 blocks. A revoked key, an unpaid fee, SIGTERM and a repeated command each got a true answer. Three cases did not hold, as of babbc89:
   - The command kept its key file locked while it waited. With no fault and 2 s blocks, the second of four forced cancels landed after 69 s, and the last two gave up with their orders resting, in 2 of 2 tries. Before the fix all four took 16 s.
   - A forced order lives for 60 blocks. One whose link stalled for 8, with the sequencers down, rested after `cancel-all --force` had reported, in 2 of 2 tries.
