@@ -133,7 +133,7 @@ func (w *world) tell(t *testing.T, story cases.Story, payer int) {
 
 func referencesIn(t *testing.T, statement string) (references []string) {
 	for _, row := range must(csv.NewReader(strings.NewReader(statement)).ReadAll())(t)[1:] {
-		if reference := row[len(row)-1]; reference != "" {
+		if reference := row[10]; reference != "" {
 			references = append(references, reference)
 		}
 	}

@@ -82,7 +82,7 @@ func (w *world) nextMonth(t *testing.T) {
 	w.payFile(t, 0, "monthly.csv", strings.ReplaceAll(april, "April", "May")+"33,0,USD,May\nTotal,501.11,,\n", "2 of 2 rows are paid.")
 	w.wantPaidOnce(t, since, map[uint64]uint64{20: 4 * 50_000, 21: 3 * 75_000, 22: 10_000, 30: 2 * 111, 32: 222})
 	w.syncVerifiers(t)
-	require.Contains(t, w.run(t, 0, "statement --account 30"), ",May\n")
+	require.Contains(t, w.run(t, 0, "statement --account 30"), ",May @30,May\n")
 }
 
 // references pays one invoice by hand and from a file, and both sides find it in their statements.

@@ -1,9 +1,11 @@
-# CL49: a CSV statement cuts a reference that ends in its payee's number
+# CL49: a CSV statement cut a reference that ends in its payee's number
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of the clients.
-- **Shows:** payments to account 3 under `lot @3` and `lot` are both shown as `lot`. Amounts are right, and the chain, `tx` and the explorer have the whole text.
-- **Cause:** the statement takes off the ` @3` that `pay` adds when payees share a reference, so that it matches the invoice. A typed one is the same bytes on the chain.
-- **Not tried:** never cutting, which would stop `pay`'s references from matching their invoices, in the commoner case.
-- **Test:** `statement.TestAReferenceThatEndsInItsPayeesNumberIsShownWhole`, expected to fail.
+- **Showed:** payments to account 3 under `lot @3` and `lot` were both shown as `lot`. Amounts were right, and the chain, `tx` and the explorer had the whole text.
+- **Cause:** the statement took off the ` @3` that `pay` adds when payees share a reference, so that it matched the invoice. A typed one is the same bytes on the chain.
+- **Fix:** `reference` is as it was posted. The text without the number moves to a new last column, `invoice`.
+- **Not chosen:** marking a typed one on the chain, which would change what earlier payments are compared by.
+- **Test:** `statement.TestAReferenceThatEndsInItsPayeesNumberIsShownWhole`.
+- **Cost:** one more column. The released ten keep their names and places. `invoice` still cannot tell a typed ` @3` from `pay`'s.

@@ -1,9 +1,9 @@
 // Package statement writes an account's statement as CSV, and checks as it goes that it adds up.
 //
-//	time,block,transaction,id,reason,counterparty,asset,credit,debit,balance,reference
-//	,,,,opening balance,,USD,,,100.00,
-//	2027-01-05T10:00:02Z,31,7,5bfd...,transfer,42,USD,,12.50,87.50,INV-1001
-//	,33,,,closing balance,,USD,,,87.50,
+//	time,block,transaction,id,reason,counterparty,asset,credit,debit,balance,reference,invoice
+//	,,,,opening balance,,USD,,,100.00,,
+//	2027-01-05T10:00:02Z,31,7,5bfd...,transfer,42,USD,,12.50,87.50,April @42,April
+//	,33,,,closing balance,,USD,,,87.50,,
 package statement
 
 import (
@@ -43,7 +43,7 @@ type writer struct {
 // Write writes the pages of one statement. It fails if they do not add up.
 func Write(w io.Writer, account uint64, assets []genesis.Asset, pages iter.Seq2[*api.GetStatementResponse, error]) (Summary, error) {
 	out := &writer{
-		Writer:  sheet.NewWriter(w, "time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance", "reference"),
+		Writer:  sheet.NewWriter(w, "time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance", "reference", "invoice"),
 		account: account, assets: amount.Of(assets), used: make([]bool, len(assets)),
 	}
 	summary := Summary{Closing: map[string]string{}}
@@ -91,7 +91,7 @@ func (w *writer) open(asset uint8) {
 }
 
 func (w *writer) balanceRow(reason, block string, asset uint8) {
-	w.Row("", block, "", "", reason, "", w.assets.Symbol(asset), "", "", w.assets.Unit(asset).Plain(w.balances[asset]), "")
+	w.Row("", block, "", "", reason, "", w.assets.Symbol(asset), "", "", w.assets.Unit(asset).Plain(w.balances[asset]), "", "")
 }
 
 func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
@@ -117,7 +117,7 @@ func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
 			credit, debit = "", unit.Plain(line.Debit)
 		}
 		w.Row(time.UnixMilli(line.TimeMs).UTC().Format(time.RFC3339), number(line.Height), number(line.Transaction), line.TransactionId,
-			line.Reason, counterparty, w.assets.Symbol(asset), credit, debit, unit.Plain(line.Balance), w.reference(line))
+			line.Reason, counterparty, w.assets.Symbol(asset), credit, debit, unit.Plain(line.Balance), line.Reference, w.invoice(line))
 	}
 	if !slices.Equal(w.byAsset(page.Closing), w.balances) {
 		return wrong(page.Next)
@@ -125,8 +125,8 @@ func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
 	return nil
 }
 
-// reference returns a line's reference as its invoice has it, without the payee's number that pay may have added.
-func (w *writer) reference(line *api.StatementLine) string {
+// invoice returns a line's reference without the payee's number that pay may have added. One that was typed looks the same.
+func (w *writer) invoice(line *api.StatementLine) string {
 	if line.Reference == "" {
 		return ""
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestAStatementThatDoesNotAddUpIsRefused(t *testing.T) {
@@ -34,16 +33,19 @@ func TestAStatementThatDoesNotAddUpIsRefused(t *testing.T) {
 }
 
 func TestAReferenceThatEndsInItsPayeesNumberIsShownWhole(t *testing.T) {
-	const symptom = "the reference is cut"
-	knownbug.Expect(t, knownbug.Bug{ID: "CL49", Symptom: symptom}, func(t *testing.T) {
-		line := &api.StatementLine{Credit: 20, Balance: 20, Reference: "lot @3"}
-		page := &api.GetStatementResponse{Next: 5, Closing: []*api.AssetAmount{{Amount: 20}}, Lines: []*api.StatementLine{line}}
-		var csv strings.Builder
-		_, err := Write(&csv, 3, []genesis.Asset{{Symbol: "USD", Decimals: 2}}, func(yield func(*api.GetStatementResponse, error) bool) { yield(page, nil) })
-		if err != nil {
-			t.Fatal(err)
-		} else if !strings.Contains(csv.String(), line.Reference) {
-			t.Fatalf("%s:\n%s", symptom, &csv)
+	page := &api.GetStatementResponse{Next: 5, Closing: []*api.AssetAmount{{Amount: 20}}, Lines: []*api.StatementLine{
+		{Credit: 20, Balance: 20, Reference: "lot @3"},
+		{Credit: 1, Balance: 21, Reference: "lot @4"},
+		{Debit: 1, Balance: 20, Reference: "May @4", Counterparty: new(uint64(4))},
+	}}
+	var csv strings.Builder
+	_, err := Write(&csv, 3, []genesis.Asset{{Symbol: "USD", Decimals: 2}}, func(yield func(*api.GetStatementResponse, error) bool) { yield(page, nil) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{",balance,reference,invoice\n", ",0.20,lot @3,lot\n", ",0.21,lot @4,lot @4\n", ",0.20,May @4,May\n", ",0.20,,\n"} {
+		if !strings.Contains(csv.String(), want) {
+			t.Errorf("no row ends in %q:\n%s", want, &csv)
 		}
-	})
+	}
 }
