@@ -67,3 +67,19 @@ func TestTheMarketMakerPrintsOnlyItsOwnFills(t *testing.T) {
 	}
 	check(t, cmd.Wait())
 }
+
+func TestTheMarketMakerStopsWithoutWaitingForItsNextQuotes(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	cmd := exec.CommandContext(w.ctx, filepath.Join(programs, "marketmaker"), strings.Fields("-key 1.key -account 1 -every 1h")...)
+	var output strings.Builder
+	cmd.Dir, cmd.Stdout, cmd.Stderr = w.dir, &output, &output
+	check(t, cmd.Start())
+	for must(w.Key(w.ctx, maker))(t).Key.NextSequence < 2 { // its first transaction only tries the key
+		time.Sleep(10 * time.Millisecond)
+	}
+	check(t, cmd.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, cmd.Wait(), "%s", &output)
+	w.sync(t)
+	require.Empty(t, must(w.Orders(w.ctx, maker))(t).Orders)
+}

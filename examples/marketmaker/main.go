@@ -135,7 +135,7 @@ func trySigner(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (*
 }
 
 func (m *maker) quote(ctx context.Context) error {
-	for tick := time.Tick(*every); ctx.Err() == nil; <-tick {
+	for tick := time.Tick(*every); ctx.Err() == nil; {
 		for market := range m.last {
 			m.last[market].CompareAndSwap(0, *start)
 			middle := m.last[market].Load()
@@ -148,6 +148,10 @@ func (m *maker) quote(ctx context.Context) error {
 			if _, err := m.signer.ReplaceQuotes(ctx, uint8(market), quotes...); err != nil {
 				return err
 			}
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
 		}
 	}
 	return nil
