@@ -10,7 +10,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | --- | --- | --- |
 | [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
-| [CL49](CL49-a-statement-cuts-a-typed-reference.md) | a CSV statement cuts a reference that ends in its payee's number | open |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
@@ -67,6 +66,11 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL46](CL46-an-empty-address-paid-the-keys-own.md) | `--to ""` paid the key's own address | fixed |
 | [CL47](CL47-a-refund-named-an-account.md) | a refunded deposit was shown as going into account 4294967295 | fixed |
 | [CL48](CL48-leave-was-silent-about-a-bond.md) | `leave` ended without a word of a bond that was still locked | fixed |
+| [CL49](CL49-a-statement-cuts-a-typed-reference.md) | a CSV statement cuts a reference that ends in its payee's number | fixed |
+| [CL50](CL50-a-key-added-again-was-called-revoked.md) | a key that was revoked and added again was called revoked | fixed |
+| [CL51](CL51-a-forced-cancel-kept-its-key-locked.md) | a forced cancel kept its key locked, so the next cancel was late | fixed |
+| [CL52](CL52-a-forced-order-outlived-a-forced-cancel.md) | an earlier forced order landed after a forced cancel had reported | fixed |
+| [CL53](CL53-the-example-maker-stopped-only-at-its-next-tick.md) | the example maker acted on SIGTERM only at its next tick | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |
@@ -216,6 +220,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP29](OP29-status-hid-who-had-a-lost-block.md) | `status` hid that a verifier had read a lost block | fixed |
 | [OP30](OP30-a-running-sequencer-missed-a-restore.md) | a sequencer that ran through the ledger's restore still answered `posted` | fixed |
 | [OP33](OP33-commands-went-by-the-game-of-genesis.md) | three commands went by the genesis's game after a decree had changed it | fixed |
+| [OP37](OP37-foreignchunk-was-blind-after-a-restore.md) | `ForeignChunk` was blind after a whole restore | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
 | [PC11](PC11-a-failing-sequencer-closed-its-port-at-once.md) | a sequencer that dropped its log reset its clients' connections | fixed |
@@ -277,6 +282,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE21](VE21-a-dispute-left-out-after-a-snapshot-start.md) | after a start from a snapshot, a verifier denied a dispute for good | fixed |
 | [VE22](VE22-a-slow-archive-kept-followers-out.md) | one slow validator kept a returning verifier or sequencer out of a pruned ledger | fixed |
 | [VE23](VE23-a-restarted-challenger-did-not-say-so.md) | a restored ledger waited for ever for a challenger that was there | fixed |
+| [VE24](VE24-an-old-batch-got-the-new-window.md) | `ListBatches` gave an old batch the new game's window | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
 | [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |
