@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -78,6 +79,12 @@ func TestAKeyThatWasAddedAgainWorksThoughAVerifierLags(t *testing.T) {
 
 	lags.Store(true)
 	w.runMaker(t, "-key bot.key -account 1 -for 100ms"+network)
+
+	run(0, "key revoke --key 1.key "+public)
+	w.sync(t)
+	if _, err := w.KeyIn(w.ctx, client.AddressOf(bot), 1); !errors.Is(err, client.ErrNoAccount) {
+		t.Errorf("the key was not revoked: %v", err)
+	}
 }
 
 func (w *world) runMaker(t *testing.T, flags string) {

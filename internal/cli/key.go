@@ -169,11 +169,14 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 		entry, err := findEntry(ctx, c, public, &account)
 		for err == nil {
 			tx, failed := k.do(ctx, out, c, client.RevokeKey(entry.Index))
-			if failed != nil {
+			if failed != nil && (tx == nil || tx.Operations[0].Outcome != "no_such_key") { // a lagging verifier may have given an old entry
 				return failed
 			}
+			tried := entry.Index
 			if entry, err = c.KeyIn(ctx, public, account); errors.Is(err, client.ErrNoAccount) {
 				return out.Result(tx, "Key %s is revoked, in block %d.", public.Short(), tx.Height)
+			} else if err == nil && failed != nil && entry.Index == tried {
+				return failed
 			}
 		}
 		return err

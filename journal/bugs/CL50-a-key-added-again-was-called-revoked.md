@@ -12,3 +12,5 @@ Status: fixed
 - **Rejected:** catching up before every signature, which would delay each order and cancel by two blocks.
 - **Test:** `jobs.TestAKeyThatWasAddedAgainWorksThoughAVerifierLags`.
 - **Cost:** those refusals take about two blocks longer, or until `--timeout` if no verifier catches up. `pay` and `--force` make a few more reads, and the market maker sends one more transaction.
+
+A tester of the fix found that `key revoke` still took its target from a lagging verifier. It revoked the old entry and said `no_such_key`, while the key went on paying. It now looks again after that outcome; the same test shows it.
