@@ -94,7 +94,17 @@ At 8b582af, with the backlog's lower limit, the ambush in the last block took 48
 
 At f809c3e, where plays have a basis, 200 liars met 500 ms blocks and 300 a second on four busy cores. The last block took 468 blocks and 11 of the clock (seed 2774022707), `--restart` 300 and 30 (52206275), and `--batches 20 --spread` 300 and 11 (4080787430).
 
-The late verifier's backing landed 357 blocks into the window. The standby's twin was killed 534 moves into its 800. The 100 verifiers made 5,972 moves, and none braked or lost anything.
+The four largest attacks ran once more on those rules, at 400 ms and 2,000 a second, on a busy machine. None had a false root final or a true one removed.
+
+| attack | cores | commit | seed | blocks to decide | slowest honest move | most clock used |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 4, shared with tests | 8393355 | 3229353823 | 546 | 6 | 13 |
+| 20,000, of which **only 16,723 got in** | 5, shared with tests | 780d497 | 850908142 | 1,728 | 7 | 21 |
+| 20,000 | 10 | 780d497 | 1150802238 | 1,960 | 4 | 12 |
+| 20,000 behind one invented withdrawal | 4, shared with tests | 780d497 | 3633556452 | 3,787 | 9 | 16 |
+| `--crowd --late 280`, with 20,249 stakes | 4, shared with tests | 8393355 | 3423369122 | 4,079 | 2 | 6 |
+
+In the earlier runs, the late verifier's backing landed 357 blocks into the window. The standby's twin was killed 534 moves into its 800. The 100 verifiers made 5,972 moves, and none braked or lost anything.
 **100 verifiers against 200 liars did not fit one machine:** its 32 GB ran out as the duels began.
 
 The ledger's work at 20,480 stakes, by `BenchmarkEveryStake` on 4 cores at 60b4b13, three times: 114 to 122 ms to check the pool again, 37 to 39 ms to deal one batch, and 175 to 222 ms to deal all 64.
