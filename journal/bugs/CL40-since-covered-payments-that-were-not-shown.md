@@ -26,3 +26,6 @@ Five other refusals still hid a row's own payment, and the `--since` that they a
 **Those five are fixed too.** Rows with the latest payments are listed first, with up to five references for each way of looking alike, and both reasons. The advice covers only what was shown.
 Tests, each seen to fail before: `payrun.TestAQuestionShowsTheLatestPaymentsFirst`, `TestAQuestionShowsEveryReferenceThatLooksAlike`, `TestAPaymentTooFarBackDoesNotHideAHashedOne` and `jobs.TestTheAdviceDoesNotCoverAPaymentThatLandedDuringTheCheck`.
 A question still names only 20 rows, so `--since` is the user's word for the others.
+
+A tester of that found that the latest equal payment may be another invoice's, while the question asked only whether the payments shown were the rows'. A true "no" then paid twice, in 2 runs of 2.
+It now says that there may be more, and asks whether any row has been paid (`payrun.TestAQuestionIsAboutTheRowsAndNotOnlyThePaymentsShown`). No list can be complete, since a year's retainers are all equal.

@@ -24,8 +24,14 @@ func (f *File) checkLookalikes(due []*Row, lines []*api.StatementLine, height ui
 // Nothing says when those were first given, so only --since will do.
 func (f *File) checkMeanwhile(due []*Row, lines []*api.StatementLine, height, next uint64, why string) error {
 	bare, retyped := f.findLookalikes(due, lines, height, func(row *Row) bool { return row.reference == "" })
-	advice := fmt.Sprintf("%s If they were for these rows, take the rows out. If not, add --since %d.", why, next)
+	advice := why + " " + vouchFor(next)
 	return errors.Join(ask(bare, advice), ask(retyped, advice))
+}
+
+// vouchFor asks about the rows, and not about the payments shown, which may be another invoice's.
+func vouchFor(next uint64) string {
+	return fmt.Sprintf("The statement may have more equal payments than are named here. Take out any row that has been paid, under whatever reference. "+
+		"If you know that none of the rows has been paid, add --since %d.", next)
 }
 
 // shownAlike is how many of a row's lookalikes are named, for each way of looking alike.

@@ -202,3 +202,15 @@ func TestAPaymentTooFarBackDoesNotHideAHashedOne(t *testing.T) {
 	require.Contains(t, why, hashed)
 	require.Contains(t, why, "too far back")
 }
+
+func TestAQuestionIsAboutTheRowsAndNotOnlyThePaymentsShown(t *testing.T) {
+	f := read(t, "account,amount,asset\n20,1,USD\n")
+	due := f.rows((*Row).unpaid)
+	for _, err := range []error{
+		f.checkMeanwhile(due, []*api.StatementLine{transfer(20, 100, ""), transfer(20, 100, "other")}, 1, 14, ""),
+		f.checkUnread(due, map[Payment]string{due[0].money(): "in block 1"}, 14),
+	} {
+		require.ErrorContains(t, err, "may have more equal payments")
+		require.ErrorContains(t, err, "If you know that none of the rows has been paid, add --since 14")
+	}
+}

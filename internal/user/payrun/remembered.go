@@ -93,5 +93,5 @@ func (f *File) checkUnread(due []*Row, why map[Payment]string, now uint64) error
 			doubts.Add(row.Number, fmt.Errorf("%s was paid %s", f.describe(row.Payment), when))
 		}
 	}
-	return ask(doubts, fmt.Sprintf("If they are those payments, written another way, take them out. If you know that none of them has been paid, add --since %d.", now))
+	return ask(doubts, vouchFor(now))
 }

@@ -128,7 +128,7 @@ func (s Single) checkEqual(ctx context.Context, reference string) error {
 		}
 	}
 	if when, ok := equal.unread(statement, s.Since)[s.Payment]; ok {
-		hows = append(hows, when+". It may be this one, written another way")
+		hows = append(hows, when+". That or an earlier equal payment may be this one, written another way")
 	}
 	if len(hows) == 0 {
 		return nil
