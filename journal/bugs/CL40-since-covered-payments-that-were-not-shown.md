@@ -29,3 +29,9 @@ A question still names only 20 rows, so `--since` is the user's word for the oth
 
 A tester of that found that the latest equal payment may be another invoice's, while the question asked only whether the payments shown were the rows'. A true "no" then paid twice, in 2 runs of 2.
 It now says that there may be more, and asks whether any row has been paid (`payrun.TestAQuestionIsAboutTheRowsAndNotOnlyThePaymentsShown`). No list can be complete, since a year's retainers are all equal.
+
+## Third reading
+
+A tester who wrote neither 22cba33 nor d0238c8 ran the scripts of the second reading on e99f12e. All five refusals now show the row's own payment, and nothing was paid twice.
+That tester found the fault of wording above. Two more refusals leave out the row's own payment, but ask the right question, so only a false `--since` pays twice:
+of two equal payments under hashed references only the later is named, and rows with hashed references are not listed latest first.

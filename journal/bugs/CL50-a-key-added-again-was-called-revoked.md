@@ -14,3 +14,10 @@ Status: fixed
 - **Cost:** those refusals take about two blocks longer, or until `--timeout` if no verifier catches up. `pay` and `--force` make a few more reads, and the market maker sends one more transaction.
 
 A tester of the fix found that `key revoke` still took its target from a lagging verifier. It revoked the old entry and said `no_such_key`, while the key went on paying. It now looks again after that outcome; the same test shows it.
+
+## Second reading
+
+A tester who did not write e99f12e ran it with every node as its own process. A verifier was held two blocks behind, and let go a second into each command.
+`key add`, `order place` and the market maker worked, 2 times of 2. While the verifier stays held, `key add` waits until `--timeout` and says that it cannot tell.
+With a verifier 11 s behind, `transfer` (plain, with a reference and with `--force`) and `pay` each paid once, and `order cancel-all` left no order. Each ran once.
+The same tester found the fault in `key revoke` above, in 2 runs of 2. `leave`, `withdraw` and the other cancels were not run.

@@ -10,3 +10,9 @@ Status: fixed
 - **Cost:** a restore that takes the number back pages once, as one that raised it already did. So can a follower that missed the last foreign chunk, if no other sequencer is up.
   An operator gets the fix by loading the new `alerts.yml`.
 - **Limit:** after a restore to a backup with no chunk, the old number is still remembered. A foreign chunk with that very number would not page.
+
+## Second reading
+
+A tester who did not write 673da5e ran the first case again with a real Prometheus, once, with the alert's 10 minutes cut to 40 s, and found nothing.
+After the restore from chunk 29 to chunk 3, the thief's chunks 6 and 9 each paged, and so did chunk 12 with one sequencer down.
+Killing and starting all three sequencers did not page, nor did the return of the one that had missed chunk 12.

@@ -8,3 +8,8 @@ Status: fixed
 - **Fix:** `Judge.Batch` goes by the batch's own.
 - **Test:** `disputelog.TestABatchKeepsItsWindowWhenADecreeChangesTheGame`.
 - **Cost:** none.
+
+## Second reading
+
+A tester who did not write 4586dc4 ran the first case again on real nodes, once, and found nothing.
+The last old batch read `window_closes` 408 in every answer from block 288 to 432, across the change of the window from 120 to 200.
