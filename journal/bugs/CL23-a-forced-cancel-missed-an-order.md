@@ -15,3 +15,4 @@ Status: fixed
   The changed test is as strict: its old checks now use `cancel`, and `cancel-all` has a stricter one.
 - **Third reading,** after CL44 moved the test to `client`: it is as strict about when a cancel is sent again, and fails if either rule is taken out.
   It no longer checks which waiting cancel is joined: it passes if `forceOrJoin` takes the first.
+- **Fourth reading,** after CL51 changed the test: it fails if either rule is taken out, and now also if the first waiting cancel is joined.

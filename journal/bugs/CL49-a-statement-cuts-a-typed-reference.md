@@ -9,3 +9,5 @@ Status: fixed
 - **Not chosen:** marking a typed one on the chain, which would change what earlier payments are compared by.
 - **Test:** `statement.TestAReferenceThatEndsInItsPayeesNumberIsShownWhole`.
 - **Cost:** one more column. The released ten keep their names and places. `invoice` still cannot tell a typed ` @3` from `pay`'s.
+- **Second reading:** both sides' statements show `lot @3` and `lot` apart. `a @3 @3`, `b @33`, `@3`, a hashed reference and six rows of `pay` were right in both columns. A formula gets its apostrophe in both.
+  The test fails on the old code, and if either column repeats the other. The changed tests are as strict, though the one of `INV-0050` now meets `invoice`; the stories check `reference`.

@@ -21,3 +21,7 @@ A tester who did not write e99f12e ran it with every node as its own process. A 
 `key add`, `order place` and the market maker worked, 2 times of 2. While the verifier stays held, `key add` waits until `--timeout` and says that it cannot tell.
 With a verifier 11 s behind, `transfer` (plain, with a reference and with `--force`) and `pay` each paid once, and `order cancel-all` left no order. Each ran once.
 The same tester found the fault in `key revoke` above, in 2 runs of 2. `leave`, `withdraw` and the other cancels were not run.
+
+**Second reading, of `key revoke`:** the first case revoked the new entry, and the key could not pay, in 2 of 2 tries. The test fails without the fix.
+It was also run through a lagging verifier with `--force`, on a key that had been added again twice, and on one already revoked. Each ended with 0 and no working entry, as did three commands at once.
+A verifier that never caught up gave 4, with the key still working. `not_allowed` and `own_key` still give 5. Each ran once.

@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** it ends with the context.
 - **Test:** `jobs.TestTheMarketMakerStopsWithoutWaitingForItsNextQuotes`.
 - **Cost:** none.
+- **Second reading:** the first case left no quote, in 2 of 2 tries. SIGINT with `-every 1h` and SIGHUP with `-every 0` each cancelled all 20 in under 2 s.
+  After a SIGTERM with the sequencers down for 2 s, it took 10 s and left none.
