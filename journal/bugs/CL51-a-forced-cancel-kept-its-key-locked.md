@@ -11,3 +11,4 @@ Status: fixed
 - **Second reading:** in the first case the four orders left after 6, 8, 10 and 11 s, and the plain `cancel-all` took 2 s.
   Four forced cancels of one key file, each with an order landing behind it, left none in 5 of 5 tries, with the sequencers up or down. In two of them the key also forced transfers, and all 20 were paid once.
   A lost race costs a fee: one cancel paid four, and one transfer three. With the sequencers down it also costs 30 blocks: one cancel took 129, which at 2 s would pass the default `--timeout`.
+  The test fails without the fix.
