@@ -43,7 +43,9 @@ We saw that five times. We guessed that it caused the refusals, but in the run w
 
 [Performance](../docs/performance.md#a-day-under-attack) has the figures: 400,000 a second at 5ba2f81 with seed 22852, and 40,000 at a988c4f with seed 38.
 
-- The audits judged 287.7 million transactions, in 36 minutes, and 48.1 million. Neither found a promise broken. A forced exit was not exercised, nor overload at 40,000.
+- The day on one machine was at dac1213, with seed 841300932, and tests ran on the other 16 cores. Its audit judged 48 million requests. The longest wait to be `posted` was 2.88 s. The verifier was killed six times;
+  its slowest move took 16 blocks, and its fullest clock 19. Later commits changed only docs, tests and the words of `pay` and `transfer`.
+- The two earlier audits judged 287.7 million transactions, in 36 minutes, and 48.1 million. Neither found a promise broken. A forced exit was not exercised, nor overload at 40,000.
 - At 400,000 the refusals came in 14 scattered seconds, and no request that was served waited 4 s.
 - The audit's record took 135 bytes a transaction, which no disk at hand could hold. Most was signatures and ids that nothing judges, so those are now blanked, which leaves 77.
 - In a first try, three nodes that lost power never came back: their homes had been copied and not synced. The operator's guide had the same fault, and now syncs.

@@ -117,6 +117,11 @@ These ran on 3 cores, and then 9, that were about 90% busy or more. Two tests fa
 By reading, `TestAForcedOrderThatIsRepeatedWaitsForTheFirst` must start its second command within 80 blocks, or 8 s, and "no sequencers" in `TestJobs` within 30.
 The command needs a ledger that answers, and a test cannot hold such a ledger still, so they are not changed. The first passed 20 of 20.
 
+### The fourth, on a9c0572
+
+On 10 cores beside a loaded cluster, 42 tests that were added or changed after 8393355 passed 20 times each, and `TestJobs` 5 times. Every test of `node/sequencer` and `node/verifier` passed 5 to 7 times.
+None failed. Two runs were cut off at the time limit, with no sign of a hang. The last table does not count those two packages' runs.
+
 ### What is still short
 
 Now complete are `promises`, 15 tests of `e2e/jobs` that are new or changed since 49524f1, `TestRowsPaidAcrossTheUpgradeAreNotPaidAgain`, `TestABackupThatLacksAChunkIsRefused`,
@@ -134,7 +139,7 @@ Now complete are `promises`, 15 tests of `e2e/jobs` that are new or changed sinc
 | `node/validator` | the 9 that changed between 49524f1 and 8393355: 13 or more |
 | `node/verifier` | up to 7: 12 to 19 |
 | others | 31 that were added or changed between 49524f1 and 8393355: 14 or more |
-| any | about 30 that were added or changed after 8393355. Nine, in `e2e/jobs` and `node/validator`, had 16 as they were at 0cacf16. The rest were not part of this count |
+| any | of those added after 8393355, only `TestAnEmptyDiskRejoinsInTimeThoughItIsShortOfProcessorTime` was not in the fourth count; its author ran it 20 times |
 
 `gamesim` and `sim/defence` have fixed seeds, so they were left for last.
 
