@@ -27,7 +27,7 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 8393355 | [716344742](8393355-716344742.txt) | `faults` and `pruned-faults`, side by side on an idle machine | 3 min | none |
 | 8393355 | [913182772](8393355-913182772.txt) | **all 37, and each finished** | 30 min | ROOT-7 and so BRIEF-2; NODE-8; 86 held and 14 are by hand |
 | 0cacf16 | [913182772](0cacf16-913182772.txt) | nine that touch the fixes since 8393355 | 7 min | none |
-| dd883eb | [174680539](dd883eb-174680539.txt) | all 37, but `decrees` was stopped at the deadline | 9 min | ROOT-7 and so BRIEF-2; NODE-8; 86 held and 14 are by hand |
+| dd883eb | [174680539](dd883eb-174680539.txt) | all 37; `decrees` was stopped by hand for lack of time, and a developer then ran it to its end | 9 min | ROOT-7 and so BRIEF-2; NODE-8; 86 held and 14 are by hand |
 
 The runs on 494f8eb, b570798, e2817a0, b917c92 and dd883eb were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
