@@ -10,7 +10,7 @@ import "github.com/tidewell/quayside/internal/core/frame"
 //
 // So one release replays a chain from its genesis through every upgrade, and can
 // be installed before its own rules come into force.
-const Edition = 1
+const Edition = 2
 
 // upgradeFrame starts a new edition. The ledger places it before all else that a new image judges.
 func (x *exchange) upgradeFrame(data []byte) Verdict {

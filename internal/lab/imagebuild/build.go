@@ -24,7 +24,7 @@ import (
 
 // Toolchain is the Go release that builds every image. Another release makes
 // other code, which is another image and so another chain.
-const Toolchain = "go1.26.8"
+const Toolchain = "go1.27.3"
 
 // ErrRefused means that the program holds something the machine cannot run.
 var ErrRefused = errors.New("the guest cannot contain this")

@@ -1,6 +1,6 @@
 module github.com/tidewell/quayside/internal/core/vector/gen
 
-go 1.26.8
+go 1.27.3
 
 require github.com/mmcloughlin/avo v0.6.0
 
