@@ -1,0 +1,37 @@
+package frame
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// What is signed names a signing id. That is the chain's id until a restore loses blocks, and then
+//
+//	4 bytes of the chain's id ‖ u48 number of the restore, big-endian ‖ 10 bytes of its hash
+//
+// so that nothing signed in the lost blocks counts again. A client that takes the id on one node's word
+// can tell from it alone that it is not signing for another chain, and which of two ids is the later.
+const (
+	chainPart  = 4
+	numberPart = 6
+)
+
+// Restored returns the chain's signing id after the restore with that number and hash. Numbers are below 2^48.
+func (c ChainID) Restored(number uint64, hash merkle.Hash) ChainID {
+	copy(c[chainPart:], binary.BigEndian.AppendUint64(nil, number)[8-numberPart:])
+	copy(c[chainPart+numberPart:], hash[:])
+	return c
+}
+
+// Of reports whether the signing id can be one of that chain's.
+func (c ChainID) Of(chain ChainID) bool { return bytes.Equal(c[:chainPart], chain[:chainPart]) }
+
+// Follows reports whether the signing id replaced another of the same chain, at once or after more restores.
+func (c ChainID) Follows(earlier, chain ChainID) bool {
+	if c == chain || !c.Of(chain) {
+		return false
+	}
+	return earlier == chain || bytes.Compare(c[chainPart:][:numberPart], earlier[chainPart:][:numberPart]) > 0
+}
