@@ -309,7 +309,9 @@ type LedgerGetStatusResponse struct {
 	// The hash of the ledger's state after block `height`.
 	StateHash []byte `protobuf:"bytes,13,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// True if it is to keep every block, and still lacks some below `oldest_height`.
-	Gap           bool `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`
+	Gap bool `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`
+	// The number of the newest era of which it has the handover. The genesis begins era 0.
+	Era           uint64 `protobuf:"varint,15,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *LedgerGetStatusResponse) GetGap() bool {
 		return x.Gap
 	}
 	return false
+}
+
+func (x *LedgerGetStatusResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type LedgerGetAccountRequest struct {
@@ -745,7 +754,11 @@ type LedgerGetCursorsResponse struct {
 	// The weight that blocks have had above the floor since genesis. A block at the floor weighs 2^20.
 	Excess uint64 `protobuf:"varint,25,opt,name=excess,proto3" json:"excess,omitempty"`
 	// If the next block is held to the floor: why, in words.
-	Slowed        string `protobuf:"bytes,26,opt,name=slowed,proto3" json:"slowed,omitempty"`
+	Slowed string `protobuf:"bytes,26,opt,name=slowed,proto3" json:"slowed,omitempty"`
+	// What the next block's signatures must cover: 20 bytes. It is the chain's id until a restore loses blocks.
+	SigningId []byte `protobuf:"bytes,28,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
+	// The public keys of the validators who make the next block.
+	Validators    [][]byte `protobuf:"bytes,29,rep,name=validators,proto3" json:"validators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +945,20 @@ func (x *LedgerGetCursorsResponse) GetSlowed() string {
 		return x.Slowed
 	}
 	return ""
+}
+
+func (x *LedgerGetCursorsResponse) GetSigningId() []byte {
+	if x != nil {
+		return x.SigningId
+	}
+	return nil
+}
+
+func (x *LedgerGetCursorsResponse) GetValidators() [][]byte {
+	if x != nil {
+		return x.Validators
+	}
+	return nil
 }
 
 type LedgerGetHeaderRequest struct {
@@ -1480,6 +1507,186 @@ func (x *LedgerGetFinalRootResponse) GetPosted() uint64 {
 	return 0
 }
 
+type LedgerListHandoversRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the newest era that the caller knows.
+	After         uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerListHandoversRequest) Reset() {
+	*x = LedgerListHandoversRequest{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerListHandoversRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerListHandoversRequest) ProtoMessage() {}
+
+func (x *LedgerListHandoversRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerListHandoversRequest.ProtoReflect.Descriptor instead.
+func (*LedgerListHandoversRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LedgerListHandoversRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type LedgerListHandoversResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of later eras, oldest first, up to 512 KiB. Ask again until there are none.
+	Handovers     [][]byte `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerListHandoversResponse) Reset() {
+	*x = LedgerListHandoversResponse{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerListHandoversResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerListHandoversResponse) ProtoMessage() {}
+
+func (x *LedgerListHandoversResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerListHandoversResponse.ProtoReflect.Descriptor instead.
+func (*LedgerListHandoversResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LedgerListHandoversResponse) GetHandovers() [][]byte {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+type LedgerShowHeaderRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A tendermint.types.SignedHeader.
+	SignedHeader []byte `protobuf:"bytes,1,opt,name=signed_header,json=signedHeader,proto3" json:"signed_header,omitempty"`
+	// The handovers that the caller has of eras after the node's.
+	Handovers     [][]byte `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerShowHeaderRequest) Reset() {
+	*x = LedgerShowHeaderRequest{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerShowHeaderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerShowHeaderRequest) ProtoMessage() {}
+
+func (x *LedgerShowHeaderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerShowHeaderRequest.ProtoReflect.Descriptor instead.
+func (*LedgerShowHeaderRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LedgerShowHeaderRequest) GetSignedHeader() []byte {
+	if x != nil {
+		return x.SignedHeader
+	}
+	return nil
+}
+
+func (x *LedgerShowHeaderRequest) GetHandovers() [][]byte {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+type LedgerShowHeaderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerShowHeaderResponse) Reset() {
+	*x = LedgerShowHeaderResponse{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerShowHeaderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerShowHeaderResponse) ProtoMessage() {}
+
+func (x *LedgerShowHeaderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerShowHeaderResponse.ProtoReflect.Descriptor instead.
+func (*LedgerShowHeaderResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
 var File_quayside_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_ledger_proto_rawDesc = "" +
@@ -1494,7 +1701,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"\x18\n" +
-	"\x16LedgerGetStatusRequest\"\xbc\x03\n" +
+	"\x16LedgerGetStatusRequest\"\xce\x03\n" +
 	"\x17LedgerGetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\fR\tvalidator\x12:\n" +
@@ -1512,7 +1719,8 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x06commit\x18\f \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\r \x01(\fR\tstateHash\x12\x10\n" +
-	"\x03gap\x18\x0e \x01(\bR\x03gap\"3\n" +
+	"\x03gap\x18\x0e \x01(\bR\x03gap\x12\x10\n" +
+	"\x03era\x18\x0f \x01(\x04R\x03era\"3\n" +
 	"\x17LedgerGetAccountRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xa5\x01\n" +
 	"\x18LedgerGetAccountResponse\x12\x16\n" +
@@ -1532,7 +1740,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x04debt\x18\a \x01(\x04R\x04debt\x12\x1f\n" +
 	"\vbarred_from\x18\b \x01(\x04R\n" +
 	"barredFrom\"\x19\n" +
-	"\x17LedgerGetCursorsRequest\"\xe5\x05\n" +
+	"\x17LedgerGetCursorsRequest\"\xa4\x06\n" +
 	"\x18LedgerGetCursorsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x1d\n" +
@@ -1561,7 +1769,12 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x10inbox_backlogged\x18\x1b \x01(\bR\x0finboxBacklogged\x12%\n" +
 	"\x0ebraked_through\x18\x18 \x01(\x04R\rbrakedThrough\x12\x16\n" +
 	"\x06excess\x18\x19 \x01(\x04R\x06excess\x12\x16\n" +
-	"\x06slowed\x18\x1a \x01(\tR\x06slowed\"0\n" +
+	"\x06slowed\x18\x1a \x01(\tR\x06slowed\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x1c \x01(\fR\tsigningId\x12\x1e\n" +
+	"\n" +
+	"validators\x18\x1d \x03(\fR\n" +
+	"validators\"0\n" +
 	"\x16LedgerGetHeaderRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\">\n" +
 	"\x17LedgerGetHeaderResponse\x12#\n" +
@@ -1593,13 +1806,21 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x03(\fR\x04path\x12#\n" +
 	"\rsigned_header\x18\x05 \x01(\fR\fsignedHeader\x12\x1b\n" +
 	"\tsealed_at\x18\x06 \x01(\x04R\bsealedAt\x12\x16\n" +
-	"\x06posted\x18\a \x01(\x04R\x06posted*\xac\x01\n" +
+	"\x06posted\x18\a \x01(\x04R\x06posted\"2\n" +
+	"\x1aLedgerListHandoversRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\";\n" +
+	"\x1bLedgerListHandoversResponse\x12\x1c\n" +
+	"\thandovers\x18\x01 \x03(\fR\thandovers\"\\\n" +
+	"\x17LedgerShowHeaderRequest\x12#\n" +
+	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\x12\x1c\n" +
+	"\thandovers\x18\x02 \x03(\fR\thandovers\"\x1a\n" +
+	"\x18LedgerShowHeaderResponse*\xac\x01\n" +
 	"\x0fLedgerCondition\x12 \n" +
 	"\x1cLEDGER_CONDITION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17LEDGER_CONDITION_BEHIND\x10\x01\x12\x1e\n" +
 	"\x1aLEDGER_CONDITION_NO_QUORUM\x10\x02\x12\x1c\n" +
 	"\x18LEDGER_CONDITION_STALLED\x10\x03\x12\x1c\n" +
-	"\x18LEDGER_CONDITION_CURRENT\x10\x042\xe2\x06\n" +
+	"\x18LEDGER_CONDITION_CURRENT\x10\x042\xa6\b\n" +
 	"\rLedgerService\x12M\n" +
 	"\x06Submit\x12 .quayside.v1.LedgerSubmitRequest\x1a!.quayside.v1.LedgerSubmitResponse\x12[\n" +
 	"\tGetStatus\x12#.quayside.v1.LedgerGetStatusRequest\x1a$.quayside.v1.LedgerGetStatusResponse\"\x03\x90\x02\x01\x12^\n" +
@@ -1613,7 +1834,10 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"ListForced\x12$.quayside.v1.LedgerListForcedRequest\x1a%.quayside.v1.LedgerListForcedResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\n" +
 	"GetOutline\x12$.quayside.v1.LedgerGetOutlineRequest\x1a%.quayside.v1.LedgerGetOutlineResponse\"\x03\x90\x02\x01\x12d\n" +
-	"\fGetFinalRoot\x12&.quayside.v1.LedgerGetFinalRootRequest\x1a'.quayside.v1.LedgerGetFinalRootResponse\"\x03\x90\x02\x01B\x8d\x01\n" +
+	"\fGetFinalRoot\x12&.quayside.v1.LedgerGetFinalRootRequest\x1a'.quayside.v1.LedgerGetFinalRootResponse\"\x03\x90\x02\x01\x12g\n" +
+	"\rListHandovers\x12'.quayside.v1.LedgerListHandoversRequest\x1a(.quayside.v1.LedgerListHandoversResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\n" +
+	"ShowHeader\x12$.quayside.v1.LedgerShowHeaderRequest\x1a%.quayside.v1.LedgerShowHeaderResponseB\x8d\x01\n" +
 	"\x0fcom.quayside.v1B\vLedgerProtoP\x01Z github.com/tidewell/quayside/api\xa2\x02\x03QXX\xaa\x02\vQuayside.V1\xca\x02\vQuayside\\V1\xe2\x02\x17Quayside\\V1\\GPBMetadata\xea\x02\fQuayside::V1b\x06proto3"
 
 var (
@@ -1629,7 +1853,7 @@ func file_quayside_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quayside_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_quayside_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_quayside_v1_ledger_proto_goTypes = []any{
 	(LedgerCondition)(0),                // 0: quayside.v1.LedgerCondition
 	(*LedgerSubmitRequest)(nil),         // 1: quayside.v1.LedgerSubmitRequest
@@ -1652,6 +1876,10 @@ var file_quayside_v1_ledger_proto_goTypes = []any{
 	(*LedgerGetOutlineResponse)(nil),    // 18: quayside.v1.LedgerGetOutlineResponse
 	(*LedgerGetFinalRootRequest)(nil),   // 19: quayside.v1.LedgerGetFinalRootRequest
 	(*LedgerGetFinalRootResponse)(nil),  // 20: quayside.v1.LedgerGetFinalRootResponse
+	(*LedgerListHandoversRequest)(nil),  // 21: quayside.v1.LedgerListHandoversRequest
+	(*LedgerListHandoversResponse)(nil), // 22: quayside.v1.LedgerListHandoversResponse
+	(*LedgerShowHeaderRequest)(nil),     // 23: quayside.v1.LedgerShowHeaderRequest
+	(*LedgerShowHeaderResponse)(nil),    // 24: quayside.v1.LedgerShowHeaderResponse
 }
 var file_quayside_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: quayside.v1.LedgerSubmitResponse.refusals:type_name -> quayside.v1.LedgerRefusal
@@ -1666,17 +1894,21 @@ var file_quayside_v1_ledger_proto_depIdxs = []int32{
 	15, // 9: quayside.v1.LedgerService.ListForced:input_type -> quayside.v1.LedgerListForcedRequest
 	17, // 10: quayside.v1.LedgerService.GetOutline:input_type -> quayside.v1.LedgerGetOutlineRequest
 	19, // 11: quayside.v1.LedgerService.GetFinalRoot:input_type -> quayside.v1.LedgerGetFinalRootRequest
-	2,  // 12: quayside.v1.LedgerService.Submit:output_type -> quayside.v1.LedgerSubmitResponse
-	5,  // 13: quayside.v1.LedgerService.GetStatus:output_type -> quayside.v1.LedgerGetStatusResponse
-	7,  // 14: quayside.v1.LedgerService.GetAccount:output_type -> quayside.v1.LedgerGetAccountResponse
-	10, // 15: quayside.v1.LedgerService.GetCursors:output_type -> quayside.v1.LedgerGetCursorsResponse
-	14, // 16: quayside.v1.LedgerService.SwapHeartbeat:output_type -> quayside.v1.LedgerSwapHeartbeatResponse
-	12, // 17: quayside.v1.LedgerService.GetHeader:output_type -> quayside.v1.LedgerGetHeaderResponse
-	16, // 18: quayside.v1.LedgerService.ListForced:output_type -> quayside.v1.LedgerListForcedResponse
-	18, // 19: quayside.v1.LedgerService.GetOutline:output_type -> quayside.v1.LedgerGetOutlineResponse
-	20, // 20: quayside.v1.LedgerService.GetFinalRoot:output_type -> quayside.v1.LedgerGetFinalRootResponse
-	12, // [12:21] is the sub-list for method output_type
-	3,  // [3:12] is the sub-list for method input_type
+	21, // 12: quayside.v1.LedgerService.ListHandovers:input_type -> quayside.v1.LedgerListHandoversRequest
+	23, // 13: quayside.v1.LedgerService.ShowHeader:input_type -> quayside.v1.LedgerShowHeaderRequest
+	2,  // 14: quayside.v1.LedgerService.Submit:output_type -> quayside.v1.LedgerSubmitResponse
+	5,  // 15: quayside.v1.LedgerService.GetStatus:output_type -> quayside.v1.LedgerGetStatusResponse
+	7,  // 16: quayside.v1.LedgerService.GetAccount:output_type -> quayside.v1.LedgerGetAccountResponse
+	10, // 17: quayside.v1.LedgerService.GetCursors:output_type -> quayside.v1.LedgerGetCursorsResponse
+	14, // 18: quayside.v1.LedgerService.SwapHeartbeat:output_type -> quayside.v1.LedgerSwapHeartbeatResponse
+	12, // 19: quayside.v1.LedgerService.GetHeader:output_type -> quayside.v1.LedgerGetHeaderResponse
+	16, // 20: quayside.v1.LedgerService.ListForced:output_type -> quayside.v1.LedgerListForcedResponse
+	18, // 21: quayside.v1.LedgerService.GetOutline:output_type -> quayside.v1.LedgerGetOutlineResponse
+	20, // 22: quayside.v1.LedgerService.GetFinalRoot:output_type -> quayside.v1.LedgerGetFinalRootResponse
+	22, // 23: quayside.v1.LedgerService.ListHandovers:output_type -> quayside.v1.LedgerListHandoversResponse
+	24, // 24: quayside.v1.LedgerService.ShowHeader:output_type -> quayside.v1.LedgerShowHeaderResponse
+	14, // [14:25] is the sub-list for method output_type
+	3,  // [3:14] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1693,7 +1925,7 @@ func file_quayside_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_ledger_proto_rawDesc), len(file_quayside_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

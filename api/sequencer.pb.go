@@ -224,7 +224,8 @@ func (ProvisionalReset_Reason) EnumDescriptor() ([]byte, []int) {
 
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The 20-byte id of the chain that the transactions were signed for.
+	// The 20-byte signing id that the transactions' signatures cover. It is the
+	// chain's id until a restore of the ledger loses blocks.
 	ChainId []byte `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	// 1 to 4,096 signed transactions (body, R, s), 1 MiB in all. Give each key's
 	// in sequence order. One that arrives ahead of its turn waits up to 1 s.
@@ -656,7 +657,9 @@ type NextSequenceResponse struct {
 	// The last ledger block that this node has seen, from which to count a transaction's last block.
 	LedgerHeight uint64 `protobuf:"varint,2,opt,name=ledger_height,json=ledgerHeight,proto3" json:"ledger_height,omitempty"`
 	// The edition of the rules in force. References and last blocks need edition 1.
-	RulesEdition  uint32 `protobuf:"varint,3,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
+	RulesEdition uint32 `protobuf:"varint,3,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
+	// What the transactions' signatures must cover: 20 bytes.
+	SigningId     []byte `protobuf:"bytes,4,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +713,13 @@ func (x *NextSequenceResponse) GetRulesEdition() uint32 {
 		return x.RulesEdition
 	}
 	return 0
+}
+
+func (x *NextSequenceResponse) GetSigningId() []byte {
+	if x != nil {
+		return x.SigningId
+	}
+	return nil
 }
 
 type WatchProvisionalRequest struct {
@@ -1140,7 +1150,10 @@ type SequencerStatus struct {
 	// How many keys the posted key table holds.
 	Keys uint64 `protobuf:"varint,14,opt,name=keys,proto3" json:"keys,omitempty"`
 	// The edition of the rules in force.
-	RulesEdition  uint32 `protobuf:"varint,15,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
+	RulesEdition uint32 `protobuf:"varint,15,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
+	// What signatures must cover: 20 bytes, or none while the node does not know yet.
+	// It is the chain's id until a restore of the ledger loses blocks.
+	SigningId     []byte `protobuf:"bytes,16,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1293,13 @@ func (x *SequencerStatus) GetRulesEdition() uint32 {
 	return 0
 }
 
+func (x *SequencerStatus) GetSigningId() []byte {
+	if x != nil {
+		return x.SigningId
+	}
+	return nil
+}
+
 var File_quayside_v1_sequencer_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_sequencer_proto_rawDesc = "" +
@@ -1331,11 +1351,13 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x06R\x05logId\")\n" +
 	"\x13NextSequenceRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\x04R\x04keys\"~\n" +
+	"\x04keys\x18\x01 \x03(\x04R\x04keys\"\x9d\x01\n" +
 	"\x14NextSequenceResponse\x12\x1c\n" +
 	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12#\n" +
 	"\rledger_height\x18\x02 \x01(\x04R\fledgerHeight\x12#\n" +
-	"\rrules_edition\x18\x03 \x01(\rR\frulesEdition\"O\n" +
+	"\rrules_edition\x18\x03 \x01(\rR\frulesEdition\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x04 \x01(\fR\tsigningId\"O\n" +
 	"\x17WatchProvisionalRequest\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\x04R\baccounts\x12\x18\n" +
 	"\amarkets\x18\x02 \x03(\rR\amarkets\"\x91\x01\n" +
@@ -1371,7 +1393,7 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\rmaker_account\x18\a \x01(\x04R\fmakerAccount\x12\x1f\n" +
 	"\vmaker_order\x18\b \x01(\rR\n" +
 	"makerOrder\"\x18\n" +
-	"\x16SequencerStatusRequest\"\xd6\x03\n" +
+	"\x16SequencerStatusRequest\"\xf5\x03\n" +
 	"\x0fSequencerStatus\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1388,7 +1410,9 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x0funposted_chunks\x18\f \x01(\x04R\x0eunpostedChunks\x12\x1a\n" +
 	"\bpressure\x18\r \x01(\x01R\bpressure\x12\x12\n" +
 	"\x04keys\x18\x0e \x01(\x04R\x04keys\x12#\n" +
-	"\rrules_edition\x18\x0f \x01(\rR\frulesEdition2\xff\x03\n" +
+	"\rrules_edition\x18\x0f \x01(\rR\frulesEdition\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x10 \x01(\fR\tsigningId2\xff\x03\n" +
 	"\x10SequencerService\x12A\n" +
 	"\x06Submit\x12\x1a.quayside.v1.SubmitRequest\x1a\x1b.quayside.v1.SubmitResponse\x12K\n" +
 	"\fSubmitStream\x12\x1a.quayside.v1.SubmitRequest\x1a\x1b.quayside.v1.SubmitResponse(\x010\x01\x12N\n" +

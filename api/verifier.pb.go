@@ -1159,10 +1159,12 @@ func (*GetChainRequest) Descriptor() ([]byte, []int) {
 
 type GetChainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What every signature covers.
-	ChainId string    `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	Assets  []*Asset  `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
-	Markets []*Market `protobuf:"bytes,3,rep,name=markets,proto3" json:"markets,omitempty"`
+	// The hash of the genesis. It never changes.
+	ChainId string `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// What every signature covers. It is the chain's id until a restore of the ledger loses blocks.
+	SigningId string    `protobuf:"bytes,30,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
+	Assets    []*Asset  `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
+	Markets   []*Market `protobuf:"bytes,3,rep,name=markets,proto3" json:"markets,omitempty"`
 	// The names of the codes in WatchOutcomesResponse.outcomes, by code.
 	OutcomeNames []string `protobuf:"bytes,4,rep,name=outcome_names,json=outcomeNames,proto3" json:"outcome_names,omitempty"`
 	BlockTimeMs  uint64   `protobuf:"varint,5,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
@@ -1228,6 +1230,13 @@ func (*GetChainResponse) Descriptor() ([]byte, []int) {
 func (x *GetChainResponse) GetChainId() string {
 	if x != nil {
 		return x.ChainId
+	}
+	return ""
+}
+
+func (x *GetChainResponse) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
 	}
 	return ""
 }
@@ -7299,9 +7308,11 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05duels\x18\x05 \x01(\rR\x05duels\x12*\n" +
 	"\x11decided_by_height\x18\x06 \x01(\x04R\x0fdecidedByHeight\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\"\x11\n" +
-	"\x0fGetChainRequest\"\xae\x05\n" +
+	"\x0fGetChainRequest\"\xcd\x05\n" +
 	"\x10GetChainResponse\x12\x19\n" +
-	"\bchain_id\x18\x01 \x01(\tR\achainId\x12*\n" +
+	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x1e \x01(\tR\tsigningId\x12*\n" +
 	"\x06assets\x18\x02 \x03(\v2\x12.quayside.v1.AssetR\x06assets\x12-\n" +
 	"\amarkets\x18\x03 \x03(\v2\x13.quayside.v1.MarketR\amarkets\x12#\n" +
 	"\routcome_names\x18\x04 \x03(\tR\foutcomeNames\x12\"\n" +

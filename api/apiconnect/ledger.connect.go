@@ -57,6 +57,12 @@ const (
 	// LedgerServiceGetFinalRootProcedure is the fully-qualified name of the LedgerService's
 	// GetFinalRoot RPC.
 	LedgerServiceGetFinalRootProcedure = "/quayside.v1.LedgerService/GetFinalRoot"
+	// LedgerServiceListHandoversProcedure is the fully-qualified name of the LedgerService's
+	// ListHandovers RPC.
+	LedgerServiceListHandoversProcedure = "/quayside.v1.LedgerService/ListHandovers"
+	// LedgerServiceShowHeaderProcedure is the fully-qualified name of the LedgerService's ShowHeader
+	// RPC.
+	LedgerServiceShowHeaderProcedure = "/quayside.v1.LedgerService/ShowHeader"
 )
 
 // LedgerServiceClient is a client for the quayside.v1.LedgerService service.
@@ -84,6 +90,12 @@ type LedgerServiceClient interface {
 	GetOutline(context.Context, *api.LedgerGetOutlineRequest) (*api.LedgerGetOutlineResponse, error)
 	// GetFinalRoot returns the newest final root, with a proof against a signed header.
 	GetFinalRoot(context.Context, *api.LedgerGetFinalRootRequest) (*api.LedgerGetFinalRootResponse, error)
+	// ListHandovers returns the proofs that lead from the genesis's validators to
+	// the present ones. It answers whatever state the node is in.
+	ListHandovers(context.Context, *api.LedgerListHandoversRequest) (*api.LedgerListHandoversResponse, error)
+	// ShowHeader gives the node a reader's last signed header. One that proves
+	// that the ledger has lost blocks stops the node from signing.
+	ShowHeader(context.Context, *api.LedgerShowHeaderRequest) (*api.LedgerShowHeaderResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the quayside.v1.LedgerService service. By default,
@@ -158,6 +170,19 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listHandovers: connect.NewClient[api.LedgerListHandoversRequest, api.LedgerListHandoversResponse](
+			httpClient,
+			baseURL+LedgerServiceListHandoversProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListHandovers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		showHeader: connect.NewClient[api.LedgerShowHeaderRequest, api.LedgerShowHeaderResponse](
+			httpClient,
+			baseURL+LedgerServiceShowHeaderProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ShowHeader")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -172,6 +197,8 @@ type ledgerServiceClient struct {
 	listForced    *connect.Client[api.LedgerListForcedRequest, api.LedgerListForcedResponse]
 	getOutline    *connect.Client[api.LedgerGetOutlineRequest, api.LedgerGetOutlineResponse]
 	getFinalRoot  *connect.Client[api.LedgerGetFinalRootRequest, api.LedgerGetFinalRootResponse]
+	listHandovers *connect.Client[api.LedgerListHandoversRequest, api.LedgerListHandoversResponse]
+	showHeader    *connect.Client[api.LedgerShowHeaderRequest, api.LedgerShowHeaderResponse]
 }
 
 // Submit calls quayside.v1.LedgerService.Submit.
@@ -255,6 +282,24 @@ func (c *ledgerServiceClient) GetFinalRoot(ctx context.Context, req *api.LedgerG
 	return nil, err
 }
 
+// ListHandovers calls quayside.v1.LedgerService.ListHandovers.
+func (c *ledgerServiceClient) ListHandovers(ctx context.Context, req *api.LedgerListHandoversRequest) (*api.LedgerListHandoversResponse, error) {
+	response, err := c.listHandovers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ShowHeader calls quayside.v1.LedgerService.ShowHeader.
+func (c *ledgerServiceClient) ShowHeader(ctx context.Context, req *api.LedgerShowHeaderRequest) (*api.LedgerShowHeaderResponse, error) {
+	response, err := c.showHeader.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LedgerServiceHandler is an implementation of the quayside.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// Submit offers signed ledger transactions to this node's pool. Nodes do not
@@ -280,6 +325,12 @@ type LedgerServiceHandler interface {
 	GetOutline(context.Context, *api.LedgerGetOutlineRequest) (*api.LedgerGetOutlineResponse, error)
 	// GetFinalRoot returns the newest final root, with a proof against a signed header.
 	GetFinalRoot(context.Context, *api.LedgerGetFinalRootRequest) (*api.LedgerGetFinalRootResponse, error)
+	// ListHandovers returns the proofs that lead from the genesis's validators to
+	// the present ones. It answers whatever state the node is in.
+	ListHandovers(context.Context, *api.LedgerListHandoversRequest) (*api.LedgerListHandoversResponse, error)
+	// ShowHeader gives the node a reader's last signed header. One that proves
+	// that the ledger has lost blocks stops the node from signing.
+	ShowHeader(context.Context, *api.LedgerShowHeaderRequest) (*api.LedgerShowHeaderResponse, error)
 }
 
 // NewLedgerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -350,6 +401,19 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceListHandoversHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListHandoversProcedure,
+		svc.ListHandovers,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListHandovers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceShowHeaderHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceShowHeaderProcedure,
+		svc.ShowHeader,
+		connect.WithSchema(ledgerServiceMethods.ByName("ShowHeader")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quayside.v1.LedgerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LedgerServiceSubmitProcedure:
@@ -370,6 +434,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetOutlineHandler.ServeHTTP(w, r)
 		case LedgerServiceGetFinalRootProcedure:
 			ledgerServiceGetFinalRootHandler.ServeHTTP(w, r)
+		case LedgerServiceListHandoversProcedure:
+			ledgerServiceListHandoversHandler.ServeHTTP(w, r)
+		case LedgerServiceShowHeaderProcedure:
+			ledgerServiceShowHeaderHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -413,4 +481,12 @@ func (UnimplementedLedgerServiceHandler) GetOutline(context.Context, *api.Ledger
 
 func (UnimplementedLedgerServiceHandler) GetFinalRoot(context.Context, *api.LedgerGetFinalRootRequest) (*api.LedgerGetFinalRootResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.GetFinalRoot is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListHandovers(context.Context, *api.LedgerListHandoversRequest) (*api.LedgerListHandoversResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.ListHandovers is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ShowHeader(context.Context, *api.LedgerShowHeaderRequest) (*api.LedgerShowHeaderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.ShowHeader is not implemented"))
 }

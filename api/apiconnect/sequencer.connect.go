@@ -56,7 +56,7 @@ type SequencerServiceClient interface {
 	// Submit answers each transaction with a receipt, within 2 s unless it is
 	// to wait for posting. Sending the same bytes again, to any node, is always
 	// safe. If the call itself fails with invalid_argument, failed_precondition
-	// (another chain) or resource_exhausted (over 1 MiB), nothing was taken;
+	// (another signing id) or resource_exhausted (over 1 MiB), nothing was taken;
 	// after any other failure, all are unknown.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
 	// SubmitStream is Submit for many requests, with one response to each, in
@@ -187,7 +187,7 @@ type SequencerServiceHandler interface {
 	// Submit answers each transaction with a receipt, within 2 s unless it is
 	// to wait for posting. Sending the same bytes again, to any node, is always
 	// safe. If the call itself fails with invalid_argument, failed_precondition
-	// (another chain) or resource_exhausted (over 1 MiB), nothing was taken;
+	// (another signing id) or resource_exhausted (over 1 MiB), nothing was taken;
 	// after any other failure, all are unknown.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
 	// SubmitStream is Submit for many requests, with one response to each, in

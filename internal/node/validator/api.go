@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
@@ -24,6 +25,7 @@ const (
 
 // service is the Connect API. Its comments are in ledger.proto.
 type service struct {
+	apiconnect.UnimplementedLedgerServiceHandler
 	*node
 	headerLoads, submits *budget.Turns
 	outlines             *outlines
