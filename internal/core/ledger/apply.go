@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -18,17 +19,19 @@ type Effects struct {
 	Txs    []*Tx               // with the moves of each bundle in its place; every one took effect
 	Lanes  [Lanes]genesis.Lane // the slots and bytes used, by [Lane]
 
-	Frames []frame.Placed // in posted order
-	Leaves []merkle.Hash  // of Frames
-	Chunks []TakenChunk
-	Inbox  []InboxItem // that joined the inbox
-	Sealed *Batch      // if the block sealed one; Frames are its last
+	SigningID frame.ChainID  // that Frames sign
+	Frames    []frame.Placed // in posted order
+	Leaves    []merkle.Hash  // of Frames
+	Chunks    []TakenChunk
+	Inbox     []InboxItem // that joined the inbox
+	Sealed    *Batch      // if the block sealed one; Frames are its last
 
 	Game     []game.Event
 	Payments []Payment
 	Image    merkle.Hash // the guest image that judged the block's step proofs
 	Upgraded bool        // [State.Image] is new from the next block on
 	Amended  bool        // [State.Terms] are new from the next block on
+	Era      *era.Era    // if the block has changed [State.Era]
 }
 
 // TakenChunk says where a chunk's own frames went.
@@ -51,7 +54,7 @@ func (s *State) Apply(txs [][]byte, data ...*Data) (*Effects, error) {
 		return nil, err
 	}
 	s.proposal = nil
-	e := &Effects{Height: p.height, Txs: p.txs, Lanes: p.lanes, Image: s.image}
+	e := &Effects{Height: p.height, Txs: p.txs, Lanes: p.lanes, Image: s.image, SigningID: s.SigningID()}
 	s.placeFrames(p, e)
 	for _, tx := range p.txs {
 		s.commit(tx, e)

@@ -6,6 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -38,6 +39,9 @@ type State struct {
 	rotations, decrees uint64
 	image              merkle.Hash
 	upgrade            *Upgrade
+
+	era  atomic.Pointer[era.Era]
+	acts []era.Act // that opened the era
 
 	inForce   atomic.Pointer[genesis.Genesis] // the genesis under the terms in force
 	amendment *Amendment
@@ -92,6 +96,7 @@ func (m Machines) New(g *genesis.Genesis) (*State, error) {
 func (m Machines) blank(g *genesis.Genesis) *State {
 	s := &State{genesis: g, id: g.ID(), machines: m, bank: newBank(), escrow: make([]Escrow, len(g.Assets))}
 	s.inForce.Store(g)
+	s.era.Store(new(era.First(g)))
 	s.issued = g.InUse()
 	for _, reserve := range g.Reserves {
 		s.issued += reserve.Amount

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -12,8 +13,20 @@ import (
 // Genesis returns the chain's genesis, which must not be changed.
 func (s *State) Genesis() *genesis.Genesis { return s.genesis }
 
-// ID returns the chain's id.
+// ID returns the chain's id, which never changes. Sign with [State.SigningID].
 func (s *State) ID() frame.ChainID { return s.id }
+
+// Era returns the era of the next block, unless an act opens another with it. It needs no lock.
+func (s *State) Era() era.Era { return *s.era.Load() }
+
+// Acts returns the run of acts, with their votes, that opened [State.Era]. Era 0 has none. They must not be changed.
+func (s *State) Acts() []era.Act { return s.acts }
+
+// Validators returns the validators of [State.Era]. It needs no lock.
+func (s *State) Validators() era.Set { return s.era.Load().Validators }
+
+// SigningID returns the id that the next block's transactions, frames, receipts and votes sign. It needs no lock.
+func (s *State) SigningID() frame.ChainID { return s.era.Load().SigningID }
 
 // Height returns the number of blocks applied.
 func (s *State) Height() uint64 { return s.height }

@@ -1,0 +1,132 @@
+package era
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+// Handover proves that an era began.
+type Handover struct {
+	// Acts ends with the one that opened the era. Any before it opened eras of which the chain keeps no block.
+	Acts []Act `json:"acts"`
+	// Header is the era's first, as a tendermint.types.SignedHeader.
+	Header []byte `json:"header"`
+}
+
+// List is the eras of the blocks that a chain keeps, as far as a reader has verified
+// them. It never changes, so it can be shared. Make one with [NewList].
+type List struct {
+	eras      []Era
+	handovers []Handover // of eras[1:]
+}
+
+// NewList returns the list that knows only g.
+func NewList(g *genesis.Genesis) List { return List{eras: []Era{First(g)}} }
+
+// All returns the eras, oldest first.
+func (l List) All() []Era { return slices.Clone(l.eras) }
+
+// Newest returns the last era.
+func (l List) Newest() Era { return l.eras[len(l.eras)-1] }
+
+// At returns the era of the block at height.
+func (l List) At(height uint64) Era { return l.eras[l.index(height)] }
+
+func (l List) index(height uint64) int {
+	at := len(l.eras) - 1
+	for at > 0 && l.eras[at].First > height {
+		at--
+	}
+	return at
+}
+
+// Handovers returns the proof of every era after era 0, oldest first.
+func (l List) Handovers() []Handover { return l.After(0) }
+
+// After returns the proofs of the eras with a higher number, oldest first.
+func (l List) After(number uint64) []Handover {
+	at := len(l.handovers)
+	for at > 0 && l.eras[at].Number > number {
+		at--
+	}
+	return slices.Clone(l.handovers[at:])
+}
+
+// Lost returns the acts of the eras that begin after height. An act that cuts there must be sent after them.
+func (l List) Lost(height uint64) (acts []Act) {
+	for _, h := range l.handovers[l.index(height):] {
+		for _, a := range h.Acts {
+			if len(acts) == 0 || a.Number > acts[len(acts)-1].Number {
+				acts = append(acts, a)
+			}
+		}
+	}
+	return acts
+}
+
+// Extend returns the list with the era that h proves, and without those that a [Restore] has dropped.
+// A handover that is no newer than the list changes nothing. After an error it returns l.
+func (l List) Extend(h Handover) (List, error) {
+	if len(h.Acts) == 0 {
+		return l, fmt.Errorf("%w: a handover with no act", ErrMalformed)
+	}
+	act, newest := &h.Acts[len(h.Acts)-1], l.Newest()
+	if act.Number <= newest.Number {
+		return l, nil
+	}
+	kept := len(l.eras)
+	if act.Kind != Change {
+		kept = l.index(act.Cut.Height) + 1
+	}
+	next, err := l.eras[kept-1].open(h)
+	if err != nil {
+		return l, fmt.Errorf("the handover to era %d: %w", act.Number, err)
+	}
+	if kept < len(l.eras) {
+		// Otherwise a set that has retired could undo its own retirement.
+		if got := len(newest.Validators.Within(act.Voters())); got < newest.Validators.Quorum() {
+			return l, fmt.Errorf("%w: act %d drops era %d, and has %d of its validators, not %d",
+				ErrVotes, act.Number, newest.Number, got, newest.Validators.Quorum())
+		}
+		if act.Kind != Restore {
+			return l, fmt.Errorf("%w: act %d keeps %d blocks, and era %d began in block %d", ErrRollback, act.Number, act.Cut.Height, newest.Number, newest.First)
+		}
+	}
+	return List{append(l.eras[:kept:kept], next), append(l.handovers[:kept-1:kept-1], h)}, nil
+}
+
+// open returns the era that h proves to follow e.
+func (e Era) open(h Handover) (Era, error) {
+	next, err := e.Follow(h.Acts)
+	if err != nil {
+		return Era{}, err
+	}
+	first, err := next.Header(h.Header)
+	if err != nil {
+		return Era{}, err
+	}
+	act := &h.Acts[len(h.Acts)-1]
+	if act.Kind == Change && first.Height > e.First {
+		next.First = first.Height
+	}
+	if !first.Opens || first.Height != next.First || act.Kind != Change && first.AppHash != act.Cut.State {
+		return Era{}, fmt.Errorf("%w: its header, of block %d, is not the era's first", ErrMalformed, first.Height)
+	}
+	return next, nil
+}
+
+// Header is like [Era.Header], under the era that the header's height is in.
+func (l List) Header(encoded []byte) (Header, error) {
+	name := nameOf(encoded)
+	at := slices.IndexFunc(l.eras, func(e Era) bool { return e.Name() == name })
+	if at < 0 {
+		return Header{}, fmt.Errorf("the validators did not sign it: %w: it names %.50q", ErrUnknownEra, name)
+	}
+	h, err := l.eras[at].Header(encoded)
+	if err == nil && (l.index(h.Height) != at || h.Height < l.eras[at].First) {
+		return Header{}, fmt.Errorf("%w: era %d signed block %d, which is era %d's", ErrLost, l.eras[at].Number, h.Height, l.At(h.Height).Number)
+	}
+	return h, err
+}
