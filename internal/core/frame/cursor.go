@@ -18,6 +18,7 @@ const (
 	flawReference
 	flawLastBlock
 	flawFee
+	flawAliases
 )
 
 // cursor decodes from the front of data. After a flaw it yields junk but never
@@ -100,7 +101,7 @@ func (c *cursor) body(tx *Entry) {
 		tx.LastBlock = c.positive(flawLastBlock)
 	}
 	if c.optional(tagSalt) {
-		c.edition = 1
+		c.edition = max(c.edition, 1)
 		c.skip(saltSize)
 	}
 	tx.opsAt, tx.Ops, tx.Counts = c.at, 0, Counts{}
@@ -115,7 +116,8 @@ func (c *cursor) body(tx *Entry) {
 		case Transfer:
 			if op.HasReference() {
 				tx.References++
-				op.Reference = Reference{}
+				tx.Aliases += uint16(op.Aliases.Count)
+				op.Reference, op.Aliases.Count = Reference{}, 0
 			}
 		case PlaceOrder:
 			tx.Orders++
@@ -144,7 +146,7 @@ func (c *cursor) optional(tag byte) bool {
 
 // positive decodes one of edition 1's numbers, which are left out where they would be 0.
 func (c *cursor) positive(ifZero flaw) uint64 {
-	c.edition = 1
+	c.edition = max(c.edition, 1)
 	value := c.uvarint()
 	if value == 0 {
 		c.fail(ifZero)

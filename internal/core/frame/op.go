@@ -7,7 +7,7 @@ type OpKind uint8
 
 // The operations, with the fields of [Op] that each uses, in their order on the wire.
 const (
-	Transfer    OpKind = 1 // Asset, Account, Amount, and Reference if there is one
+	Transfer    OpKind = 1 // Asset, Account, Amount, and any Reference and Aliases
 	PlaceOrder  OpKind = 2 // Side, TimeInForce (in the tag); Market, OrderID, Price, Lots
 	Cancel      OpKind = 3 // Market, OrderID
 	CancelAll   OpKind = 4 // Market, which may be AllMarkets
@@ -60,6 +60,7 @@ type Op struct {
 	Price       uint64    // in ticks
 	Lots        uint64
 	PublicKey   [32]byte
+	Aliases     Aliases // only with a Reference
 }
 
 // HasReference is !op.Reference.IsZero(), without the copy.
@@ -97,6 +98,9 @@ func (op *Op) tag(more bool) byte {
 		return 0
 	case op.Kind == Transfer:
 		flags = op.Reference.form
+		if op.Aliases.Count > 0 {
+			flags |= withAliases
+		}
 	case op.Kind == PlaceOrder && (op.Side > Sell || op.TimeInForce > PostOnly):
 		flags = invalidFlags
 	case op.Kind == PlaceOrder:
@@ -122,6 +126,7 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 	case Transfer:
 		dst = binary.AppendUvarint(append(dst, op.Asset), op.Account)
 		dst = appendReference(binary.AppendUvarint(dst, op.Amount), &op.Reference)
+		dst = appendAliases(dst, &op.Aliases)
 	case PlaceOrder:
 		dst = binary.AppendUvarint(append(dst, op.Market), uint64(op.OrderID))
 		dst = binary.AppendUvarint(dst, op.Price)
@@ -153,9 +158,13 @@ func (c *cursor) op(op *Op) (more bool) {
 	switch op.Kind {
 	case Transfer:
 		op.Asset, op.Account, op.Amount = c.byte(), c.uvarint(), c.uvarint()
-		if flags == textReference || flags == digestReference {
+		form := flags &^ withAliases
+		if form == textReference || form == digestReference {
 			maxFlags = flags
-			c.reference(&op.Reference, flags)
+			c.reference(&op.Reference, form)
+			if flags != form {
+				c.aliases(&op.Aliases)
+			}
 		}
 	case PlaceOrder:
 		maxFlags = byte(PostOnly)<<1 | byte(Sell)

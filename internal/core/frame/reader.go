@@ -16,6 +16,7 @@ type Entry struct {
 type Counts struct {
 	Orders, Cancels, CancelAlls, Revocations uint16
 	References                               uint16 // transfers that have one
+	Aliases                                  uint16 // of all those
 	PublicKeys                               uint16 // withdrawals, new accounts and new keys
 }
 

@@ -87,7 +87,7 @@ func appendReference(dst []byte, r *Reference) []byte {
 }
 
 func (c *cursor) reference(r *Reference, form uint8) {
-	c.edition = 1
+	c.edition = max(c.edition, 1)
 	size := ReferenceDigestSize
 	if form == textReference {
 		size = int(c.byte())

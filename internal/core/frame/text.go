@@ -34,7 +34,8 @@ func (f flaw) String() string {
 		"bytes follow the last operation",
 		fmt.Sprintf("a readable reference is not 1 to %d bytes of printable ASCII", MaxReferenceText),
 		"the last block is 0",
-		"a key's highest fee is 0")
+		"a key's highest fee is 0",
+		fmt.Sprintf("a transfer does not have 1 to %d aliases", MaxAliases))
 }
 
 func (c ChainID) String() string { return hex.EncodeToString(c[:]) }
