@@ -28,6 +28,7 @@ func (leaveCmd) Help() string {
 }
 
 func (l leaveCmd) Run(unhurried context.Context, out *Output) error {
+	out.neverWait() // it may have to defend a root
 	return l.with(unhurried, func(_ context.Context, c *client.Client) error {
 		cfg, err := l.config(out, c)
 		if err != nil {

@@ -45,6 +45,7 @@ func Main(args []string) int { return run(args, &Output{stdout: os.Stdout, stder
 func run(args []string, out *Output) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	defer out.flush()
 	context.AfterFunc(ctx, func() {
 		if !out.sent.Load() { // a command that may have moved money stays to say so
 			stop() // a second Ctrl-C ends the process at once

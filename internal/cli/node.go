@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,12 +10,15 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/node/gateway"
 	"github.com/tidewell/quayside/internal/node/sequencer"
 	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/node/verifier"
 	"github.com/tidewell/quayside/internal/sys/gctune"
 	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/vitals"
 	"github.com/tidewell/quayside/internal/user/network"
 	"github.com/tidewell/quayside/internal/user/outfile"
 	"github.com/tidewell/quayside/web"
@@ -27,7 +31,13 @@ type nodeFlags struct {
 	Supervised bool   `hidden:"" help:"Stop when standard input closes, so that the node does not outlive its devnet."`
 }
 
-func runNode[Config any](ctx context.Context, out *Output, flags nodeFlags, run func(context.Context, string, Config, *slog.Logger) error) error {
+// nodeConfig is any role's, each of which embeds a serve.Config.
+type nodeConfig interface {
+	SayWhy(context.Context, frame.ChainID, error) error
+}
+
+func runNode[Config nodeConfig](ctx context.Context, out *Output, flags nodeFlags, run func(context.Context, string, Config, *slog.Logger) error) error {
+	out.neverWait()
 	var config Config
 	if err := network.ReadTOML(filepath.Join(flags.Home, home.ConfigFile), &config); err != nil {
 		return err
@@ -58,10 +68,26 @@ func runNode[Config any](ctx context.Context, out *Output, flags nodeFlags, run 
 			stop()
 		}()
 	}
-	if err := run(ctx, flags.Home, config, out.Log()); ctx.Err() == nil {
-		return err
+	working, starve := context.WithCancelCause(ctx)
+	defer starve(nil)
+	vitals.Watch(working, home.DataDir, starve)
+	err := run(working, flags.Home, config, out.Log())
+	if ctx.Err() != nil {
+		return nil
 	}
-	return nil
+	starved, err := vitals.Starved(cmp.Or(context.Cause(working), err))
+	if starved {
+		sayWhy(ctx, out, config, err)
+	}
+	return err
+}
+
+// sayWhy lets `quayside status` hear why a node has stopped, if the node still has the files for that.
+func sayWhy(ctx context.Context, out *Output, config nodeConfig, cause error) {
+	out.Log().Error("the node has stopped", "error", cause)
+	if g, err := home.LoadGenesis(genesis.FileName); err == nil {
+		_ = config.SayWhy(ctx, g.ID(), cause) // the log has it too
+	}
 }
 
 type ledgerCmd struct{ nodeFlags }

@@ -2,20 +2,24 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"log/slog"
 	"os/signal"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/vitals"
 )
 
 // Output is where a command speaks. It is safe for concurrent use.
@@ -27,6 +31,31 @@ type Output struct {
 	printedResult  bool
 	failedWrite    error       // the first, on standard output
 	sent           atomic.Bool // money has moved, or may have
+	queued         []*vitals.Log
+}
+
+// flushPatience is how long a command that is ending waits for a reader that has stalled.
+const flushPatience = 2 * time.Second
+
+// neverWait is for a command that has deadlines to keep. From then on, output that nothing reads is dropped.
+// It must be called before the command starts any goroutine.
+func (o *Output) neverWait() {
+	if o.queued != nil {
+		return
+	}
+	signal.Ignore(syscall.SIGPIPE)
+	o.queued = []*vitals.Log{vitals.NewLog(o.stdout), vitals.NewLog(o.stderr)}
+	o.stdout, o.stderr = o.queued[0], o.queued[1]
+	log.SetOutput(o.stderr) // net/http and other libraries write there
+}
+
+// flush writes what neverWait has queued.
+func (o *Output) flush() {
+	ctx, cancel := context.WithTimeout(context.Background(), flushPatience)
+	defer cancel()
+	for _, queue := range o.queued {
+		queue.Close(ctx)
+	}
 }
 
 // moving runs a call that may move money. Unless it proves that none moved, every later failure is reported as unknown.

@@ -49,6 +49,7 @@ func (watchCmd) Help() string {
 }
 
 func (c *watchCmd) Run(ctx context.Context, out *Output) error {
+	out.neverWait()
 	g, err := c.chain()
 	if err != nil {
 		return err

@@ -102,7 +102,7 @@ func (s Survey) Diagnose() Report {
 	}
 	for _, a := range s.Nodes {
 		for _, problem := range a.problems(r.UpgradeImage) {
-			if halted == "" || a.Err != nil {
+			if halted == "" || a.Err != nil || problem == a.Vitals.Disk {
 				r.Warnings = append(r.Warnings, a.Name+": "+problem)
 			}
 		}
@@ -145,6 +145,8 @@ func (s Survey) gaps() (warnings []string) {
 // waiting returns why a node that answered is not doing its job, if it is not.
 func (a *Answer) waiting() string {
 	switch {
+	case a.Vitals.Disk != "":
+		return a.Vitals.Disk
 	case a.Role == deploy.Ledger && a.Ledger.Problem == "" && (!a.Ledger.Voting || a.Ledger.Height == 0):
 		return "it has just started, and does not vote yet"
 	case a.Sequencer != nil && !a.Sequencer.Ready:
@@ -168,8 +170,8 @@ func (a *Answer) problems(upgrade string) (problems []string) {
 	default:
 		problems = slices.Clone(a.Sequencer.GetProblems())
 	}
-	for _, alert := range a.Verifier.GetAlerts() {
-		if !slices.Contains(problems, alert) {
+	for _, alert := range append([]string{a.Vitals.Log, a.Vitals.Files}, a.Verifier.GetAlerts()...) {
+		if alert != "" && !slices.Contains(problems, alert) {
 			problems = append(problems, alert)
 		}
 	}

@@ -25,7 +25,9 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 	"github.com/tidewell/quayside/internal/sys/release"
+	"github.com/tidewell/quayside/internal/sys/vitals"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
@@ -47,6 +49,7 @@ type Answer struct {
 	Err           error
 
 	Build     release.Info
+	Vitals    vitals.Report
 	Ledger    *api.LedgerGetStatusResponse
 	Cursors   *api.LedgerGetCursorsResponse // nil from a ledger node that is not current
 	Sequencer *api.SequencerStatus
@@ -81,8 +84,12 @@ func Take(ctx context.Context, n *network.Network) Survey {
 
 func (a *Answer) fill(ctx context.Context, client *http.Client, chain string) (err error) {
 	base := call.URL(a.Address)
-	if err := readVersion(ctx, client, base, &a.Build); err != nil {
+	if err := readJSON(ctx, client, base+"/version", &a.Build); err != nil {
 		return brief(err)
+	}
+	_ = readJSON(ctx, client, base+serve.VitalsPath, &a.Vitals) // an earlier release has none
+	if a.Vitals.Stopped != "" {
+		return fmt.Errorf("it has stopped: %s", a.Vitals.Stopped)
 	}
 	var serves string
 	switch a.Role {
@@ -101,11 +108,14 @@ func (a *Answer) fill(ctx context.Context, client *http.Client, chain string) (e
 	if err == nil && serves != chain {
 		return fmt.Errorf("it serves another chain, %.40s", serves)
 	}
+	if err != nil && a.Vitals.Disk != "" { // its status may wait for a lock that a write holds
+		return errors.New(a.Vitals.Disk)
+	}
 	return brief(err)
 }
 
-func readVersion(ctx context.Context, client *http.Client, base string, into *release.Info) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, base+"/version", nil)
+func readJSON(ctx context.Context, client *http.Client, address string, into any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"slices"
@@ -12,14 +13,21 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
 func startGroup(t *testing.T) []*Member { return startGroupWith(t, func(int) {}) }
 
 // startGroupWith calls before with each member's number, when it already answers its peers and has yet to ask them.
-func startGroupWith(t *testing.T, before func(int)) (members []*Member) {
+func startGroupWith(t *testing.T, before func(int)) []*Member {
+	return startGroupOn(t, func(int) string { return t.TempDir() }, before)
+}
+
+func startGroupOn(t *testing.T, dir func(int) string, before func(int)) (members []*Member) {
 	var group []peer.Member
 	var listeners []net.Listener
 	key := func(i int) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(i))) }
@@ -29,7 +37,7 @@ func startGroupWith(t *testing.T, before func(int)) (members []*Member) {
 	}
 	for i := range group {
 		network := must(peer.New(group[i].Name, key(i), group, "test"))
-		m := must(Open(Options{Dir: t.TempDir(), Network: network, Machine: &raft.MockFSM{}, KeptEntries: DefaultKeptEntries,
+		m := must(Open(Options{Dir: dir(i), Network: network, Machine: &raft.MockFSM{}, KeptEntries: DefaultKeptEntries,
 			Epochs: bulky{}, Fitness: func() uint64 { return 0 }, Stop: func(err error) { t.Error(err) }, Log: slog.New(slog.DiscardHandler)}))
 		ctx, stop := context.WithCancel(t.Context())
 		var parts sync.WaitGroup
@@ -61,4 +69,50 @@ func TestLeaderWithASlowDiskStandsAside(t *testing.T) {
 		}
 	}
 	t.Fatalf("node %d kept the lead", slow)
+}
+
+// frozenDisk holds up every write, as a frozen file system does, and no sync.
+type frozenDisk struct {
+	disk.FS
+	frozen *sync.RWMutex
+}
+
+type frozenFile struct {
+	disk.File
+	frozen *sync.RWMutex
+}
+
+func (d frozenDisk) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, error) {
+	file, err := d.FS.OpenFile(path, flag, mode)
+	if err != nil {
+		return nil, err
+	}
+	return frozenFile{file, d.frozen}, nil
+}
+
+func (f frozenFile) WriteAt(p []byte, at int64) (int, error) {
+	f.frozen.RLock()
+	defer f.frozen.RUnlock()
+	return f.File.WriteAt(p, at)
+}
+
+func TestLeaderWhoseWritesAreBlockedStandsAside(t *testing.T) {
+	var frozen [3]sync.RWMutex
+	members := startGroupOn(t, func(i int) string {
+		dir := t.TempDir()
+		t.Cleanup(disk.Mount(dir, frozenDisk{disktest.Mount(t, dir), &frozen[i]}))
+		return dir
+	}, func(int) {})
+	leaderBesides := func(old int) (leader int) {
+		require.Eventually(t, func() bool {
+			leader = slices.IndexFunc(members, func(m *Member) bool { return m.store.leading() && (old < 0 || m != members[old]) })
+			return leader >= 0
+		}, time.Minute, 10*time.Millisecond, "no node but %d took the lead", old)
+		return leader
+	}
+	stuck := leaderBesides(-1)
+	frozen[stuck].Lock()
+	defer frozen[stuck].Unlock()
+	go members[stuck].raft.Load().Apply([]byte("a payment"), 0)
+	leaderBesides(stuck)
 }

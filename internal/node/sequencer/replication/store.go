@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +28,8 @@ type store struct {
 	stop      func(error)
 	leading   func() bool // this node leads, and needs a follower to commit
 
-	syncingSince     atomic.Pointer[time.Time] // nil between syncs
-	lastSync         atomic.Int64              // how long it took
+	writing          sync.Map     // the *time.Time at which each write in progress began
+	lastSync         atomic.Int64 // how long it took
 	appended, synced clock.Signal
 	syncTime         prometheus.Histogram
 }
@@ -120,8 +121,12 @@ func (s *store) halt(err error) {
 	runtime.Goexit()
 }
 
-func (s *store) written(err error) error {
-	if err != nil {
+// write makes a change to the disk, and times it. A frozen file system holds up any kind, and not only a sync.
+func (s *store) write(change func() error) error {
+	began := new(time.Now())
+	s.writing.Store(began, nil)
+	defer s.writing.Delete(began)
+	if err := change(); err != nil {
 		s.halt(fmt.Errorf("cannot write the Raft log in %s: %w", s.dir, err))
 	}
 	return nil
@@ -141,7 +146,7 @@ func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log
 // its followers' overlap. Raft then counts them too early, so the transport holds
 // back every acknowledgement, given or received, until they are.
 func (s *store) StoreLogs(entries []*raft.Log) error {
-	if err := s.written(s.Append(entries)); err != nil {
+	if err := s.write(func() error { return s.Append(entries) }); err != nil {
 		return err
 	}
 	if !s.leading() {
@@ -153,9 +158,7 @@ func (s *store) StoreLogs(entries []*raft.Log) error {
 
 func (s *store) sync() error {
 	began := time.Now()
-	s.syncingSince.Store(&began)
-	err := s.written(s.Sync())
-	s.syncingSince.CompareAndSwap(&began, nil)
+	err := s.write(s.Sync)
 	s.lastSync.Store(int64(time.Since(began)))
 	s.syncTime.Observe(time.Since(began).Seconds())
 	s.synced.Notify()
@@ -190,26 +193,26 @@ func (s *store) awaitSynced(ctx context.Context, index uint64) error {
 }
 
 func (s *store) DeleteRange(first, last uint64) error {
-	return s.written(s.Log.DeleteRange(first, last))
+	return s.write(func() error { return s.Log.DeleteRange(first, last) })
 }
 
 func (s *store) Set(key, value []byte) error {
-	return s.written(s.update(func() { s.stored.Texts[string(key)] = value }))
+	return s.write(func() error { return s.update(func() { s.stored.Texts[string(key)] = value }) })
 }
 
 func (s *store) SetUint64(key []byte, value uint64) error {
-	return s.written(s.update(func() { s.stored.Numbers[string(key)] = value }))
+	return s.write(func() error { return s.update(func() { s.stored.Numbers[string(key)] = value }) })
 }
 
-// slowness returns how long a sync takes at present.
+// slowness returns how long the disk takes at present.
 func (s *store) slowness() time.Duration {
 	return max(s.stalledFor(), time.Duration(s.lastSync.Load()))
 }
 
-// stalledFor returns how long the sync in progress has taken so far.
-func (s *store) stalledFor() time.Duration {
-	if since := s.syncingSince.Load(); since != nil {
-		return time.Since(*since)
+// stalledFor returns how long the oldest write in progress has taken so far.
+func (s *store) stalledFor() (longest time.Duration) {
+	for began := range s.writing.Range {
+		longest = max(longest, time.Since(*began.(*time.Time)))
 	}
-	return 0
+	return longest
 }

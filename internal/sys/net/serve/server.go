@@ -2,7 +2,7 @@
 //
 // A node has one client port. It speaks HTTP/1.1 and HTTP/2, in the clear or
 // over TLS, and carries the node's Connect service (so also gRPC and gRPC-Web),
-// gRPC reflection, /metrics, /healthz, /readyz and /version. Nothing on it
+// gRPC reflection, /metrics, /healthz, /readyz, /vitals and /version. Nothing on it
 // is administrative, and nothing rests on cookies, so any origin may call it.
 // Every connection and call is charged to its client, as package budget describes.
 package serve
@@ -72,16 +72,19 @@ type Server struct {
 
 	chain    frame.ChainID
 	services []string
+	stopped  string // see [Config.SayWhy]
 }
 
 // New returns a server whose answers name chain, and whose /readyz reports ready's error, if there is one.
 func New(chain frame.ChainID, ready func() error) *Server {
 	s := &Server{Mux: http.NewServeMux(), Metrics: prometheus.NewRegistry(), chain: chain}
+	ready = withDisk(ready)
 	s.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.Mux.Handle("GET /metrics", s.metricsInTurn())
 	s.Mux.Handle("GET /healthz", probe(func() error { return nil }))
 	s.Mux.Handle("GET /readyz", probe(ready))
 	s.describe(ready)
+	s.reportVitals()
 	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(func() []string { return s.services }))
 	s.Mux.Handle(grpcreflect.NewHandlerV1(reflector, HandlerOptions(maxReflectionBytes)))
 	s.Mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, HandlerOptions(maxReflectionBytes)))
