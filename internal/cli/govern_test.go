@@ -7,20 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/ops/govern"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
 func TestADraftNamesThePendingChangeThatItReplaces(t *testing.T) {
 	keys := validatortest.Keys(1)
 	g := validatortest.Genesis(keys)
-	state, err := ledger.New(g)
-	require.NoError(t, err)
-	terms, err := govern.OpenTerms(state, 0, func(*genesis.Genesis) error { return nil })
-	require.NoError(t, err)
-	g = g.Under(terms)
+	g.Limits.Floor = genesis.Floor{} // so that the default caps are a change
 	cluster := validatortest.Start(t, g, keys, validatortest.Opening)
 	t.Chdir(t.TempDir())
 	t.Setenv("QUAYSIDE_NETWORK", ".")

@@ -47,9 +47,10 @@ type world struct {
 
 func newWorld(t testing.TB) *world {
 	g := home.NewGenesis()
-	g.UseRankedGame()
 	l := &g.Limits
-	l.BlockBytes, l.ChunkBytes, l.DataLane.Bytes, l.OrdinaryLane.Bytes = 4608<<10, l.TxBytes, 2<<20, l.TxBytes
+	g.Game.Tables.Moves, g.Game.Tables.Seats, g.Game.Tables.Backings = 400, 20, 40 // which fit a small lane
+	l.BlockBytes, l.GameLane.Bytes, l.Floor = 4608<<10, 2<<20, genesis.Floor{}
+	l.ChunkBytes, l.DataLane.Bytes, l.OrdinaryLane.Bytes = l.TxBytes, 2<<20, l.TxBytes
 	for n := range validators {
 		g.Validators = append(g.Validators, keyfile.Public(keyOf(n)))
 	}

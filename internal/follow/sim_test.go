@@ -61,8 +61,8 @@ type snapshot struct{ ledger, cells []byte }
 
 var theChain = sync.OnceValue(func() *chain {
 	g := validatortest.Genesis(validatortest.Keys(1))
-	g.Game.Window, g.Game.Clock, g.Game.Cover, g.Game.Heard = 60, 28, 2, 2
 	g.Assets, g.Limits.BatchBlocks = nil, 5
+	validatortest.Shorten(g, 60)
 	for _, asset := range workload.Assets() {
 		g.Assets = append(g.Assets, genesis.Asset{Symbol: asset.Symbol, Decimals: asset.Decimals, Supply: genesis.MaxSupply})
 	}

@@ -13,8 +13,6 @@ import (
 
 // defaultCaps gives a chain the game, the caps and the floor of a new one. Its blocks carry whole chunks.
 func defaultCaps(g *genesis.Genesis) {
-	openGame(g)
-	g.Limits = genesis.DefaultLimits()
 	g.Limits.ChunkBytes = 0
 }
 

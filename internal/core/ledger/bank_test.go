@@ -115,7 +115,7 @@ func TestALiarPaysFromItsStakeAndNeverFromEscrow(t *testing.T) { // faults B3, B
 	w := newWorld(t)
 	truth, lie := outbox(10), outbox(10, opening-10)
 	bond, batch := w.genesis.Game.MinBond, w.seal().Number
-	w.block(w.back(alice, bond, batch, truth.Root()), w.back(bob, 2*bond, batch, lie.Root()))
+	w.block(w.back(alice, bond, batch, truth.Root()), w.back(bob, bond, batch, lie.Root()))
 	w.refuses(ErrNotFinal, w.sign(bob, payout(lie, 0, 2)))
 
 	traces := map[Address]toyTrace{addressOf(alice): {math.MaxUint64, truth.Root()}, addressOf(bob): {12345, lie.Root()}}
@@ -136,25 +136,26 @@ func TestALiarPaysFromItsStakeAndNeverFromEscrow(t *testing.T) { // faults B3, B
 	}
 	w.refuses(game.ErrNoDuel, lastMove)
 	expect(t, "moves and steps still in memory", w.plays.Len()+w.steps.Len(), 0)
-	expect(t, "burned by the step proof", w.Burned(), bond)
+	expect(t, "burned by the step proof", w.Burned(), bond/2)
 
 	w.runUntil(func() bool { return w.Final().Batch == batch })
 	w.refuses(ErrNotFinal, w.sign(bob, payout(lie, 0, 2)))
 	for _, release := range player.Retire(w.game, game.Key(addressOf(alice))) {
 		w.block(w.sign(alice, &Play{release}))
 	}
-	expect(t, "the honest side's money", w.Balance(addressOf(alice), usd), wealth+bond)
-	expect(t, "the liar's money", w.Balance(addressOf(bob), usd), wealth-2*bond)
+	expect(t, "the honest side's money", w.Balance(addressOf(alice), usd), wealth+bond/2)
+	expect(t, "the liar's money", w.Balance(addressOf(bob), usd), wealth-bond)
 	expect(t, "escrow", w.Escrows()[usd], Escrow{Held: opening, Deposited: opening})
 }
 
 func TestTheSameFundsCannotBeStakedAndSent(t *testing.T) {
 	w := newWorld(t)
-	back := w.back(alice, wealth, w.seal().Number, merkle.Hash{1})
-	send := w.sign(alice, &Send{To: addressOf(bob), Amount: 1})
+	bond := w.game.Params().MinBond
+	back := w.back(alice, bond, w.seal().Number, merkle.Hash{1})
+	send := w.sign(alice, &Send{To: addressOf(bob), Amount: wealth - bond})
 	w.rejects(ErrFunds, back, send)
 	w.rejects(game.ErrFunds, send, back)
 	e := w.block(send, back)
 	expect(t, "transactions", len(e.Txs), 1)
-	expect(t, "staked", w.game.Held(), wealth)
+	expect(t, "staked", w.game.Held(), bond)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestDecisionsDoNotVoidABackingsBases(t *testing.T) { // GAME-1
-	w := newWorld(t, openGame)
+	w := newWorld(t)
 	entries := make([]game.Entry, 3)
 	for i, parent := 0, w.Final().Root; i < len(entries); i++ {
 		entries[i] = game.Entry{Batch: w.seal().Number, Parent: parent, Root: toyHash(uint64(i))}
@@ -30,7 +30,7 @@ func TestDecisionsDoNotVoidABackingsBases(t *testing.T) { // GAME-1
 
 // Validators of release b792e2f would refuse the block.
 func TestTheRankedGameTakesNoBasis(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, rankedGame)
 	entries := []game.Entry{{Batch: w.seal().Number, Parent: w.Final().Root, Root: merkle.Hash{1}}}
 	require.Nil(t, w.BasesOf(entries))
 	require.Nil(t, w.BasisOf(game.Duel{Batch: 1}))
@@ -39,7 +39,7 @@ func TestTheRankedGameTakesNoBasis(t *testing.T) {
 }
 
 func TestARankedMoveFromLostBlocksCountsForNothingInTheOpenGame(t *testing.T) {
-	lost := newWorld(t)
+	lost := newWorld(t, rankedGame)
 	batch, bond := lost.seal().Number, lost.genesis.Game.MinBond
 	lost.block(lost.back(alice, 2*bond, batch, toyHash(0)), lost.back(bob, bond, batch, toyHash(1)))
 	lost.runUntil(func() bool { return lost.game.Counts().Duels > 0 })
@@ -47,7 +47,7 @@ func TestARankedMoveFromLostBlocksCountsForNothingInTheOpenGame(t *testing.T) {
 	move := lost.sign(alice, &Play{&game.Move{Duel: duel.ID, Hashes: slices.Repeat([]merkle.Hash{toyHash(0)}, lost.game.Params().Parts)}})
 	require.NoError(t, lost.offer(move))
 
-	w := newWorld(t)
+	w := newWorld(t, rankedGame)
 	a := w.move(601)
 	w.block(w.amend(a))
 	w.runUntil(func() bool { return w.Terms() == a.Terms })

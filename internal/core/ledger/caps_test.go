@@ -14,8 +14,8 @@ import (
 
 // floored gives a chain a floor of 4 heavy frames, and caps of 12.
 func floored(g *genesis.Genesis) {
-	openGame(g)
 	l := &g.Limits
+	l.ChunkBytes = 0
 	l.BlockWork, l.InboxWork = 12*frame.MaxFrameWork, frame.TxWork
 	l.Floor = genesis.Floor{Signatures: l.BlockSignatures, Work: 4 * frame.MaxFrameWork, Bytes: 4 << 20}
 }
@@ -63,7 +63,7 @@ func TestABrakeHoldsLaterBlocksToTheFloor(t *testing.T) { // R13
 }
 
 func TestABrakeIsRefusedForItsCause(t *testing.T) {
-	plain := newWorld(t, openGame)
+	plain := newWorld(t, floorless)
 	plain.refuses(game.ErrOtherGame, plain.brake(alice, 5))
 
 	w := newWorld(t, floored)
@@ -164,7 +164,7 @@ func TestABacklogSlowsTheLedgerBeforeItStopsIt(t *testing.T) { // R12
 }
 
 func TestADecreeSetsCaps(t *testing.T) {
-	w := newWorld(t, openGame, func(g *genesis.Genesis) { g.Limits.BlockWork, g.Limits.InboxWork = 4*frame.MaxFrameWork, frame.TxWork })
+	w := newWorld(t, floorless, func(g *genesis.Genesis) { g.Limits.BlockWork, g.Limits.InboxWork = 4*frame.MaxFrameWork, frame.TxWork })
 	a := Amendment{Height: 601, Terms: w.Terms()}
 	a.Limits.Floor, a.Limits.BlockWork = w.Limits().AtCaps(), 12*frame.MaxFrameWork
 	for _, edit := range []func(*genesis.Limits){
@@ -184,14 +184,14 @@ func TestADecreeSetsCaps(t *testing.T) {
 	require.Len(t, w.block(append(w.heavy(20), w.brake(alice, 700))...).Chunks, 12)
 	require.Len(t, w.block().Chunks, 4)
 
-	ranked := newWorld(t)
+	ranked := newWorld(t, rankedGame)
 	bad := Amendment{Height: 601, Terms: ranked.Terms()}
 	bad.Limits.Floor = bad.Limits.AtCaps()
 	ranked.refuses(ErrTerms, ranked.amend(bad))
 }
 
 func TestNoDecreeRaisesTheCapsOfAChainThatCannotBeBraked(t *testing.T) {
-	ranked := newWorld(t)
+	ranked := newWorld(t, rankedGame)
 	move := ranked.move(700)
 	move.Limits.BlockSignatures++
 	ranked.refuses(ErrTerms, ranked.amend(move))

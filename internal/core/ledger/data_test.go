@@ -72,9 +72,9 @@ func TestHeavyChunksAreSpreadOverBlocks(t *testing.T) {
 	for name, frames := range map[string][][]byte{
 		"frames":     slices.Repeat([][]byte{testFrame(8, 0, 0)}, 9000),
 		"signatures": slices.Repeat([][]byte{testFrame(8, frame.MaxSignatures, 0)}, 1100),
-		"work":       slices.Repeat([][]byte{testFrame(8, 0, frame.MaxFrameWork)}, int(testGenesis().Limits.BlockWork/2/frame.MaxFrameWork)+1),
+		"work":       slices.Repeat([][]byte{testFrame(8, 0, frame.MaxFrameWork)}, int(newWorld(t, floorless).Limits().BlockWork/2/frame.MaxFrameWork)+1),
 	} {
-		w := newWorld(t)
+		w := newWorld(t, floorless)
 		one, two := w.chunk(0, frames...), w.chunk(0, frames...)
 		w.rejects(ErrBlockFull, one, two)
 		expect(t, name+": chunks in the first block", len(w.block(one, two).Chunks), 1)

@@ -32,7 +32,7 @@ func (w *world) randomTx(r *rand.Rand, roots [2]*Payout) []byte {
 		return w.sign(key, &Play{&game.Release{Stake: game.StakeID(r.IntN(20))}})
 	case 5:
 		entry := game.Entry{Batch: w.Final().Batch + 1, Parent: w.Final().Root, Root: roots[r.IntN(2)].Root}
-		return w.sign(key, &Play{&game.Back{Tag: r.Uint32N(4), Amount: amount, Entries: []game.Entry{entry}}})
+		return w.sign(key, &Play{&game.Back{Tag: r.Uint32N(4), Amount: w.game.Params().MinBond, Entries: []game.Entry{entry}, Until: w.until()}})
 	default:
 		last, hash := w.LastChunk()
 		frames := [][]byte{testFrame(8+r.IntN(2000), 1, 1)}
@@ -90,6 +90,9 @@ func TestEveryByteOfASavedStateIsChecked(t *testing.T) {
 	for i := range saved {
 		damaged := bytes.Clone(saved)
 		damaged[i] ^= 1
+		if i == 0 {
+			damaged[0] = 0 // the next version has a message of its own
+		}
 		for _, data := range [][]byte{damaged, saved[:i]} {
 			if _, err := toys.Unmarshal(w.genesis, data); !errors.Is(err, ErrDamaged) {
 				t.Fatalf("byte %d of %d changed or cut off: %v", i, len(saved), err)

@@ -44,7 +44,6 @@ func toyStep(_ frame.ChainID, _ Batch, position uint64, _ merkle.Hash, proof []b
 
 func testGenesis() *genesis.Genesis {
 	g := home.NewGenesis()
-	g.UseRankedGame()
 	g.Nonce, g.Created = merkle.Hash{}, time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	for n := range byte(7) {
 		g.Validators = append(g.Validators, addressOf(keyOf(n)))
@@ -57,7 +56,17 @@ func testGenesis() *genesis.Genesis {
 			g.Balances = append(g.Balances, genesis.Balance{Address: addressOf(key), Asset: asset, Amount: wealth})
 		}
 	}
+	g.Game.MinBond = 1 << 38 // which leaves room for a test's own accounts
 	return g
+}
+
+// rankedGame gives a chain the game and the limits of the first releases, whose blocks must still replay.
+func rankedGame(g *genesis.Genesis) { g.UseRankedGame() }
+
+// floorless gives it the open game under their limits: high caps, no floor and no chunk references.
+func floorless(g *genesis.Genesis) {
+	g.UseRankedGame()
+	g.UseOpenGame()
 }
 
 // world is a proposer with a pool, and a follower that sees only its blocks.
@@ -74,6 +83,7 @@ func newWorld(tb testing.TB, edits ...func(*genesis.Genesis)) *world {
 	for _, edit := range edits {
 		edit(g)
 	}
+	g.TieBond()
 	s, err := toys.New(g)
 	if err != nil {
 		tb.Fatal(err)
@@ -219,7 +229,15 @@ func (w *world) seal() Batch {
 
 func (w *world) back(key ed25519.PrivateKey, amount, batch uint64, root merkle.Hash) []byte {
 	entries := []game.Entry{{Batch: batch, Parent: w.Final().Root, Root: root}}
-	return w.sign(key, &Play{&game.Back{Amount: amount, Entries: entries}})
+	return w.sign(key, &Play{&game.Back{Amount: amount, Entries: entries, Until: w.until()}})
+}
+
+// until returns the last block of a backing that is signed now.
+func (w *world) until() uint64 {
+	if w.game.Params().Ranked() {
+		return 0
+	}
+	return w.height + 70
 }
 
 // finalize seals a batch and makes root its final root.

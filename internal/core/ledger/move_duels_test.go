@@ -89,8 +89,8 @@ func TestTheBooksMoveOnceTheDuelsAreOverWhateverElseIsDecreed(t *testing.T) {
 		t.Run(fmt.Sprint(amendsAfter), func(t *testing.T) {
 			ranked := amendsAfter < 0 // such a chain can be amended only after its upgrade
 			m := &busyMove{store: outbox(5, 7), lied: map[uint64]bool{}, world: newWorld(t, onEdition0(room), func(g *genesis.Genesis) {
-				if !ranked {
-					openGame(g)
+				if ranked {
+					rankedGame(g)
 				}
 				g.Opening.Root = outbox(5, 7).Root()
 			})}

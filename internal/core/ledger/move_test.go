@@ -48,7 +48,7 @@ func TestNothingIsPlacedBeforeTheBooksHaveMoved(t *testing.T) {
 func TestAStateThatTheFirstReleasesSavedAtTheSwitchIsMended(t *testing.T) {
 	for _, image := range []merkle.Hash{newImage, firstImage} {
 		for _, room := range []uint32{1, exchange.DefaultRoom().Orders, 1 << 24, exchange.MaxMovedOrders + 1} {
-			w := newWorld(t, onEdition0(room))
+			w := newWorld(t, rankedGame, onEdition0(room))
 			w.block(w.sign(alice, deposits(0, 1)))
 			_, decree := w.schedule(image, 700)
 			w.apply(decree)

@@ -9,7 +9,10 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
-func firstReleases(g *genesis.Genesis) { g.Image = firstImage }
+func firstReleases(g *genesis.Genesis) {
+	rankedGame(g)
+	g.Image = firstImage
+}
 
 // Such a verifier exits at a transaction that it does not know, and would leave its undecided batches to any liar.
 func TestNothingStopsAnEarlierReleasesVerifierBeforeAnUpgradeDoes(t *testing.T) {
@@ -56,7 +59,7 @@ func TestVotesThatWereNeverSentExpire(t *testing.T) {
 }
 
 func TestACancelThatComesTooLateIsRefused(t *testing.T) {
-	w := newWorld(t, openGame)
+	w := newWorld(t)
 	_, upgrade := w.schedule(newImage, 601)
 	w.block(upgrade)
 	a := Amendment{Height: w.height + 601, Terms: w.Terms()}

@@ -13,11 +13,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
-func openGame(g *genesis.Genesis) {
-	g.UseOpenGame()
-	g.TieBond()
-}
-
 // stake backs the next batch to be decided with a bond of the open game.
 func (w *world) stake(key ed25519.PrivateKey, tag uint32, root merkle.Hash) []byte {
 	final := w.Final()
@@ -48,7 +43,7 @@ func bundleOf(raws ...[]byte) []byte {
 }
 
 func TestAFullLaneOfMovesTakesAFewSlotsAndLeavesTheOthersTheirs(t *testing.T) {
-	w := newWorld(t, openGame)
+	w := newWorld(t)
 	moves, l, tables := w.firstSplits(80), w.Limits(), w.game.Params().Tables
 	require.Len(t, moves, 80*79/2)
 	w.submit(moves...)
@@ -72,7 +67,7 @@ func TestAFullLaneOfMovesTakesAFewSlotsAndLeavesTheOthersTheirs(t *testing.T) {
 }
 
 func TestABlockHasOnePacking(t *testing.T) {
-	w := newWorld(t, openGame, func(g *genesis.Genesis) {
+	w := newWorld(t, func(g *genesis.Genesis) {
 		g.Game.Tables.Moves, g.Game.Tables.Seats, g.Game.Tables.SideDuels = 8, 5, 1
 		g.Game.Window, g.Game.Clock = 100, 400
 	})
@@ -95,7 +90,7 @@ func TestABlockHasOnePacking(t *testing.T) {
 }
 
 func TestDataStopsWhileTooMuchIsUndecided(t *testing.T) { // R12
-	w := newWorld(t, openGame, func(g *genesis.Genesis) { g.Limits.BlockFrames, g.Limits.InboxItems = 8, 1 })
+	w := newWorld(t, func(g *genesis.Genesis) { g.Limits.BlockFrames, g.Limits.InboxItems = 8, 1 })
 	_, limit := w.Backlog()
 	require.EqualValues(t, 360, limit)
 	half := slices.Repeat([][]byte{testFrame(100, 1, 1)}, 4)
@@ -116,7 +111,7 @@ func TestDataStopsWhileTooMuchIsUndecided(t *testing.T) { // R12
 }
 
 func TestTheInboxOutlastsTheChunksInABacklogButNotForEver(t *testing.T) { // R12
-	w := newWorld(t, openGame, func(g *genesis.Genesis) { g.Limits.BlockFrames, g.Limits.InboxItems = 8, 1 })
+	w := newWorld(t, func(g *genesis.Genesis) { g.Limits.BlockFrames, g.Limits.InboxItems = 8, 1 })
 	for !w.Backlogged() {
 		w.block(w.chunk(0, slices.Repeat([][]byte{testFrame(100, 1, 1)}, 4)...))
 	}
@@ -141,7 +136,7 @@ func (w *world) amend(a Amendment) []byte {
 }
 
 func TestARankedChainMovesByDecree(t *testing.T) {
-	w := newWorld(t, func(g *genesis.Genesis) { g.Charters = []Address{addressOf(carol)} })
+	w := newWorld(t, rankedGame, func(g *genesis.Genesis) { g.Charters = []Address{addressOf(carol)} })
 	require.EqualValues(t, firstVersion, w.Marshal()[0])
 	early := w.move(2000)
 	reserve := w.sign(alice, &Reserve{Amount: wealth / 2})
@@ -200,7 +195,7 @@ func TestARankedChainMovesByDecree(t *testing.T) {
 
 func TestAReserveComesBackOnlyUnderABondThatCoversIt(t *testing.T) {
 	reserve := genesis.Reserve{Address: addressOf(pauper), Amount: 4 * wealth}
-	w := newWorld(t, openGame, func(g *genesis.Genesis) { g.Reserves = []genesis.Reserve{reserve} })
+	w := newWorld(t, func(g *genesis.Genesis) { g.Reserves = []genesis.Reserve{reserve} })
 	w.refuses(ErrFunds, w.sign(pauper, &Send{To: addressOf(bob), Amount: 1}))
 	a := Amendment{Height: 700, Terms: w.Terms(), Returns: []genesis.Reserve{reserve}}
 	w.refuses(genesis.ErrBondTooSmall, w.amend(a))

@@ -14,6 +14,8 @@ import (
 // smallBlocks keeps the tests that fill blocks quick.
 func smallBlocks(g *genesis.Genesis) {
 	l := &g.Limits
+	g.Game.Tables.Moves, g.Game.Tables.Seats, g.Game.Tables.Backings = 400, 20, 40
+	l.GameLane.Bytes, l.ChunkBytes, l.Floor = 2<<20, 0, genesis.Floor{}
 	l.TxBytes, l.DataLane.Bytes, l.OrdinaryLane.Bytes, l.BlockBytes = 64<<10, 1<<20, 1<<20, 4<<20
 }
 
@@ -63,7 +65,7 @@ func TestAFullPoolSaysSoAndEachLaneKeepsItsShare(t *testing.T) { // fault C4
 	w.submit(w.sign(carol, &Send{To: addressOf(bob), Amount: 1}))
 	for tag := range uint32(250) {
 		entries := []game.Entry{{Batch: batch, Parent: w.Final().Root, Root: merkle.Hash{1}}}
-		w.submit(w.sign(bob, &Play{&game.Back{Tag: tag, Amount: w.genesis.Game.MinBond, Entries: entries}}))
+		w.submit(w.sign(bob, &Play{&game.Back{Tag: tag, Amount: w.genesis.Game.MinBond, Entries: entries, Until: w.until()}}))
 	}
 	expect(t, "waiting", w.pool.Len(), [Lanes]int{250, chunks, sends + 1})
 

@@ -86,7 +86,8 @@ func TestAnyBlockThatIsValidRuns(t *testing.T) {
 	for seed := range uint64(2) {
 		var keys []ed25519.PrivateKey
 		w := wild{Rand: rand.New(rand.NewPCG(seed, 0)), world: newWorld(t, func(g *genesis.Genesis) {
-			g.Balances, g.Game.Window, g.Limits.InboxBlocks, g.Limits.BatchBlocks = nil, 12, 4, 4
+			g.Balances, g.Limits.InboxBlocks, g.Limits.BatchBlocks = nil, 4, 4
+			g.Game = g.Game.Shortened(12, g.Ledger())
 			for n := range byte(8) { // so poor that locks and sends compete
 				keys = append(keys, keyOf(110+n))
 				g.Balances = append(g.Balances, genesis.Balance{Address: addressOf(keys[n]), Amount: uint64(1+n*n) * g.Game.MinBond})

@@ -119,7 +119,7 @@ func TestNamedBytesCountTowardsTheBlock(t *testing.T) {
 	frames := slices.Repeat([][]byte{testFrame(frame.MaxFrameSize, 1, 1)}, 255)
 	var raws [][]byte
 	var txs []*Tx
-	for range 8 { // of nearly 4 MiB, where a block has 28
+	for range 8 { // of nearly 4 MiB, where a block has 20
 		raws = append(raws, w.reference(w.next(0, frames...).Data()))
 		tx, err := w.Decode(raws[len(raws)-1])
 		if err != nil {
@@ -128,12 +128,12 @@ func TestNamedBytesCountTowardsTheBlock(t *testing.T) {
 		txs = append(txs, tx)
 	}
 	w.rejects(ErrBlockFull, raws...)
-	expect(t, "chunks in a block", len(w.pool.Build(txs...)), 7)
+	expect(t, "chunks in a block", len(w.pool.Build(txs...)), 5)
 	w.rejects(ErrTooLarge, w.reference((&Chunk{Number: 1, Frames: append(frames, frames[:1]...)}).Data()))
 }
 
 func TestADecreeTurnsReferencesOnForGood(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, floorless)
 	d := w.next(0, testFrame(500, 3, 7)).Data()
 	w.rejects(ErrMalformed, w.reference(d))
 

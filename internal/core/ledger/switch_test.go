@@ -15,7 +15,7 @@ import (
 // A release is the last thing that a block takes, so a crowd can keep it out for a whole window.
 // A verifier whose money is all in its old stake must therefore not need one.
 func TestACrowdCannotKeepAVerifierOutOfTheNewGame(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, rankedGame)
 	w.block(w.back(carol, wealth, w.seal().Number, toyHash(1)))
 	a := w.move(w.height + 601)
 	a.Height += 2*w.Limits().BatchBlocks - 1 - a.Height%w.Limits().BatchBlocks // so that a batch is sealed in the block after
@@ -49,7 +49,7 @@ func TestACrowdCannotKeepAVerifierOutOfTheNewGame(t *testing.T) {
 }
 
 func TestAVerifierThatHasBrakedHasAWholeBondForTheNewGame(t *testing.T) {
-	w := newWorld(t, openGame, floored)
+	w := newWorld(t, floored)
 	w.block(w.brake(carol, 100))
 	require.NotZero(t, w.stakeOf(carol).Debt)
 	a := Amendment{Height: w.height + 601, Terms: w.Terms()}
@@ -62,7 +62,7 @@ func TestAVerifierThatHasBrakedHasAWholeBondForTheNewGame(t *testing.T) {
 
 // A validator remembers what it has decoded, and a follower does not. They must judge a block alike.
 func TestAChunkThatWaitedThroughAnAmendmentIsHeldToTheNewLimit(t *testing.T) {
-	w := newWorld(t, openGame, func(g *genesis.Genesis) { g.Limits.BlockWork, g.Limits.InboxWork = 8*frame.MaxFrameWork, frame.TxWork })
+	w := newWorld(t, floorless, func(g *genesis.Genesis) { g.Limits.BlockWork, g.Limits.InboxWork = 8*frame.MaxFrameWork, frame.TxWork })
 	w.seal()
 	a := Amendment{Height: w.height + 601, Terms: w.Terms()}
 	a.Limits.Floor = w.Limits().AtCaps()

@@ -43,7 +43,6 @@ func newStage(t *testing.T) *stage {
 	keys := validatortest.Keys(1)
 	g := validatortest.Genesis(keys)
 	g.BlockMillis, g.Assets = 25, nil
-	g.UseOpenGame()
 	for _, asset := range workload.Assets() {
 		g.Assets = append(g.Assets, genesis.Asset{Symbol: asset.Symbol, Decimals: asset.Decimals, Supply: genesis.MaxSupply})
 	}
@@ -62,7 +61,6 @@ func newStage(t *testing.T) *stage {
 		t.Fatal(err)
 	}
 	g.Opening = genesis.Opening{Root: store.Root(), Hash: sha256.Sum256(opening.Bytes()), Accounts: summary.Accounts, Totals: summary.Totals}
-	g.TieBond()
 	cluster := validatortest.Start(t, g, keys, opening.Bytes())
 	s := &stage{t: t, up: cluster.Client(), config: Config{Genesis: g, Ledgers: cluster.Addresses, Key: validatortest.Key("rich"), Dir: t.TempDir()}}
 	if s.traffic, err = people.NewGenerator(workload.Config{Chain: g.ID(), Mix: workload.Exchange}); err != nil {

@@ -116,6 +116,7 @@ func startClusterWith(t *testing.T, leastTimeout time.Duration, adjust ...func(*
 	for _, change := range adjust {
 		change(g)
 	}
+	g.TieBond()
 	opened := state.New()
 	must(exchange.Open(opened, g.Setup(), c.population.Opening()))
 	g.Opening.Root = opened.Root()

@@ -151,7 +151,7 @@ func TestSequencersComeBackOnALedgerThatPrunes(t *testing.T) {
 		t.Run(disks, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, func(g *genesis.Genesis) {
-				g.Game.Window, g.Game.Clock, g.Game.Cover, g.Game.Heard = 60, 28, 2, 2
+				validatortest.Shorten(g, 60)
 				g.BlockMillis, g.Limits.BatchBlocks = 40, 5
 				funds := g.Balances[len(g.Balances)-1]
 				funds.Address = keyfile.Public(validatortest.Key("depositor"))

@@ -103,6 +103,8 @@ func TestBadRequestsAreNamed(t *testing.T) {
 
 // smallBlocks makes the byte cap quick to fill.
 func smallBlocks(g *genesis.Genesis) {
+	g.Game.Tables.Moves, g.Game.Tables.Seats, g.Game.Tables.Backings = 400, 20, 40
+	g.Limits.GameLane.Bytes, g.Limits.Floor = 2<<20, genesis.Floor{}
 	l := &g.Limits
 	l.BlockBytes, l.DataLane.Bytes, l.OrdinaryLane.Bytes = 3<<20, l.TxBytes, l.TxBytes
 }
@@ -163,9 +165,12 @@ func (w *world) sealBatch(c *chunker) uint64 {
 	return want
 }
 
+// until returns a last block for a backing, which no test reaches.
+func (w *world) until() uint64 { return w.state.Height() + 10_000 }
+
 func (w *world) back(tag uint32, batch uint64, root merkle.Hash) []byte {
 	entry := game.Entry{Batch: batch, Parent: w.state.Final().Root, Root: root}
-	return w.sign(rich, &ledger.Play{Tx: &game.Back{Tag: tag, Amount: w.Genesis.Game.MinBond, Entries: []game.Entry{entry}}})
+	return w.sign(rich, &ledger.Play{Tx: &game.Back{Tag: tag, Amount: w.Genesis.Game.MinBond, Entries: []game.Entry{entry}, Until: w.until()}})
 }
 
 func TestAReaderThatLosesItsNodeMissesNoRoot(t *testing.T) { // fault C5

@@ -66,7 +66,7 @@ func TestACensorThatSendsJunkCannotKeepTheHonestBackingOut(t *testing.T) { // as
 	liar := validatortest.Key("liar")
 	w := newWorld(t, 5, func(g *genesis.Genesis) {
 		g.BlockMillis = 400
-		g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(liar), Amount: 1 << 30})
+		g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(liar), Amount: validatortest.Bond})
 	})
 	var lying atomic.Bool
 	w.Nodes[4].Hooks.Censor = func(*ledger.Tx) bool { return lying.Load() }
@@ -74,7 +74,7 @@ func TestACensorThatSendsJunkCannotKeepTheHonestBackingOut(t *testing.T) { // as
 	w.StartAll()
 	batch := w.sealBatch(&chunker{id: w.state.ID()})
 	falseRoot := game.Entry{Batch: batch, Parent: w.state.Final().Root, Root: merkle.Hash{0xba, 0xd}}
-	w.land(w.sign(liar, &ledger.Play{Tx: &game.Back{Amount: w.Genesis.Game.MinBond, Entries: []game.Entry{falseRoot}}}))
+	w.land(w.sign(liar, &ledger.Play{Tx: &game.Back{Amount: w.Genesis.Game.MinBond, Entries: []game.Entry{falseRoot}, Until: w.until()}}))
 
 	lying.Store(true)
 	w.advance(2)

@@ -63,7 +63,7 @@ func TestEveryMoveReachesANodeThatIsFullOfUploads(t *testing.T) {
 	w := newWorld(t, 1)
 	w.StartAll()
 	w.advance(1)
-	moves := make([][]byte, w.Genesis.Game.Heard-1)
+	moves := make([][]byte, w.Genesis.Game.Tables.Duels)
 	for i := range moves {
 		moves[i] = w.sign(rich, &ledger.Play{Tx: &game.Move{Duel: game.DuelID(i + 1), Hashes: make([]merkle.Hash, w.Genesis.Game.Parts)}})
 	}

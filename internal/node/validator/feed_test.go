@@ -80,9 +80,7 @@ func (w *world) feed(blockBytes int) (finish func() []time.Duration) {
 }
 
 func highCaps(g *genesis.Genesis) {
-	g.UseOpenGame()
-	g.BlockMillis, g.Limits = 2000, genesis.DefaultLimits()
-	g.TieBond()
+	g.BlockMillis = 2000
 }
 
 // BenchmarkReferences runs seven validators as processes, for b.N blocks. Use -benchtime=14x.

@@ -386,7 +386,8 @@ func TestTheLedgerSurvivesOnOneDisk(t *testing.T) {
 
 // shortWindow lets a root become final within a second or two.
 func shortWindow(g *genesis.Genesis) {
-	g.BlockMillis, g.Game.Window, g.Limits.InboxBlocks, g.Limits.BatchBlocks = 30, 20, 10, 5
+	g.BlockMillis, g.Limits.InboxBlocks, g.Limits.BatchBlocks = 30, 10, 5
+	validatortest.Shorten(g, 20)
 }
 
 func TestPruningKeepsWhatDisputesNeedAndAnEmptyDiskStillRejoins(t *testing.T) {

@@ -80,7 +80,7 @@ func TestADefenderIsHeardAmongAnyNumberOfStakers(t *testing.T) { // assumptions 
 			w.Nodes[0].Config.ClientMiB = uint32(*stakersMiB)
 			w.StartAll()
 			entry := game.Entry{Batch: w.sealBatch(&chunker{id: w.state.ID()}), Parent: w.state.Final().Root, Root: merkle.Hash{1}}
-			txs := [][]byte{w.sign(defender, &ledger.Play{Tx: &game.Back{Amount: w.Genesis.Game.MinBond, Entries: []game.Entry{entry}}})}
+			txs := [][]byte{w.sign(defender, &ledger.Play{Tx: &game.Back{Amount: w.Genesis.Game.MinBond, Entries: []game.Entry{entry}, Until: w.until()}})}
 			for duel := range game.DuelID(200) {
 				txs = append(txs, w.sign(defender, &ledger.Play{Tx: &game.Move{Duel: duel + 1, Hashes: make([]merkle.Hash, w.Genesis.Game.Parts)}}))
 			}

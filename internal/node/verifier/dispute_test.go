@@ -85,7 +85,7 @@ func TestFalseRootIsBisectedToOneInstruction(t *testing.T) {
 	if s := watcher.status(); s.Challenger != nil || s.InvalidRoots != 0 {
 		t.Errorf("the watcher's status is %v", s)
 	}
-	if _, metrics := honest.get("/metrics"); !strings.Contains(metrics, "quayside_verifier_safety_blocks ") || !strings.Contains(metrics, "quayside_verifier_cover_left 64") {
+	if _, metrics := honest.get("/metrics"); !strings.Contains(metrics, "quayside_verifier_safety_blocks ") {
 		t.Errorf("the metrics are:\n%s", metrics)
 	}
 }
@@ -161,7 +161,7 @@ func TestRestartsInMidDispute(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{genesis: slower})
 	honest := w.challenger().start()
-	report := w.attack(liar.Scattered, cast.Attack{Batch: 1, Count: 3, Richer: 3, RichStake: 2 * honestFunds, Styles: []cast.Style{cast.Slow}})
+	report := w.attack(liar.Scattered, cast.Attack{Batch: 1, Count: 3, Styles: []cast.Style{cast.Slow}})
 	at := w.trade(20)
 	for moves := uint32(1); moves <= 4; moves += 3 {
 		honest.until("it has moved", func(s *status) bool { return s.SealedBatch > 0 && honest.dispute(1).HonestMoves >= moves })
@@ -188,7 +188,7 @@ func TestAnEmptyDiskInMidDispute(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{genesis: slower})
 	honest := w.challenger().start()
-	report := w.attack(liar.Scattered, cast.Attack{Batch: 1, Count: 6, Richer: 3, RichStake: 2 * honestFunds, Styles: []cast.Style{cast.Slow}})
+	report := w.attack(liar.Scattered, cast.Attack{Batch: 1, Count: 6, Styles: []cast.Style{cast.Slow}})
 	at := w.trade(20)
 	honest.until("it has moved", func(s *status) bool { return s.SealedBatch > 0 && honest.dispute(1).HonestMoves >= 6 })
 	honest.stop()
@@ -200,26 +200,6 @@ func TestAnEmptyDiskInMidDispute(t *testing.T) {
 	if requireWon(t, d, 6); d.Rivals[0].Out != api.Defeat_DEFEAT_NONE || d.RivalCount != 7 {
 		t.Errorf("the rivals are %v", d.Rivals)
 	}
-}
-
-func TestStakesAgainAfterLosingOnTime(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, setup{})
-	honest, watcher := w.challenger(), w.watcher().start()
-	honest.config.Stake = honestFunds / 2
-	at := w.trade(1)
-	honest.start().until("it has staked", func(s *status) bool { return s.Challenger.GetStaked() == honestFunds/2 })
-	honest.stop()
-	report := w.attack(liar.WrongLastStep, cast.Attack{Batch: 1})
-	watcher.until("the honest stake is out", func(s *status) bool { return s.SealedBatch > 0 && watcher.dispute(1).OutByClock == 1 })
-
-	honest.start()
-	report()
-	honest.settle(at)
-	requireWon(t, honest.dispute(1), 1)
-	w.until("the stake that was out is back", func() bool {
-		return honest.status().Challenger.Staked == honestFunds/2 && w.balance("honest") > honestFunds/2
-	})
 }
 
 func TestStalledHistoryDoesNotStallTheDuel(t *testing.T) {

@@ -42,7 +42,7 @@ func newTheft(t *testing.T, paid bool) *theft {
 		return root
 	}
 	final := func(entries ...game.Entry) {
-		w.land(ledger.Sign(validatortest.Key("rich"), w.g.ID(), &ledger.Play{Tx: &game.Back{Amount: w.g.Game.MinBond, Entries: entries}}))
+		w.land(ledger.Sign(validatortest.Key("rich"), w.g.ID(), &ledger.Play{Tx: &game.Back{Amount: w.g.Game.MinBond, Entries: entries, Until: w.tip() + 1000}}))
 		witness.until("the root is final", func(s *status) bool { return s.FinalBatch >= entries[len(entries)-1].Batch })
 	}
 	seal(1, frame.Op{Kind: frame.Transfer, Account: 2, Amount: 1})

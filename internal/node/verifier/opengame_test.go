@@ -23,8 +23,7 @@ import (
 func openGame(window, bonds uint64) func(*genesis.Genesis) {
 	return func(g *genesis.Genesis) {
 		slower(g)
-		g.UseOpenGame()
-		g.Game.Window, g.Game.MinBond = window, 1<<36 // which covers the rich key and the opening accounts
+		g.Game.Window = window
 		honest := keyfile.Public(validatortest.Key("honest"))
 		g.Balances[slices.IndexFunc(g.Balances, func(b genesis.Balance) bool { return b.Address == honest })].Amount = bonds * g.Game.MinBond
 	}
@@ -137,12 +136,14 @@ func TestOvertimeIsExplained(t *testing.T) {
 func TestAChallengerCarriesOnThroughTheMove(t *testing.T) {
 	t.Parallel()
 	const window = 60
-	w := newWorld(t, setup{genesis: func(g *genesis.Genesis) { g.Game.Window = window }})
+	w := newWorld(t, setup{genesis: func(g *genesis.Genesis) { g.UseRankedGame(); g.Game.Window = window }})
 	honest, limited := w.challenger().start(), w.watcher()
 	limited.config.Key, limited.config.Stake = validatortest.Key("operator"), w.g.Game.MinBond
 	limited.start()
 	moved := *w.g
 	moved.Balances = slices.Clone(moved.Balances)
+	moved.UseOpenGame()
+	moved.Game.MinBond = validatortest.Bond
 	openGame(window, 1)(&moved)
 	decree := &ledger.Decree{Action: ledger.ScheduleAmendment, Amendment: ledger.Amendment{Height: w.tip() + 2*window + 20, Terms: moved.Terms()}}
 	decree.Votes = []ledger.Vote{decree.Vote(validatortest.Keys(1)[0], w.g.ID())}

@@ -167,7 +167,7 @@ func TestAWatcherThatIsGivenAKeySaysWhatItHasNotSurveyed(t *testing.T) {
 func TestAChallengerSaysAtItsStartIfADisputeCouldFillItsDisk(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{genesis: func(g *genesis.Genesis) {
-		g.Devnet, g.Limits.BlockWork = false, 1<<40 // which no disk could journal
+		g.Devnet, g.Limits.BlockWork, g.Limits.Floor = false, 1<<40, genesis.Floor{} // which no disk could journal
 	}})
 	require.Contains(t, w.challenger().start().log(), "this disk is too small")
 }

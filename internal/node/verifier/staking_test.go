@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -49,29 +47,6 @@ func TestANodeThatStaysBehindStillBacks(t *testing.T) {
 	}
 }
 
-// Anyone can send a new verifier the minimum bond before its owner funds it.
-func TestASmallFirstStakeIsReplacedOnceFundsArrive(t *testing.T) {
-	t.Parallel()
-	honest := keyfile.Public(validatortest.Key("honest"))
-	w := newWorld(t, setup{genesis: func(g *genesis.Genesis) {
-		shortWindow(g)
-		g.Balances[slices.IndexFunc(g.Balances, func(b genesis.Balance) bool { return b.Address == honest })].Amount = g.Game.MinBond
-	}})
-	p, bond := w.challenger(), w.g.Game.MinBond
-	p.config.Stake = 1000 * bond
-	p.start()
-	w.trade(1)
-	p.until("it has staked", func(s *status) bool { return s.Challenger.GetStaked() == bond })
-
-	w.land(ledger.Sign(validatortest.Key("rich"), w.g.ID(), &ledger.Send{To: honest, Amount: 1000 * bond}))
-	at := w.trade(10)
-	p.settle(at)
-	if staked := p.status().Challenger.Staked; staked != 1000*bond {
-		t.Fatalf("with %d to stake, its stake is %d", 1000*bond, staked)
-	}
-	w.until("the first stake is back", func() bool { return w.balance("honest") == bond })
-}
-
 // A key once lost by a step proof, say on a damaged state. Its owner deletes data/ and starts again.
 func TestARebuiltVerifierStakesAgain(t *testing.T) {
 	w := newWorld(t, setup{genesis: slower})
@@ -94,10 +69,10 @@ func TestARebuiltVerifierStakesAgain(t *testing.T) {
 			}
 		}
 		if base.Sealed() > 0 && len(base.Game().StakesOf(game.Key(keyfile.Public(key)))) == 0 {
-			play(&game.Back{Amount: 2 * w.g.Game.MinBond, Entries: []game.Entry{{Batch: 1, Parent: w.g.Opening.Root, Root: wrong}}})
+			play(&game.Back{Amount: w.g.Game.MinBond, Until: base.Height() + 100, Entries: []game.Entry{{Batch: 1, Parent: w.g.Opening.Root, Root: wrong}}})
 		}
 		for d := range base.Game().Duels() {
-			if d.Depth%2 == 0 {
+			if d.Mover().Root == wrong {
 				hashes := make([]merkle.Hash, w.g.Game.Parts)
 				for i := range hashes {
 					hashes[i] = wrong

@@ -61,8 +61,8 @@ type setup struct {
 
 // shortWindow suits a test with no duel in it.
 func shortWindow(g *genesis.Genesis) {
-	g.Game.Window, g.Game.Clock, g.Game.Cover, g.Game.Heard = 60, 28, 2, 2
 	g.Limits.BatchBlocks = 5
+	validatortest.Shorten(g, 60)
 }
 
 func must[T any](value T, err error) T {

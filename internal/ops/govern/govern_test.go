@@ -146,6 +146,7 @@ func TestALapsedAmendmentIsNotTakenForItsRival(t *testing.T) {
 	first := govern.Order{Action: govern.Amend, Height: 1 << 30}
 	first.Terms, err = govern.OpenTerms(state, 0, func(*genesis.Genesis) error { return nil })
 	require.NoError(t, err)
+	first.Terms.Game.MinBond++
 	second := first
 	second.Terms.Game.MinBond++
 	lapsed := c.voted(second)

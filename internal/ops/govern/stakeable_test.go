@@ -69,13 +69,7 @@ func TestOnlyAChangeOfTheGameThatWillComeNeedsAVerifier(t *testing.T) {
 		return govern.Ledger{Genesis: g, Verifiers: answering()}.CheckStakeable(t.Context(), state, o)
 	}
 	require.ErrorContains(t, check(withBond(t, state, 1, govern.Never-1)), "no verifier")
-	require.NoError(t, check(withBond(t, state, 1, govern.Never)))
+	require.ErrorContains(t, check(withBond(t, state, g.Game.MinBond+1, govern.Never)), "no verifier", "money can be reserved at any time")
 	require.NoError(t, check(govern.Order{Action: govern.Amend, Terms: state.Terms()}))
 	require.NoError(t, check(operator("next")))
-
-	g.UseOpenGame()
-	g.TieBond()
-	state, err = ledger.New(g)
-	require.NoError(t, err)
-	require.ErrorContains(t, check(withBond(t, state, g.Game.MinBond+1, govern.Never)), "no verifier", "the open game can reserve at any time")
 }

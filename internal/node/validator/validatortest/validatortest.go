@@ -34,6 +34,9 @@ import (
 // Patience is how long a test waits for something that must happen, on a busy machine.
 const Patience = 90 * time.Second
 
+// Bond is the stake on the chain of [Genesis]. It covers twice the money of Key("rich"), so a test may add accounts.
+const Bond = 1 << 37
+
 // Opening is the opening file that [Genesis] names. The ledger never reads it;
 // a test that replays frames brings a real one.
 var Opening = []byte("no accounts")
@@ -65,10 +68,13 @@ func Genesis(validators []ed25519.PrivateKey) *genesis.Genesis {
 	g.Assets = []genesis.Asset{{Symbol: "USD", Decimals: 2, Supply: genesis.MaxSupply}}
 	g.Balances = []genesis.Balance{{Address: keyfile.Public(Key("rich")), Amount: 1 << 50}}
 	g.Opening = genesis.Opening{Root: merkle.Hash{1}, Hash: sha256.Sum256(Opening), Totals: []uint64{0}}
-	g.UseRankedGame()
-	g.Limits.ChunkBytes = genesis.DefaultLimits().ChunkBytes
+	g.Game = g.Game.Tolerating(max(len(validators), 1))
+	g.Game.MinBond = Bond
 	return g
 }
+
+// Shorten gives g a shorter window, and a clock to match.
+func Shorten(g *genesis.Genesis, window uint64) { g.Game = g.Game.Shortened(window, g.Ledger()) }
 
 // Cluster is a ledger whose nodes a test stops and starts, from one goroutine.
 type Cluster struct {

@@ -20,9 +20,8 @@ var honestKey, richKey, honestRoot = validatortest.Key("honest"), validatortest.
 func chainWithAChallenger(open bool) *genesis.Genesis {
 	g := validatortest.Genesis(validatortest.Keys(4))
 	g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(honestKey), Amount: 1 << 50})
-	if open {
-		g.UseOpenGame()
-		g.TieBond()
+	if !open {
+		g.UseRankedGame()
 	}
 	return g
 }
