@@ -219,7 +219,7 @@ func (x ProvisionalReset_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ProvisionalReset_Reason.Descriptor instead.
 func (ProvisionalReset_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{10, 0}
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type SubmitRequest struct {
@@ -722,6 +722,122 @@ func (x *NextSequenceResponse) GetSigningId() []byte {
 	return nil
 }
 
+type FindSignerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In hex.
+	PublicKey string `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Skips entries below this index.
+	FromIndex     uint64 `protobuf:"varint,2,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindSignerRequest) Reset() {
+	*x = FindSignerRequest{}
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindSignerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindSignerRequest) ProtoMessage() {}
+
+func (x *FindSignerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindSignerRequest.ProtoReflect.Descriptor instead.
+func (*FindSignerRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindSignerRequest) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
+func (x *FindSignerRequest) GetFromIndex() uint64 {
+	if x != nil {
+		return x.FromIndex
+	}
+	return 0
+}
+
+type FindSignerResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The posted entries of the key table that hold the key, oldest first. At most 100.
+	Keys []*Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	More bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// They include this ledger block, and perhaps part of the next.
+	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindSignerResponse) Reset() {
+	*x = FindSignerResponse{}
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindSignerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindSignerResponse) ProtoMessage() {}
+
+func (x *FindSignerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindSignerResponse.ProtoReflect.Descriptor instead.
+func (*FindSignerResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindSignerResponse) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *FindSignerResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *FindSignerResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type WatchProvisionalRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Send transactions that these accounts signed, or that fill their orders.
@@ -735,7 +851,7 @@ type WatchProvisionalRequest struct {
 
 func (x *WatchProvisionalRequest) Reset() {
 	*x = WatchProvisionalRequest{}
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[8]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +863,7 @@ func (x *WatchProvisionalRequest) String() string {
 func (*WatchProvisionalRequest) ProtoMessage() {}
 
 func (x *WatchProvisionalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[8]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +876,7 @@ func (x *WatchProvisionalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchProvisionalRequest.ProtoReflect.Descriptor instead.
 func (*WatchProvisionalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{8}
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchProvisionalRequest) GetAccounts() []uint64 {
@@ -791,7 +907,7 @@ type ProvisionalUpdate struct {
 
 func (x *ProvisionalUpdate) Reset() {
 	*x = ProvisionalUpdate{}
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[9]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +919,7 @@ func (x *ProvisionalUpdate) String() string {
 func (*ProvisionalUpdate) ProtoMessage() {}
 
 func (x *ProvisionalUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[9]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +932,7 @@ func (x *ProvisionalUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalUpdate.ProtoReflect.Descriptor instead.
 func (*ProvisionalUpdate) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{9}
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProvisionalUpdate) GetReset_() *ProvisionalReset {
@@ -846,7 +962,7 @@ type ProvisionalReset struct {
 
 func (x *ProvisionalReset) Reset() {
 	*x = ProvisionalReset{}
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[10]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +974,7 @@ func (x *ProvisionalReset) String() string {
 func (*ProvisionalReset) ProtoMessage() {}
 
 func (x *ProvisionalReset) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[10]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +987,7 @@ func (x *ProvisionalReset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalReset.ProtoReflect.Descriptor instead.
 func (*ProvisionalReset) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{10}
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProvisionalReset) GetReason() ProvisionalReset_Reason {
@@ -911,7 +1027,7 @@ type ProvisionalTransaction struct {
 
 func (x *ProvisionalTransaction) Reset() {
 	*x = ProvisionalTransaction{}
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[11]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1039,7 @@ func (x *ProvisionalTransaction) String() string {
 func (*ProvisionalTransaction) ProtoMessage() {}
 
 func (x *ProvisionalTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[11]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1052,7 @@ func (x *ProvisionalTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalTransaction.ProtoReflect.Descriptor instead.
 func (*ProvisionalTransaction) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{11}
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProvisionalTransaction) GetTicket() uint64 {
@@ -1001,7 +1117,7 @@ type ProvisionalFill struct {
 
 func (x *ProvisionalFill) Reset() {
 	*x = ProvisionalFill{}
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[12]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1129,7 @@ func (x *ProvisionalFill) String() string {
 func (*ProvisionalFill) ProtoMessage() {}
 
 func (x *ProvisionalFill) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[12]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1142,7 @@ func (x *ProvisionalFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalFill.ProtoReflect.Descriptor instead.
 func (*ProvisionalFill) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{12}
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProvisionalFill) GetOperation() uint32 {
@@ -1093,7 +1209,7 @@ type SequencerStatusRequest struct {
 
 func (x *SequencerStatusRequest) Reset() {
 	*x = SequencerStatusRequest{}
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[13]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1221,7 @@ func (x *SequencerStatusRequest) String() string {
 func (*SequencerStatusRequest) ProtoMessage() {}
 
 func (x *SequencerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[13]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1234,7 @@ func (x *SequencerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatusRequest.ProtoReflect.Descriptor instead.
 func (*SequencerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{13}
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{15}
 }
 
 type SequencerStatus struct {
@@ -1160,7 +1276,7 @@ type SequencerStatus struct {
 
 func (x *SequencerStatus) Reset() {
 	*x = SequencerStatus{}
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[14]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1288,7 @@ func (x *SequencerStatus) String() string {
 func (*SequencerStatus) ProtoMessage() {}
 
 func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_sequencer_proto_msgTypes[14]
+	mi := &file_quayside_v1_sequencer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1301,7 @@ func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus.ProtoReflect.Descriptor instead.
 func (*SequencerStatus) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{14}
+	return file_quayside_v1_sequencer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SequencerStatus) GetChainId() []byte {
@@ -1304,7 +1420,7 @@ var File_quayside_v1_sequencer_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\x1bquayside/v1/sequencer.proto\x12\vquayside.v1\"v\n" +
+	"\x1bquayside/v1/sequencer.proto\x12\vquayside.v1\x1a\x1aquayside/v1/verifier.proto\"v\n" +
 	"\rSubmitRequest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12&\n" +
@@ -1357,7 +1473,16 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\rledger_height\x18\x02 \x01(\x04R\fledgerHeight\x12#\n" +
 	"\rrules_edition\x18\x03 \x01(\rR\frulesEdition\x12\x1d\n" +
 	"\n" +
-	"signing_id\x18\x04 \x01(\fR\tsigningId\"O\n" +
+	"signing_id\x18\x04 \x01(\fR\tsigningId\"Q\n" +
+	"\x11FindSignerRequest\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1d\n" +
+	"\n" +
+	"from_index\x18\x02 \x01(\x04R\tfromIndex\"f\n" +
+	"\x12FindSignerResponse\x12$\n" +
+	"\x04keys\x18\x01 \x03(\v2\x10.quayside.v1.KeyR\x04keys\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"O\n" +
 	"\x17WatchProvisionalRequest\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\x04R\baccounts\x12\x18\n" +
 	"\amarkets\x18\x02 \x03(\rR\amarkets\"\x91\x01\n" +
@@ -1412,12 +1537,14 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x04keys\x18\x0e \x01(\x04R\x04keys\x12#\n" +
 	"\rrules_edition\x18\x0f \x01(\rR\frulesEdition\x12\x1d\n" +
 	"\n" +
-	"signing_id\x18\x10 \x01(\fR\tsigningId2\xff\x03\n" +
+	"signing_id\x18\x10 \x01(\fR\tsigningId2\xd3\x04\n" +
 	"\x10SequencerService\x12A\n" +
 	"\x06Submit\x12\x1a.quayside.v1.SubmitRequest\x1a\x1b.quayside.v1.SubmitResponse\x12K\n" +
 	"\fSubmitStream\x12\x1a.quayside.v1.SubmitRequest\x1a\x1b.quayside.v1.SubmitResponse(\x010\x01\x12N\n" +
 	"\vWatchPosted\x12\x1f.quayside.v1.WatchPostedRequest\x1a\x17.quayside.v1.PostedMark\"\x03\x90\x02\x010\x01\x12X\n" +
-	"\fNextSequence\x12 .quayside.v1.NextSequenceRequest\x1a!.quayside.v1.NextSequenceResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\fNextSequence\x12 .quayside.v1.NextSequenceRequest\x1a!.quayside.v1.NextSequenceResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\n" +
+	"FindSigner\x12\x1e.quayside.v1.FindSignerRequest\x1a\x1f.quayside.v1.FindSignerResponse\"\x03\x90\x02\x01\x12_\n" +
 	"\x10WatchProvisional\x12$.quayside.v1.WatchProvisionalRequest\x1a\x1e.quayside.v1.ProvisionalUpdate\"\x03\x90\x02\x010\x01\x12P\n" +
 	"\x06Status\x12#.quayside.v1.SequencerStatusRequest\x1a\x1c.quayside.v1.SequencerStatus\"\x03\x90\x02\x01B\x90\x01\n" +
 	"\x0fcom.quayside.v1B\x0eSequencerProtoP\x01Z github.com/tidewell/quayside/api\xa2\x02\x03QXX\xaa\x02\vQuayside.V1\xca\x02\vQuayside\\V1\xe2\x02\x17Quayside\\V1\\GPBMetadata\xea\x02\fQuayside::V1b\x06proto3"
@@ -1435,7 +1562,7 @@ func file_quayside_v1_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_quayside_v1_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_quayside_v1_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_quayside_v1_sequencer_proto_goTypes = []any{
 	(Receipt_Status)(0),             // 0: quayside.v1.Receipt.Status
 	(Refusal_Code)(0),               // 1: quayside.v1.Refusal.Code
@@ -1448,41 +1575,47 @@ var file_quayside_v1_sequencer_proto_goTypes = []any{
 	(*PostedMark)(nil),              // 8: quayside.v1.PostedMark
 	(*NextSequenceRequest)(nil),     // 9: quayside.v1.NextSequenceRequest
 	(*NextSequenceResponse)(nil),    // 10: quayside.v1.NextSequenceResponse
-	(*WatchProvisionalRequest)(nil), // 11: quayside.v1.WatchProvisionalRequest
-	(*ProvisionalUpdate)(nil),       // 12: quayside.v1.ProvisionalUpdate
-	(*ProvisionalReset)(nil),        // 13: quayside.v1.ProvisionalReset
-	(*ProvisionalTransaction)(nil),  // 14: quayside.v1.ProvisionalTransaction
-	(*ProvisionalFill)(nil),         // 15: quayside.v1.ProvisionalFill
-	(*SequencerStatusRequest)(nil),  // 16: quayside.v1.SequencerStatusRequest
-	(*SequencerStatus)(nil),         // 17: quayside.v1.SequencerStatus
+	(*FindSignerRequest)(nil),       // 11: quayside.v1.FindSignerRequest
+	(*FindSignerResponse)(nil),      // 12: quayside.v1.FindSignerResponse
+	(*WatchProvisionalRequest)(nil), // 13: quayside.v1.WatchProvisionalRequest
+	(*ProvisionalUpdate)(nil),       // 14: quayside.v1.ProvisionalUpdate
+	(*ProvisionalReset)(nil),        // 15: quayside.v1.ProvisionalReset
+	(*ProvisionalTransaction)(nil),  // 16: quayside.v1.ProvisionalTransaction
+	(*ProvisionalFill)(nil),         // 17: quayside.v1.ProvisionalFill
+	(*SequencerStatusRequest)(nil),  // 18: quayside.v1.SequencerStatusRequest
+	(*SequencerStatus)(nil),         // 19: quayside.v1.SequencerStatus
+	(*Key)(nil),                     // 20: quayside.v1.Key
 }
 var file_quayside_v1_sequencer_proto_depIdxs = []int32{
 	5,  // 0: quayside.v1.SubmitResponse.receipts:type_name -> quayside.v1.Receipt
 	0,  // 1: quayside.v1.Receipt.status:type_name -> quayside.v1.Receipt.Status
 	6,  // 2: quayside.v1.Receipt.refusal:type_name -> quayside.v1.Refusal
 	1,  // 3: quayside.v1.Refusal.code:type_name -> quayside.v1.Refusal.Code
-	13, // 4: quayside.v1.ProvisionalUpdate.reset:type_name -> quayside.v1.ProvisionalReset
-	14, // 5: quayside.v1.ProvisionalUpdate.transactions:type_name -> quayside.v1.ProvisionalTransaction
-	2,  // 6: quayside.v1.ProvisionalReset.reason:type_name -> quayside.v1.ProvisionalReset.Reason
-	15, // 7: quayside.v1.ProvisionalTransaction.fills:type_name -> quayside.v1.ProvisionalFill
-	8,  // 8: quayside.v1.SequencerStatus.posted:type_name -> quayside.v1.PostedMark
-	3,  // 9: quayside.v1.SequencerService.Submit:input_type -> quayside.v1.SubmitRequest
-	3,  // 10: quayside.v1.SequencerService.SubmitStream:input_type -> quayside.v1.SubmitRequest
-	7,  // 11: quayside.v1.SequencerService.WatchPosted:input_type -> quayside.v1.WatchPostedRequest
-	9,  // 12: quayside.v1.SequencerService.NextSequence:input_type -> quayside.v1.NextSequenceRequest
-	11, // 13: quayside.v1.SequencerService.WatchProvisional:input_type -> quayside.v1.WatchProvisionalRequest
-	16, // 14: quayside.v1.SequencerService.Status:input_type -> quayside.v1.SequencerStatusRequest
-	4,  // 15: quayside.v1.SequencerService.Submit:output_type -> quayside.v1.SubmitResponse
-	4,  // 16: quayside.v1.SequencerService.SubmitStream:output_type -> quayside.v1.SubmitResponse
-	8,  // 17: quayside.v1.SequencerService.WatchPosted:output_type -> quayside.v1.PostedMark
-	10, // 18: quayside.v1.SequencerService.NextSequence:output_type -> quayside.v1.NextSequenceResponse
-	12, // 19: quayside.v1.SequencerService.WatchProvisional:output_type -> quayside.v1.ProvisionalUpdate
-	17, // 20: quayside.v1.SequencerService.Status:output_type -> quayside.v1.SequencerStatus
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	20, // 4: quayside.v1.FindSignerResponse.keys:type_name -> quayside.v1.Key
+	15, // 5: quayside.v1.ProvisionalUpdate.reset:type_name -> quayside.v1.ProvisionalReset
+	16, // 6: quayside.v1.ProvisionalUpdate.transactions:type_name -> quayside.v1.ProvisionalTransaction
+	2,  // 7: quayside.v1.ProvisionalReset.reason:type_name -> quayside.v1.ProvisionalReset.Reason
+	17, // 8: quayside.v1.ProvisionalTransaction.fills:type_name -> quayside.v1.ProvisionalFill
+	8,  // 9: quayside.v1.SequencerStatus.posted:type_name -> quayside.v1.PostedMark
+	3,  // 10: quayside.v1.SequencerService.Submit:input_type -> quayside.v1.SubmitRequest
+	3,  // 11: quayside.v1.SequencerService.SubmitStream:input_type -> quayside.v1.SubmitRequest
+	7,  // 12: quayside.v1.SequencerService.WatchPosted:input_type -> quayside.v1.WatchPostedRequest
+	9,  // 13: quayside.v1.SequencerService.NextSequence:input_type -> quayside.v1.NextSequenceRequest
+	11, // 14: quayside.v1.SequencerService.FindSigner:input_type -> quayside.v1.FindSignerRequest
+	13, // 15: quayside.v1.SequencerService.WatchProvisional:input_type -> quayside.v1.WatchProvisionalRequest
+	18, // 16: quayside.v1.SequencerService.Status:input_type -> quayside.v1.SequencerStatusRequest
+	4,  // 17: quayside.v1.SequencerService.Submit:output_type -> quayside.v1.SubmitResponse
+	4,  // 18: quayside.v1.SequencerService.SubmitStream:output_type -> quayside.v1.SubmitResponse
+	8,  // 19: quayside.v1.SequencerService.WatchPosted:output_type -> quayside.v1.PostedMark
+	10, // 20: quayside.v1.SequencerService.NextSequence:output_type -> quayside.v1.NextSequenceResponse
+	12, // 21: quayside.v1.SequencerService.FindSigner:output_type -> quayside.v1.FindSignerResponse
+	14, // 22: quayside.v1.SequencerService.WatchProvisional:output_type -> quayside.v1.ProvisionalUpdate
+	19, // 23: quayside.v1.SequencerService.Status:output_type -> quayside.v1.SequencerStatus
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_sequencer_proto_init() }
@@ -1490,13 +1623,14 @@ func file_quayside_v1_sequencer_proto_init() {
 	if File_quayside_v1_sequencer_proto != nil {
 		return
 	}
+	file_quayside_v1_verifier_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_sequencer_proto_rawDesc), len(file_quayside_v1_sequencer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,6 +44,9 @@ const (
 	// SequencerServiceNextSequenceProcedure is the fully-qualified name of the SequencerService's
 	// NextSequence RPC.
 	SequencerServiceNextSequenceProcedure = "/quayside.v1.SequencerService/NextSequence"
+	// SequencerServiceFindSignerProcedure is the fully-qualified name of the SequencerService's
+	// FindSigner RPC.
+	SequencerServiceFindSignerProcedure = "/quayside.v1.SequencerService/FindSigner"
 	// SequencerServiceWatchProvisionalProcedure is the fully-qualified name of the SequencerService's
 	// WatchProvisional RPC.
 	SequencerServiceWatchProvisionalProcedure = "/quayside.v1.SequencerService/WatchProvisional"
@@ -69,6 +72,9 @@ type SequencerServiceClient interface {
 	// every transaction accepted before the call. It fails with not_found for a
 	// key that is not posted yet, and with unavailable while there is no leader.
 	NextSequence(context.Context, *api.NextSequenceRequest) (*api.NextSequenceResponse, error)
+	// FindSigner is a verifier's FindKeys, so that a cancel can be signed while no
+	// verifier answers. It is the operator's word: never send money by it.
+	FindSigner(context.Context, *api.FindSignerRequest) (*api.FindSignerResponse, error)
 	// WatchProvisional sends the likely outcomes of transactions as they are
 	// accepted. They can change until posted; only a verifier's are fixed.
 	WatchProvisional(context.Context, *api.WatchProvisionalRequest) (*connect.ServerStreamForClient[api.ProvisionalUpdate], error)
@@ -113,6 +119,13 @@ func NewSequencerServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		findSigner: connect.NewClient[api.FindSignerRequest, api.FindSignerResponse](
+			httpClient,
+			baseURL+SequencerServiceFindSignerProcedure,
+			connect.WithSchema(sequencerServiceMethods.ByName("FindSigner")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		watchProvisional: connect.NewClient[api.WatchProvisionalRequest, api.ProvisionalUpdate](
 			httpClient,
 			baseURL+SequencerServiceWatchProvisionalProcedure,
@@ -136,6 +149,7 @@ type sequencerServiceClient struct {
 	submitStream     *connect.Client[api.SubmitRequest, api.SubmitResponse]
 	watchPosted      *connect.Client[api.WatchPostedRequest, api.PostedMark]
 	nextSequence     *connect.Client[api.NextSequenceRequest, api.NextSequenceResponse]
+	findSigner       *connect.Client[api.FindSignerRequest, api.FindSignerResponse]
 	watchProvisional *connect.Client[api.WatchProvisionalRequest, api.ProvisionalUpdate]
 	status           *connect.Client[api.SequencerStatusRequest, api.SequencerStatus]
 }
@@ -162,6 +176,15 @@ func (c *sequencerServiceClient) WatchPosted(ctx context.Context, req *api.Watch
 // NextSequence calls quayside.v1.SequencerService.NextSequence.
 func (c *sequencerServiceClient) NextSequence(ctx context.Context, req *api.NextSequenceRequest) (*api.NextSequenceResponse, error) {
 	response, err := c.nextSequence.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindSigner calls quayside.v1.SequencerService.FindSigner.
+func (c *sequencerServiceClient) FindSigner(ctx context.Context, req *api.FindSignerRequest) (*api.FindSignerResponse, error) {
+	response, err := c.findSigner.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -200,6 +223,9 @@ type SequencerServiceHandler interface {
 	// every transaction accepted before the call. It fails with not_found for a
 	// key that is not posted yet, and with unavailable while there is no leader.
 	NextSequence(context.Context, *api.NextSequenceRequest) (*api.NextSequenceResponse, error)
+	// FindSigner is a verifier's FindKeys, so that a cancel can be signed while no
+	// verifier answers. It is the operator's word: never send money by it.
+	FindSigner(context.Context, *api.FindSignerRequest) (*api.FindSignerResponse, error)
 	// WatchProvisional sends the likely outcomes of transactions as they are
 	// accepted. They can change until posted; only a verifier's are fixed.
 	WatchProvisional(context.Context, *api.WatchProvisionalRequest, *connect.ServerStream[api.ProvisionalUpdate]) error
@@ -240,6 +266,13 @@ func NewSequencerServiceHandler(svc SequencerServiceHandler, opts ...connect.Han
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	sequencerServiceFindSignerHandler := connect.NewUnaryHandlerSimple(
+		SequencerServiceFindSignerProcedure,
+		svc.FindSigner,
+		connect.WithSchema(sequencerServiceMethods.ByName("FindSigner")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	sequencerServiceWatchProvisionalHandler := connect.NewServerStreamHandlerSimple(
 		SequencerServiceWatchProvisionalProcedure,
 		svc.WatchProvisional,
@@ -264,6 +297,8 @@ func NewSequencerServiceHandler(svc SequencerServiceHandler, opts ...connect.Han
 			sequencerServiceWatchPostedHandler.ServeHTTP(w, r)
 		case SequencerServiceNextSequenceProcedure:
 			sequencerServiceNextSequenceHandler.ServeHTTP(w, r)
+		case SequencerServiceFindSignerProcedure:
+			sequencerServiceFindSignerHandler.ServeHTTP(w, r)
 		case SequencerServiceWatchProvisionalProcedure:
 			sequencerServiceWatchProvisionalHandler.ServeHTTP(w, r)
 		case SequencerServiceStatusProcedure:
@@ -291,6 +326,10 @@ func (UnimplementedSequencerServiceHandler) WatchPosted(context.Context, *api.Wa
 
 func (UnimplementedSequencerServiceHandler) NextSequence(context.Context, *api.NextSequenceRequest) (*api.NextSequenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.SequencerService.NextSequence is not implemented"))
+}
+
+func (UnimplementedSequencerServiceHandler) FindSigner(context.Context, *api.FindSignerRequest) (*api.FindSignerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.SequencerService.FindSigner is not implemented"))
 }
 
 func (UnimplementedSequencerServiceHandler) WatchProvisional(context.Context, *api.WatchProvisionalRequest, *connect.ServerStream[api.ProvisionalUpdate]) error {

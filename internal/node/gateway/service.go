@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/node/keyindex"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
@@ -18,7 +19,10 @@ import (
 // feedSilence is when a sequencer's feed, which speaks every second while it is current, is given up.
 const feedSilence = 3 * time.Second
 
-var errNoFeed = errors.New("this node has lost the provisional feed; try again, or try another node")
+var (
+	errNoFeed      = errors.New("this node has lost the provisional feed; try again, or try another node")
+	errNoSequencer = errors.New("this node has no answer from a sequencer; try again, or try another node")
+)
 
 // service is the node's API.
 type service struct {
@@ -34,7 +38,7 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 		return err
 	}
 	defer leave()
-	address, found := s.node.feedSource()
+	source, found := s.source()
 	if !found {
 		return connect.NewError(connect.CodeUnavailable, errNoFeed)
 	}
@@ -43,7 +47,7 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 	defer context.AfterFunc(s.node.stopping, hangUp)()
 	silence := time.AfterFunc(feedSilence, hangUp)
 	defer silence.Stop()
-	in, err := apiconnect.NewSequencerServiceClient(call.Pin(s.feeds, s.node.chain), call.URL(address)).WatchProvisional(ctx, request)
+	in, err := source.WatchProvisional(ctx, request)
 	if err != nil {
 		return connect.NewError(connect.CodeUnavailable, errNoFeed)
 	}
@@ -60,6 +64,29 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 		return connect.NewError(refusal.Code(), errors.New(refusal.Message()))
 	}
 	return connect.NewError(connect.CodeUnavailable, errNoFeed)
+}
+
+// FindSigner asks a sequencer, since a gateway cannot search the key table.
+func (s service) FindSigner(ctx context.Context, request *api.FindSignerRequest) (*api.FindSignerResponse, error) {
+	if _, err := keyindex.Parse(request.PublicKey); err != nil {
+		return nil, err
+	}
+	source, found := s.source()
+	if !found {
+		return nil, connect.NewError(connect.CodeUnavailable, errNoSequencer)
+	}
+	ctx, hangUp := context.WithTimeout(ctx, feedSilence)
+	defer hangUp()
+	response, err := source.FindSigner(ctx, request)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, errNoSequencer)
+	}
+	return response, nil
+}
+
+func (s service) source() (_ apiconnect.SequencerServiceClient, found bool) {
+	address, found := s.node.feedSource()
+	return apiconnect.NewSequencerServiceClient(call.Pin(s.feeds, s.node.chain), call.URL(address)), found
 }
 
 // feedSource draws the client address of a sequencer that is ready. It spares the leader if it can.

@@ -9,9 +9,9 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/keyindex"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
@@ -19,7 +19,6 @@ import (
 const (
 	maxAccountKeys = 64
 	maxOlderKeys   = 1024
-	maxFoundKeys   = 100
 	maxListed      = 100_000 // orders, or levels of a side
 )
 
@@ -35,13 +34,6 @@ func (s *service) readHead(read func(exchange.View)) (h *head) {
 
 func (s *service) noAccount(number uint64, at history.Position) error {
 	return s.notFound(at.Height, "there is no account %d as of block %d", number, at.Height)
-}
-
-func describeKey(k exchange.Key) *api.Key {
-	return &api.Key{
-		Index: k.Index, PublicKey: hex.EncodeToString(k.PublicKey[:]), Account: k.Account,
-		OpenedAccount: k.First, TradeOnly: k.TradeOnly, Revoked: k.Revoked, NextSequence: k.NextSequence, NextForcedSequence: k.NextForced,
-	}
 }
 
 func describeBalance(b exchange.Balance) *api.Balance {
@@ -79,7 +71,7 @@ func (s *service) GetAccount(ctx context.Context, r *api.GetAccountRequest) (*ap
 		out.Balances = append(out.Balances, describeBalance(balance))
 	}
 	for _, key := range keys[max(0, len(keys)-limit):] {
-		out.Keys = append(out.Keys, describeKey(key))
+		out.Keys = append(out.Keys, keyindex.Describe(key))
 	}
 	return out, nil
 }
@@ -95,27 +87,24 @@ func (s *service) GetKey(ctx context.Context, r *api.GetKeyRequest) (*api.GetKey
 	if !exists {
 		return nil, s.notFound(h.Height, "there is no key %d as of block %d", r.Index, h.Height)
 	}
-	out := &api.GetKeyResponse{Key: describeKey(key)}
+	out := &api.GetKeyResponse{Key: keyindex.Describe(key)}
 	out.Position, out.Freshness = s.stamp(h.Position)
 	return out, nil
 }
 
 // FindKeys implements the API.
 func (s *service) FindKeys(ctx context.Context, r *api.FindKeysRequest) (*api.FindKeysResponse, error) {
-	public, err := genesis.ParseAddress(r.PublicKey)
+	public, err := keyindex.Parse(r.PublicKey)
 	if err != nil {
-		return nil, refuse(connect.CodeInvalidArgument, "public_key is not 64 hex digits")
+		return nil, err
 	}
 	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
 		return nil, err
 	}
 	out := new(api.FindKeysResponse)
 	return out, s.heavy(ctx, func() error {
-		keys, h := s.keys.find(s.readHead, public, r.FromIndex, maxFoundKeys+1)
-		for _, key := range keys[:min(len(keys), maxFoundKeys)] {
-			out.Keys = append(out.Keys, describeKey(key))
-		}
-		out.More = len(keys) > maxFoundKeys
+		var h *head
+		out.Keys, out.More = s.keys.Page(func(read func(exchange.View)) { h = s.readHead(read) }, public, r.FromIndex)
 		out.Position, out.Freshness = s.stamp(h.Position)
 		return nil
 	})

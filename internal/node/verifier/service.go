@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/node/keyindex"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
@@ -31,7 +32,7 @@ const (
 type service struct {
 	*node
 	chain *api.GetChainResponse
-	keys  keyIndex
+	keys  keyindex.Index
 
 	readers          *budget.Turns
 	feeds, snapshots *budget.Seats

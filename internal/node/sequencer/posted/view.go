@@ -29,6 +29,7 @@ import (
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/keyindex"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
@@ -130,6 +131,8 @@ type View struct {
 	Options
 	// Advanced fires when Head changes, and Executed when Ran does.
 	Advanced, Executed clock.Signal
+	// Keys searches the state that [View.Read] passes on.
+	Keys keyindex.Index
 
 	chain     frame.ChainID
 	head, ran atomic.Pointer[Head]

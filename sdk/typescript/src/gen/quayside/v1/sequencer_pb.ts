@@ -4,13 +4,15 @@
 
 import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Key } from "./verifier_pb.js";
+import { file_quayside_v1_verifier } from "./verifier_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file quayside/v1/sequencer.proto.
  */
 export const file_quayside_v1_sequencer: GenFile = /*@__PURE__*/
-  fileDesc("ChtxdWF5c2lkZS92MS9zZXF1ZW5jZXIucHJvdG8SC3F1YXlzaWRlLnYxIlAKDVN1Ym1pdFJlcXVlc3QSEAoIY2hhaW5faWQYASABKAwSFAoMdHJhbnNhY3Rpb25zGAIgAygMEhcKD3dhaXRfZm9yX3Bvc3RlZBgDIAEoCCJICg5TdWJtaXRSZXNwb25zZRImCghyZWNlaXB0cxgBIAMoCzIULnF1YXlzaWRlLnYxLlJlY2VpcHQSDgoGbG9nX2lkGAIgASgGItcBCgdSZWNlaXB0EisKBnN0YXR1cxgBIAEoDjIbLnF1YXlzaWRlLnYxLlJlY2VpcHQuU3RhdHVzEg4KBnRpY2tldBgCIAEoBBIOCgZoZWlnaHQYAyABKAQSJQoHcmVmdXNhbBgEIAEoCzIULnF1YXlzaWRlLnYxLlJlZnVzYWwSEAoIcmVwZWF0ZWQYBSABKAgiRgoGU3RhdHVzEgsKB1VOS05PV04QABIMCghBQ0NFUFRFRBABEgoKBlBPU1RFRBACEgsKB1JFRlVTRUQQAxIICgRVU0VEEAQipwIKB1JlZnVzYWwSJwoEY29kZRgBIAEoDjIZLnF1YXlzaWRlLnYxLlJlZnVzYWwuQ29kZRIPCgdtZXNzYWdlGAIgASgJEhkKEWV4cGVjdGVkX3NlcXVlbmNlGAMgASgEEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNIq4BCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABINCglNQUxGT1JNRUQQARIRCg1CQURfU0lHTkFUVVJFEAISDwoLVU5LTk9XTl9LRVkQAxIPCgtSRVZPS0VEX0tFWRAEEhAKDFNFUVVFTkNFX0dBUBAFEg4KCk9WRVJMT0FERUQQBhIPCgtVTkFWQUlMQUJMRRAHEgoKBlBBVVNFRBAIEg0KCU9MRF9SVUxFUxAJIioKEldhdGNoUG9zdGVkUmVxdWVzdBIUCgxhZnRlcl90aWNrZXQYASABKAQiPAoKUG9zdGVkTWFyaxIOCgZ0aWNrZXQYASABKAQSDgoGaGVpZ2h0GAIgASgEEg4KBmxvZ19pZBgDIAEoBiIjChNOZXh0U2VxdWVuY2VSZXF1ZXN0EgwKBGtleXMYASADKAQiawoUTmV4dFNlcXVlbmNlUmVzcG9uc2USEQoJc2VxdWVuY2VzGAEgAygEEhUKDWxlZGdlcl9oZWlnaHQYAiABKAQSFQoNcnVsZXNfZWRpdGlvbhgDIAEoDRISCgpzaWduaW5nX2lkGAQgASgMIjwKF1dhdGNoUHJvdmlzaW9uYWxSZXF1ZXN0EhAKCGFjY291bnRzGAEgAygEEg8KB21hcmtldHMYAiADKA0ifAoRUHJvdmlzaW9uYWxVcGRhdGUSLAoFcmVzZXQYASABKAsyHS5xdWF5c2lkZS52MS5Qcm92aXNpb25hbFJlc2V0EjkKDHRyYW5zYWN0aW9ucxgCIAMoCzIjLnF1YXlzaWRlLnYxLlByb3Zpc2lvbmFsVHJhbnNhY3Rpb24itQEKEFByb3Zpc2lvbmFsUmVzZXQSNAoGcmVhc29uGAEgASgOMiQucXVheXNpZGUudjEuUHJvdmlzaW9uYWxSZXNldC5SZWFzb24SEwoLbmV4dF90aWNrZXQYAiABKAQSDgoGbG9nX2lkGAMgASgGIkYKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIJCgVTVEFSVBABEgsKB1JFQlVJTFQQAhIMCghUT09fU0xPVxADIpcBChZQcm92aXNpb25hbFRyYW5zYWN0aW9uEg4KBnRpY2tldBgBIAEoBBILCgNrZXkYAiABKAQSEAoIc2VxdWVuY2UYAyABKAQSDwoHYWNjb3VudBgEIAEoBBIQCghvdXRjb21lcxgFIAMoCRIrCgVmaWxscxgGIAMoCzIcLnF1YXlzaWRlLnYxLlByb3Zpc2lvbmFsRmlsbCKmAQoPUHJvdmlzaW9uYWxGaWxsEhEKCW9wZXJhdGlvbhgBIAEoDRIOCgZtYXJrZXQYAiABKA0SDQoFcHJpY2UYAyABKAQSDAoEbG90cxgEIAEoBBISCgp0YWtlcl9idXlzGAUgASgIEhMKC3Rha2VyX29yZGVyGAYgASgNEhUKDW1ha2VyX2FjY291bnQYByABKAQSEwoLbWFrZXJfb3JkZXIYCCABKA0iGAoWU2VxdWVuY2VyU3RhdHVzUmVxdWVzdCLTAgoPU2VxdWVuY2VyU3RhdHVzEhAKCGNoYWluX2lkGAEgASgMEgwKBG5hbWUYAiABKAkSDAoEcm9sZRgDIAEoCRIOCgZsZWFkZXIYBCABKAkSDAoEdGVybRgFIAEoBBINCgVyZWFkeRgGIAEoCBIQCghwcm9ibGVtcxgHIAMoCRIXCg9hY2NlcHRlZF90aWNrZXQYCCABKAQSJwoGcG9zdGVkGAkgASgLMhcucXVheXNpZGUudjEuUG9zdGVkTWFyaxIVCg1sZWRnZXJfaGVpZ2h0GAogASgEEhYKDnVucG9zdGVkX2J5dGVzGAsgASgEEhcKD3VucG9zdGVkX2NodW5rcxgMIAEoBBIQCghwcmVzc3VyZRgNIAEoARIMCgRrZXlzGA4gASgEEhUKDXJ1bGVzX2VkaXRpb24YDyABKA0SEgoKc2lnbmluZ19pZBgQIAEoDDL/AwoQU2VxdWVuY2VyU2VydmljZRJBCgZTdWJtaXQSGi5xdWF5c2lkZS52MS5TdWJtaXRSZXF1ZXN0GhsucXVheXNpZGUudjEuU3VibWl0UmVzcG9uc2USSwoMU3VibWl0U3RyZWFtEhoucXVheXNpZGUudjEuU3VibWl0UmVxdWVzdBobLnF1YXlzaWRlLnYxLlN1Ym1pdFJlc3BvbnNlKAEwARJOCgtXYXRjaFBvc3RlZBIfLnF1YXlzaWRlLnYxLldhdGNoUG9zdGVkUmVxdWVzdBoXLnF1YXlzaWRlLnYxLlBvc3RlZE1hcmsiA5ACATABElgKDE5leHRTZXF1ZW5jZRIgLnF1YXlzaWRlLnYxLk5leHRTZXF1ZW5jZVJlcXVlc3QaIS5xdWF5c2lkZS52MS5OZXh0U2VxdWVuY2VSZXNwb25zZSIDkAIBEl8KEFdhdGNoUHJvdmlzaW9uYWwSJC5xdWF5c2lkZS52MS5XYXRjaFByb3Zpc2lvbmFsUmVxdWVzdBoeLnF1YXlzaWRlLnYxLlByb3Zpc2lvbmFsVXBkYXRlIgOQAgEwARJQCgZTdGF0dXMSIy5xdWF5c2lkZS52MS5TZXF1ZW5jZXJTdGF0dXNSZXF1ZXN0GhwucXVheXNpZGUudjEuU2VxdWVuY2VyU3RhdHVzIgOQAgFiBnByb3RvMw");
+  fileDesc("ChtxdWF5c2lkZS92MS9zZXF1ZW5jZXIucHJvdG8SC3F1YXlzaWRlLnYxIlAKDVN1Ym1pdFJlcXVlc3QSEAoIY2hhaW5faWQYASABKAwSFAoMdHJhbnNhY3Rpb25zGAIgAygMEhcKD3dhaXRfZm9yX3Bvc3RlZBgDIAEoCCJICg5TdWJtaXRSZXNwb25zZRImCghyZWNlaXB0cxgBIAMoCzIULnF1YXlzaWRlLnYxLlJlY2VpcHQSDgoGbG9nX2lkGAIgASgGItcBCgdSZWNlaXB0EisKBnN0YXR1cxgBIAEoDjIbLnF1YXlzaWRlLnYxLlJlY2VpcHQuU3RhdHVzEg4KBnRpY2tldBgCIAEoBBIOCgZoZWlnaHQYAyABKAQSJQoHcmVmdXNhbBgEIAEoCzIULnF1YXlzaWRlLnYxLlJlZnVzYWwSEAoIcmVwZWF0ZWQYBSABKAgiRgoGU3RhdHVzEgsKB1VOS05PV04QABIMCghBQ0NFUFRFRBABEgoKBlBPU1RFRBACEgsKB1JFRlVTRUQQAxIICgRVU0VEEAQipwIKB1JlZnVzYWwSJwoEY29kZRgBIAEoDjIZLnF1YXlzaWRlLnYxLlJlZnVzYWwuQ29kZRIPCgdtZXNzYWdlGAIgASgJEhkKEWV4cGVjdGVkX3NlcXVlbmNlGAMgASgEEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNIq4BCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABINCglNQUxGT1JNRUQQARIRCg1CQURfU0lHTkFUVVJFEAISDwoLVU5LTk9XTl9LRVkQAxIPCgtSRVZPS0VEX0tFWRAEEhAKDFNFUVVFTkNFX0dBUBAFEg4KCk9WRVJMT0FERUQQBhIPCgtVTkFWQUlMQUJMRRAHEgoKBlBBVVNFRBAIEg0KCU9MRF9SVUxFUxAJIioKEldhdGNoUG9zdGVkUmVxdWVzdBIUCgxhZnRlcl90aWNrZXQYASABKAQiPAoKUG9zdGVkTWFyaxIOCgZ0aWNrZXQYASABKAQSDgoGaGVpZ2h0GAIgASgEEg4KBmxvZ19pZBgDIAEoBiIjChNOZXh0U2VxdWVuY2VSZXF1ZXN0EgwKBGtleXMYASADKAQiawoUTmV4dFNlcXVlbmNlUmVzcG9uc2USEQoJc2VxdWVuY2VzGAEgAygEEhUKDWxlZGdlcl9oZWlnaHQYAiABKAQSFQoNcnVsZXNfZWRpdGlvbhgDIAEoDRISCgpzaWduaW5nX2lkGAQgASgMIjsKEUZpbmRTaWduZXJSZXF1ZXN0EhIKCnB1YmxpY19rZXkYASABKAkSEgoKZnJvbV9pbmRleBgCIAEoBCJSChJGaW5kU2lnbmVyUmVzcG9uc2USHgoEa2V5cxgBIAMoCzIQLnF1YXlzaWRlLnYxLktleRIMCgRtb3JlGAIgASgIEg4KBmhlaWdodBgDIAEoBCI8ChdXYXRjaFByb3Zpc2lvbmFsUmVxdWVzdBIQCghhY2NvdW50cxgBIAMoBBIPCgdtYXJrZXRzGAIgAygNInwKEVByb3Zpc2lvbmFsVXBkYXRlEiwKBXJlc2V0GAEgASgLMh0ucXVheXNpZGUudjEuUHJvdmlzaW9uYWxSZXNldBI5Cgx0cmFuc2FjdGlvbnMYAiADKAsyIy5xdWF5c2lkZS52MS5Qcm92aXNpb25hbFRyYW5zYWN0aW9uIrUBChBQcm92aXNpb25hbFJlc2V0EjQKBnJlYXNvbhgBIAEoDjIkLnF1YXlzaWRlLnYxLlByb3Zpc2lvbmFsUmVzZXQuUmVhc29uEhMKC25leHRfdGlja2V0GAIgASgEEg4KBmxvZ19pZBgDIAEoBiJGCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASCQoFU1RBUlQQARILCgdSRUJVSUxUEAISDAoIVE9PX1NMT1cQAyKXAQoWUHJvdmlzaW9uYWxUcmFuc2FjdGlvbhIOCgZ0aWNrZXQYASABKAQSCwoDa2V5GAIgASgEEhAKCHNlcXVlbmNlGAMgASgEEg8KB2FjY291bnQYBCABKAQSEAoIb3V0Y29tZXMYBSADKAkSKwoFZmlsbHMYBiADKAsyHC5xdWF5c2lkZS52MS5Qcm92aXNpb25hbEZpbGwipgEKD1Byb3Zpc2lvbmFsRmlsbBIRCglvcGVyYXRpb24YASABKA0SDgoGbWFya2V0GAIgASgNEg0KBXByaWNlGAMgASgEEgwKBGxvdHMYBCABKAQSEgoKdGFrZXJfYnV5cxgFIAEoCBITCgt0YWtlcl9vcmRlchgGIAEoDRIVCg1tYWtlcl9hY2NvdW50GAcgASgEEhMKC21ha2VyX29yZGVyGAggASgNIhgKFlNlcXVlbmNlclN0YXR1c1JlcXVlc3Qi0wIKD1NlcXVlbmNlclN0YXR1cxIQCghjaGFpbl9pZBgBIAEoDBIMCgRuYW1lGAIgASgJEgwKBHJvbGUYAyABKAkSDgoGbGVhZGVyGAQgASgJEgwKBHRlcm0YBSABKAQSDQoFcmVhZHkYBiABKAgSEAoIcHJvYmxlbXMYByADKAkSFwoPYWNjZXB0ZWRfdGlja2V0GAggASgEEicKBnBvc3RlZBgJIAEoCzIXLnF1YXlzaWRlLnYxLlBvc3RlZE1hcmsSFQoNbGVkZ2VyX2hlaWdodBgKIAEoBBIWCg51bnBvc3RlZF9ieXRlcxgLIAEoBBIXCg91bnBvc3RlZF9jaHVua3MYDCABKAQSEAoIcHJlc3N1cmUYDSABKAESDAoEa2V5cxgOIAEoBBIVCg1ydWxlc19lZGl0aW9uGA8gASgNEhIKCnNpZ25pbmdfaWQYECABKAwy0wQKEFNlcXVlbmNlclNlcnZpY2USQQoGU3VibWl0EhoucXVheXNpZGUudjEuU3VibWl0UmVxdWVzdBobLnF1YXlzaWRlLnYxLlN1Ym1pdFJlc3BvbnNlEksKDFN1Ym1pdFN0cmVhbRIaLnF1YXlzaWRlLnYxLlN1Ym1pdFJlcXVlc3QaGy5xdWF5c2lkZS52MS5TdWJtaXRSZXNwb25zZSgBMAESTgoLV2F0Y2hQb3N0ZWQSHy5xdWF5c2lkZS52MS5XYXRjaFBvc3RlZFJlcXVlc3QaFy5xdWF5c2lkZS52MS5Qb3N0ZWRNYXJrIgOQAgEwARJYCgxOZXh0U2VxdWVuY2USIC5xdWF5c2lkZS52MS5OZXh0U2VxdWVuY2VSZXF1ZXN0GiEucXVheXNpZGUudjEuTmV4dFNlcXVlbmNlUmVzcG9uc2UiA5ACARJSCgpGaW5kU2lnbmVyEh4ucXVheXNpZGUudjEuRmluZFNpZ25lclJlcXVlc3QaHy5xdWF5c2lkZS52MS5GaW5kU2lnbmVyUmVzcG9uc2UiA5ACARJfChBXYXRjaFByb3Zpc2lvbmFsEiQucXVheXNpZGUudjEuV2F0Y2hQcm92aXNpb25hbFJlcXVlc3QaHi5xdWF5c2lkZS52MS5Qcm92aXNpb25hbFVwZGF0ZSIDkAIBMAESUAoGU3RhdHVzEiMucXVheXNpZGUudjEuU2VxdWVuY2VyU3RhdHVzUmVxdWVzdBocLnF1YXlzaWRlLnYxLlNlcXVlbmNlclN0YXR1cyIDkAIBYgZwcm90bzM", [file_quayside_v1_verifier]);
 
 /**
  * @generated from message quayside.v1.SubmitRequest
@@ -404,6 +406,63 @@ export const NextSequenceResponseSchema: GenMessage<NextSequenceResponse> = /*@_
   messageDesc(file_quayside_v1_sequencer, 7);
 
 /**
+ * @generated from message quayside.v1.FindSignerRequest
+ */
+export type FindSignerRequest = Message<"quayside.v1.FindSignerRequest"> & {
+  /**
+   * In hex.
+   *
+   * @generated from field: string public_key = 1;
+   */
+  publicKey: string;
+
+  /**
+   * Skips entries below this index.
+   *
+   * @generated from field: uint64 from_index = 2;
+   */
+  fromIndex: bigint;
+};
+
+/**
+ * Describes the message quayside.v1.FindSignerRequest.
+ * Use `create(FindSignerRequestSchema)` to create a new message.
+ */
+export const FindSignerRequestSchema: GenMessage<FindSignerRequest> = /*@__PURE__*/
+  messageDesc(file_quayside_v1_sequencer, 8);
+
+/**
+ * @generated from message quayside.v1.FindSignerResponse
+ */
+export type FindSignerResponse = Message<"quayside.v1.FindSignerResponse"> & {
+  /**
+   * The posted entries of the key table that hold the key, oldest first. At most 100.
+   *
+   * @generated from field: repeated quayside.v1.Key keys = 1;
+   */
+  keys: Key[];
+
+  /**
+   * @generated from field: bool more = 2;
+   */
+  more: boolean;
+
+  /**
+   * They include this ledger block, and perhaps part of the next.
+   *
+   * @generated from field: uint64 height = 3;
+   */
+  height: bigint;
+};
+
+/**
+ * Describes the message quayside.v1.FindSignerResponse.
+ * Use `create(FindSignerResponseSchema)` to create a new message.
+ */
+export const FindSignerResponseSchema: GenMessage<FindSignerResponse> = /*@__PURE__*/
+  messageDesc(file_quayside_v1_sequencer, 9);
+
+/**
  * @generated from message quayside.v1.WatchProvisionalRequest
  */
 export type WatchProvisionalRequest = Message<"quayside.v1.WatchProvisionalRequest"> & {
@@ -428,7 +487,7 @@ export type WatchProvisionalRequest = Message<"quayside.v1.WatchProvisionalReque
  * Use `create(WatchProvisionalRequestSchema)` to create a new message.
  */
 export const WatchProvisionalRequestSchema: GenMessage<WatchProvisionalRequest> = /*@__PURE__*/
-  messageDesc(file_quayside_v1_sequencer, 8);
+  messageDesc(file_quayside_v1_sequencer, 10);
 
 /**
  * ProvisionalUpdate holds a reset or transactions, or neither: the feed sends
@@ -457,7 +516,7 @@ export type ProvisionalUpdate = Message<"quayside.v1.ProvisionalUpdate"> & {
  * Use `create(ProvisionalUpdateSchema)` to create a new message.
  */
 export const ProvisionalUpdateSchema: GenMessage<ProvisionalUpdate> = /*@__PURE__*/
-  messageDesc(file_quayside_v1_sequencer, 9);
+  messageDesc(file_quayside_v1_sequencer, 11);
 
 /**
  * ProvisionalReset withdraws all that the feed has said. It goes on from
@@ -487,7 +546,7 @@ export type ProvisionalReset = Message<"quayside.v1.ProvisionalReset"> & {
  * Use `create(ProvisionalResetSchema)` to create a new message.
  */
 export const ProvisionalResetSchema: GenMessage<ProvisionalReset> = /*@__PURE__*/
-  messageDesc(file_quayside_v1_sequencer, 10);
+  messageDesc(file_quayside_v1_sequencer, 12);
 
 /**
  * @generated from enum quayside.v1.ProvisionalReset.Reason
@@ -525,7 +584,7 @@ export enum ProvisionalReset_Reason {
  * Describes the enum quayside.v1.ProvisionalReset.Reason.
  */
 export const ProvisionalReset_ReasonSchema: GenEnum<ProvisionalReset_Reason> = /*@__PURE__*/
-  enumDesc(file_quayside_v1_sequencer, 10, 0);
+  enumDesc(file_quayside_v1_sequencer, 12, 0);
 
 /**
  * ProvisionalTransaction is an accepted transaction and its likely effects.
@@ -571,7 +630,7 @@ export type ProvisionalTransaction = Message<"quayside.v1.ProvisionalTransaction
  * Use `create(ProvisionalTransactionSchema)` to create a new message.
  */
 export const ProvisionalTransactionSchema: GenMessage<ProvisionalTransaction> = /*@__PURE__*/
-  messageDesc(file_quayside_v1_sequencer, 11);
+  messageDesc(file_quayside_v1_sequencer, 13);
 
 /**
  * ProvisionalFill is a likely trade between the transaction's order, the
@@ -630,7 +689,7 @@ export type ProvisionalFill = Message<"quayside.v1.ProvisionalFill"> & {
  * Use `create(ProvisionalFillSchema)` to create a new message.
  */
 export const ProvisionalFillSchema: GenMessage<ProvisionalFill> = /*@__PURE__*/
-  messageDesc(file_quayside_v1_sequencer, 12);
+  messageDesc(file_quayside_v1_sequencer, 14);
 
 /**
  * @generated from message quayside.v1.SequencerStatusRequest
@@ -643,7 +702,7 @@ export type SequencerStatusRequest = Message<"quayside.v1.SequencerStatusRequest
  * Use `create(SequencerStatusRequestSchema)` to create a new message.
  */
 export const SequencerStatusRequestSchema: GenMessage<SequencerStatusRequest> = /*@__PURE__*/
-  messageDesc(file_quayside_v1_sequencer, 13);
+  messageDesc(file_quayside_v1_sequencer, 15);
 
 /**
  * @generated from message quayside.v1.SequencerStatus
@@ -762,7 +821,7 @@ export type SequencerStatus = Message<"quayside.v1.SequencerStatus"> & {
  * Use `create(SequencerStatusSchema)` to create a new message.
  */
 export const SequencerStatusSchema: GenMessage<SequencerStatus> = /*@__PURE__*/
-  messageDesc(file_quayside_v1_sequencer, 14);
+  messageDesc(file_quayside_v1_sequencer, 16);
 
 /**
  * SequencerService orders transactions and posts them to the base ledger.
@@ -825,6 +884,17 @@ export const SequencerService: GenService<{
     methodKind: "unary";
     input: typeof NextSequenceRequestSchema;
     output: typeof NextSequenceResponseSchema;
+  },
+  /**
+   * FindSigner is a verifier's FindKeys, so that a cancel can be signed while no
+   * verifier answers. It is the operator's word: never send money by it.
+   *
+   * @generated from rpc quayside.v1.SequencerService.FindSigner
+   */
+  findSigner: {
+    methodKind: "unary";
+    input: typeof FindSignerRequestSchema;
+    output: typeof FindSignerResponseSchema;
   },
   /**
    * WatchProvisional sends the likely outcomes of transactions as they are

@@ -1,9 +1,11 @@
-package verifier
+package keyindex
 
 import (
 	"encoding/binary"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/state"
@@ -16,16 +18,17 @@ func TestKeysAreFoundInTheSortedPartAndAfterIt(t *testing.T) {
 		binary.LittleEndian.PutUint64(key[:], index%30_000)
 		return key
 	}
-	var index keyIndex
+	var index Index
 	find := func(accounts, from uint64, limit int, want ...uint64) {
 		t.Helper()
 		store := state.New()
-		must(exchange.Open(store, workload.Setup(), func(yield func(exchange.OpeningAccount) bool) {
+		_, err := exchange.Open(store, workload.Setup(), func(yield func(exchange.OpeningAccount) bool) {
 			for i := uint64(0); i < accounts && yield(exchange.OpeningAccount{PublicKey: keyOf(i)}); i++ {
 				continue
 			}
-		}))
-		keys, _ := index.find(func(read func(exchange.View)) *head { read(exchange.NewView(store)); return nil }, keyOf(5), from, limit)
+		})
+		require.NoError(t, err)
+		keys := index.find(func(read func(exchange.View)) { read(exchange.NewView(store)) }, keyOf(5), from, limit)
 		var got []uint64
 		for _, key := range keys {
 			got = append(got, key.Index)
