@@ -19,6 +19,12 @@ import (
 
 const module = "github.com/tidewell/quayside/"
 
+// The checker and its model of the exchange judge the product, so they share no code with it, nor any library.
+const (
+	checker = "promises"
+	model   = "internal/lab/audit/model"
+)
+
 // layers go from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
 	{"internal/core"},
@@ -29,7 +35,7 @@ var layers = [][]string{
 	{"internal/node"},
 	{"client", "internal/user"},
 	{"internal/ops"},
-	{"internal/lab"},
+	{"internal/lab", checker},
 	{"web", "internal/cli"},
 	{"cmd"},
 }
@@ -67,7 +73,9 @@ func breaches(dir string, file *ast.File) (found []string) {
 		imported, _ := strconv.Unquote(spec.Path.Value)
 		own, isOwn := strings.CutPrefix(imported, module)
 		allowed := strings.Contains(imported, "rand") && slices.Contains(mayBeRandom, dir)
-		if isOwn && layerOf(own) > layer || layer == 0 && !allowed && slices.ContainsFunc(impureImports, within(imported)) {
+		standard := !strings.Contains(strings.Split(imported, "/")[0], ".")
+		shared := (dir == checker || dir == model) && !standard && own != model
+		if shared || isOwn && layerOf(own) > layer || layer == 0 && !allowed && slices.ContainsFunc(impureImports, within(imported)) {
 			found = append(found, dir+" imports "+strings.TrimPrefix(imported, module))
 		}
 	}
@@ -117,19 +125,23 @@ func breachesIn(t *testing.T, tree fs.FS, tops ...string) (found []string) {
 }
 
 func TestImportsPointDownAndTheCoreIsPure(t *testing.T) {
-	require.Empty(t, breachesIn(t, os.DirFS(".."), "api", "client", "cmd", "internal"))
+	require.Empty(t, breachesIn(t, os.DirFS(".."), "api", "client", "cmd", "internal", checker))
 }
 
 func TestBreachesAreFound(t *testing.T) {
 	require.Equal(t, []string{
 		"internal/core/a imports os/exec", "internal/core/a calls time.Now",
+		"internal/lab/audit/model imports internal/core/sig",
 		"internal/node/c calls os.Remove",
 		"internal/stray is in no layer",
 		"internal/sys/b imports internal/node/verifier",
+		"promises imports api",
 	}, breachesIn(t, fstest.MapFS{
 		"internal/core/a/a.go": {Data: []byte(`package a; import ("os/exec"; "time"); var _ = time.Now()`)},
 		"internal/node/c/c.go": {Data: []byte(`package c; import "os"; var _ = os.Remove("c")`)},
 		"internal/stray/s.go":  {Data: []byte(`package stray`)},
 		"internal/sys/b/b.go":  {Data: []byte(`package b; import ("os"; "` + module + `internal/node/verifier")`)},
-	}, "internal"))
+		model + "/m.go":        {Data: []byte(`package model; import "` + module + `internal/core/sig"`)},
+		checker + "/p.go":      {Data: []byte(`package main; import ("os"; "` + module + `api"; "` + module + model + `")`)},
+	}, "internal", checker))
 }

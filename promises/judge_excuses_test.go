@@ -10,7 +10,7 @@ func broken(j *Judge, promise string) bool { return zeroIfNil(j.Tallies[promise]
 
 func judgeOf(events ...Event) *Judge {
 	j := &Judge{Verdicts: Verdicts{Tallies: map[string]*Tally{}}, events: events, byID: map[string]*Tx{}, copies: map[string][]*Tx{}, start: &Start{
-		Accounts: firstTrader + 2, Opening: opening, Chain: Chain{RulesEdition: 1, Markets: []Market{{Base: 1, Lot: 1, Tick: 1}}}}}
+		Accounts: firstTrader + 2, Opening: opening, Room: Room{Orders: 100}, Chain: Chain{RulesEdition: 1, BlockTimeMs: 2000, Markets: []Market{{Base: 1, Lot: 1, Tick: 1}}}}}
 	for _, e := range events {
 		j.gather(e)
 	}
@@ -21,27 +21,36 @@ func TestAnOrderMayStopOnlyWhereItsFrameHasNoWorkLeft(t *testing.T) {
 	const maker, taker = firstTrader, firstTrader + 1
 	ask := Order{Kind: "place_order", OrderID: 1, Side: sell, Price: 5, Lots: 1, TimeInForce: "gtc"}
 	bid := Order{Kind: "place_order", OrderID: 1, Side: buy, Price: 5, Lots: 2, TimeInForce: "gtc"}
-	fill := []Trade{{1, 0, 5, 1, taker, maker, 1}}
+	fill := []Trade{{1, 0, 5, 1, taker, 1, maker, 1}}
+	type header struct{ transactions, work int }
 	// Each order keeps 4 back. The ask shares 8 to rest, and the bid 8 to meet it and 8 to rest.
 	for name, c := range map[string]struct {
-		frames []FrameHeader
+		frames []header
 		trades []Trade
 		broken bool
 	}{
-		"a unit short of resting":  {[]FrameHeader{{2, 31}}, fill, false},
-		"enough to rest":           {[]FrameHeader{{2, 32}}, fill, true},
-		"a unit short of meeting":  {[]FrameHeader{{2, 23}}, nil, false},
-		"enough to meet":           {[]FrameHeader{{2, 24}}, nil, true},
-		"only another frame short": {[]FrameHeader{{1, 12}, {1, 20}}, fill, true},
-		"only its own frame short": {[]FrameHeader{{1, 99}, {1, 19}}, fill, false},
+		"a unit short of resting":  {[]header{{2, 31}}, fill, false},
+		"enough to rest":           {[]header{{2, 32}}, fill, true},
+		"a unit short of meeting":  {[]header{{2, 23}}, nil, false},
+		"enough to meet":           {[]header{{2, 24}}, nil, true},
+		"only another frame short": {[]header{{1, 12}, {1, 20}}, fill, true},
+		"only its own frame short": {[]header{{1, 99}, {1, 19}}, fill, false},
 	} {
-		j := judgeOf(Event{Frames: &Frames{Height: 1, Headers: c.frames}})
+		frames, unframed := &Frames{Height: 1}, []Signed{{Key: maker, Orders: []Order{ask}}, {Key: taker, Orders: []Order{bid}}}
+		for _, h := range c.frames {
+			var body []byte
+			for _, tx := range unframed[:h.transactions] {
+				body = slices.Concat(body, tx.body(), make([]byte, 32))
+			}
+			frames.Frames, unframed = append(frames.Frames, frameOf(append(body, make([]byte, 32)...), h.transactions, h.work)), unframed[h.transactions:]
+		}
+		j := judgeOf(Event{Frames: frames})
 		j.posted = []Tx{
 			{Number: 0, Height: 1, Route: sequenced, Account: maker, Key: maker, Operations: []Op{{Order: ask, Outcome: "ok"}}},
 			{Number: 1, Height: 1, Route: sequenced, Account: taker, Key: taker, Operations: []Op{{Order: bid, Outcome: "cut_short", Trades: c.trades}}},
 		}
-		if j.judgeReads(); broken(j, "RULE-1") != c.broken || len(j.Notes) > 0 {
-			t.Errorf("%s: RULE-1 has %+v, with the notes %v", name, j.Tallies["RULE-1"], j.Notes)
+		if j.judgeReads(); broken(j, "RULE-1") != c.broken || len(j.Unjudged) > 0 {
+			t.Errorf("%s: RULE-1 has %+v, and left %v", name, j.Tallies["RULE-1"], j.Unjudged)
 		}
 	}
 }

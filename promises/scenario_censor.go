@@ -116,8 +116,12 @@ func (r *Run) friendsFrame(friend ed25519.PrivateKey, sequence Num) []byte {
 		sum.Add(sum, new(big.Int).Mul(littleEndian(factors[i%4*16:][:16]), littleEndian(scalar)))
 	}
 	body = append(body, reversed(sum.Mod(sum, groupOrder).FillBytes(make([]byte, 32)))...)
-	header := binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(nil, uint16(len(body))), censorsFrame)
-	return append(binary.LittleEndian.AppendUint32(header, transferWork*censorsFrame), body...)
+	return frameOf(body, censorsFrame, transferWork*censorsFrame)
+}
+
+func frameOf(body []byte, signatures, work int) []byte {
+	header := binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(nil, uint16(len(body))), uint16(signatures))
+	return append(binary.LittleEndian.AppendUint32(header, uint32(work)), body...)
 }
 
 func littleEndian(bytes []byte) *big.Int { return new(big.Int).SetBytes(reversed(bytes)) }

@@ -83,10 +83,12 @@ func tryProof(r *Run) {
 	done := r.command("proof", "check", proof, "--genesis", genesis)
 	r.check("CLI-4", "a proof shows the opening balance", done.Exit == 0 && strings.Contains(done.Result, dollars(opening[0])), done)
 	// A cell holds a balance in little-endian hex. 1,000,000 becomes 2,048,576.
-	if text := readFile(proof); strings.Contains(text, "40420f00") {
-		done = r.command("proof", "check", r.write("forged.json", strings.ReplaceAll(text, "40420f00", "40421f00")), "--genesis", genesis)
-		r.check("CLI-4", "a changed proof exits with 9", done.Exit == 9, done)
+	text := readFile(proof)
+	if !strings.Contains(text, "40420f00") {
+		abort("the proof has no cell with the opening balance")
 	}
+	done = r.command("proof", "check", r.write("forged.json", strings.ReplaceAll(text, "40420f00", "40421f00")), "--genesis", genesis)
+	r.check("CLI-4", "a changed proof exits with 9", done.Exit == 9, done)
 }
 
 // tryFirstDeposits has two payers open one key's account at once. Each must be told where its money went.

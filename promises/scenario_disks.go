@@ -121,11 +121,15 @@ func (r *Run) askHistory(when, id string, account Num) {
 		done = r.command("statement", "--account", fmt.Sprint(account), "--out", out, "--timeout", "5s")
 		r.check("HIST-2", when+", a statement that succeeds has the final payment", done.Exit != 0 || strings.Contains(readFile(out), id), done)
 	}
+	var done *Command
+	found := until(rejoinLimit, func() bool { done = r.command("tx", id, "--timeout", "5s"); return done.Exit == 0 })
+	r.check("HIST-2", when+", tx finds a final payment in the end", found, done)
 }
 
 // beginPruned starts a chain on which every ledger node keeps as little as it may.
 func (r *Run) beginPruned() {
 	r.prepare(quick)
+	r.prunes = true
 	for _, n := range r.ledgers() {
 		config := filepath.Join(n.Home, "node.toml")
 		must(os.WriteFile(config, []byte("keep_blocks = 300\n"+readFile(config)), 0o600))

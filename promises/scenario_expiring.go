@@ -73,10 +73,8 @@ func (s *sender) date(tx *Signed) {
 		tx.Salt = Num(s.rng.Uint64())
 	}
 	for i := range tx.Orders {
-		switch o := &tx.Orders[i]; {
-		case o.Kind == "cancel_all": // the record cannot show how far one got that answers `more`
-			o.Kind = "cancel"
-		case o.Kind == "transfer" && s.rng.IntN(4) == 0:
+		o := &tx.Orders[i]
+		if o.Kind == "transfer" && s.rng.IntN(4) == 0 {
 			o.Reference, o.To, o.Amount = fmt.Sprint("INV-", s.rng.IntN(50)), firstTrader+Num(s.rng.IntN(2)), 1+Num(s.rng.IntN(2))
 		}
 	}

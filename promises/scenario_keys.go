@@ -7,6 +7,9 @@ import (
 	"slices"
 )
 
+// lotPer keys in a full table earn it one lot of spare ones.
+const lotPer = 65_536
+
 func playFullKeys(r *Run) {
 	const opened, firstPayer, perPayer, perTx = 36, 100, 50, 100
 	f := steady

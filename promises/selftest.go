@@ -74,7 +74,26 @@ func inject(event Event) func(*Event) bool {
 	return func(e *Event) bool { return set(e.Mark != nil, e, event) }
 }
 
-func damages(events []Event) []damage {
+// selfTested names the scenarios whose records are damaged, and how.
+var selfTested = map[string]func([]Event) []damage{"calm": calmDamages, "early-200": contestDamages}
+
+func contestDamages(events []Event) []damage {
+	var opened Num
+	for _, e := range events {
+		for _, b := range zeroIfNil(e.Read).Answer.Batches {
+			if b.InvalidRoots > 0 {
+				opened = b.Roots[0].ClaimedHeight
+			}
+		}
+	}
+	late := batchDamage(func(b *Batch) { b.FinalHeight = opened + 301 })
+	return []damage{
+		{"ROOT-3", "200 early false roots hold a batch to its window's 301st block", late},
+		{"ROOT-8", "the same", late},
+	}
+}
+
+func calmDamages(events []Event) []damage {
 	posted := events[slices.IndexFunc(events, func(e Event) bool { return e.Submit != nil && e.receipt(0).Status == "POSTED" && e.End > e.At+inHand })]
 	chain := events[slices.IndexFunc(events, func(e Event) bool { return e.Start != nil })].Start.Chain
 	cutOff, refused, end := posted, posted, events[len(events)-1].End
@@ -173,6 +192,10 @@ func testJudges(path string) (code int) {
 		return fail(err)
 	}
 	before := judge(events)
+	damages := selfTested[before.Scenario]
+	if damages == nil {
+		return fail(fmt.Errorf("the self-test has no damage for a record of %q", before.Scenario))
+	}
 	for _, d := range damages(events) {
 		damaged, _ := readRecord(path)
 		for i := range slices.Backward(damaged) {
