@@ -65,7 +65,7 @@ func (r *Run) whileCheating(rogues []*Node, lies []string) (rejoined bool) {
 	began, first := time.Now(), r.ledger("GetCursors", "").Height
 	time.Sleep(3 * time.Second)
 	// With the rogues, a struck validator would be the third at fault. NODE-2 is for one.
-	rejoined = r.strikeEach("cheats", r.oneOfEach()[1:], r.drawFaults(faultKinds))
+	rejoined = r.strikeEach(Span{Kind: "cheats"}, r.oneOfEach()[1:], r.drawFaults(faultKinds))
 	last := r.ledger("GetCursors", "").Height
 	due := time.Since(began).Seconds() / r.blocks(1).Seconds()
 	r.check("BASE-4", fmt.Sprint("the ledger goes on, and gains at most 2% and three blocks, under ", lies),

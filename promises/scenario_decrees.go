@@ -26,7 +26,7 @@ func playDecrees(r *Run) {
 
 	pause := r.soonestPause()
 	amendment := r.votedDecree("caps", "--at", fmt.Sprint(pause), "--set", "limits.block_work=1600000", "--set", "limits.floor.work=1600000")
-	r.strikeEach("minority", r.oneOfEach(), r.drawFaults(faultKinds), func() { r.insistOn("DATA-5", "decree", "send", amendment) })
+	r.strikeEach(Span{Kind: "minority"}, r.oneOfEach(), r.drawFaults(faultKinds), func() { r.insistOn("DATA-5", "decree", "send", amendment) })
 	// Nothing is posted in its pause, so NODE-2 does not apply. No sequencer says that it has caught up, so none loses its disk.
 	for rejoined := true; rejoined && r.ledger("GetCursors", "").Height < pause+r.chain.WindowBlocks; {
 		rejoined = replace("pause", []string{"kill", "term", "pause", "cut", "crash loop"})
@@ -69,7 +69,7 @@ func (r *Run) replaceKeyUnderFaults(span string, kinds []string, round int) (rej
 	if round%2 == 1 {
 		args = []string{"decree", "send", r.votedDecree("operator", "--key", address(deriveKey(r.seed, key)))}
 	}
-	rejoined = r.strikeEach(span, r.oneOfEach(), r.drawFaults(kinds), func() { time.Sleep(delay); r.insistOn("DATA-2", args...) })
+	rejoined = r.strikeEach(Span{Kind: span}, r.oneOfEach(), r.drawFaults(kinds), func() { time.Sleep(delay); r.insistOn("DATA-2", args...) })
 	r.retireIfNamed(key)
 	return rejoined
 }

@@ -118,11 +118,11 @@ func playFaults(r *Run) {
 
 // strikeMinority gives each victim its own fault, at about the same time.
 func (r *Run) strikeMinority(victims []*Node, kind func(int) string) (rejoined bool) {
-	return r.strikeEach("minority", victims, kind)
+	return r.strikeEach(Span{Kind: "minority"}, victims, kind)
 }
 
 // strikeEach does so in a span of any kind, and runs the steps meanwhile.
-func (r *Run) strikeEach(span string, victims []*Node, kind func(int) string, steps ...func()) (rejoined bool) {
+func (r *Run) strikeEach(span Span, victims []*Node, kind func(int) string, steps ...func()) (rejoined bool) {
 	story, longest := "", time.Duration(0)
 	for i, n := range victims {
 		story += fmt.Sprintf("%s: %s; ", n.Name, kind(i))
@@ -137,10 +137,11 @@ func (r *Run) strikeEach(span string, victims []*Node, kind func(int) string, st
 			steps = append(steps, func() { time.Sleep(delay); r.strike(kind(i), hold, n) })
 		}
 	}
-	r.during(Span{Kind: span, Detail: story}, func() {
+	span.Detail = story
+	r.during(span, func() {
 		together(append(steps, func() { time.Sleep(longest); r.heal() })...)
 		nodes := r.Nodes
-		if span == "pause" { // of a decree, in which no sequencer is ready
+		if span.Kind == "pause" { // of a decree, in which no sequencer is ready
 			nodes = r.role("ledger", "verifier")
 		}
 		rejoined = r.rejoined("NODE-1", story, nodes...)

@@ -3,6 +3,7 @@ package main
 // Disks that really fill up: each home is a tmpfs, in the scenario's own mount namespace.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -29,17 +30,25 @@ func (n *Node) bindHome() {
 
 var fullDiskWords = regexp.MustCompile(`disk is full|no space left`)
 
-func playFullDisks(r *Run) {
+// prepareSmallDisks founds a chain whose nodes each have a tmpfs, if it can.
+func (r *Run) prepareSmallDisks(f Founding) bool {
 	if !r.isolated {
 		r.note("no disk was filled: that needs root")
-		return
+		return false
 	}
-	r.prepare(steady)
+	r.prepare(f)
 	for _, n := range r.Nodes {
 		must(os.Mkdir(n.disk(), 0o700))
 		must(syscall.Mount("tmpfs", n.disk(), "tmpfs", 0, fmt.Sprint("size=", n.diskBytes())))
 		copyFolder(n.Home, filepath.Join(n.disk(), "home"))
 		n.bindHome()
+	}
+	return true
+}
+
+func playFullDisks(r *Run) {
+	if !r.prepareSmallDisks(steady) {
+		return
 	}
 	r.launch()
 	r.attack(Gang{Lie: "invented-withdrawal", Count: 2, Styles: "slow"})
@@ -55,7 +64,7 @@ func playFullDisks(r *Run) {
 		}
 		hold, rejoined := between(r.rng, 4*time.Second, 8*time.Second), false
 		r.during(span, func() {
-			each(victims, func(n *Node) { n.fillDisk(hold) })
+			each(victims, func(n *Node) { fullDisk.hinder([]*Node{n}, func() { time.Sleep(hold) }) })
 			rejoined = r.rejoined("NODE-3", span.Detail, r.Nodes...)
 		})
 		if !rejoined {
@@ -71,8 +80,8 @@ func playFullDisks(r *Run) {
 	}
 }
 
-// fillDisk takes all the room, and whatever the node frees, for so long. A node that stops is started again meanwhile.
-func (n *Node) fillDisk(hold time.Duration) {
+// fillDisk takes all the room, and whatever the node frees. A node that stops is started again meanwhile.
+func (n *Node) fillDisk() (end func()) {
 	ballast, err := os.Create(filepath.Join(n.Home, "ballast"))
 	must(err)
 	n.note("full", "")
@@ -87,7 +96,16 @@ func (n *Node) fillDisk(hold time.Duration) {
 		}
 	}
 	fill()
-	until(hold, func() bool { fill(); return false })
-	must(errors.Join(ballast.Close(), os.Remove(ballast.Name())))
-	n.note("room", "")
+	var filler crew
+	filler.begin(context.Background())
+	filler.Go(func() {
+		for rest(filler.ctx, 100*time.Millisecond) {
+			fill()
+		}
+	})
+	return func() {
+		filler.stop()
+		must(errors.Join(ballast.Close(), os.Remove(ballast.Name())))
+		n.note("room", "")
+	}
 }

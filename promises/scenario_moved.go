@@ -81,7 +81,7 @@ func (r *Run) enact(action string) {
 	r.need("decree", "send", r.votedDecree(action, "--at", fmt.Sprint(pause)))
 	for _, height := range []Num{pause - 10, pause + r.chain.WindowBlocks - 10} {
 		r.within(3*r.chain.WindowBlocks, func() bool { return r.ledger("GetCursors", "").Height >= height })
-		r.strikeEach("pause", r.oneOfEach(), r.drawFaults([]string{"kill"}))
+		r.strikeEach(Span{Kind: "pause"}, r.oneOfEach(), r.drawFaults([]string{"kill"}))
 	}
 	resumed := r.within(2*rankedBound(r.chain), func() bool { return r.sealedAfter(pause) })
 	if !r.check("DATA-5", "data goes on after the decree "+action, resumed, "no batch was sealed after its pause") {

@@ -11,12 +11,13 @@ import (
 	"time"
 )
 
-func playPower(r *Run) {
+// prepareImages founds a chain whose nodes each have a file system of their own, if it can.
+func (r *Run) prepareImages(f Founding) bool {
 	if _, err := exec.LookPath("mkfs.ext4"); err != nil || !r.isolated {
-		r.note("no power was cut: that needs root, loop devices and mkfs.ext4")
-		return
+		r.note("it did not run: that needs root, loop devices and mkfs.ext4")
+		return false
 	}
-	r.prepare(steady)
+	r.prepare(f)
 	for _, n := range r.Nodes {
 		tool("mkfs.ext4", "-q", "-N", "65536", "-J", "size=16", n.image(), strconv.Itoa(n.diskBytes()>>20)+"M")
 		must(os.Mkdir(n.disk(), 0o700))
@@ -24,6 +25,13 @@ func playPower(r *Run) {
 		copyFolder(n.Home, filepath.Join(n.disk(), "home"))
 		tool("sync", "-f", n.disk()) // as the guide's install_node does
 		n.bindHome()
+	}
+	return true
+}
+
+func playPower(r *Run) {
+	if !r.prepareImages(steady) {
+		return
 	}
 	r.launch()
 	r.attack(Gang{Lie: "invented-withdrawal", Count: 2, Styles: "slow"})
