@@ -101,7 +101,7 @@ func playHistory(r *Run) {
 func (r *Run) latestID(account Num) string {
 	var found struct{ Transaction Tx }
 	if !until(readLimit, func() bool {
-		return r.api.call(r.verifiers()[0], "VerifierService/GetTransaction", readLimit, map[string]any{"keySequence": map[string]Num{"key": account}}, &found) == nil
+		return r.api.call(r.verifiers()[0], "VerifierService/GetTransaction", readLimit, map[string]any{"keySequence": map[string]Num{"key": account, "sequence": 0}}, &found) == nil
 	}) {
 		abort("account %d's first transaction was not found", account)
 	}
