@@ -32,9 +32,17 @@ func nextRelease(t *testing.T) (binary string) {
 		require.Contains(t, string(text), old)
 		require.NoError(t, os.WriteFile(filepath.Join(source, path), []byte(strings.Replace(string(text), old, changed, 1)), 0o644))
 	}
-	const transfer = "func (x *exchange) transfer(op *frame.Op) Outcome {\n"
-	edit("internal/core/exchange/edition.go", fmt.Sprint("const Edition = ", exchange.Edition), fmt.Sprint("const Edition = ", exchange.Edition+1))
-	edit("internal/core/exchange/balance.go", transfer, fmt.Sprintf("%sif x.params.edition > %d && !x.pay(x.account, FeeAccount, FeeAsset, 1, ByFee) { return InsufficientFunds }\n", transfer, exchange.Edition))
+	const exchangeDir, transfer = "internal/core/exchange/", "func (x *exchange) transfer(op *frame.Op) Outcome {\n"
+	old := fmt.Sprint("edition", exchange.Edition)
+	require.NoError(t, os.CopyFS(filepath.Join(source, exchangeDir, old), os.DirFS(filepath.Join(source, exchangeDir, "rules"))))
+	edit(exchangeDir+"editions.go", "import (", fmt.Sprintf("import (\n%s %q", old, "github.com/tidewell/quayside/"+exchangeDir+old))
+	edit(exchangeDir+"editions.go", fmt.Sprintf("\t%d: {", exchange.Edition), fmt.Sprintf(`%d: {
+		runner:   func(base *host.Base) runner { return %[2]s.NewHost(base) },
+		takeOver: func(base *host.Base) { %[2]s.NewHost(base).TakeOver() },
+	},
+	%d: {`, exchange.Edition, old, exchange.Edition+1))
+	edit(exchangeDir+"rules/upgrade.go", fmt.Sprint("const Edition = ", exchange.Edition), fmt.Sprint("const Edition = ", exchange.Edition+1))
+	edit(exchangeDir+"rules/balance.go", transfer, transfer+"if !x.pay(x.account, 0, FeeAsset, 1, ByFee) { return InsufficientFunds }\n")
 	build := exec.CommandContext(t.Context(), "sh", "-ec", `
 		cp ../../go.mod ../../go.sum "$0"; cd "$0/internal/core/machine"
 		cp guest.img retired/images/$1.img; cp guest.sym retired/images/$1.sym

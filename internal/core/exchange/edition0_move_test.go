@@ -47,7 +47,7 @@ func FuzzMovedBooksTradeAsTheyWouldHave(f *testing.F) {
 			requireSameBooks(t, stays, moves)
 		}
 		require.Greater(t, frames, 2)
-		require.True(t, moves.Laned())
+		require.False(t, moves.SharesBooks())
 		moves.requireNoSharedBooks()
 
 		root := moves.host.State.Root()
@@ -79,7 +79,7 @@ func TestFullBooksMoveInTheFramesThatTheLedgerGivesThem(t *testing.T) {
 		for range exchange.MoveFrames(room) {
 			x.upgrade(0)
 		}
-		require.True(t, x.Laned())
+		require.False(t, x.SharesBooks())
 		require.Zero(t, *x.host.State.Get(exchange.MoveCell))
 		require.Equal(t, orders, x.Orders(0, frame.AllMarkets))
 		_, books, _ := x.Room()

@@ -120,7 +120,7 @@ func FuzzOwnBooksAgreeWithSharedOnes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		shared, own := openCrowd(t, 0), openCrowd(t, 1)
-		require.True(t, own.Laned() && !shared.Laned())
+		require.True(t, !own.SharesBooks() && shared.SharesBooks())
 		tradeAlike(t, rand.New(rand.NewPCG(seed, 0)), 12_000, shared, own)
 		for key := range crowd {
 			own.expect(exchange.OK, uint64(key), cancelAll(frame.AllMarkets))

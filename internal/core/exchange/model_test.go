@@ -218,13 +218,15 @@ func TestAgainstANaiveModel(t *testing.T) {
 			m, x := newModel(t, random)
 			f := &feed{owned: m.owned, levels: map[[3]uint64]uint64{}}
 			sequencer := exchange.NewHost(x.host.State.Clone())
+			sequencer.Recorder = &exchange.Recorder{NoEvents: true}
 			for round := range 1500 {
 				account := random.Uint64N(modelAccounts)
 				ops := many(1+random.IntN(8), func(uint32) frame.Op { return randomOp(random, len(m.markets)) })
 				data := x.next(account, ops...)
 				tx, err := frame.ParseTx(data)
 				require.NoError(t, err)
-				_, work := sequencer.ExecuteTx(&tx, 0)
+				sequencer.ExecuteTx(&tx, 0)
+				work := exchange.WorkToDeclare(sequencer.Recorder, &tx.Entry, &sequencer.Recorder.Txs[round])
 				for i, got := range x.apply(sequenced(work, data)) {
 					require.Equal(t, m.apply(account, ops[i]), got, "round %d: %+v", round, ops[i])
 				}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine"
 )
 
 // These are what edition 1 changes, apart from references. Each also shows what edition 0 does.
@@ -18,10 +19,14 @@ func openOld(t *testing.T) *venue {
 	return openWith(t, setup, rich, rich, rich, rich)
 }
 
+func upgradeTo(edition int, tradesFrom uint64, changes frame.Changes) frame.Placed {
+	item := frame.UpgradeItem{Image: machine.Editions()[edition].Hash(), TradesFrom: tradesFrom, DayBlocks: 10, ReferenceRoom: 10, Changes: changes}
+	return frame.Placed{Kind: frame.Upgrade, Bytes: item.Append(nil)}
+}
+
 func (x *venue) upgrade(tradesFrom uint64) {
-	item := frame.UpgradeItem{Image: [32]byte{1}, TradesFrom: tradesFrom, DayBlocks: 10, ReferenceRoom: 10}
-	x.apply(frame.Placed{Kind: frame.Upgrade, Bytes: item.Append(nil)})
-	require.EqualValues(x.t, exchange.Edition, x.Edition())
+	x.apply(upgradeTo(1, tradesFrom, frame.Changes{}))
+	require.EqualValues(x.t, 1, x.Edition())
 }
 
 func expiring(key, sequence, lastBlock uint64, ops ...frame.Op) []byte {
@@ -149,7 +154,7 @@ func TestASweepDoesNotStarveTheCancelsSignedWithIt(t *testing.T) {
 		outcomes, data := seen.do(2, ops...), again.next(2, ops...)
 		tx, err := frame.ParseTx(data)
 		require.NoError(t, err)
-		require.Equal(t, outcomes, again.apply(sequenced(seen.log.WorkToDeclare(&tx.Entry, &seen.log.Txs[0]), data)))
+		require.Equal(t, outcomes, again.apply(sequenced(exchange.WorkToDeclare(&seen.log, &tx.Entry, &seen.log.Txs[0]), data)))
 		require.Equal(t, seen.host.State.Root(), again.host.State.Root())
 	}
 }

@@ -19,7 +19,7 @@ import (
 
 var (
 	benchAccounts = flag.Int("accounts", 100_000, "how many accounts the benchmarks have")
-	coreList      = flag.String("cores", "1,2,3,4,8,12", "the numbers of cores that BenchmarkRun compares")
+	coreList      = flag.String("cores", "1,2,3", "the numbers of cores that BenchmarkRun compares")
 )
 
 // BenchmarkRun times blocks of ten waves, with events recorded and the waves cut. Each number of cores has its own
@@ -132,61 +132,6 @@ func BenchmarkUnpaid(b *testing.B) {
 				x.Run(frames, authentic, &recorder)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(recorder.Outcomes)), "ns/operation")
-		})
-	}
-}
-
-// The venue of BenchmarkWrongMarks.
-const makers, poor, markets, prices = 1000, 1000, 4, 200
-
-// addQuotes adds a frame of the transactions from the nth on. The poor account's look funded, since each starts with a cancel.
-func (v *venue) addQuotes(n, every int) {
-	txs := make([][]byte, frame.MaxSignatures)
-	for k := range txs {
-		op := order(frame.Buy, uint32(n/makers%20), uint64(2+n*7919%prices), 1)
-		if op.Market = uint8(n % markets); n/makers%40 >= 20 {
-			op.Kind = frame.Cancel
-		}
-		if n++; n%every == 0 {
-			txs[k] = v.tx(poor, frame.Op{Kind: frame.Cancel}, order(frame.Buy, 0, 2, 1))
-		} else {
-			txs[k] = v.tx(uint64((n-1)%makers), op)
-		}
-	}
-	v.add(sequenced(uint32(len(txs)+len(txs)/every+1)*exchange.OrderWork, txs...), true)
-}
-
-// BenchmarkWrongMarks times orders and cancels in four markets, among which one in so many looks funded and is not.
-// Each number of cores has its own executor, and all run the same frames in turn.
-func BenchmarkWrongMarks(b *testing.B) {
-	cores := []int{1, 3, 6}
-	for _, every := range []int{1 << 30, 100_000, 10_000, 1000, 100} {
-		b.Run(fmt.Sprint("every=", every), func(b *testing.B) {
-			setup := exchange.Setup{Edition: exchange.Edition, Assets: 5}
-			setup.Markets = slices.Repeat([]exchange.Market{{Base: 1, Lot: 1, Tick: 1}}, markets)
-			v := newVenue(b, setup, append(slices.Repeat([]uint64{1 << 40}, makers), 1))
-			for n := range markets * prices { // so that no later order pays for a new price
-				op := order(frame.Buy, uint32(100+n), uint64(2+n/markets), 1)
-				op.Market = uint8(n % markets)
-				v.add(sequenced(100, v.tx(0, op)), true)
-			}
-			v.forget()
-			executors, times := executorsOn(v.host.State, cores), make([][]float64, len(cores))
-			v.host.Recorder = nil
-			var recorder exchange.Recorder
-			for n := 0; b.Loop(); v.forget() {
-				for range 16 * stageFrames {
-					v.addQuotes(n, every)
-					n += frame.MaxSignatures
-				}
-				for i, x := range executors {
-					wall, _ := timeFrames(x, v.frames, &recorder)
-					times[i] = append(times[i], wall)
-				}
-			}
-			for i := range cores {
-				b.ReportMetric(median(times[i]), fmt.Sprintf("ns/operation-on-%d", cores[i]))
-			}
 		})
 	}
 }

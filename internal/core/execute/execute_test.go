@@ -1,8 +1,6 @@
 package execute
 
 import (
-	"math/rand/v2"
-	"slices"
 	"strconv"
 	"testing"
 
@@ -23,14 +21,8 @@ type twin struct {
 func newTwin(v *venue) *twin {
 	store := v.opening.Copy()
 	x := &twin{Executor: NewLaned(store), store: store, patched: v.opening.Clone()}
-	x.Cores, x.Insist = MaxCores, true
+	x.Cores = MaxCores
 	return x
-}
-
-// vary picks the number of cores, and how soon the executor gives up on them.
-func (x *twin) vary(random *rand.Rand) {
-	x.Cores, x.Insist = 1+random.IntN(MaxCores+1), random.IntN(4) != 0
-	x.credit, x.inDebt, x.reach = random.IntN(maxCredit>>4), false, 1<<random.IntN(20)
 }
 
 func (x *twin) follow(tb testing.TB, pieces []*state.Wave) {
@@ -72,36 +64,31 @@ func (x *twin) catchUp(tb testing.TB, v *venue) {
 	x.requireSame(tb, v)
 }
 
-func againstOneThread(t *testing.T, seed uint64, waves int) (g *traffic, x *twin) {
-	g = newTraffic(t, seed)
-	x = newTwin(g.venue)
+func againstOneThread(t *testing.T, seed uint64, waves int) *traffic {
+	g := newTraffic(t, seed)
+	x := newTwin(g.venue)
 	for range waves {
 		for range 1 + g.random.IntN(1<<g.random.IntN(8)) {
 			if g.addFrame(); g.random.IntN(8) == 0 {
 				g.endWave()
 			}
 		}
-		x.vary(g.random)
+		x.Cores = g.random.IntN(MaxCores + 2)
 		x.catchUp(t, g.venue)
 	}
-	return g, x
+	return g
 }
 
-func TestManyCoresGiveTheResultOfOne(t *testing.T) {
+func TestWavesGiveTheResultOfSingleFrames(t *testing.T) {
 	outcomes := map[exchange.Outcome]bool{}
-	var all Counts
 	for seed := range uint64(36) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			g, x := againstOneThread(t, seed, 30)
+			g := againstOneThread(t, seed, 30)
 			for _, outcome := range g.record.Outcomes {
 				outcomes[outcome] = true
 			}
-			all = Counts{all.Spread + x.counts.Spread, all.Alone + x.counts.Alone, all.Undone + x.counts.Undone}
 		})
 	}
-	t.Logf("%+v", all)
-	require.Greater(t, all.Spread, uint64(5000))
-	require.Greater(t, all.Undone, uint64(1000))
 	for _, outcome := range []exchange.Outcome{
 		exchange.OutOfWork, exchange.InsufficientFunds, exchange.InsufficientFee, exchange.StateFull, exchange.CutShort, exchange.More,
 		exchange.KeyRevoked, exchange.NotAllowed, exchange.Expired, exchange.Reopening, exchange.DuplicateReference,
@@ -110,7 +97,7 @@ func TestManyCoresGiveTheResultOfOne(t *testing.T) {
 	}
 }
 
-func FuzzLanes(f *testing.F) {
+func FuzzWaves(f *testing.F) {
 	f.Add(uint64(100))
 	f.Fuzz(func(t *testing.T, seed uint64) { againstOneThread(t, seed, 10) })
 }
@@ -123,7 +110,7 @@ func TestExecutorsThatRecordNoWaves(t *testing.T) {
 	for _, open := range []func(*state.Store) *Executor{New, NewUnrecorded} {
 		store := g.opening.Copy()
 		x := open(store)
-		x.Cores, x.Insist = MaxCores, true
+		x.Cores = MaxCores
 		var record exchange.Recorder
 		require.Empty(t, x.Run(g.frames, g.authentic, &record))
 		require.Equal(t, g.host.State.Root(), store.Root())
@@ -148,7 +135,7 @@ func TestTryIsExecuteTxInOrder(t *testing.T) {
 				require.NoError(t, err)
 				g.host.ExecuteTx(&txs[i], g.height)
 			}
-			x.vary(g.random)
+			x.Cores = g.random.IntN(MaxCores + 2)
 			x.follow(t, x.Try(txs, g.height, 0, &x.record))
 			x.requireSame(t, g.venue)
 		}
@@ -162,21 +149,6 @@ func twoMarkets(tb testing.TB, funds ...uint64) *venue {
 
 func order(side frame.Side, id uint32, price, lots uint64) frame.Op {
 	return frame.Op{Kind: frame.PlaceOrder, Side: side, OrderID: id, Price: price, Lots: lots}
-}
-
-func TestAWrongMarkIsCorrectedForASecondAttempt(t *testing.T) {
-	const ann, bob = 0, 1
-	v := twoMarkets(t, 100, 100)
-	v.add(sequenced(100,
-		v.tx(bob, order(frame.Sell, 1, 200, 1)),
-		v.tx(ann, frame.Op{Kind: frame.Transfer, Account: bob, Amount: 100}),
-		v.tx(ann, order(frame.Buy, 1, 100, 1)),
-		v.tx(bob, order(frame.Sell, 2, 100, 1)), // it would trade with that bid
-	), true)
-	x := newTwin(v)
-	x.catchUp(t, v)
-	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OK, exchange.InsufficientFunds, exchange.OK}, x.record.Outcomes)
-	require.Equal(t, Counts{Spread: 1, Undone: 1}, x.Counts())
 }
 
 // restMany gives an account that many asks at one price.
@@ -209,51 +181,4 @@ func TestLongSweepsAndFullAccounts(t *testing.T) {
 	for _, outcome := range []exchange.Outcome{exchange.TooManyOrders, exchange.CutShort, exchange.More} {
 		require.Contains(t, x.record.Outcomes, outcome)
 	}
-}
-
-// Each sweep looks funded, and is not once the payment before it is made. It pays 4 units, and a lane spends 4,000 on it.
-func TestWrongMarksCannotWasteMoreThanTheirShare(t *testing.T) {
-	const maker, taker, lots, rounds = 0, 1, 500, 40
-	v := twoMarkets(t, 1<<40, 5*lots)
-	x := newTwin(v)
-	x.Insist = false
-	v.restMany(maker, 0, stageFrames*lots)
-	x.catchUp(t, v)
-	sweep := order(frame.Buy, 0, 5, lots)
-	back := slices.Repeat([]frame.Op{{Kind: frame.Cancel, OrderID: 1 << 30}}, 8) // enough work to be worth several cores
-	back = append(back, frame.Op{Kind: frame.Transfer, Account: taker, Amount: 1})
-	for range rounds {
-		for range stageFrames {
-			pay := frame.Op{Kind: frame.Transfer, Account: maker, Amount: 1}
-			v.add(sequenced(frame.TxWork, v.tx(taker, pay, sweep), v.tx(maker, back...)), true)
-		}
-		x.catchUp(t, v)
-	}
-	const declared = stageFrames * frame.TxWork // in a round, and about what a failed attempt spends
-	require.NotZero(t, x.counts.Undone)
-	require.LessOrEqual(t, x.counts.Undone*declared, uint64(rounds*declared/wasteShare+maxCredit+2*declared))
-
-	before := x.counts.Spread
-	for i := range 40 {
-		v.restMany(maker, (i+2)*stageFrames*lots, 4*frame.MaxOps)
-		for range stageFrames - 2 {
-			v.add(sequenced(frame.TxWork, v.tx(maker, frame.Op{Kind: frame.Cancel, OrderID: 1 << 30})), true)
-		}
-		x.catchUp(t, v)
-	}
-	require.Greater(t, x.counts.Spread, before, "the cores are used again once the waste is paid for")
-}
-
-func TestMarksAreGuessedFromBalancesAndCancels(t *testing.T) {
-	v := twoMarkets(t, 100)
-	x := newTwin(v)
-	v.add(sequenced(100, v.tx(0, order(frame.Buy, 1, 101, 1), order(frame.Buy, 1, 100, 1))), true)
-	x.catchUp(t, v)
-	require.Equal(t, Counts{Spread: 1, Undone: 1}, x.Counts(), "marks are not guessed until something is refused")
-	v.add(sequenced(100, v.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 1}, order(frame.Buy, 2, 99, 1))), true)
-	x.catchUp(t, v)
-	v.add(sequenced(100, v.tx(0, order(frame.Buy, 3, 99, 1))), true)
-	x.catchUp(t, v)
-	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OK, exchange.InsufficientFunds}, x.record.Outcomes[2:])
-	require.Equal(t, Counts{Spread: 3, Undone: 1}, x.Counts())
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
 )
@@ -96,7 +97,7 @@ func (v *venue) endWave() {
 
 func (v *venue) forget() { v.frames, v.authentic, v.counts, v.roots = nil, nil, nil, nil }
 
-// traffic is random frames among few accounts, some of them poor, so that guesses go wrong in every way.
+// traffic is random frames among few accounts, some of them poor.
 type traffic struct {
 	*venue
 	random            *rand.Rand
@@ -198,6 +199,9 @@ func (g *traffic) addFrame() {
 		p = frame.Placed{Kind: frame.Forced, Bytes: unsigned(key.Index, key.NextForced, 0, g.ops()...)}
 	case roll == 20:
 		item := frame.UpgradeItem{TradesFrom: g.height + 3, DayBlocks: 1, ReferenceRoom: 50}
+		if g.Edition() == 0 {
+			item.Image = retired.Images()[1].Hash
+		}
 		p = frame.Placed{Kind: frame.Upgrade, First: true, Bytes: item.Append(nil)}
 	default:
 		txs, work := make([][]byte, 1+g.random.IntN(1<<g.random.IntN(7))), uint32(frame.MaxFrameWork)

@@ -114,7 +114,7 @@ func cancelsAll(data []byte) bool {
 	return false
 }
 
-// threeWays runs a chain that begins on edition 0 and is upgraded, or that begins on the latest,
+// threeWays runs a chain that begins on edition 0 and is upgraded through each, or that begins on the latest,
 // natively, in the guest and in the audit's model. The new encodings are sent all along.
 func threeWays(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 	setup := crampedSetup(uint32(seed % 2 * exchange.Edition))
@@ -128,8 +128,9 @@ func threeWays(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 		if p.Kind == frame.Sequenced && setup.Edition == 0 && n < frames/3 && cancelsAll(p.Bytes) {
 			p.Bytes = withWork(p.Bytes, frame.MaxFrameWork) // under edition 0 the model cannot follow one that is left half done
 		}
-		if n == frames/3 {
-			item := frame.UpgradeItem{Image: ImageHash(), TradesFrom: height + 20, DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom}
+		if n == frames/3 || n == 2*frames/3 {
+			next := min(exchange.NewView(g.host.State).Edition()+1, exchange.Edition)
+			item := frame.UpgradeItem{Image: Editions()[next].Hash(), TradesFrom: height + 20, DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom}
 			p.Kind, p.First, p.Bytes = frame.Upgrade, true, item.Append(nil)
 		}
 		if p.First || n == 0 {

@@ -38,7 +38,7 @@ const dear = 1<<32 - 1 // no test's buy reaches it
 // bury makes the path to an account's order 0 as long as any can be, with orders that never
 // trade. Three are of accounts that share its root, which only a chain of 17 million has.
 func (x *venue) bury(account uint64) {
-	if !exchange.NewView(x.host.State).Laned() {
+	if exchange.NewView(x.host.State).SharesBooks() {
 		x.buryInSharedBooks(account)
 		return
 	}

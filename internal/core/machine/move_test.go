@@ -13,11 +13,11 @@ import (
 // moveAll runs the frames of a move both ways, and returns the steps of each.
 func (x *venue) moveAll(t *testing.T, room uint32) (steps []uint32) {
 	x.reopen()
-	item := frame.UpgradeItem{Image: ImageHash(), DayBlocks: 1, ReferenceRoom: 1}
+	item := frame.UpgradeItem{Image: Editions()[1].Hash(), DayBlocks: 1, ReferenceRoom: 1}
 	for range exchange.MoveFrames(room) {
 		x.add(frame.Placed{Kind: frame.Upgrade, Height: 1, Bytes: item.Append(nil)}, true)
 	}
-	require.True(t, exchange.NewView(x.host.State).Laned())
+	require.False(t, exchange.NewView(x.host.State).SharesBooks())
 	frames, _ := x.replay(t)
 	for _, f := range frames {
 		steps = append(steps, f.end.Steps)

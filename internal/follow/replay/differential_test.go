@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	chainCount = flag.Uint64("chains", 6, "how many hostile chains to judge")
+	chainCount = flag.Uint64("chains", 10, "how many hostile chains to judge")
 	firstChain = flag.Uint64("first-chain", 0, "the seed of the first")
 )
 
@@ -31,7 +31,6 @@ type tally struct {
 	outcomes                            map[exchange.Outcome]int
 	frames, emulated, restarts, imports int
 	modelled                            int // chains that the model followed to their end
-	spread, undone                      uint64
 	mostMoved                           int // orders
 	mostSteps                           uint32
 }
@@ -58,8 +57,6 @@ func TestEveryJudgeAgreesOnHostileChains(t *testing.T) {
 		require.NotZero(t, seen.outcomes[outcome], "no operation ended in %s", outcome)
 	}
 	require.NotZero(t, seen.modelled)
-	require.NotZero(t, seen.spread, "no frame ran on several cores")
-	require.NotZero(t, seen.undone, "no mark was wrong")
 }
 
 // judgeEngine replays the chain through restarts, imports and disputes, and returns what each block did.
@@ -74,8 +71,6 @@ func (c *hostileChain) judgeEngine(seen *tally) []*exchange.Recorder {
 		current.Store(e)
 	}
 	stop := func() {
-		counts := e.head.rules.Counts()
-		seen.spread, seen.undone = seen.spread+counts.Spread, seen.undone+counts.Undone
 		check(t, e.Close())
 	}
 	use(must(Create(cfg, c.opening.Clone(), Checkpoint{Root: c.root(0)})))
@@ -152,11 +147,10 @@ func (c *hostileChain) readAllAlong(current *atomic.Pointer[Engine]) (stop func(
 	return func() { over.Store(true); reading.Wait() }
 }
 
-// insist spreads the blocks that are prepared as a machine with that many cores would spread heavy ones.
-func (e *Engine) insist(cores int) {
+// pretend runs the blocks that are prepared as a machine with that many cores would.
+func (e *Engine) pretend(cores int) {
 	c := e.cores
 	c.change(func() { c.all, c.free, c.kept = cores, c.free+cores-c.all, 0 })
-	e.head.rules.Insist = true
 }
 
 // play seals a batch, and requires the same root, outcomes and events as in order.
@@ -165,7 +159,7 @@ func (c *hostileChain) play(e *Engine, number uint64, records []*exchange.Record
 	for _, block := range c.batches[number].blocks {
 		prepared = append(prepared, e.Prepare(block.height, block.frames))
 	}
-	e.insist(pick(c.hostile, 6, 8, 16))
+	e.pretend(pick(c.hostile, 6, 8, 16))
 	for _, b := range prepared {
 		want, got := &c.blocks[b.Height-1].did, new(exchange.Recorder)
 		check(c.t, e.Apply(b, got, nil))

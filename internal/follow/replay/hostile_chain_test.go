@@ -54,7 +54,7 @@ func (c *hostileChain) root(batch uint64) merkle.Hash {
 	return c.batches[batch].roots[len(c.batches[batch].frames)]
 }
 
-// newHostileChain begins on edition 0 if the seed is even. Either kind is upgraded on its way.
+// newHostileChain begins on edition 0 if the seed is even. Either kind is upgraded on its way, an edition at a time.
 func newHostileChain(t *testing.T, seed uint64) *hostileChain {
 	g := newHostile(seed)
 	c := &hostileChain{hostile: g, t: t, host: exchange.NewHost(g.store), model: g.newModel(), escrow: g.Totals()}
@@ -70,9 +70,9 @@ func newHostileChain(t *testing.T, seed uint64) *hostileChain {
 	for n := range batches {
 		b := &hostileBatch{image: machine.Editions()[g.Edition()], roots: []merkle.Hash{g.store.Root()}}
 		c.batches = append(c.batches, b)
-		if g.changeMood(); n == upgradeAt {
-			b.image = machine.Guest()
-			c.upgrade()
+		if g.changeMood(); n == upgradeAt || n > upgradeAt && (g.Edition() < exchange.Edition || g.oneIn(4)) {
+			b.image = machine.Editions()[min(g.Edition()+1, exchange.Edition)]
+			c.upgrade(b.image)
 		}
 		for range batchBlocks {
 			c.beginBlock()
@@ -211,10 +211,10 @@ func (c *hostileChain) postAsASequencer() {
 	}
 	var foreseen exchange.Recorder
 	preview := pick(c.hostile, execute.New, execute.New, execute.NewUnrecorded)(c.store.Copy())
-	preview.Cores, preview.Insist = 3, true
+	preview.Cores = execute.MaxCores
 	preview.Try(txs, c.height, c.paid, &foreseen)
 	for i := range foreseen.Txs {
-		work += foreseen.WorkToDeclare(&txs[i].Entry, &foreseen.Txs[i])
+		work += exchange.WorkToDeclare(&foreseen, &txs[i].Entry, &foreseen.Txs[i])
 	}
 	p := frame.Placed{Bytes: frame.AppendFrame(nil, signed, &s, min(work, frame.MaxFrameWork))}
 	if work <= frame.MaxFrameWork && c.authentic(p) {
@@ -225,20 +225,20 @@ func (c *hostileChain) postAsASequencer() {
 }
 
 // upgrade posts an upgrade's frames over one block or more, and requires that they keep every order.
-func (c *hostileChain) upgrade() {
-	before := c.orders()
+func (c *hostileChain) upgrade(to *machine.Image) {
+	before, frames := c.orders(), 1
 	if c.Edition() == 0 {
-		c.moved = len(before)
+		c.moved, frames = len(before), exchange.MoveFrames(c.setup.Room.Orders)
 	}
-	item := frame.UpgradeItem{Image: machine.ImageHash(), DayBlocks: c.setup.DayBlocks, ReferenceRoom: c.setup.ReferenceRoom}
-	for n := range exchange.MoveFrames(c.setup.Room.Orders) {
+	item := frame.UpgradeItem{Image: to.Hash(), DayBlocks: c.setup.DayBlocks, ReferenceRoom: c.setup.ReferenceRoom}
+	for n := range frames {
 		if n == 0 || c.oneIn(8) {
 			c.beginBlock()
 			item.TradesFrom = c.height + pick[uint64](c.hostile, 1, 2, 3, 50)
 		}
 		c.post(frame.Placed{Kind: frame.Upgrade, Bytes: item.Append(nil)})
 	}
-	require.True(c.t, c.Laned())
+	require.False(c.t, c.SharesBooks())
 	require.Equal(c.t, before, c.orders())
 }
 

@@ -59,7 +59,7 @@ func newHostile(seed uint64) *hostile {
 	g := &hostile{rng: rand.New(rand.NewPCG(seed, 77)), store: state.New()}
 	g.View, g.height = exchange.NewView(g.store), pick[uint64](g, 0, 0, 1<<32-20)
 	g.setup = exchange.Setup{
-		Edition: uint32(seed % 2), Assets: pick(g, 2, 5, 13, 64),
+		Edition: uint32(seed % 2 * (1 + seed/2%2)), Assets: pick(g, 2, 5, 13, 64),
 		Fees: exchange.Fees{OpenAccount: pick[uint64](g, 0, 3), AddKey: pick[uint64](g, 0, 2), Withdrawal: pick[uint64](g, 0, 1, 600)},
 		Room: exchange.Room{
 			NewKeys: pick[uint32](g, 0, 10, 600, 1<<20), Orders: pick[uint32](g, 1, 30, 500, 1<<15, 1<<15),

@@ -10,7 +10,7 @@ package main
 import (
 	"unsafe"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/exchange/rules"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/machine/abi"
 	"github.com/tidewell/quayside/internal/core/machine/hostcall"
@@ -21,8 +21,8 @@ type workspace struct {
 	info       abi.FrameInfo
 	data       [frame.MaxFrameSize]byte
 	signatures signatures
-	scratch    exchange.Scratch
-	host       exchange.Host
+	scratch    rules.Scratch
+	host       rules.Host
 }
 
 // This does not compile if the workspace outgrows RAM.
@@ -39,6 +39,6 @@ func run(w *workspace) {
 	var placed frame.Placed
 	placed.Kind, placed.First, placed.Paid, placed.Bytes = frame.Kind(w.info.Kind), w.info.First, w.info.Paid, data
 	placed.Height = uint64(w.info.HeightHigh)<<32 | uint64(w.info.HeightLow)
-	exchange.Execute(&w.host, &w.scratch, &placed, authentic)
+	rules.Execute(&w.host, &w.scratch, &placed, authentic)
 	hostcall.Label(0)
 }

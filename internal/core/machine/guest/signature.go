@@ -5,7 +5,7 @@ package main
 import (
 	"encoding/binary"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/exchange/rules"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/machine/abi"
 	"github.com/tidewell/quayside/internal/core/machine/hostcall"
@@ -28,14 +28,14 @@ const (
 )
 
 // check reports whether a frame is well formed and authentic.
-func (s *signatures) check(h *exchange.Host, info *abi.FrameInfo, data []byte) bool {
+func (s *signatures) check(h *rules.Host, info *abi.FrameInfo, data []byte) bool {
 	kind := frame.Kind(info.Kind)
 	reader := frame.NewReader(kind, data)
 	count := 0
 	for tx := (frame.Entry{}); reader.Next(&tx); count++ {
 		hostcall.Label(count + 1)
 		t := &s.terms[count]
-		if !exchange.SignerKey(h, info.First, tx.Key, &t.key) {
+		if !h.SignerKey(info.First, tx.Key, &t.key) {
 			return false
 		}
 		t.r = *tx.R(data)

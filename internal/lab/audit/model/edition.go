@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"slices"
 )
 
@@ -13,7 +14,8 @@ const (
 	referenceWork  = 16   // of a transfer with a reference
 	sweepLimit     = 2048 // with a cancel_all still to come
 	youngWork      = 12   // for each signature of a frame that names a young key
-	upgradeBytes   = 48
+	imageBytes     = 32
+	edition1Image  = "66123c37cc830547d877136a7a6783e3d7d0441f7821471734f872a28c1746d7"
 	outcomeNoFee   = "insufficient_fee"
 	outcomeExpired = "expired"
 )
@@ -42,13 +44,17 @@ type exit struct {
 
 // Upgrade runs an upgrade's frame, which only the ledger can make.
 func (x *Exchange) Upgrade(data []byte) {
-	x.terms.Edition = 0
-	if len(data) == upgradeBytes {
+	switch {
+	case len(data) == imageBytes:
+		x.terms.Edition = 0
+	case hex.EncodeToString(data[:imageBytes]) == edition1Image:
 		x.terms.Edition, x.tradesFrom = 1, binary.LittleEndian.Uint64(data[32:])
 		if x.used.markets == nil {
 			x.shareOut()
 			x.oldKeys = x.usableKeys
 		}
+	default:
+		x.terms.Edition, x.tradesFrom = 2, max(x.tradesFrom, binary.LittleEndian.Uint64(data[32:]))
 	}
 }
 

@@ -60,9 +60,9 @@ func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
 		case result.Status != exchange.Executed: // the preview lacks a key or a number that the ledger has
 			work = append(work, min(frame.TxWork, uint32(txs[i].Ops)*exchange.KeyWork))
 		case r.stale: // it is known to be wrong about something
-			work = append(work, min(frame.TxWork, r.Record.WorkToDeclare(&txs[i].Entry, result)+exchange.FillWork))
+			work = append(work, min(frame.TxWork, exchange.WorkToDeclare(&r.Record, &txs[i].Entry, result)+exchange.FillWork))
 		default:
-			work = append(work, r.Record.WorkToDeclare(&txs[i].Entry, result))
+			work = append(work, exchange.WorkToDeclare(&r.Record, &txs[i].Entry, result))
 		}
 	}
 	return work

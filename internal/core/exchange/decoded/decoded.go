@@ -1,0 +1,132 @@
+// Package decoded unpacks frames for the native rules of any edition. That needs no state, so any goroutine can do it ahead of time.
+package decoded
+
+import (
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// Frame is a decoded frame. It can be used again, and keeps its memory.
+type Frame struct {
+	Entries    []frame.Entry
+	FirstOps   []uint32 // where each entry's operations start
+	Edition    uint32   // the first that can read it
+	WellFormed bool
+	Work       uint32 // the most that it may use
+
+	ops  []packedOp
+	long []frame.Op // those that do not pack
+}
+
+// packedOp is an operation in a fifth of the bytes, which have to cross between cores.
+type packedOp struct {
+	kind        frame.OpKind // 0 if it is in Frame.long, at id
+	side        frame.Side
+	timeInForce frame.TimeInForce
+	where       uint8 // the market or the asset
+	id          uint32
+	target      uint64 // the price, the payee or the key
+	size        uint64 // the lots or the amount
+}
+
+func (p *packedOp) unpack(op *frame.Op) {
+	op.Kind, op.Side, op.TimeInForce, op.OrderID = p.kind, p.side, p.timeInForce, p.id
+	op.Market, op.Asset = p.where, p.where
+	op.Price, op.Account, op.Key = p.target, p.target, p.target
+	op.Lots, op.Amount = p.size, p.size
+	op.Reference = frame.Reference{}
+}
+
+// Decode reads a frame, which may hold any bytes. It leaves out the operations of one that is not authentic.
+func (f *Frame) Decode(p *frame.Placed, authentic bool) {
+	f.reset()
+	if p.Kind == frame.Deposit || p.Kind == frame.Upgrade {
+		return
+	}
+	reader := frame.NewReader(p.Kind, p.Bytes)
+	for more := true; more; {
+		entry := extend(&f.Entries)
+		*entry = frame.Entry{}
+		more = reader.Next(entry)
+	}
+	f.Entries = f.Entries[:len(f.Entries)-1]
+	f.Edition, f.WellFormed = reader.Edition(), reader.Done()
+	if !f.WellFormed || !authentic {
+		return
+	}
+	_, f.Work = frame.Cost(p.Kind, p.Bytes)
+	for i := range f.Entries {
+		ops := f.Entries[i].OpReader(p.Bytes)
+		f.addOps(&ops)
+	}
+}
+
+// DecodeTxs reads up to [frame.MaxSignatures] transactions that are in no frame yet, for a sequencer's preview.
+func (f *Frame) DecodeTxs(txs []frame.Tx) {
+	f.reset()
+	for i := range txs {
+		f.Entries = append(f.Entries, txs[i].Entry)
+		ops := txs[i].OpReader()
+		f.addOps(&ops)
+	}
+	f.WellFormed, f.Work = true, uint32(len(txs))*frame.TxWork
+}
+
+func (f *Frame) reset() {
+	*f = Frame{Entries: f.Entries[:0], FirstOps: f.FirstOps[:0], ops: f.ops[:0], long: f.long[:0]}
+}
+
+func (f *Frame) addOps(reader *frame.OpReader) {
+	f.FirstOps = append(f.FirstOps, uint32(len(f.ops)))
+	var op frame.Op
+	for reader.Next(&op) {
+		p := extend(&f.ops)
+		if !packs(&op) {
+			*p, f.long = packedOp{id: uint32(len(f.long))}, append(f.long, op)
+			continue
+		}
+		// The fields that an operation lacks are zero.
+		p.kind, p.side, p.timeInForce, p.where, p.id = op.Kind, op.Side, op.TimeInForce, op.Market|op.Asset, op.OrderID
+		p.target, p.size = op.Price|op.Account|op.Key, op.Lots|op.Amount
+	}
+}
+
+// OpAt decodes the nth operation. It leaves junk in the fields that the operation lacks.
+func (f *Frame) OpAt(n uint32, op *frame.Op) {
+	if p := &f.ops[n]; p.kind != 0 {
+		p.unpack(op)
+	} else {
+		*op = f.long[p.id]
+	}
+}
+
+func packs(op *frame.Op) bool {
+	switch op.Kind {
+	case frame.Transfer:
+		return !op.HasReference()
+	case frame.PlaceOrder, frame.Cancel, frame.CancelAll, frame.RevokeKey:
+		return true
+	default:
+		return false
+	}
+}
+
+// Ops returns how many operations were decoded.
+func (f *Frame) Ops() uint32 { return uint32(len(f.ops)) }
+
+// Until returns the first operation from next on that is a cancel or a cancel-all, if that kind is wanted, or else end.
+func (f *Frame) Until(next, end uint32, cancel, cancelAll bool) uint32 {
+	for ; next < end; next++ {
+		if kind := f.ops[next].kind; cancel && kind == frame.Cancel || cancelAll && kind == frame.CancelAll {
+			break
+		}
+	}
+	return next
+}
+
+// extend adds an item that may hold anything, for the caller to fill in where it is.
+func extend[T any](items *[]T) *T {
+	*items = slices.Grow(*items, 1)[:len(*items)+1]
+	return &(*items)[len(*items)-1]
+}

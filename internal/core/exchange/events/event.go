@@ -1,0 +1,34 @@
+package events
+
+// EventKind says what an [Event] reports, and so which of its fields are set.
+type EventKind uint8
+
+// The kinds of event. Credited and Debited account for every change in what an
+// account owns, held or not; Filled, Rested and Cancelled for every change in a book.
+const (
+	// Account's Asset rose by Amount, to After, for Reason. Other is the payer, or NoAccount.
+	Credited EventKind = iota + 1
+	// Account's Asset fell by Amount, to After, for Reason. Other is the payee, or NoAccount.
+	Debited
+	// Account's resting order OrderID, on Side of Market, traded Amount lots at
+	// Price with Other's incoming order OtherOrderID. After lots are left at
+	// that price. The trade's four balance events follow.
+	Filled
+	// Amount lots of Account's order OrderID joined Side of Market at Price, making After lots there.
+	Rested
+	// Account's order OrderID left Side of Market for Reason, with Amount lots
+	// unfilled. After lots are left at Price.
+	Cancelled
+	// Amount of Asset became withdrawal number After; see Recorder.Withdrawals.
+	// Account is NoAccount for a refunded deposit.
+	Withdrew
+	// Account was opened, with key number After; see Recorder.Keys.
+	AccountOpened
+	// Account gained key number After; see Recorder.Keys.
+	KeyAdded
+	// Account's key number After was revoked.
+	KeyRemoved
+)
+
+// NoAccount stands in a record for the world outside the exchange.
+const NoAccount = 1<<32 - 1

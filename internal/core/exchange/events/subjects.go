@@ -1,0 +1,41 @@
+//go:build !guest
+
+package events
+
+import "github.com/tidewell/quayside/internal/core/frame"
+
+// Key is an entry of the key table.
+type Key struct {
+	Index        uint64
+	PublicKey    [32]byte
+	Account      uint64
+	NextSequence uint64
+	NextForced   uint64 // the next sequence number for a forced transaction
+	TradeOnly    bool
+	Revoked      bool
+	First        bool // the account was opened with it
+}
+
+// Withdrawal is an entry of the outbox.
+type Withdrawal struct {
+	Number uint64
+	frame.Withdrawal
+}
+
+// Order is an open order.
+type Order struct {
+	Account    uint64
+	Market     uint8
+	ID         uint32
+	Side       frame.Side
+	Price      uint64
+	Lots       uint64 // not yet filled
+	PlacedLots uint64
+}
+
+// Level is all the orders at one price.
+type Level struct {
+	Price  uint64
+	Lots   uint64
+	Orders int
+}

@@ -1,0 +1,150 @@
+package frozen
+
+import . "github.com/tidewell/quayside/internal/core/exchange/events"
+
+// checkNewAccount says whether a public key can open an account.
+func (x *exchange) checkNewAccount(public *[32]byte) Outcome {
+	switch {
+	case x.counters.keys >= x.params.room.NewKeys || x.counters.accounts >= MaxAccounts:
+		return StateFull
+	case !x.host.UsableKey(public):
+		return BadKey
+	}
+	return OK
+}
+
+func (x *exchange) openAccount(public *[32]byte) Outcome {
+	if outcome := x.checkNewAccount(public); outcome != OK {
+		return outcome
+	}
+	if !x.payFee(x.params.fees.OpenAccount) {
+		return x.lacksFee()
+	}
+	var o opener
+	x.findOpener(&o, public)
+	x.openFor(&o, public)
+	return OK
+}
+
+// Keys are never freed, so from edition 1 a full table has spare ones, with which owners can still
+// replace theirs. They come in [feeDoublings] lots, of spareKeys for each whole perKeys in the table.
+const spareKeys, perKeys = 1 << 8, 1 << 16
+
+// keyFee returns the price of another key for an account, if there is room. It doubles
+// with each lot of spare keys, so whoever raises it pays it thousands of times.
+func (x *exchange) keyFee() (fee uint64, room bool) {
+	fee, limit := x.params.fees.AddKey, x.params.room.NewKeys
+	if x.counters.keys < limit {
+		return fee, true
+	}
+	taken, lot := x.counters.keys-limit, limit/perKeys*spareKeys
+	if x.params.edition == 0 || taken >= lot*feeDoublings || fee>>(64-feeDoublings) != 0 {
+		return 0, false
+	}
+	return max(fee, 1) << (taken / lot), true
+}
+
+// addKey finds no room at a price above both the usual one and what the signer has agreed to.
+func (x *exchange) addKey(public *[32]byte, tradeOnly bool, agreed uint64) Outcome {
+	switch fee, room := x.keyFee(); {
+	case !room || fee > max(x.params.fees.AddKey, agreed):
+		return StateFull
+	case !x.host.UsableKey(public):
+		return BadKey
+	case !x.payFee(fee):
+		return x.lacksFee()
+	}
+	x.appendKey(x.account, public, tradeOnly)
+	return OK
+}
+
+// opener is what the index of opening keys says of one public key.
+type opener struct {
+	name  digest
+	place place
+	cell  openerCell
+	// live is set if the key opened an account, and has not been revoked there.
+	live    bool
+	account uint32
+}
+
+// findOpener looks for the account that a key opened. Edition 0 keeps no such index.
+func (x *exchange) findOpener(o *opener, public *[32]byte) {
+	if x.params.edition == 0 {
+		return
+	}
+	var t terms
+	x.host.Load(termsIndex, raw(&t))
+	o.name = digestOf(public[:])
+	o.place = x.lookUp(openerRegion, t.openers, o.name, asIndexCell(&o.cell))
+	if o.place.at != 0 {
+		var key keyCell
+		x.host.Load(keyRegion|o.cell.key, raw(&key))
+		o.live, o.account = !key.revoked, key.account
+	}
+}
+
+// openFor opens an account. Deposits by that key go to it, unless they go to an earlier one.
+func (x *exchange) openFor(o *opener, public *[32]byte) uint32 {
+	key := x.counters.keys
+	account := x.newAccount(public)
+	if x.params.edition == 0 || o.live {
+		return account
+	}
+	if o.place.at != 0 {
+		o.cell.key = uint64(key)
+		x.host.Store(o.place.at.in(openerRegion), raw(&o.cell))
+		return account
+	}
+	var t terms
+	var entry openerCell
+	entry.name, entry.key = o.name, uint64(key)
+	x.host.Load(termsIndex, raw(&t))
+	at := ref(key + 1)
+	x.host.Store(at.in(openerRegion), raw(&entry))
+	x.link(openerRegion, &t.openers, o.place, at)
+	if o.place.parent == 0 {
+		x.host.Store(termsIndex, raw(&t))
+	}
+	return account
+}
+
+func (x *exchange) newAccount(public *[32]byte) uint32 {
+	account := x.counters.accounts
+	x.counters.accounts++
+	x.appendKey(account, public, false)
+	return account
+}
+
+func (x *exchange) appendKey(account uint32, public *[32]byte, tradeOnly bool) {
+	index := x.counters.keys
+	x.counters.keys++
+
+	var owner accountCell
+	x.host.Load(accountRegion|uint64(account), raw(&owner))
+	var key keyCell
+	key.public, key.account, key.tradeOnly = *public, account, tradeOnly
+	key.older, owner.newestKey = owner.newestKey, index+1
+	x.host.Store(accountRegion|uint64(account), raw(&owner))
+	x.host.Store(keyRegion|uint64(index), raw(&key))
+	x.host.recordKey(uint64(index), &key)
+}
+
+// revokeKey marks a key and keeps its bytes, so frames that it signed stay authentic.
+func (x *exchange) revokeKey(index uint64) Outcome {
+	if index >= uint64(x.counters.usableKeys) {
+		return NoSuchKey
+	}
+	var key keyCell
+	x.host.Load(keyRegion|index, raw(&key))
+	switch {
+	case key.account != x.account || key.revoked:
+		return NoSuchKey
+	case index == x.signer:
+		return OwnKey
+	}
+	key.revoked = true
+	x.host.Store(keyRegion|index, raw(&key))
+	x.host.recordKey(index, &key)
+	return OK
+}

@@ -1,0 +1,137 @@
+package frozen
+
+import (
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// clearedPerWithdrawal is above one, so the outbox shrinks after a burst.
+const clearedPerWithdrawal = 2
+
+// maxWithdrawals is the size of the outbox's region.
+const maxWithdrawals = 1 << regionShift
+
+func (x *exchange) depositFrame(data []byte) Verdict {
+	var item frame.DepositItem
+	// The ledger builds neither of these, and could not pay their refunds.
+	if !item.Decode(data) || uint64(item.Asset) >= x.params.assets || item.Amount == 0 {
+		return Malformed
+	}
+	x.account = NoAccount
+	x.host.recordOutcome(x.deposit(&item))
+	var entry frame.Entry
+	x.host.recordTx(&entry, x.account, Executed, frame.DepositWork)
+	return Applied
+}
+
+func (x *exchange) deposit(item *frame.DepositItem) Outcome {
+	var o opener
+	byKey := item.Account == frame.NewAccount
+	if byKey {
+		x.findOpener(&o, &item.PublicKey)
+	}
+	creditable := item.Account < uint64(x.counters.usableAccounts) ||
+		byKey && (o.live || x.checkNewAccount(&item.PublicKey) == OK)
+	if !creditable || !x.addToTotal(item.Asset, item.Amount) {
+		x.clearPaid()
+		x.appendWithdrawal(&item.Refund, item.Asset, item.Amount)
+		return Refunded
+	}
+	switch {
+	case o.live:
+		x.account = o.account
+	case byKey:
+		x.account = x.openFor(&o, &item.PublicKey)
+	default:
+		x.account = uint32(item.Account)
+	}
+	x.credit(x.account, NoAccount, item.Asset, item.Amount, ByDeposit)
+	return OK
+}
+
+// addToTotal is the one overflow check that crediting needs.
+func (x *exchange) addToTotal(asset uint8, amount uint64) bool {
+	var sums totals
+	x.host.Load(totalsIndex(asset), raw(&sums))
+	if sums[asset%8]+amount < amount {
+		return false
+	}
+	sums[asset%8] += amount
+	x.host.Store(totalsIndex(asset), raw(&sums))
+	return true
+}
+
+func (x *exchange) takeFromTotal(asset uint8, amount uint64) {
+	var sums totals
+	x.host.Load(totalsIndex(asset), raw(&sums))
+	sums[asset%8] -= amount
+	x.host.Store(totalsIndex(asset), raw(&sums))
+}
+
+func totalsIndex(asset uint8) uint64 { return totalsStart + uint64(asset/8) }
+
+func (x *exchange) withdraw(op *frame.Op) Outcome {
+	switch {
+	case uint64(op.Asset) >= x.params.assets:
+		return NoSuchAsset
+	case op.Amount == 0:
+		return ZeroAmount
+	case x.params.edition >= 1 && !x.host.UsableKey(&op.PublicKey):
+		return BadAddress
+	case x.counters.withdrawals >= maxWithdrawals/2: // the other half is kept for refunds
+		return StateFull
+	}
+	x.clearPaid()
+	if x.counters.withdrawals-x.counters.cleared >= uint64(x.params.room.Outbox) && !x.mayPassOutbox {
+		return StateFull
+	}
+	switch outcome := x.checkFunds(op.Asset, op.Amount, x.params.fees.Withdrawal); {
+	case outcome == OK:
+		x.burn(x.params.fees.Withdrawal)
+	case outcome != InsufficientFee || !x.waiveFee(op):
+		return outcome
+	}
+	x.mayPassOutbox = false
+	x.debit(x.account, NoAccount, op.Asset, op.Amount, ByWithdrawal)
+	x.takeFromTotal(op.Asset, op.Amount)
+	x.appendWithdrawal(&op.PublicKey, op.Asset, op.Amount)
+	return OK
+}
+
+// waiveFee lets an account that cannot pay the fee leave with all that it has of
+// an asset. That is once for each asset, or the fee would price nothing.
+func (x *exchange) waiveFee(op *frame.Op) bool {
+	if x.available(x.account, FeeAsset) >= x.params.fees.Withdrawal || x.available(x.account, op.Asset) != op.Amount {
+		return false
+	}
+	var extra annexCell
+	waived, asset := &x.loadAnnex(&extra, x.account).waived, uint64(1)<<(op.Asset%MaxAssets)
+	if *waived&asset != 0 {
+		return false
+	}
+	*waived |= asset
+	x.storeAnnex(&extra, x.account)
+	return true
+}
+
+// clearPaid empties cells that the ledger has paid, so the outbox does not grow
+// with history. It runs for a refused withdrawal too, so a full outbox drains.
+func (x *exchange) clearPaid() {
+	var empty cell
+	for range clearedPerWithdrawal {
+		if x.counters.cleared < min(x.paid, x.counters.withdrawals) {
+			x.host.Store(outboxRegion|x.counters.cleared, &empty)
+			x.counters.cleared++
+		}
+	}
+}
+
+func (x *exchange) appendWithdrawal(to *[32]byte, asset uint8, amount uint64) {
+	var encoded cell
+	var w frame.Withdrawal
+	w.To, w.Asset, w.Amount = *to, asset, amount
+	w.Encode(&encoded)
+	x.host.Store(outboxRegion|x.counters.withdrawals, &encoded)
+	x.host.recordWithdrawal(x.counters.withdrawals, x.account, &w)
+	x.counters.withdrawals++
+}

@@ -1,0 +1,200 @@
+package frozen
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange/decoded"
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// exchange is the state as one frame sees it.
+type exchange struct {
+	host     *Host
+	counters counters
+	params   params
+	loaded   counters // as they are in the state
+	paid     uint64   // the ledger's payout cursor
+	height   uint64   // of the frame's block; edition 0 is not told it
+
+	// The transaction in progress.
+	signer             uint64
+	account            uint32
+	revoked, tradeOnly bool // its key's
+	work               meter
+	// mayPassOutbox lets a forced transaction make one withdrawal, however full the outbox is.
+	mayPassOutbox bool
+}
+
+func (x *exchange) begin(h *Host, first bool) {
+	x.host = h
+	h.Load(countersIndex, raw(&x.loaded))
+	h.Load(paramsIndex, raw(&x.params))
+	x.counters = x.loaded
+	if first {
+		x.ageKeys()
+		x.counters.usableAccounts, x.counters.usableKeys = x.counters.accounts, x.counters.keys
+	}
+}
+
+func (x *exchange) end() {
+	if *raw(&x.counters) != *raw(&x.loaded) {
+		x.host.Store(countersIndex, raw(&x.counters))
+	}
+}
+
+// SignerKey finds the public key that a transaction names, before its frame is
+// executed. It returns false if the key was not created before the frame's
+// block; the frame is then not authentic.
+func (h *Host) SignerKey(first bool, index uint64, public *[32]byte) bool {
+	var c counters
+	h.Load(countersIndex, raw(&c))
+	if first {
+		c.usableKeys = c.keys
+	}
+	if index >= uint64(c.usableKeys) {
+		return false
+	}
+	var key keyCell
+	h.Load(keyRegion|index, raw(&key))
+	*public = key.public
+	return true
+}
+
+// Apply runs one frame, which may hold any bytes. Authentic is the verdict
+// on its signatures, and is ignored for a deposit or an upgrade. A first frame begins a new
+// block even if it is skipped.
+func (h *Host) Apply(scratch *decoded.Frame, p *frame.Placed, authentic bool) {
+	var x exchange
+	x.begin(h, p.First)
+	x.paid, x.height = p.Paid, p.Height
+	var verdict Verdict
+	switch p.Kind {
+	case frame.Deposit:
+		verdict = x.depositFrame(p.Bytes)
+	case frame.Upgrade:
+		verdict = x.upgradeFrame(p.Bytes)
+	default:
+		verdict = x.signedFrame(scratch, p.Kind, p.Bytes, authentic)
+	}
+	x.end()
+	h.recordFrame(verdict)
+}
+
+func (x *exchange) signedFrame(scratch *decoded.Frame, kind frame.Kind, data []byte, authentic bool) Verdict {
+	entries, work, verdict := x.checkFrame(scratch, kind, data, authentic)
+	if verdict == Applied {
+		x.runFrame(scratch, entries, kind == frame.Forced, work)
+	}
+	return verdict
+}
+
+// checkFrame changes nothing. For a frame that is to be applied, it returns the transactions and the work left for them.
+func (x *exchange) checkFrame(scratch *decoded.Frame, kind frame.Kind, data []byte, authentic bool) ([]frame.Entry, uint32, Verdict) {
+	entries := scratch.Entries
+	if !scratch.WellFormed || scratch.Edition > x.params.edition {
+		return nil, 0, Malformed
+	}
+	var newest uint64
+	for i := range entries {
+		newest = max(newest, entries[i].Key)
+	}
+	if !authentic || newest >= uint64(x.counters.usableKeys) {
+		return nil, 0, NotAuthentic
+	}
+	signatures, work := frame.Cost(kind, data)
+	if kind == frame.Sequenced && x.isYoung(newest) {
+		if !PaysForYoungKeys(data) {
+			return nil, 0, NotAuthentic
+		}
+		work -= signatures * YoungKeyWork
+	}
+	return entries, work, Applied
+}
+
+func (x *exchange) runFrame(scratch *decoded.Frame, entries []frame.Entry, forced bool, work uint32) {
+	var later uint32
+	for i := range entries {
+		later += x.reserved(&entries[i])
+	}
+	for i := range entries {
+		tx := &entries[i]
+		own := x.reserved(tx)
+		later -= own
+		ops := operations(scratch, i)
+		status, used := x.transaction(tx, forced, &ops, x.share(work, own, later))
+		x.host.recordTx(tx, x.account, status, used)
+		work -= used
+	}
+}
+
+// transaction runs one well-signed transaction, and returns the work that it used.
+func (x *exchange) transaction(tx *frame.Entry, forced bool, ops *opReader, g grant) (Status, uint32) {
+	status := x.signIn(tx, forced)
+	if status != Executed {
+		return status, 0
+	}
+	x.work.start(x.params.edition, tx, g)
+	if x.expired(tx) {
+		for range tx.Ops {
+			x.host.recordOutcome(Expired)
+		}
+		return Executed, 0
+	}
+	var op frame.Op
+	for ops.Next(&op) {
+		x.host.recordOutcome(x.operation(&op))
+		x.passUnpaid(ops)
+	}
+	return Executed, x.work.used
+}
+
+func (x *exchange) expired(tx *frame.Entry) bool { return tx.LastBlock != 0 && x.height > tx.LastBlock }
+
+// signIn finds a transaction's account and rights, and uses up its sequence number if that is the next.
+func (x *exchange) signIn(tx *frame.Entry, forced bool) (status Status) {
+	key := edit[keyCell](x.host, keyRegion|tx.Key)
+	x.signer, x.account, x.mayPassOutbox = tx.Key, key.account, forced
+	x.revoked, x.tradeOnly = key.revoked, key.tradeOnly
+
+	// The two counters are apart, and a revoked key's still advance, so nothing
+	// sent through the inbox can void a number that the sequencer has accepted.
+	next := &key.sequence
+	if forced {
+		next = &key.forced
+	}
+	switch {
+	case tx.Sequence < *next:
+		status = SequenceUsed
+	case tx.Sequence > *next:
+		status = SequenceGap
+	default:
+		*next++
+	}
+	x.host.Commit()
+	return status
+}
+
+func (x *exchange) operation(op *frame.Op) Outcome {
+	trades := op.Kind == frame.PlaceOrder || op.Kind == frame.Cancel || op.Kind == frame.CancelAll
+	switch {
+	case !x.work.operation(op):
+		return OutOfWork
+	case x.revoked:
+		return KeyRevoked
+	case x.tradeOnly && !trades:
+		return NotAllowed
+	}
+	switch op.Kind {
+	case frame.Transfer:
+		return x.transfer(op)
+	case frame.PlaceOrder, frame.Cancel, frame.CancelAll:
+		return x.trade(op)
+	case frame.Withdraw:
+		return x.withdraw(op)
+	case frame.OpenAccount:
+		return x.openAccount(&op.PublicKey)
+	case frame.AddKey:
+		return x.addKey(&op.PublicKey, op.TradeOnly, op.MaxFee)
+	default:
+		return x.revokeKey(op.Key)
+	}
+}

@@ -1,0 +1,49 @@
+package frozen
+
+// An account knows how many orders it has open, and has a bit for each market in
+// which it has any. The first word of those bits is in its own cell.
+const marketsPerWord = 32
+
+// presenceCell holds the other words, for two accounts.
+type presenceCell [2][(MaxMarkets + 1) / marketsPerWord]uint32
+
+func presenceIndex(account uint32) uint64 { return presenceRegion | uint64(account/2) }
+
+// presence returns the word that has a market's bit.
+func (x *exchange) presence(account uint32, market uint8) (word uint32) {
+	if market < marketsPerWord {
+		word = uint32(get[accountCell](x.host, accountRegion|uint64(account)).orders)
+	} else {
+		word = get[presenceCell](x.host, presenceIndex(account))[account%2][market/marketsPerWord]
+	}
+	x.host.Commit()
+	return word
+}
+
+func (x *exchange) isPresent(account uint32, market uint8) bool {
+	return x.presence(account, market)>>(market%marketsPerWord)&1 != 0
+}
+
+func (x *exchange) editPresence(owner *accountCell, account uint32, market uint8) *uint32 {
+	if market < marketsPerWord {
+		return (*uint32)(&owner.orders)
+	}
+	return &edit[presenceCell](x.host, presenceIndex(account))[account%2][market/marketsPerWord]
+}
+
+func (x *exchange) countOrder(account uint32, market uint8) {
+	owner := edit[accountCell](x.host, accountRegion|uint64(account))
+	owner.openOrders++
+	*x.editPresence(owner, account, market) |= 1 << (market % marketsPerWord)
+	x.host.Commit()
+}
+
+// discountOrder undoes countOrder. Last says that the account has no other order in the market.
+func (x *exchange) discountOrder(account uint32, market uint8, last bool) {
+	owner := edit[accountCell](x.host, accountRegion|uint64(account))
+	owner.openOrders--
+	if last {
+		*x.editPresence(owner, account, market) &^= 1 << (market % marketsPerWord)
+	}
+	x.host.Commit()
+}

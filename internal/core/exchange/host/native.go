@@ -1,0 +1,85 @@
+//go:build !guest
+
+package host
+
+import (
+	"crypto/sha512"
+	"encoding/binary"
+
+	"github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/sig"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// Base is a store and an optional record. It is for one goroutine at a time.
+type Base struct {
+	State    *state.Store
+	Recorder *events.Recorder // nil records nothing
+
+	writer *state.Writer // nil if the store is only loaded and set
+	copies copies
+}
+
+// On returns a base that edits a store in place, through one of its writers. With none, it loads and sets whole cells, as the guest does.
+func On(store *state.Store, writer *state.Writer) *Base { return &Base{State: store, writer: writer} }
+
+// Load copies a cell out of the state.
+func (h *Base) Load(index uint64, c *[64]byte) {
+	if h.writer == nil {
+		h.State.Load(state.Index(index), (*state.Cell)(c))
+		return
+	}
+	*c = *h.writer.Get(state.Index(index))
+}
+
+// Store copies a cell into the state.
+func (h *Base) Store(index uint64, c *[64]byte) {
+	if h.writer == nil {
+		h.State.Set(state.Index(index), (*state.Cell)(c))
+		return
+	}
+	h.writer.Set(state.Index(index), (*state.Cell)(c))
+}
+
+// Get returns a cell to read, until the next Commit.
+func (h *Base) Get(index uint64) *[64]byte {
+	if h.writer == nil {
+		return h.copies.get(h, index)
+	}
+	if c := h.writer.Find(state.Index(index)); c != nil {
+		return (*cell)(c)
+	}
+	return (*cell)(h.writer.Get(state.Index(index)))
+}
+
+// Edit returns a cell to change, until the next Commit.
+func (h *Base) Edit(index uint64) *[64]byte {
+	if h.writer == nil {
+		return h.copies.edit(h, index)
+	}
+	return (*cell)(h.writer.Edit(state.Index(index)))
+}
+
+// Commit ends a step.
+func (h *Base) Commit() { h.copies.commit(h) }
+
+// Peek returns a cell to read outside any step. It may miss the edits of one that is under way.
+func (h *Base) Peek(index uint64) *state.Cell {
+	if h.writer == nil {
+		return h.State.Get(state.Index(index))
+	}
+	return (*state.Cell)(h.Get(index))
+}
+
+// UsableKey reports whether key is a point of the curve and not of small order.
+func (*Base) UsableKey(key *[32]byte) bool {
+	// The copy escapes, so that every caller's key need not.
+	copied := *key
+	return sig.UsableKey(&copied)
+}
+
+// Digest returns the first 16 bytes of the SHA-512 of data that fits one block with its padding.
+func Digest(data []byte) (low, high uint64) {
+	sum := sha512.Sum512(data)
+	return binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])
+}

@@ -1,0 +1,17 @@
+//go:build guest
+
+package rules
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange/host"
+	"github.com/tidewell/quayside/internal/core/machine/hostcall"
+)
+
+// Host is the rules' only way to the outside.
+type Host struct {
+	host.Base
+	market market
+}
+
+// BeginTx labels the following steps with their transaction, for the dispute viewer.
+func (*Host) BeginTx(index int) { hostcall.Label(index + 1) }

@@ -1,0 +1,344 @@
+//go:build !guest
+
+package rules
+
+import (
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// scout fetches cells ahead of their use. Execution would wait for each cache miss
+// in turn. Here many searches take one step at a time, so their misses overlap.
+// It only reads, so a wrong guess costs nothing but time.
+type scout struct {
+	wanted         [fetchGroup]*state.Cell
+	count          uint
+	searches, next []search
+	// branches bounds the searches that cancel-alls spread into, by the work that could follow them.
+	branches int
+	work     uint32 // of the frame, that its operations so far may have left
+	tx       int    // the last that was looked at
+
+	makersLeft   [MaxMarkets + 1][2]uint8 // fills until a side's makers are fetched again
+	layer, below []link
+}
+
+const (
+	makersAhead = 32
+	// fetchGroup cells are asked for at a time, so that memory works while the next are found.
+	fetchGroup = 16
+)
+
+// search is at a cell that has been asked for.
+type search struct {
+	at     *state.Cell
+	key    uint64
+	link   link // that led here
+	market uint8
+	goal   goal
+	atRoot bool
+}
+
+type goal uint8
+
+const (
+	toName     goal = iota // the place of an order in its owner's trie
+	toCancel               // that order, and all that its removal writes
+	toAll                  // every order of an account
+	toQueue                // the end of the queue at a price
+	toLeaf                 // a key, and no further
+	toMakers               // as many orders of a queue as the key says, and all that their fills write
+	toPurse                // an account, on the way to its balances of the two assets in the key
+	toWallet               // the table of its other balances
+	toPresence             // an account, on the way to its orders in a market or in all
+)
+
+func (h *Host) fetch(index uint64) *state.Cell {
+	c := h.Peek(index)
+	if s := &h.scout; s.want(c) {
+		s.flush()
+	}
+	return c
+}
+
+func (s *scout) want(c *state.Cell) (full bool) {
+	s.wanted[s.count%fetchGroup] = c
+	s.count++
+	return s.count == fetchGroup
+}
+
+func (s *scout) flush() {
+	state.Prefetch(s.wanted[:s.count])
+	s.count = 0
+}
+
+func (h *Host) search(index uint64, g goal, market uint8, key uint64) *search {
+	h.scout.next = append(h.scout.next, search{})
+	s := &h.scout.next[len(h.scout.next)-1]
+	s.at, s.goal, s.market, s.key = h.fetch(index), g, market, key
+	return s
+}
+
+// finishScouting takes every search to its end.
+func (h *Host) finishScouting() {
+	s := &h.scout
+	for s.flush(); len(s.next) > 0; s.flush() {
+		s.searches, s.next = s.next, s.searches[:0]
+		for i := range s.searches {
+			if at := &s.searches[i]; !at.link.isFork() {
+				h.advance(at)
+			} else if next := as[fork](at.at)[at.link.digit(at.key)]; next == 0 || at.goal == toAll {
+				h.advanceAtFork(at, next)
+			} else { // most steps are these, so they make few calls
+				c := h.Peek(next.ref().in(marketBase(at.market)))
+				s.next = append(s.next, search{at: c, key: at.key, link: next, market: at.market, goal: at.goal})
+				if s.want(c) {
+					s.flush()
+				}
+			}
+		}
+	}
+}
+
+// scoutBook starts the searches that an order, a cancel or a cancel-all needs in one market.
+func (h *Host) scoutBook(market uint8, account uint32, op *frame.Op) {
+	switch op.Kind {
+	case frame.PlaceOrder:
+		h.scoutOrder(market, account, op.OrderID, toName)
+		if op.TimeInForce != frame.ImmediateOrCancel {
+			h.scoutPrice(market, op.Side, uint32(op.Price), toQueue)
+		}
+	case frame.Cancel:
+		h.scoutOrder(market, account, op.OrderID, toCancel)
+	default:
+		h.scoutOrder(market, account, 0, toAll)
+	}
+}
+
+func (h *Host) scoutOrder(market uint8, account, id uint32, g goal) {
+	root := ordersOf(account)
+	s := h.search(root.cell.in(marketBase(market)), g, market, orderKey(account, id))
+	s.atRoot, s.link = true, (idBits/4+1)<<refBits // as if it forked on the account's last digit
+}
+
+// scoutPrice leaves out a price near the best one of a small book. Ordinary orders are, and the few cells on their paths stay in the cache.
+func (h *Host) scoutPrice(market uint8, side frame.Side, price uint32, g goal) {
+	const nearBits, smallBook = 8, 1 << 16
+	base, key := marketBase(market), uint64(rank(side, price))
+	m := as[marketCell](h.Peek(marketsStart + uint64(market)))
+	front := m.front[side&1]
+	if front != 0 && (m.orders > smallBook || (*as[uint64](h.Peek(front.in(base)))-key+1<<nearBits)>>(nearBits+1) != 0) {
+		h.follow(as[fork](h.Peek(pricesAt.in(base)))[side&1], g, market, key)
+	}
+}
+
+func (h *Host) follow(l link, g goal, market uint8, key uint64) {
+	if l != 0 {
+		h.search(l.ref().in(marketBase(market)), g, market, key).link = l
+	}
+}
+
+// scoutBalance starts the search for an account's balance of an asset.
+func (h *Host) scoutBalance(account uint64, asset uint8) { h.scoutBalances(account, asset, asset) }
+
+func (h *Host) scoutBalances(account uint64, one, other uint8) {
+	if one|other == 0 {
+		h.fetch(accountIndex(account))
+	} else {
+		h.search(accountIndex(account), toPurse, 0, uint64(one)<<8|uint64(other))
+	}
+}
+
+func (a *accountCell) keepsInWallet(asset uint8) bool {
+	return a.wallet != 0 && asset != 0 && a.assets[0] != asset && a.assets[1] != asset
+}
+
+func (h *Host) advance(s *search) {
+	switch s.goal {
+	case toQueue:
+		h.fetch(as[queueCell](s.at).newest.in(marketBase(s.market)))
+	case toCancel, toAll:
+		order, base := as[restingCell](s.at), marketBase(s.market)
+		h.fetch(order.queue.in(base))
+		h.fetch(order.older.in(base))
+		h.fetch(order.newer.in(base))
+		h.scoutPrice(s.market, order.side, order.price, toLeaf)
+	case toMakers:
+		order := as[restingCell](s.at)
+		if s.key > 1 {
+			h.follow(link(order.newer), toMakers, s.market, s.key-1)
+		}
+		h.scoutOrder(s.market, order.account, order.id, toLeaf)
+		h.scoutStakes(s.market, order.account)
+	case toPurse:
+		if owner := as[accountCell](s.at); owner.keepsInWallet(uint8(s.key>>8)) || owner.keepsInWallet(uint8(s.key)) {
+			h.search(owner.wallet.in(walletRegion), toWallet, 0, s.key)
+		}
+	case toWallet:
+		h.fetch(as[table](s.at)[s.key>>8/4%16].in(walletRegion))
+		h.fetch(as[table](s.at)[s.key/4%16].in(walletRegion))
+	case toPresence:
+		h.advanceAtOwner(s, uint32(as[accountCell](s.at).orders))
+	}
+}
+
+// advanceAtFork is for a search that spreads out, or whose key has no link to follow.
+func (h *Host) advanceAtFork(s *search, next link) {
+	switch f := as[fork](s.at); {
+	case s.goal == toAll && s.link.shift() < idBits:
+		for _, l := range f {
+			if l != 0 && h.scout.branches > 0 {
+				h.scout.branches--
+				h.follow(l, toAll, s.market, s.key)
+			}
+		}
+	case next == 0 && !s.atRoot && (s.goal == toName || s.goal == toQueue):
+		h.follow(f.first(), s.goal, s.market, s.key) // an insertion needs some key from below
+	default:
+		h.follow(next, s.goal, s.market, s.key)
+	}
+}
+
+// advanceAtOwner starts a cancel-all's searches, in the markets whose bits are in the account's own cell.
+func (h *Host) advanceAtOwner(s *search, present uint32) {
+	account := uint32(s.key)
+	for market := uint8(0); present != 0 && h.scout.branches > 0; market, present = market+1, present>>1 {
+		if present&1 != 0 && (s.market == market || s.market == frame.AllMarkets) {
+			h.scout.branches--
+			h.scoutOrder(market, account, 0, toAll)
+			h.scoutStakes(market, account)
+		}
+	}
+	if s.market >= marketsPerWord && s.market != frame.AllMarkets {
+		h.fetch(presenceIndex(account))
+		h.scoutOrder(s.market, account, 0, toAll)
+	}
+}
+
+// scoutStakes starts the searches for both of an account's balances that a market trades.
+func (h *Host) scoutStakes(market uint8, account uint32) {
+	m := as[marketCell](h.Peek(marketsStart + uint64(market)))
+	h.scoutBalances(uint64(account), m.base, m.quote)
+}
+
+// scoutOps operations are fetched for at a time. With many more, the first ones' pages would have left the TLB by their turn.
+const scoutOps = 32
+
+// prefetch fetches a frame's keys, and leaves the rest until its operations are read.
+func (h *Host) prefetch(s *Scratch) {
+	for i := range s.Entries {
+		h.fetch(keyRegion | s.Entries[i].Key%MaxKeys)
+	}
+	h.finishScouting()
+	h.scout.work, h.scout.tx = s.Work, 0
+	s.scout, s.scouted = h, 0
+}
+
+// scoutRange fetches what some operations will use.
+func (h *Host) scoutRange(s *Scratch, first, end uint32) {
+	ahead := &h.scout
+	ahead.branches = 2 * int(min(ahead.work, frame.MaxFrameWork)) / CancelWork // an order, and at most one fork
+	var op frame.Op
+	for n := first; n < end; n++ {
+		for ahead.tx+1 < len(s.Entries) && s.FirstOps[ahead.tx+1] <= n {
+			ahead.tx++
+		}
+		account := as[keyCell](h.Peek(keyRegion | s.Entries[ahead.tx].Key%MaxKeys)).account
+		s.OpAt(n, &op)
+		// Operations past the declared work must cost no more here than they do later.
+		if WorkOf(&op) > ahead.work {
+			ahead.work = 0
+			break
+		}
+		ahead.work -= WorkOf(&op)
+		switch op.Kind {
+		case frame.Transfer:
+			h.scoutBalance(uint64(account), op.Asset)
+			h.scoutBalance(op.Account, op.Asset)
+		case frame.PlaceOrder, frame.Cancel:
+			h.scoutStakes(op.Market, account)
+			h.scoutBook(op.Market, account, &op)
+		case frame.CancelAll:
+			h.search(accountRegion|uint64(account), toPresence, op.Market, uint64(account))
+		default:
+			h.fetch(accountRegion | uint64(account))
+		}
+	}
+	allowed := ahead.branches
+	h.finishScouting()
+	ahead.work -= min(ahead.work, uint32(allowed-ahead.branches)*CancelWork/2)
+}
+
+// prefetchSpares fetches the free cells that a market will take next.
+func (h *Host) prefetchSpares(m *market) {
+	if m.spare == 0 {
+		return
+	}
+	list := as[spareCell](h.Peek(m.at(m.spare)))
+	for _, r := range list.cells {
+		h.fetch(m.at(r))
+	}
+	h.fetch(m.at(list.next))
+	h.finishScouting()
+}
+
+// fewChanges are settled sooner without a scout.
+const fewChanges = 3
+
+// prefetchMakers is called before each fill. Nobody can know from an order alone whom it will
+// meet, so once in makersAhead fills it fetches all that the next so many of that side's will use.
+func (h *Host) prefetchMakers(m *market, side frame.Side) {
+	left := &h.scout.makersLeft[m.number][side&1]
+	if *left > 0 {
+		*left--
+		return
+	}
+	*left = makersAhead - 1
+	orders := uint32(makersAhead)
+	for _, l := range h.bestQueues(m, side) {
+		queue := as[queueCell](h.Peek(m.at(l.ref())))
+		count := min(queue.orders, orders)
+		h.follow(link(queue.oldest), toMakers, m.number, uint64(count))
+		if orders -= count; orders == 0 {
+			break
+		}
+	}
+	h.finishScouting()
+}
+
+// bestQueues fetches a side's first queues, up to makersAhead, a layer of the trie at a time.
+func (h *Host) bestQueues(m *market, side frame.Side) []link {
+	s := &h.scout
+	s.layer = append(s.layer[:0], as[fork](h.Peek(m.at(pricesAt)))[side&1])
+	for deeper := true; deeper; s.layer, s.below = s.below, s.layer {
+		s.below, deeper = s.below[:0], false
+		for _, l := range s.layer {
+			if len(s.below) >= makersAhead {
+				break
+			}
+			if !l.isFork() {
+				s.below = append(s.below, l)
+				continue
+			}
+			for _, child := range as[fork](h.Peek(m.at(l.ref()))) {
+				if child != 0 {
+					s.below, deeper = append(s.below, child), true
+					h.fetch(m.at(child.ref()))
+				}
+			}
+		}
+		h.finishScouting()
+	}
+	return s.layer
+}
+
+// prefetchOwners fetches the balances that a market's changes will move.
+func (h *Host) prefetchOwners(m *market) {
+	if m.count <= fewChanges {
+		return
+	}
+	for i := range m.count {
+		h.scoutBalances(uint64(m.changes[i].account), m.base, m.quote)
+	}
+	h.finishScouting()
+}

@@ -1,0 +1,27 @@
+//go:build guest
+
+package rules
+
+import "github.com/tidewell/quayside/internal/core/frame"
+
+// Scratch is memory for [Execute], too large for the guest's stack. Every part
+// is written before it is read, so it can be used again without clearing.
+type Scratch struct {
+	entries [frame.MaxSignatures]frame.Entry
+}
+
+type opReader = frame.OpReader
+
+func (*exchange) passUnpaid(*opReader) {}
+
+// transactions returns those of a signed frame, and the first edition that can read them all.
+func (s *Scratch) transactions(kind frame.Kind, data []byte) (entries []frame.Entry, edition uint32, wellFormed bool) {
+	reader := frame.NewReader(kind, data)
+	count := 0
+	for count < len(s.entries) && reader.Next(&s.entries[count]) {
+		count++
+	}
+	return s.entries[:count], reader.Edition(), reader.Done()
+}
+
+func (s *Scratch) operations(tx int, data []byte) opReader { return s.entries[tx].OpReader(data) }

@@ -1,0 +1,60 @@
+package rules
+
+import . "github.com/tidewell/quayside/internal/core/exchange/events"
+
+// need is what an order asks of its owner's account.
+type need struct {
+	amount, fee uint64
+	asset       uint8
+	rests       bool // it may become an open order
+	full        bool // and its market has no room
+}
+
+// admit is all that a market learns of an account.
+func (x *exchange) admit(n *need) Outcome {
+	switch {
+	case n.rests && get[accountCell](x.host, accountRegion|uint64(x.account)).openOrders == MaxOpenOrders:
+		return TooManyOrders
+	case n.full:
+		return StateFull
+	}
+	return x.checkFunds(n.asset, n.amount, n.fee)
+}
+
+// settle is all that a market does to accounts: it empties the market's changes into them, in order.
+func (x *exchange) settle(m *market) {
+	x.host.prefetchOwners(m)
+	for i := range m.count {
+		c := &m.changes[i]
+		x.host.recordChange(m, c)
+		asset, amount := m.stake(c.side, c.price, c.lots)
+		switch c.kind {
+		case Rested:
+			x.adjust(c.account, asset, -amount, amount)
+			x.countOrder(c.account, m.number)
+			x.burn(m.fee)
+		case Cancelled:
+			x.adjust(c.account, asset, amount, -amount)
+		default:
+			// The taker's funds were checked at its limit, and this price is no worse.
+			paidAsset, paid := m.stake(c.side.Opposite(), c.price, c.lots)
+			x.move(Debited, m.taker, c.account, paidAsset, -paid, 0)
+			x.move(Credited, c.account, m.taker, paidAsset, paid, 0)
+			x.move(Debited, c.account, m.taker, asset, 0, -amount)
+			x.move(Credited, m.taker, c.account, asset, amount, 0)
+		}
+		if c.gone {
+			x.discountOrder(c.account, m.number, c.last)
+		}
+	}
+	m.count = 0
+}
+
+// move is one of the four parts of a trade.
+func (x *exchange) move(kind EventKind, account, other uint32, asset uint8, available, held uint64) {
+	amount := available + held
+	if kind == Debited {
+		amount = -amount
+	}
+	x.host.recordBalance(kind, account, other, asset, amount, x.adjust(account, asset, available, held), ByTrade)
+}

@@ -1,0 +1,176 @@
+package rules
+
+import (
+	"math/bits"
+
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// stake returns what an order must hold: the quote that it would pay, or the
+// base that it would give. checkOrder has ruled out overflow.
+func (m *marketCell) stake(side frame.Side, price uint32, lots uint64) (asset uint8, amount uint64) {
+	if side == frame.Buy {
+		return m.quote, lots * uint64(price) * m.tick
+	}
+	return m.base, lots * m.lot
+}
+
+func (m *marketCell) checkOrder(op *frame.Op) Outcome {
+	baseCarry, _ := bits.Mul64(op.Lots, m.lot)
+	ticksCarry, ticks := bits.Mul64(op.Lots, op.Price)
+	quoteCarry, _ := bits.Mul64(ticks, m.tick)
+	switch {
+	case op.Lots == 0:
+		return ZeroAmount
+	case op.Price == 0 || op.Price > MaxPrice:
+		return BadPrice
+	case baseCarry|ticksCarry|quoteCarry != 0:
+		return Overflow
+	}
+	return OK
+}
+
+// trade runs an order, a cancel or a cancel-all.
+func (x *exchange) trade(op *frame.Op) Outcome {
+	switch {
+	case uint64(op.Market) >= x.params.markets && (op.Kind != frame.CancelAll || op.Market != frame.AllMarkets):
+		return NoSuchMarket
+	case op.Kind == frame.CancelAll:
+		return x.cancelAll(op.Market)
+	}
+	return x.tradeIn(op.Market, op)
+}
+
+// tradeIn is the part of an operation that belongs to one market. It reaches accounts only through admit and settle.
+func (x *exchange) tradeIn(number uint8, op *frame.Op) (outcome Outcome) {
+	m := &x.host.market
+	m.open(x.host, number)
+	switch op.Kind {
+	case frame.PlaceOrder:
+		outcome = x.placeOrder(m, op)
+	case frame.Cancel:
+		outcome = x.cancel(m, op.OrderID)
+	default:
+		outcome = x.cancelEach(m)
+	}
+	m.close()
+	return outcome
+}
+
+func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
+	if outcome := m.checkOrder(op); outcome != OK {
+		return outcome
+	}
+	var name path
+	if m.find(&name, ordersOf(x.account), orderKey(x.account, op.OrderID)) {
+		return DuplicateOrder
+	}
+	var n need
+	n.asset, n.amount = m.stake(op.Side, uint32(op.Price), op.Lots)
+	n.rests = op.TimeInForce != frame.ImmediateOrCancel
+	n.full = n.rests && m.orders >= m.room
+	if n.rests && m.orders > m.room/2 {
+		n.fee = uint64(x.params.room.CrowdFee)
+	}
+	if outcome := x.admit(&n); outcome != OK {
+		return outcome
+	}
+
+	lots, unpaid := op.Lots, OutOfWork
+	if m.reaches(op) {
+		if op.TimeInForce == frame.PostOnly {
+			return WouldCross
+		}
+		if x.reopening() {
+			return Reopening
+		}
+		if !x.sweep(m, op, &lots) {
+			return CutShort
+		}
+		if lots != 0 && n.rests {
+			m.find(&name, name.root, name.key) // the sweep may have changed that trie
+			unpaid = CutShort
+		}
+	}
+	switch {
+	case lots != 0 && n.rests:
+		var level path
+		cheap := m.findPrice(&level, op.Side, uint32(op.Price)) && m.isNear(&level, op.Side)
+		if !cheap && !x.work.fill() {
+			return unpaid
+		}
+		m.rest(&name, &level, op.Side, lots, op.Lots)
+		m.fee = n.fee
+		x.settle(m)
+	case lots == op.Lots:
+		return Unfilled
+	}
+	return OK
+}
+
+// sweep trades an order that reaches the book, best price and then oldest first.
+// It takes what it trades from lots, and reports whether the work was enough.
+func (x *exchange) sweep(m *market, op *frame.Op, lots *uint64) (finished bool) {
+	m.taker, m.takerID = x.account, op.OrderID
+	for !finished && x.work.fill() {
+		if m.count == maxChanges {
+			x.settle(m)
+		}
+		*lots -= m.meet(op.Side.Opposite(), *lots)
+		finished = *lots == 0 || !m.reaches(op)
+	}
+	x.settle(m)
+	return finished
+}
+
+func (x *exchange) cancel(m *market, id uint32) Outcome {
+	var name path
+	if !m.find(&name, ordersOf(x.account), orderKey(x.account, id)) {
+		return NoSuchOrder
+	}
+	m.cancel(&name)
+	x.settle(m)
+	return OK
+}
+
+// cancelEach removes the signer's orders in one market, lowest id first.
+func (x *exchange) cancelEach(m *market) Outcome {
+	var name path
+	for last := false; !last && m.findLowest(&name, x.account); x.settle(m) {
+		if !x.work.removal() {
+			return More
+		}
+		m.cancel(&name)
+		last = m.changes[0].last
+	}
+	return OK
+}
+
+// cancelAll visits only the markets in which the signer has orders, since one unit of work could not pay for a search.
+func (x *exchange) cancelAll(number uint8) Outcome {
+	var op frame.Op
+	op.Kind = frame.CancelAll
+	if number != frame.AllMarkets {
+		if !x.isPresent(x.account, number) {
+			return OK
+		}
+		return x.cancelAllIn(number, &op)
+	}
+	for first := uint64(0); first < x.params.markets; first += marketsPerWord {
+		for market, present := uint8(first), x.presence(x.account, uint8(first)); present != 0; market, present = market+1, present>>1 {
+			if present&1 != 0 && x.cancelAllIn(market, &op) == More {
+				return More
+			}
+		}
+	}
+	return OK
+}
+
+// cancelAllIn does not search for an order that it could not pay to remove.
+func (x *exchange) cancelAllIn(market uint8, op *frame.Op) Outcome {
+	if !x.work.affordsRemoval() {
+		return More
+	}
+	return x.tradeIn(market, op)
+}

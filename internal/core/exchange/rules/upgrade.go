@@ -1,0 +1,43 @@
+package rules
+
+import (
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// Edition numbers these rules, and is how many images are retired.
+const Edition = 2
+
+// upgradeFrame is the ledger's word to the rules. It comes before all else that this image judges, and again whenever the terms change.
+func (x *exchange) upgradeFrame(data []byte) Verdict {
+	var item frame.UpgradeItem
+	if !item.Decode(data) || item.Bare || !x.canTakeOver() {
+		return Malformed
+	}
+	x.host.BeginTx(0)
+	if x.params.edition != Edition {
+		x.takeOver()
+	}
+	t := edit[terms](x.host, termsIndex)
+	t.reopens = max(t.reopens, item.TradesFrom)
+	x.host.Commit()
+	var entry frame.Entry
+	x.host.recordTx(&entry, NoAccount, Executed, 0)
+	return Applied
+}
+
+// canTakeOver is false for a state of edition 0, which must go to edition 1 first.
+func (x *exchange) canTakeOver() bool { return x.params.edition >= Edition-1 }
+
+// takeOver converts a state of the edition before. A new chain's state passes through it too.
+func (x *exchange) takeOver() {
+	x.params.edition = Edition
+	x.host.Store(paramsIndex, raw(&x.params))
+}
+
+// reopening reports whether a pause ended so lately that owners may not yet have cancelled their orders.
+func (x *exchange) reopening() bool {
+	var t terms
+	x.host.Load(termsIndex, raw(&t))
+	return x.height < max(t.tradesFrom, t.reopens)
+}

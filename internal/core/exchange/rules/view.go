@@ -1,0 +1,208 @@
+//go:build !guest
+
+package rules
+
+import (
+	"cmp"
+	"slices"
+	"unsafe"
+
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/exchange/opening"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// View reads a state. Any number of goroutines may use one while nobody writes to its store.
+type View struct{ store *state.Store }
+
+// NewView returns a view of store.
+func NewView(store *state.Store) View { return View{store} }
+
+// as is the inverse of raw. A store's cells are aligned to their size.
+func as[T any](c *state.Cell) *T { return (*T)(unsafe.Pointer(c)) }
+
+func read[T any](v View, index uint64) *T { return as[T](v.store.Get(state.Index(index))) }
+
+func (v View) counters() *counters { return read[counters](v, countersIndex) }
+
+// AccountCount returns how many accounts exist. The next block may name them all.
+func (v View) AccountCount() uint64 { return uint64(v.counters().accounts) }
+
+// KeyCount returns how many keys exist. The next block may name them all.
+func (v View) KeyCount() uint64 { return uint64(v.counters().keys) }
+
+// UsableKeys returns how many keys the block in progress may name.
+func (v View) UsableKeys() uint64 { return uint64(v.counters().usableKeys) }
+
+// Setup returns the assets, markets and fees and the edition in force.
+func (v View) Setup() opening.Setup {
+	p := read[params](v, paramsIndex)
+	setup := opening.Setup{Assets: int(p.assets), Fees: p.fees, Edition: p.edition}
+	for number := range p.markets {
+		m := read[marketCell](v, marketsStart+number)
+		setup.Markets = append(setup.Markets, opening.Market{Base: m.base, Quote: m.quote, Lot: m.lot, Tick: m.tick})
+	}
+	return setup
+}
+
+// Usage is how much of one kind of [Room] is taken.
+type Usage struct{ Used, Limit uint64 }
+
+// Room returns how full the key table, the books and the outbox are. Books is the fullest market's.
+func (v View) Room() (keys, books, outbox Usage) {
+	c, p := v.counters(), read[params](v, paramsIndex)
+	books = Usage{0, uint64(p.room.Orders)}
+	for number := range p.markets {
+		m := read[marketCell](v, marketsStart+number)
+		if number == 0 || uint64(m.orders)*books.Limit > books.Used*uint64(m.room) {
+			books = Usage{uint64(m.orders), uint64(m.room)}
+		}
+	}
+	return Usage{uint64(c.keys), uint64(p.room.NewKeys)}, books, Usage{c.withdrawals - c.cleared, uint64(p.room.Outbox)}
+}
+
+// KeyFee returns what the next add_key costs. With no room for it, that is the usual fee, and nothing is paid.
+func (v View) KeyFee() uint64 {
+	x := exchange{counters: *v.counters(), params: *read[params](v, paramsIndex)}
+	fee, _ := x.keyFee()
+	return max(fee, x.params.fees.AddKey)
+}
+
+// Totals returns, for each asset, all that the accounts own, held or not, and the fees burned.
+func (v View) Totals() []uint64 {
+	sums := make([]uint64, read[params](v, paramsIndex).assets)
+	for asset := range sums {
+		sums[asset] = read[totals](v, totalsIndex(uint8(asset)))[asset%8]
+	}
+	return sums
+}
+
+func (k *keyCell) view(index uint64) Key {
+	return Key{
+		Index: index, PublicKey: k.public, Account: uint64(k.account),
+		NextSequence: k.sequence, NextForced: k.forced, TradeOnly: k.tradeOnly, Revoked: k.revoked, First: k.older == 0,
+	}
+}
+
+// Key returns the key at index, if there is one.
+func (v View) Key(index uint64) (Key, bool) {
+	if index >= v.KeyCount() {
+		return Key{}, false
+	}
+	return read[keyCell](v, keyRegion|index).view(index), true
+}
+
+// PublicKey returns the bytes of a key below KeyCount, in place. They are good
+// until the store is next written.
+func (v View) PublicKey(index uint64) *[32]byte {
+	return &read[keyCell](v, keyRegion|index%MaxKeys).public
+}
+
+// Keys returns an account's newest keys, revoked or not, up to limit, oldest first.
+func (v View) Keys(account uint64, limit int) []Key {
+	return v.keysFrom(v.account(account).newestKey, limit)
+}
+
+// KeysBefore is [View.Keys] for the keys that an account had before one, which must exist.
+func (v View) KeysBefore(index uint64, limit int) []Key {
+	return v.keysFrom(read[keyCell](v, keyRegion|index).older, limit)
+}
+
+func (v View) keysFrom(next uint32, limit int) []Key {
+	var keys []Key
+	for next != 0 && len(keys) < limit {
+		key := read[keyCell](v, keyRegion|uint64(next-1))
+		keys, next = append(keys, key.view(uint64(next-1))), key.older
+	}
+	slices.Reverse(keys)
+	return keys
+}
+
+// account returns an empty cell for a number that does not exist.
+func (v View) account(number uint64) *accountCell {
+	return read[accountCell](v, accountIndex(number))
+}
+
+func accountIndex(number uint64) uint64 { return accountRegion | min(number, MaxAccounts) }
+
+// Account is what an account owns.
+type Account struct {
+	Number     uint64
+	Balances   []Balance // those that are not zero, by asset
+	OpenOrders int
+}
+
+// Balance is what an account owns of one asset.
+type Balance struct {
+	Asset     uint8
+	Available uint64
+	Held      uint64 // for open orders
+}
+
+// Total returns the available and held amounts together.
+func (b Balance) Total() uint64 { return b.Available + b.Held }
+
+// Balance returns the account's balance of an asset.
+func (a Account) Balance(asset uint8) Balance {
+	for _, b := range a.Balances {
+		if b.Asset == asset {
+			return b
+		}
+	}
+	return Balance{Asset: asset}
+}
+
+// Account returns an account, if it exists.
+func (v View) Account(number uint64) (Account, bool) { return readAccount(number, v.store.Get) }
+
+// Balance returns one balance of an account. It is zero if the account does not exist.
+func (v View) Balance(account uint64, asset uint8) Balance {
+	a, _ := v.Account(account)
+	return a.Balance(asset)
+}
+
+// readAccount serves both views and proofs, whose cells need not be aligned.
+func readAccount(number uint64, get func(state.Index) *state.Cell) (Account, bool) {
+	var owner accountCell
+	*raw(&owner) = *get(state.Index(accountIndex(number)))
+	account := Account{Number: number, OpenOrders: int(owner.openOrders)}
+	add := func(asset uint8, b balance) {
+		if b != (balance{}) {
+			account.Balances = append(account.Balances, Balance{Asset: asset, Available: b.available, Held: b.held})
+		}
+	}
+	add(0, owner.balances[0])
+	for i, asset := range owner.assets {
+		add(asset, owner.balances[1+i])
+	}
+	var directory table
+	if owner.wallet != 0 {
+		*raw(&directory) = *get(state.Index(owner.wallet.in(walletRegion)))
+	}
+	for group, at := range directory {
+		if at == 0 {
+			continue
+		}
+		var wallet walletCell
+		*raw(&wallet) = *get(state.Index(at.in(walletRegion)))
+		for i, b := range wallet {
+			add(uint8(group*len(wallet)+i), b)
+		}
+	}
+	slices.SortFunc(account.Balances, func(a, b Balance) int { return cmp.Compare(a.Asset, b.Asset) })
+	return account, owner.newestKey != 0
+}
+
+// Outbox returns the withdrawals that the state holds, first to count-1. There
+// have been count in all, and those before first were paid and then cleared.
+func (v View) Outbox() (first, count uint64) { return v.counters().cleared, v.counters().withdrawals }
+
+// Withdrawal returns a withdrawal that the outbox still holds.
+func (v View) Withdrawal(number uint64) (Withdrawal, bool) {
+	if number >= maxWithdrawals {
+		return Withdrawal{}, false
+	}
+	w, ok := frame.DecodeWithdrawal(*v.store.Get(state.Index(outboxRegion | number)))
+	return Withdrawal{Number: number, Withdrawal: w}, ok
+}

@@ -1,0 +1,99 @@
+//go:build !guest
+
+package rules
+
+import (
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// Order returns one open order by its name.
+func (v View) Order(account uint64, market uint8, id uint32) (Order, bool) {
+	if market == frame.AllMarkets {
+		return Order{}, false
+	}
+	orders := v.appendOrders(nil, account, market, id, 1)
+	if len(orders) == 0 || orders[0].ID != id {
+		return Order{}, false
+	}
+	return orders[0], true
+}
+
+// OrdersFrom returns up to limit of an account's open orders in a market, or in [frame.AllMarkets], by market
+// and then id. It starts from the order with a market and an id, or the next after it, and reads little more than it returns.
+func (v View) OrdersFrom(account uint64, market, fromMarket uint8, fromID uint32, limit int) (orders []Order) {
+	for number := range uint8(read[params](v, paramsIndex).markets) {
+		switch {
+		case number < fromMarket || market != frame.AllMarkets && market != number:
+		case number == fromMarket:
+			orders = v.appendOrders(orders, account, number, fromID, limit)
+		default:
+			orders = v.appendOrders(orders, account, number, 0, limit)
+		}
+	}
+	return orders
+}
+
+// appendOrders adds an account's orders in a market from an id on, until there are limit in all.
+func (v View) appendOrders(orders []Order, account uint64, market uint8, fromID uint32, limit int) []Order {
+	if account >= MaxAccounts || len(orders) >= limit {
+		return orders
+	}
+	v.visit(market, ordersOf(uint32(account)), orderKey(uint32(account), fromID), func(index uint64) bool {
+		o := read[restingCell](v, index)
+		if uint64(o.account) != account {
+			return false
+		}
+		orders = append(orders, Order{
+			Account: account, Market: market, ID: o.id, Side: o.side, Price: uint64(o.price), Lots: o.lots, PlacedLots: o.placedLots,
+		})
+		return len(orders) < limit
+	})
+	return orders
+}
+
+// Depth returns up to limit levels of one side of a market, best first.
+func (v View) Depth(market uint8, side frame.Side, limit int) (levels []Level) {
+	if limit <= 0 {
+		return nil
+	}
+	v.visit(market, pricesOf(side), 0, func(index uint64) bool {
+		queue := read[queueCell](v, index)
+		levels = append(levels, Level{Price: uint64(rank(side&1, uint32(queue.rank))), Lots: queue.lots, Orders: int(queue.orders)})
+		return len(levels) < limit
+	})
+	return levels
+}
+
+// visit yields the leaves of a trie whose keys are from or higher, in rising order, until yield returns false.
+func (v View) visit(market uint8, root slot, from uint64, yield func(index uint64) bool) {
+	base := marketBase(market)
+	// Below a link that is past, every key is known to be high enough.
+	var below func(l link, past bool) bool
+	below = func(l link, past bool) bool {
+		if !l.isFork() {
+			return l == 0 || !past && *read[uint64](v, l.ref().in(base)) < from || yield(l.ref().in(base))
+		}
+		start := 0
+		if !past && from != 0 {
+			leaf := l
+			for leaf.isFork() {
+				leaf = read[fork](v, leaf.ref().in(base)).first()
+			}
+			shared, wanted := *read[uint64](v, leaf.ref().in(base))>>l.shift()>>4, from>>l.shift()>>4
+			if shared < wanted {
+				return true
+			}
+			if past = shared > wanted; !past {
+				start = int(l.digit(from))
+			}
+		}
+		for i, child := range read[fork](v, l.ref().in(base))[start:] {
+			if !below(child, past || i > 0) {
+				return false
+			}
+		}
+		return true
+	}
+	below(read[fork](v, root.cell.in(base))[root.entry], false)
+}

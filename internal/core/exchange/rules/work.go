@@ -1,0 +1,151 @@
+package rules
+
+import (
+	"math"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// What each step costs in work. A step is paid for before it starts, and costs
+// the same whatever its outcome and however deep the trees are. So a frame that
+// declares what it was seen to need, by exchange.WorkToDeclare, gets the same outcomes again.
+// The prices follow the time that a verifier takes for the slowest case of each.
+const (
+	BaseWork      = 1 // a revocation, or the start of a cancel-all
+	TransferWork  = 4
+	ReferenceWork = 16 // a transfer with a reference, which walks up to three indexes
+	OrderWork     = 4  // and FillWork for each resting order that it meets
+	FillWork      = 8  // also for resting at a price that is new, or more than NearTicks behind the best
+	CancelWork    = 4  // also for each order of a cancel-all
+	KeyWork       = 32 // opening an account or adding a key, which decompresses a point
+	WithdrawWork  = KeyWork
+
+	// NearTicks bounds the prices at which an order rests cheaply, so that their cells fit a processor's cache.
+	NearTicks = 1024
+
+	// sweepWork is how far a transaction may sweep while a cancel-all is still to come in it.
+	sweepWork = frame.TxWork / 2
+
+	// UnitInstructions is the most that one unit may take in the machine.
+	UnitInstructions = 1000
+)
+
+// WorkOf returns what an operation costs, before any fill or, for a cancel-all, any order.
+func WorkOf(op *frame.Op) uint32 {
+	switch op.Kind {
+	case frame.Transfer:
+		if op.HasReference() {
+			return ReferenceWork
+		}
+		return TransferWork
+	case frame.PlaceOrder:
+		return OrderWork
+	case frame.Cancel:
+		return CancelWork
+	case frame.Withdraw:
+		return WithdrawWork
+	case frame.OpenAccount, frame.AddKey:
+		return KeyWork
+	default:
+		return BaseWork
+	}
+}
+
+// FixedWork returns the sum of [WorkOf] over a transaction's operations, or its whole allowance if that is less.
+func FixedWork(tx *frame.Entry) uint32 {
+	orders, cancels, references := uint32(tx.Orders), uint32(tx.Cancels), uint32(tx.References)
+	keys, slight := uint32(tx.PublicKeys), uint32(tx.CancelAlls+tx.Revocations)
+	transfers := uint32(tx.Ops) - orders - cancels - references - keys - slight
+	return min(frame.TxWork,
+		transfers*TransferWork+orders*OrderWork+cancels*CancelWork+references*ReferenceWork+keys*KeyWork+slight*BaseWork)
+}
+
+// reserved returns what a frame keeps back for a transaction until its turn.
+func (x *exchange) reserved(tx *frame.Entry) uint32 {
+	if x.expired(tx) {
+		return 0
+	}
+	return FixedWork(tx)
+}
+
+// grant is what a transaction may use.
+type grant struct {
+	allowance uint32
+	spare     uint32 // the part that fills and removals may take
+}
+
+func whole(allowance uint32) grant { return grant{allowance, math.MaxUint32} }
+
+// share returns a transaction's grant from the work that its frame has left. Fills and removals get
+// only what is beyond the fixed work of this transaction and the later ones, so they starve none of that.
+func (x *exchange) share(left, own, later uint32) grant {
+	if left >= later+frame.TxWork {
+		return whole(min(left, frame.TxWork))
+	}
+	return grant{min(left, frame.TxWork), left - min(left, own+later)}
+}
+
+// meter counts one transaction's work. It sets aside what the
+// cancels still to come will cost, so nothing before them can starve them.
+type meter struct {
+	grant
+	used       uint32
+	setAside   uint32
+	cancelAlls uint16 // still to come
+	exhausted  bool   // a step was refused, so all later ones are too, but for cancels
+}
+
+func (m *meter) start(tx *frame.Entry, g grant) {
+	m.grant, m.used, m.exhausted = g, 0, false
+	m.setAside, m.cancelAlls = uint32(tx.Cancels)*CancelWork+uint32(tx.CancelAlls)*BaseWork, tx.CancelAlls
+}
+
+// operation pays for the start of an operation, and reports whether it could.
+func (m *meter) operation(op *frame.Op) bool {
+	work := WorkOf(op)
+	switch {
+	case op.Kind != frame.Cancel && op.Kind != frame.CancelAll:
+		return m.step(work)
+	case op.Kind == frame.CancelAll:
+		m.cancelAlls--
+	}
+	m.setAside -= work
+	return m.take(work, 0)
+}
+
+// fill pays for meeting one resting order, or for resting at a dear price.
+func (m *meter) fill() bool {
+	if m.spare < FillWork {
+		return false
+	}
+	if m.cancelAlls > 0 && m.used+FillWork > sweepWork {
+		m.exhausted = true
+	}
+	return m.step(FillWork) && m.draw(FillWork)
+}
+
+// removal pays for one order of a cancel-all.
+func (m *meter) removal() bool {
+	return m.affordsRemoval() && m.take(CancelWork, m.setAside) && m.draw(CancelWork)
+}
+
+// affordsRemoval refuses as removal would, and pays nothing.
+func (m *meter) affordsRemoval() bool {
+	return m.spare >= CancelWork && m.take(0, CancelWork+m.setAside)
+}
+
+func (m *meter) draw(work uint32) bool {
+	m.spare -= work
+	return true
+}
+
+func (m *meter) step(work uint32) bool { return !m.exhausted && m.take(work, m.setAside) }
+
+func (m *meter) take(work, leaving uint32) bool {
+	if m.used+work+leaving > m.allowance {
+		m.exhausted = true
+		return false
+	}
+	m.used += work
+	return true
+}
