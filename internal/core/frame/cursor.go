@@ -121,9 +121,13 @@ func (c *cursor) body(tx *Entry) {
 			}
 		case PlaceOrder:
 			tx.Orders++
+		case Replace:
+			tx.Replacements++
+		case Grant:
+			tx.Grants++
 		case Withdraw, OpenAccount, AddKey:
 			tx.PublicKeys++
-		case RevokeKey:
+		case RevokeKey, Sweep:
 			tx.Revocations++
 		case Cancel:
 			tx.Cancels++

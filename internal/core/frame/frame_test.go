@@ -32,6 +32,10 @@ func anyOp(t *rapid.T) frame.Op {
 		{Kind: frame.AddKey, PublicKey: key, TradeOnly: a%2 == 1},
 		{Kind: frame.AddKey, PublicKey: key, TradeOnly: a%2 == 1, MaxFee: b},
 		{Kind: frame.RevokeKey, Key: b},
+		{Kind: frame.AddKey, PublicKey: key, TradeOnly: true, NoLimit: true, MaxFee: b},
+		{Kind: frame.Replace, Market: a, OrderID: id, Price: b, Lots: c, Side: frame.Side(key[0] % 2), TimeInForce: frame.TimeInForce(key[1] & 2)},
+		{Kind: frame.Grant, Market: a, Key: b, Price: c, Lots: uint64(id), Amount: b ^ c, MaxFee: b + c},
+		{Kind: frame.Sweep, Key: b},
 	}).Draw(t, "op")
 }
 
@@ -83,6 +87,10 @@ func TestMalformedTransactionsNameTheirFlaw(t *testing.T) {
 		"070203008080808010":           "passes 32 bits",
 		"070200":                       "unknown kind",
 		"070209":                       "unknown kind",
+		"07020e":                       "unknown kind",
+		"07022b00010101":               "undefined flags",
+		"07021c000101010101":           "undefined flags",
+		"07020c0001010101":             "middle of a field",
 		"07021400":                     "undefined flags",
 		"07026200010101":               "undefined flags",
 		"070289000400":                 "last block is 0",
@@ -116,6 +124,7 @@ func TestMalformedTransactionsNameTheirFlaw(t *testing.T) {
 func TestAnUndefinedOperationNeverPassesForAnother(t *testing.T) {
 	for _, op := range []frame.Op{
 		{}, {Kind: 0x14}, {Kind: 0x84}, {Kind: frame.PlaceOrder, Side: 2}, {Kind: frame.PlaceOrder, TimeInForce: 4},
+		{Kind: 9}, {Kind: 10}, {Kind: frame.Replace, Side: 2}, {Kind: frame.Replace, TimeInForce: frame.ImmediateOrCancel}, {Kind: frame.AddKey, NoLimit: true},
 	} {
 		_, err := frame.ParseBody(frame.AppendBody(nil, 0, 0, []frame.Op{op, {Kind: frame.CancelAll}}))
 		require.ErrorIs(t, err, frame.ErrMalformed, "%+v", op)
@@ -173,7 +182,7 @@ func TestBridgeEncodings(t *testing.T) {
 // agree with replay on what is a transaction.
 func FuzzDecode(f *testing.F) { // fault V4
 	f.Add(append([]byte("\x07\x02\x89\x01\x8athe salt\x04\x00"), noSignature...))
-	for _, v := range slices.Concat(buildVectors().Transactions, buildVectors().Edition1) {
+	for _, v := range slices.Concat(buildVectors().Transactions, buildVectors().Edition1, buildVectors().Edition2) {
 		f.Add([]byte(v.Transaction))
 		f.Add(frame.AppendFrame(nil, [][]byte{v.Transaction, v.Transaction}, new([32]byte), 1))
 	}

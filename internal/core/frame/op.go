@@ -13,8 +13,14 @@ const (
 	CancelAll   OpKind = 4 // Market, which may be AllMarkets
 	Withdraw    OpKind = 5 // Asset, PublicKey (the ledger address), Amount
 	OpenAccount OpKind = 6 // PublicKey
-	AddKey      OpKind = 7 // TradeOnly (in the tag); PublicKey, and MaxFee if it is not 0
+	AddKey      OpKind = 7 // TradeOnly, NoLimit (in the tag); PublicKey, and MaxFee if it is not 0
 	RevokeKey   OpKind = 8 // Key
+
+	// From edition 2. Kinds 9 and 10 are the tags of a last block and a salt.
+
+	Replace OpKind = 11 // as PlaceOrder, but not ImmediateOrCancel; Lots includes what has been filled
+	Grant   OpKind = 12 // Market, Key, Price, Lots (the position), Amount (the loss), MaxFee (the crowd fees)
+	Sweep   OpKind = 13 // Key
 )
 
 // Side says whether an order buys or sells its market's base asset.
@@ -49,6 +55,7 @@ type Op struct {
 	Side        Side
 	TimeInForce TimeInForce
 	TradeOnly   bool // the added key may place and cancel orders, and nothing else
+	NoLimit     bool // and needs no grant for that
 	Asset       uint8
 	Market      uint8
 	Reference   Reference // the rules refuse a second transfer from one account with the same
@@ -65,6 +72,9 @@ type Op struct {
 
 // HasReference is !op.Reference.IsZero(), without the copy.
 func (op *Op) HasReference() bool { return op.Reference.form != noReference }
+
+// Places reports whether the operation can put an order in a book.
+func (op *Op) Places() bool { return op.Kind == PlaceOrder || op.Kind == Replace }
 
 // An operation starts with a tag byte: more(1) flags(3) kind(4). Marking all
 // but the last operation saves the byte that a count would take.
@@ -83,27 +93,28 @@ const (
 
 // The flags of an AddKey.
 const (
-	tradingKey = 1
-	pricedKey  = 2
+	tradingKey   = 1
+	pricedKey    = 2
+	unlimitedKey = 4
 )
 
-// invalidFlags is a value that no operation may carry. A side or time in force
+// invalidFlags is a value that no order may carry. A side or time in force
 // that is out of range encodes to it, so it cannot pass for a different order.
 const invalidFlags = tagFlags
 
 func (op *Op) tag(more bool) byte {
 	var flags byte
 	switch {
-	case op.Kind > RevokeKey:
+	case op.Kind > RevokeKey && op.Kind < Replace || op.Kind > Sweep:
 		return 0
 	case op.Kind == Transfer:
 		flags = op.Reference.form
 		if op.Aliases.Count > 0 {
 			flags |= withAliases
 		}
-	case op.Kind == PlaceOrder && (op.Side > Sell || op.TimeInForce > PostOnly):
+	case op.Places() && (op.Side > Sell || op.TimeInForce > PostOnly):
 		flags = invalidFlags
-	case op.Kind == PlaceOrder:
+	case op.Places():
 		flags = byte(op.TimeInForce)<<1 | byte(op.Side)
 	case op.Kind == AddKey:
 		if op.TradeOnly {
@@ -111,6 +122,9 @@ func (op *Op) tag(more bool) byte {
 		}
 		if op.MaxFee != 0 {
 			flags |= pricedKey
+		}
+		if op.NoLimit {
+			flags |= unlimitedKey
 		}
 	}
 	tag := flags<<tagFlagsShift | byte(op.Kind)
@@ -127,7 +141,7 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 		dst = binary.AppendUvarint(append(dst, op.Asset), op.Account)
 		dst = appendReference(binary.AppendUvarint(dst, op.Amount), &op.Reference)
 		dst = appendAliases(dst, &op.Aliases)
-	case PlaceOrder:
+	case PlaceOrder, Replace:
 		dst = binary.AppendUvarint(append(dst, op.Market), uint64(op.OrderID))
 		dst = binary.AppendUvarint(dst, op.Price)
 		dst = binary.AppendUvarint(dst, op.Lots)
@@ -143,8 +157,12 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 		if op.Kind == AddKey && op.MaxFee != 0 {
 			dst = binary.AppendUvarint(dst, op.MaxFee)
 		}
-	case RevokeKey:
+	case RevokeKey, Sweep:
 		dst = binary.AppendUvarint(dst, op.Key)
+	case Grant:
+		dst = binary.AppendUvarint(append(dst, op.Market), op.Key)
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, op.Price), op.Lots)
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, op.Amount), op.MaxFee)
 	}
 	return dst
 }
@@ -166,10 +184,13 @@ func (c *cursor) op(op *Op) (more bool) {
 				c.aliases(&op.Aliases)
 			}
 		}
-	case PlaceOrder:
+	case PlaceOrder, Replace:
 		maxFlags = byte(PostOnly)<<1 | byte(Sell)
 		op.Side, op.TimeInForce = Side(flags&1), TimeInForce(flags>>1)
 		op.Market, op.OrderID, op.Price, op.Lots = c.byte(), c.uvarint32(), c.uvarint(), c.uvarint()
+		if op.Kind == Replace && op.TimeInForce == ImmediateOrCancel {
+			c.fail(flawFlags)
+		}
 	case Cancel:
 		op.Market, op.OrderID = c.byte(), c.uvarint32()
 	case CancelAll:
@@ -182,14 +203,24 @@ func (c *cursor) op(op *Op) (more bool) {
 		c.key(&op.PublicKey)
 	case AddKey:
 		maxFlags, op.TradeOnly = tradingKey|pricedKey, flags&tradingKey != 0
+		op.NoLimit = op.TradeOnly && flags&unlimitedKey != 0
+		if op.NoLimit {
+			maxFlags, c.edition = maxFlags|unlimitedKey, max(c.edition, 2)
+		}
 		c.key(&op.PublicKey)
 		if op.MaxFee = 0; flags&pricedKey != 0 {
 			op.MaxFee = c.positive(flawFee)
 		}
-	case RevokeKey:
+	case RevokeKey, Sweep:
 		op.Key = c.uvarint()
+	case Grant:
+		op.Market, op.Key, op.Price = c.byte(), c.uvarint(), c.uvarint()
+		op.Lots, op.Amount, op.MaxFee = c.uvarint(), c.uvarint(), c.uvarint()
 	default:
 		c.fail(flawKind)
+	}
+	if op.Kind >= Replace {
+		c.edition = max(c.edition, 2)
 	}
 	if flags > maxFlags {
 		c.fail(flawFlags)

@@ -12,12 +12,18 @@ type Entry struct {
 	opsAt int
 }
 
+// Dated starts the second series of a forced transaction's sequence numbers. From edition 2, Dated + n is good
+// once, from ledger block n on, and until the key uses a higher one. So only the ledger is needed to choose it.
+const Dated = 1 << 63
+
 // Counts sorts a transaction's operations by what they cost. The others are transfers with no reference.
 type Counts struct {
-	Orders, Cancels, CancelAlls, Revocations uint16
-	References                               uint16 // transfers that have one
-	Aliases                                  uint16 // of all those
-	PublicKeys                               uint16 // withdrawals, new accounts and new keys
+	Orders, Cancels, CancelAlls uint16
+	Replacements, Grants        uint16
+	Revocations                 uint16 // and sweeps
+	References                  uint16 // transfers that have one
+	Aliases                     uint16 // of all those
+	PublicKeys                  uint16 // withdrawals, new accounts and new keys
 }
 
 // Body returns the entry's signed bytes, within the frame's data.

@@ -14,7 +14,8 @@ func name[T ~uint8](value T, names ...string) string {
 }
 
 func (k OpKind) String() string {
-	return name(k, "", "transfer", "place_order", "cancel", "cancel_all", "withdraw", "open_account", "add_key", "revoke_key")
+	return name(k, "", "transfer", "place_order", "cancel", "cancel_all", "withdraw", "open_account", "add_key", "revoke_key",
+		"", "", "replace", "grant", "sweep")
 }
 
 func (s Side) String() string { return name(s, "buy", "sell") }

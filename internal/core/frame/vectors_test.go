@@ -34,6 +34,7 @@ type vectors struct {
 	Transactions []txVector    `json:"transactions"`
 	// Edition1 has what only that edition and later ones can read.
 	Edition1 []txVector `json:"edition1"`
+	Edition2 []txVector `json:"edition2"`
 	// Frame holds the first three transactions, and declares 100 units of work.
 	Frame hexBytes `json:"frame"`
 }
@@ -54,23 +55,33 @@ type txVector struct {
 func describe(op frame.Op) map[string]any {
 	decimal := func(n uint64) string { return strconv.FormatUint(n, 10) }
 	key := hexBytes(op.PublicKey[:])
+	order := map[string]any{
+		"market": op.Market, "orderId": op.OrderID, "side": op.Side.String(),
+		"timeInForce": op.TimeInForce.String(), "price": decimal(op.Price), "lots": decimal(op.Lots),
+	}
 	fields := map[frame.OpKind]map[string]any{
-		frame.Transfer: {"asset": op.Asset, "account": decimal(op.Account), "amount": decimal(op.Amount)},
-		frame.PlaceOrder: {
-			"market": op.Market, "orderId": op.OrderID, "side": op.Side.String(),
-			"timeInForce": op.TimeInForce.String(), "price": decimal(op.Price), "lots": decimal(op.Lots),
-		},
+		frame.Transfer:    {"asset": op.Asset, "account": decimal(op.Account), "amount": decimal(op.Amount)},
+		frame.PlaceOrder:  order,
+		frame.Replace:     order,
 		frame.Cancel:      {"market": op.Market, "orderId": op.OrderID},
 		frame.CancelAll:   {"market": op.Market},
 		frame.Withdraw:    {"asset": op.Asset, "address": key, "amount": decimal(op.Amount)},
 		frame.OpenAccount: {"publicKey": key},
 		frame.AddKey:      {"publicKey": key, "tradeOnly": op.TradeOnly},
 		frame.RevokeKey:   {"key": decimal(op.Key)},
+		frame.Sweep:       {"key": decimal(op.Key)},
+		frame.Grant: {
+			"market": op.Market, "key": decimal(op.Key), "price": decimal(op.Price),
+			"maxLots": decimal(op.Lots), "maxLoss": decimal(op.Amount), "maxFees": decimal(op.MaxFee),
+		},
 	}[op.Kind]
+	if op.NoLimit {
+		fields["noLimit"] = true
+	}
 	if !op.Reference.IsZero() {
 		fields["reference"] = op.Reference.String()
 	}
-	if op.MaxFee != 0 {
+	if op.Kind == frame.AddKey && op.MaxFee != 0 {
 		fields["maxFee"] = decimal(op.MaxFee)
 	}
 	fields["kind"] = op.Kind.String()
@@ -142,6 +153,15 @@ func buildVectors() vectors {
 			frame.Op{Kind: frame.AddKey, PublicKey: public, MaxFee: 200}, frame.Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: true, MaxFee: most}),
 	}
 
+	v.Edition2 = []txVector{
+		sign("replacements", sequenced, 7, 3, 500, frame.Op{Kind: frame.Replace, Market: 3, OrderID: 128, Price: 1251, Lots: 30},
+			frame.Op{Kind: frame.Replace, Side: frame.Sell, TimeInForce: frame.PostOnly, Market: 3, OrderID: 129, Price: 1253, Lots: 30}),
+		sign("a grant and a sweep", sequenced, 7, 6, 0,
+			frame.Op{Kind: frame.Grant, Market: 3, Key: 300, Price: 1250, Lots: 400, Amount: most, MaxFee: 20}, frame.Op{Kind: frame.Sweep, Key: 300}),
+		sign("a trading key with no limit", sequenced, 7, 6, 0, frame.Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: true, NoLimit: true}),
+		sign("a forced cancel with a dated number", frame.DomainForced, 7, frame.Dated+500, 560, frame.Op{Kind: frame.CancelAll, Market: frame.AllMarkets}),
+	}
+
 	var txs [][]byte
 	var challenges []sig.Challenge
 	var scalars [][32]byte
@@ -165,6 +185,19 @@ func TestPublishedVectorsAreCurrent(t *testing.T) {
 	require.NoError(t, err)
 	require.JSONEq(t, string(want), string(got), "the signed format has changed, which breaks every client")
 	require.Equal(t, "07020100ac02e209", hex.EncodeToString(buildVectors().Transactions[0].Body), "the example in the docs")
+}
+
+func TestATransactionNamesTheFirstEditionThatReadsIt(t *testing.T) {
+	v := buildVectors()
+	for edition, vectors := range [][]txVector{v.Transactions, v.Edition1, v.Edition2} {
+		for _, vector := range vectors {
+			tx, err := frame.ParseTx(vector.Transaction)
+			require.NoError(t, err)
+			if vector.Sequence != frame.Dated+500 { // older rules read that as a gap
+				require.EqualValues(t, edition, tx.Edition, vector.Name)
+			}
+		}
+	}
 }
 
 func TestASignatureServesOneChainAndDomain(t *testing.T) { // fault E3
