@@ -840,7 +840,7 @@ func (x *FindSignerResponse) GetHeight() uint64 {
 
 type WatchProvisionalRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Send transactions that these accounts signed, or that fill their orders.
+	// Send transactions that these accounts signed, or that change their orders.
 	// At most 1,024. With no accounts and no markets, send everything.
 	Accounts []uint64 `protobuf:"varint,1,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
 	// Also send transactions with a fill in these markets.
@@ -893,16 +893,18 @@ func (x *WatchProvisionalRequest) GetMarkets() []uint32 {
 	return nil
 }
 
-// ProvisionalUpdate holds a reset or transactions, or neither: the feed sends
+// ProvisionalUpdate holds a reset or transactions, or nothing: the feed sends
 // an empty update each second while it is current and has nothing else.
 type ProvisionalUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every feed starts with one.
 	Reset_ *ProvisionalReset `protobuf:"bytes,1,opt,name=reset,proto3" json:"reset,omitempty"`
 	// In ticket order, with none that match left out since the last reset.
-	Transactions  []*ProvisionalTransaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transactions []*ProvisionalTransaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// What forced transactions, which have no ticket, did to orders. It comes before `transactions`.
+	ForcedOrderEvents []*OrderEvent `protobuf:"bytes,3,rep,name=forced_order_events,json=forcedOrderEvents,proto3" json:"forced_order_events,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProvisionalUpdate) Reset() {
@@ -945,6 +947,13 @@ func (x *ProvisionalUpdate) GetReset_() *ProvisionalReset {
 func (x *ProvisionalUpdate) GetTransactions() []*ProvisionalTransaction {
 	if x != nil {
 		return x.Transactions
+	}
+	return nil
+}
+
+func (x *ProvisionalUpdate) GetForcedOrderEvents() []*OrderEvent {
+	if x != nil {
+		return x.ForcedOrderEvents
 	}
 	return nil
 }
@@ -1019,8 +1028,10 @@ type ProvisionalTransaction struct {
 	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Account  uint64                 `protobuf:"varint,4,opt,name=account,proto3" json:"account,omitempty"`
 	// One for each operation, such as "ok" or "insufficient funds".
-	Outcomes      []string           `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Fills         []*ProvisionalFill `protobuf:"bytes,6,rep,name=fills,proto3" json:"fills,omitempty"`
+	Outcomes []string           `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Fills    []*ProvisionalFill `protobuf:"bytes,6,rep,name=fills,proto3" json:"fills,omitempty"`
+	// What it did to orders, of any account, in order.
+	OrderEvents   []*OrderEvent `protobuf:"bytes,7,rep,name=order_events,json=orderEvents,proto3" json:"order_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1104,13 @@ func (x *ProvisionalTransaction) GetOutcomes() []string {
 func (x *ProvisionalTransaction) GetFills() []*ProvisionalFill {
 	if x != nil {
 		return x.Fills
+	}
+	return nil
+}
+
+func (x *ProvisionalTransaction) GetOrderEvents() []*OrderEvent {
+	if x != nil {
+		return x.OrderEvents
 	}
 	return nil
 }
@@ -1485,10 +1503,11 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\"O\n" +
 	"\x17WatchProvisionalRequest\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\x04R\baccounts\x12\x18\n" +
-	"\amarkets\x18\x02 \x03(\rR\amarkets\"\x91\x01\n" +
+	"\amarkets\x18\x02 \x03(\rR\amarkets\"\xda\x01\n" +
 	"\x11ProvisionalUpdate\x123\n" +
 	"\x05reset\x18\x01 \x01(\v2\x1d.quayside.v1.ProvisionalResetR\x05reset\x12G\n" +
-	"\ftransactions\x18\x02 \x03(\v2#.quayside.v1.ProvisionalTransactionR\ftransactions\"\xd0\x01\n" +
+	"\ftransactions\x18\x02 \x03(\v2#.quayside.v1.ProvisionalTransactionR\ftransactions\x12G\n" +
+	"\x13forced_order_events\x18\x03 \x03(\v2\x17.quayside.v1.OrderEventR\x11forcedOrderEvents\"\xd0\x01\n" +
 	"\x10ProvisionalReset\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.quayside.v1.ProvisionalReset.ReasonR\x06reason\x12\x1f\n" +
 	"\vnext_ticket\x18\x02 \x01(\x04R\n" +
@@ -1498,14 +1517,15 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\v\n" +
 	"\aREBUILT\x10\x02\x12\f\n" +
-	"\bTOO_SLOW\x10\x03\"\xc8\x01\n" +
+	"\bTOO_SLOW\x10\x03\"\x84\x02\n" +
 	"\x16ProvisionalTransaction\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x04R\x03key\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aaccount\x18\x04 \x01(\x04R\aaccount\x12\x1a\n" +
 	"\boutcomes\x18\x05 \x03(\tR\boutcomes\x122\n" +
-	"\x05fills\x18\x06 \x03(\v2\x1c.quayside.v1.ProvisionalFillR\x05fills\"\xf7\x01\n" +
+	"\x05fills\x18\x06 \x03(\v2\x1c.quayside.v1.ProvisionalFillR\x05fills\x12:\n" +
+	"\forder_events\x18\a \x03(\v2\x17.quayside.v1.OrderEventR\vorderEvents\"\xf7\x01\n" +
 	"\x0fProvisionalFill\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\rR\x06market\x12\x14\n" +
@@ -1585,6 +1605,7 @@ var file_quayside_v1_sequencer_proto_goTypes = []any{
 	(*SequencerStatusRequest)(nil),  // 18: quayside.v1.SequencerStatusRequest
 	(*SequencerStatus)(nil),         // 19: quayside.v1.SequencerStatus
 	(*Key)(nil),                     // 20: quayside.v1.Key
+	(*OrderEvent)(nil),              // 21: quayside.v1.OrderEvent
 }
 var file_quayside_v1_sequencer_proto_depIdxs = []int32{
 	5,  // 0: quayside.v1.SubmitResponse.receipts:type_name -> quayside.v1.Receipt
@@ -1594,28 +1615,30 @@ var file_quayside_v1_sequencer_proto_depIdxs = []int32{
 	20, // 4: quayside.v1.FindSignerResponse.keys:type_name -> quayside.v1.Key
 	15, // 5: quayside.v1.ProvisionalUpdate.reset:type_name -> quayside.v1.ProvisionalReset
 	16, // 6: quayside.v1.ProvisionalUpdate.transactions:type_name -> quayside.v1.ProvisionalTransaction
-	2,  // 7: quayside.v1.ProvisionalReset.reason:type_name -> quayside.v1.ProvisionalReset.Reason
-	17, // 8: quayside.v1.ProvisionalTransaction.fills:type_name -> quayside.v1.ProvisionalFill
-	8,  // 9: quayside.v1.SequencerStatus.posted:type_name -> quayside.v1.PostedMark
-	3,  // 10: quayside.v1.SequencerService.Submit:input_type -> quayside.v1.SubmitRequest
-	3,  // 11: quayside.v1.SequencerService.SubmitStream:input_type -> quayside.v1.SubmitRequest
-	7,  // 12: quayside.v1.SequencerService.WatchPosted:input_type -> quayside.v1.WatchPostedRequest
-	9,  // 13: quayside.v1.SequencerService.NextSequence:input_type -> quayside.v1.NextSequenceRequest
-	11, // 14: quayside.v1.SequencerService.FindSigner:input_type -> quayside.v1.FindSignerRequest
-	13, // 15: quayside.v1.SequencerService.WatchProvisional:input_type -> quayside.v1.WatchProvisionalRequest
-	18, // 16: quayside.v1.SequencerService.Status:input_type -> quayside.v1.SequencerStatusRequest
-	4,  // 17: quayside.v1.SequencerService.Submit:output_type -> quayside.v1.SubmitResponse
-	4,  // 18: quayside.v1.SequencerService.SubmitStream:output_type -> quayside.v1.SubmitResponse
-	8,  // 19: quayside.v1.SequencerService.WatchPosted:output_type -> quayside.v1.PostedMark
-	10, // 20: quayside.v1.SequencerService.NextSequence:output_type -> quayside.v1.NextSequenceResponse
-	12, // 21: quayside.v1.SequencerService.FindSigner:output_type -> quayside.v1.FindSignerResponse
-	14, // 22: quayside.v1.SequencerService.WatchProvisional:output_type -> quayside.v1.ProvisionalUpdate
-	19, // 23: quayside.v1.SequencerService.Status:output_type -> quayside.v1.SequencerStatus
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	21, // 7: quayside.v1.ProvisionalUpdate.forced_order_events:type_name -> quayside.v1.OrderEvent
+	2,  // 8: quayside.v1.ProvisionalReset.reason:type_name -> quayside.v1.ProvisionalReset.Reason
+	17, // 9: quayside.v1.ProvisionalTransaction.fills:type_name -> quayside.v1.ProvisionalFill
+	21, // 10: quayside.v1.ProvisionalTransaction.order_events:type_name -> quayside.v1.OrderEvent
+	8,  // 11: quayside.v1.SequencerStatus.posted:type_name -> quayside.v1.PostedMark
+	3,  // 12: quayside.v1.SequencerService.Submit:input_type -> quayside.v1.SubmitRequest
+	3,  // 13: quayside.v1.SequencerService.SubmitStream:input_type -> quayside.v1.SubmitRequest
+	7,  // 14: quayside.v1.SequencerService.WatchPosted:input_type -> quayside.v1.WatchPostedRequest
+	9,  // 15: quayside.v1.SequencerService.NextSequence:input_type -> quayside.v1.NextSequenceRequest
+	11, // 16: quayside.v1.SequencerService.FindSigner:input_type -> quayside.v1.FindSignerRequest
+	13, // 17: quayside.v1.SequencerService.WatchProvisional:input_type -> quayside.v1.WatchProvisionalRequest
+	18, // 18: quayside.v1.SequencerService.Status:input_type -> quayside.v1.SequencerStatusRequest
+	4,  // 19: quayside.v1.SequencerService.Submit:output_type -> quayside.v1.SubmitResponse
+	4,  // 20: quayside.v1.SequencerService.SubmitStream:output_type -> quayside.v1.SubmitResponse
+	8,  // 21: quayside.v1.SequencerService.WatchPosted:output_type -> quayside.v1.PostedMark
+	10, // 22: quayside.v1.SequencerService.NextSequence:output_type -> quayside.v1.NextSequenceResponse
+	12, // 23: quayside.v1.SequencerService.FindSigner:output_type -> quayside.v1.FindSignerResponse
+	14, // 24: quayside.v1.SequencerService.WatchProvisional:output_type -> quayside.v1.ProvisionalUpdate
+	19, // 25: quayside.v1.SequencerService.Status:output_type -> quayside.v1.SequencerStatus
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_sequencer_proto_init() }

@@ -1747,6 +1747,8 @@ type Key struct {
 	NextForcedSequence uint64 `protobuf:"varint,7,opt,name=next_forced_sequence,json=nextForcedSequence,proto3" json:"next_forced_sequence,omitempty"`
 	// The account was opened with this key. Any other was added, perhaps without its owner's consent.
 	OpenedAccount bool `protobuf:"varint,8,opt,name=opened_account,json=openedAccount,proto3" json:"opened_account,omitempty"`
+	// It is a trading key that places orders only under its grants, which GetKey lists.
+	Limited       bool `protobuf:"varint,9,opt,name=limited,proto3" json:"limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1837,6 +1839,119 @@ func (x *Key) GetOpenedAccount() bool {
 	return false
 }
 
+func (x *Key) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
+}
+
+// What a trading key may lose in one market, and what is left of that.
+type Grant struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
+	// Losses and gains are measured against this price.
+	Price uint64 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	// In the market's quote asset. `lost` and `reserved` together never pass it.
+	MaxLoss uint64 `protobuf:"varint,3,opt,name=max_loss,json=maxLoss,proto3" json:"max_loss,omitempty"`
+	Lost    uint64 `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The most that its resting orders can still lose.
+	Reserved uint64 `protobuf:"varint,5,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	// The lots that it may still order on each side.
+	MayBuy  uint64 `protobuf:"varint,6,opt,name=may_buy,json=mayBuy,proto3" json:"may_buy,omitempty"`
+	MaySell uint64 `protobuf:"varint,7,opt,name=may_sell,json=maySell,proto3" json:"may_sell,omitempty"`
+	// The crowd fees that it may still pay, if the quote asset is not the fee asset.
+	FeesLeft      uint64 `protobuf:"varint,8,opt,name=fees_left,json=feesLeft,proto3" json:"fees_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Grant) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *Grant) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Grant) GetMaxLoss() uint64 {
+	if x != nil {
+		return x.MaxLoss
+	}
+	return 0
+}
+
+func (x *Grant) GetLost() uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *Grant) GetReserved() uint64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
+func (x *Grant) GetMayBuy() uint64 {
+	if x != nil {
+		return x.MayBuy
+	}
+	return 0
+}
+
+func (x *Grant) GetMaySell() uint64 {
+	if x != nil {
+		return x.MaySell
+	}
+	return 0
+}
+
+func (x *Grant) GetFeesLeft() uint64 {
+	if x != nil {
+		return x.FeesLeft
+	}
+	return 0
+}
+
 type GetKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1847,7 +1962,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1974,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1987,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{15}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetKeyRequest) GetIndex() uint64 {
@@ -1890,17 +2005,19 @@ func (x *GetKeyRequest) GetAtLeast() *Position {
 }
 
 type GetKeyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Freshness     *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Key           *Key                   `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Key       *Key                   `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// By market.
+	Grants        []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2029,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2042,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{16}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetKeyResponse) GetPosition() *Position {
@@ -1949,6 +2066,13 @@ func (x *GetKeyResponse) GetKey() *Key {
 	return nil
 }
 
+func (x *GetKeyResponse) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
 type FindKeysRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -1961,7 +2085,7 @@ type FindKeysRequest struct {
 
 func (x *FindKeysRequest) Reset() {
 	*x = FindKeysRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2097,7 @@ func (x *FindKeysRequest) String() string {
 func (*FindKeysRequest) ProtoMessage() {}
 
 func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2110,7 @@ func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindKeysRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{17}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindKeysRequest) GetPublicKey() string {
@@ -2023,7 +2147,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2159,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2172,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{18}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindKeysResponse) GetPosition() *Position {
@@ -2092,7 +2216,7 @@ type FindReferencesRequest struct {
 
 func (x *FindReferencesRequest) Reset() {
 	*x = FindReferencesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2228,7 @@ func (x *FindReferencesRequest) String() string {
 func (*FindReferencesRequest) ProtoMessage() {}
 
 func (x *FindReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2241,7 @@ func (x *FindReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferencesRequest.ProtoReflect.Descriptor instead.
 func (*FindReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{19}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindReferencesRequest) GetAccount() uint64 {
@@ -2164,7 +2288,7 @@ type FindReferencesResponse struct {
 
 func (x *FindReferencesResponse) Reset() {
 	*x = FindReferencesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2300,7 @@ func (x *FindReferencesResponse) String() string {
 func (*FindReferencesResponse) ProtoMessage() {}
 
 func (x *FindReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2313,7 @@ func (x *FindReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferencesResponse.ProtoReflect.Descriptor instead.
 func (*FindReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{20}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindReferencesResponse) GetPosition() *Position {
@@ -2271,7 +2395,7 @@ type UsedReference struct {
 
 func (x *UsedReference) Reset() {
 	*x = UsedReference{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2407,7 @@ func (x *UsedReference) String() string {
 func (*UsedReference) ProtoMessage() {}
 
 func (x *UsedReference) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2420,7 @@ func (x *UsedReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedReference.ProtoReflect.Descriptor instead.
 func (*UsedReference) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{21}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UsedReference) GetIndex() uint32 {
@@ -2349,7 +2473,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2485,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2498,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListReferencesRequest) GetAccount() uint64 {
@@ -2420,7 +2544,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2556,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2569,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListReferencesResponse) GetPosition() *Position {
@@ -2492,7 +2616,7 @@ type RememberedReference struct {
 
 func (x *RememberedReference) Reset() {
 	*x = RememberedReference{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2628,7 @@ func (x *RememberedReference) String() string {
 func (*RememberedReference) ProtoMessage() {}
 
 func (x *RememberedReference) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2641,7 @@ func (x *RememberedReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RememberedReference.ProtoReflect.Descriptor instead.
 func (*RememberedReference) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RememberedReference) GetName() string {
@@ -2569,7 +2693,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2705,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2718,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListOrdersRequest) GetAccount() uint64 {
@@ -2638,7 +2762,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2774,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2787,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListOrdersResponse) GetPosition() *Position {
@@ -2702,14 +2826,16 @@ type Order struct {
 	Side   OrderSide `protobuf:"varint,3,opt,name=side,proto3,enum=quayside.v1.OrderSide" json:"side,omitempty"`
 	Price  uint64    `protobuf:"varint,4,opt,name=price,proto3" json:"price,omitempty"`
 	// What is still open.
-	Lots          uint64 `protobuf:"varint,5,opt,name=lots,proto3" json:"lots,omitempty"`
+	Lots uint64 `protobuf:"varint,5,opt,name=lots,proto3" json:"lots,omitempty"`
+	// What has traded. The size in a `replace` includes it.
+	Filled        uint64 `protobuf:"varint,6,opt,name=filled,proto3" json:"filled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2847,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2860,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Order) GetId() uint32 {
@@ -2772,6 +2898,155 @@ func (x *Order) GetLots() uint64 {
 	return 0
 }
 
+func (x *Order) GetFilled() uint64 {
+	if x != nil {
+		return x.Filled
+	}
+	return 0
+}
+
+// A change of one order. To know an account's open orders, add the lots of each
+// `rested`, and take away those of every other event that is not `incoming`.
+type OrderEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its transaction's number and block. A provisional event has neither.
+	Transaction uint64 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Height      uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// Which operation of that transaction caused it, from 0.
+	Operation uint32 `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	// The order's owner, who need not have signed the transaction.
+	Account uint64    `protobuf:"varint,4,opt,name=account,proto3" json:"account,omitempty"`
+	Market  uint32    `protobuf:"varint,5,opt,name=market,proto3" json:"market,omitempty"`
+	OrderId uint32    `protobuf:"varint,6,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	Side    OrderSide `protobuf:"varint,7,opt,name=side,proto3,enum=quayside.v1.OrderSide" json:"side,omitempty"`
+	// The trade's price for `filled`, and otherwise the order's.
+	Price uint64 `protobuf:"varint,8,opt,name=price,proto3" json:"price,omitempty"`
+	// How many this event is about, and not how many are left.
+	Lots uint64 `protobuf:"varint,9,opt,name=lots,proto3" json:"lots,omitempty"`
+	// rested, filled, reduced (by a replace, in place), cancelled or dropped (it neither traded nor rests).
+	Kind string `protobuf:"bytes,10,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Why it was cancelled: cancel, cancel_all, self_trade, replaced, revoked or new_grant.
+	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The order was arriving, so these lots were never in the book.
+	Incoming      bool `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderEvent) Reset() {
+	*x = OrderEvent{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderEvent) ProtoMessage() {}
+
+func (x *OrderEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderEvent.ProtoReflect.Descriptor instead.
+func (*OrderEvent) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *OrderEvent) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetOrderId() uint32 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetSide() OrderSide {
+	if x != nil {
+		return x.Side
+	}
+	return OrderSide_ORDER_SIDE_UNSPECIFIED
+}
+
+func (x *OrderEvent) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetLots() uint64 {
+	if x != nil {
+		return x.Lots
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *OrderEvent) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *OrderEvent) GetIncoming() bool {
+	if x != nil {
+		return x.Incoming
+	}
+	return false
+}
+
 type GetBookRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Market  uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -2784,7 +3059,7 @@ type GetBookRequest struct {
 
 func (x *GetBookRequest) Reset() {
 	*x = GetBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +3071,7 @@ func (x *GetBookRequest) String() string {
 func (*GetBookRequest) ProtoMessage() {}
 
 func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +3084,7 @@ func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookRequest.ProtoReflect.Descriptor instead.
 func (*GetBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBookRequest) GetMarket() uint32 {
@@ -2848,7 +3123,7 @@ type GetBookResponse struct {
 
 func (x *GetBookResponse) Reset() {
 	*x = GetBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +3135,7 @@ func (x *GetBookResponse) String() string {
 func (*GetBookResponse) ProtoMessage() {}
 
 func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +3148,7 @@ func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookResponse.ProtoReflect.Descriptor instead.
 func (*GetBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetBookResponse) GetPosition() *Position {
@@ -2921,7 +3196,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3208,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3221,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Level) GetPrice() uint64 {
@@ -2978,7 +3253,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3265,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3278,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -3050,7 +3325,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3337,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3350,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetWithdrawalResponse) GetPosition() *Position {
@@ -3155,7 +3430,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3442,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3455,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Payout) GetNumber() uint64 {
@@ -3222,7 +3497,7 @@ type ProveBalanceRequest struct {
 
 func (x *ProveBalanceRequest) Reset() {
 	*x = ProveBalanceRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3509,7 @@ func (x *ProveBalanceRequest) String() string {
 func (*ProveBalanceRequest) ProtoMessage() {}
 
 func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3522,7 @@ func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceRequest.ProtoReflect.Descriptor instead.
 func (*ProveBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProveBalanceRequest) GetAccount() uint64 {
@@ -3288,7 +3563,7 @@ type ProveBalanceResponse struct {
 
 func (x *ProveBalanceResponse) Reset() {
 	*x = ProveBalanceResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3575,7 @@ func (x *ProveBalanceResponse) String() string {
 func (*ProveBalanceResponse) ProtoMessage() {}
 
 func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3588,7 @@ func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceResponse.ProtoReflect.Descriptor instead.
 func (*ProveBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProveBalanceResponse) GetPosition() *Position {
@@ -3373,7 +3648,7 @@ type CellProof struct {
 
 func (x *CellProof) Reset() {
 	*x = CellProof{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3660,7 @@ func (x *CellProof) String() string {
 func (*CellProof) ProtoMessage() {}
 
 func (x *CellProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3673,7 @@ func (x *CellProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellProof.ProtoReflect.Descriptor instead.
 func (*CellProof) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CellProof) GetIndex() uint64 {
@@ -3441,7 +3716,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3728,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3741,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTransactionRequest) GetBy() isGetTransactionRequest_By {
@@ -3567,7 +3842,7 @@ type KeySequence struct {
 
 func (x *KeySequence) Reset() {
 	*x = KeySequence{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3854,7 @@ func (x *KeySequence) String() string {
 func (*KeySequence) ProtoMessage() {}
 
 func (x *KeySequence) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3867,7 @@ func (x *KeySequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySequence.ProtoReflect.Descriptor instead.
 func (*KeySequence) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeySequence) GetKey() uint64 {
@@ -3631,7 +3906,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3918,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3931,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetTransactionResponse) GetPosition() *Position {
@@ -3722,7 +3997,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +4009,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +4022,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Transaction) GetNumber() uint64 {
@@ -3844,7 +4119,7 @@ func (x *Transaction) GetInboxNumber() uint64 {
 // An operation and what came of it. Fields that its kind does not use are left out.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// transfer, place_order, cancel, cancel_all, withdraw, open_account, add_key, revoke_key or deposit.
+	// transfer, place_order, replace, cancel, cancel_all, withdraw, open_account, add_key, grant, revoke_key, sweep or deposit.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// `ok`, or one of the other GetChainResponse.outcome_names.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -3862,12 +4137,17 @@ type Operation struct {
 	// The key that is added or that opens an account, or a withdrawal's ledger address.
 	PublicKey string `protobuf:"bytes,12,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	TradeOnly bool   `protobuf:"varint,13,opt,name=trade_only,json=tradeOnly,proto3" json:"trade_only,omitempty"`
-	// The key that is revoked.
+	NoLimit   bool   `protobuf:"varint,20,opt,name=no_limit,json=noLimit,proto3" json:"no_limit,omitempty"`
+	// A grant's limits on loss and on crowd fees are `amount` and this. Its limit on the position is `lots`.
+	MaxFees uint64 `protobuf:"varint,21,opt,name=max_fees,json=maxFees,proto3" json:"max_fees,omitempty"`
+	// The key of a grant, a revocation or a sweep.
 	Key uint64 `protobuf:"varint,14,opt,name=key,proto3" json:"key,omitempty"`
 	// A transfer's reference: the payer's text if that is up to 36 characters of
 	// printable ASCII, or else `sha256:` and the first 32 hex digits of its hash.
 	Reference string   `protobuf:"bytes,19,opt,name=reference,proto3" json:"reference,omitempty"`
 	Trades    []*Trade `protobuf:"bytes,15,rep,name=trades,proto3" json:"trades,omitempty"`
+	// What it did to orders, of any account, in order.
+	OrderEvents []*OrderEvent `protobuf:"bytes,22,rep,name=order_events,json=orderEvents,proto3" json:"order_events,omitempty"`
 	// Set by a withdrawal, and by a deposit that was refunded.
 	Withdrawal    *Payout `protobuf:"bytes,16,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	NewAccount    *uint64 `protobuf:"varint,17,opt,name=new_account,json=newAccount,proto3,oneof" json:"new_account,omitempty"`
@@ -3878,7 +4158,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +4170,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +4183,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Operation) GetKind() string {
@@ -3997,6 +4277,20 @@ func (x *Operation) GetTradeOnly() bool {
 	return false
 }
 
+func (x *Operation) GetNoLimit() bool {
+	if x != nil {
+		return x.NoLimit
+	}
+	return false
+}
+
+func (x *Operation) GetMaxFees() uint64 {
+	if x != nil {
+		return x.MaxFees
+	}
+	return 0
+}
+
 func (x *Operation) GetKey() uint64 {
 	if x != nil {
 		return x.Key
@@ -4014,6 +4308,13 @@ func (x *Operation) GetReference() string {
 func (x *Operation) GetTrades() []*Trade {
 	if x != nil {
 		return x.Trades
+	}
+	return nil
+}
+
+func (x *Operation) GetOrderEvents() []*OrderEvent {
+	if x != nil {
+		return x.OrderEvents
 	}
 	return nil
 }
@@ -4058,7 +4359,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4371,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4384,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Trade) GetTransaction() uint64 {
@@ -4177,7 +4478,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4189,7 +4490,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4202,7 +4503,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -4270,7 +4571,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4583,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4596,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetStatementResponse) GetPosition() *Position {
@@ -4371,7 +4672,7 @@ type AssetAmount struct {
 
 func (x *AssetAmount) Reset() {
 	*x = AssetAmount{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4383,7 +4684,7 @@ func (x *AssetAmount) String() string {
 func (*AssetAmount) ProtoMessage() {}
 
 func (x *AssetAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4396,7 +4697,7 @@ func (x *AssetAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetAmount.ProtoReflect.Descriptor instead.
 func (*AssetAmount) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AssetAmount) GetAsset() uint32 {
@@ -4440,7 +4741,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4753,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4766,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StatementLine) GetTransaction() uint64 {
@@ -4568,7 +4869,7 @@ type ListTradesRequest struct {
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4881,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4894,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListTradesRequest) GetMarket() uint32 {
@@ -4638,7 +4939,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4650,7 +4951,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4663,7 +4964,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListTradesResponse) GetPosition() *Position {
@@ -4707,7 +5008,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4719,7 +5020,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4732,7 +5033,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListBlocksRequest) GetFrom() uint64 {
@@ -4768,7 +5069,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4780,7 +5081,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +5094,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListBlocksResponse) GetPosition() *Position {
@@ -4855,7 +5156,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4867,7 +5168,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4880,7 +5181,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -5035,7 +5336,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5047,7 +5348,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5060,7 +5361,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -5115,7 +5416,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5127,7 +5428,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5140,7 +5441,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -5210,7 +5511,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5222,7 +5523,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5235,7 +5536,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -5367,7 +5668,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5379,7 +5680,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5392,7 +5693,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -5458,7 +5759,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5470,7 +5771,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5483,7 +5784,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -5552,7 +5853,7 @@ type GetDisputeResponse struct {
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5865,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5878,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -5737,7 +6038,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5749,7 +6050,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5762,7 +6063,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -5827,7 +6128,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5839,7 +6140,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5852,7 +6153,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -5983,7 +6284,7 @@ type Duel struct {
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5995,7 +6296,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6008,7 +6309,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -6131,7 +6432,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6143,7 +6444,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6156,7 +6457,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -6217,7 +6518,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6229,7 +6530,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6242,7 +6543,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -6324,7 +6625,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6336,7 +6637,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6349,7 +6650,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -6374,7 +6675,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6386,7 +6687,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6399,7 +6700,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -6457,7 +6758,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6469,7 +6770,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6482,7 +6783,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -6517,7 +6818,7 @@ type WatchTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first transaction number. By default, the node's position.
 	From *uint64 `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
-	// Only transactions that this account signed, or that changed its balances.
+	// Only transactions that this account signed, or that changed its balances or its orders.
 	Account       *uint64 `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6525,7 +6826,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6537,7 +6838,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6550,7 +6851,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -6581,7 +6882,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6593,7 +6894,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6606,7 +6907,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -6648,7 +6949,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6660,7 +6961,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6673,7 +6974,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -6721,7 +7022,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6733,7 +7034,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6746,7 +7047,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -6852,7 +7153,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6864,7 +7165,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6877,7 +7178,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -6913,7 +7214,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6925,7 +7226,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6938,7 +7239,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -6969,6 +7270,129 @@ func (x *WatchTradesResponse) GetTrades() []*Trade {
 	return nil
 }
 
+type WatchOrdersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first transaction number. By default, the node's position.
+	From          *uint64 `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	Account       uint64  `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchOrdersRequest) Reset() {
+	*x = WatchOrdersRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchOrdersRequest) ProtoMessage() {}
+
+func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
+func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *WatchOrdersRequest) GetFrom() uint64 {
+	if x != nil && x.From != nil {
+		return *x.From
+	}
+	return 0
+}
+
+func (x *WatchOrdersRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+type WatchOrdersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The feed has now covered every transaction below this number. Resume from it.
+	Next uint64 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	// The feed has covered this block and all before it.
+	Height        uint64        `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Freshness     *Freshness    `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Events        []*OrderEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchOrdersResponse) Reset() {
+	*x = WatchOrdersResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchOrdersResponse) ProtoMessage() {}
+
+func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
+func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *WatchOrdersResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *WatchOrdersResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *WatchOrdersResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *WatchOrdersResponse) GetEvents() []*OrderEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type WatchBookRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
@@ -6979,7 +7403,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6991,7 +7415,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7004,7 +7428,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -7034,7 +7458,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7046,7 +7470,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7059,7 +7483,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -7102,7 +7526,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7114,7 +7538,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7127,7 +7551,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -7159,7 +7583,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7171,7 +7595,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7184,7 +7608,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
 }
 
 type DownloadSnapshotResponse struct {
@@ -7197,7 +7621,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7209,7 +7633,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7222,7 +7646,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -7363,7 +7787,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\aBalance\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\x04R\tavailable\x12\x12\n" +
-	"\x04held\x18\x03 \x01(\x04R\x04held\"\x8b\x02\n" +
+	"\x04held\x18\x03 \x01(\x04R\x04held\"\xa5\x02\n" +
 	"\x03Key\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -7374,14 +7798,25 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12#\n" +
 	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence\x120\n" +
 	"\x14next_forced_sequence\x18\a \x01(\x04R\x12nextForcedSequence\x12%\n" +
-	"\x0eopened_account\x18\b \x01(\bR\ropenedAccount\"W\n" +
+	"\x0eopened_account\x18\b \x01(\bR\ropenedAccount\x12\x18\n" +
+	"\alimited\x18\t \x01(\bR\alimited\"\xd1\x01\n" +
+	"\x05Grant\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\rR\x06market\x12\x14\n" +
+	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x19\n" +
+	"\bmax_loss\x18\x03 \x01(\x04R\amaxLoss\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\x04R\x04lost\x12\x1a\n" +
+	"\breserved\x18\x05 \x01(\x04R\breserved\x12\x17\n" +
+	"\amay_buy\x18\x06 \x01(\x04R\x06mayBuy\x12\x19\n" +
+	"\bmay_sell\x18\a \x01(\x04R\amaySell\x12\x1b\n" +
+	"\tfees_left\x18\b \x01(\x04R\bfeesLeft\"W\n" +
 	"\rGetKeyRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\x9d\x01\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xc9\x01\n" +
 	"\x0eGetKeyResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\"\n" +
-	"\x03key\x18\x03 \x01(\v2\x10.quayside.v1.KeyR\x03key\"\x81\x01\n" +
+	"\x03key\x18\x03 \x01(\v2\x10.quayside.v1.KeyR\x03key\x12*\n" +
+	"\x06grants\x18\x04 \x03(\v2\x12.quayside.v1.GrantR\x06grants\"\x81\x01\n" +
 	"\x0fFindKeysRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x120\n" +
@@ -7446,13 +7881,29 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12*\n" +
 	"\x06orders\x18\x03 \x03(\v2\x12.quayside.v1.OrderR\x06orders\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"\x85\x01\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\x9d\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\rR\x06market\x12*\n" +
 	"\x04side\x18\x03 \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
 	"\x05price\x18\x04 \x01(\x04R\x05price\x12\x12\n" +
-	"\x04lots\x18\x05 \x01(\x04R\x04lots\"p\n" +
+	"\x04lots\x18\x05 \x01(\x04R\x04lots\x12\x16\n" +
+	"\x06filled\x18\x06 \x01(\x04R\x06filled\"\xcf\x02\n" +
+	"\n" +
+	"OrderEvent\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
+	"\toperation\x18\x03 \x01(\rR\toperation\x12\x18\n" +
+	"\aaccount\x18\x04 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06market\x18\x05 \x01(\rR\x06market\x12\x19\n" +
+	"\border_id\x18\x06 \x01(\rR\aorderId\x12*\n" +
+	"\x04side\x18\a \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
+	"\x05price\x18\b \x01(\x04R\x05price\x12\x12\n" +
+	"\x04lots\x18\t \x01(\x04R\x04lots\x12\x12\n" +
+	"\x04kind\x18\n" +
+	" \x01(\tR\x04kind\x12\x16\n" +
+	"\x06reason\x18\v \x01(\tR\x06reason\x12\x1a\n" +
+	"\bincoming\x18\f \x01(\bR\bincoming\"p\n" +
 	"\x0eGetBookRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\rR\x06market\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +
@@ -7537,7 +7988,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\v \x01(\x04R\tlastBlock\x12#\n" +
 	"\rsignature_tag\x18\x14 \x01(\tR\fsignatureTag\x12!\n" +
-	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xd3\x04\n" +
+	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xc5\x05\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x14\n" +
@@ -7554,10 +8005,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\f \x01(\tR\tpublicKey\x12\x1d\n" +
 	"\n" +
-	"trade_only\x18\r \x01(\bR\ttradeOnly\x12\x10\n" +
+	"trade_only\x18\r \x01(\bR\ttradeOnly\x12\x19\n" +
+	"\bno_limit\x18\x14 \x01(\bR\anoLimit\x12\x19\n" +
+	"\bmax_fees\x18\x15 \x01(\x04R\amaxFees\x12\x10\n" +
 	"\x03key\x18\x0e \x01(\x04R\x03key\x12\x1c\n" +
 	"\treference\x18\x13 \x01(\tR\treference\x12*\n" +
-	"\x06trades\x18\x0f \x03(\v2\x12.quayside.v1.TradeR\x06trades\x123\n" +
+	"\x06trades\x18\x0f \x03(\v2\x12.quayside.v1.TradeR\x06trades\x12:\n" +
+	"\forder_events\x18\x16 \x03(\v2\x17.quayside.v1.OrderEventR\vorderEvents\x123\n" +
 	"\n" +
 	"withdrawal\x18\x10 \x01(\v2\x13.quayside.v1.PayoutR\n" +
 	"withdrawal\x12$\n" +
@@ -7858,7 +8312,16 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12*\n" +
-	"\x06trades\x18\x04 \x03(\v2\x12.quayside.v1.TradeR\x06trades\"L\n" +
+	"\x06trades\x18\x04 \x03(\v2\x12.quayside.v1.TradeR\x06trades\"P\n" +
+	"\x12WatchOrdersRequest\x12\x17\n" +
+	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccountB\a\n" +
+	"\x05_from\"\xa8\x01\n" +
+	"\x13WatchOrdersResponse\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
+	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12/\n" +
+	"\x06events\x18\x04 \x03(\v2\x17.quayside.v1.OrderEventR\x06events\"L\n" +
 	"\x10WatchBookRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\rR\x06marketB\a\n" +
@@ -7910,7 +8373,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fDEFEAT_CLOCK\x10\x02\x12\x0f\n" +
 	"\vDEFEAT_RANK\x10\x03\x12\x12\n" +
 	"\x0eDEFEAT_DROPPED\x10\x04\x12\x11\n" +
-	"\rDEFEAT_PARENT\x10\x052\xeb\x0f\n" +
+	"\rDEFEAT_PARENT\x10\x052\xbf\x10\n" +
 	"\x0fVerifierService\x12g\n" +
 	"\x11GetVerifierStatus\x12%.quayside.v1.GetVerifierStatusRequest\x1a&.quayside.v1.GetVerifierStatusResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetChain\x12\x1c.quayside.v1.GetChainRequest\x1a\x1d.quayside.v1.GetChainResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -7937,7 +8400,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\tGetEscrow\x12\x1d.quayside.v1.GetEscrowRequest\x1a\x1e.quayside.v1.GetEscrowResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\x11WatchTransactions\x12%.quayside.v1.WatchTransactionsRequest\x1a&.quayside.v1.WatchTransactionsResponse0\x01\x12X\n" +
 	"\rWatchOutcomes\x12!.quayside.v1.WatchOutcomesRequest\x1a\".quayside.v1.WatchOutcomesResponse0\x01\x12R\n" +
-	"\vWatchTrades\x12\x1f.quayside.v1.WatchTradesRequest\x1a .quayside.v1.WatchTradesResponse0\x01\x12L\n" +
+	"\vWatchTrades\x12\x1f.quayside.v1.WatchTradesRequest\x1a .quayside.v1.WatchTradesResponse0\x01\x12R\n" +
+	"\vWatchOrders\x12\x1f.quayside.v1.WatchOrdersRequest\x1a .quayside.v1.WatchOrdersResponse0\x01\x12L\n" +
 	"\tWatchBook\x12\x1d.quayside.v1.WatchBookRequest\x1a\x1e.quayside.v1.WatchBookResponse0\x01\x12a\n" +
 	"\x10DownloadSnapshot\x12$.quayside.v1.DownloadSnapshotRequest\x1a%.quayside.v1.DownloadSnapshotResponse0\x01B\x8f\x01\n" +
 	"\x0fcom.quayside.v1B\rVerifierProtoP\x01Z github.com/tidewell/quayside/api\xa2\x02\x03QXX\xaa\x02\vQuayside.V1\xca\x02\vQuayside\\V1\xe2\x02\x17Quayside\\V1\\GPBMetadata\xea\x02\fQuayside::V1b\x06proto3"
@@ -7955,7 +8419,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -7979,68 +8443,72 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(*GetAccountResponse)(nil),        // 19: quayside.v1.GetAccountResponse
 	(*Balance)(nil),                   // 20: quayside.v1.Balance
 	(*Key)(nil),                       // 21: quayside.v1.Key
-	(*GetKeyRequest)(nil),             // 22: quayside.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),            // 23: quayside.v1.GetKeyResponse
-	(*FindKeysRequest)(nil),           // 24: quayside.v1.FindKeysRequest
-	(*FindKeysResponse)(nil),          // 25: quayside.v1.FindKeysResponse
-	(*FindReferencesRequest)(nil),     // 26: quayside.v1.FindReferencesRequest
-	(*FindReferencesResponse)(nil),    // 27: quayside.v1.FindReferencesResponse
-	(*UsedReference)(nil),             // 28: quayside.v1.UsedReference
-	(*ListReferencesRequest)(nil),     // 29: quayside.v1.ListReferencesRequest
-	(*ListReferencesResponse)(nil),    // 30: quayside.v1.ListReferencesResponse
-	(*RememberedReference)(nil),       // 31: quayside.v1.RememberedReference
-	(*ListOrdersRequest)(nil),         // 32: quayside.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),        // 33: quayside.v1.ListOrdersResponse
-	(*Order)(nil),                     // 34: quayside.v1.Order
-	(*GetBookRequest)(nil),            // 35: quayside.v1.GetBookRequest
-	(*GetBookResponse)(nil),           // 36: quayside.v1.GetBookResponse
-	(*Level)(nil),                     // 37: quayside.v1.Level
-	(*GetWithdrawalRequest)(nil),      // 38: quayside.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),     // 39: quayside.v1.GetWithdrawalResponse
-	(*Payout)(nil),                    // 40: quayside.v1.Payout
-	(*ProveBalanceRequest)(nil),       // 41: quayside.v1.ProveBalanceRequest
-	(*ProveBalanceResponse)(nil),      // 42: quayside.v1.ProveBalanceResponse
-	(*CellProof)(nil),                 // 43: quayside.v1.CellProof
-	(*GetTransactionRequest)(nil),     // 44: quayside.v1.GetTransactionRequest
-	(*KeySequence)(nil),               // 45: quayside.v1.KeySequence
-	(*GetTransactionResponse)(nil),    // 46: quayside.v1.GetTransactionResponse
-	(*Transaction)(nil),               // 47: quayside.v1.Transaction
-	(*Operation)(nil),                 // 48: quayside.v1.Operation
-	(*Trade)(nil),                     // 49: quayside.v1.Trade
-	(*GetStatementRequest)(nil),       // 50: quayside.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 51: quayside.v1.GetStatementResponse
-	(*AssetAmount)(nil),               // 52: quayside.v1.AssetAmount
-	(*StatementLine)(nil),             // 53: quayside.v1.StatementLine
-	(*ListTradesRequest)(nil),         // 54: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 55: quayside.v1.ListTradesResponse
-	(*ListBlocksRequest)(nil),         // 56: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 57: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 58: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 59: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 60: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 61: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 62: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 63: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 64: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 65: quayside.v1.Round
-	(*Rival)(nil),                     // 66: quayside.v1.Rival
-	(*Duel)(nil),                      // 67: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 68: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 69: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 70: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 71: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 72: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 73: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 74: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 75: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 76: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 77: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 78: quayside.v1.WatchTradesResponse
-	(*WatchBookRequest)(nil),          // 79: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 80: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 81: quayside.v1.LevelChange
-	(*DownloadSnapshotRequest)(nil),   // 82: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 83: quayside.v1.DownloadSnapshotResponse
+	(*Grant)(nil),                     // 22: quayside.v1.Grant
+	(*GetKeyRequest)(nil),             // 23: quayside.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),            // 24: quayside.v1.GetKeyResponse
+	(*FindKeysRequest)(nil),           // 25: quayside.v1.FindKeysRequest
+	(*FindKeysResponse)(nil),          // 26: quayside.v1.FindKeysResponse
+	(*FindReferencesRequest)(nil),     // 27: quayside.v1.FindReferencesRequest
+	(*FindReferencesResponse)(nil),    // 28: quayside.v1.FindReferencesResponse
+	(*UsedReference)(nil),             // 29: quayside.v1.UsedReference
+	(*ListReferencesRequest)(nil),     // 30: quayside.v1.ListReferencesRequest
+	(*ListReferencesResponse)(nil),    // 31: quayside.v1.ListReferencesResponse
+	(*RememberedReference)(nil),       // 32: quayside.v1.RememberedReference
+	(*ListOrdersRequest)(nil),         // 33: quayside.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),        // 34: quayside.v1.ListOrdersResponse
+	(*Order)(nil),                     // 35: quayside.v1.Order
+	(*OrderEvent)(nil),                // 36: quayside.v1.OrderEvent
+	(*GetBookRequest)(nil),            // 37: quayside.v1.GetBookRequest
+	(*GetBookResponse)(nil),           // 38: quayside.v1.GetBookResponse
+	(*Level)(nil),                     // 39: quayside.v1.Level
+	(*GetWithdrawalRequest)(nil),      // 40: quayside.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),     // 41: quayside.v1.GetWithdrawalResponse
+	(*Payout)(nil),                    // 42: quayside.v1.Payout
+	(*ProveBalanceRequest)(nil),       // 43: quayside.v1.ProveBalanceRequest
+	(*ProveBalanceResponse)(nil),      // 44: quayside.v1.ProveBalanceResponse
+	(*CellProof)(nil),                 // 45: quayside.v1.CellProof
+	(*GetTransactionRequest)(nil),     // 46: quayside.v1.GetTransactionRequest
+	(*KeySequence)(nil),               // 47: quayside.v1.KeySequence
+	(*GetTransactionResponse)(nil),    // 48: quayside.v1.GetTransactionResponse
+	(*Transaction)(nil),               // 49: quayside.v1.Transaction
+	(*Operation)(nil),                 // 50: quayside.v1.Operation
+	(*Trade)(nil),                     // 51: quayside.v1.Trade
+	(*GetStatementRequest)(nil),       // 52: quayside.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 53: quayside.v1.GetStatementResponse
+	(*AssetAmount)(nil),               // 54: quayside.v1.AssetAmount
+	(*StatementLine)(nil),             // 55: quayside.v1.StatementLine
+	(*ListTradesRequest)(nil),         // 56: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 57: quayside.v1.ListTradesResponse
+	(*ListBlocksRequest)(nil),         // 58: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 59: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 60: quayside.v1.BlockSummary
+	(*ListBatchesRequest)(nil),        // 61: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 62: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 63: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 64: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 65: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 66: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 67: quayside.v1.Round
+	(*Rival)(nil),                     // 68: quayside.v1.Rival
+	(*Duel)(nil),                      // 69: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 70: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 71: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 72: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 73: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 74: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 75: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 76: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 77: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 78: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 79: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 80: quayside.v1.WatchTradesResponse
+	(*WatchOrdersRequest)(nil),        // 81: quayside.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),       // 82: quayside.v1.WatchOrdersResponse
+	(*WatchBookRequest)(nil),          // 83: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 84: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 85: quayside.v1.LevelChange
+	(*DownloadSnapshotRequest)(nil),   // 86: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 87: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	7,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
@@ -8062,150 +8530,157 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	7,   // 16: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
 	9,   // 17: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
 	21,  // 18: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
-	7,   // 19: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 20: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
-	9,   // 21: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
-	21,  // 22: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
-	7,   // 23: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 24: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
-	9,   // 25: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	28,  // 26: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
-	7,   // 27: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 28: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
-	9,   // 29: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	31,  // 30: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
-	7,   // 31: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 32: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
-	9,   // 33: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	34,  // 34: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
-	2,   // 35: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
-	7,   // 36: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 37: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
-	9,   // 38: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
-	37,  // 39: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
-	37,  // 40: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	7,   // 41: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 42: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	9,   // 43: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	40,  // 44: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 45: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	13,  // 46: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	7,   // 47: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 48: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	9,   // 49: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	20,  // 50: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	43,  // 51: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	45,  // 52: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	7,   // 53: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 54: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	9,   // 55: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	47,  // 56: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 57: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	3,   // 58: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	4,   // 59: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	48,  // 60: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 61: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	49,  // 62: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	40,  // 63: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 64: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	7,   // 65: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 66: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	9,   // 67: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	52,  // 68: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	52,  // 69: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	53,  // 70: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	7,   // 71: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 72: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	9,   // 73: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	49,  // 74: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	7,   // 75: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 76: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	9,   // 77: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	58,  // 78: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	7,   // 79: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 80: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	9,   // 81: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	61,  // 82: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 83: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	62,  // 84: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	13,  // 85: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 86: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	5,   // 87: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	7,   // 88: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 89: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	9,   // 90: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	61,  // 91: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	66,  // 92: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	67,  // 93: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	65,  // 94: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 95: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	6,   // 96: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	68,  // 97: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	6,   // 98: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	69,  // 99: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	7,   // 100: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 101: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	9,   // 102: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	72,  // 103: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	9,   // 104: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	47,  // 105: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	9,   // 106: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	9,   // 107: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	49,  // 108: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	9,   // 109: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	81,  // 110: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 111: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	10,  // 112: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	14,  // 113: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	18,  // 114: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	22,  // 115: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	24,  // 116: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	26,  // 117: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	29,  // 118: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	32,  // 119: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	35,  // 120: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	38,  // 121: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	41,  // 122: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	44,  // 123: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	50,  // 124: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	54,  // 125: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	56,  // 126: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	59,  // 127: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	63,  // 128: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	70,  // 129: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	73,  // 130: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	75,  // 131: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	77,  // 132: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	79,  // 133: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	82,  // 134: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	11,  // 135: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	15,  // 136: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	19,  // 137: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	23,  // 138: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	25,  // 139: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	27,  // 140: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	30,  // 141: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	33,  // 142: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	36,  // 143: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	39,  // 144: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	42,  // 145: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	46,  // 146: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	51,  // 147: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	55,  // 148: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	57,  // 149: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	60,  // 150: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	64,  // 151: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	71,  // 152: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	74,  // 153: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	76,  // 154: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	78,  // 155: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	80,  // 156: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	83,  // 157: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	135, // [135:158] is the sub-list for method output_type
-	112, // [112:135] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	22,  // 19: quayside.v1.GetKeyResponse.grants:type_name -> quayside.v1.Grant
+	7,   // 20: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 21: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
+	9,   // 22: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
+	21,  // 23: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
+	7,   // 24: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 25: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
+	9,   // 26: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	29,  // 27: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
+	7,   // 28: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 29: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
+	9,   // 30: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	32,  // 31: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
+	7,   // 32: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 33: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
+	9,   // 34: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	35,  // 35: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
+	2,   // 36: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
+	2,   // 37: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
+	7,   // 38: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 39: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
+	9,   // 40: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
+	39,  // 41: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
+	39,  // 42: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
+	7,   // 43: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 44: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	9,   // 45: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	42,  // 46: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 47: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	13,  // 48: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	7,   // 49: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 50: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	9,   // 51: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	20,  // 52: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	45,  // 53: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	47,  // 54: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	7,   // 55: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 56: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	9,   // 57: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	49,  // 58: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 59: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	3,   // 60: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	4,   // 61: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	50,  // 62: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 63: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	51,  // 64: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	36,  // 65: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
+	42,  // 66: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 67: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	7,   // 68: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 69: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	9,   // 70: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	54,  // 71: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	54,  // 72: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	55,  // 73: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	7,   // 74: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 75: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	9,   // 76: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	51,  // 77: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	7,   // 78: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 79: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	9,   // 80: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	60,  // 81: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	7,   // 82: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 83: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	9,   // 84: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	63,  // 85: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 86: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	64,  // 87: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	13,  // 88: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 89: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	5,   // 90: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	7,   // 91: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 92: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	9,   // 93: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	63,  // 94: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	68,  // 95: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	69,  // 96: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	67,  // 97: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 98: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	6,   // 99: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	70,  // 100: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	6,   // 101: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	71,  // 102: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	7,   // 103: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	7,   // 104: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	9,   // 105: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	74,  // 106: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	9,   // 107: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	49,  // 108: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	9,   // 109: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	9,   // 110: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	51,  // 111: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	9,   // 112: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	36,  // 113: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	9,   // 114: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	85,  // 115: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 116: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	10,  // 117: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	14,  // 118: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	18,  // 119: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	23,  // 120: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	25,  // 121: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	27,  // 122: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	30,  // 123: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	33,  // 124: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	37,  // 125: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	40,  // 126: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	43,  // 127: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	46,  // 128: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	52,  // 129: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	56,  // 130: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	58,  // 131: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	61,  // 132: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	65,  // 133: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	72,  // 134: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	75,  // 135: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	77,  // 136: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	79,  // 137: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	81,  // 138: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	83,  // 139: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	86,  // 140: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	11,  // 141: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	15,  // 142: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	19,  // 143: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	24,  // 144: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	26,  // 145: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	28,  // 146: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	31,  // 147: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	34,  // 148: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	38,  // 149: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	41,  // 150: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	44,  // 151: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	48,  // 152: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	53,  // 153: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	57,  // 154: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	59,  // 155: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	62,  // 156: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	66,  // 157: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	73,  // 158: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	76,  // 159: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	78,  // 160: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	80,  // 161: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	82,  // 162: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	84,  // 163: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	87,  // 164: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	141, // [141:165] is the sub-list for method output_type
+	117, // [117:141] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -8214,29 +8689,30 @@ func file_quayside_v1_verifier_proto_init() {
 		return
 	}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[25].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[37].OneofWrappers = []any{
+	file_quayside_v1_verifier_proto_msgTypes[26].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[39].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),
 		(*GetTransactionRequest_KeySequence)(nil),
 		(*GetTransactionRequest_Number)(nil),
 		(*GetTransactionRequest_Deposit)(nil),
 	}
-	file_quayside_v1_verifier_proto_msgTypes[41].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[43].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[46].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[56].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[62].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[66].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[45].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[48].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[58].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[64].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[68].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[70].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[72].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[74].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[76].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   77,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -94,6 +94,9 @@ const (
 	// VerifierServiceWatchTradesProcedure is the fully-qualified name of the VerifierService's
 	// WatchTrades RPC.
 	VerifierServiceWatchTradesProcedure = "/quayside.v1.VerifierService/WatchTrades"
+	// VerifierServiceWatchOrdersProcedure is the fully-qualified name of the VerifierService's
+	// WatchOrders RPC.
+	VerifierServiceWatchOrdersProcedure = "/quayside.v1.VerifierService/WatchOrders"
 	// VerifierServiceWatchBookProcedure is the fully-qualified name of the VerifierService's WatchBook
 	// RPC.
 	VerifierServiceWatchBookProcedure = "/quayside.v1.VerifierService/WatchBook"
@@ -149,6 +152,9 @@ type VerifierServiceClient interface {
 	WatchOutcomes(context.Context, *api.WatchOutcomesRequest) (*connect.ServerStreamForClient[api.WatchOutcomesResponse], error)
 	// Trades.
 	WatchTrades(context.Context, *api.WatchTradesRequest) (*connect.ServerStreamForClient[api.WatchTradesResponse], error)
+	// Every change of an account's orders. Call ListOrders, then watch from its
+	// position's `transactions`.
+	WatchOrders(context.Context, *api.WatchOrdersRequest) (*connect.ServerStreamForClient[api.WatchOrdersResponse], error)
 	// Changes to a market's price levels. Call GetBook, then watch from its
 	// position's `transactions`.
 	WatchBook(context.Context, *api.WatchBookRequest) (*connect.ServerStreamForClient[api.WatchBookResponse], error)
@@ -312,6 +318,12 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(verifierServiceMethods.ByName("WatchTrades")),
 			connect.WithClientOptions(opts...),
 		),
+		watchOrders: connect.NewClient[api.WatchOrdersRequest, api.WatchOrdersResponse](
+			httpClient,
+			baseURL+VerifierServiceWatchOrdersProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("WatchOrders")),
+			connect.WithClientOptions(opts...),
+		),
 		watchBook: connect.NewClient[api.WatchBookRequest, api.WatchBookResponse](
 			httpClient,
 			baseURL+VerifierServiceWatchBookProcedure,
@@ -350,6 +362,7 @@ type verifierServiceClient struct {
 	watchTransactions *connect.Client[api.WatchTransactionsRequest, api.WatchTransactionsResponse]
 	watchOutcomes     *connect.Client[api.WatchOutcomesRequest, api.WatchOutcomesResponse]
 	watchTrades       *connect.Client[api.WatchTradesRequest, api.WatchTradesResponse]
+	watchOrders       *connect.Client[api.WatchOrdersRequest, api.WatchOrdersResponse]
 	watchBook         *connect.Client[api.WatchBookRequest, api.WatchBookResponse]
 	downloadSnapshot  *connect.Client[api.DownloadSnapshotRequest, api.DownloadSnapshotResponse]
 }
@@ -531,6 +544,11 @@ func (c *verifierServiceClient) WatchTrades(ctx context.Context, req *api.WatchT
 	return c.watchTrades.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// WatchOrders calls quayside.v1.VerifierService.WatchOrders.
+func (c *verifierServiceClient) WatchOrders(ctx context.Context, req *api.WatchOrdersRequest) (*connect.ServerStreamForClient[api.WatchOrdersResponse], error) {
+	return c.watchOrders.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // WatchBook calls quayside.v1.VerifierService.WatchBook.
 func (c *verifierServiceClient) WatchBook(ctx context.Context, req *api.WatchBookRequest) (*connect.ServerStreamForClient[api.WatchBookResponse], error) {
 	return c.watchBook.CallServerStream(ctx, connect.NewRequest(req))
@@ -588,6 +606,9 @@ type VerifierServiceHandler interface {
 	WatchOutcomes(context.Context, *api.WatchOutcomesRequest, *connect.ServerStream[api.WatchOutcomesResponse]) error
 	// Trades.
 	WatchTrades(context.Context, *api.WatchTradesRequest, *connect.ServerStream[api.WatchTradesResponse]) error
+	// Every change of an account's orders. Call ListOrders, then watch from its
+	// position's `transactions`.
+	WatchOrders(context.Context, *api.WatchOrdersRequest, *connect.ServerStream[api.WatchOrdersResponse]) error
 	// Changes to a market's price levels. Call GetBook, then watch from its
 	// position's `transactions`.
 	WatchBook(context.Context, *api.WatchBookRequest, *connect.ServerStream[api.WatchBookResponse]) error
@@ -747,6 +768,12 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		connect.WithSchema(verifierServiceMethods.ByName("WatchTrades")),
 		connect.WithHandlerOptions(opts...),
 	)
+	verifierServiceWatchOrdersHandler := connect.NewServerStreamHandlerSimple(
+		VerifierServiceWatchOrdersProcedure,
+		svc.WatchOrders,
+		connect.WithSchema(verifierServiceMethods.ByName("WatchOrders")),
+		connect.WithHandlerOptions(opts...),
+	)
 	verifierServiceWatchBookHandler := connect.NewServerStreamHandlerSimple(
 		VerifierServiceWatchBookProcedure,
 		svc.WatchBook,
@@ -803,6 +830,8 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceWatchOutcomesHandler.ServeHTTP(w, r)
 		case VerifierServiceWatchTradesProcedure:
 			verifierServiceWatchTradesHandler.ServeHTTP(w, r)
+		case VerifierServiceWatchOrdersProcedure:
+			verifierServiceWatchOrdersHandler.ServeHTTP(w, r)
 		case VerifierServiceWatchBookProcedure:
 			verifierServiceWatchBookHandler.ServeHTTP(w, r)
 		case VerifierServiceDownloadSnapshotProcedure:
@@ -898,6 +927,10 @@ func (UnimplementedVerifierServiceHandler) WatchOutcomes(context.Context, *api.W
 
 func (UnimplementedVerifierServiceHandler) WatchTrades(context.Context, *api.WatchTradesRequest, *connect.ServerStream[api.WatchTradesResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.WatchTrades is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) WatchOrders(context.Context, *api.WatchOrdersRequest, *connect.ServerStream[api.WatchOrdersResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.WatchOrders is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) WatchBook(context.Context, *api.WatchBookRequest, *connect.ServerStream[api.WatchBookResponse]) error {

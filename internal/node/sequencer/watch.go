@@ -101,7 +101,9 @@ func (s service) newFilter(request *api.WatchProvisionalRequest) (*filter, error
 
 func (f *filter) picks(tx *preview.Tx) bool {
 	return len(f.accounts)+len(f.markets) == 0 || f.accounts[tx.Account] ||
-		slices.ContainsFunc(tx.Fills, func(fill exchange.Event) bool { return f.accounts[fill.Account] || f.markets[fill.Market] })
+		slices.ContainsFunc(tx.Events, func(e exchange.Event) bool {
+			return f.accounts[e.Account] || e.Kind == exchange.Filled && f.markets[e.Market]
+		})
 }
 
 var resetReasons = map[preview.Cause]api.ProvisionalReset_Reason{
@@ -114,25 +116,34 @@ func (f *filter) update(reset *preview.Reset, records []*preview.Record) *api.Pr
 		return &api.ProvisionalUpdate{Reset_: &api.ProvisionalReset{Reason: resetReasons[reset.Cause], NextTicket: reset.Ticket, LogId: reset.LogID}}
 	}
 	var picked []*api.ProvisionalTransaction
+	var forced []*api.OrderEvent
 	for _, record := range records {
+		for i := range record.Forced {
+			if tx := &record.Forced[i]; f.picks(tx) {
+				forced = append(forced, tx.Describe()...)
+			}
+		}
 		for i := range record.Txs {
 			if tx := &record.Txs[i]; f.picks(tx) {
 				picked = append(picked, provisional(record.Ticket+uint64(i), tx))
 			}
 		}
 	}
-	if len(picked) == 0 {
+	if len(picked)+len(forced) == 0 {
 		return nil
 	}
-	return &api.ProvisionalUpdate{Transactions: picked}
+	return &api.ProvisionalUpdate{Transactions: picked, ForcedOrderEvents: forced}
 }
 
 func provisional(ticket uint64, tx *preview.Tx) *api.ProvisionalTransaction {
-	out := &api.ProvisionalTransaction{Ticket: ticket, Key: tx.Key, Sequence: tx.Sequence, Account: tx.Account}
+	out := &api.ProvisionalTransaction{Ticket: ticket, Key: tx.Key, Sequence: tx.Sequence, Account: tx.Account, OrderEvents: tx.Describe()}
 	for _, outcome := range tx.Outcomes {
 		out.Outcomes = append(out.Outcomes, outcome.String())
 	}
-	for _, fill := range tx.Fills {
+	for _, fill := range tx.Events {
+		if fill.Kind != exchange.Filled {
+			continue
+		}
 		out.Fills = append(out.Fills, &api.ProvisionalFill{
 			Operation: uint32(fill.Op), Market: uint32(fill.Market), Price: fill.Price, Lots: fill.Amount,
 			TakerBuys: fill.Side == frame.Sell, TakerOrder: fill.OtherOrderID, MakerAccount: fill.Account, MakerOrder: fill.OrderID,

@@ -99,6 +99,13 @@ func (s *service) WatchTrades(ctx context.Context, r *api.WatchTradesRequest, st
 		func(m *api.WatchTradesResponse, f *api.Freshness) { m.Freshness = f })
 }
 
+// WatchOrders implements the API.
+func (s *service) WatchOrders(ctx context.Context, r *api.WatchOrdersRequest, stream *connect.ServerStream[api.WatchOrdersResponse]) error {
+	return feed(ctx, s, stream, r.From,
+		func(v history.View, from uint64) (*api.WatchOrdersResponse, error) { return v.Orders(from, r.Account) },
+		func(m *api.WatchOrdersResponse, f *api.Freshness) { m.Freshness = f })
+}
+
 // WatchBook implements the API.
 func (s *service) WatchBook(ctx context.Context, r *api.WatchBookRequest, stream *connect.ServerStream[api.WatchBookResponse]) error {
 	if err := s.checkMarket(r.Market); err != nil {

@@ -5,6 +5,9 @@ import (
 	"sync"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/orderevents"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -32,40 +35,47 @@ type Reset struct {
 	Ticket, LogID uint64
 }
 
-// Record is the provisional result of one frame. It is never changed.
+// Record is the provisional result of one frame, or of some items of the inbox. It is never changed.
 type Record struct {
 	Ticket uint64 // of the first transaction
 	Txs    []Tx   // nil if the feed had no reader when the frame was run
+	Forced []Tx   // the inbox's, which have no tickets
 	count  int
 }
 
-// Tx is the provisional result of one transaction.
+// Tx is the provisional result of one transaction. Its Events are only those about orders.
 type Tx struct {
-	Key, Sequence, Account uint64
-	Outcomes               []exchange.Outcome
-	Fills                  []exchange.Event
+	orderevents.Tx
+	Key, Sequence uint64
 }
 
-func newRecord(ticket uint64, from *exchange.Recorder, txs []exchange.TxResult) *Record {
-	record := &Record{Ticket: ticket, count: len(txs)}
+func newRecord(step backlog.Step, from *exchange.Recorder, txs []exchange.TxResult) *Record {
+	return &Record{Ticket: step.Ticket, count: len(txs), Txs: results(frame.Sequenced, step.Frame, from, txs)}
+}
+
+// results copies what is known of a frame's transactions out of a recorder.
+func results(kind frame.Kind, data []byte, from *exchange.Recorder, txs []exchange.TxResult) []Tx {
 	if from.NoEvents || len(txs) == 0 {
-		return record
+		return nil
 	}
-	record.Txs = make([]Tx, len(txs))
+	copied, bodies := make([]Tx, len(txs)), frame.NewReader(kind, data)
 	first, last := txs[0].FirstOutcome, &txs[len(txs)-1]
 	outcomes := slices.Clone(from.Outcomes[first : last.FirstOutcome+last.Ops])
-	var fills []exchange.Event
-	for i := range txs {
-		tx, earlier := &txs[i], len(fills)
+	var kept []exchange.Event
+	var entry frame.Entry
+	for i := 0; i < len(txs) && bodies.Next(&entry); i++ {
+		tx, earlier := &txs[i], len(kept)
 		events := from.EventsOf(tx)
 		for j := range events {
-			if events[j].Kind == exchange.Filled {
-				fills = append(fills, events[j])
+			if orderevents.AboutOrder(events[j].Kind) {
+				kept = append(kept, events[j])
 			}
 		}
-		record.Txs[i] = Tx{tx.Key, tx.Sequence, tx.Account, outcomes[tx.FirstOutcome-first:][:tx.Ops], fills[earlier:]}
+		copied[i] = Tx{Key: tx.Key, Sequence: tx.Sequence, Tx: orderevents.Tx{
+			Account: tx.Account, Body: entry.Body(data), Outcomes: outcomes[tx.FirstOutcome-first:][:tx.Ops], Events: kept[earlier:],
+		}}
 	}
-	return record
+	return copied
 }
 
 // Feed is the records of committed frames, in ticket order.
@@ -115,9 +125,10 @@ func (f *Feed) publish(record *Record) {
 		return
 	}
 	f.mu.Lock()
-	if f.halted = f.halted || record.Ticket != f.next; !f.halted {
+	f.halted = f.halted || record.Forced == nil && record.Ticket != f.next
+	if !f.halted {
 		f.ring[f.count%keptRecords] = record
-		f.count, f.next = f.count+1, record.Ticket+uint64(record.count)
+		f.count, f.next = f.count+1, f.next+uint64(record.count)
 	}
 	f.mu.Unlock()
 	f.Grew.Notify()
@@ -153,7 +164,7 @@ func (f *Feed) Current() bool {
 // Cursor is a reader's place.
 type Cursor struct{ build, count uint64 }
 
-// Read returns a reset or the next records, or neither if there is nothing new.
+// Read returns a reset or the next records, or neither if there is nothing new. Only the first record can be the inbox's.
 func (f *Feed) Read(c *Cursor) (*Reset, []*Record) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -172,7 +183,11 @@ func (f *Feed) Read(c *Cursor) (*Reset, []*Record) {
 	}
 	var records []*Record
 	for ; c.count < f.count && len(records) < recordsPerRead; c.count++ {
-		records = append(records, f.ring[c.count%keptRecords])
+		record := f.ring[c.count%keptRecords]
+		if record.Forced != nil && len(records) > 0 {
+			break
+		}
+		records = append(records, record)
 	}
 	return nil, records
 }

@@ -72,7 +72,7 @@ func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
 func (pen *Pen) Frame(step backlog.Step, count int) {
 	r, txs := pen.p.run, pen.tried[:count]
 	r.prints = append(r.prints, posted.Fingerprint(step.Frame, &r.Record, txs))
-	pen.p.ahead = append(pen.p.ahead, held{r.position, step, newRecord(step.Ticket, &r.Record, txs)})
+	pen.p.ahead = append(pen.p.ahead, held{r.position, step, newRecord(step, &r.Record, txs)})
 	r.position++
 	pen.tried = pen.tried[count:]
 }
@@ -80,9 +80,13 @@ func (pen *Pen) Frame(step backlog.Step, count int) {
 // Marker runs the inbox items that a marker asks for.
 func (pen *Pen) Marker(step backlog.Step) {
 	r := pen.p.run
-	pen.p.ahead = append(pen.p.ahead, held{position: r.position, step: step})
-	if len(r.take([]backlog.Step{step}, pen.p.view.Head())) == 0 {
+	marker := held{position: r.position, step: step}
+	records := r.take([]backlog.Step{step}, pen.p.view.Head())
+	if len(records) > 0 {
+		marker.record = records[0]
+	} else {
 		r.stale = true
 		r.position++
 	}
+	pen.p.ahead = append(pen.p.ahead, marker)
 }

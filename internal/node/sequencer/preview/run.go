@@ -35,15 +35,19 @@ func markerOrFrames(steps []backlog.Step) []backlog.Step {
 	return steps
 }
 
-// take runs the first few of steps, and returns a record for each, which is nil for a marker.
+// take runs the first few of steps, and returns a record for each, which for a marker is nil unless it forces a transaction.
 // It runs none if the first is a marker whose items are not in hand.
 func (r *run) take(steps []backlog.Step, head *posted.Head) []*Record {
 	hurry := len(steps) > framesAtOnce
 	steps = markerOrFrames(steps[:min(len(steps), framesAtOnce)])
 	records := make([]*Record, len(steps))
 	if steps[0].Frame == nil {
-		if !r.placeInbox(steps[0].Inbox, head) {
+		forced, inHand := r.placeInbox(steps[0].Inbox, head)
+		if !inHand {
 			return nil
+		}
+		if len(forced) > 0 {
+			records[0] = &Record{Forced: forced}
 		}
 		r.position++
 		return records
@@ -55,7 +59,7 @@ func (r *run) take(steps []backlog.Step, head *posted.Head) []*Record {
 	r.recordFor(steps[len(steps)-1].Ticket)
 	r.place(frames, slices.Repeat([]bool{true}, len(frames)), head, hurry)
 	for i, step := range steps {
-		records[i] = newRecord(step.Ticket, &r.Record, r.Record.TxsOf(r.Record.Frames[i]))
+		records[i] = newRecord(step, &r.Record, r.Record.TxsOf(r.Record.Frames[i]))
 	}
 	r.position += uint64(len(steps))
 	return records
@@ -74,22 +78,27 @@ func (r *run) place(frames []frame.Placed, authentic []bool, head *posted.Head, 
 	r.prints = r.Run(r.prints, frames, authentic, hurry)
 }
 
-func (r *run) placeInbox(through uint64, head *posted.Head) bool {
+func (r *run) placeInbox(through uint64, head *posted.Head) (forced []Tx, inHand bool) {
 	if through <= r.inboxPlaced {
-		return true
+		return nil, true
 	}
 	items, ok := head.Items(r.inboxPlaced, through)
 	if !ok {
-		return false
+		return nil, false
 	}
 	frames := make([]frame.Placed, len(items))
 	for i := range frames {
 		frames[i] = frame.Placed{Kind: items[i].Kind, Bytes: items[i].Bytes}
 	}
-	r.Record.NoEvents = true
+	r.Record.NoEvents = false
 	r.place(frames, replay.Authenticate(r.chain, r.Store, frames), head, false)
 	r.inboxPlaced = through
-	return true
+	for i, placed := range frames {
+		if placed.Kind == frame.Forced {
+			forced = append(forced, results(placed.Kind, placed.Bytes, &r.Record, r.Record.TxsOf(r.Record.Frames[i]))...)
+		}
+	}
+	return forced, true
 }
 
 // confirm compares the blocks through ran with what was foreseen. A follower

@@ -1,0 +1,86 @@
+// Package orderevents tells what a transaction did to orders, for a verifier's history and a sequencer's preview.
+//
+// The rules record what changes a book. What became of an arriving order, and which kind of cancel removed a
+// resting one, follow from the operation. So history that earlier releases stored gives the same events.
+package orderevents
+
+import (
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// Tx is a transaction that has run.
+type Tx struct {
+	Number, Height uint64 // 0 if it is not posted
+	Account        uint64
+	Body           []byte
+	Outcomes       []exchange.Outcome
+	Events         []exchange.Event // any that are not about orders are passed over
+}
+
+// Side returns a side of a book as the API names it.
+func Side(s frame.Side) api.OrderSide { return api.OrderSide(s + 1) }
+
+// AboutOrder reports whether [Tx.Describe] has a use for such an event.
+func AboutOrder(kind exchange.EventKind) bool {
+	return kind == exchange.Rested || kind == exchange.Filled || kind == exchange.Cancelled
+}
+
+// Describe returns the transaction's events, in order.
+func (tx *Tx) Describe() (told []*api.OrderEvent) {
+	body, err := frame.ParseBody(tx.Body)
+	if err != nil { // a deposit
+		return nil
+	}
+	ops, events := body.OpReader(), tx.Events
+	var op frame.Op
+	for i := 0; i < len(tx.Outcomes) && ops.Next(&op); i++ {
+		first, unplaced := len(told), op.Lots
+		for ; len(events) > 0 && int(events[0].Op) == i; events = events[1:] {
+			switch e := &events[0]; e.Kind {
+			case exchange.Rested:
+				told, unplaced = append(told, recorded(e, "rested")), 0
+			case exchange.Filled:
+				told = append(told, recorded(e, "filled"), tx.arriving(&op, "filled", e.Price, e.Amount))
+				unplaced -= e.Amount
+			case exchange.Cancelled:
+				cancelled := recorded(e, "cancelled")
+				cancelled.Reason = reason(e.Reason, op.Kind)
+				told = append(told, cancelled)
+			default:
+			}
+		}
+		if op.Kind == frame.PlaceOrder && unplaced > 0 && wasTaken(tx.Outcomes[i]) {
+			told = append(told, tx.arriving(&op, "dropped", op.Price, unplaced))
+		}
+		for _, e := range told[first:] {
+			e.Transaction, e.Height, e.Operation = tx.Number, tx.Height, uint32(i)
+		}
+	}
+	return told
+}
+
+// wasTaken reports whether an order with this outcome got as far as the book.
+func wasTaken(outcome exchange.Outcome) bool {
+	return outcome == exchange.OK || outcome == exchange.Unfilled || outcome == exchange.CutShort
+}
+
+func recorded(e *exchange.Event, kind string) *api.OrderEvent {
+	return &api.OrderEvent{
+		Kind: kind, Account: e.Account, Market: uint32(e.Market), OrderId: e.OrderID, Side: Side(e.Side), Price: e.Price, Lots: e.Amount,
+	}
+}
+
+func (tx *Tx) arriving(op *frame.Op, kind string, price, lots uint64) *api.OrderEvent {
+	return &api.OrderEvent{
+		Kind: kind, Account: tx.Account, Market: uint32(op.Market), OrderId: op.OrderID, Side: Side(op.Side), Price: price, Lots: lots, Incoming: true,
+	}
+}
+
+func reason(why exchange.Reason, by frame.OpKind) string {
+	if why == exchange.ByCancel {
+		return by.String()
+	}
+	return why.String()
+}
