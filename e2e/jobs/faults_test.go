@@ -21,7 +21,7 @@ func (w *world) sharedKey(t *testing.T) {
 	var all sync.WaitGroup
 	for range 4 {
 		all.Go(func() { w.run(t, 0, "transfer --key 2.key --to 4 1 USD") })
-		all.Go(func() { w.run(t, 0, "send --key .quayside/faucet.key --to "+address.String()+" 1 USD") })
+		all.Go(func() { w.run(t, 0, "send --key .quayside/faucet.key --to "+address.Checksummed()+" 1 USD") })
 	}
 	all.Wait()
 	// Programs take no lock, so here one loses each race and must sign again.
@@ -83,7 +83,7 @@ func (w *world) frozenNodes(t *testing.T) {
 }
 
 func (w *world) noSequencers(t *testing.T) {
-	w.run(t, 0, "send --key .quayside/faucet.key --to "+client.AddressOf(keyOf(taker)).String()+" 1 USD")
+	w.run(t, 0, "send --key .quayside/faucet.key --to "+client.AddressOf(keyOf(taker)).Checksummed()+" 1 USD")
 	for _, node := range w.cluster.Of(deploy.Sequencer) {
 		node.Kill()
 	}
@@ -97,7 +97,7 @@ func (w *world) noSequencers(t *testing.T) {
 	w.interrupt(t, 4, "transfer --key 2.key --to 4 3 USD --force", "The ledger has")
 	w.run(t, 4, "transfer --key 2.key --to 4 3 USD --force", "this command sent nothing") // it may be another program's
 	w.run(t, 0, "balance --key 2.key --ledger", " 0.35 USD")
-	w.run(t, 0, "send --key .quayside/faucet.key --to "+client.AddressOf(keyOf(taker)).String()+" 1 USD")
+	w.run(t, 0, "send --key .quayside/faucet.key --to "+client.AddressOf(keyOf(taker)).Checksummed()+" 1 USD")
 	w.interrupt(t, 4, "transfer --key 2.key --to 4 5 USD --force", "The ledger has")
 	w.run(t, 0, "transfer --key 2.key --to 4 7 USD --force")
 	w.run(t, 0, "balance --key 2.key --ledger", " 0.95 USD")

@@ -14,7 +14,7 @@ import (
 func TestAForcedOrderThatIsRepeatedWaitsForTheFirst(t *testing.T) {
 	t.Parallel()
 	w := chainWith(t, len(machine.Editions())-1, 10, func(o *devnet.Options) { o.Genesis.Limits.InboxBlocks = 80 })
-	w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+client.AddressOf(keyOf(carrier)).String())
+	w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+client.AddressOf(keyOf(carrier)).Checksummed())
 	w.cluster.Of(deploy.Sequencer)[0].Kill()
 	const order = "order place --key 4.key sell 40 LAX-USD --price 25.50 --force"
 	w.interrupt(t, 4, order, "The ledger has")

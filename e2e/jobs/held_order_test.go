@@ -22,7 +22,7 @@ func TestAnOrderHeldUntilAfterAForcedCancelDoesNotRest(t *testing.T) {
 		maker: {" --key 1.key", "order cancel-all --force"},
 		taker: {" --key 2.key", "order cancel LAX-USD 7 --force"},
 	} {
-		w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(int(account))).String())
+		w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(int(account))).Checksummed())
 		deliver := w.killOnTheWire(t, "order place buy 1 LAX-USD --price 1 --id 7"+tc.key)
 		var output bytes.Buffer
 		cmd := w.command(tc.cancel + tc.key)
@@ -54,7 +54,7 @@ func TestAnOrderHeldUntilAfterAForcedCancelDoesNotRest(t *testing.T) {
 func TestAForcedCancelFreesItsKeyWhileItWaits(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
-	w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(maker)).String())
+	w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(maker)).Checksummed())
 	cmd := w.command("order cancel-all --force --key 1.key")
 	progress := bufio.NewReader(must(cmd.StderrPipe())(t))
 	check(t, cmd.Start())
@@ -68,7 +68,7 @@ func TestAForcedCancelFreesItsKeyWhileItWaits(t *testing.T) {
 func TestAForcedCancelOutlastsAnEarlierForcedOrder(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
-	w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(maker)).String())
+	w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(maker)).Checksummed())
 	key := keyOf(maker)
 	entry := must(w.OwnKey(w.ctx, client.AddressOf(key)))(t)
 	order := must(w.Force(w.ctx, key, key, entry, client.Place(client.Order{ID: 7, Side: client.Buy, Price: 100, Lots: 1})))(t)

@@ -164,6 +164,6 @@ func TestALedgerBalanceIncludesThePaymentThatWasJustMade(t *testing.T) {
 			}
 		}),
 	})
-	w.run(t, 0, "send --key .quayside/faucet.key 7 USD --to "+address.String())
+	w.run(t, 0, "send --key .quayside/faucet.key 7 USD --to "+address.Checksummed())
 	w.run(t, 0, "balance --key 1.key --ledger"+network, " 7.00 USD")
 }

@@ -128,7 +128,14 @@ func (w *world) typing(t *testing.T) {
 			w.run(t, 2, "withdraw --key 3.key 1 USD --to "+wrong, "checksum")
 		}
 	}
-	w.run(t, 0, "balance --address "+strings.ToLower(address), address)
+	plain := strings.ToLower(w.run(t, 0, "key new unknown.key")) // as good as a typing error that gives a valid key
+	for _, line := range []string{"withdraw 1 USD --to ", "send 1 USD --to ", "leave --to ", "key add "} {
+		w.run(t, 2, line+plain+" --key 3.key", "has no checksum")
+		w.run(t, 2, line+strings.ToUpper(plain)+" --key 3.key", "has no checksum")
+	}
+	w.run(t, 2, "decree operator operator.json --key "+plain, "has no checksum")
+	w.run(t, 0, "balance --address "+plain, plain)
+	w.run(t, 0, "withdraw --key 3.key 1 USD --to "+client.AddressOf(keyOf(house)).String())
 }
 
 func (w *world) firstDeposits(t *testing.T) {

@@ -88,7 +88,7 @@ func TestTheAnswersThatBeganARunDoNotCoverPaymentsMadeMeanwhile(t *testing.T) {
 
 // withSecondKey gives the house another key, and returns the flags that use it.
 func (w *world) withSecondKey(t *testing.T) string {
-	w.run(t, 0, "key add --key 3.key --full-rights "+client.AddressOf(keyOf(taker)).String())
+	w.run(t, 0, "key add --key 3.key --full-rights "+client.AddressOf(keyOf(taker)).Checksummed())
 	return " --key 2.key --account 3"
 }
 
@@ -96,7 +96,7 @@ func TestAnotherKeysAcceptedTransactionIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
 	second := w.withSecondKey(t)
-	w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+client.AddressOf(keyOf(taker)).String())
+	w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+client.AddressOf(keyOf(taker)).Checksummed())
 	w.write(t, "march.csv", heading+"20,1,USD,INV-1\n")
 	_, holding := w.detour(t, house)
 	transfer := "transfer --to 20 1 USD --reference INV-1" + second + holding
@@ -112,7 +112,7 @@ func TestASpellingThatWaitsInTheInboxIsNotPaidAgain(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
 	second := w.withSecondKey(t)
-	w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+client.AddressOf(keyOf(taker)).String())
+	w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+client.AddressOf(keyOf(taker)).Checksummed())
 	w.cluster.Of(deploy.Sequencer)[0].Kill()
 	faucet := must(client.ReadKey(filepath.Join(w.dir, ".quayside/faucet.key")))(t)
 	entry := must(w.OwnKey(w.ctx, client.AddressOf(keyOf(house))))(t)

@@ -140,13 +140,13 @@ func found(t *testing.T) *world {
 	balances := []byte("\ufeffOpening balances;;\r\n;;\r\nPublic Key;Asset;Balance\r\n")
 	for i, key := range keys {
 		if i >= firstPayee {
-			balances = fmt.Appendf(balances, "%s;usd;1.250,50\r\n", key)
+			balances = fmt.Appendf(balances, "%s;usd;1.250,50\r\n", key.Checksummed())
 			continue
 		}
 		check(t, keyfile.Write(filepath.Join(w.dir, fmt.Sprint(i, ".key")), keyOf(i)))
-		balances = fmt.Appendf(balances, "%s;USD;%d\r\n", key, riches/100)
+		balances = fmt.Appendf(balances, "%s;USD;%d\r\n", key.Checksummed(), riches/100)
 		for m := range markets {
-			balances = fmt.Appendf(balances, "%s;L%d;%d\r\n", key, m, riches)
+			balances = fmt.Appendf(balances, "%s;L%d;%d\r\n", key.Checksummed(), m, riches)
 		}
 	}
 	w.write(t, "assets.csv", assets)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/release"
@@ -29,7 +30,7 @@ func TestInit(t *testing.T) {
 	public := seeded.PrivateKey(1, 0)
 	require.NoError(t, keyfile.Write(s.path("public.key"), public))
 	s.shell(`printf 'public key,asset,amount\n%s,USD,12.50\n' >own.csv`, s.run("key", "new", "own.key"))
-	s.shell(`printf 'public key,asset,amount\n%x,USD,12.50\n' >public.csv`, keyfile.Public(public))
+	s.shell(`printf 'public key,asset,amount\n%s,USD,12.50\n' >public.csv`, genesis.Address(keyfile.Public(public)).Checksummed())
 
 	for cause, flags := range map[string][]string{
 		"need a clock of":          {"--set", "game.clock=10"},

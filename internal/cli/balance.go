@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -32,22 +32,8 @@ func (b balanceCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		return showLedgerAccount(ctx, out, c, address)
+		return showLedgerAccount(ctx, out, c, address, cmp.Or(b.Address, address.Checksummed()))
 	})
-}
-
-// addressOr reads an address, or if there is none, takes that of a key file.
-func addressOr(text, keyFile string) (client.Address, error) {
-	if text != "" {
-		return parseAddress(text)
-	} else if keyFile == "" {
-		return client.Address{}, usage(errors.New("say whose ledger address, with --key or --address"))
-	}
-	key, err := client.ReadKey(keyFile)
-	if err != nil {
-		return client.Address{}, err
-	}
-	return client.AddressOf(key), nil
 }
 
 func showAccount(ctx context.Context, out *Output, c *client.Client, number uint64) error {
@@ -71,28 +57,20 @@ func describeBalance(assets amount.Assets, balance *api.Balance) string {
 	return line
 }
 
-func showLedgerAccount(ctx context.Context, out *Output, c *client.Client, address client.Address) error {
+// showLedgerAccount names the address as shown. One that was typed stays as it was, or a mistake in it would gain a checksum.
+func showLedgerAccount(ctx context.Context, out *Output, c *client.Client, address client.Address, shown string) error {
 	c.SeeLedger(ctx) // this is how a user learns whether a payment there was made
 	account, err := c.LedgerAccount(ctx, address)
 	if err != nil {
 		return err
 	}
-	lines := []string{fmt.Sprintf("Ledger address %s, as of block %d:", address.Checksummed(), account.Height)}
+	lines := []string{fmt.Sprintf("Ledger address %s, as of block %d:", shown, account.Height)}
 	for asset, units := range account.Balances {
 		if units > 0 {
 			lines = append(lines, "  "+c.FormatAmount(uint8(asset), units))
 		}
 	}
 	return out.Result(account, "%s", orNothing(append(lines, describeStakes(c, account)...)))
-}
-
-// checksummed returns an address from the API as people should see it.
-func checksummed(hex string) string {
-	address, err := client.ParseAddress(hex)
-	if err != nil {
-		return hex
-	}
-	return address.Checksummed()
 }
 
 // orNothing joins a heading and its lines, and says so if there are none.

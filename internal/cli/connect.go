@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -161,13 +160,4 @@ func lookUp[T any](ctx context.Context, c *client.Client, question string, read 
 		}
 	}
 	return found, err
-}
-
-// parseAddress reads a public key that can own money.
-func parseAddress(text string) (client.Address, error) {
-	address, err := genesis.ParseAddress(text)
-	if err == nil && !address.Usable() {
-		err = fmt.Errorf("%s is not a public key that can own money: check it for a typing mistake", text)
-	}
-	return address, usage(err)
 }

@@ -71,11 +71,14 @@ func (keyAddCmd) Help() string {
 }
 
 func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
-	public, err := parseAddress(k.PublicKey)
-	if err != nil {
+	if _, err := parseAddress(k.PublicKey); err != nil {
 		return err
 	}
 	return k.with(ctx, func(ctx context.Context, c *client.Client) error {
+		public, err := recipient(ctx, c, k.PublicKey, k.Key)
+		if err != nil {
+			return err
+		}
 		account, err := accountFlags{Key: k.Key, Account: k.Account}.account(ctx, c)
 		if err == nil {
 			err = k.checkRights(ctx, c, public, account)

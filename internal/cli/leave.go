@@ -29,8 +29,8 @@ func (leaveCmd) Help() string {
 
 func (l leaveCmd) Run(unhurried context.Context, out *Output) error {
 	out.neverWait() // it may have to defend a root
-	return l.with(unhurried, func(_ context.Context, c *client.Client) error {
-		cfg, err := l.config(out, c)
+	return l.with(unhurried, func(ctx context.Context, c *client.Client) error {
+		cfg, err := l.config(ctx, out, c)
 		if err != nil {
 			return err
 		}
@@ -53,7 +53,7 @@ func (l leaveCmd) Run(unhurried context.Context, out *Output) error {
 	})
 }
 
-func (l leaveCmd) config(out *Output, c *client.Client) (cfg leave.Config, err error) {
+func (l leaveCmd) config(ctx context.Context, out *Output, c *client.Client) (cfg leave.Config, err error) {
 	if err := l.offer(c); err != nil {
 		return cfg, err
 	}
@@ -65,7 +65,7 @@ func (l leaveCmd) config(out *Output, c *client.Client) (cfg leave.Config, err e
 		return cfg, err
 	}
 	cfg.Network.Verifiers = append(l.Snapshot, cfg.Network.Verifiers...)
-	if cfg.To, err = payee(l.To, l.Key); err != nil {
+	if cfg.To, err = payee(ctx, c, l.To, l.Key); err != nil {
 		return cfg, err
 	}
 	if cfg.Key, err = client.ReadKey(l.Key); err != nil {

@@ -236,7 +236,7 @@ func (s sendCmd) Run(ctx context.Context, out *Output) error {
 		if err := s.offer(c); err != nil {
 			return err
 		}
-		to, err := parseAddress(s.To)
+		to, err := recipient(ctx, c, s.To, s.Key)
 		if err != nil {
 			return err
 		}

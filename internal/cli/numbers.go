@@ -39,14 +39,3 @@ func decodeDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
 	}
 	return nil
 }
-
-// decodeAddress checks an address's checksum, which its own UnmarshalText does not.
-func decodeAddress(ctx *kong.DecodeContext, target reflect.Value) error {
-	token, err := ctx.Scan.PopValue("address")
-	if err != nil {
-		return err
-	}
-	address, err := parseAddress(token.String())
-	target.Set(reflect.ValueOf(address))
-	return err
-}

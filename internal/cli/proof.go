@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/tidewell/quayside/client"
@@ -110,38 +108,8 @@ func readProof(file io.Reader) (*client.BalanceProof, error) {
 	} else if len(text) > maxProofBytes {
 		return nil, fmt.Errorf("it has over %d bytes", maxProofBytes)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
 	proof := new(client.BalanceProof)
-	if err := decoder.Decode(proof); err != nil {
-		return nil, err
-	} else if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("there is more after its end")
-	}
-	return proof, checkNames(json.NewDecoder(bytes.NewReader(text)))
-}
-
-// checkNames reads one JSON value, and refuses a field that is repeated or in another case. The decoder keeps the last of those.
-func checkNames(decoder *json.Decoder) error {
-	token, err := decoder.Token()
-	if _, nested := token.(json.Delim); !nested {
-		return err
-	}
-	for seen := map[string]bool{}; decoder.More(); {
-		if token == json.Delim('{') {
-			field, _ := decoder.Token() // the text has been decoded once
-			name := fmt.Sprint(field)
-			if seen[name] || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_") != "" {
-				return fmt.Errorf("the field %.40q is repeated or misspelt", name)
-			}
-			seen[name] = true
-		}
-		if err := checkNames(decoder); err != nil {
-			return err
-		}
-	}
-	_, err = decoder.Token()
-	return err
+	return proof, genesis.DecodeFile(text, proof)
 }
 
 func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis) error {

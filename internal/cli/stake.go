@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -35,7 +36,7 @@ func (s stakeShowCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		heading := fmt.Sprintf("Stakes of %s, as of block %d:", address.Checksummed(), account.Height)
+		heading := fmt.Sprintf("Stakes of %s, as of block %d:", cmp.Or(s.Address, address.Checksummed()), account.Height)
 		return out.Result(account, "%s", orNothing(append([]string{heading}, describeStakes(c, account)...)))
 	})
 }

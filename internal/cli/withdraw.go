@@ -29,7 +29,7 @@ func (w withdrawCmd) Run(unhurried context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		to, err := payee(w.To, w.Key)
+		to, err := payee(ctx, c, w.To, w.Key)
 		if err != nil {
 			return err
 		}
@@ -151,14 +151,4 @@ func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 		}
 		return out.Result(state, "Withdrawal %d%s is %s.", w.Number, what, withdrawalState(c, state))
 	})
-}
-
-// payee reads --to, or without it takes the key's own address.
-func payee(to *string, keyFile string) (client.Address, error) {
-	if to == nil {
-		return addressOr("", keyFile)
-	} else if *to == "" {
-		return client.Address{}, usage(errors.New("--to is empty; give an address, or leave the flag out to pay the key's own"))
-	}
-	return parseAddress(*to)
 }

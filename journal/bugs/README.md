@@ -221,6 +221,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP30](OP30-a-running-sequencer-missed-a-restore.md) | a sequencer that ran through the ledger's restore still answered `posted` | fixed |
 | [OP33](OP33-commands-went-by-the-game-of-genesis.md) | three commands went by the genesis's game after a decree had changed it | fixed |
 | [OP37](OP37-foreignchunk-was-blind-after-a-restore.md) | `ForeignChunk` was blind after a whole restore | fixed |
+| [PA60](PA60-a-misnamed-field-got-account-0.md) | a misnamed JSON field got another account's or market's data | fixed |
+| [PA61](PA61-a-mistyped-address-was-paid.md) | an address in lower case with one wrong digit was paid | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
 | [PC11](PC11-a-failing-sequencer-closed-its-port-at-once.md) | a sequencer that dropped its log reset its clients' connections | fixed |

@@ -3,13 +3,20 @@ package genesis
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
+	"encoding/json/jsontext"
+	jsonv2 "encoding/json/v2"
 	"fmt"
-	"io"
 )
 
 // FileName is the genesis file's name in a node's home.
 const FileName = "genesis.json"
+
+// DecodeFile reads a JSON file that a person may have edited. It refuses all that a reader of the file could
+// take for part of its content and that would be passed over: a field that is unknown, repeated or in another case, and text after the end.
+func DecodeFile(text []byte, value any) error {
+	return jsonv2.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), value, json.DefaultOptionsV1(),
+		jsonv2.RejectUnknownMembers(true), jsontext.AllowDuplicateNames(false), jsonv2.MatchCaseInsensitiveNames(false))
+}
 
 // Parse decodes and validates a genesis file's content.
 func Parse(text []byte) (*Genesis, error) {
@@ -21,14 +28,9 @@ func Parse(text []byte) (*Genesis, error) {
 		return nil, errNewer(head.Version)
 	}
 
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
 	var g Genesis
-	if err := decoder.Decode(&g); err != nil {
+	if err := DecodeFile(text, &g); err != nil {
 		return nil, fmt.Errorf("the genesis is not valid JSON of its format: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("the genesis has text after its closing brace")
 	}
 	if err := g.Validate(); err != nil {
 		return nil, err

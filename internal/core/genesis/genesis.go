@@ -80,7 +80,7 @@ func (a Address) Short() string { return hex.EncodeToString(a[:4]) }
 // MarshalText implements [encoding.TextMarshaler].
 func (a Address) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, a[:]), nil }
 
-// UnmarshalText implements [encoding.TextUnmarshaler].
+// UnmarshalText reads an address as [ParseAddress] does.
 func (a *Address) UnmarshalText(text []byte) error {
 	if len(text) != 2*len(a) {
 		return fmt.Errorf("an address has %d hex digits, not %d", 2*len(a), len(text))
@@ -88,7 +88,7 @@ func (a *Address) UnmarshalText(text []byte) error {
 	if _, err := hex.Decode(a[:], text); err != nil {
 		return fmt.Errorf("an address is written in hex: %w", err)
 	}
-	return nil
+	return a.checkCapitals(string(text))
 }
 
 // Limits bounds a block, and with it the work of everyone who replays it.

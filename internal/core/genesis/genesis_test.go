@@ -84,11 +84,13 @@ func TestUnsoundGenesesAreRefusedByName(t *testing.T) {
 func TestBadFilesNameTheCause(t *testing.T) {
 	text, _ := sound().Marshal()
 	for want, file := range map[string]string{
-		"upgrade quayside":  `{"version": 2, "novelty": 1}`,
-		`field "block_ms"`:  strings.Replace(string(text), "block_millis", "block_ms", 1),
-		"text after":        string(text) + "{}",
-		"unexpected EOF":    string(text[:100]),
-		"has 64 hex digits": strings.Replace(string(text), address(10).String(), "abcd", 1),
+		"upgrade quayside":     `{"version": 2, "novelty": 1}`,
+		`field "block_ms"`:     strings.Replace(string(text), "block_millis", "block_ms", 1),
+		"after top-level":      string(text) + "{}",
+		`field "Block_millis"`: strings.Replace(string(text), "block_millis", "Block_millis", 1),
+		"duplicate":            strings.Replace(string(text), `"block_millis"`, `"block_millis": 1, "block_millis"`, 1),
+		"unexpected end":       string(text[:100]),
+		"has 64 hex digits":    strings.Replace(string(text), address(10).String(), "abcd", 1),
 	} {
 		if _, err := Parse([]byte(file)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("Parse = %v, want %q", err, want)

@@ -83,7 +83,7 @@ func (r *run) foundByEarlier(ctx context.Context, o devnet.Options) error {
 // sendByEarlier pays from the faucet with the earlier release's client, since this one's takes no word from its nodes.
 func (r *run) sendByEarlier(ctx context.Context, to client.Address, units uint64) error {
 	return r.runEarlier(ctx, "send", "--network", r.cluster.Dir, "--key", filepath.Join(r.cluster.Dir, devnet.FaucetFile),
-		"--to", to.String(), r.client.FormatAmount(genesis.BondAsset, units))
+		"--to", to.Checksummed(), r.client.FormatAmount(genesis.BondAsset, units))
 }
 
 func (r *run) runEarlier(ctx context.Context, args ...string) error {

@@ -100,7 +100,7 @@ func ReadBalances(path string, mark amount.Mark, assets []genesis.Asset) (_ *Bal
 
 func accountIn(row sheet.Row, notation *amount.Notation) (a account, err error) {
 	a.row, a.number = uint32(row.Number), unnumbered
-	if a.key, err = genesis.ParseAddress(strings.TrimPrefix(row.Cells[0], "0x")); err != nil {
+	if a.key, err = genesis.ParseChecksummed(strings.TrimPrefix(row.Cells[0], "0x")); err != nil {
 		return a, fmt.Errorf("%.70q is not a public key: %w", row.Cells[0], err)
 	}
 	if row.Cells[3] != "" {

@@ -23,7 +23,7 @@ func file(t *testing.T, text string) string {
 }
 
 func key(seed byte) string {
-	return fmt.Sprintf("%x", ed25519.NewKeyFromSeed(append(make([]byte, 31), seed))[32:])
+	return genesis.Address(ed25519.NewKeyFromSeed(append(make([]byte, 31), seed))[32:]).Checksummed()
 }
 
 // mistyped returns a checksummed key with one wrong digit, which is still a point on the curve.
@@ -73,14 +73,14 @@ func TestBalancesAreGatheredByKey(t *testing.T) {
 	}
 	got := fmt.Sprint(b.Totals)
 	for account := range b.Accounts() {
-		got += fmt.Sprintf(" %x%v", account.PublicKey, account.Holdings)
+		got += fmt.Sprintf(" %s%v", genesis.Address(account.PublicKey).Checksummed(), account.Holdings)
 	}
 	if want := "[350 4 0 0] " + key(1) + "[{0 200} {1 4}] " + key(2) + "[{0 150}]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	for row, cause := range map[string]string{
 		"ANN,lax,1": "row 2 already gives", "ZERO,USD,1": "typing mistake", "12ab,USD,1": "64 hex digits", "BOB,LAX,999999999": "past the supply",
-		mistyped(t) + ",USD,1": "checksum",
+		mistyped(t) + ",USD,1": "typing error", strings.ToLower(mistyped(t)) + ",USD,1": "has no checksum",
 	} {
 		if _, err := ReadBalances(file(t, top+row), 0, assets); err == nil || !strings.Contains(err.Error(), cause) || !strings.Contains(err.Error(), "row 5") {
 			t.Errorf("%s: got %v, want %q", row, err, cause)
@@ -98,7 +98,7 @@ func TestAccountNumbersAreHonouredOrRefused(t *testing.T) {
 	require.NoError(t, WriteNumbers(list, b.Accounts()))
 	text, err := os.ReadFile(list)
 	require.NoError(t, err)
-	require.Equal(t, "account,public key\n0,"+key(2)+"\n1,"+key(1)+"\n", strings.ToLower(string(text)))
+	require.Equal(t, "account,public key\n0,"+key(2)+"\n1,"+key(1)+"\n", string(text))
 
 	for rows, cause := range map[string]string{
 		"7,ANN,USD,100,\n3,BOB,USD,5,\n": "row 3: it is account 3, but no row is account 0",

@@ -1,7 +1,6 @@
 package govern
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -161,7 +160,7 @@ func Read(g *genesis.Genesis, paths ...string) (*Motion, error) {
 			return nil, err
 		}
 		var m Motion
-		err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &m)
+		err = genesis.DecodeFile(text, &m)
 		switch {
 		case m.Version > motionVersion:
 			return nil, fmt.Errorf("%s has version %d, and this release reads up to %d: upgrade quayside", path, m.Version, motionVersion)

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -95,7 +96,7 @@ func (h *header) match(cells []string, columns []Column) (found bool, twice erro
 			h.unread = append(h.unread, cell)
 		}
 	}
-	return true, twice
+	return true, cmp.Or(twice, h.checkSpelling(columns))
 }
 
 // checkTitles refuses a line above the header that has the shape of a row, as after a sort that took the header along.

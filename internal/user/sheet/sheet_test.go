@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -107,4 +108,15 @@ func TestTextCannotBecomeAFormula(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add("account;amount\r\n1;\"2\"\r\n")
 	f.Fuzz(func(t *testing.T, text string) { _, _ = read(t, text) })
+}
+
+func TestAMisspeltOptionalHeadingIsNotPassedOver(t *testing.T) {
+	columns := []Column{{Names: []string{"amount"}}, {Names: []string{"reference", "ref"}, Optional: true}}
+	for headings, refused := range map[string]bool{
+		"Refrence": true, "referense": true, "refreence": true, "reference.s": true,
+		"preferences": false, "rev": false, "memo": false, "reference,referenze": false,
+	} {
+		_, err := findHeader("amount,"+headings+"\n", columns)
+		require.Equal(t, refused, err != nil, "%s: %v", headings, err)
+	}
 }

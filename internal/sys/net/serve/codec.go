@@ -21,7 +21,7 @@ var errTooManyFields = fmt.Errorf("the request has over %d fields and elements o
 // far past their size when they are decoded. So it also turns compression off,
 // which loses little: messages are mostly hashes and signatures.
 func HandlerOptions(maxRequestBytes int) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
+	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(strictQuery{}),
 		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 }
 
@@ -59,5 +59,5 @@ func (jsonCodec) Unmarshal(data []byte, m any) error {
 	} else if bytes.Count(data, []byte(",")) >= maxFields {
 		return errTooManyFields
 	}
-	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m.(proto.Message))
+	return decodeJSON(data, m.(proto.Message))
 }

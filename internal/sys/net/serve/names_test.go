@@ -1,0 +1,76 @@
+package serve_test
+
+import (
+	"encoding/binary"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+// askJSON calls a service that answers "unimplemented" to every request that gets through.
+func askJSON(method, target, contentType, body string) string {
+	mux, options := http.NewServeMux(), serve.HandlerOptions(1<<20)
+	mux.Handle(apiconnect.NewVerifierServiceHandler(apiconnect.UnimplementedVerifierServiceHandler{}, options))
+	mux.Handle(apiconnect.NewSequencerServiceHandler(apiconnect.UnimplementedSequencerServiceHandler{}, options))
+	mux.Handle(apiconnect.NewLedgerServiceHandler(apiconnect.UnimplementedLedgerServiceHandler{}, options))
+	request, answer := httptest.NewRequest(method, "/quayside.v1."+target, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Content-Type", contentType)
+	mux.ServeHTTP(answer, request)
+	return answer.Body.String()
+}
+
+func TestEveryMethodRefusesAMisnamedField(t *testing.T) {
+	const body = `{"account_id": 2}`
+	for _, file := range []protoreflect.FileDescriptor{api.File_quayside_v1_verifier_proto, api.File_quayside_v1_sequencer_proto, api.File_quayside_v1_ledger_proto} {
+		service := file.Services().Get(0)
+		for i := range service.Methods().Len() {
+			method := service.Methods().Get(i)
+			target, contentType, sent := string(service.Name()+"/"+method.Name()), "application/json", body
+			if method.IsStreamingClient() { // its handler does the decoding, with the same codec
+				continue
+			} else if method.IsStreamingServer() {
+				contentType, sent = "application/connect+json", string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))))+body
+			}
+			answer := askJSON(http.MethodPost, target, contentType, sent)
+			require.Contains(t, answer, "invalid_argument", target)
+			require.Contains(t, answer, `unknown field \"account_id\"`, target)
+		}
+	}
+}
+
+func TestAJSONRequestMustSayWhatItIsAbout(t *testing.T) {
+	const taken = "unimplemented"
+	for request, want := range map[string]string{
+		`GetAccount {"account": 0}`:                             taken,
+		`GetAccount {"account": "2", "atLeast": {"height": 1}}`: taken,
+		`GetAccount {}`:                                              `\"account\" is missing`,
+		`GetAccount {"account": null}`:                               `\"account\" is missing`,
+		`GetAccount {"account": 1, "account": 2}`:                    `duplicate field \"account\"`,
+		`GetAccount {"account": 1, "at_least": {"block": 9}}`:        `unknown field \"block\"`,
+		`GetAccount?market=1 {"account": 1}`:                         `parameter \"market\"`,
+		`GetBook {"symbol": "RTM-USD"}`:                              "fields are market, at_least, depth",
+		`GetBook {"depth": 5}`:                                       `\"market\" is missing`,
+		`GetKey {}`:                                                  `\"index\" is missing`,
+		`GetWithdrawal {}`:                                           `\"number\" is missing`,
+		`ListOrders {"account": 1}`:                                  taken,
+		`GetTransaction {"id": "00"}`:                                taken,
+		`GetTransaction {"keySequence": {"key": 1}}`:                 `\"sequence\" is missing`,
+		`GetTransaction {"key_sequence": {"key": 0, "sequence": 0}}`: taken,
+	} {
+		method, body, _ := strings.Cut(request, " ")
+		require.Contains(t, askJSON(http.MethodPost, "VerifierService/"+method, "application/json", body), want, request)
+	}
+	get := "VerifierService/GetAccount?encoding=json&message=" + url.QueryEscape(`{"account": 1}`)
+	for more, want := range map[string]string{"": taken, "&at_least=9": `parameter \"at_least\"`, "&message=%7B%7D": `parameter \"message\"`} {
+		require.Contains(t, askJSON(http.MethodGet, get+more, "", ""), want, more)
+	}
+}
