@@ -9,6 +9,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [open-game](open-game.md) | How did ranked duels fail, who should pack the moves, and what did attacking the new game find? |
 | | [open-game-liars](open-game-liars.md) | How do the liars and the referee play the open game? |
 | | [open-game-cluster](open-game-cluster.md) | How did each attack on the open game go on a real cluster? |
+| | [forfeits](forfeits.md) | Who can be paid from a liar's stake, if any winner may be its ally? |
 | | [brake](brake.md) | How can caps be higher than a verifier could replay at their worst? |
 | | [challenger](challenger.md) | How is a challenger made a step function, with a standby that needs no roles? |
 | | [dispute-game](dispute-game.md) | What changed when the game got money and a pool, and can its simulator be trusted? |

@@ -62,8 +62,11 @@ func (c *liarCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	if r.Final+r.PayoutsPaid+r.IllegalTaken > 0 {
+	switch {
+	case r.Final+r.PayoutsPaid+r.IllegalTaken > 0:
 		err = errors.New("the liars got away with it: was an honest verifier with a bond running?")
+	case r.Stakes == 0:
+		err = errors.New("no stake was locked, so nothing was tested: name a batch whose window is still open")
 	}
 	return errors.Join(out.Result(r, "%s admitted, %d removed and %d final, after %s; the liars lost %s",
 		amount.Counted(r.Admitted, "false root"), r.Removed, r.Final, amount.Counted(r.Moves, "move"),

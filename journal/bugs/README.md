@@ -38,6 +38,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [GM60](GM60-a-beaten-liar-profited.md) | a beaten liar was paid from other liars' forfeits | fixed |
 | [CL1](CL1-sequencer-chose-expiry.md) | a sequencer could keep an order from ever expiring | fixed |
 | [CL2](CL2-false-height-blocks-forcing.md) | one false height from a sequencer kept a Go client from forcing | fixed |
 | [CL10](CL10-an-outage-failed-the-fault-test.md) | the TypeScript fault test came out some cents short | fixed |

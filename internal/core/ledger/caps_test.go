@@ -133,8 +133,8 @@ func (w *world) finalizeWith(key ed25519.PrivateKey) {
 	w.runUntil(func() bool { return w.Final().Batch == batch.Number })
 }
 
-func TestLosingADuelDoesNotShedADebt(t *testing.T) {
-	w := newWorld(t, floored)
+func TestLosingADuelDoesNotShedADebtWhereForfeitsReward(t *testing.T) {
+	w := newWorld(t, floored, onEdition1)
 	w.block(w.brake(alice, 300))
 	liar := w.stakeOf(alice)
 	w.seal()

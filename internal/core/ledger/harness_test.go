@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/sys/home"
@@ -29,7 +30,7 @@ var (
 	operator, alice, bob, carol, pauper = keyOf(100), keyOf(101), keyOf(102), keyOf(103), keyOf(104)
 
 	oldImage, newImage = merkle.Hash{1}, merkle.Hash{2}
-	toys               = Machines{oldImage: toyStep, newImage: toyStep, firstImage: toyStep}
+	toys               = Machines{oldImage: toyStep, newImage: toyStep, firstImage: toyStep, retired.Images()[1].Hash: toyStep}
 )
 
 // toyHash is the true hash of the toy machine inside a batch.

@@ -25,6 +25,7 @@ func decodePlay(r *reader) (Body, error) {
 
 func (s *State) gameConfig() game.Config {
 	config := game.Config{Params: s.terms().Game, Opening: s.genesis.Opening.Root}
+	config.Rewards = func() bool { return s.Edition() < 2 }
 	if !config.Params.Ranked() {
 		return config
 	}

@@ -30,7 +30,11 @@ func (j *judge) checkStakes(height uint64, event game.Event) {
 		books.locked[e.Stake.ID], books.held = e.Stake.Amount, books.held+e.Stake.Amount
 		books.most = max(books.most, len(books.locked))
 	case game.Forfeited:
-		if amount := settle(e.Stake.ID); e.Reward != (amount-e.Stake.Debt)/2 || e.Reward+e.Burned != amount {
+		amount, reward := settle(e.Stake.ID), uint64(0)
+		if j.exchange.Edition() < 2 {
+			reward = (amount - e.Stake.Debt) / 2
+		}
+		if e.Reward != reward || e.Reward+e.Burned != amount {
 			j.violate(StakesAddUp, "block %d pays %d and burns %d of stake %d, which is %d", height, e.Reward, e.Burned, e.Stake.ID, amount)
 		}
 		// A step proof can also beat a backer of the true root, if it made a false move.

@@ -112,7 +112,7 @@ func (r *referee) moneyEvent(event game.Event) {
 	case game.Released:
 		r.staked[e.Stake.Owner] -= e.Stake.Amount
 		r.funds[e.Stake.Owner] -= e.Fine
-		r.LiarLoss, r.Burned = r.LiarLoss+e.Fine, r.Burned+e.Fine
+		r.LiarLoss += e.Fine
 		fine := e.Stake.Debt
 		if e.Stake.Out == game.ByClock {
 			fine += e.Stake.Amount / fineShare
@@ -123,13 +123,9 @@ func (r *referee) moneyEvent(event game.Event) {
 	case game.Forfeited:
 		r.staked[e.Stake.Owner] -= e.Stake.Amount
 		r.funds[e.Stake.Owner] -= e.Stake.Amount
-		r.funds[e.To] += e.Reward
-		r.LiarLoss, r.Burned = r.LiarLoss+e.Burned, r.Burned+e.Burned
-		if r.honest(e.To) {
-			r.LiarLoss += e.Reward
-		}
+		r.LiarLoss += e.Burned
 		delete(r.liars, e.Stake.ID)
-		if r.honest(e.Stake.Owner) || e.Reward != (e.Stake.Amount-e.Stake.Debt)/2 || e.Reward+e.Burned != e.Stake.Amount {
+		if r.honest(e.Stake.Owner) || e.Burned != e.Stake.Amount {
 			r.broke("stake %d of key %s was forfeited, for a reward of %d", e.Stake.ID, e.Stake.Owner, e.Reward)
 		}
 	}

@@ -302,6 +302,9 @@ func (c *checker) checkMoney(s *game.State) error {
 		if balance > 1<<62 {
 			return fmt.Errorf("GAME-7: key %s is overdrawn", key)
 		}
+		if balance > c.opening[key] && !c.Params.Ranked() {
+			return fmt.Errorf("R9: key %s has made a profit of %d", key, balance-c.opening[key])
+		}
 	}
 	for stake := range s.Stakes() {
 		if !stake.Forfeited {
@@ -325,7 +328,7 @@ func (c *checker) end(s *game.State, balances map[game.Key]uint64) error {
 			return fmt.Errorf("GAME-7: verifier %d has %d of its %d", i, balances[verifierKey(i)], v.Stake)
 		}
 	}
-	if lost := c.opening[gangKey] + c.opening[siegeKey] + c.opening[relayKey] - balances[gangKey] - balances[siegeKey] - balances[relayKey]; lost < c.result.LiarLoss/2 {
+	if lost := c.opening[gangKey] + c.opening[siegeKey] + c.opening[relayKey] - balances[gangKey] - balances[siegeKey] - balances[relayKey]; lost < c.result.LiarLoss && !c.Params.Ranked() || lost < c.result.LiarLoss/2 {
 		return fmt.Errorf("R9: the liars forfeited %d and are only %d poorer", c.result.LiarLoss, lost)
 	}
 	if counts := s.Counts(); counts != (game.Counts{}) {

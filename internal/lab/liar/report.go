@@ -25,7 +25,7 @@ type Report struct {
 	Removed  int     `json:"false_roots_removed"`
 	Final    int     `json:"false_roots_final"`
 	Moves    int     `json:"moves"`
-	// Lost is its forfeits and fines, less the rewards that it won from itself.
+	// Lost is its forfeits and fines, less any reward that it won from itself before edition 2.
 	Lost uint64 `json:"stake_lost"`
 
 	// Illegal and replayed transactions that were sent, and that the ledger's

@@ -102,7 +102,7 @@ func TestASecondBondReplacesOneThatLostOnTime(t *testing.T) {
 	d := honest.dispute(1)
 	requireWon(t, d, 1)
 	require.Equal(t, bond/10, d.Fined)
-	w.until("the first bond is back, less its fine", func() bool { return w.balance("honest") == bond-bond/10+bond/2 })
+	w.until("the first bond is back, less its fine", func() bool { return w.balance("honest") == bond-bond/10 })
 }
 
 func TestOvertimeIsExplained(t *testing.T) {
@@ -167,8 +167,8 @@ func TestAChallengerCarriesOnThroughTheMove(t *testing.T) {
 	requireWon(t, after, 1)
 	require.Equal(t, []uint32{1, 2}, []uint32{before.GameEdition, after.GameEdition})
 	require.Equal(t, moved.Game.MinBond, must(honest.GetChain(t.Context(), &api.GetChainRequest{})).MinimumBond)
-	// Its old stake has come back, and it has won half of two others.
-	require.Equal(t, honestFunds-moved.Game.MinBond+w.g.Game.MinBond/2+moved.Game.MinBond/2, w.balance("honest"))
+	// Its old stake has come back, and it has won half of a ranked one.
+	require.Equal(t, honestFunds-moved.Game.MinBond+w.g.Game.MinBond/2, w.balance("honest"))
 }
 
 // thinUplink returns a proxy that carries all its callers' bytes to a node at that many a second, and answers at once.

@@ -99,7 +99,8 @@ export function Stakes({ story }: { story: Story }) {
   const money = ({ forfeited, paidTo, out, verdict, fine }: verifier.Rival) =>
     forfeited ? (
       <>
-        <span class="ink bad">forfeited</span>, half to <Hash of={paidTo} />
+        <span class="ink bad">forfeited</span>
+        {paidTo === "" ? " and burned" : [", half to ", <Hash of={paidTo} />]}
       </>
     ) : fine > 0n ? (
       <>

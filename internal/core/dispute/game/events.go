@@ -85,7 +85,7 @@ type Out struct {
 	Duel  DuelID // the duel that it lost, for ByProof and ByClock
 }
 
-// Forfeited reports that a stake was lost: Reward went To a key, and the rest was burned.
+// Forfeited reports that a stake was lost, and burned. Before edition 2, a Reward went To a key first.
 type Forfeited struct {
 	Stake          Stake
 	To             Key

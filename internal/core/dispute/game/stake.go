@@ -34,7 +34,7 @@ type Stake struct {
 	LockedAt  uint64
 	BackedAt  uint64 // in the open game: when its last backing landed
 	Out       Reason
-	BeatenBy  Key // if it is out: who gets half, should it be forfeited
+	BeatenBy  Key // if it is out
 	Forfeited bool
 
 	Debt       uint64 // for braking; it is burned first when the stake is paid out
@@ -115,14 +115,19 @@ func (s *State) knockOut(k *stake, why Reason, by Key, in DuelID) {
 	s.emit(Out{Stake: k.Stake, Duel: in})
 }
 
-// forfeit burns half, so that a liar who loses to itself still loses (R9).
+// forfeit burns the whole stake (R9). Whoever was paid from it could be the liar's ally, even a backer of the final root.
+// Before edition 2, half went to the key that beat it.
 func (s *State) forfeit(k *stake) {
 	k.Forfeited = true
 	s.stakes.touch(k)
-	reward := (k.Amount - k.Debt) / 2
-	s.transfer(Pay, k.BeatenBy, reward)
-	s.transfer(Burn, Key{}, k.Amount-reward)
-	s.emit(Forfeited{Stake: k.Stake, To: k.BeatenBy, Reward: reward, Burned: k.Amount - reward})
+	lost := Forfeited{Stake: k.Stake}
+	if s.params.Ranked() || s.rewards != nil && s.rewards() {
+		lost.To, lost.Reward = k.BeatenBy, (k.Amount-k.Debt)/2
+		s.transfer(Pay, lost.To, lost.Reward)
+	}
+	lost.Burned = k.Amount - lost.Reward
+	s.transfer(Burn, Key{}, lost.Burned)
+	s.emit(lost)
 }
 
 func (s *State) checkRelease(signer Key, tx *Release) (verdict, error) {

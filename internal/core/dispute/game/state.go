@@ -12,6 +12,8 @@ type Config struct {
 	Params   Params
 	Charters []Key
 	Opening  merkle.Hash // the root of batch 0
+	// Rewards, if it is set, says whether the chain still runs the rules that paid half of a forfeit out.
+	Rewards func() bool
 }
 
 // Env is all that the game knows of the ledger around it.
@@ -37,6 +39,7 @@ type Final struct {
 type State struct {
 	params   Params
 	charters []Key
+	rewards  func() bool
 
 	height    uint64 // blocks ended
 	final     Final
@@ -66,6 +69,7 @@ func New(cfg Config) *State {
 	return &State{
 		params:    cfg.Params,
 		charters:  slices.Clone(cfg.Charters),
+		rewards:   cfg.Rewards,
 		final:     Final{Root: cfg.Opening},
 		stakes:    stakeTable{byOwner: map[Key]map[uint32]*stake{}},
 		chartered: map[Key]bool{},

@@ -42,6 +42,9 @@ type exit struct {
 	asset   uint8
 }
 
+// Edition returns the edition of the rules in force.
+func (x *Exchange) Edition() int { return x.terms.Edition }
+
 // Upgrade runs an upgrade's frame, which only the ledger can make.
 func (x *Exchange) Upgrade(data []byte) {
 	switch {

@@ -141,7 +141,7 @@ func (j Judge) tellRivals(s *Story, out *api.GetDisputeResponse) {
 			Root: claim.Root.String(), Parent: claim.Parent.String(), Verdict: verdict, BackedHeight: r.At,
 			Out: defeats[facts.Out], OutHeight: facts.OutAt, Forfeited: facts.Forfeited, Fine: fine,
 		}
-		if facts.Forfeited {
+		if facts.PaidTo != (game.Key{}) {
 			told.PaidTo = facts.PaidTo.String()
 		}
 		if elsewhere {
