@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/vector"
@@ -21,6 +22,7 @@ type benchReplayCmd struct {
 	Mix      workload.Mix   `default:"transfers" enum:"transfers,exchange" help:"The traffic: ${enum}."`
 	Skew     workload.Skew  `default:"zipf" enum:"zipf,hot" help:"With hot, one market takes 70% of orders, one account sends 40%, and one receives 90% of payments."`
 	OpsPerTx int            `default:"1" help:"Operations under each signature."`
+	Edition  *uint32        `placeholder:"N" help:"The edition of the rules. By default, this release's."`
 	Attack   hostile.Attack `group:"A hostile operator" default:"" enum:",signatures,transfers,keys,withdrawals,references,dust,young,sweeps,cancels,singles,queues,takers" help:"Replay its full blocks instead. docs/replay.md describes each of: ${enum}."`
 	hostileFlags
 	Caps    string            `group:"A hostile operator" default:"floor" enum:"floor,high" help:"Fill a new chain's floor, or its high caps."`
@@ -67,7 +69,12 @@ func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
 	if c.Caps == "high" {
 		block, bytes = ledger.BlockLimit(g.Limits), g.Limits.BlockBytes
 	}
+	edition := uint32(exchange.Edition)
+	if c.Edition != nil {
+		edition = *c.Edition
+	}
 	r, err := bench.Replay(ctx, bench.ReplayConfig{
+		Edition:  edition,
 		Accounts: c.Accounts, Txs: c.Txs, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Skew: c.Skew, Seed: seed, Profile: c.Profile, Progress: out.Progress,
 		Hostile: c.config(c.Attack), Block: block, BlockBytes: bytes,
 	})

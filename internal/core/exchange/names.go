@@ -103,6 +103,7 @@ const (
 	DefaultReferenceRoom = opening.DefaultReferenceRoom
 	MaxAssets            = opening.MaxAssets
 	MaxMarkets           = opening.MaxMarkets
+	MaxRoom              = opening.MaxRoom
 	MaxAccounts          = opening.MaxAccounts
 )
 
@@ -152,6 +153,7 @@ var (
 	VerifyAccount = rules.VerifyAccount
 	ErrBadProof   = rules.ErrBadProof
 	NameOf        = rules.NameOf
+	NumberPast    = rules.NumberPast
 	ReferenceFee  = rules.ReferenceFee
 )
 

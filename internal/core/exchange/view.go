@@ -70,5 +70,13 @@ func (v View) Room() (keys, books, outbox Usage) {
 	return keys, books, outbox
 }
 
+// KeyFee returns what the next add_key costs. Edition 0 has no spare keys to charge more for.
+func (v View) KeyFee() uint64 {
+	if v.Edition() == 0 {
+		return v.Setup().Fees.AddKey
+	}
+	return v.View.KeyFee()
+}
+
 // Extents returns where a state can have cells that are not empty. It reads only the first 2^[HeadBits] cells.
 func (v View) Extents() []state.Extent { return append(v.View.Extents(), v.shared.Extents()...) }

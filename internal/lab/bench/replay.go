@@ -29,6 +29,7 @@ type ReplayConfig struct {
 	OpsPerTx      int
 	Mix           workload.Mix
 	Skew          workload.Skew
+	Edition       uint32 // of the rules
 	// Hostile, if it has an attack, replaces Txs, OpsPerTx and Mix. Each of its blocks fills Block and BlockBytes.
 	Hostile    hostile.Config
 	Block      ledger.Load
@@ -82,8 +83,9 @@ func Replay(ctx context.Context, cfg ReplayConfig) (ReplayResult, error) {
 }
 
 func (d *postedData) openingState() (*state.Store, error) {
-	store := state.New()
-	_, err := exchange.Open(store, workload.Setup(), d.population.Opening())
+	store, setup := state.New(), workload.Setup()
+	setup.Edition = d.edition
+	_, err := exchange.Open(store, setup, d.population.Opening())
 	return store, err
 }
 

@@ -20,6 +20,7 @@ const (
 type postedData struct {
 	chain      frame.ChainID
 	population *workload.Population
+	edition    uint32
 	blocks     [][]frame.Placed
 
 	forged map[*byte]bool // frames whose signatures are false, by their first byte
@@ -29,7 +30,7 @@ type postedData struct {
 }
 
 func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
-	d := &postedData{population: workload.NewPopulation(cfg.Seed, cfg.Accounts)}
+	d := &postedData{population: workload.NewPopulation(cfg.Seed, cfg.Accounts), edition: cfg.Edition}
 	binary.LittleEndian.PutUint64(d.chain[:], cfg.Seed)
 	if cfg.Hostile.Attack != "" {
 		return d, d.addAttack(ctx, cfg)

@@ -3,6 +3,7 @@ package bench
 import (
 	"testing"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/lab/hostile"
@@ -11,7 +12,7 @@ import (
 
 func TestReplayRunsEveryTransaction(t *testing.T) {
 	for _, mix := range []workload.Mix{workload.Transfers, workload.Exchange} {
-		result, err := Replay(t.Context(), ReplayConfig{Accounts: 500, Txs: 3000, Mix: mix, Seed: 1, Progress: t.Logf})
+		result, err := Replay(t.Context(), ReplayConfig{Edition: exchange.Edition, Accounts: 500, Txs: 3000, Mix: mix, Seed: 1, Progress: t.Logf})
 		if err != nil || result.Txs != 3000 || result.OKShare < 0.5 || result.TxPerS <= 0 {
 			t.Errorf("%s: Replay = %+v, %v", mix, result, err)
 		}
@@ -22,7 +23,7 @@ func TestReplayRunsEveryTransaction(t *testing.T) {
 func TestReplayAttacksDoTheirWork(t *testing.T) {
 	run := func(accounts int, attack hostile.Config) ReplayResult {
 		block := ledger.Load{Frames: 20, Signatures: 300, Work: 3 * frame.MaxFrameWork}
-		result, err := Replay(t.Context(), ReplayConfig{Accounts: accounts, Txs: 1, Hostile: attack, Block: block, BlockBytes: 1 << 20, Seed: 1, Progress: t.Logf})
+		result, err := Replay(t.Context(), ReplayConfig{Edition: exchange.Edition, Accounts: accounts, Txs: 1, Hostile: attack, Block: block, BlockBytes: 1 << 20, Seed: 1, Progress: t.Logf})
 		if err != nil {
 			t.Fatalf("%+v: %v", attack, err)
 		}

@@ -99,7 +99,7 @@ func (x *Index) search(v exchange.View, public [32]byte, from uint64, limit int)
 		if entry < least || entry>>32 != least>>32 || len(keys) == limit {
 			return false
 		}
-		if key, _ := v.Key(uint64(uint32(entry))); key.PublicKey == public {
+		if key, ok := v.Key(uint64(uint32(entry))); ok && key.PublicKey == public {
 			keys = append(keys, key)
 		}
 		return true

@@ -16,7 +16,7 @@ func describeChain(g *genesis.Genesis) (*api.GetChainResponse, error) {
 	text, err := g.Marshal()
 	out := &api.GetChainResponse{
 		ChainId: g.ID().String(), BlockTimeMs: uint64(g.BlockMillis), BlockSlots: uint32(g.Limits.BlockTxs), BatchBlocks: g.Limits.BatchBlocks,
-		GenesisJson: string(text), FeeAsset: exchange.FeeAsset, OpenAccountFee: g.Fees.OpenAccount, WithdrawalFee: g.Fees.Withdrawal,
+		GenesisJson: string(text), FeeAsset: exchange.FeeAsset,
 	}
 	for id, asset := range g.Assets {
 		out.Assets = append(out.Assets, &api.Asset{Id: uint32(id), Symbol: asset.Symbol, Decimals: uint32(asset.Decimals)})
@@ -36,7 +36,10 @@ func (s *service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 	if s.head.get() == nil {
 		return nil, refuse(connect.CodeUnavailable, "this node is loading its state; retry, or ask another verifier")
 	}
-	s.readHead(func(v exchange.View) { out.RulesEdition, out.AddKeyFee = v.Edition(), v.KeyFee() })
+	s.readHead(func(v exchange.View) {
+		fees := v.Setup().Fees
+		out.RulesEdition, out.AddKeyFee, out.OpenAccountFee, out.WithdrawalFee = v.Edition(), v.KeyFee(), fees.OpenAccount, fees.Withdrawal
+	})
 	view := s.ledger.get()
 	params := view.params
 	out.ImageHash = view.image.String()

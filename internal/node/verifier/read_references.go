@@ -45,7 +45,7 @@ func (s *service) FindReferences(ctx context.Context, r *api.FindReferencesReque
 	err := s.heavy(ctx, func() error {
 		var exists bool
 		h := s.readHead(func(v exchange.View) {
-			exists = r.Account < v.AccountCount()
+			exists = v.HasAccount(r.Account)
 			out.RulesEdition, out.Used = v.Edition(), usedReferences(v, r)
 			room, fee := v.References()
 			out.Remembered, out.Room, out.Fee, out.NextNumber = room.Used, room.Limit, fee, v.NextReference()
@@ -92,7 +92,7 @@ func (s *service) ListReferences(ctx context.Context, r *api.ListReferencesReque
 		var exists bool
 		var page []exchange.Remembered
 		h := s.readHead(func(v exchange.View) {
-			exists = r.Account < v.AccountCount()
+			exists = v.HasAccount(r.Account)
 			page, out.Next = v.ListReferences(r.Account, r.From, referencesPage)
 		})
 		if !exists {

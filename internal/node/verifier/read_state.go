@@ -128,7 +128,7 @@ func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 		var orders []exchange.Order
 		var exists bool
 		h := s.readHead(func(v exchange.View) {
-			exists, orders = r.Account < v.AccountCount(), v.OrdersFrom(r.Account, market, 0, 0, limit+1)
+			exists, orders = v.HasAccount(r.Account), v.OrdersFrom(r.Account, market, 0, 0, limit+1)
 		})
 		if !exists {
 			return s.noAccount(r.Account, h.Position)

@@ -25,9 +25,6 @@ const (
 	DefaultReferenceRoom = 1 << 24
 )
 
-// maxRoom keeps every count of cells within 32 bits.
-const maxRoom = 1 << 30
-
 // DefaultRoom returns the room of docs/parameters.md.
 func DefaultRoom() Room {
 	return Room{NewKeys: 1 << 21, Orders: 1 << 22, CrowdFee: 100, Outbox: 1 << 20}
@@ -48,12 +45,12 @@ func (s Setup) Validate() error {
 	if len(s.Markets) > MaxMarkets {
 		return fmt.Errorf("there are %d markets, and the limit is %d", len(s.Markets), MaxMarkets)
 	}
-	if r := cmp.Or(s.Room, DefaultRoom()); min(r.Orders, r.Outbox) < 1 || max(r.NewKeys, r.Orders, r.Outbox) > maxRoom {
+	if r := cmp.Or(s.Room, DefaultRoom()); min(r.Orders, r.Outbox) < 1 || max(r.NewKeys, r.Orders, r.Outbox) > MaxRoom {
 		return fmt.Errorf("there is room for %d new keys, %d orders and %d withdrawals: the last two must be at least 1, and none over %d",
-			r.NewKeys, r.Orders, r.Outbox, maxRoom)
+			r.NewKeys, r.Orders, r.Outbox, MaxRoom)
 	}
-	if s.ReferenceRoom > maxRoom {
-		return fmt.Errorf("there is room for %d references, and the limit is %d", s.ReferenceRoom, maxRoom)
+	if s.ReferenceRoom > MaxRoom {
+		return fmt.Errorf("there is room for %d references, and the limit is %d", s.ReferenceRoom, MaxRoom)
 	}
 	for number, m := range s.Markets {
 		switch {

@@ -8,6 +8,8 @@ const (
 
 	// MaxAccounts lets every account hold every asset, in 17 more cells, before a 32-bit offset runs out.
 	MaxAccounts = 250_000_000
+	// MaxRoom, of any kind, keeps every count of cells within 32 bits.
+	MaxRoom = 1 << 30
 )
 
 // Room bounds the state, so that nobody can run a verifier out of memory. Only

@@ -2,16 +2,10 @@ package rules
 
 import . "github.com/tidewell/quayside/internal/core/exchange/events"
 
-// hasAccount reports whether this block may name an account.
-func (x *exchange) hasAccount(number uint64) bool { return number < uint64(x.counters.usableAccounts) }
-
-// hasKey reports whether this block may name a key.
-func (x *exchange) hasKey(index uint64) bool { return index < uint64(x.counters.usableKeys) }
-
 // checkNewAccount says whether a public key can open an account.
 func (x *exchange) checkNewAccount(public *[32]byte) Outcome {
 	switch {
-	case x.counters.keys >= x.params.room.NewKeys || x.counters.accounts >= MaxAccounts:
+	case x.keysInUse() >= x.params.room.NewKeys || x.counters.accounts >= MaxAccounts:
 		return StateFull
 	case !x.host.UsableKey(public):
 		return BadKey
@@ -38,12 +32,12 @@ const spareKeys, perKeys = 1 << 8, 1 << 16
 
 // keyFee returns the price of another key for an account, if there is room. It doubles
 // with each lot of spare keys, so whoever raises it pays it thousands of times.
-func (x *exchange) keyFee() (fee uint64, room bool) {
-	fee, limit := x.params.fees.AddKey, x.params.room.NewKeys
-	if x.counters.keys < limit {
+func (p *params) keyFee(inUse uint32) (fee uint64, room bool) {
+	fee, limit := p.fees.AddKey, p.room.NewKeys
+	if inUse < limit {
 		return fee, true
 	}
-	taken, lot := x.counters.keys-limit, limit/perKeys*spareKeys
+	taken, lot := inUse-limit, limit/perKeys*spareKeys
 	if taken >= lot*feeDoublings || fee>>(64-feeDoublings) != 0 {
 		return 0, false
 	}
@@ -52,7 +46,7 @@ func (x *exchange) keyFee() (fee uint64, room bool) {
 
 // addKey finds no room at a price above both the usual one and what the signer has agreed to.
 func (x *exchange) addKey(public *[32]byte, tradeOnly bool, agreed uint64) Outcome {
-	switch fee, room := x.keyFee(); {
+	switch fee, room := x.params.keyFee(x.keysInUse()); {
 	case !room || fee > max(x.params.fees.AddKey, agreed):
 		return StateFull
 	case !x.host.UsableKey(public):

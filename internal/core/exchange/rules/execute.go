@@ -41,7 +41,7 @@ func (x *exchange) end() {
 }
 
 // SignerKey finds the public key that a transaction names, before its frame is
-// executed. It returns false if the key was not created before the frame's
+// executed. It returns false if the key was not made before the frame's
 // block; the frame is then not authentic.
 func (h *Host) SignerKey(first bool, index uint64, public *[32]byte) bool {
 	var c counters
@@ -55,7 +55,7 @@ func (h *Host) SignerKey(first bool, index uint64, public *[32]byte) bool {
 	var key keyCell
 	h.Load(keyRegion|index, raw(&key))
 	*public = key.public
-	return true
+	return key.exists() || h.skippedKeys() == 0
 }
 
 // Execute applies one frame, which may hold any bytes. Authentic is the verdict
@@ -81,7 +81,6 @@ func Execute(h *Host, scratch *Scratch, p *frame.Placed, authentic bool) {
 func (x *exchange) signedFrame(scratch *Scratch, kind frame.Kind, data []byte, authentic bool) Verdict {
 	entries, work, verdict := x.checkFrame(scratch, kind, data, authentic)
 	if verdict == Applied {
-		x.host.prefetch(scratch)
 		x.runFrame(scratch, entries, kind == frame.Forced, data, work)
 	}
 	return verdict
@@ -93,12 +92,16 @@ func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, au
 	if !wellFormed || edition > Edition {
 		return nil, 0, Malformed
 	}
+	if !authentic {
+		return nil, 0, NotAuthentic
+	}
+	x.host.prefetch(scratch)
 	var newest uint64
 	for i := range entries {
+		if !x.hasKey(entries[i].Key) {
+			return nil, 0, NotAuthentic
+		}
 		newest = max(newest, entries[i].Key)
-	}
-	if !authentic || newest >= uint64(x.counters.usableKeys) {
-		return nil, 0, NotAuthentic
 	}
 	signatures, work := frame.Cost(kind, data)
 	if kind == frame.Sequenced && x.isYoung(newest) {

@@ -69,5 +69,5 @@ func (x *exchange) try(s *Scratch, i int, tx *frame.Tx) {
 }
 
 func (x *exchange) canTry(tx *frame.Tx) bool {
-	return tx.Key < uint64(x.counters.usableKeys) && tx.Edition <= Edition
+	return x.hasKey(tx.Key) && tx.Edition <= Edition
 }

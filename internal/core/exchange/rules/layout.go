@@ -83,7 +83,8 @@ type terms struct {
 	openers                  ref    // the root of their index
 	oldKeys                  uint32 // the keys below this are not young
 	reopens                  uint64 // the first block in which orders may trade after the last pause
-	Unused                   [4]uint32
+	skippedKeys              uint32
+	Unused                   [3]uint32
 }
 
 // marketRoom is one market's share of the room for orders.

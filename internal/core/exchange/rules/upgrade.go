@@ -1,7 +1,10 @@
 package rules
 
 import (
+	"math"
+
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/exchange/opening"
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
@@ -21,10 +24,39 @@ func (x *exchange) upgradeFrame(data []byte) Verdict {
 	t := edit[terms](x.host, termsIndex)
 	t.reopens = max(t.reopens, item.TradesFrom)
 	x.host.Commit()
+	x.skipTo(item.NextNumber)
+	x.amend(&item.Changes)
 	var entry frame.Entry
 	x.host.recordTx(&entry, NoAccount, Executed, 0)
 	return Applied
 }
+
+// amend changes fees and rooms. The room for references cannot change, since it says where each is kept.
+func (x *exchange) amend(c *frame.Changes) {
+	fees, room := &x.params.fees, &x.params.room
+	fees.OpenAccount = changed(fees.OpenAccount, c.OpenAccountFee)
+	fees.AddKey = changed(fees.AddKey, c.AddKeyFee)
+	fees.Withdrawal = changed(fees.Withdrawal, c.WithdrawalFee)
+	room.CrowdFee = uint32(min(changed(uint64(room.CrowdFee), c.CrowdFee), math.MaxUint32))
+	room.NewKeys = raised(room.NewKeys, c.Keys, MaxAccounts+opening.MaxRoom)
+	room.Orders = raised(room.Orders, c.Orders, opening.MaxRoom)
+	room.Outbox = raised(room.Outbox, c.Outbox, opening.MaxRoom)
+	x.host.Store(paramsIndex, raw(&x.params))
+	for index := marketsStart; index < marketsStart+x.params.markets; index++ {
+		m := edit[marketCell](x.host, index)
+		m.room = max(m.room, x.params.marketRoom())
+		x.host.Commit()
+	}
+}
+
+func changed(old, to uint64) uint64 {
+	if to == 0 {
+		return old
+	}
+	return to
+}
+
+func raised(old uint32, to, most uint64) uint32 { return max(old, uint32(min(to, most))) }
 
 // canTakeOver is false for a state of edition 0, which must go to edition 1 first.
 func (x *exchange) canTakeOver() bool { return x.params.edition >= Edition-1 }

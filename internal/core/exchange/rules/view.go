@@ -26,13 +26,16 @@ func read[T any](v View, index uint64) *T { return as[T](v.store.Get(state.Index
 
 func (v View) counters() *counters { return read[counters](v, countersIndex) }
 
-// AccountCount returns how many accounts exist. The next block may name them all.
+// HasAccount reports whether an account exists.
+func (v View) HasAccount(number uint64) bool { return v.account(number).exists() }
+
+// AccountCount returns the number of the next account. Those below it exist, unless they were skipped.
 func (v View) AccountCount() uint64 { return uint64(v.counters().accounts) }
 
-// KeyCount returns how many keys exist. The next block may name them all.
+// KeyCount returns the index of the next key. Those below it exist, unless they were skipped.
 func (v View) KeyCount() uint64 { return uint64(v.counters().keys) }
 
-// UsableKeys returns how many keys the block in progress may name.
+// UsableKeys returns the first index that is too new for the block in progress.
 func (v View) UsableKeys() uint64 { return uint64(v.counters().usableKeys) }
 
 // Setup returns the assets, markets and fees and the edition in force.
@@ -59,15 +62,17 @@ func (v View) Room() (keys, books, outbox Usage) {
 			books = Usage{uint64(m.orders), uint64(m.room)}
 		}
 	}
-	return Usage{uint64(c.keys), uint64(p.room.NewKeys)}, books, Usage{c.withdrawals - c.cleared, uint64(p.room.Outbox)}
+	return Usage{uint64(v.keysInUse()), uint64(p.room.NewKeys)}, books, Usage{c.withdrawals - c.cleared, uint64(p.room.Outbox)}
 }
 
 // KeyFee returns what the next add_key costs. With no room for it, that is the usual fee, and nothing is paid.
 func (v View) KeyFee() uint64 {
-	x := exchange{counters: *v.counters(), params: *read[params](v, paramsIndex)}
-	fee, _ := x.keyFee()
-	return max(fee, x.params.fees.AddKey)
+	p := read[params](v, paramsIndex)
+	fee, _ := p.keyFee(v.keysInUse())
+	return max(fee, p.fees.AddKey)
 }
+
+func (v View) keysInUse() uint32 { return v.counters().keys - read[terms](v, termsIndex).skippedKeys }
 
 // Totals returns, for each asset, all that the accounts own, held or not, and the fees burned.
 func (v View) Totals() []uint64 {
@@ -87,13 +92,13 @@ func (k *keyCell) view(index uint64) Key {
 
 // Key returns the key at index, if there is one.
 func (v View) Key(index uint64) (Key, bool) {
-	if index >= v.KeyCount() {
+	if index >= v.KeyCount() || !read[keyCell](v, keyRegion|index).exists() {
 		return Key{}, false
 	}
 	return read[keyCell](v, keyRegion|index).view(index), true
 }
 
-// PublicKey returns the bytes of a key below KeyCount, in place. They are good
+// PublicKey returns the bytes of a key below KeyCount, in place, and zeros for a skipped one. They are good
 // until the store is next written.
 func (v View) PublicKey(index uint64) *[32]byte {
 	return &read[keyCell](v, keyRegion|index%MaxKeys).public
@@ -191,7 +196,7 @@ func readAccount(number uint64, get func(state.Index) *state.Cell) (Account, boo
 		}
 	}
 	slices.SortFunc(account.Balances, func(a, b Balance) int { return cmp.Compare(a.Asset, b.Asset) })
-	return account, owner.newestKey != 0
+	return account, owner.exists()
 }
 
 // Outbox returns the withdrawals that the state holds, first to count-1. There
