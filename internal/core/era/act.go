@@ -70,7 +70,7 @@ type Act struct {
 	// A [Change] has none of these.
 	Cut      Cut             `json:"cut,omitzero"`
 	Operator genesis.Address `json:"operator,omitzero"` // the key that posts chunks
-	Skip     Skip            `json:"skip,omitzero"`     // only in a [Restore]
+	Skip     uint64          `json:"skip,omitzero"`     // in a [Restore]: the next account and key number, which no lost block reached
 	Move     []byte          `json:"move,omitempty"`    // how the ledger leaves the first releases' rules
 
 	Votes []Vote `json:"votes,omitempty"` // in any order
@@ -81,12 +81,6 @@ type Cut struct {
 	Height uint64      `json:"height"`
 	Block  merkle.Hash `json:"block"` // its hash; zero if no block is kept
 	State  merkle.Hash `json:"state"` // the ledger's hash after it
-}
-
-// Skip is the first account and key numbers that no lost block can have given out.
-type Skip struct {
-	Accounts uint64 `json:"accounts"`
-	Keys     uint64 `json:"keys"`
 }
 
 // Vote is one validator's signature on an act.
@@ -174,7 +168,7 @@ func (a *Act) checkForm() error {
 		return fmt.Errorf("its number %d or its cut %d is 2^48 or more", a.Number, a.Cut.Height)
 	case len(a.Move) > MaxMove:
 		return fmt.Errorf("its move has %d bytes, and may have %d", len(a.Move), MaxMove)
-	case a.Kind != Restore && a.Skip != Skip{}:
+	case a.Kind != Restore && a.Skip != 0:
 		return fmt.Errorf("a %v skips no numbers", a.Kind)
 	case a.Kind == Change && (a.Cut != Cut{} || a.Operator != genesis.Address{} || len(a.Move) > 0):
 		return fmt.Errorf("a %v names only the validators", a.Kind)

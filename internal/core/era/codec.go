@@ -11,7 +11,7 @@ import (
 // Integers are little-endian, and a list or a string of bytes starts with its length as a u32.
 //
 //	text     = u8 kind ‖ chain ‖ u64 number ‖ parent ‖ nonce ‖ u64 cut ‖ block ‖ state ‖ operator ‖
-//	           u64 accounts ‖ u64 keys ‖ list of validators ‖ bytes move
+//	           u64 skip ‖ list of validators ‖ bytes move
 //	acts     = list of (text ‖ list of (validator ‖ signature))
 //	handover = acts ‖ bytes header
 var le = binary.LittleEndian
@@ -24,7 +24,7 @@ type head struct {
 	Parent, Nonce [32]byte
 	Cut           Cut
 	Operator      genesis.Address
-	Skip          Skip
+	Skip          uint64
 }
 
 func appendValue(dst []byte, value any) []byte {

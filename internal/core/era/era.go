@@ -100,11 +100,18 @@ func (e Era) Signers(acts []Act) (Era, error) {
 	last := &acts[len(acts)-1]
 	for i := range acts[:len(acts)-1] {
 		a := &acts[i]
+		if a.Number >= acts[i+1].Number {
+			return Era{}, fmt.Errorf("%w: act %d comes after act %d", ErrStale, acts[i+1].Number, a.Number)
+		}
 		if a.Number <= e.Number {
 			continue
 		}
 		if last.Kind != Restore && (last.Kind != Resume || a.Kind != Change) {
 			return Era{}, fmt.Errorf("%w: act %d loses nothing, but passes over act %d", ErrRollback, last.Number, a.Number)
+		}
+		if a.Kind != Change && a.Cut.Height < last.Cut.Height {
+			return Era{}, fmt.Errorf("%w: act %d gave up the blocks after %d, and act %d would keep them through %d",
+				ErrLost, a.Number, a.Cut.Height, last.Number, last.Cut.Height)
 		}
 		if err := a.Check(e); err != nil {
 			return Era{}, err
@@ -125,5 +132,5 @@ var (
 	// ErrUnknownEra means that a handover is missing, or that a header is another chain's.
 	ErrUnknownEra = errors.New("the header is of no known era of this chain")
 	// ErrLost means that validators signed a header at a height that is not, or is no longer, their era's.
-	ErrLost = errors.New("the header is of a block that the chain does not keep")
+	ErrLost = errors.New("the chain does not keep that block")
 )

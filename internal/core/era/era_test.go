@@ -87,7 +87,7 @@ func TestAnActNeedsTheOldQuorumEveryNewKeyAndANewQuorum(t *testing.T) {
 func TestAVoteCoversEveryByteOfItsAct(t *testing.T) {
 	from := era.First(founded(1))
 	act := restart(era.Restore, from, 9, keys[:1])
-	act.Skip, act.Move = era.Skip{Accounts: 3, Keys: 4}, []byte("move")
+	act.Skip, act.Move = 3, []byte("move")
 	encoded := era.Encode([]era.Act{eratest.Voted(act, keys[0])})
 	follow := func(data []byte) error {
 		acts, err := era.Decode(data)
@@ -167,7 +167,7 @@ func TestARestoreDropsTheErasPastItsCut(t *testing.T) {
 	changed := replaced(fresh.Newest(), 0, 101)
 	knowing := extended(t, fresh, changed)
 	act := eratest.Voted(restart(era.Restore, knowing.Newest(), 80, keys[1:6]), keys[2:6]...)
-	restored := eratest.Handover(append(knowing.Lost(80), act), 81, keys[2:6]...)
+	restored := eratest.Handover(append(knowing.Acts(), act), 81, keys[2:6]...)
 
 	want := extended(t, fresh, restored)
 	require.Len(t, want.All(), 2)
@@ -177,8 +177,12 @@ func TestARestoreDropsTheErasPastItsCut(t *testing.T) {
 	require.Equal(t, era.Change, knowing.Newest().Kind)
 
 	again := eratest.Voted(restart(era.Restore, want.Newest(), 80, keys[1:6]), keys[2:6]...)
-	twice := eratest.Handover(append(want.Lost(80), again), 81, keys[2:6]...)
+	twice := eratest.Handover(append(want.Acts(), again), 81, keys[2:6]...)
 	require.Equal(t, extended(t, fresh, twice), extended(t, want, twice))
+
+	revival := eratest.Voted(restart(era.Restore, want.Newest(), 90, keys[1:6]), keys[2:6]...)
+	_, err := fresh.Newest().Follow(append(want.Acts(), revival))
+	require.ErrorIs(t, err, era.ErrLost, "era 0 had a block 90, which the first restore gave up")
 }
 
 func TestARetiredSetCannotUndoItsRetirement(t *testing.T) {

@@ -54,9 +54,9 @@ func (l List) After(number uint64) []Handover {
 	return slices.Clone(l.handovers[at:])
 }
 
-// Lost returns the acts of the eras that begin after height. An act that cuts there must be sent after them.
-func (l List) Lost(height uint64) (acts []Act) {
-	for _, h := range l.handovers[l.index(height):] {
+// Acts returns every act that the list knows, oldest first, with those of eras that have been dropped.
+func (l List) Acts() (acts []Act) {
+	for _, h := range l.handovers {
 		for _, a := range h.Acts {
 			if len(acts) == 0 || a.Number > acts[len(acts)-1].Number {
 				acts = append(acts, a)

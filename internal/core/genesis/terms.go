@@ -40,10 +40,16 @@ func (g *Genesis) Under(t Terms) *Genesis {
 	return &amended
 }
 
-// Ledger returns what the game needs to know of the ledger that g founds.
-func (g *Genesis) Ledger() game.Ledger {
-	return game.Ledger{Slots: g.Limits.GameLane.Slots, Validators: len(g.Validators), BatchBlocks: g.Limits.BatchBlocks}
+// Ledger returns what the game needs to know of a ledger under these terms, with that many validators.
+func (t Terms) Ledger(validators int) game.Ledger {
+	return game.Ledger{Slots: t.Limits.GameLane.Slots, Validators: validators, BatchBlocks: t.Limits.BatchBlocks}
 }
+
+// CheckValidators says why the game would not keep its promises with that many validators.
+func (t Terms) CheckValidators(count int) error { return t.Game.Validate(t.Ledger(count)) }
+
+// Ledger returns what the game needs to know of the ledger that g founds.
+func (g *Genesis) Ledger() game.Ledger { return g.Terms().Ledger(len(g.Validators)) }
 
 // UseOpenGame gives g the open game, with the window that it has. The game's lane
 // grows at the cost of the data lane's sure share. Tie the bond afterwards.
@@ -87,8 +93,8 @@ func (g *Genesis) TieBond() {
 }
 
 // CheckTerms says why g's chain cannot go from one set of terms to another, while
-// it has that many units of the bond asset in use.
-func (g *Genesis) CheckTerms(from, to Terms, inUse uint64) error {
+// it has that many units of the bond asset in use, and that many validators.
+func (g *Genesis) CheckTerms(from, to Terms, inUse uint64, validators int) error {
 	var p problems
 	fixed := to.Limits
 	fixed.GameLane, fixed.DataLane, fixed.OrdinaryLane = from.Limits.GameLane, from.Limits.DataLane, from.Limits.OrdinaryLane
@@ -107,16 +113,16 @@ func (g *Genesis) CheckTerms(from, to Terms, inUse uint64) error {
 		to.Limits.check(&p)
 	}
 	if len(p) == 0 {
-		g.Under(to).checkGame(&p, inUse)
+		to.checkGame(&p, inUse, validators)
 	}
 	return errors.Join(p...)
 }
 
-func (g *Genesis) checkGame(p *problems, inUse uint64) {
-	l, params := g.Limits, g.Game
+func (t Terms) checkGame(p *problems, inUse uint64, validators int) {
+	l, params := t.Limits, t.Game
 	p.need(params.Steps() == traceSteps, "the game's parts and splits give a trace of %d steps, and the machine's has 2^42", params.Steps())
 	p.need(l.InboxBlocks < params.Window, "inbox_blocks must be less than the window, or users could not leave before an upgrade")
-	if err := params.Validate(g.Ledger()); err != nil {
+	if err := t.CheckValidators(validators); err != nil {
 		p.add(err)
 		return
 	}
@@ -127,11 +133,11 @@ func (g *Genesis) checkGame(p *problems, inUse uint64) {
 			"the game's lane needs %d bytes for each of its %d slots", maxGameTxBytes, l.GameLane.Slots)
 		return
 	}
-	t := params.Tables
-	moves := t.Moves * params.LoadSize(playEnvelope)
+	tables := params.Tables
+	moves := tables.Moves * params.LoadSize(playEnvelope)
 	need := Lane{
-		Slots: t.Backings + moves/max(l.TxBytes-maxGameTxBytes, 1) + 1,
-		Bytes: t.Backings*(game.MaxBackSize+playEnvelope) + moves,
+		Slots: tables.Backings + moves/max(l.TxBytes-maxGameTxBytes, 1) + 1,
+		Bytes: tables.Backings*(game.MaxBackSize+playEnvelope) + moves,
 	}
 	if l.HasFloor() {
 		need.Slots, need.Bytes = need.Slots+1, need.Bytes+game.BrakeSize+playEnvelope
@@ -141,7 +147,7 @@ func (g *Genesis) checkGame(p *problems, inUse uint64) {
 		need.Slots, need.Bytes, l.GameLane.Slots, l.GameLane.Bytes)
 	if least := params.BondFor(inUse, 0); params.MinBond < least {
 		p.add(fmt.Errorf("%w: it is %d, and must be at least %d, since %d units are in use and at most %d stakes may exist; "+
-			"raise it, or reserve idle money", ErrBondTooSmall, params.MinBond, least, inUse, t.Stakes))
+			"raise it, or reserve idle money", ErrBondTooSmall, params.MinBond, least, inUse, tables.Stakes))
 	}
 }
 

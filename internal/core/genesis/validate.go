@@ -51,7 +51,7 @@ func (g *Genesis) Validate() error {
 	g.checkKeys(&p)
 	g.Limits.check(&p)
 	g.checkCarried(&p, g.Limits)
-	g.checkGame(&p, g.InUse())
+	g.Terms().checkGame(&p, g.InUse(), len(g.Validators))
 	g.checkAssets(&p)
 	g.checkMarkets(&p)
 	g.checkMoney(&p)

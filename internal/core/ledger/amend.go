@@ -35,14 +35,11 @@ func readJSON(r *reader, value any) bool {
 	return json.Unmarshal(text, value) == nil && bytes.Equal(appendJSON(nil, value)[lengthSize:], text)
 }
 
-// terms returns the genesis as amended. It needs no lock.
-func (s *State) terms() *genesis.Genesis { return s.inForce.Load() }
-
-// Terms returns the terms in force, which are the genesis's until a decree amends them.
-func (s *State) Terms() genesis.Terms { return s.terms().Terms() }
+// Terms returns the terms in force, which are the genesis's until a decree amends them. It needs no lock.
+func (s *State) Terms() genesis.Terms { return *s.inForce.Load() }
 
 // Limits returns the limits in force. It needs no lock.
-func (s *State) Limits() genesis.Limits { return s.terms().Limits }
+func (s *State) Limits() genesis.Limits { return s.inForce.Load().Limits }
 
 // Amendment returns the amendment that is scheduled or under way, if there is one.
 func (s *State) Amendment() (Amendment, bool) {
@@ -82,7 +79,7 @@ func (s *State) CheckAmendment(a Amendment) error {
 		}
 		inUse, named[back.Address] = inUse+back.Amount, true
 	}
-	if err := s.genesis.CheckTerms(s.Terms(), a.Terms, inUse); err != nil {
+	if err := s.genesis.CheckTerms(s.Terms(), a.Terms, inUse, len(s.Validators())); err != nil {
 		return fmt.Errorf("%w: %w", ErrTerms, err)
 	}
 	if err := checkChunkLimit(s.Limits(), a.Limits); err != nil {
@@ -115,6 +112,9 @@ func (s *State) checkCancel(b *Decree) error {
 func (s *State) checkOrder(b *Decree, height uint64) error {
 	if b.Until != 0 && height > b.Until {
 		return fmt.Errorf("%w: it was for block %d at the latest, and the next is %d; draft it again", ErrExpired, b.Until, height)
+	}
+	if b.Action == ChangeValidators {
+		return s.CheckChange(b.Change)
 	}
 	if b.Action == ForgiveDebt || b.Action == BarStake {
 		return s.game.CheckDebtor(b.Stake, b.Action == BarStake)
@@ -155,6 +155,6 @@ func (s *State) finishAmendment(e *Effects) {
 	for _, back := range a.Returns {
 		s.giveBack(back.Address, back.Amount)
 	}
-	s.inForce.Store(s.genesis.Under(a.Terms))
+	s.inForce.Store(&a.Terms)
 	s.amendment, e.Amended = nil, true
 }

@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/tidewell/quayside/internal/core/genesis"
+import (
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
 
 // annex is the state that the first releases did not have. While all of it is zero
 // it is neither saved nor hashed, so their chains replay to the same hashes. A field
@@ -12,6 +16,12 @@ type annex struct {
 	Weights    []uint64      `json:"weights,omitempty"`
 	OpenWeight uint64        `json:"open_weight,omitempty"`
 	Excess     uint64        `json:"excess,omitempty"`
+
+	// Era 0 has none of these.
+	Era      *era.Era    `json:"era,omitempty"`
+	Acts     merkle.Hash `json:"acts,omitzero"`
+	Skip     uint64      `json:"skip,omitempty"`
+	Signings []signing   `json:"signings,omitempty"`
 }
 
 // encodeAnnex returns nil if the annex is empty.
@@ -20,6 +30,9 @@ func (s *State) encodeAnnex() []byte {
 	if s.Terms() != s.genesis.Terms() {
 		a.Terms = s.Terms()
 	}
+	if now := s.Era(); now.Number > 0 {
+		a.Era, a.Acts, a.Skip, a.Signings = &now, s.actsHash, s.skip, s.earlierSignings()
+	}
 	encoded := appendJSON(nil, a)
 	if string(encoded[lengthSize:]) == "{}" {
 		return nil
@@ -27,17 +40,20 @@ func (s *State) encodeAnnex() []byte {
 	return encoded
 }
 
-func (s *State) readAnnex(r *reader) {
-	var a annex
+func (s *State) readAnnex(r *reader) (a annex) {
 	if !readJSON(r, &a) {
 		r.short = true
-		return
+		return annex{}
 	}
 	s.amendment, s.reserved, s.weights = a.Amendment, a.Reserved, weights{a.Weights, a.OpenWeight}
-	s.excess = a.Excess
-	if a.Terms != (genesis.Terms{}) {
-		s.inForce.Store(s.genesis.Under(a.Terms))
-		// The game is about to be read under them, before the hash can vouch for them.
-		r.short = r.short || a.Terms.Game.Validate(s.terms().Ledger()) != nil
+	s.excess, s.skip = a.Excess, a.Skip
+	if a.Era != nil {
+		s.era.Store(a.Era)
 	}
+	if a.Terms != (genesis.Terms{}) {
+		s.inForce.Store(&a.Terms)
+		// The game is about to be read under them, before the hash can vouch for them.
+		r.short = r.short || a.Terms.CheckValidators(len(s.Validators())) != nil
+	}
+	return a
 }

@@ -54,12 +54,12 @@ func (s *State) Apply(txs [][]byte, data ...*Data) (*Effects, error) {
 		return nil, err
 	}
 	s.proposal = nil
-	e := &Effects{Height: p.height, Txs: p.txs, Lanes: p.lanes, Image: s.image, SigningID: s.SigningID()}
+	e := &Effects{Height: p.height, Txs: p.txs, Lanes: p.lanes, Image: s.image, SigningID: s.SigningID(), Era: p.opens}
 	s.placeFrames(p, e)
 	for _, tx := range p.txs {
 		s.commit(tx, e)
 	}
-	s.endBlock(e)
+	s.endBlock(p, e)
 	return e, nil
 }
 
@@ -80,6 +80,8 @@ func (s *State) commit(tx *Tx, e *Effects) {
 		s.setOperator(b.Key)
 	case *Decree:
 		s.enact(b, e.Height)
+	case *Act:
+		s.commitAct(b, e)
 	case *Play:
 		played, err := s.game.Apply(s.Env(), game.Key(tx.Signer), b.Tx)
 		if err != nil {
@@ -148,19 +150,31 @@ func leavesOf(frames []frame.Placed, pages [][]merkle.Hash) []merkle.Hash {
 	return leaves
 }
 
-func (s *State) endBlock(e *Effects) {
+func (s *State) endBlock(p *plan, e *Effects) {
 	s.height++
-	if s.open.Count > 0 && (s.height%s.Limits().BatchBlocks == 0 || s.pausedAt(s.height)) {
-		e.Sealed = &Batch{Number: s.Sealed() + 1, Frames: s.open.Root(), Count: uint32(s.open.Count), Height: s.height, Posted: s.posted}
+	if s.open.Count > 0 && (s.height%s.Limits().BatchBlocks == 0 || s.pausedAt(s.height) || p.acts()) {
+		e.Sealed = &Batch{
+			Number: s.Sealed() + 1, Frames: s.open.Root(), Count: uint32(s.open.Count), Height: s.height, Posted: s.posted,
+			Chain: s.SigningID(), Image: s.image,
+		}
 		s.sealed, s.open = append(s.sealed, *e.Sealed), merkle.Frontier{}
 		s.game.Seal()
+	}
+	if p.opens != nil {
+		s.beginEra(*p.opens)
 	}
 	s.settle(s.game.EndBlock(), e)
 	for s.finalBatch.Number < s.game.Final().Batch {
 		s.finalBatch, s.sealed = s.sealed[0], s.sealed[1:]
+		s.finalBatch.Image = merkle.Hash{}
 	}
 	s.weigh(e)
+	if p.restores() {
+		s.requeue(e)
+	}
 	s.finishAmendment(e)
 	s.finishUpgrade(e)
+	s.reopen(p, e)
+	s.scheduleSkip()
 	s.rehash()
 }

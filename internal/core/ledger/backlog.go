@@ -96,8 +96,8 @@ func (s *State) checkData(height, reserve uint64) error {
 		from, _ := s.PausesAt()
 		return fmt.Errorf("%w: it goes on once the batches before block %d are final", ErrPaused, from)
 	}
-	if s.Moving() {
-		return fmt.Errorf("%w: it goes on once the books have been moved to the new rules", ErrPaused)
+	if s.ownFramesOverflow() {
+		return fmt.Errorf("%w: it goes on once the books have been moved to the new rules, or the inbox has drained", ErrPaused)
 	}
 	if s.backloggedBy(reserve) {
 		return fmt.Errorf("%w: it goes on once batch %d is decided", ErrBacklog, s.finalBatch.Number+1)

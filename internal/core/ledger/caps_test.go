@@ -181,6 +181,7 @@ func TestADecreeSetsCaps(t *testing.T) {
 	w.block(w.amend(a))
 	w.runUntil(func() bool { return w.Terms() == a.Terms })
 	w.restart()
+	w.block() // the ledger's own frame would take a chunk's room
 	require.Len(t, w.block(append(w.heavy(20), w.brake(alice, 700))...).Chunks, 12)
 	require.Len(t, w.block().Chunks, 4)
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -115,14 +116,16 @@ func (r *reader) label() Label {
 }
 
 // CheckLabel makes the checks of a label that need no state. It needs no lock.
-func (s *State) CheckLabel(l Label) error {
+func (s *State) CheckLabel(l Label) error { return s.checkLabel(l, s.era.Load()) }
+
+func (s *State) checkLabel(l Label, now *era.Era) error {
 	limits := s.Limits()
 	if size, most := ChunkOverhead+l.Bytes, ChunkLimit(limits); size > limits.LargestChunk() || !l.Within(most) {
 		return fmt.Errorf("%w: chunk %d has %d bytes and %v, with limits of %d and %v",
 			ErrTooLarge, l.Number, size, l.Load, limits.LargestChunk(), most)
 	}
-	if !verify(l.Signer, l.message(s.id), l.Signature) {
-		return fmt.Errorf("%w: this is chain %s", ErrSignature, s.id)
+	if !verify(l.Signer, l.message(now.SigningID), l.Signature) {
+		return errSignature(now)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func TestNoRootCountsUntilItsDataIsSealedAndFixed(t *testing.T) { // fault G9
 	w.refuses(game.ErrBatch, backing)
 	leaves = append(leaves, w.block(two).Leaves...)
 	w.runUntil(func() bool { return w.Sealed() == 1 })
-	want := Batch{Number: 1, Frames: merkle.Root(leaves), Count: 3, Height: 15, Posted: 4}
+	want := Batch{Number: 1, Frames: merkle.Root(leaves), Count: 3, Height: 15, Posted: 4, Chain: w.id, Image: oldImage}
 
 	w.refuses(ErrStale, w.sign(operator, &Chunk{Number: 1, Frames: [][]byte{testFrame(70, 1, 1)}}))
 	w.block(backing, w.chunk(0, testFrame(80, 1, 1)))

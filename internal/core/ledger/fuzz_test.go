@@ -131,7 +131,7 @@ func FuzzBlock(f *testing.F) {
 		if _, err := w.Decode(append([]byte{kind}, data...)); err == nil {
 			t.Fatal("an unsigned transaction decoded")
 		}
-		body, err := w.decodeBody(Kind(kind), &reader{rest: data})
+		body, err := w.decodeBody(Kind(kind), &reader{rest: data}, w.era.Load())
 		if err != nil {
 			return
 		}

@@ -4,11 +4,10 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -51,6 +50,7 @@ const (
 	CancelAmendment   Action = 5
 	ForgiveDebt       Action = 6 // Stake, which then owes nothing for braking
 	BarStake          Action = 7 // Stake, which may not brake after two windows
+	ChangeValidators  Action = 8 // Change; its newcomer votes too
 )
 
 // expires is set in a decree's action byte if its last block follows.
@@ -76,6 +76,7 @@ type Decree struct {
 	Upgrade   Upgrade
 	Amendment Amendment
 	Stake     game.StakeID
+	Change    Change
 	Votes     []Vote // in any order
 }
 
@@ -89,16 +90,25 @@ type Vote struct {
 func (*Decree) Kind() Kind { return KindDecree }
 
 // Vote returns validator's vote for the decree, to be added to its Votes.
-func (b *Decree) Vote(validator ed25519.PrivateKey, chain frame.ChainID) Vote {
+func (b *Decree) Vote(validator ed25519.PrivateKey, signingID frame.ChainID) Vote {
+	if b.Action == ChangeValidators {
+		act := b.Act(signingID)
+		vote := act.Vote(validator)
+		return Vote{vote.Validator, vote.Signature}
+	}
 	return Vote{
 		Validator: Address(validator.Public().(ed25519.PublicKey)),
-		Signature: signature(ed25519.Sign(validator, b.ballot(chain))),
+		Signature: signature(ed25519.Sign(validator, b.ballot(signingID))),
 	}
 }
 
-// Counts reports whether vote is a validator's, and for this decree.
-func (b *Decree) Counts(vote Vote, g *genesis.Genesis) bool {
-	return slices.Contains(g.Validators, vote.Validator) && verify(vote.Validator, b.ballot(g.ID()), vote.Signature)
+// Counts reports whether vote is for this decree, and is of one of the era's validators or of the decree's newcomer.
+func (b *Decree) Counts(vote Vote, now era.Era) bool {
+	if b.Action == ChangeValidators {
+		act := b.Act(now.SigningID)
+		return (now.Validators.Has(vote.Validator) || act.Validators.Has(vote.Validator)) && act.Counts(era.Vote{Validator: vote.Validator, Signature: vote.Signature})
+	}
+	return now.Validators.Has(vote.Validator) && verify(vote.Validator, b.ballot(now.SigningID), vote.Signature)
 }
 
 func (b *Decree) ballot(chain frame.ChainID) []byte {
@@ -120,6 +130,8 @@ func (b *Decree) appendOrder(dst []byte) []byte {
 		return appendJSON(dst, b.Amendment)
 	case ForgiveDebt, BarStake:
 		return appendU64(dst, uint64(b.Stake))
+	case ChangeValidators:
+		return b.Change.appendTo(dst)
 	default:
 		return dst
 	}
@@ -133,7 +145,7 @@ func (b *Decree) appendTo(dst []byte) []byte {
 	return dst
 }
 
-func decodeDecree(r *reader, g *genesis.Genesis, chain frame.ChainID) (Body, error) {
+func decodeDecree(r *reader, now *era.Era) (Body, error) {
 	b := &Decree{Serial: r.u64(), Action: Action(r.u8())}
 	if b.Action&expires != 0 {
 		if b.Action, b.Until = b.Action&^expires, r.u64(); b.Until == 0 {
@@ -154,6 +166,8 @@ func decodeDecree(r *reader, g *genesis.Genesis, chain frame.ChainID) (Body, err
 		}
 	case ForgiveDebt, BarStake:
 		b.Stake = game.StakeID(r.u64())
+	case ChangeValidators:
+		b.Change = r.change()
 	case CancelUpgrade, CancelAmendment:
 	default:
 		return nil, fmt.Errorf("%w: a decree with the unknown action %d", ErrMalformed, b.Action)
@@ -166,21 +180,26 @@ func decodeDecree(r *reader, g *genesis.Genesis, chain frame.ChainID) (Body, err
 	if err := r.done(); err != nil {
 		return nil, err
 	}
-	return b, b.checkVotes(g, chain)
+	return b, b.checkVotes(now)
 }
 
-func (b *Decree) checkVotes(g *genesis.Genesis, chain frame.ChainID) error {
-	if len(b.Votes) < g.Quorum() {
-		return fmt.Errorf("%w: %d of %d, and a decree needs %d", ErrQuorum, len(b.Votes), len(g.Validators), g.Quorum())
+func (b *Decree) checkVotes(now *era.Era) error {
+	if b.Action == ChangeValidators {
+		act := b.Act(now.SigningID)
+		return errOfAct(act.Check(*now))
 	}
-	ballot, voted := b.ballot(chain), make(map[Address]bool)
+	set := now.Validators
+	if len(b.Votes) < set.Quorum() {
+		return fmt.Errorf("%w: %d of %d, and a decree needs %d", ErrQuorum, len(b.Votes), len(set), set.Quorum())
+	}
+	ballot, voted := b.ballot(now.SigningID), make(map[Address]bool)
 	for _, vote := range b.Votes {
-		if voted[vote.Validator] || !slices.Contains(g.Validators, vote.Validator) {
+		if voted[vote.Validator] || !set.Has(vote.Validator) {
 			return fmt.Errorf("%w: %s is no validator, or votes twice", ErrQuorum, vote.Validator)
 		}
 		voted[vote.Validator] = true
 		if !verify(vote.Validator, ballot, vote.Signature) {
-			return fmt.Errorf("%w: the vote of %s, on chain %s", ErrSignature, vote.Validator.Short(), chain)
+			return fmt.Errorf("the vote of %s: %w", vote.Validator.Short(), errSignature(now))
 		}
 	}
 	return nil
@@ -217,6 +236,8 @@ func (s *State) enact(b *Decree, height uint64) {
 		s.game.Forgive(b.Stake)
 	case BarStake:
 		s.game.Bar(b.Stake)
+	case ChangeValidators:
+		s.acts = []era.Act{b.Act(s.SigningID())}
 	}
 }
 
@@ -236,20 +257,10 @@ func (s *State) checkEdition(u Upgrade) error {
 	return nil
 }
 
-// upgradeFrame tells the rules of the image now in force what they need to begin.
-func (s *State) upgradeFrame() []byte {
-	setup := s.genesis.Setup()
-	item := frame.UpgradeItem{
-		Image: s.image, Bare: s.Edition() == 0, TradesFrom: s.height + 1 + s.Limits().ReopeningBlocks(),
-		DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom,
-	}
-	return item.Append(nil)
-}
-
 // finishUpgrade switches images once the old one has nothing left to judge. The
 // next frame is the upgrade's own, which tells the native rules to switch too.
 func (s *State) finishUpgrade(e *Effects) {
-	if s.upgrade != nil && s.height >= s.upgrade.Height && len(s.sealed) == 0 {
+	if s.upgrade != nil && s.height >= s.upgrade.Height && len(s.sealed) == 0 && (!s.renewed() || !s.ownFrameWaits()) {
 		s.switchTo(s.upgrade.Image, e)
 		s.upgrade, e.Upgraded = nil, true
 	}
@@ -257,7 +268,6 @@ func (s *State) finishUpgrade(e *Effects) {
 
 // queueUpgrade follows a switch from e.Image. The inbox is empty by now, and a marked item goes before any chunk.
 func (s *State) queueUpgrade(e *Effects) {
-	e.Inbox = append(e.Inbox, s.inbox.add(s.height+1, frame.Upgrade, s.upgradeFrame()))
+	s.queueOwn(s.height+1, s.ownFrame(), e)
 	s.repeatUpgrade(e)
-	s.inbox.marked = s.inbox.added()
 }

@@ -93,7 +93,7 @@ func newWorld(tb testing.TB, edits ...func(*genesis.Genesis)) *world {
 	return &world{TB: tb, State: s, pool: NewPool(s), follower: follower}
 }
 
-func (w *world) sign(key ed25519.PrivateKey, body Body) []byte { return Sign(key, w.id, body) }
+func (w *world) sign(key ed25519.PrivateKey, body Body) []byte { return Sign(key, w.SigningID(), body) }
 
 func (w *world) offer(raw []byte) error {
 	tx, err := w.Decode(raw)
@@ -251,7 +251,7 @@ func (w *world) finalize(root merkle.Hash) {
 
 func (w *world) decree(d Decree, voters int) []byte {
 	for n := range byte(voters) {
-		d.Votes = append(d.Votes, d.Vote(keyOf(n), w.id))
+		d.Votes = append(d.Votes, d.Vote(keyOf(n), w.SigningID()))
 	}
 	return w.sign(pauper, &d)
 }
@@ -266,7 +266,7 @@ func deposits(sequence uint64, count int) *Inbox {
 
 func (w *world) forced(sequence uint64, count int) *Inbox {
 	b := &Inbox{Sequence: sequence}
-	tx := frame.Sign(bob, w.id, frame.DomainForced, 1, 0, []frame.Op{{Kind: frame.CancelAll, Market: frame.AllMarkets}})
+	tx := frame.Sign(bob, w.SigningID(), frame.DomainForced, 1, 0, []frame.Op{{Kind: frame.CancelAll, Market: frame.AllMarkets}})
 	for range count {
 		b.Forced = append(b.Forced, tx)
 	}

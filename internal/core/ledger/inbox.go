@@ -24,7 +24,7 @@ func (*Inbox) Kind() Kind { return KindInbox }
 
 func (b *Inbox) appendTo(dst []byte) []byte { return (*wallet.Inbox)(b).Append(dst) }
 
-func decodeInbox(r *reader, g *genesis.Genesis) (Body, error) {
+func decodeInbox(r *reader, g *genesis.Genesis, l genesis.Limits) (Body, error) {
 	b := &Inbox{Sequence: r.u64()}
 	for range r.count(depositSize) {
 		b.Deposits = append(b.Deposits, Deposit{Account: r.u64(), PublicKey: r.hash(), Asset: r.u8(), Amount: r.u64()})
@@ -38,7 +38,7 @@ func decodeInbox(r *reader, g *genesis.Genesis) (Body, error) {
 	}
 	if in := b.intake(); in.items == 0 {
 		return nil, fmt.Errorf("%w: an inbox transaction with no items", ErrMalformed)
-	} else if l := g.Limits; !in.within(l) {
+	} else if !in.within(l) {
 		return nil, fmt.Errorf("%w: %d inbox items of %d work and %d bytes, and a block takes %d, %d and %d",
 			ErrTooLarge, in.items, in.work, in.bytes, l.InboxItems, l.InboxWork, l.InboxBytes)
 	}
@@ -105,6 +105,7 @@ type inbox struct {
 	placedDigest merkle.Hash
 	marked       uint64 // the operator has asked for items through this one
 	waiting      []InboxItem
+	lastOwn      uint64 // the last that is the ledger's own frame, if any waits
 }
 
 func (q *inbox) added() uint64 { return q.placed + uint64(len(q.waiting)) }
@@ -122,7 +123,18 @@ func (q *inbox) add(due uint64, kind frame.Kind, data []byte) InboxItem {
 	item := InboxItem{Number: q.added() + 1, Due: due, Kind: kind, Bytes: data}
 	item.digest = merkle.Leaf(before[:], append(appendU64(nil, due), byte(kind)), data)
 	q.waiting = append(q.waiting, item)
+	if kind == frame.Upgrade {
+		q.lastOwn = item.Number
+	}
 	return item
+}
+
+// lastDue returns the block by which all that waits is due, or 0.
+func (q *inbox) lastDue() uint64 {
+	if len(q.waiting) == 0 {
+		return 0
+	}
+	return q.waiting[len(q.waiting)-1].Due
 }
 
 func (q *inbox) pop() InboxItem {

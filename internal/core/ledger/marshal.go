@@ -7,8 +7,10 @@ import (
 	"math/bits"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
@@ -40,6 +42,9 @@ func (s *State) Marshal() []byte {
 	b = appendCount(b, len(s.bank.index))
 	for i := range state.Index(len(s.bank.index)) {
 		b = append(b, s.bank.cells.Get(i)[:holdingSize]...)
+	}
+	if s.Era().Number > 0 {
+		b = appendBytes(b, era.Encode(s.acts))
 	}
 	return append(b, s.game.Marshal()...)
 }
@@ -104,9 +109,11 @@ func (s *State) readCore(r *reader) {
 	if flags&hasUpgrade != 0 {
 		s.upgrade = &Upgrade{Image: r.hash(), Height: r.u64()}
 	}
+	var a annex
 	if flags&hasAnnex != 0 {
-		s.readAnnex(r)
+		a = s.readAnnex(r)
 	}
+	s.completeRecords(a.Signings)
 	r.short = r.short || flags > hasUpgrade|hasAnnex
 }
 
@@ -146,7 +153,7 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 	for range items {
 		s.inbox.add(r.u64(), frame.Kind(r.u8()), bytes.Clone(r.bytes()))
 	}
-	sound := s.readBank(r) && len(s.open.Peaks) == bits.OnesCount(uint(s.open.Count))
+	sound := s.readBank(r) && s.readActs(r) && len(s.open.Peaks) == bits.OnesCount(uint(s.open.Count))
 	if r.short || !sound {
 		return nil, fmt.Errorf("%w: it is cut short or inconsistent", ErrDamaged)
 	}
@@ -165,6 +172,16 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 	}
 	s.mendSwitch()
 	return s, nil
+}
+
+func (s *State) readActs(r *reader) (sound bool) {
+	if s.Era().Number == 0 {
+		return true
+	}
+	encoded := r.bytes()
+	acts, err := era.Decode(encoded)
+	s.acts, s.actsHash = acts, merkle.Leaf(encoded)
+	return err == nil
 }
 
 func (s *State) readBank(r *reader) (sound bool) {

@@ -47,14 +47,14 @@ func (s *State) repeatUpgrade(e *Effects) {
 		return
 	}
 	var item frame.UpgradeItem
-	item.Decode(s.upgradeFrame())
+	item.Decode(s.ownFrame())
 	share := InboxShare(s.Limits())
 	perBlock := min(share.Frames, int(share.Work/frame.DepositWork))
 	for n := 1; n < exchange.MoveFrames(s.orderRoom()); n++ {
 		if n%perBlock == 0 {
 			item.TradesFrom++ // owners get all their time to cancel after the move
 		}
-		e.Inbox = append(e.Inbox, s.inbox.add(s.height+1+uint64(n/perBlock), frame.Upgrade, item.Append(nil)))
+		s.queueOwn(s.height+1+uint64(n/perBlock), item.Append(nil), e)
 	}
 }
 
@@ -69,15 +69,4 @@ func (s *State) mendSwitch() {
 	s.image, s.inbox.waiting = retired.Images()[0].Hash, nil
 	s.switchTo(next, &Effects{Image: s.image})
 	s.rehash()
-}
-
-// Moving reports whether the next block cannot finish the move, and so takes no data.
-func (s *State) Moving() bool {
-	waiting := s.inbox.waiting
-	if len(waiting) == 0 || waiting[0].Kind != frame.Upgrade {
-		return false
-	}
-	last, _ := s.inbox.front(InboxShare(s.Limits()))
-	left := waiting[last-s.inbox.placed:]
-	return len(left) > 0 && left[0].Kind == frame.Upgrade
 }

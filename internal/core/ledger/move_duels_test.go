@@ -21,6 +21,7 @@ import (
 // backs every batch, and alice disputes the last one before each pause, in its window's last block.
 type busyMove struct {
 	*world
+	reopened int // frames that the ledger has queued after an amendment
 	store    *state.Store
 	deposits uint64
 	lied     map[uint64]bool
@@ -73,6 +74,9 @@ func (m *busyMove) until(done func() bool) {
 			m.switched = len(m.placed)
 			require.EqualValues(m, m.deposits, m.switched, "the old rules get all that their inbox took")
 		}
+		if e.Amended && !e.Upgraded && m.renewed() {
+			m.reopened++
+		}
 		if e.Upgraded || e.Amended {
 			require.Zero(m, m.game.Counts().Backings)
 		}
@@ -117,10 +121,14 @@ func TestTheBooksMoveOnceTheDuelsAreOverWhateverElseIsDecreed(t *testing.T) {
 			require.Greater(t, m.duels, duels)
 
 			moves := exchange.MoveFrames(room)
-			require.Len(t, m.placed, int(m.deposits)+moves)
+			var own []int
 			for i, p := range m.placed {
-				require.Equal(t, i >= m.switched && i < m.switched+moves, p.Kind == frame.Upgrade, "frame %d", i)
+				if p.Kind == frame.Upgrade {
+					own = append(own, i)
+				}
 			}
+			require.Equal(t, int(m.deposits)+moves+m.reopened, len(m.placed))
+			require.Equal(t, []int{moves + m.reopened, m.switched, m.switched + moves - 1}, []int{len(own), own[0], own[moves-1]})
 			m.refuses(ErrStale, m.sign(pauper, payout(m.store, 0, 1)))
 			m.block(m.sign(pauper, payout(m.store, 0, 2)))
 			require.EqualValues(t, 5+7, m.Balance(addressOf(pauper), teu))

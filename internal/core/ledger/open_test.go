@@ -27,6 +27,11 @@ func (w *world) firstSplits(n int) (moves [][]byte) {
 		w.submit(w.stake(alice, tag, toyHash(uint64(tag))))
 	}
 	w.runUntil(func() bool { return w.game.Counts().Stakes == n })
+	return w.splits()
+}
+
+// splits returns the first move of each duel, as alice's.
+func (w *world) splits() (moves [][]byte) {
 	for d := range w.game.Duels() {
 		hashes := slices.Repeat([]merkle.Hash{d.Mover().Root}, w.game.Params().Parts)
 		moves = append(moves, w.sign(alice, &Play{&game.Move{Duel: d.ID, Hashes: hashes}}))
@@ -106,7 +111,7 @@ func TestDataStopsWhileTooMuchIsUndecided(t *testing.T) { // R12
 
 	w.submit(waiting, w.stake(carol, 0, toyHash(1)))
 	w.runUntil(func() bool { return w.Final().Batch == 1 })
-	require.Empty(t, w.InboxWaiting(), "what the inbox had taken was still placed")
+	require.EqualValues(t, 1, w.InboxPlaced(), "what the inbox had taken was still placed")
 	require.Len(t, w.block().Chunks, 1)
 }
 

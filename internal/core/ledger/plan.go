@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -31,6 +32,9 @@ type plan struct {
 
 	paid               uint64
 	rotations, decrees uint64
+
+	opens              *era.Era // if the block holds an act, or changes the validators
+	paused, backlogged bool     // before the block
 }
 
 func (s *State) newPlan() *plan {
@@ -38,6 +42,7 @@ func (s *State) newPlan() *plan {
 		s: s, height: s.height + 1,
 		chunks: s.chunks, lastChunk: s.lastChunk,
 		paid: s.paid, rotations: s.rotations, decrees: s.decrees,
+		paused: s.Paused(), backlogged: s.Backlogged(),
 	}
 	p.caps, p.chunkBytes = s.NextCaps()
 	p.placeable, p.load = s.inbox.front(InboxShare(s.Limits()))
@@ -90,6 +95,9 @@ func (s *State) checkInbox(b *Inbox) error {
 				ErrMalformed, i, tx.Edition, s.Edition())
 		}
 	}
+	if s.AwaitsSkip() && b.takesNumbers() {
+		return s.errAwaitsSkip()
+	}
 	return s.checkData(s.height+1+s.Limits().InboxBlocks, inboxReserve)
 }
 
@@ -127,6 +135,9 @@ func checkLink(c *Chunk, last merkle.Hash) error {
 }
 
 func (p *plan) addChunk(tx *Tx, c *Chunk) error {
+	if p.s.AwaitsSkip() {
+		return p.s.errAwaitsSkip()
+	}
 	if err := p.s.checkData(p.height, 0); err != nil {
 		return err
 	}
@@ -174,6 +185,15 @@ func (p *plan) addDecree(b *Decree) error {
 	}
 	if err := cmp.Or(p.s.checkKnown(b), p.s.checkOrder(b, p.height)); err != nil {
 		return err
+	}
+	// Each decree is checked against the state before the block, and an amendment and a change must each pass under the other.
+	if p.opens != nil || b.Action == ChangeValidators && p.decrees != p.s.decrees {
+		return fmt.Errorf("%w: a change of validators is its block's only decree", ErrBlockFull)
+	}
+	if b.Action == ChangeValidators {
+		act := b.Act(p.s.SigningID())
+		p.opens = new(act.Opens(p.s.Era()))
+		p.opens.First = p.height + 1
 	}
 	if p.decrees = b.nextSerial(p.height); b.Action == SetOperator {
 		p.rotations++

@@ -24,7 +24,7 @@ func decodePlay(r *reader) (Body, error) {
 }
 
 func (s *State) gameConfig() game.Config {
-	config := game.Config{Params: s.terms().Game, Opening: s.genesis.Opening.Root}
+	config := game.Config{Params: s.Terms().Game, Opening: s.genesis.Opening.Root}
 	config.Rewards = func() bool { return s.Edition() < 2 }
 	if !config.Params.Ranked() {
 		return config
@@ -59,7 +59,7 @@ func (s *State) step(number, position uint64, pre merkle.Hash, proof []byte) (me
 	if err != nil {
 		return merkle.Hash{}, err
 	}
-	post, err := run(s.id, batch, position, pre, proof)
+	post, err := run(batch.Chain, batch, position, pre, proof)
 	if err == nil {
 		s.steps.Add(key, post)
 	}

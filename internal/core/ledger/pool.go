@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 // Pool holds the transactions that wait for a block at one ledger node. Each
@@ -21,6 +22,7 @@ type Pool struct {
 
 	s              *State
 	game           *game.Pool
+	signingID      frame.ChainID // that the plays in game sign
 	chunks         chunkQueue
 	payouts        payoutQueue
 	paying         payingQueue
@@ -30,15 +32,26 @@ type Pool struct {
 // NewPool returns the empty pool of s, which can have only one.
 func NewPool(s *State) *Pool {
 	s.pooled = make(decoded)
-	p := &Pool{s: s, game: game.NewPool(), chunks: chunkQueue{s: s}, payouts: payoutQueue{s: s}}
+	p := &Pool{s: s, chunks: chunkQueue{s: s}, payouts: payoutQueue{s: s}}
+	p.emptyGame()
 	p.paying = p.newPayingQueue()
-	p.game.Defers = func(key game.Key) bool { return p.paying.overdrawn[key] }
 	return p
+}
+
+func (p *Pool) emptyGame() {
+	p.game, p.signingID = game.NewPool(), p.s.SigningID()
+	p.game.Defers = func(key game.Key) bool { return p.paying.overdrawn[key] }
 }
 
 // Add takes a transaction from [State.Decode], or says why not. Adding one that
 // is waiting already succeeds.
 func (p *Pool) Add(tx *Tx) error {
+	if tx.era != p.s.Era().Number { // its signature or its votes may no longer count
+		var err error
+		if tx, err = p.s.Decode(tx.Raw); err != nil {
+			return err
+		}
+	}
 	if p.s.pooled.find(tx.Raw) != nil {
 		return nil
 	}
@@ -88,6 +101,9 @@ func (p *Pool) addOnly(place **Tx, tx *Tx) error {
 
 // Update drops what the last block took or made invalid.
 func (p *Pool) Update() {
+	if p.signingID != p.s.SigningID() {
+		p.emptyGame()
+	}
 	if p.game.Update(p.s.game, p.s.Env()); p.game.Len() == 0 {
 		// Nothing is on its way to a block. Otherwise an attack's last moves would stay in memory for hours.
 		p.s.plays.Purge()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/sig"
 )
@@ -26,7 +27,7 @@ const ReceiptBlocks = 30
 // Receipt is a validator's word that it has worked out a chunk's summary from the
 // bytes, has synced them to its disk, and will keep them while the receipt is good.
 type Receipt struct {
-	Validator uint8  // its place in the genesis's list
+	Validator uint8  // its place in its era's set
 	Height    uint64 // the last block that it had
 	Signature signature
 }
@@ -38,7 +39,7 @@ func (s Summary) receiptMessage(chain frame.ChainID, height uint64) []byte {
 	return message(chain, appendU64(s.appendTo([]byte{byte(kindReceipt)}), height))
 }
 
-// Receipt signs for the chunk, as the validator in that place of the genesis's list.
+// Receipt signs for the chunk, as the validator in that place of its era's set.
 func (s Summary) Receipt(key ed25519.PrivateKey, chain frame.ChainID, validator uint8, height uint64) Receipt {
 	return Receipt{validator, height, signature(ed25519.Sign(key, s.receiptMessage(chain, height)))}
 }
@@ -66,12 +67,16 @@ var checkers = sync.Pool{New: func() any { return new(sig.Checker) }}
 
 // CheckReceipts says whose signatures hold. It needs no lock.
 func (s *State) CheckReceipts(of Summary, receipts []Receipt) []bool {
-	checker, keys := checkers.Get().(*sig.Checker), s.genesis.Validators
+	return checkReceipts(of, receipts, s.era.Load())
+}
+
+func checkReceipts(of Summary, receipts []Receipt, now *era.Era) []bool {
+	checker, keys := checkers.Get().(*sig.Checker), now.Validators
 	defer checkers.Put(checker)
 	checker.Reset()
 	for _, r := range receipts {
 		key := keys[int(r.Validator)%len(keys)]
-		checker.AddSingle((*[32]byte)(&key), &r.Signature, of.receiptMessage(s.id, r.Height))
+		checker.AddSingle((*[32]byte)(&key), &r.Signature, of.receiptMessage(now.SigningID, r.Height))
 	}
 	valid := slices.Clone(checker.Check())
 	for i, r := range receipts {
@@ -104,7 +109,7 @@ type reference struct {
 	receipts []Receipt
 }
 
-func (s *State) decodeReference(raw []byte) (*Tx, error) {
+func (s *State) decodeReference(raw []byte, now *era.Era) (*Tx, error) {
 	r := &reader{rest: raw[1:]}
 	l := r.label()
 	receipts := make([]Receipt, r.count(ReceiptSize))
@@ -114,10 +119,10 @@ func (s *State) decodeReference(raw []byte) (*Tx, error) {
 	if err := r.done(); err != nil {
 		return nil, err
 	}
-	if quorum := s.genesis.Quorum(); len(receipts) != quorum {
+	if quorum := now.Validators.Quorum(); len(receipts) != quorum {
 		return nil, fmt.Errorf("%w: chunk %d has %d receipts, and takes exactly %d", ErrQuorum, l.Number, len(receipts), quorum)
 	}
-	if err := s.CheckLabel(l); err != nil {
+	if err := s.checkLabel(l, now); err != nil {
 		return nil, err
 	}
 	for i, receipt := range receipts {
@@ -125,12 +130,12 @@ func (s *State) decodeReference(raw []byte) (*Tx, error) {
 			return nil, fmt.Errorf("%w: the receipts of chunk %d are not in the order of the validators", ErrMalformed, l.Number)
 		}
 	}
-	if i := slices.Index(s.CheckReceipts(l.Summary, receipts), false); i >= 0 {
+	if i := slices.Index(checkReceipts(l.Summary, receipts, now), false); i >= 0 {
 		return nil, fmt.Errorf("%w: validator %d's receipt for chunk %d", ErrSignature, receipts[i].Validator, l.Number)
 	}
 	return &Tx{
-		Raw: raw, ID: sha256.Sum256(l.message(s.id)), Signer: l.Signer, Body: &Chunk{Number: l.Number, Prev: l.Prev, Inbox: l.Inbox},
-		chunk: &chunkDigest{hash: l.Hash, load: l.Load}, reference: &reference{l.Summary, receipts},
+		Raw: raw, ID: sha256.Sum256(l.message(now.SigningID)), Signer: l.Signer, Body: &Chunk{Number: l.Number, Prev: l.Prev, Inbox: l.Inbox},
+		chunk: &chunkDigest{hash: l.Hash, load: l.Load}, reference: &reference{l.Summary, receipts}, era: now.Number,
 	}, nil
 }
 
@@ -154,6 +159,9 @@ func (p *plan) checkCarriage(tx *Tx) error {
 	}
 	if !p.s.Limits().References() {
 		return fmt.Errorf("%w: this chain's blocks carry whole chunks, and no references", ErrMalformed)
+	}
+	if tx.era != p.s.Era().Number {
+		return fmt.Errorf("%w: its receipts were checked in an earlier era", ErrQuorum)
 	}
 	if i := slices.IndexFunc(tx.reference.receipts, func(r Receipt) bool { return !r.GoodFor(p.height) }); i >= 0 {
 		return fmt.Errorf("%w: a receipt from block %d is not good for block %d", ErrQuorum, tx.reference.receipts[i].Height, p.height)

@@ -14,13 +14,13 @@ func withReferences(g *genesis.Genesis) { g.Limits.ChunkBytes = 4 << 20 }
 
 func (w *world) receipts(of Summary, height uint64, validators ...uint8) (receipts []Receipt) {
 	for _, n := range validators {
-		receipts = append(receipts, of.Receipt(keyOf(n), w.id, n, height))
+		receipts = append(receipts, of.Receipt(keyOf(n), w.SigningID(), n, height))
 	}
 	return receipts
 }
 
 func (w *world) reference(d *Data) []byte {
-	return d.Sign(operator, w.id).Reference(w.receipts(d.Summary, w.height, 0, 2, 3, 5, 6))
+	return d.Sign(operator, w.SigningID()).Reference(w.receipts(d.Summary, w.height, 0, 2, 3, 5, 6))
 }
 
 func TestAReferenceDoesWhatItsWholeChunkWould(t *testing.T) {

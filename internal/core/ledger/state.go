@@ -40,10 +40,12 @@ type State struct {
 	image              merkle.Hash
 	upgrade            *Upgrade
 
-	era  atomic.Pointer[era.Era]
-	acts []era.Act // that opened the era
+	era      atomic.Pointer[era.Era]
+	acts     []era.Act // that opened the era
+	actsHash merkle.Hash
+	skip     uint64 // of the last restore
 
-	inForce   atomic.Pointer[genesis.Genesis] // the genesis under the terms in force
+	inForce   atomic.Pointer[genesis.Terms]
 	amendment *Amendment
 	reserved  uint64
 	weights   weights
@@ -65,6 +67,9 @@ type Batch struct {
 	Count  uint32      // of frames
 	Height uint64      // the block that sealed it, whose frames are its last
 	Posted uint64      // [State.Posted] at that block
+
+	Chain frame.ChainID // the signing id that its frames run under
+	Image merkle.Hash   // that judges it; zero once it is final
 }
 
 // New returns the ledger before block 1, with the [BuiltIn] machines.
@@ -95,7 +100,7 @@ func (m Machines) New(g *genesis.Genesis) (*State, error) {
 
 func (m Machines) blank(g *genesis.Genesis) *State {
 	s := &State{genesis: g, id: g.ID(), machines: m, bank: newBank(), escrow: make([]Escrow, len(g.Assets))}
-	s.inForce.Store(g)
+	s.inForce.Store(new(g.Terms()))
 	s.era.Store(new(era.First(g)))
 	s.issued = g.InUse()
 	for _, reserve := range g.Reserves {

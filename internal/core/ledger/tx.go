@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger/wallet"
@@ -32,8 +33,10 @@ const (
 
 	// KindReference stands for a chunk in a block, and decodes to a [*Chunk].
 	KindReference Kind = 11
+	// KindAct is alone in its block, and has no signer.
+	KindAct Kind = 12
 
-	// These start what a validator signs, so that neither can pass as a transaction.
+	// These start what a validator signs, so that neither can pass as a transaction. A vote for an act starts with 253.
 	kindReceipt Kind = 254
 	kindVote    Kind = 255
 )
@@ -41,7 +44,7 @@ const (
 var kindNames = map[Kind]string{
 	KindSend: "send", KindInbox: "inbox", KindChunk: "chunk", KindPayout: "payout", KindRotate: "rotate",
 	KindDecree: "decree", KindPlay: "play", KindBundle: "bundle", KindReserve: "reserve",
-	KindReference: "reference",
+	KindReference: "reference", KindAct: "act",
 }
 
 func (k Kind) String() string {
@@ -77,7 +80,7 @@ func (k Kind) Lane() Lane {
 }
 
 // Body is what a ledger transaction asks for: a [*Send], [*Inbox], [*Chunk],
-// [*Payout], [*Rotate], [*Decree], [*Play] or [*Reserve].
+// [*Payout], [*Rotate], [*Decree], [*Play], [*Reserve] or [*Act].
 type Body interface {
 	Kind() Kind
 	appendTo(dst []byte) []byte
@@ -97,6 +100,7 @@ type Tx struct {
 	Signer Address
 	Body   Body
 
+	era       uint64       // the number of the era whose keys and signing id it was checked against
 	chunk     *chunkDigest // set for a chunk
 	reference *reference   // set too if it comes by reference
 	price     float64      // set for a send or an inbox transaction
@@ -132,36 +136,37 @@ func (s *State) Decode(raw []byte) (*Tx, error) {
 	if len(raw) < TxOverhead {
 		return nil, fmt.Errorf("%w: %d bytes cannot hold a signer and a signature", ErrMalformed, len(raw))
 	}
+	now := s.era.Load()
 	if Kind(raw[0]) == KindReference {
-		return s.decodeReference(raw)
+		return s.decodeReference(raw, now)
 	}
 	signed, signature := raw[:len(raw)-ed25519.SignatureSize], signatureOf(raw)
-	body, err := s.decodeBody(Kind(raw[0]), &reader{rest: signed[headSize:]})
+	body, err := s.decodeBody(Kind(raw[0]), &reader{rest: signed[headSize:]}, now)
 	if err != nil {
 		return nil, err
 	}
-	tx := &Tx{Raw: raw, Signer: Address(raw[1:headSize]), Body: body}
+	tx := &Tx{Raw: raw, Signer: Address(raw[1:headSize]), Body: body, era: now.Number}
 	if chunk, ok := body.(*Chunk); ok {
 		tx.chunk = chunk.digest()
 		signed = signedForChunk(raw, tx.chunk.hash)
 	}
-	m := message(s.id, signed)
+	m := message(now.SigningID, signed)
 	if !verify(tx.Signer, m, signature) {
-		return nil, fmt.Errorf("%w: this is chain %s", ErrSignature, s.id)
+		return nil, errSignature(now)
 	}
 	tx.ID = sha256.Sum256(m)
 	if kind := body.Kind(); kind == KindSend || kind == KindInbox || kind == KindReserve {
-		tx.price = priceOf(tx, s.terms())
+		tx.price = priceOf(tx, s.Limits(), s.genesis.Fees)
 	}
 	return tx, nil
 }
 
-func (s *State) decodeBody(kind Kind, r *reader) (Body, error) {
+func (s *State) decodeBody(kind Kind, r *reader, now *era.Era) (Body, error) {
 	switch kind {
 	case KindSend:
 		return decodeSend(r, s.genesis)
 	case KindInbox:
-		return decodeInbox(r, s.terms())
+		return decodeInbox(r, s.genesis, s.Limits())
 	case KindChunk:
 		return decodeChunk(r, s.Limits())
 	case KindPayout:
@@ -169,16 +174,25 @@ func (s *State) decodeBody(kind Kind, r *reader) (Body, error) {
 	case KindRotate:
 		return decodeRotate(r)
 	case KindDecree:
-		return decodeDecree(r, s.genesis, s.id)
+		return decodeDecree(r, now)
 	case KindPlay:
 		return decodePlay(r)
 	case KindReserve:
 		return decodeReserve(r, s.genesis)
+	case KindAct:
+		return nil, fmt.Errorf("%w: an act is alone in the first block of its era, and no pool takes it", ErrMalformed)
 	case KindBundle:
 		return nil, fmt.Errorf("%w: only a proposer makes bundles; send each move by itself", ErrMalformed)
 	default:
 		return nil, fmt.Errorf("%w: unknown %v", ErrMalformed, kind)
 	}
+}
+
+func errSignature(now *era.Era) error {
+	if now.SigningID != now.Chain {
+		return fmt.Errorf("%w: chain %s has been restored, and its signing id is now %s", ErrSignature, now.Chain, now.SigningID)
+	}
+	return fmt.Errorf("%w: this is chain %s", ErrSignature, now.Chain)
 }
 
 type signature = [ed25519.SignatureSize]byte

@@ -19,6 +19,12 @@ func (s *State) planBlock(raws [][]byte) (*plan, error) {
 	if err := s.CheckImage(); err != nil {
 		return nil, err
 	}
+	if run, ok := ActsOf(raws); ok {
+		if err := checkSize(raws, s.Limits()); err != nil {
+			return nil, err
+		}
+		return s.planAct(raws[0], run)
+	}
 	txs, err := s.decodeBlock(raws)
 	if err != nil {
 		return nil, err
@@ -55,7 +61,7 @@ func (s *State) decodeBlock(raws [][]byte) ([]*Tx, error) {
 	}
 	txs, errs := make([]*Tx, len(raws)), make([]error, len(raws))
 	parallel.For(len(raws), func(i int) {
-		if txs[i] = s.recall(raws[i]); txs[i] == nil {
+		if txs[i] = s.recall(raws[i]); txs[i] == nil || txs[i].era != s.Era().Number {
 			txs[i], errs[i] = s.Decode(raws[i])
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -177,7 +178,7 @@ func Read(g *genesis.Genesis, paths ...string) (*Motion, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		for _, vote := range decree.Votes {
-			if decree.Counts(vote, g) {
+			if decree.Counts(vote, era.First(g)) {
 				all.Votes[vote.Validator] = vote.Signature[:]
 			} else {
 				all.Dropped = append(all.Dropped, fmt.Sprintf("%s has a vote in the name of %s that is no validator's for this decree", path, vote.Validator.Short()))

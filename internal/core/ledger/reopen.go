@@ -1,0 +1,59 @@
+package ledger
+
+import "github.com/tidewell/quayside/internal/core/frame"
+
+// The ledger has one frame of its own, through which it tells the rules all that they must know: their image, their
+// fees and rooms, the numbers to skip, and from which block orders trade again. It follows every stop of the operator's
+// data, since owners could not cancel meanwhile, and their quotes are stale. No chunk goes ahead of it.
+
+// ownFrame returns that frame as of now. All in it is absolute, so it can be repeated.
+func (s *State) ownFrame() []byte {
+	setup := s.genesis.Setup()
+	item := frame.UpgradeItem{
+		Image: s.image, Bare: s.Edition() == 0, TradesFrom: s.height + 1 + s.Limits().ReopeningBlocks(),
+		DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom,
+	}
+	if s.Edition() >= skippingEdition {
+		item.Changes = frame.Changes{NextNumber: s.skip}
+	}
+	return item.Append(nil)
+}
+
+// queueOwn adds a frame of the ledger's to the inbox, and has it placed as soon as there is room.
+func (s *State) queueOwn(due uint64, data []byte, e *Effects) {
+	e.Inbox = append(e.Inbox, s.inbox.add(max(due, s.inbox.lastDue()), frame.Upgrade, data))
+	s.inbox.marked = s.inbox.added()
+}
+
+// queueReopening lets cancels go first. Edition 0 knows no such thing.
+func (s *State) queueReopening(e *Effects) {
+	if s.Edition() > 0 {
+		s.queueOwn(s.height+1, s.ownFrame(), e)
+	}
+}
+
+// reopen queues the ledger's frame if the block that is ending calls for it. An upgrade has queued its own.
+// During a pause it waits, since a frame would make one more batch to decide.
+func (s *State) reopen(p *plan, e *Effects) {
+	if !s.renewed() || e.Upgraded || s.Paused() {
+		return
+	}
+	resumed := p.acts() && !p.restores() // a restore has rebuilt the inbox around a frame
+	if resumed || e.Amended || p.paused || p.backlogged && !s.Backlogged() {
+		s.queueReopening(e)
+	}
+}
+
+// ownFrameWaits reports whether a frame of the ledger's has yet to be placed.
+func (s *State) ownFrameWaits() bool { return s.inbox.lastOwn > s.inbox.placed }
+
+// Moving reports whether the next block cannot place all of the ledger's own frames, and so takes no chunk.
+func (s *State) Moving() bool { return s.AwaitsSkip() || s.ownFramesOverflow() }
+
+func (s *State) ownFramesOverflow() bool {
+	if !s.ownFrameWaits() {
+		return false
+	}
+	last, _ := s.inbox.front(InboxShare(s.Limits()))
+	return last < s.inbox.lastOwn
+}

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+)
+
+// pausedFor returns a world with an undecided batch, in the pause of a decree.
+func pausedFor(t *testing.T, action Action) *world {
+	w := newWorld(t)
+	w.seal()
+	at := w.height + 700
+	w.block(w.decree(Decree{Action: action, Upgrade: Upgrade{newImage, at}, Amendment: Amendment{Height: at, Terms: w.Terms()}}, 5))
+	w.runUntil(func() bool { return w.height > at })
+	return w
+}
+
+func (w *world) decideAll() {
+	w.backAll(carol, merkle.Hash{5})
+	w.runUntil(func() bool { return !w.Paused() && !w.Backlogged() })
+}
+
+func TestCancelsGoFirstAfterEveryStop(t *testing.T) {
+	cancelled := func(w *world, action Action) *world {
+		w.block(w.decree(Decree{Serial: w.Decrees(), Action: action}, 5))
+		return w
+	}
+	decided := func(w *world) *world {
+		w.decideAll()
+		return w
+	}
+	for name, stopped := range map[string]func() *world{
+		"an upgrade":            func() *world { return decided(pausedFor(t, ScheduleUpgrade)) },
+		"an amendment":          func() *world { return decided(pausedFor(t, ScheduleAmendment)) },
+		"a cancelled upgrade":   func() *world { return cancelled(pausedFor(t, ScheduleUpgrade), CancelUpgrade) },
+		"a cancelled amendment": func() *world { return cancelled(pausedFor(t, ScheduleAmendment), CancelAmendment) },
+		"an upgrade that is put off": func() *world {
+			w := pausedFor(t, ScheduleUpgrade)
+			w.block(w.decree(Decree{Serial: w.Decrees(), Action: ScheduleUpgrade, Upgrade: Upgrade{newImage, w.height + 700}}, 5))
+			return w
+		},
+		"a restore in a pause": func() *world {
+			w := pausedFor(t, ScheduleAmendment)
+			w.act(era.Restore)
+			require.Empty(t, w.InboxWaiting(), "a frame would prolong the pause")
+			return decided(w)
+		},
+		"a backlog": func() *world {
+			w := newWorld(t, defaultCaps)
+			for !w.Backlogged() {
+				w.fill(50, testFrame(100, 1, frame.MaxFrameWork))
+			}
+			return decided(w)
+		},
+	} {
+		w := stopped()
+		e := w.block(w.chunk(0, testFrame(60, 1, 1)))
+		require.Equal(t, []frame.Kind{frame.Upgrade, frame.Sequenced}, kindsOf(e.Frames), name)
+		item := ownFrameOf(t, e.Frames[0])
+		require.Equal(t, []uint64{e.Height + w.Limits().ReopeningBlocks(), w.skip}, []uint64{item.TradesFrom, item.NextNumber}, name)
+		require.Empty(t, w.block().Frames, name)
+	}
+}
+
+func TestNoChunkOvertakesTheLedgersFrameInALongInbox(t *testing.T) {
+	w := newWorld(t)
+	for sequence := range uint64(5) {
+		w.block(w.sign(alice, deposits(sequence, w.Limits().InboxItems)))
+	}
+	w.act(era.Resume)
+	w.submit(w.chunk(0, testFrame(60, 1, 1)))
+	var kinds []frame.Kind
+	for range 3 {
+		kinds = append(kinds, kindsOf(w.block().Frames)...)
+		w.restart()
+	}
+	require.Equal(t, []frame.Kind{frame.Upgrade, frame.Sequenced}, kinds[slices.Index(kinds, frame.Upgrade):])
+}
