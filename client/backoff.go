@@ -55,7 +55,7 @@ func crowded(failure error) bool {
 func insist[T any](ctx context.Context, call func(context.Context) (T, error)) (none T, _ error) {
 	for wait := (backoff{}); ; {
 		value, err := call(ctx)
-		if err == nil || errors.Is(err, ErrOtherChain) {
+		if err == nil || errors.Is(err, ErrOtherChain) || errors.Is(err, ErrRestored) {
 			return value, err
 		}
 		if stopped := wait.after(ctx, err); stopped != nil {

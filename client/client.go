@@ -42,6 +42,8 @@ type (
 	Genesis = genesis.Genesis
 	// Address is a public key, which names an account on the base ledger.
 	Address = genesis.Address
+	// ChainID is a chain's id, or a signing id.
+	ChainID = frame.ChainID
 )
 
 var (
@@ -50,6 +52,9 @@ var (
 	// ErrOtherChain means that the nodes which a call needs serve another chain than
 	// the genesis's. Every answer is checked, and one such node is only passed over.
 	ErrOtherChain = call.ErrOtherChain
+	// ErrRestored means that the ledger was restored from a backup after this client first heard from it. What the
+	// client has read may be undone, and what it has signed counts no more. It is of no more use: open another.
+	ErrRestored = call.ErrRestored
 )
 
 // maxAnswerBytes bounds a message from a sequencer or a verifier. The longest, a page of a statement, has about 10 MB.
@@ -76,6 +81,9 @@ type Client struct {
 	sequencers ring[apiconnect.SequencerServiceClient] // any gateways come first
 	previews   ring[apiconnect.SequencerServiceClient] // only with gateways: see WatchProvisional
 	verifiers  ring[apiconnect.VerifierServiceClient]
+
+	// The sequencers have a pin of their own, so that their word cannot stop a call that goes past them.
+	readPin, sequencersPin call.SigningPin
 
 	life  context.Context
 	close context.CancelCauseFunc
@@ -112,13 +120,14 @@ func New(n *Network) (*Client, error) {
 	c.life, c.close = context.WithCancelCause(context.Background())
 	pinned := call.Pin(c.http, c.chain)
 	c.validators.fill("ledger node", pinned, n.Ledger, light.MaxAnswerBytes, apiconnect.NewLedgerServiceClient)
+	c.readPin.Chain, c.sequencersPin.Chain, c.sequencersPin.Seed = c.chain, c.chain, &c.readPin
 	takers := slices.Concat(shuffled(n.Gateways), shuffled(n.Sequencers))
-	c.sequencers.fill("sequencer", pinned, takers, maxAnswerBytes, apiconnect.NewSequencerServiceClient)
+	c.sequencers.fill("sequencer", c.sequencersPin.Hold(pinned), takers, maxAnswerBytes, apiconnect.NewSequencerServiceClient)
 	c.sequencers.turn.Store(0)
 	if len(n.Gateways) > 0 {
-		c.previews.fill("sequencer", pinned, slices.Concat(n.Sequencers, n.Gateways), maxAnswerBytes, apiconnect.NewSequencerServiceClient)
+		c.previews.fill("sequencer", c.sequencersPin.Hold(pinned), slices.Concat(n.Sequencers, n.Gateways), maxAnswerBytes, apiconnect.NewSequencerServiceClient)
 	}
-	c.verifiers.fill("verifier", pinned, n.Verifiers, maxAnswerBytes, apiconnect.NewVerifierServiceClient)
+	c.verifiers.fill("verifier", c.readPin.Hold(pinned), n.Verifiers, maxAnswerBytes, apiconnect.NewVerifierServiceClient)
 	return c, nil
 }
 

@@ -43,8 +43,12 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	if err != nil {
 		return nil, err
 	}
-	tx := c.signTx(key, frame.DomainForced, entry.Index, sequence, lastBlock, ops)
-	sent := c.newForced(tx, entry.Index, sequence)
+	signingID, err := c.SigningID(ctx)
+	if err != nil {
+		return nil, notTaken(err)
+	}
+	tx := signTx(key, signingID, frame.DomainForced, entry.Index, sequence, lastBlock, ops)
+	sent := c.newForced(signingID, tx, entry.Index, sequence)
 	carrier, err := c.include(ctx, payer, ledgerCall{kind: wallet.KindInbox, forces: true, body: func(sequence uint64) ledgerBody {
 		return &wallet.Inbox{Sequence: sequence, Tip: c.Tip, Forced: [][]byte{tx}}
 	}})
@@ -72,6 +76,10 @@ func (c *Client) forcing(ctx context.Context, index uint64) (entry *api.Key, wai
 		return nil, nil, err
 	}
 	c.saw(inbox.Height)
+	signingID, err := c.SigningID(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	current, err := read(ctx, c, verifier.GetKey, &api.GetKeyRequest{Index: index, AtLeast: c.atLeastSeen()})
 	if err != nil {
 		return nil, nil, err
@@ -86,15 +94,15 @@ func (c *Client) forcing(ctx context.Context, index uint64) (entry *api.Key, wai
 		if err != nil || tx.Sequence != entry.NextForcedSequence+uint64(len(waiting)) {
 			continue
 		}
-		if body := bodyOf(raw); sig.Verify(public[:], frame.AppendMessage(nil, c.chain, frame.DomainForced, body), raw[len(body):]) {
-			waiting = append(waiting, Waiting{Sent: c.newForced(raw, index, tx.Sequence), Ops: tx.AppendOps(nil)})
+		if body := bodyOf(raw); sig.Verify(public[:], frame.AppendMessage(nil, signingID, frame.DomainForced, body), raw[len(body):]) {
+			waiting = append(waiting, Waiting{Sent: c.newForced(signingID, raw, index, tx.Sequence), Ops: tx.AppendOps(nil)})
 		}
 	}
 	return entry, waiting, nil
 }
 
-func (c *Client) newForced(tx []byte, key, sequence uint64) *Sent {
-	sent := c.newSent(frame.DomainForced, tx, key, sequence)
+func (c *Client) newForced(signingID frame.ChainID, tx []byte, key, sequence uint64) *Sent {
+	sent := c.newSent(signingID, frame.DomainForced, tx, key, sequence)
 	sent.left, sent.contested = true, true
 	close(sent.settled)
 	return sent

@@ -71,11 +71,12 @@ func (c *Client) prepare(ctx context.Context, key ed25519.PrivateKey, what ledge
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(c.checkOpen(what, before), c.checkFunds(what, AddressOf(key), account.Balances)); err != nil {
+	signingID, err := c.readPin.Take(before.SigningId)
+	if err := cmp.Or(err, c.checkOpen(what, before), c.checkFunds(what, AddressOf(key), account.Balances)); err != nil {
 		return nil, err
 	}
 	return &inclusion{
-		client: c, tx: c.signLedgerTx(key, what.kind, what.body(account.NextSequence)),
+		client: c, tx: signLedgerTx(key, signingID, what.kind, what.body(account.NextSequence)),
 		signer: AddressOf(key), sequence: account.NextSequence, height: before.Height, before: before,
 	}, nil
 }
@@ -85,6 +86,9 @@ func (p *inclusion) await(ctx context.Context) error {
 	c := p.client
 	for p.spentBy == 0 || p.height < p.spentBy {
 		refusal := p.offer(ctx)
+		if restored := c.restoredIf(ctx, refusal != nil); restored != nil {
+			return p.unknown(restored)
+		}
 		outline, err := c.outline(ctx, p.height+1)
 		if err != nil {
 			return p.unknown(err)
@@ -150,7 +154,9 @@ func (p *inclusion) offer(ctx context.Context) *api.LedgerRefusal {
 func (c *Client) outline(ctx context.Context, height uint64) (light.Outline, error) {
 	return ask(ctx, &c.validators, func(ctx context.Context, node apiconnect.LedgerServiceClient) (outline light.Outline, _ bool, _ error) {
 		told, err := node.GetOutline(ctx, &api.LedgerGetOutlineRequest{Height: height})
-		if final(err) { // only a signed block is the last word
+		if restored := c.restoredIf(ctx, err != nil); restored != nil {
+			return outline, false, restored
+		} else if final(err) { // only a signed block is the last word
 			return outline, false, errors.New(err.Error())
 		} else if err == nil {
 			outline, err = c.ledger.Validators.CheckOutline(told, height)

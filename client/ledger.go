@@ -1,13 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger/wallet"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -23,13 +26,38 @@ func (c *Client) LedgerAccount(ctx context.Context, address Address) (*api.Ledge
 // SeeLedger makes later reads of the ledger include the newest block that any of its nodes shows now. Otherwise they may be a block or two older.
 func (c *Client) SeeLedger(ctx context.Context) { raise(&c.ledgerRead, c.ledger.Tip(ctx)) }
 
+// SigningID returns what signatures must cover, as the ledger's nodes agree on it. It is the chain's id until
+// a restore loses blocks. The client signs under it by itself, and never under a second: see [ErrRestored].
+func (c *Client) SigningID(ctx context.Context) (ChainID, error) {
+	return insist(ctx, c.signingID)
+}
+
+func (c *Client) signingID(ctx context.Context) (frame.ChainID, error) {
+	now, err := c.ledger.Cursors(ctx)
+	if err != nil {
+		return frame.ChainID{}, err
+	}
+	return c.readPin.Take(now.SigningId)
+}
+
+// restoredIf returns [ErrRestored] if there is some trouble with the ledger, and a restore explains it.
+func (c *Client) restoredIf(ctx context.Context, trouble bool) error {
+	if !trouble {
+		return nil
+	}
+	if _, err := c.signingID(ctx); errors.Is(err, ErrRestored) {
+		return err
+	}
+	return nil
+}
+
 // readLedger repeats a read until its answer includes every block that the client had seen.
 func readLedger[T interface{ GetHeight() uint64 }](ctx context.Context, c *Client, call func(context.Context) (T, error)) (T, error) {
 	seen := max(c.height.Load(), c.ledgerRead.Load())
 	return insist(ctx, func(ctx context.Context) (T, error) {
 		answer, err := call(ctx)
 		if err == nil && answer.GetHeight() < seen {
-			err = fmt.Errorf("the ledger's nodes answer from block %d, before block %d", answer.GetHeight(), seen)
+			err = cmp.Or(c.restoredIf(ctx, true), fmt.Errorf("the ledger's nodes answer from block %d, before block %d", answer.GetHeight(), seen))
 		} else if err == nil {
 			raise(&c.ledgerRead, answer.GetHeight())
 		}
@@ -66,7 +94,11 @@ func (c *Client) Stakes(ctx context.Context, address Address) ([]*api.LedgerStak
 // ReleaseStake takes back one of key's [Client.Stakes], and returns once it is gone from them.
 // It costs no fee. If the stake is not yet releasable it waits, so first stop the challenger that uses it.
 func (c *Client) ReleaseStake(ctx context.Context, key ed25519.PrivateKey, stake *api.LedgerStake) error {
-	release := c.signLedgerTx(key, wallet.KindPlay, &game.Release{Stake: game.StakeID(stake.Number)})
+	signingID, err := c.SigningID(ctx)
+	if err != nil {
+		return err
+	}
+	release := signLedgerTx(key, signingID, wallet.KindPlay, &game.Release{Stake: game.StakeID(stake.Number)})
 	for first := true; ; first = false {
 		stakes, err := c.Stakes(ctx, AddressOf(key))
 		if err != nil {

@@ -241,5 +241,6 @@ func pester[Node, T any](ctx context.Context, r *ring[Node], turn uint64, call f
 
 func final(err error) bool {
 	code := connect.CodeOf(err)
-	return code == connect.CodeInvalidArgument || code == connect.CodeNotFound || code == connect.CodeFailedPrecondition
+	return code == connect.CodeInvalidArgument || code == connect.CodeNotFound || code == connect.CodeFailedPrecondition ||
+		errors.Is(err, ErrRestored)
 }

@@ -115,7 +115,7 @@ func (s *sender) abandon(cause error) {
 func (s *sender) submit(node sequencer) error {
 	mark, _ := s.client.postedMark()
 	s.pass(mark)
-	request := &api.SubmitRequest{ChainId: s.client.chain[:]}
+	request := &api.SubmitRequest{ChainId: s.signingID[:]}
 	size := 0
 	for i := 0; i < min(len(s.waiting), requestTxs) && size < s.maxBytes; i++ {
 		s.giveUpIfUnwanted(s.waiting[i])

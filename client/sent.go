@@ -103,10 +103,10 @@ func (s *Sent) abandoned(cause error) error {
 	return notTaken(cause)
 }
 
-func (c *Client) newSent(domain frame.Domain, tx []byte, key, sequence uint64) *Sent {
+func (c *Client) newSent(id frame.ChainID, domain frame.Domain, tx []byte, key, sequence uint64) *Sent {
 	body := bodyOf(tx)
 	return &Sent{
-		ID: frame.ID(c.chain, domain, body).String(), Key: key, Sequence: sequence,
+		ID: frame.ID(id, domain, body).String(), Key: key, Sequence: sequence,
 		client: c, forced: domain == frame.DomainForced, tag: [api.SignatureTagBytes]byte(tx[len(body):]),
 		accepted: make(chan struct{}), settled: make(chan struct{}),
 	}

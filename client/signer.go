@@ -32,12 +32,13 @@ type Signer struct {
 	Account uint64
 	Key     uint64 // the index in the key table
 
-	client  *Client
-	private ed25519.PrivateKey
-	life    context.Context
-	stop    context.CancelCauseFunc
-	room    *semaphore.Weighted // one unit for each transaction in flight
-	queued  chan struct{}
+	client    *Client
+	private   ed25519.PrivateKey
+	signingID frame.ChainID
+	life      context.Context
+	stop      context.CancelCauseFunc
+	room      *semaphore.Weighted // one unit for each transaction in flight
+	queued    chan struct{}
 
 	standing atomic.Pointer[standing]
 
@@ -60,12 +61,12 @@ func (c *Client) SignerFor(ctx context.Context, key ed25519.PrivateKey, entry *a
 	if err := checkEntry(entry, key); err != nil {
 		return nil, err
 	}
-	next, err := c.NextSequences(ctx, entry.Index)
+	next, signingID, err := c.nextSequences(ctx, []uint64{entry.Index})
 	if err != nil {
 		return nil, err
 	}
 	s := &Signer{
-		Account: entry.Account, Key: entry.Index, client: c, private: key, next: next[0],
+		Account: entry.Account, Key: entry.Index, client: c, private: key, signingID: signingID, next: next[0],
 		room: semaphore.NewWeighted(maxInFlight), queued: make(chan struct{}, 1),
 	}
 	s.standing.Store(new(standing))
@@ -85,9 +86,19 @@ func checkEntry(entry *api.Key, key ed25519.PrivateKey) error {
 const maxKeysAsked = 4096
 
 // NextSequences returns the number that each key must use next, counting all that the sequencers have accepted.
-func (c *Client) NextSequences(ctx context.Context, keys ...uint64) (next []uint64, _ error) {
+func (c *Client) NextSequences(ctx context.Context, keys ...uint64) ([]uint64, error) {
+	next, _, err := c.nextSequences(ctx, keys)
+	return next, err
+}
+
+// nextSequences also returns the signing id under which the numbers count.
+func (c *Client) nextSequences(ctx context.Context, keys []uint64) (next []uint64, signingID frame.ChainID, _ error) {
+	type numbered struct {
+		sequences []uint64
+		signingID frame.ChainID
+	}
 	for some := range slices.Chunk(keys, maxKeysAsked) {
-		numbers, err := ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) ([]uint64, bool, error) {
+		told, err := ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (*numbered, bool, error) {
 			response, err := node.NextSequence(ctx, &api.NextSequenceRequest{Keys: some})
 			switch {
 			case IsNotFound(err): // a verifier has seen the key, so this node is just behind
@@ -97,14 +108,15 @@ func (c *Client) NextSequences(ctx context.Context, keys ...uint64) (next []uint
 			case len(response.Sequences) != len(some):
 				return nil, false, fmt.Errorf("%d answers for %d keys", len(response.Sequences), len(some))
 			}
-			return response.Sequences, false, nil
+			id, err := c.sequencersPin.Take(response.SigningId)
+			return &numbered{response.Sequences, id}, false, err
 		})
 		if err != nil {
-			return nil, err
+			return nil, signingID, err
 		}
-		next = append(next, numbers...)
+		next, signingID = append(next, told.sequences...), told.signingID
 	}
-	return next, nil
+	return next, signingID, nil
 }
 
 // Next returns the sequence number that the next transaction will have.
@@ -117,7 +129,7 @@ func (s *Signer) Next() uint64 {
 // IDAt returns the id that operations with no last block would have under a sequence number.
 // A program can save the ids of many transactions at once, and then send them one at a time.
 func (s *Signer) IDAt(sequence uint64, ops ...Op) string {
-	return frame.ID(s.client.chain, frame.DomainSequenced, frame.AppendExpiringBody(nil, s.Key, sequence, 0, ops)).String()
+	return frame.ID(s.signingID, frame.DomainSequenced, frame.AppendExpiringBody(nil, s.Key, sequence, 0, ops)).String()
 }
 
 // Send signs 1 to [MaxOps] operations as one transaction and queues it. It blocks
@@ -189,7 +201,7 @@ func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func
 			return nil, err
 		}
 		f := &flight{bytes: s.sign(sequence, lastBlock, ops)}
-		f.sent = s.client.newSent(frame.DomainSequenced, f.bytes, s.Key, sequence)
+		f.sent = s.client.newSent(s.signingID, frame.DomainSequenced, f.bytes, s.Key, sequence)
 		f.sent.wanted = ctx
 		fresh, sent = append(fresh, f), append(sent, f.sent)
 	}
@@ -227,7 +239,7 @@ func (s *Signer) Do(ctx context.Context, ops ...Op) (*api.Transaction, error) {
 func (s *Signer) Close() { s.stop(ErrClosed) }
 
 func (s *Signer) sign(sequence, lastBlock uint64, ops []Op) []byte {
-	return s.client.signTx(s.private, frame.DomainSequenced, s.Key, sequence, lastBlock, ops)
+	return signTx(s.private, s.signingID, frame.DomainSequenced, s.Key, sequence, lastBlock, ops)
 }
 
 func bodyOf(tx []byte) []byte { return tx[:len(tx)-frame.SignatureSize] }

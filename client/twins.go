@@ -22,8 +22,8 @@ func signAfresh(key ed25519.PrivateKey, message []byte) []byte {
 }
 
 // signTx returns body ‖ R ‖ s.
-func (c *Client) signTx(key ed25519.PrivateKey, domain frame.Domain, index, sequence, lastBlock uint64, ops []Op) []byte {
-	message := frame.AppendExpiringBody(frame.AppendMessage(nil, c.chain, domain, nil), index, sequence, lastBlock, ops)
+func signTx(key ed25519.PrivateKey, id frame.ChainID, domain frame.Domain, index, sequence, lastBlock uint64, ops []Op) []byte {
+	message := frame.AppendExpiringBody(frame.AppendMessage(nil, id, domain, nil), index, sequence, lastBlock, ops)
 	return append(message, signAfresh(key, message)...)[frame.PrefixSize:]
 }
 
@@ -31,8 +31,8 @@ func (c *Client) signTx(key ed25519.PrivateKey, domain frame.Domain, index, sequ
 type ledgerBody interface{ Append(dst []byte) []byte }
 
 // signLedgerTx returns kind ‖ signer ‖ body ‖ signature.
-func (c *Client) signLedgerTx(key ed25519.PrivateKey, kind byte, body ledgerBody) []byte {
+func signLedgerTx(key ed25519.PrivateKey, id frame.ChainID, kind byte, body ledgerBody) []byte {
 	signer := AddressOf(key)
 	signed := body.Append(append([]byte{kind}, signer[:]...))
-	return append(signed, signAfresh(key, frame.AppendMessage(nil, c.chain, frame.DomainLedger, signed))...)
+	return append(signed, signAfresh(key, frame.AppendMessage(nil, id, frame.DomainLedger, signed))...)
 }

@@ -3,6 +3,7 @@ package frame
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -34,4 +35,15 @@ func (c ChainID) Follows(earlier, chain ChainID) bool {
 		return false
 	}
 	return earlier == chain || bytes.Compare(c[chainPart:][:numberPart], earlier[chainPart:][:numberPart]) > 0
+}
+
+// ReadSigningID reads the signing id that a node of the chain has told. One of an earlier release tells none, which means the chain's id.
+func ReadSigningID(told []byte, chain ChainID) (ChainID, error) {
+	if len(told) == 0 {
+		return chain, nil
+	}
+	if len(told) != len(chain) || !ChainID(told).Of(chain) {
+		return chain, fmt.Errorf("%.24x is no signing id of chain %s", told, chain)
+	}
+	return ChainID(told), nil
 }

@@ -25,7 +25,7 @@ func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
 	if tx.kind == frame.Deposit && deposit.Decode(tx.body) {
 		out.Operations = []*api.Operation{describeDeposit(&deposit)}
 	} else if body, err := frame.ParseBody(tx.body); err == nil {
-		out.Id, out.LastBlock = tx.id(chain).String(), body.LastBlock
+		out.Id, out.LastBlock = p.id(tx, chain).String(), body.LastBlock
 		ops := body.OpReader()
 		for op := (frame.Op{}); ops.Next(&op); {
 			out.Operations = append(out.Operations, describeOp(&op))
@@ -116,7 +116,7 @@ func (p *page) line(chain frame.ChainID, v *event, before []*api.StatementLine, 
 	if n := len(before); n > 0 && before[n-1].Transaction == line.Transaction { // spares hashing 256 payments 256 times
 		line.TransactionId = before[n-1].TransactionId
 	} else if tx := &p.txs[v.tx]; tx.signed() {
-		line.TransactionId = tx.id(chain).String()
+		line.TransactionId = p.id(tx, chain).String()
 	}
 	if v.Kind == exchange.Credited {
 		line.Credit = v.Amount

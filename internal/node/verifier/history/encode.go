@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -12,7 +13,7 @@ import (
 
 // A page's payload is
 //
-//	varint time ‖ varint batch ‖ varint length of the transactions ‖ transactions ‖ events
+//	varint time ‖ after a restore: varint 2^64-1 ‖ signing id ‖ varint batch ‖ varint length of the transactions ‖ transactions ‖ events
 //	transaction = u8 kind, effect and flags ‖ unless skipped: varint account ‖ body ‖ outcomes ‖ what the flags add
 //	event       = u8 transaction ‖ u8 operation ‖ u8 kind and reason ‖ its fields
 //
@@ -24,6 +25,9 @@ const (
 	eventHeadBytes = 3
 	// pageBytes ends a page early, since a lookup reads all of one.
 	pageBytes = 12 << 10
+
+	// signingIDMark is no batch's number.
+	signingIDMark = math.MaxUint64
 
 	// Flags. A signed transaction ends with the start of its signature, and a deposit
 	// with its number in the inbox, as a varint. Pages of earlier releases have neither.
@@ -191,6 +195,9 @@ func (e *encoder) endPage() {
 	}
 	start := len(e.payloads)
 	out := binary.AppendUvarint(e.payloads, uint64(e.block.Summary.TimeMs))
+	if id := e.block.SigningID; id != nil {
+		out = append(binary.AppendUvarint(out, signingIDMark), id[:]...)
+	}
 	out = binary.AppendUvarint(binary.AppendUvarint(out, e.block.Batch), uint64(len(e.txs)))
 	e.payloads = append(append(out, e.txs...), e.events...)
 	e.records = append(e.records, segmentlog.Record{

@@ -79,7 +79,7 @@ func (v View) Outcomes(from uint64, ids bool) (*api.WatchOutcomesResponse, error
 			out.Keys, out.Sequences = append(out.Keys, tx.key), append(out.Sequences, tx.sequence)
 			out.OperationCounts, out.Outcomes = append(out.OperationCounts, uint32(len(tx.outcomes))), append(out.Outcomes, tx.outcomes...)
 			if ids {
-				id := tx.id(v.chain)
+				id := p.id(tx, v.chain)
 				out.Ids = append(out.Ids, id[:]...)
 			}
 		}

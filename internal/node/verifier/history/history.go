@@ -53,8 +53,10 @@ type Block struct {
 	Summary *api.BlockSummary
 	Batch   uint64 // that its frames belong to
 	Frames  []frame.Placed
-	Results *exchange.Recorder // of running Frames; nil if there are none
-	Decided []*api.GetDisputeResponse
+	// SigningID is that of Frames, unless it is the chain's id.
+	SigningID *frame.ChainID
+	Results   *exchange.Recorder // of running Frames; nil if there are none
+	Decided   []*api.GetDisputeResponse
 }
 
 // Store is the writing end of history, for one goroutine. Any may call View and Sync.

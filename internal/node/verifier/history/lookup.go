@@ -36,7 +36,7 @@ func (v View) ByNumber(number uint64) (*api.Transaction, error) {
 
 // BySequence returns the transaction that used up a key's sequence number.
 func (v View) BySequence(key, sequence uint64, forced bool) (*api.Transaction, error) {
-	return v.newest(sequenceTerm(key, sequence), func(tx *entry) bool {
+	return v.newest(sequenceTerm(key, sequence), func(_ *page, tx *entry) bool {
 		return tx.signed() && tx.effect == api.Effect_EFFECT_APPLIED &&
 			tx.key == key && tx.sequence == sequence && (tx.kind == frame.Forced) == forced
 	})
@@ -44,13 +44,13 @@ func (v View) BySequence(key, sequence uint64, forced bool) (*api.Transaction, e
 
 // Deposit returns the deposit that had a number in the ledger's inbox.
 func (v View) Deposit(inboxNumber uint64) (*api.Transaction, error) {
-	return v.newest(deposits.term(inboxNumber), func(tx *entry) bool { return tx.inboxNumber == inboxNumber })
+	return v.newest(deposits.term(inboxNumber), func(_ *page, tx *entry) bool { return tx.inboxNumber == inboxNumber })
 }
 
 // ByID returns the transaction with an id: the copy that was applied if there
 // is one, and otherwise the newest.
 func (v View) ByID(id merkle.Hash) (*api.Transaction, error) {
-	tx, err := v.newest(idTerm(id), func(tx *entry) bool { return tx.signed() && tx.id(v.chain) == id })
+	tx, err := v.newest(idTerm(id), func(p *page, tx *entry) bool { return tx.signed() && p.id(tx, v.chain) == id })
 	if err != nil || tx.Effect == api.Effect_EFFECT_APPLIED {
 		return tx, err
 	}
@@ -62,13 +62,13 @@ func (v View) ByID(id merkle.Hash) (*api.Transaction, error) {
 	return applied, err
 }
 
-func (v View) newest(term segmentlog.Term, match func(*entry) bool) (*api.Transaction, error) {
+func (v View) newest(term segmentlog.Term, match func(*page, *entry) bool) (*api.Transaction, error) {
 	for p, err := range pages(v.WithOlder().FindNewest(term, term)) {
 		if err != nil {
 			return nil, err
 		}
 		for i := len(p.txs) - 1; i >= 0; i-- {
-			if match(&p.txs[i]) {
+			if match(p, &p.txs[i]) {
 				return p.transaction(v.chain, i), nil
 			}
 		}

@@ -21,6 +21,7 @@ type page struct {
 	height, first, batch uint64
 	timeMs               int64
 	bytes                int
+	signingID            []byte // nil if it is the chain's id
 	txs                  []entry
 	events               []event
 	undecoded            []byte // its events, if they have not been decoded
@@ -51,10 +52,11 @@ func (e *entry) signed() bool {
 	return e.kind != frame.Deposit && e.kind != frame.Upgrade && e.effect != api.Effect_EFFECT_SKIPPED
 }
 
-func (e *entry) id(chain frame.ChainID) merkle.Hash {
+func (p *page) id(e *entry, chain frame.ChainID) merkle.Hash {
 	if !e.signed() {
 		return merkle.Hash{}
 	}
+	copy(chain[:], p.signingID)
 	return frame.ID(chain, e.kind.Domain(), e.body)
 }
 
@@ -97,7 +99,10 @@ func errPage(r *segmentlog.Record) error {
 func (p *page) decodeTransactions(r *segmentlog.Record) error {
 	in := cursor{data: r.Payload}
 	p.height, p.first, p.bytes = r.Height, r.First, len(r.Payload)
-	p.timeMs, p.batch = int64(in.uvarint()), in.uvarint()
+	p.timeMs, p.batch, p.signingID = int64(in.uvarint()), in.uvarint(), nil
+	if p.batch == signingIDMark {
+		p.signingID, p.batch = in.take(uint64(len(frame.ChainID{}))), in.uvarint()
+	}
 	txs := cursor{data: in.sized()}
 	p.txs, p.events = p.txs[:0], p.events[:0]
 	for len(txs.data) > 0 {

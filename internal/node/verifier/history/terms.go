@@ -114,7 +114,7 @@ func (x *indexer) pageTerms(dst []segmentlog.Term) []segmentlog.Term {
 		if !tx.signed() {
 			continue
 		}
-		if dst = append(dst, idTerm(tx.id(x.chain))); tx.effect == api.Effect_EFFECT_APPLIED {
+		if dst = append(dst, idTerm(x.page.id(tx, x.chain))); tx.effect == api.Effect_EFFECT_APPLIED {
 			dst = append(dst, sequenceTerm(tx.key, tx.sequence))
 		}
 		// A signer that pays is found by its balance's term.
