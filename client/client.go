@@ -26,6 +26,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ledgerclient/light"
@@ -42,6 +43,8 @@ type (
 	Genesis = genesis.Genesis
 	// Address is a public key, which names an account on the base ledger.
 	Address = genesis.Address
+	// Handover proves a change of validators, or a restart of the ledger.
+	Handover = era.Handover
 	// ChainID is a chain's id, or a signing id.
 	ChainID = frame.ChainID
 )
@@ -115,6 +118,9 @@ func New(n *Network) (*Client, error) {
 	c := &Client{genesis: n.Genesis, assets: amount.Of(n.Genesis.Assets), chain: n.Genesis.ID(), http: call.NewUserClient(n.Roots)}
 	var err error
 	if c.ledger, err = light.New(n.Genesis, c.http, n.Ledger); err != nil {
+		return nil, err
+	}
+	if err := c.ledger.Eras.Learn(n.Handovers...); err != nil {
 		return nil, err
 	}
 	c.life, c.close = context.WithCancelCause(context.Background())

@@ -159,7 +159,7 @@ func (c *Client) outline(ctx context.Context, height uint64) (light.Outline, err
 		} else if final(err) { // only a signed block is the last word
 			return outline, false, errors.New(err.Error())
 		} else if err == nil {
-			outline, err = c.ledger.Validators.CheckOutline(told, height)
+			outline, err = c.ledger.Eras.Outline(ctx, node, told, height)
 		}
 		return outline, false, err
 	})

@@ -40,9 +40,9 @@ func (c *Client) signingID(ctx context.Context) (frame.ChainID, error) {
 	return c.readPin.Take(now.SigningId)
 }
 
-// restoredIf returns [ErrRestored] if there is some trouble with the ledger, and a restore explains it.
-func (c *Client) restoredIf(ctx context.Context, trouble bool) error {
-	if !trouble {
+// restoredIf returns [ErrRestored] if there is a doubt, and the ledger's nodes show a restore.
+func (c *Client) restoredIf(ctx context.Context, doubt bool) error {
+	if !doubt {
 		return nil
 	}
 	if _, err := c.signingID(ctx); errors.Is(err, ErrRestored) {
@@ -60,6 +60,7 @@ func readLedger[T interface{ GetHeight() uint64 }](ctx context.Context, c *Clien
 			err = cmp.Or(c.restoredIf(ctx, true), fmt.Errorf("the ledger's nodes answer from block %d, before block %d", answer.GetHeight(), seen))
 		} else if err == nil {
 			raise(&c.ledgerRead, answer.GetHeight())
+			err = c.restoredIf(ctx, !c.readPin.Pinned()) // which notes whose history that height is of
 		}
 		return answer, err
 	})

@@ -11,7 +11,8 @@ import (
 
 // The validators that agree on one read may all be ahead of those that agree on the next.
 func TestReadsOfTheLedgerNeverGoBack(t *testing.T) {
-	c, heights := new(Client), []uint64{7, 6, 8}
+	node := newRestorable(t, goods.ID())
+	c, heights := clientOf(t, node, node), []uint64{7, 6, 8}
 	next := func(context.Context) (*api.LedgerGetAccountResponse, error) {
 		answer := &api.LedgerGetAccountResponse{Height: heights[0]}
 		heights = heights[1:]

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/ledger/wallet"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -15,7 +17,8 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient/light"
 )
 
-const proofVersion = 1
+// A proof has the second version only if it needs handovers, so that earlier releases can check the others.
+const plainProof, proofVersion = 1, 2
 
 // ErrBadProof means that a proof does not show what it claims.
 var ErrBadProof = errors.New("the proof is wrong")
@@ -23,14 +26,15 @@ var ErrBadProof = errors.New("the proof is wrong")
 // BalanceProof shows all of an account's balances at a final root. It can be
 // saved as JSON and checked anywhere, with nothing but the genesis:
 //
-//	validators' signatures → block header → final root → the account's cells
+//	genesis → handovers → validators' signatures → block header → final root → the account's cells
 //
 // It states no balance of its own, so there is none to be misread as proved.
 type BalanceProof struct {
 	Version      int               `json:"version"`
 	ChainID      string            `json:"chain_id"`
 	Account      uint64            `json:"account"`
-	SignedHeader string            `json:"signed_header"` // a tendermint.types.SignedHeader, in hex
+	Handovers    []string          `json:"handovers,omitempty"` // to the header's era, each in hex
+	SignedHeader string            `json:"signed_header"`       // a tendermint.types.SignedHeader, in hex
 	FinalRoot    wallet.FinalProof `json:"final_root"`
 	Cells        []ProvedCell      `json:"cells"`
 }
@@ -72,8 +76,13 @@ func (c *Client) ProveBalance(ctx context.Context, account uint64) (*BalanceProo
 			}
 		}
 		proof := &BalanceProof{
-			Version: proofVersion, ChainID: c.chain.String(), Account: account,
+			Version: plainProof, ChainID: c.chain.String(), Account: account,
 			SignedHeader: hex.EncodeToString(root.Header), FinalRoot: root.FinalProof,
+		}
+		eras := c.ledger.Eras.List()
+		handovers := eras.Handovers()
+		for _, h := range handovers[:len(handovers)-len(eras.After(eras.At(root.Height+1).Number))] {
+			proof.Version, proof.Handovers = proofVersion, append(proof.Handovers, hex.EncodeToString(h.Encode()))
 		}
 		for _, cell := range told.Cells {
 			proved := ProvedCell{Index: cell.Index, Cell: cell.Cell, Siblings: make([]merkle.Hash, len(cell.Siblings))}
@@ -89,11 +98,29 @@ func (c *Client) ProveBalance(ctx context.Context, account uint64) (*BalanceProo
 	})
 }
 
-// Check returns what the proof shows, trusting only the validators that g names. It does no I/O.
-func (p *BalanceProof) Check(g *Genesis) (*Proved, error) {
+// eras returns what the known handovers prove, and then the proof's own.
+func (p *BalanceProof) eras(g *Genesis, known []Handover) (era.List, error) {
+	eras := light.NewEras(g)
+	err := eras.Learn(known...)
+	for _, text := range p.Handovers {
+		var h Handover
+		encoded, notHex := hex.DecodeString(text)
+		if err = cmp.Or(err, notHex); err == nil {
+			h, err = era.DecodeHandover(encoded)
+		}
+		if err == nil {
+			err = eras.Learn(h)
+		}
+	}
+	return eras.List(), err
+}
+
+// Check returns what the proof shows, trusting only the validators that g names and those to whom they have handed over.
+// Given the handovers of a [Network], it also refuses what validators signed after they retired, and blocks that a restore lost. It does no I/O.
+func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 	if p.Version > proofVersion {
 		return nil, fmt.Errorf("the proof has version %d, and this release reads version %d", p.Version, proofVersion)
-	} else if id := g.ID().String(); p.Version != proofVersion || p.ChainID != id {
+	} else if id := g.ID().String(); p.Version < plainProof || p.ChainID != id {
 		return nil, fmt.Errorf("%w: it is for chain %.40q, and the genesis is that of %s", ErrBadProof, p.ChainID, id)
 	}
 	if p.Account >= exchange.MaxAccounts { // its cell's index would be that of something else
@@ -103,7 +130,11 @@ func (p *BalanceProof) Check(g *Genesis) (*Proved, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: its header: %w", ErrBadProof, err)
 	}
-	root, err := light.NewValidators(g).CheckFinalRoot(p.FinalRoot, header)
+	eras, err := p.eras(g, known)
+	if err != nil {
+		return nil, fmt.Errorf("%w: its handovers: %w", ErrBadProof, err)
+	}
+	root, err := light.CheckFinalRoot(eras, p.FinalRoot, header)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
 	}

@@ -120,7 +120,7 @@ func (s *Store) NextFetch(peer uint8, now time.Time) (_ ledger.Label, found, pen
 	var first *entry
 	for _, e := range s.entries {
 		// An old receipt is of a chunk that the operator has stopped offering. Fetching it would keep it alive for ever.
-		r := e.receipts[peer]
+		r := e.receiptOf(int(peer))
 		if r == nil || e.data != nil || e.needed || s.height > r.Height+renewAfter {
 			continue
 		}

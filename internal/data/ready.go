@@ -18,13 +18,16 @@ import (
 // It checks the receipts of one run of chunks and no others. So however many chunks wait, and
 // however many receipts are false, a proposal is not held up.
 func (s *Store) Ready(awaited []bool, now time.Time) (references [][]byte) {
-	run := s.run(awaited, now)
+	run, during := s.run(awaited, now)
 	valid := make([][]bool, len(run))
 	parallel.For(len(run), func(i int) { valid[i] = s.rules.CheckReceipts(run[i].label.Summary, run[i].receipts) })
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	quorum, unbroken := s.rules.Genesis().Quorum(), true
+	if s.era.ID != during {
+		return nil
+	}
+	quorum, unbroken := s.era.Validators.Quorum(), true
 	for i, c := range run {
 		var good []ledger.Receipt
 		for j, r := range c.receipts {
@@ -48,7 +51,7 @@ type candidate struct {
 }
 
 // run returns the chunks that follow on from the ledger's last, and seem to have their receipts.
-func (s *Store) run(awaited []bool, now time.Time) (run []candidate) {
+func (s *Store) run(awaited []bool, now time.Time) (run []candidate, era merkle.Hash) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	type place struct {
@@ -61,7 +64,7 @@ func (s *Store) run(awaited []bool, now time.Time) (run []candidate) {
 			continue
 		}
 		receipts, all := s.good(e, awaited)
-		if len(receipts) < s.rules.Genesis().Quorum() || !all && now.Sub(e.quorumAt) < s.stragglerPatience() {
+		if len(receipts) < s.era.Validators.Quorum() || !all && now.Sub(e.quorumAt) < s.stragglerPatience() {
 			continue
 		}
 		// Of rivals, the one with most receipts is likeliest to have a quorum of true ones.
@@ -76,7 +79,7 @@ func (s *Store) run(awaited []bool, now time.Time) (run []candidate) {
 		run = append(run, next)
 		next, ok = best[place{next.label.Number + 1, next.label.Hash}]
 	}
-	return run
+	return run, s.era.ID
 }
 
 // good returns the receipts that the next block could hold, and whether no awaited validator's is missing.
@@ -85,7 +88,7 @@ func (s *Store) good(e *entry, awaited []bool) (receipts []ledger.Receipt, all b
 	for validator, r := range e.receipts {
 		if r != nil && r.GoodFor(s.height+1) {
 			receipts = append(receipts, r.Receipt)
-		} else if awaited[validator] {
+		} else if validator < len(awaited) && awaited[validator] {
 			all = false
 		}
 	}

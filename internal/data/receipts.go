@@ -58,7 +58,7 @@ func (s *Store) setReceipt(e *entry, validator uint8, r *receipt) {
 		s.reported[validator]++
 	}
 	e.receipts[validator] = r
-	if e.count() < s.rules.Genesis().Quorum() {
+	if e.count() < s.era.Validators.Quorum() {
 		e.quorumAt = time.Time{}
 	} else if e.quorumAt.IsZero() {
 		e.quorumAt = time.Now()
@@ -67,10 +67,23 @@ func (s *Store) setReceipt(e *entry, validator uint8, r *receipt) {
 
 // renew promises to keep a chunk that is on the disk.
 func (s *Store) renew(e *entry) {
-	if own := e.receipts[s.self]; own == nil || s.height >= own.Height+renewAfter {
-		s.setReceipt(e, s.self, &receipt{Receipt: e.label.Receipt(s.key, s.rules.ID(), s.self, s.height)})
+	defer s.Receipted.Notify()
+	if e.promisedAt != nil && s.height < *e.promisedAt+renewAfter {
+		return
 	}
-	s.Receipted.Notify()
+	e.promisedAt = new(s.height)
+	if s.self >= 0 {
+		seat := uint8(s.self)
+		s.setReceipt(e, seat, &receipt{Receipt: e.label.Receipt(s.key, s.era.SigningID, seat, s.height)})
+	}
+}
+
+// receiptOf returns nil also for a place that the era does not have.
+func (e *entry) receiptOf(validator int) *receipt {
+	if validator < 0 || validator >= len(e.receipts) {
+		return nil
+	}
+	return e.receipts[validator]
 }
 
 // current reports whether a receipt can be of use in the next block or soon after.
@@ -91,7 +104,7 @@ func (s *Store) Notes() (notes []Note, height uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range s.entries {
-		if own := e.receipts[s.self]; own != nil && !e.needed && e.label.Signer == s.cursor.Operator {
+		if own := e.receiptOf(s.self); own != nil && !e.needed && e.label.Signer == s.cursor.Operator {
 			notes = append(notes, Note{e.label, own.Receipt})
 		}
 	}
@@ -131,7 +144,7 @@ func (s *Store) knows(label ledger.Label) bool {
 
 func (s *Store) useful(note Note) bool {
 	from := note.Receipt.Validator
-	if int(from) >= len(s.reported) || from == s.self || !s.current(note.Receipt) || s.cursor.Admits(note.Label) != nil {
+	if int(from) >= len(s.reported) || int(from) == s.self || !s.current(note.Receipt) || s.cursor.Admits(note.Label) != nil {
 		return false
 	}
 	if e := s.entries[note.Label.Summary]; e != nil && e.receipts[from] != nil {

@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -43,10 +44,11 @@ type Store struct {
 
 	rules     *ledger.State // only for the checks that need no lock
 	key       ed25519.PrivateKey
-	self      uint8
 	blockTime time.Duration
 
 	mu       sync.Mutex
+	era      era.Era // of the next block
+	self     int     // this validator's place in it, or -1
 	height   uint64
 	cursor   ledger.Cursor
 	entries  map[ledger.Summary]*entry
@@ -67,6 +69,9 @@ type entry struct {
 	quorumAt time.Time    // when a quorum's receipts were first in
 	fetchAt  time.Time    // when it is next worth fetching from a peer
 
+	// promisedAt is the height for which this node last promised to keep it. One that is no validator signs nothing, and keeps it as long.
+	promisedAt *uint64
+
 	needed  bool // a decided block names it
 	charged int  // of the room
 	putting int  // calls of Put in progress
@@ -79,10 +84,11 @@ func Open(files *Files, state *ledger.State, key ed25519.PrivateKey, log *slog.L
 	g := state.Genesis()
 	claims, _ := lru.New[merkle.Hash, *claim](ledger.MaxPooledChunks) // it fails only for no size
 	s := &Store{
-		Files: files, rules: state, key: key, self: uint8(slices.Index(g.Validators, keyfile.Public(key))), blockTime: g.BlockTime(),
+		Files: files, rules: state, key: key, blockTime: g.BlockTime(),
 		height: state.Height(), cursor: state.Cursor(), entries: map[ledger.Summary]*entry{}, inMemory: map[merkle.Hash]*ledger.Data{},
-		reported: make([]int, len(g.Validators)), linked: map[merkle.Hash]bool{}, claims: claims,
+		linked: map[merkle.Hash]bool{}, claims: claims,
 	}
+	s.enter(state.Era())
 	paths, err := files.after(s.cursor.Number)
 	if err != nil {
 		return nil, err
@@ -263,20 +269,37 @@ func (s *Store) InMemory(hash merkle.Hash) *ledger.Data {
 	return s.inMemory[hash]
 }
 
-// Advance follows each block that is applied. It removes the rivals of the chunks that the
+// enter begins an era. Receipts name their signers by place, so all start afresh. A chunk whose label was
+// signed before a restore can never be posted, so it is promised no more, and goes with the next block.
+func (s *Store) enter(next era.Era) {
+	restored := next.SigningID != s.era.SigningID
+	s.era, s.self, s.reported = next, next.Validators.Index(keyfile.Public(s.key)), make([]int, len(next.Validators))
+	for _, e := range s.entries {
+		promised := e.promisedAt != nil && (!restored || s.rules.CheckLabel(e.label) == nil)
+		e.receipts, e.quorumAt, e.promisedAt = make([]*receipt, len(s.reported)), time.Time{}, nil
+		if promised {
+			s.renew(e)
+		}
+	}
+}
+
+// Advance follows each block that is applied, and the era that it leaves the state in. It removes the rivals of the chunks that the
 // block took, which no block can ever name, and the chunks whose receipts have run out.
 func (s *Store) Advance(height uint64, cursor ledger.Cursor, taken []ledger.TakenChunk) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.height, s.cursor = height, cursor
 	clear(s.linked)
+	if next := s.rules.Era(); next.ID != s.era.ID {
+		s.enter(next)
+	}
 	posted := map[merkle.Hash]bool{}
 	for _, chunk := range taken {
 		posted[chunk.Hash] = true
 	}
 	for summary, e := range s.entries {
 		s.dropOldReceipts(e)
-		promised := e.needed || e.putting > 0 || e.receipts[s.self] != nil
+		promised := e.needed || e.putting > 0 || e.promisedAt != nil && s.current(ledger.Receipt{Height: *e.promisedAt})
 		switch {
 		case summary.Number > cursor.Number && (promised || e.data == nil && e.count() > 0):
 			continue

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/parallel"
@@ -40,6 +41,13 @@ type Block struct {
 	Data []*ledger.Data
 	// Record is the block as consensus knows it.
 	Record *signed.Record
+
+	signers *era.Era // nil in a node's own block
+}
+
+// SignedHeader returns the block's header with its commit, as a tendermint.types.SignedHeader.
+func (b Block) SignedHeader() []byte {
+	return signed.EncodeHeader(&b.Record.Block.Header, b.Record.Commit)
 }
 
 // NewBlock returns the block in a record that is known to be signed. The caller adds its Data.
@@ -117,7 +125,9 @@ func readRecord(v *signed.Validators, r io.Reader, size int64, height uint64) (B
 	if err != nil {
 		return Block{}, err
 	}
-	return NewBlock(record), nil
+	b := NewBlock(record)
+	b.signers = &v.Era
+	return b, nil
 }
 
 // readData hashes each chunk while the next arrives. The labels are signed, so they bound its memory.

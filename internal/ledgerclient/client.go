@@ -2,7 +2,8 @@
 //
 // A [Client] knows the genesis and the addresses of some ledger nodes, and
 // trusts none of them. Blocks, headers, the final root and the opening file are
-// checked against the validators' signatures or the genesis. So a node that
+// checked against the validators' signatures or the genesis, and any node can
+// prove who the validators have become since. So a node that
 // lies, stalls or refuses costs only time, as long as one node is honest.
 //
 // A typical reader keeps the ledger's state beside the blocks:
@@ -27,10 +28,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient/light"
-	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
@@ -51,17 +52,18 @@ var ErrUnreachable = light.ErrUnreachable
 type Client struct {
 	*light.Client // the reads that need no block
 
-	genesis    *genesis.Genesis
-	validators *signed.Validators
-	http       *http.Client
-	identity   identity
-	nodes      []*node
-	ranking    *ranking
-	tip        tipTracker
-	inBlocks   held
-	fetching   *semaphore.Weighted // bytes of chunks
-	atHand     atomic.Pointer[func(ledger.Summary) *ledger.Data]
-	lastData   atomic.Pointer[time.Time]
+	genesis  *genesis.Genesis
+	chain    frame.ChainID
+	signers  signers
+	http     *http.Client
+	identity identity
+	nodes    []*node
+	ranking  *ranking
+	tip      tipTracker
+	inBlocks held
+	fetching *semaphore.Weighted // bytes of chunks
+	atHand   atomic.Pointer[func(ledger.Summary) *ledger.Data]
+	lastData atomic.Pointer[time.Time]
 
 	// blockTimeout bounds the first try at a block, and chunkTimeout that at a chunk.
 	blockTimeout, chunkTimeout time.Duration
@@ -81,13 +83,14 @@ type node struct {
 // New returns a client for the nodes at addresses, each "host:port" or a URL.
 // It does no I/O.
 func New(g *genesis.Genesis, addresses []string) (*Client, error) {
-	c := &Client{genesis: g, validators: signed.NewValidators(g), http: call.NewClient(), inBlocks: newHeld()}
+	c := &Client{genesis: g, chain: g.ID(), signers: signers{genesis: g}, http: call.NewClient(), inBlocks: newHeld()}
 	c.fetching, c.blockTimeout, c.chunkTimeout = semaphore.NewWeighted(fetchingBytes), pollTimeout, ChunkTimeout
 	c.identity.Transport, c.http.Transport = c.http.Transport.(*http.Transport), &c.identity
 	var err error
 	if c.Client, err = light.New(g, c.http, addresses); err != nil {
 		return nil, err
 	}
+	c.tip.eras = c.Eras
 	c.life, c.end = context.WithCancel(context.Background())
 	for _, address := range addresses {
 		if c.NodeAt(address) >= 0 {
@@ -111,9 +114,6 @@ func (c *Client) Close() {
 	c.end()
 	c.http.CloseIdleConnections()
 }
-
-// faulty returns how many validators may lie without harm.
-func (c *Client) faulty() int { return (len(c.genesis.Validators) - 1) / 3 }
 
 // first returns the first good answer. It asks the favourite node, and one more
 // whenever a node fails or the channel from hedge closes.

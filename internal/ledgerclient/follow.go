@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -30,31 +33,67 @@ const (
 var ErrPruned = errors.New("the ledger nodes have pruned the block")
 
 // Follow passes each block to fn, in order from the height from, as soon as it
-// commits. The first block is 1. Follow rides out any trouble with the nodes,
-// and returns only fn's error, the context's, or [ErrPruned].
+// commits. The first block is 1. Follow rides out any trouble with the nodes, and returns
+// only fn's error, the context's, [ErrPruned] or [ErrRolledBack]. If fn refuses
+// a block with [ErrRetired], it gets that height again.
 func (c *Client) Follow(ctx context.Context, from uint64, fn func(Block) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var workers sync.WaitGroup
-	defer workers.Wait()
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
 	defer cancel()
+	watcher.Go(func() { c.watchTip(ctx) })
 
-	ready := make(chan fetched, 1) // fetching goes on while fn runs
-	workers.Go(func() { c.watchTip(ctx) })
-	workers.Go(func() { c.prefetch(ctx, max(from, 1), ready) })
-	for ctx.Err() == nil {
+	next := max(from, 1)
+	var last *Place
+	for {
+		err := c.stream(ctx, next, func(eras era.List, b *Block) error {
+			switch {
+			case last != nil && !last.In(eras):
+				return last.lost()
+			case b == nil:
+				return nil
+			case !b.place().In(eras): // it was fetched before a handover was known
+				return ErrRetired
+			}
+			err := fn(*b)
+			if err == nil {
+				last, next = new(b.place()), next+1
+			}
+			return err
+		})
+		if !errors.Is(err, ErrRetired) {
+			return err
+		}
+		c.Rotate()
+		clock.Sleep(ctx, retryPause) // the next stream notices if ctx has ended
+	}
+}
+
+// stream passes each block from a height on to take, with the eras as they are then known. It also calls take with no block when those change.
+func (c *Client) stream(ctx context.Context, from uint64, take func(era.List, *Block) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var fetcher sync.WaitGroup
+	defer fetcher.Wait()
+	defer cancel()
+	ready := make(chan fetched, 1) // fetching goes on while take runs
+	fetcher.Go(func() { c.prefetch(ctx, from, ready) })
+	for changed := c.Eras.Changed(); err == nil && ctx.Err() == nil; {
 		select {
 		case next := <-ready:
-			if next.err == nil {
-				next.err = fn(next.block)
+			err = next.err
+			if err == nil {
+				err = take(c.Eras.List(), &next.block)
 			}
-			if next.err != nil {
-				return next.err
-			}
+		case <-changed:
+			changed = c.Eras.Changed()
+			err = take(c.Eras.List(), nil)
 		case <-ctx.Done():
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }
+
+func (b Block) place() Place { return Place{b.Height, b.signers.ID} }
 
 type fetched struct {
 	block Block
@@ -93,7 +132,7 @@ func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
 	for timeout := c.blockTimeout; ; {
 		block, err := c.tryBlock(ctx, height, timeout)
 		if err == nil {
-			c.tip.raise(height)
+			c.tip.raise(block.place())
 			c.landed(block)
 			return block, nil
 		}
@@ -140,7 +179,7 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 		}()
 		return due
 	}
-	block, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (Block, error) {
+	download := func(ctx context.Context, n *node) (Block, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		response, err := c.openData(ctx, n.url+path)
@@ -159,9 +198,21 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 			}
 		}()
 		if atHand != nil {
-			return readRecord(c.validators, response.Body, response.ContentLength, height)
+			return readRecord(c.validatorsAt(height), response.Body, response.ContentLength, height)
 		}
-		return ReadBlock(c.validators, response.Body, response.ContentLength, height)
+		return ReadBlock(c.validatorsAt(height), response.Body, response.ContentLength, height)
+	}
+	block, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (Block, error) {
+		known := c.Eras.List().At(height).ID
+		block, err := download(ctx, n)
+		if !errors.Is(err, signed.ErrUnsigned) {
+			return block, err
+		}
+		_ = c.Eras.LearnFrom(ctx, n.api) // the block may be of an era that is news; if not, its error stands
+		if c.Eras.List().At(height).ID == known {
+			return block, err
+		}
+		return download(ctx, n)
 	})
 	if err != nil && int(cutShort.Load()) >= min(len(c.nodes), c.faulty()+1) { // more than faulty nodes can explain
 		return Block{}, errThinLink

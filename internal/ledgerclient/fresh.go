@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -29,7 +30,7 @@ type Fresh struct {
 // have lost its disk and forgotten what it signed, and so does not count.
 func (c *Client) FreshHeight(ctx context.Context) (Fresh, error) {
 	statuses := c.Statuses(ctx)
-	return freshHeight(c.genesis, statuses, c.Tip().Height)
+	return freshHeight(c.Validators(), statuses, c.Tip().Height)
 }
 
 // InStep reports whether the node answered, votes, and knows of no block that it lacks.
@@ -38,19 +39,19 @@ func (n NodeStatus) InStep() bool {
 }
 
 // freshHeight takes the highest signed block that anyone has shown.
-func freshHeight(g *genesis.Genesis, statuses []NodeStatus, tip uint64) (Fresh, error) {
+func freshHeight(set era.Set, statuses []NodeStatus, tip uint64) (Fresh, error) {
 	keys, inStep := map[string]bool{}, 0
 	for _, node := range statuses {
 		if !node.InStep() {
 			continue
 		}
 		inStep++
-		if slices.ContainsFunc(g.Validators, func(key genesis.Address) bool { return bytes.Equal(key[:], node.Status.Validator) }) {
+		if slices.ContainsFunc(set, func(key genesis.Address) bool { return bytes.Equal(key[:], node.Status.Validator) }) {
 			keys[string(node.Status.Validator)] = true
 		}
 	}
-	validators := len(g.Validators)
-	needed := validators - g.Quorum() + (validators-1)/3 + 1
+	validators := len(set)
+	needed := validators - set.Quorum() + set.Faulty() + 1
 	switch {
 	case len(keys) == validators: // whoever served the last block is among them
 		return Fresh{Height: tip, Proven: true}, nil

@@ -32,7 +32,7 @@ func TestFreshHeightCountsKeysThatRemember(t *testing.T) {
 		"the only one listed":      {[]NodeStatus{up(0)}, Fresh{8, false}},
 		"the only one is behind":   {[]NodeStatus{behind}, Fresh{}},
 	} {
-		got, err := freshHeight(g, c.statuses, 7)
+		got, err := freshHeight(g.Validators, c.statuses, 7)
 		require.Equal(t, c.want, got, name)
 		require.Equal(t, c.want == Fresh{}, err != nil, name)
 	}

@@ -3,7 +3,6 @@ package ledgerclient
 import (
 	"crypto/ed25519"
 	"net/http"
-	"slices"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -20,7 +19,7 @@ func (c *Client) Identify(key ed25519.PrivateKey) {
 	passes := map[string]string{}
 	for _, n := range c.nodes {
 		if request, err := http.NewRequest(http.MethodGet, n.url, nil); err == nil {
-			passes[request.Host] = pass.Sign(key, c.genesis.ID(), request.Host)
+			passes[request.Host] = pass.Sign(key, c.chain, request.Host)
 		}
 	}
 	c.identity.passes.Store(&passes)
@@ -37,7 +36,7 @@ type identified struct {
 
 func (i identified) Do(request *http.Request) (*http.Response, error) {
 	if key := i.ledger.identity.key.Load(); key != nil {
-		request.Header.Set(pass.Header, pass.Sign(*key, i.ledger.genesis.ID(), request.URL.Host))
+		request.Header.Set(pass.Header, pass.Sign(*key, i.ledger.chain, request.URL.Host))
 	}
 	return i.http.Do(request)
 }
@@ -60,7 +59,7 @@ func (i *identity) RoundTrip(request *http.Request) (*http.Response, error) {
 // StandingOf says whose room a node gives to a client that has proved key.
 func StandingOf(s *ledger.State, key ledger.Address) budget.Standing {
 	switch {
-	case key == s.Operator() || slices.Contains(s.Genesis().Validators, key):
+	case key == s.Operator() || s.Validators().Has(key):
 		return budget.Peer
 	case s.Balance(key, 0) >= s.Game().Params().MinBond || len(s.Game().StakesOf(game.Key(key))) > 0:
 		return budget.Staker

@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -65,8 +66,8 @@ func (c *Client) Pruning(ctx context.Context, next uint64) Pruning {
 }
 
 func (c *Client) sameChain(id []byte) error {
-	if got := fmt.Sprintf("%x", id); got != c.validators.ChainName {
-		return fmt.Errorf("it serves chain %.40s, not %s", got, c.validators.ChainName)
+	if !bytes.Equal(id, c.chain[:]) {
+		return fmt.Errorf("it serves chain %.20x, not %s", id, c.chain)
 	}
 	return nil
 }

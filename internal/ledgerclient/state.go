@@ -34,6 +34,9 @@ func (b Block) Apply(state *ledger.State) (*ledger.Effects, error) {
 	if b.Height != state.Height()+1 {
 		return nil, fmt.Errorf("block %d does not follow block %d", b.Height, state.Height())
 	}
+	if due := state.Era(); b.signers != nil && b.signers.ID != due.ID && b.signers.Number <= due.Number {
+		return nil, fmt.Errorf("%w: era %d signed block %d, which is era %d's", ErrRetired, b.signers.Number, b.Height, due.Number)
+	}
 	if err := cmp.Or(state.CheckImage(), matchState(state, b.PriorState[:])); err != nil {
 		return nil, err
 	}
@@ -75,7 +78,7 @@ func (c *Client) CheckState(ctx context.Context, state *ledger.State) error {
 			}
 			return nil, err
 		}
-		header, err := c.Validators.Header(response.SignedHeader)
+		header, err := c.Eras.Header(ctx, n.api, response.SignedHeader)
 		if err != nil {
 			return nil, err
 		}

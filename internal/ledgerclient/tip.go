@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient/light"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // minTipInterval keeps the watch on the tip cheap when blocks are short.
 const minTipInterval = 100 * time.Millisecond
 
-// Tip is the highest block that a client knows the validators to have signed.
+// Tip is the highest block that a client knows the validators to have signed. It falls only when an act drops that block.
 type Tip struct {
 	Height uint64
 	// Advanced is when Height last rose, by this machine's clock, or zero if no
@@ -24,8 +26,11 @@ type Tip struct {
 }
 
 type tipTracker struct {
+	eras *light.Eras
+
 	mu   sync.Mutex
 	tip  Tip
+	era  merkle.Hash // the tip's
 	rose clock.Signal
 }
 
@@ -39,16 +44,29 @@ func (c *Client) Tip() Tip {
 func (t *tipTracker) read() (Tip, <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.review(t.eras.List())
 	return t.tip, t.rose.Next()
 }
 
-func (t *tipTracker) raise(height uint64) {
+func (t *tipTracker) raise(to Place) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if height <= t.tip.Height {
-		return
+	eras := t.eras.List()
+	t.review(eras)
+	if to.Height > t.tip.Height && to.In(eras) {
+		t.set(to)
 	}
-	t.tip = Tip{Height: height, Advanced: time.Now()}
+}
+
+// review replaces a tip that is lost with the first block of the newest era.
+func (t *tipTracker) review(eras era.List) {
+	if t.tip.Height > 0 && !(Place{t.tip.Height, t.era}).In(eras) {
+		t.set(Place{eras.Newest().First, eras.Newest().ID})
+	}
+}
+
+func (t *tipTracker) set(to Place) {
+	t.tip, t.era = Tip{Height: to.Height, Advanced: time.Now()}, to.Era
 	t.rose.Notify()
 }
 
@@ -95,7 +113,7 @@ func (c *Client) watchTip(ctx context.Context) {
 	}
 }
 
-// status asks one node, and learns the tip from its answer.
+// status asks one node, and learns the eras and the tip from its answer.
 func (c *Client) status(ctx context.Context, n *node) (*api.LedgerGetStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -106,15 +124,16 @@ func (c *Client) status(ctx context.Context, n *node) (*api.LedgerGetStatusRespo
 	if err := c.sameChain(status.ChainId); err != nil {
 		return nil, err
 	}
+	if err := c.Eras.KeepUp(ctx, n.api, status); err != nil {
+		return nil, err
+	}
 	if status.Height > c.Tip().Height {
-		commit, err := signed.DecodeCommit(status.Commit)
-		if err == nil {
-			err = c.validators.CheckCommit(commit)
-		}
+		eras := c.Eras.List()
+		height, err := eras.Commit(status.Commit)
 		if err != nil {
 			return nil, err
 		}
-		c.tip.raise(uint64(commit.Height))
+		c.tip.raise(Place{height, eras.At(height).ID})
 	}
 	return status, nil
 }

@@ -83,6 +83,12 @@ func (e Era) Header(encoded []byte) (Header, error) {
 	}, nil
 }
 
+// Commit returns the height of a tendermint.types.Commit, if the validators of that block's era signed it.
+func (l List) Commit(encoded []byte) (uint64, error) {
+	commit := decode(encoded)
+	return l.At(commit.get(commitHeight).number).commit(commit)
+}
+
 // commit returns the height of the block that a quorum signed.
 func (e Era) commit(commit message) (uint64, error) {
 	height := commit.get(commitHeight).number

@@ -46,6 +46,9 @@ func Blocks(dir string, g *genesis.Genesis) iter.Seq2[Block, error] {
 		}
 		validators := signed.NewValidators(g)
 		apply := func(piece []byte) (Block, error) {
+			if base.Era().ID != validators.Era.ID {
+				validators = signed.ValidatorsOf(g, base.Era())
+			}
 			b, err := ledgerclient.ReadBlock(validators, bytes.NewReader(piece), int64(len(piece)), base.Height()+1)
 			if err != nil {
 				return Block{}, fmt.Errorf("block %d of the record: %w", base.Height()+1, err)

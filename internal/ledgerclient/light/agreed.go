@@ -1,6 +1,7 @@
 package light
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -43,7 +44,7 @@ func (c *Client) Outline(ctx context.Context, height uint64) (Outline, error) {
 	told, err := agreed(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetOutlineResponse, error) {
 		told, err := n.pinned.GetOutline(ctx, &api.LedgerGetOutlineRequest{Height: height})
 		if err == nil {
-			_, err = c.Validators.CheckOutline(told, height)
+			_, err = c.Eras.Outline(ctx, n.signed, told, height)
 		}
 		// Each node may hold other signatures of the block.
 		return &api.LedgerGetOutlineResponse{Hashes: told.GetHashes(), InboxItems: told.GetInboxItems()}, err
@@ -73,12 +74,12 @@ func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Co
 		}()
 	}
 	var (
-		need    = min(len(c.nodes), c.faulty()+1)
 		given   = map[[32]byte]map[int]bool{}
 		strays  = map[int]bool{}
-		problem = fmt.Errorf("fewer than %d gave the same answer", need)
+		problem error
 	)
 	for {
+		need := min(len(c.nodes), c.faulty()+1) // an answer may have brought a new era
 		select {
 		case a := <-answers:
 			var encoded []byte
@@ -106,6 +107,7 @@ func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Co
 				return a.value, nil
 			}
 		case <-limited.Done():
+			problem = cmp.Or(problem, fmt.Errorf("fewer than %d gave the same answer", need))
 			return none, errors.Join(ctx.Err(), fmt.Errorf("%w: %w", ErrUnreachable, problem))
 		}
 	}

@@ -1,8 +1,8 @@
 // Package light reads the base ledger without its blocks, for whoever only sends
 // a transaction now and then or checks a proof. It links nothing of a node.
 //
-// It trusts no node. What the validators signed is checked against the genesis,
-// and the rest is believed once more nodes say it than may lie.
+// It trusts no node. What the validators signed is checked against the genesis and
+// the handovers since, and the rest is believed once more nodes say it than may lie.
 package light
 
 import (
@@ -33,8 +33,8 @@ var ErrUnreachable = errors.New("no ledger node answered")
 
 // Client talks to a chain's ledger nodes. It is safe for concurrent use.
 type Client struct {
-	Validators *Validators
-	nodes      []node
+	Eras  *Eras
+	nodes []node
 }
 
 type node struct {
@@ -48,7 +48,7 @@ func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Clie
 	if len(addresses) == 0 {
 		return nil, errors.New("no ledger address was given")
 	}
-	c, pinned := &Client{Validators: NewValidators(g)}, call.Pin(http, g.ID())
+	c, pinned := &Client{Eras: NewEras(g)}, call.Pin(http, g.ID())
 	for _, address := range addresses {
 		url := call.URL(address)
 		if slices.ContainsFunc(c.nodes, func(n node) bool { return n.url == url }) {
@@ -64,7 +64,7 @@ func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Clie
 }
 
 // faulty returns how many validators may lie without harm.
-func (c *Client) faulty() int { return (len(c.Validators.keys) - 1) / 3 }
+func (c *Client) faulty() int { return c.Eras.List().Newest().Validators.Faulty() }
 
 // OutnumbersLiars reports whether the client knows enough nodes for what they agree on to be true.
 func (c *Client) OutnumbersLiars() bool { return len(c.nodes) > c.faulty() }

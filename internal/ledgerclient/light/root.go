@@ -1,16 +1,20 @@
 package light
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger/wallet"
+	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
-// FinalRoot is a final root, with all that it takes to check it against the genesis.
+// FinalRoot is a final root, with all that it takes to check it against its era.
 type FinalRoot struct {
 	wallet.FinalProof
 	// Height is the block after which it was the last final root.
@@ -21,8 +25,8 @@ type FinalRoot struct {
 }
 
 // CheckFinalRoot returns the root that proof shows, if the validators signed header and it bears the proof out.
-func (v *Validators) CheckFinalRoot(proof wallet.FinalProof, header []byte) (FinalRoot, error) {
-	checked, err := v.Header(header)
+func CheckFinalRoot(eras era.List, proof wallet.FinalProof, header []byte) (FinalRoot, error) {
+	checked, err := eras.Header(header)
 	if err != nil {
 		return FinalRoot{}, err
 	}
@@ -39,24 +43,26 @@ func (c *Client) FinalRoot(ctx context.Context) (FinalRoot, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := askAll(ctx, c, c.finalRoot)
-	var newest FinalRoot
+	var proved []FinalRoot
 	var failures []error
-	proofs := 0
-	for proofs <= c.faulty() && proofs+len(failures) < len(c.nodes) {
+	for len(proved) <= c.faulty() && len(proved)+len(failures) < len(c.nodes) {
 		a := <-answers
 		if a.err != nil {
 			failures = append(failures, a.err)
 			continue
 		}
-		proofs++
-		if a.value.Height >= newest.Height {
-			newest = a.value
+		proved = append(proved, a.value)
+	}
+	slices.SortFunc(proved, func(a, b FinalRoot) int { return cmp.Compare(b.Height, a.Height) })
+	for _, root := range proved {
+		// A later answer may have shown that its signers had retired, or that its block is lost.
+		_, err := c.Eras.List().Header(root.Header)
+		if err == nil {
+			return root, nil
 		}
+		failures = append(failures, err)
 	}
-	if proofs == 0 {
-		return FinalRoot{}, fmt.Errorf("%w: %w", ErrUnreachable, errors.Join(failures...))
-	}
-	return newest, nil
+	return FinalRoot{}, fmt.Errorf("%w: %w", ErrUnreachable, errors.Join(failures...))
 }
 
 func (c *Client) finalRoot(ctx context.Context, n node) (FinalRoot, error) {
@@ -70,5 +76,14 @@ func (c *Client) finalRoot(ctx context.Context, n node) (FinalRoot, error) {
 	for _, sibling := range response.Path {
 		proof.Path = append(proof.Path, toHash(sibling))
 	}
-	return c.Validators.CheckFinalRoot(proof, response.SignedHeader)
+	if _, err := c.Eras.Header(ctx, n.signed, response.SignedHeader); err != nil {
+		return FinalRoot{}, err
+	}
+	return CheckFinalRoot(c.Eras.List(), proof, response.SignedHeader)
+}
+
+// toHash pads or cuts bytes of the wrong length, which then fail their check.
+func toHash(b []byte) (h merkle.Hash) {
+	copy(h[:], b)
+	return h
 }

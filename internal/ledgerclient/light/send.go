@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
 )
 
 // patience is how long a silent node can delay a sender.
@@ -21,15 +22,20 @@ const RefusedBlocks = 3
 func (c *Client) Tip(ctx context.Context) (height uint64) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	answers := askAll(ctx, c, func(ctx context.Context, n node) (uint64, error) {
+	answers := askAll(ctx, c, func(ctx context.Context, n node) ([]byte, error) {
 		status, err := n.signed.GetStatus(ctx, &api.LedgerGetStatusRequest{})
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		return c.Validators.commit(decode(status.Commit))
+		return status.Commit, c.Eras.KeepUp(ctx, n.signed, status)
 	})
+	var commits [][]byte
 	for range c.nodes {
-		height = max(height, (<-answers).value)
+		commits = append(commits, (<-answers).value)
+	}
+	for _, commit := range commits { // only now, when every node has had its say on the eras
+		signed, _ := c.Eras.List().Commit(commit) // a false one shows no block
+		height = max(height, signed)
 	}
 	return height
 }
@@ -63,14 +69,13 @@ type Outline struct {
 	told *api.LedgerGetOutlineResponse
 }
 
-// CheckOutline returns the outline that a node told, if it is that of the signed block at height.
-func (v *Validators) CheckOutline(told *api.LedgerGetOutlineResponse, height uint64) (Outline, error) {
-	header, err := v.Header(told.SignedHeader)
+// Outline returns the outline that a node told, if it is that of the signed block at height.
+func (e *Eras) Outline(ctx context.Context, from apiconnect.LedgerServiceClient, told *api.LedgerGetOutlineResponse, height uint64) (Outline, error) {
+	header, err := e.Header(ctx, from, told.SignedHeader)
 	if err != nil {
 		return Outline{}, err
 	}
-	root := treeRoot(told.Hashes)
-	if header.Height != height || !bytes.Equal(root[:], header.dataHash) || len(told.InboxItems) != len(told.Hashes) {
+	if header.Height != height || !header.Holds(told.Hashes) || len(told.InboxItems) != len(told.Hashes) {
 		return Outline{}, fmt.Errorf("its outline is not that of block %d", height)
 	}
 	return Outline{told}, nil

@@ -33,9 +33,9 @@ func (v *Validators) Proposed(parts [][]byte, height int64) (*cmtproto.Header, *
 	if block.Header.Height != height || block.LastCommit == nil {
 		return nil, nil, errors.New("it is for another height, or has no last commit")
 	}
-	if height == 1 {
+	if height == int64(v.Era.First) {
 		if !bytes.Equal(Marshal(block.LastCommit), EncodeCommit(&types.Commit{})) {
-			return nil, nil, errors.New("the first block has a last commit")
+			return nil, nil, errors.New("an era's first block has a last commit")
 		}
 		return &block.Header, nil, nil
 	}

@@ -1,8 +1,8 @@
 // Package signed checks what a ledger node says against the validators' signatures.
 //
-// A chain's validators are fixed at genesis, so a light client has no trust to
-// carry from header to header: anything that more than two thirds of them
-// signed for this chain is true, and can be checked alone.
+// An era's validators are fixed, so a reader has no trust to carry from header
+// to header: anything that more than two thirds of them signed under the era's
+// name can be checked alone. Package era says which blocks are whose.
 //
 // A block travels, and is stored, as one record:
 //
@@ -14,7 +14,6 @@ package signed
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +23,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -35,9 +35,13 @@ const (
 	txPrefixBytes = 6
 )
 
-// Validators is a chain's validator set. It is safe for concurrent use.
+// ErrUnsigned means that a commit is false, or another era's.
+var ErrUnsigned = errors.New("the validators did not sign")
+
+// Validators is one era's validator set. It is safe for concurrent use.
 type Validators struct {
-	// ChainName is the chain's id as CometBFT signs it.
+	Era era.Era
+	// ChainName is the era's name, which CometBFT signs as its chain id.
 	ChainName string
 	// MaxBlockBytes bounds an encoded block. It leaves room for a block whose
 	// transactions fill the genesis's cap exactly.
@@ -46,24 +50,27 @@ type Validators struct {
 	set           *types.ValidatorSet
 }
 
-// NewValidators returns the validators of g.
-func NewValidators(g *genesis.Genesis) *Validators {
-	members := make([]*types.Validator, len(g.Validators))
-	for i, key := range g.Validators {
+// NewValidators returns the validators of the era that g founds.
+func NewValidators(g *genesis.Genesis) *Validators { return ValidatorsOf(g, era.First(g)) }
+
+// ValidatorsOf returns the validators of an era of g's chain.
+func ValidatorsOf(g *genesis.Genesis, e era.Era) *Validators {
+	members := make([]*types.Validator, len(e.Validators))
+	for i, key := range e.Validators {
 		members[i] = types.NewValidator(ed25519.PubKey(key[:]), 1)
 	}
-	id := g.ID()
 	// CometBFT sets aside room for a header and a commit, with signatures far longer than ours.
 	reserved := types.MaxBlockSizeBytes - int(types.MaxDataBytes(types.MaxBlockSizeBytes, 0, len(members)))
 	return &Validators{
-		ChainName:     hex.EncodeToString(id[:]),
+		Era:           e,
+		ChainName:     e.Name(),
 		MaxBlockBytes: g.ConsensusBytes() + g.Limits.BlockTxs*txPrefixBytes + reserved,
 		maxTxs:        g.Limits.BlockTxs,
 		set:           types.NewValidatorSet(members),
 	}
 }
 
-// Set returns a copy of the set, with the proposer of block 1 chosen.
+// Set returns a copy of the set, with the proposer of the era's first block chosen.
 func (v *Validators) Set() *types.ValidatorSet { return v.set.Copy() }
 
 // MaxRecordBytes bounds a record.
@@ -71,11 +78,11 @@ func (v *Validators) MaxRecordBytes() int { return v.MaxBlockBytes + commitBytes
 
 // CheckCommit returns nil if a quorum signed the commit and no signature in it is false.
 func (v *Validators) CheckCommit(commit *types.Commit) error {
-	if commit.Height < 1 {
-		return errors.New("the commit is for no block")
+	if commit.Height < int64(v.Era.First) {
+		return errors.New("the commit is for no block of this era")
 	}
 	if err := v.set.VerifyCommit(v.ChainName, commit.BlockID, commit.Height, commit); err != nil {
-		return fmt.Errorf("the validators did not sign block %d: %w", commit.Height, err)
+		return fmt.Errorf("%w block %d: %w", ErrUnsigned, commit.Height, err)
 	}
 	return nil
 }

@@ -7,5 +7,7 @@ const (
 	ConfigFile  = "node.toml"
 	KeyFile     = "node.key"
 	OpeningFile = "opening.bin" // ledger nodes only
-	DataDir     = "data"        // all that the node writes
+	// HandoversFile may lie beside any genesis. It pins the changes of validators since, so that retired ones cannot mislead a new reader.
+	HandoversFile = "handovers.bin"
+	DataDir       = "data" // all that the node writes
 )

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
@@ -32,6 +33,8 @@ type Network struct {
 	Sequencers []string         `toml:"sequencers"`
 	Verifiers  []string         `toml:"verifiers"`
 	Gateways   []string         `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
+	// Handovers are the changes of validators that are known from the start. Later ones are learnt from the nodes.
+	Handovers []era.Handover `toml:"-"`
 	// Roots are the certificate authorities that this chain's nodes may use. If nil, they are the system's.
 	Roots *x509.CertPool `toml:"-"`
 }
@@ -40,7 +43,7 @@ type Network struct {
 func (n *Network) Takers() []string { return slices.Concat(n.Sequencers, n.Gateways) }
 
 // Load reads the description at path, which may also be its folder, and
-// trusts the [CAFile] beside it.
+// trusts the [CAFile] beside it. It also reads any [home.HandoversFile] there.
 func Load(path string) (*Network, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, FileName)
@@ -49,6 +52,9 @@ func Load(path string) (*Network, error) {
 	err := ReadTOML(path, &n)
 	if err == nil {
 		n.Genesis, err = home.LoadGenesis(filepath.Join(filepath.Dir(path), genesis.FileName))
+	}
+	if err == nil {
+		n.Handovers, err = home.LoadHandovers(filepath.Dir(path), n.Genesis)
 	}
 	if err == nil {
 		err = n.Trust(filepath.Dir(path))

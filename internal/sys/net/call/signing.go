@@ -38,6 +38,9 @@ func (p *SigningPin) Take(told []byte) (frame.ChainID, error) {
 	return id, p.compare(id)
 }
 
+// Pinned reports whether the pin has met an id.
+func (p *SigningPin) Pinned() bool { return p.pinned() != nil }
+
 func (p *SigningPin) pinned() *frame.ChainID {
 	if p.Seed != nil && p.id.Load() == nil {
 		p.id.CompareAndSwap(nil, p.Seed.pinned())

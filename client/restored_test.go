@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+)
+
+// restorable is a node of every role, whose signing id a test can change.
+type restorable struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	address string
+
+	mu       sync.Mutex
+	id       ChainID
+	height   uint64
+	signedBy []ChainID // of each request that it took
+}
+
+type restorableSequencer struct {
+	apiconnect.UnimplementedSequencerServiceHandler
+	node *restorable
+}
+
+func newRestorable(t *testing.T, id ChainID) *restorable {
+	n, mux := &restorable{id: id, height: 100}, http.NewServeMux()
+	mux.Handle(apiconnect.NewLedgerServiceHandler(n))
+	mux.Handle(apiconnect.NewSequencerServiceHandler(restorableSequencer{node: n}))
+	mux.Handle(apiconnect.NewVerifierServiceHandler(fakeVerifier{}))
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(call.ChainHeader, goods.ID().String())
+		w.Header().Set(call.SigningHeader, ChainID(n.cursors().SigningId).String())
+		mux.ServeHTTP(w, r)
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	n.address = server.URL
+	return n
+}
+
+func (n *restorable) restore(id ChainID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.id, n.height = id, 10
+}
+
+func (n *restorable) cursors() *api.LedgerGetCursorsResponse {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	id := n.id
+	return &api.LedgerGetCursorsResponse{Height: n.height, SigningId: id[:]}
+}
+
+func (n *restorable) GetCursors(context.Context, *api.LedgerGetCursorsRequest) (*api.LedgerGetCursorsResponse, error) {
+	return n.cursors(), nil
+}
+
+func (n *restorable) GetAccount(context.Context, *api.LedgerGetAccountRequest) (*api.LedgerGetAccountResponse, error) {
+	return &api.LedgerGetAccountResponse{Height: n.cursors().Height}, nil
+}
+
+func (s restorableSequencer) NextSequence(context.Context, *api.NextSequenceRequest) (*api.NextSequenceResponse, error) {
+	return &api.NextSequenceResponse{Sequences: []uint64{0}, SigningId: s.node.cursors().SigningId}, nil
+}
+
+func (s restorableSequencer) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
+	s.node.mu.Lock()
+	defer s.node.mu.Unlock()
+	s.node.signedBy = append(s.node.signedBy, ChainID(r.ChainId))
+	return &api.SubmitResponse{Receipts: []*api.Receipt{{Status: api.Receipt_POSTED}}}, nil
+}
+
+func clientOf(t *testing.T, ledger, verifier *restorable, sequencers ...*restorable) *Client {
+	n := &Network{Genesis: goods, Ledger: []string{ledger.address}, Verifiers: []string{verifier.address}}
+	for _, s := range sequencers {
+		n.Gateways = append(n.Gateways, s.address)
+	}
+	c, err := New(n)
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func restoredID(number uint64) ChainID { return goods.ID().Restored(number, merkle.Hash{7}) }
+
+func TestARunningClientReportsARestoreAndSignsNothingUnderTheNewID(t *testing.T) {
+	node := newRestorable(t, goods.ID())
+	c := clientOf(t, node, node, node)
+	signer := signerOf(t, c)
+	require.NoError(t, post(t.Context(), signer, Transfer(1, 0, 5)))
+	_, err := c.LedgerAccount(t.Context(), Address{})
+	require.NoError(t, err)
+
+	node.restore(restoredID(1))
+	_, err = c.LedgerAccount(t.Context(), Address{})
+	require.ErrorIs(t, err, ErrRestored)
+	_, err = c.Rules(t.Context())
+	require.ErrorIs(t, err, ErrRestored)
+	_, err = c.NextSequences(t.Context(), 0)
+	require.ErrorIs(t, err, ErrRestored)
+	require.ErrorIs(t, post(t.Context(), signer, Transfer(1, 0, 6)), ErrRestored)
+	require.NotContains(t, node.signedBy, restoredID(1))
+}
+
+func TestANewClientSignsUnderTheIDThatASequencerAloneTells(t *testing.T) {
+	down, node := &restorable{address: "127.0.0.1:1"}, newRestorable(t, restoredID(1))
+	sent, err := signerOf(t, clientOf(t, down, down, node)).Send(t.Context(), Transfer(1, 0, 5))
+	require.NoError(t, err)
+	require.NoError(t, sent.Posted(t.Context()))
+	require.Equal(t, []ChainID{restoredID(1)}, node.signedBy)
+	require.Equal(t, frame.ID(restoredID(1), frame.DomainSequenced, frame.AppendExpiringBody(nil, 0, 0, 0, []Op{Transfer(1, 0, 5)})).String(), sent.ID)
+}
+
+func TestANodeThatMissedARestoreOrNamesAnotherChainsIDIsPassedOver(t *testing.T) {
+	node := newRestorable(t, restoredID(2))
+	c := clientOf(t, node, node, newRestorable(t, goods.ID()), newRestorable(t, restoredID(1)), newRestorable(t, ChainID{9, 9}), node)
+	_, err := c.Rules(t.Context())
+	require.NoError(t, err)
+	for turn := range uint64(4) {
+		c.sequencers.turn.Store(turn)
+		require.Equal(t, restoredID(2), signerOf(t, c).signingID)
+	}
+}
+
+func TestASequencerThatInventsARestoreStopsNoCallThatGoesPastIt(t *testing.T) {
+	node := newRestorable(t, goods.ID())
+	c := clientOf(t, node, node, newRestorable(t, restoredID(9)))
+	signerOf(t, c)
+	id, err := c.SigningID(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, goods.ID(), id)
+	_, err = c.Rules(t.Context())
+	require.NoError(t, err)
+}

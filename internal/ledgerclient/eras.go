@@ -1,0 +1,54 @@
+package ledgerclient
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+)
+
+var (
+	// ErrRolledBack means that an act has dropped a block that the reader has already taken.
+	ErrRolledBack = errors.New("the ledger no longer has a block that was read")
+	// ErrRetired means that a block was signed by validators whom the state before it has replaced.
+	ErrRetired = errors.New("the block's signers have retired")
+)
+
+// Place is a block's height and its era's id, which together name it among all the histories of a chain.
+type Place struct {
+	Height uint64
+	Era    merkle.Hash
+}
+
+// In reports whether the block belongs to the history that these eras make.
+func (p Place) In(eras era.List) bool { return eras.At(p.Height).ID == p.Era }
+
+func (p Place) lost() error { return fmt.Errorf("%w: block %d", ErrRolledBack, p.Height) }
+
+// signers keeps each era's validators in the form that checks blocks.
+type signers struct {
+	genesis *genesis.Genesis
+	byEra   sync.Map
+}
+
+func (s *signers) of(e era.Era) *signed.Validators {
+	v, known := s.byEra.Load(e.ID)
+	if !known {
+		v, _ = s.byEra.LoadOrStore(e.ID, signed.ValidatorsOf(s.genesis, e))
+	}
+	return v.(*signed.Validators)
+}
+
+func (c *Client) validatorsAt(height uint64) *signed.Validators {
+	return c.signers.of(c.Eras.List().At(height))
+}
+
+// Validators returns the newest set that the client knows.
+func (c *Client) Validators() era.Set { return c.Eras.List().Newest().Validators }
+
+// faulty returns how many validators may lie without harm.
+func (c *Client) faulty() int { return c.Validators().Faulty() }

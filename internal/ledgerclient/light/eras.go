@@ -1,0 +1,97 @@
+package light
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// Eras is what a reader has verified of who validates which blocks. It only moves on, so a
+// set of validators that it knows to have retired cannot mislead it. It is safe for concurrent use.
+type Eras struct {
+	mu      sync.Mutex
+	list    era.List
+	changed clock.Signal
+}
+
+// NewEras returns the eras of a reader that knows only g.
+func NewEras(g *genesis.Genesis) *Eras { return &Eras{list: era.NewList(g)} }
+
+// List returns the eras as they are known now.
+func (e *Eras) List() era.List {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.list
+}
+
+// Changed returns a channel that closes when a newer era is learnt.
+func (e *Eras) Changed() <-chan struct{} { return e.changed.Next() }
+
+// Learn takes handovers, oldest first, up to the first that is false. It passes over those that are not news.
+func (e *Eras) Learn(handovers ...era.Handover) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, h := range handovers {
+		next, err := e.list.Extend(h)
+		if err != nil {
+			return err
+		}
+		if next.Newest().Number != e.list.Newest().Number {
+			e.list = next
+			e.changed.Notify()
+		}
+	}
+	return nil
+}
+
+// LearnFrom takes all the newer handovers that a node has. Any node will do, since each handover proves itself.
+func (e *Eras) LearnFrom(ctx context.Context, node apiconnect.LedgerServiceClient) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		known := e.List().Newest().Number
+		page, err := node.ListHandovers(ctx, &api.LedgerListHandoversRequest{After: known})
+		if err != nil {
+			return fmt.Errorf("list its handovers: %w", err)
+		}
+		for _, encoded := range page.Handovers {
+			h, err := era.DecodeHandover(encoded)
+			if err == nil {
+				err = e.Learn(h)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if e.List().Newest().Number == known {
+			return nil
+		}
+	}
+}
+
+// KeepUp learns from a node whose status names a newer era.
+func (e *Eras) KeepUp(ctx context.Context, node apiconnect.LedgerServiceClient, status *api.LedgerGetStatusResponse) error {
+	if status.Era <= e.List().Newest().Number {
+		return nil
+	}
+	return e.LearnFrom(ctx, node)
+}
+
+// Header checks a signed header that a node gave. If its era is unknown, that node must prove it.
+func (e *Eras) Header(ctx context.Context, from apiconnect.LedgerServiceClient, encoded []byte) (era.Header, error) {
+	header, err := e.List().Header(encoded)
+	if !errors.Is(err, era.ErrUnknownEra) {
+		return header, err
+	}
+	if unproved := e.LearnFrom(ctx, from); unproved != nil {
+		return header, fmt.Errorf("%w; %s", err, unproved.Error())
+	}
+	return e.List().Header(encoded)
+}
