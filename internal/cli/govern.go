@@ -154,11 +154,19 @@ type decreeUpgradeCmd struct {
 }
 
 func (decreeUpgradeCmd) Help() string {
-	return "Run it with the new release.\n\nExample:\n\n  quayside decree upgrade upgrade.json --at 500000"
+	return "Run it with the new release. It drafts the step to the next edition of the rules.\n\nExample:\n\n  quayside decree upgrade upgrade.json --at 500000"
 }
 
 func (c decreeUpgradeCmd) Run(ctx context.Context, out *Output) error {
-	return c.draft(ctx, out, govern.Order{Action: govern.Upgrade, Image: machine.ImageHash(), Height: c.At}, nil)
+	return c.draft(ctx, out, govern.Order{Action: govern.Upgrade, Height: c.At}, func(state *ledger.State, order *govern.Order) error {
+		images := machine.Editions()
+		next, last := int(state.Edition())+1, len(images)-1
+		if next < last {
+			out.Progress("Editions come one at a time. This decree starts edition %d; once that is in force, run this again for edition %d.", next, next+1)
+		}
+		order.Image = images[min(next, last)].Hash()
+		return nil
+	})
 }
 
 type decreeCancelCmd struct {

@@ -74,7 +74,7 @@ func (x *Executor) RunWaves(frames []frame.Placed, authentic []bool, counts []in
 			x.writer.Enter(waveOf[i] - waveOf[0])
 			x.host.ApplyDecoded(&x.frames[i], &some[i], authentic[i])
 		})
-		state.CutTogether(waves[waveOf[0]:waveOf[len(some)-1]+1], x.writer)
+		x.writer.CutWaves(waves[waveOf[0]:])
 	}
 	return waves
 }
@@ -106,7 +106,7 @@ func (x *Executor) Try(txs []frame.Tx, height, paid uint64, recorder *exchange.R
 		x.perform(len(groups), weight, decode, func(i int) { x.host.TryDecoded(&x.frames[i], groups[i], height, paid) })
 	}
 	var waves [1][]*state.Wave
-	state.CutTogether(waves[:], x.writer)
+	x.writer.CutWaves(waves[:])
 	return waves[0]
 }
 

@@ -26,10 +26,3 @@ func WillRead[T any](items []T) {
 		willRead(unsafe.Pointer(&items[0]), uintptr(len(items))*unsafe.Sizeof(items[0]))
 	}
 }
-
-// WillWrite is [WillRead] that also takes the memory from other cores' caches.
-func WillWrite[T any](items []T) {
-	if len(items) > 0 {
-		willWrite(unsafe.Pointer(&items[0]), uintptr(len(items))*unsafe.Sizeof(items[0]))
-	}
-}

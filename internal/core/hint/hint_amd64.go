@@ -6,6 +6,3 @@ func pause()
 
 //go:noescape
 func willRead(memory unsafe.Pointer, size uintptr)
-
-//go:noescape
-func willWrite(memory unsafe.Pointer, size uintptr)

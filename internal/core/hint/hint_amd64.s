@@ -18,17 +18,3 @@ next:
 	CMPQ       AX, CX
 	JCS        next
 	RET
-
-// func willWrite(memory unsafe.Pointer, size uintptr)
-TEXT ·willWrite(SB), NOSPLIT, $0-16
-	MOVQ memory+0(FP), AX
-	MOVQ size+8(FP), CX
-	ADDQ AX, CX
-	ANDQ $-64, AX
-
-next:
-	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks
-	ADDQ $64, AX
-	CMPQ AX, CX
-	JCS  next
-	RET

@@ -4,6 +4,5 @@ package hint
 
 import "unsafe"
 
-func pause()                            {}
-func willRead(unsafe.Pointer, uintptr)  {}
-func willWrite(unsafe.Pointer, uintptr) {}
+func pause()                           {}
+func willRead(unsafe.Pointer, uintptr) {}

@@ -1,11 +1,6 @@
 package state
 
-import (
-	"slices"
-	"sync/atomic"
-
-	"github.com/tidewell/quayside/internal/core/hint"
-)
+import "sync/atomic"
 
 // spareEdits is how many buffers a writer has back to use again. At full speed they would be most of the garbage.
 const spareEdits = 16
@@ -71,23 +66,16 @@ func (w *Writer) renew() {
 	}
 }
 
-// Expect fetches the memory that about so many more edits will write.
-func (w *Writer) Expect(count int) {
-	if e := w.edits; e != nil {
-		hint.WillWrite(e.cells[len(e.cells):min(len(e.cells)+count, cap(e.cells))])
-	}
-}
-
 // Enter makes the edits from now on belong to a wave of that number. Between two cuts the numbers must not fall.
 func (w *Writer) Enter(wave int) {
 	if wave != w.wave {
-		w.Fold()
+		w.fold()
 		w.wave = wave
 	}
 }
 
-// Fold ends the writer's part of its wave. It is the costly part of a cut, which each writer can do for itself.
-func (w *Writer) Fold() {
+// fold ends the writer's part of its wave. It is the costly part of a cut.
+func (w *Writer) fold() {
 	e := w.edits
 	if e == nil {
 		return
@@ -111,11 +99,8 @@ func (w *Writer) Fold() {
 	}
 }
 
-// compare turns a fold's old cells into old XOR new, or back.
+// compare turns a fold's old cells into old XOR new.
 func (w *Writer) compare(e *edits, f fold) {
-	if w.undoes {
-		return
-	}
 	const ahead = 32 // cells are fetched so many at a time
 	var cells [ahead]*Cell
 	for first := f.first; first < f.end; first += ahead {
@@ -130,52 +115,25 @@ func (w *Writer) compare(e *edits, f fold) {
 	}
 }
 
-// Undo puts back every cell that the writer has edited since its last cut. No other may have written those since.
-func (w *Writer) Undo() {
-	w.Fold()
-	e := w.edits
-	w.edits = nil // putting back is no edit
-	for _, f := range slices.Backward(e.folds) {
-		w.compare(e, f)
-		for k := f.end - 1; k >= f.first; k-- {
-			w.Set(e.indexes[k], &e.cells[k])
-		}
-	}
-	e.reset()
-	w.edits = e
-}
-
 // Cut ends a wave, and returns what has been edited since the last. The writer must be one that records, and stay in wave 0.
 func (w *Writer) Cut() *Wave {
 	var waves [1][]*Wave
-	if CutTogether(waves[:], w); len(waves[0]) == 0 {
+	if w.CutWaves(waves[:]); len(waves[0]) == 0 {
 		return new(Wave)
 	}
 	return waves[0][0]
 }
 
-// CutTogether cuts some writers, and adds one piece to each of the waves in which any has made an edit. No two
-// may have edited one cell, and none may have gone on in a wave that it has folded.
-func CutTogether(waves [][]*Wave, writers ...*Writer) {
-	pieces := make([]*Wave, len(waves))
-	for _, w := range writers {
-		w.Fold()
-		e := w.edits
-		if e == nil || len(e.folds) == 0 {
-			continue
-		}
-		if w.undoes {
-			e.reset()
-			continue
-		}
-		e.users.Store(int32(len(e.folds)))
-		for _, f := range e.folds {
-			if pieces[f.wave] == nil {
-				pieces[f.wave] = &Wave{parts: make([]part, 0, len(writers))}
-				waves[f.wave] = append(waves[f.wave], pieces[f.wave])
-			}
-			pieces[f.wave].parts = append(pieces[f.wave].parts, part{e, f.first, f.end})
-		}
-		w.renew()
+// CutWaves adds a piece to each of the waves, by number, in which the writer has made an edit since its last cut.
+func (w *Writer) CutWaves(waves [][]*Wave) {
+	w.fold()
+	e := w.edits
+	if e == nil || len(e.folds) == 0 {
+		return
 	}
+	e.users.Store(int32(len(e.folds)))
+	for _, f := range e.folds {
+		waves[f.wave] = append(waves[f.wave], &Wave{parts: []part{{e, f.first, f.end}}})
+	}
+	w.renew()
 }

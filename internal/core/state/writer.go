@@ -24,8 +24,7 @@ type Writer struct {
 	edits  *edits
 	recent *[recentCells]uint32
 	spare  chan *edits
-	wave   int  // that its edits now belong to
-	undoes bool // it records only so that it can undo
+	wave   int // that its edits now belong to
 }
 
 // directory finds a cell with no lock: by region, and then by chunk.
@@ -53,7 +52,7 @@ func (w *Writer) Store() *Store { return &Store{via: w} }
 //
 // The lanes of a store may run at once. One may read a cell that another has
 // written only after the two have synchronised, and may write it only after the
-// other's next [Writer.Fold]. The store's own methods need all lanes to be still,
+// other's next [Writer.Cut]. The store's own methods need all lanes to be still,
 // and those that write need them cut.
 //
 // Lanes mark nothing, so from now on Root hashes every cell, and Clone and Branch
@@ -64,13 +63,6 @@ func (s *Store) Lane() *Writer {
 
 // UnrecordedLane is [Store.Lane] for a caller that has no use for waves. Its Cut returns nil.
 func (s *Store) UnrecordedLane() *Writer { return s.asLane(&Writer{store: s}) }
-
-// UndoableLane is [Store.UnrecordedLane] that can [Writer.Undo].
-func (s *Store) UndoableLane() *Writer {
-	w := s.Lane()
-	w.undoes = true
-	return w
-}
 
 func (s *Store) asLane(w *Writer) *Writer {
 	if s.lanes == nil {

@@ -67,27 +67,3 @@ func TestALaneFreesTheOutboxAsItIsCleared(t *testing.T) {
 	require.Empty(t, lane.Cut().AppendTo(nil))
 	require.Same(t, &zeroPage, store.chunkAt(Outbox).pages[0])
 }
-
-func TestUndoPutsBackFoldedAndOpenEdits(t *testing.T) {
-	for _, newLane := range []func(*Store) *Writer{(*Store).Lane, (*Store).UndoableLane} {
-		store, random := New(), rand.New(rand.NewPCG(1, 2))
-		w := newLane(store)
-		scribble := func(wave int) {
-			w.Enter(wave)
-			for range 4 * recentCells { // so that some are kept twice
-				w.Edit(Index(random.IntN(3 * recentCells)))[random.IntN(CellBytes)]++
-			}
-			w.Set(Outbox+Index(wave), &Cell{byte(random.Uint32()) | 1})
-		}
-		scribble(0)
-		w.Cut().Discard()
-		before := store.Root()
-		for wave := range 3 {
-			scribble(wave)
-		}
-		require.NotEqual(t, before, store.Root())
-		w.Undo()
-		require.Equal(t, before, store.Root())
-		require.Empty(t, w.Cut().AppendTo(nil))
-	}
-}

@@ -123,7 +123,7 @@ func TestOneBadCopyDoesNotVoidAQuorum(t *testing.T) {
 
 func TestALateCancelIsNotCalledEnacted(t *testing.T) {
 	c := start(t, 0)
-	upgrade := govern.Order{Action: govern.Upgrade, Image: machine.ImageHash()}
+	upgrade := govern.Order{Action: govern.Upgrade, Image: machine.Editions()[1].Hash()}
 	distant := upgrade
 	distant.Height = 1 << 30
 	c.enact(c.voted(distant))

@@ -8,12 +8,8 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
-// Lanes take more processor time in all than one core does, so a runner uses them only when it is in a hurry,
-// and leaves most of the machine to the checking of signatures.
-const (
-	hurriedCores = 3
-	coresPerLane = 2
-)
+// A runner has helpers decode only when it is in a hurry, and leaves the rest of the machine to the checking of signatures.
+const machineShare = 2
 
 // A store with lanes takes some hundreds of megabytes however little it holds, and so does each copy.
 // So it gets them only once it has lanedKeys, or has run lanedTxs.
@@ -65,6 +61,6 @@ func (r *Runner) begin(hurry bool) {
 	r.Record.Reset()
 	r.executor.Cores = 1
 	if hurry {
-		r.executor.Cores = min(hurriedCores, parallel.Cores()/coresPerLane)
+		r.executor.Cores = parallel.Cores() / machineShare
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 )
 
-// framesAtOnce are some 16 ms of the busiest log. A preview that is further behind uses lanes.
+// framesAtOnce are some 16 ms of the busiest log. A preview that is further behind uses more cores.
 const framesAtOnce = 64
 
 // run is the posted state at some block, plus the steps that followed it in the log.
