@@ -2273,7 +2273,7 @@ type FindReferencesResponse struct {
 	Used []*UsedReference `protobuf:"bytes,3,rep,name=used,proto3" json:"used,omitempty"`
 	// The edition of the rules in force. Edition 0 has no references.
 	RulesEdition uint32 `protobuf:"varint,4,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
-	// The first block after the last upgrade, or 0. Payments before it may have been made under edition 0.
+	// The first block after edition 0, or 0 if the chain never had it. Payments before it have no references.
 	UpgradedHeight uint64 `protobuf:"varint,5,opt,name=upgraded_height,json=upgradedHeight,proto3" json:"upgraded_height,omitempty"`
 	// What the next reference costs, in the fee asset. It is 0 until their room is half full.
 	Fee uint64 `protobuf:"varint,6,opt,name=fee,proto3" json:"fee,omitempty"`
@@ -2281,7 +2281,9 @@ type FindReferencesResponse struct {
 	Remembered uint64 `protobuf:"varint,7,opt,name=remembered,proto3" json:"remembered,omitempty"`
 	Room       uint64 `protobuf:"varint,8,opt,name=room,proto3" json:"room,omitempty"`
 	// The number that the chain's next reference will have.
-	NextNumber    uint64 `protobuf:"varint,9,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
+	NextNumber uint64 `protobuf:"varint,9,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
+	// How many aliases of all accounts are remembered. Their room is twice that for references.
+	Aliases       uint64 `protobuf:"varint,10,opt,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2375,6 +2377,13 @@ func (x *FindReferencesResponse) GetRoom() uint64 {
 func (x *FindReferencesResponse) GetNextNumber() uint64 {
 	if x != nil {
 		return x.NextNumber
+	}
+	return 0
+}
+
+func (x *FindReferencesResponse) GetAliases() uint64 {
+	if x != nil {
+		return x.Aliases
 	}
 	return 0
 }
@@ -2606,10 +2615,12 @@ type RememberedReference struct {
 	// The first 16 bytes of the SHA-512 of byte 1 and the posted text, or of byte 2 and the posted hash.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The references of all accounts are numbered from 0 as they are used.
-	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	To            uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	Asset         uint32 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
-	Amount        uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	To     uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Asset  uint32 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Those that the transfer carried, each read as a little-endian number.
+	Aliases       []uint64 `protobuf:"fixed64,6,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2677,6 +2688,13 @@ func (x *RememberedReference) GetAmount() uint64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *RememberedReference) GetAliases() []uint64 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
 }
 
 type ListOrdersRequest struct {
@@ -4144,8 +4162,11 @@ type Operation struct {
 	Key uint64 `protobuf:"varint,14,opt,name=key,proto3" json:"key,omitempty"`
 	// A transfer's reference: the payer's text if that is up to 36 characters of
 	// printable ASCII, or else `sha256:` and the first 32 hex digits of its hash.
-	Reference string   `protobuf:"bytes,19,opt,name=reference,proto3" json:"reference,omitempty"`
-	Trades    []*Trade `protobuf:"bytes,15,rep,name=trades,proto3" json:"trades,omitempty"`
+	Reference string `protobuf:"bytes,19,opt,name=reference,proto3" json:"reference,omitempty"`
+	// A transfer's aliases, each read as a little-endian number, and how many of the chain's references they were not compared with.
+	Aliases []uint64 `protobuf:"fixed64,30,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	After   uint64   `protobuf:"varint,31,opt,name=after,proto3" json:"after,omitempty"`
+	Trades  []*Trade `protobuf:"bytes,15,rep,name=trades,proto3" json:"trades,omitempty"`
 	// What it did to orders, of any account, in order.
 	OrderEvents []*OrderEvent `protobuf:"bytes,22,rep,name=order_events,json=orderEvents,proto3" json:"order_events,omitempty"`
 	// Set by a withdrawal, and by a deposit that was refunded.
@@ -4303,6 +4324,20 @@ func (x *Operation) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *Operation) GetAliases() []uint64 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *Operation) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 func (x *Operation) GetTrades() []*Trade {
@@ -7833,7 +7868,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1e\n" +
 	"\n" +
 	"references\x18\x03 \x03(\tR\n" +
-	"references\"\xe6\x02\n" +
+	"references\"\x80\x03\n" +
 	"\x16FindReferencesResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12.\n" +
@@ -7846,7 +7881,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"remembered\x12\x12\n" +
 	"\x04room\x18\b \x01(\x04R\x04room\x12\x1f\n" +
 	"\vnext_number\x18\t \x01(\x04R\n" +
-	"nextNumber\"\x81\x01\n" +
+	"nextNumber\x12\x18\n" +
+	"\aaliases\x18\n" +
+	" \x01(\x04R\aaliases\"\x81\x01\n" +
 	"\rUsedReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x0e\n" +
@@ -7864,13 +7901,14 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\x03 \x03(\v2 .quayside.v1.RememberedReferenceR\n" +
 	"references\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\x06R\x04next\"\x7f\n" +
+	"\x04next\x18\x04 \x01(\x06R\x04next\"\x99\x01\n" +
 	"\x13RememberedReference\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x05 \x01(\x04R\x06amount\"\x9d\x01\n" +
+	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x18\n" +
+	"\aaliases\x18\x06 \x03(\x06R\aaliases\"\x9d\x01\n" +
 	"\x11ListOrdersRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1b\n" +
@@ -7988,7 +8026,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\v \x01(\x04R\tlastBlock\x12#\n" +
 	"\rsignature_tag\x18\x14 \x01(\tR\fsignatureTag\x12!\n" +
-	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xc5\x05\n" +
+	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xf5\x05\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x14\n" +
@@ -8009,7 +8047,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bno_limit\x18\x14 \x01(\bR\anoLimit\x12\x19\n" +
 	"\bmax_fees\x18\x15 \x01(\x04R\amaxFees\x12\x10\n" +
 	"\x03key\x18\x0e \x01(\x04R\x03key\x12\x1c\n" +
-	"\treference\x18\x13 \x01(\tR\treference\x12*\n" +
+	"\treference\x18\x13 \x01(\tR\treference\x12\x18\n" +
+	"\aaliases\x18\x1e \x03(\x06R\aaliases\x12\x14\n" +
+	"\x05after\x18\x1f \x01(\x04R\x05after\x12*\n" +
 	"\x06trades\x18\x0f \x03(\v2\x12.quayside.v1.TradeR\x06trades\x12:\n" +
 	"\forder_events\x18\x16 \x03(\v2\x17.quayside.v1.OrderEventR\vorderEvents\x123\n" +
 	"\n" +
