@@ -239,8 +239,6 @@ func TestAnActReplacesLostKeys(t *testing.T) {
 
 func TestARestoreUnderEdition1OpensNoAccountBeforeEdition2(t *testing.T) {
 	edition1 := merkle.Hash(retired.Images()[1].Hash)
-	toys[edition1] = toyStep
-	defer delete(toys, edition1)
 	w := newWorld(t, func(g *genesis.Genesis) { g.Image = edition1 })
 	w.block(w.sign(alice, depositToKey(0)))
 	acted := w.act(era.Restore).Height

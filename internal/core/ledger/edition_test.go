@@ -20,16 +20,16 @@ func TestEdition0TakesNoNewEncodingsAndTagsNoHeights(t *testing.T) {
 	w.refuses(ErrMalformed, forced(0, "INV-7"))
 	expect(t, "the height under edition 0", w.block(w.chunk(0, testFrame(50, 1, 1))).Frames[0].Height, 0)
 
-	_, decree := w.schedule(newImage, 700)
+	_, decree := w.schedule(secondImage, 700)
 	w.block(decree)
 	w.finalize(merkle.Hash{5})
-	w.runUntil(func() bool { return w.Image() == newImage })
+	w.runUntil(func() bool { return w.Image() == secondImage })
 	e := w.block(forced(9, "INV-7"))
 	var item frame.UpgradeItem
 	expect(t, "the upgrade's frame decodes", item.Decode(e.Frames[0].Bytes), true)
-	expect(t, "the upgrade", item, frame.UpgradeItem{Image: newImage, TradesFrom: e.Height + 60, DayBlocks: 43_200, ReferenceRoom: 1 << 24})
+	expect(t, "the upgrade", item, frame.UpgradeItem{Image: secondImage, TradesFrom: e.Height + 60, DayBlocks: 43_200, ReferenceRoom: 1 << 24})
 	expect(t, "the height under edition 1", e.Frames[0].Height, e.Height)
 	expect(t, "the forced transaction is taken", len(e.Inbox), 1)
 }
 
-var firstImage = merkle.Hash(retired.Images()[0].Hash)
+var firstImage, secondImage = merkle.Hash(retired.Images()[0].Hash), merkle.Hash(retired.Images()[1].Hash)

@@ -18,24 +18,29 @@ func (s *State) orderRoom() uint32 {
 	return cmp.Or(s.genesis.Setup().Room, exchange.DefaultRoom()).Orders
 }
 
-// tooBigFor reports whether the books may not fit in the layout of an image.
-func (s *State) tooBigFor(image merkle.Hash) bool {
-	return retired.Edition(image) > 0 && s.Edition() == 0 && s.orderRoom() > exchange.MaxMovedOrders
-}
-
-// checkUpgrade refuses an image that could not read the chain's books. It is for pools alone: the first releases' blocks may hold such a decree.
-func (s *State) checkUpgrade(b *Decree) error {
-	if b.Action == ScheduleUpgrade && s.tooBigFor(b.Upgrade.Image) {
-		return fmt.Errorf("%w: the books have room for %d orders, and at most %d can be moved to edition %d",
-			ErrTerms, s.orderRoom(), exchange.MaxMovedOrders, retired.Edition(b.Upgrade.Image))
+// checkSuccessor says why an image could not take over the exchange's state.
+func (s *State) checkSuccessor(image merkle.Hash) error {
+	switch from, to := s.Edition(), retired.Edition(image); {
+	case to > from+1:
+		return fmt.Errorf("%w: the rules go one edition at a time, so from edition %d to %d, and not to %d", ErrTerms, from, from+1, to)
+	case from == 0 && to == 1 && s.orderRoom() > exchange.MaxMovedOrders:
+		return fmt.Errorf("%w: the books have room for %d orders, and at most %d can be moved to edition 1", ErrTerms, s.orderRoom(), exchange.MaxMovedOrders)
 	}
 	return nil
 }
 
-// switchTo puts an image in force, unless the books are too big for it: then the upgrade lapses, as one to the image in force.
+// checkUpgrade is for pools alone: earlier releases' blocks may hold such a decree.
+func (s *State) checkUpgrade(b *Decree) error {
+	if b.Action != ScheduleUpgrade {
+		return nil
+	}
+	return s.checkSuccessor(b.Upgrade.Image)
+}
+
+// switchTo puts an image in force, unless it could not take over: then the upgrade lapses, as one to the image in force.
 // An image that this build lacks still stops the node, since only the release that has it knows what it can move.
 func (s *State) switchTo(image merkle.Hash, e *Effects) {
-	if _, known := s.machines[image]; !known || !s.tooBigFor(image) {
+	if _, known := s.machines[image]; !known || s.checkSuccessor(image) == nil {
 		s.image = image
 	}
 	s.queueUpgrade(e)

@@ -103,12 +103,12 @@ func TestTheBooksMoveOnceTheDuelsAreOverWhateverElseIsDecreed(t *testing.T) {
 				m.submit(m.decree(d, 5))
 				m.until(func() bool { return m.Decrees() > d.Serial })
 			}
-			decree(Decree{Action: ScheduleUpgrade, Upgrade: Upgrade{newImage, 610}})
+			decree(Decree{Action: ScheduleUpgrade, Upgrade: Upgrade{secondImage, 610}})
 			m.until(func() bool { return m.duels > 0 })
 			decree(Decree{Action: CancelUpgrade})
 			m.submit(m.sign(pauper, payout(m.store, 0, 1)))
 			pause, duels := m.height+610, m.duels
-			decree(Decree{Action: ScheduleUpgrade, Upgrade: Upgrade{newImage, pause}})
+			decree(Decree{Action: ScheduleUpgrade, Upgrade: Upgrade{secondImage, pause}})
 			if !ranked {
 				a := m.move(pause + uint64(amendsAfter))
 				a.Game.Clock++

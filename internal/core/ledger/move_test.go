@@ -18,9 +18,9 @@ func onEdition0(room uint32) func(*genesis.Genesis) {
 func TestNothingIsPlacedBeforeTheBooksHaveMoved(t *testing.T) {
 	for room, blocks := range map[uint32]int{1: 1, exchange.DefaultRoom().Orders: 1, 1 << 24: 4} {
 		w := newWorld(t, onEdition0(room))
-		_, decree := w.schedule(newImage, 700)
+		_, decree := w.schedule(secondImage, 700)
 		w.block(decree)
-		w.runUntil(func() bool { return w.Image() == newImage })
+		w.runUntil(func() bool { return w.Image() == secondImage })
 		chunk := w.chunk(0, testFrame(50, 1, 1))
 		var placed []frame.Placed
 		for range blocks - 1 {
@@ -46,7 +46,7 @@ func TestNothingIsPlacedBeforeTheBooksHaveMoved(t *testing.T) {
 }
 
 func TestAStateThatTheFirstReleasesSavedAtTheSwitchIsMended(t *testing.T) {
-	for _, image := range []merkle.Hash{newImage, firstImage} {
+	for _, image := range []merkle.Hash{secondImage, firstImage} {
 		for _, room := range []uint32{1, exchange.DefaultRoom().Orders, 1 << 24, exchange.MaxMovedOrders + 1} {
 			w := newWorld(t, rankedGame, onEdition0(room))
 			w.block(w.sign(alice, deposits(0, 1)))
@@ -71,7 +71,7 @@ func TestAStateThatTheFirstReleasesSavedAtTheSwitchIsMended(t *testing.T) {
 
 func TestBooksThatMayNotFitAreNotMoved(t *testing.T) {
 	w := newWorld(t, onEdition0(exchange.MaxMovedOrders+1))
-	_, decree := w.schedule(newImage, 700)
+	_, decree := w.schedule(secondImage, 700)
 	require.ErrorIs(t, w.offer(decree), ErrTerms)
 
 	w.apply(decree) // the first releases took it, and their blocks must replay
@@ -90,4 +90,15 @@ func TestAnUpgradeToAnUnknownImageDoesNotLapse(t *testing.T) {
 	w.apply(decree)
 	w.runUntil(func() bool { return w.upgrade == nil })
 	require.ErrorIs(t, w.CheckImage(), ErrUnknownImage)
+}
+
+// Edition 2 cannot read the books of edition 0.
+func TestTheRulesSkipNoEdition(t *testing.T) {
+	w := newWorld(t, onEdition0(1))
+	_, decree := w.schedule(newImage, 700)
+	require.ErrorContains(t, w.offer(decree), "one edition at a time")
+
+	w.apply(decree)
+	w.runUntil(func() bool { return w.upgrade == nil })
+	require.Equal(t, firstImage, w.Image())
 }
