@@ -191,7 +191,7 @@ func open(homeDir string, cfg Config, log *slog.Logger, stop func(error)) (*node
 	}
 	n.member, err = replication.Open(replication.Options{Dir: filepath.Join(data, "raft"), Network: n.network, Machine: n.replica,
 		KeptEntries: cmp.Or(cfg.keptEntries, replication.DefaultKeptEntries), LeastTimeout: cfg.leastTimeout,
-		Fitness: n.fitness, Epochs: epochs{n}, Stop: stop, Log: log})
+		Fitness: n.fitness, Epochs: epochs{n}, Unposted: n.unposted, Stop: stop, Log: log})
 	if err != nil {
 		n.ledger.Close()
 		return nil, err

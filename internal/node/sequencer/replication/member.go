@@ -74,6 +74,8 @@ type Options struct {
 	// Fitness is passed to peers in a [Report], to help them choose a leader.
 	Fitness func() uint64
 	Epochs  Epochs
+	// Unposted compares an old log with the ledger. See [OldLog].
+	Unposted func(context.Context, Replay) (Unposted, error)
 	// Stop is called if the disk fails. The node must then end Run's context.
 	Stop func(error)
 	Log  *slog.Logger
@@ -90,8 +92,11 @@ type Member struct {
 	floor   atomic.Pointer[Position]
 	doubt   atomic.Pointer[string]
 	called  atomic.Pointer[call]
-	aside   atomic.Bool // the node neither leads nor stands, for its slow disk
-	stray   atomic.Bool // see [ErrStrayLog]
+	aside   atomic.Bool           // the node neither leads nor stands, for its slow disk
+	stray   atomic.Pointer[error] // see [ErrStrayLog]
+
+	oldLog   atomic.Pointer[OldLog]
+	unposted Unposted // of that log
 
 	contacts map[string]*contact // by name
 	unused   uint64              // see [unusedTerm]
@@ -141,16 +146,22 @@ func (m *Member) openStore() (err error) {
 
 // Close releases the disk. Run, and the network, must have ended.
 func (m *Member) Close() error {
-	err := m.store.Close()
-	if err == nil && m.stray.Load() {
-		return disk.RemoveAll(m.Dir)
+	err, stray := m.store.Close(), m.stray.Load()
+	switch {
+	case err != nil || stray == nil:
+		return err
+	case errors.Is(*stray, errOldLog):
+		return setAside(m.Dir)
 	}
-	return err
+	return disk.RemoveAll(m.Dir)
 }
 
 // Run takes part in the group until ctx ends. It calls changed whenever the
 // leader may have changed.
 func (m *Member) Run(ctx context.Context, changed func()) error {
+	if err := m.settleOldLog(ctx); err != nil {
+		return err
+	}
 	past, err := m.recall(ctx)
 	if err != nil {
 		return err

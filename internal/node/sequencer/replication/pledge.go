@@ -18,7 +18,7 @@ const (
 	absentRounds = 4
 )
 
-var errPledged = errors.New("this node is pledged to its other peer")
+var errPledged = errors.New("this node is pledged to its other peer, or this peer's release is too old")
 
 // Epoch is the ledger's count of rotations, and the key that the last one set.
 type Epoch struct {
@@ -48,6 +48,8 @@ type Epochs interface {
 type contact struct {
 	heard atomic.Uint64 // counts reports, given and taken
 	ran   atomic.Uint64 // and those of them for which the peer was past its start
+	// outdated says that its last report was from a release before 0.2.0.
+	outdated atomic.Bool
 
 	mu     sync.Mutex
 	holder pledge.Holder // of the peer's pledge to this node
@@ -91,8 +93,11 @@ func (w *word) now() pledge.Maker {
 	return w.maker
 }
 
-// speaksWith reports whether this node's pledge, if it has one, allows Raft with a peer.
-func (m *Member) speaksWith(name string) bool { return m.word.now().Allows(name) }
+// speaksWith reports whether a peer's release, and this node's pledge if it has one, allow Raft with that peer.
+func (m *Member) speaksWith(name string) bool {
+	c := m.contacts[name]
+	return (c == nil || !c.outdated.Load()) && m.word.now().Allows(name)
+}
 
 // keepPledge has this node pledged to partner for as long as third is absent.
 // It chooses only when to take each step, and package pledge is safe under any choice.

@@ -51,7 +51,8 @@ type Report struct {
 	Holds   pledge.Pledge `json:",omitzero"` // the one that the asker has made to this member
 	Other   pledge.Pledge `json:",omitzero"` // the one that the third node has made to it
 	// Starting says that it still waits to hear its peers.
-	Starting bool `json:",omitzero"`
+	Starting bool    `json:",omitzero"`
+	Old      *OldLog `json:",omitzero"`
 
 	roundTrip time.Duration // how long the asker waited for it, once connected
 }
@@ -73,7 +74,7 @@ func (m *Member) serveReport(_ context.Context, conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
 	_ = json.NewEncoder(conn).Encode(Report{
 		Name: m.Network.Self(), Term: term, End: end, Fitness: m.Fitness(), Sync: m.store.slowness(), Sure: sure, Holds: held,
-		Unused: m.unused, Other: other, Starting: m.Raft() == nil, Silence: m.silence()})
+		Unused: m.unused, Other: other, Starting: m.Raft() == nil, Silence: m.silence(), Old: m.oldLog.Load()})
 	var left entrustment
 	// A node that doubts its own log is no witness for another.
 	if json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&left) == nil && (!left.Pledge.Made() || m.Doubt() == "") {
@@ -96,6 +97,10 @@ func (m *Member) ask(ctx context.Context, name string, wanted func(held pledge.P
 	_ = conn.SetDeadline(connected.Add(reportTimeout))
 	if err := json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&report); err != nil {
 		return report, err
+	}
+	m.contacts[name].outdated.Store(report.Unused == 0)
+	if report.Unused == 0 {
+		return report, errOldRelease
 	}
 	report.roundTrip = time.Since(connected)
 	m.contacts[name].heard.Add(1)

@@ -46,10 +46,7 @@ func (t *transport) judge(command any) error {
 	for _, entry := range request.Entries {
 		named = append(named, Position{entry.Term, entry.Index})
 	}
-	if err := t.checkLeader(request.Term, named...); err != nil {
-		return err
-	}
-	return t.compare(request)
+	return t.checkLeader(request.Term, named...)
 }
 
 func (t *transport) forward(ctx context.Context, rpc raft.RPC) {
@@ -70,10 +67,7 @@ func (t *transport) amend(ctx context.Context, rpc raft.RPC) raft.RPC {
 		// Raft would commit up to its own last entry. Past what this request
 		// matches, that can be a deposed leader's, which nobody committed.
 		request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
-		switch held := t.member.store.snapshots.position().Index; {
-		case t.needsEarlier(request):
-			request.PrevLogTerm = 0 // which Raft refuses
-		case request.PrevLogEntry <= held: // Raft looks for the previous entry in its log alone, and would refuse for ever what follows a snapshot
+		if held := t.member.store.snapshots.position().Index; request.PrevLogEntry <= held { // Raft looks for the previous entry in its log alone, and would refuse for ever what follows a snapshot
 			request.Entries = request.Entries[min(held-request.PrevLogEntry, uint64(len(request.Entries))):]
 			request.PrevLogEntry, request.PrevLogTerm = 0, 0
 		}
@@ -145,7 +139,6 @@ func (t *transport) install(ctx context.Context, rpc raft.RPC) {
 	case request.Term > term:
 		rpc.Respond(nil, errOtherTerm)
 	default:
-		t.compared = t.compared || request.Term == term // the leader has no earlier entry to send
 		rpc.Respond(&raft.InstallSnapshotResponse{Term: term, Success: request.Term == term}, nil)
 	}
 }

@@ -40,6 +40,7 @@ type seat struct {
 	key               ed25519.PrivateKey
 	stop              func()
 	run               func(context.Context, *Member) // in place of [Member.Run]
+	outdated          bool                           // it reports as releases before 0.2.0 did
 	armed             atomic.Bool
 	pass              int
 	held, release     chan struct{}
@@ -99,8 +100,11 @@ func (s *seat) start(t *testing.T, members []peer.Member) {
 	network := must(peer.New(s.name, s.key, members, "test"))
 	ctx, cancel := context.WithCancel(context.Background())
 	m := must(Open(Options{Dir: s.dir, Network: network, Machine: bulky{}, KeptEntries: 4, Fitness: func() uint64 { return 1 },
-		Epochs: bulky{}, Stop: func(err error) { t.Log(s.name, err); cancel() }, Log: slog.New(slog.DiscardHandler)}))
+		Epochs: bulky{}, Unposted: unpostedCommands, Stop: func(err error) { t.Log(s.name, err); cancel() }, Log: slog.New(slog.DiscardHandler)}))
 	m.LeastTimeout = 2 * time.Second
+	if s.outdated {
+		m.unused = 0
+	}
 	listener := must(net.Listen("tcp", s.listen))
 	var running sync.WaitGroup
 	running.Go(func() { network.Serve(ctx, listener) })

@@ -16,27 +16,21 @@ import (
 // ErrStrayLog is passed to [Options.Stop] if the member's log is not the group's. [Member.Close] deletes it, so start again.
 var ErrStrayLog = errors.New("this node's Raft log has to be replaced by its peers'")
 
-// countedTerms is above every term of the releases that counted them from 1, in each branch alike.
-const countedTerms = 1 << 32
-
 // unusedTerm is a node's proposal. Nodes that start together all take the highest, so that none deposes their first leader.
 // A wrong clock can only change which branch Raft prefers.
 func unusedTerm() uint64 { return uint64(max(countedTerms, time.Now().UnixMilli())) }
 
 // checkBranch compares a starting node's log with what its peers recall.
 func checkBranch(end Position, past memory) error {
-	switch {
-	case past.sure && end.Term > past.term: // a majority has been in the term of any entry
+	if past.sure && end.Term > past.term { // a majority has been in the term of any entry
 		return fmt.Errorf("%w: it ends in term %d, which they have never been in", ErrStrayLog, end.Term)
-	case end.Index > 1 && end.Term < countedTerms && past.floor.Term >= countedTerms: // and a later leader had all that was committed
-		return fmt.Errorf("%w: an earlier release wrote it, whose logs cannot be told apart", ErrStrayLog)
 	}
 	return nil
 }
 
 // disown stops the node, and has its log deleted.
 func (m *Member) disown(why error) error {
-	m.stray.Store(true)
+	m.stray.Store(&why)
 	m.Stop(why)
 	return why
 }

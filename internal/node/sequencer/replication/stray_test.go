@@ -132,8 +132,6 @@ func TestALogIsDisownedAtAStartOnlyIfItsPeersRuleItOut(t *testing.T) {
 		{Position{now + 1, 9}, memory{term: now, floor: Position{now, 5}, sure: true}, true},
 		{Position{now + 1, 9}, memory{term: now, floor: Position{now, 5}}, false},
 		{Position{now, 9}, memory{term: now, floor: Position{now - 1, 5}, sure: true}, false},
-		{Position{7, 9}, memory{term: now, floor: Position{now, 5}}, true},
-		{Position{7, 9}, memory{term: now, floor: Position{8, 12}}, false},
 		{Position{1, 1}, memory{term: now, floor: Position{now, 5}}, false},
 	} {
 		require.Equal(t, c.stray, checkBranch(c.end, c.past) != nil, "%+v", c)

@@ -36,8 +36,6 @@ type transport struct {
 	member  *Member
 	entries raft.LogStore // as Raft reads them
 	rpcs    chan raft.RPC
-
-	compared bool // see [transport.compare]; only [transport.screen] uses it
 }
 
 func (t *transport) Consumer() <-chan raft.RPC { return t.rpcs }
@@ -107,6 +105,12 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, reque
 	heartbeat := request.PrevLogEntry == 0 && len(request.Entries) == 0
 	if t.member.aside.Load() {
 		return errStalled
+	}
+	if (Position{request.PrevLogTerm, request.PrevLogEntry}).old() {
+		// The peer may have just started on a release that would take this for an entry of its own history.
+		if _, err := t.member.ask(t.member.streams.open, string(to), nil); errors.Is(err, errOldRelease) {
+			return err
+		}
 	}
 	request.Entries = fitting(request.Entries) // Raft reads from the request how far the follower has come
 	for {
