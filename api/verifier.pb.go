@@ -2946,7 +2946,9 @@ type OrderEvent struct {
 	// Why it was cancelled: cancel, cancel_all, self_trade, replaced, revoked or new_grant.
 	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The order was arriving, so these lots were never in the book.
-	Incoming      bool `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Incoming bool `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// For `rested`: the lots that had traded before, under a `replace` too.
+	Filled        uint64 `protobuf:"varint,13,opt,name=filled,proto3" json:"filled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3063,6 +3065,13 @@ func (x *OrderEvent) GetIncoming() bool {
 		return x.Incoming
 	}
 	return false
+}
+
+func (x *OrderEvent) GetFilled() uint64 {
+	if x != nil {
+		return x.Filled
+	}
+	return 0
 }
 
 type GetBookRequest struct {
@@ -7926,7 +7935,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04side\x18\x03 \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
 	"\x05price\x18\x04 \x01(\x04R\x05price\x12\x12\n" +
 	"\x04lots\x18\x05 \x01(\x04R\x04lots\x12\x16\n" +
-	"\x06filled\x18\x06 \x01(\x04R\x06filled\"\xcf\x02\n" +
+	"\x06filled\x18\x06 \x01(\x04R\x06filled\"\xe7\x02\n" +
 	"\n" +
 	"OrderEvent\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
@@ -7941,7 +7950,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04kind\x18\n" +
 	" \x01(\tR\x04kind\x12\x16\n" +
 	"\x06reason\x18\v \x01(\tR\x06reason\x12\x1a\n" +
-	"\bincoming\x18\f \x01(\bR\bincoming\"p\n" +
+	"\bincoming\x18\f \x01(\bR\bincoming\x12\x16\n" +
+	"\x06filled\x18\r \x01(\x04R\x06filled\"p\n" +
 	"\x0eGetBookRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\rR\x06market\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +

@@ -50,7 +50,7 @@ func TestBalancesOfFurtherAssetsHaveAPrice(t *testing.T) {
 }
 
 func TestAStolenTradingKeyCannotEmptyItsAccount(t *testing.T) {
-	const symptom, owner, thief, tradingKey, cash = "the key has lost its account nearly all", 1, 2, 3, 10_000
+	const owner, thief, tradingKey, cash, allowed = 1, 2, 3, 10_000, 250
 	for name, steal := range map[string]func(x *venue){
 		"by trades": func(x *venue) {
 			x.do(thief, sell(0, cash, 1))
@@ -62,14 +62,13 @@ func TestAStolenTradingKeyCannotEmptyItsAccount(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, knownbug.Bug{ID: "M17", Symptom: symptom}, func(t *testing.T) {
-				setup := testSetup
-				setup.Room = exchange.Room{NewKeys: 1, Orders: 2 * 40, CrowdFee: 100, Outbox: 1}
-				x := openWith(t, setup, nil, []exchange.Holding{{Asset: usd, Amount: cash + testFees.AddKey}}, []exchange.Holding{{Asset: credit, Amount: 100}})
-				x.expect(exchange.OK, owner, addKey(true))
-				steal(x)
-				require.Greater(t, x.Balance(owner, usd).Total(), uint64(cash/10), symptom)
-			})
+			setup := testSetup
+			setup.Room = exchange.Room{NewKeys: 1, Orders: 2 * 40, CrowdFee: 100, Outbox: 1}
+			x := openWith(t, setup, nil, []exchange.Holding{{Asset: usd, Amount: cash + testFees.AddKey}}, []exchange.Holding{{Asset: credit, Amount: 100}})
+			x.expect(exchange.OK, owner, addKey(true))
+			x.expect(exchange.OK, owner, grant(tradingKey, 1, 100, allowed))
+			steal(x)
+			require.GreaterOrEqual(t, x.Balance(owner, usd).Total(), uint64(cash-allowed))
 		})
 	}
 }

@@ -36,7 +36,7 @@ func TestTransfers(t *testing.T) {
 
 func TestATradingKeyOnlyTrades(t *testing.T) {
 	x := open(t)
-	x.expect(exchange.OK, 1, addKey(true))
+	x.expect(exchange.OK, 1, addUnlimitedKey())
 	require.Equal(t, []exchange.Key{{Index: 4, PublicKey: goodKey(), Account: 1, TradeOnly: true}}, x.log.Keys)
 	require.EqualValues(t, funds-testFees.AddKey, x.Balance(1, usd).Available)
 

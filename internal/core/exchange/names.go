@@ -58,6 +58,9 @@ const (
 	InsufficientFee    = events.InsufficientFee
 	BadAddress         = events.BadAddress
 	Reopening          = events.Reopening
+	NoGrant            = events.NoGrant
+	OverPosition       = events.OverPosition
+	OverBudget         = events.OverBudget
 	Outcomes           = events.Outcomes
 	Executed           = events.Executed
 	SequenceUsed       = events.SequenceUsed
@@ -74,6 +77,9 @@ const (
 	ByFee              = events.ByFee
 	ByCancel           = events.ByCancel
 	BySelfTrade        = events.BySelfTrade
+	ByReplacement      = events.ByReplacement
+	ByRevocation       = events.ByRevocation
+	ByNewGrant         = events.ByNewGrant
 	Credited           = events.Credited
 	Debited            = events.Debited
 	Filled             = events.Filled
@@ -83,6 +89,8 @@ const (
 	AccountOpened      = events.AccountOpened
 	KeyAdded           = events.KeyAdded
 	KeyRemoved         = events.KeyRemoved
+	Reduced            = events.Reduced
+	Dropped            = events.Dropped
 	NoAccount          = events.NoAccount
 )
 
@@ -119,6 +127,7 @@ var (
 type (
 	Account       = rules.Account
 	Balance       = rules.Balance
+	Grant         = rules.Grant
 	Usage         = rules.Usage
 	ProvedCell    = rules.ProvedCell
 	Payment       = rules.Payment
@@ -143,6 +152,8 @@ const (
 	CancelWork       = rules.CancelWork
 	KeyWork          = rules.KeyWork
 	WithdrawWork     = rules.WithdrawWork
+	ReplaceWork      = rules.ReplaceWork
+	GrantWork        = rules.GrantWork
 	YoungKeyWork     = rules.YoungKeyWork
 	NearTicks        = rules.NearTicks
 	UnitInstructions = rules.UnitInstructions

@@ -121,13 +121,13 @@ func (c *cursor) body(tx *Entry) {
 			}
 		case PlaceOrder:
 			tx.Orders++
-		case Replace:
+		case Replace, Sweep:
 			tx.Replacements++
 		case Grant:
 			tx.Grants++
 		case Withdraw, OpenAccount, AddKey:
 			tx.PublicKeys++
-		case RevokeKey, Sweep:
+		case RevokeKey:
 			tx.Revocations++
 		case Cancel:
 			tx.Cancels++

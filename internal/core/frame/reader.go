@@ -19,8 +19,8 @@ const Dated = 1 << 63
 // Counts sorts a transaction's operations by what they cost. The others are transfers with no reference.
 type Counts struct {
 	Orders, Cancels, CancelAlls uint16
-	Replacements, Grants        uint16
-	Revocations                 uint16 // and sweeps
+	Revocations, Grants         uint16
+	Replacements                uint16 // and sweeps
 	References                  uint16 // transfers that have one
 	Aliases                     uint16 // of all those
 	PublicKeys                  uint16 // withdrawals, new accounts and new keys

@@ -158,6 +158,9 @@ func TestGuestNativeAndModelAgreeOnEveryEdition(t *testing.T) {
 			outcomes[outcome]++
 		}
 	}
+	for _, outcome := range deal(t, 0, 600).Outcomes {
+		outcomes[outcome]++
+	}
 	t.Log(outcomes)
 	for outcome := exchange.Expired; outcome < exchange.Outcomes; outcome++ {
 		require.NotZero(t, outcomes[outcome], "no operation ended in %s", outcome)

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/sig"
 	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
 )
 
@@ -126,6 +127,13 @@ func (g *hostile) public() (key [32]byte) {
 }
 
 func (g *hostile) op(account uint64, modern bool) frame.Op {
+	if g.Edition() >= 2 && !g.deep && g.oneIn(4) {
+		op := workload.Dealing{Random: g.rng, View: g.View, PublicKey: g.public()}.Op(account)
+		if g.oneIn(10) {
+			op.Price, op.Lots, op.Amount = g.number(40), g.number(20), g.number(1000)
+		}
+		return op
+	}
 	op := frame.Op{
 		Kind: frame.OpKind(1 + g.rng.IntN(8)), Side: frame.Side(g.rng.IntN(2)), TimeInForce: frame.TimeInForce(g.rng.IntN(5) % 3),
 		TradeOnly: g.oneIn(2), Asset: uint8(g.number(uint64(g.setup.Assets))), Market: uint8(g.number(uint64(len(g.setup.Markets)))),

@@ -96,7 +96,7 @@ func (j *judge) key(index uint64) *api.Key {
 	k := j.exchange.Keys[index]
 	return &api.Key{
 		Index: index, PublicKey: hex.EncodeToString(k.Public[:]), Account: k.Account, OpenedAccount: k.First,
-		TradeOnly: k.TradeOnly, Revoked: k.Revoked, NextSequence: k.Next, NextForcedSequence: k.NextForced,
+		TradeOnly: k.TradeOnly, Limited: k.Limited, Revoked: k.Revoked, NextSequence: k.Next, NextForcedSequence: k.NextForced,
 	}
 }
 
@@ -126,7 +126,7 @@ func (j *judge) faultInOrders(request *api.ListOrdersRequest, got *api.ListOrder
 	})
 	for _, order := range got.GetOrders() {
 		name := model.OrderName{Market: uint8(order.GetMarket()), ID: order.GetId()}
-		if o := open[name]; o == nil || o.Price != order.GetPrice() || o.Lots != order.GetLots() || sideOf(o.Sell) != order.GetSide() {
+		if o := open[name]; o == nil || o.Price != order.GetPrice() || o.Lots != order.GetLots() || o.Filled != order.GetFilled() || sideOf(o.Sell) != order.GetSide() {
 			return fmt.Sprintf("the order {%v}, where the model has %+v", order, o)
 		}
 		delete(open, name)

@@ -44,7 +44,7 @@ func keyEntry(public *[32]byte, index uint64) uint64 {
 func Describe(k exchange.Key) *api.Key {
 	return &api.Key{
 		Index: k.Index, PublicKey: hex.EncodeToString(k.PublicKey[:]), Account: k.Account,
-		OpenedAccount: k.First, TradeOnly: k.TradeOnly, Revoked: k.Revoked, NextSequence: k.NextSequence, NextForcedSequence: k.NextForced,
+		OpenedAccount: k.First, TradeOnly: k.TradeOnly, Limited: k.Limited, Revoked: k.Revoked, NextSequence: k.NextSequence, NextForcedSequence: k.NextForced,
 	}
 }
 

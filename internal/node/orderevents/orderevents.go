@@ -24,7 +24,7 @@ func Side(s frame.Side) api.OrderSide { return api.OrderSide(s + 1) }
 
 // AboutOrder reports whether [Tx.Describe] has a use for such an event.
 func AboutOrder(kind exchange.EventKind) bool {
-	return kind == exchange.Rested || kind == exchange.Filled || kind == exchange.Cancelled
+	return kind == exchange.Rested || kind == exchange.Filled || kind == exchange.Cancelled || kind == exchange.Reduced || kind == exchange.Dropped
 }
 
 // Describe returns the transaction's events, in order.
@@ -40,7 +40,9 @@ func (tx *Tx) Describe() (told []*api.OrderEvent) {
 		for ; len(events) > 0 && int(events[0].Op) == i; events = events[1:] {
 			switch e := &events[0]; e.Kind {
 			case exchange.Rested:
-				told, unplaced = append(told, recorded(e, "rested")), 0
+				rested := recorded(e, "rested")
+				rested.Filled = op.Lots - e.Amount
+				told, unplaced = append(told, rested), 0
 			case exchange.Filled:
 				told = append(told, recorded(e, "filled"), tx.arriving(&op, "filled", e.Price, e.Amount))
 				unplaced -= e.Amount
@@ -48,6 +50,10 @@ func (tx *Tx) Describe() (told []*api.OrderEvent) {
 				cancelled := recorded(e, "cancelled")
 				cancelled.Reason = reason(e.Reason, op.Kind)
 				told = append(told, cancelled)
+			case exchange.Reduced:
+				told = append(told, recorded(e, "reduced"))
+			case exchange.Dropped:
+				told = append(told, tx.arriving(&op, "dropped", op.Price, e.Amount))
 			default:
 			}
 		}

@@ -83,11 +83,20 @@ func (s *service) GetKey(ctx context.Context, r *api.GetKeyRequest) (*api.GetKey
 	}
 	var key exchange.Key
 	var exists bool
-	h := s.readHead(func(v exchange.View) { key, exists = v.Key(r.Index) })
+	var grants []exchange.Grant
+	h := s.readHead(func(v exchange.View) {
+		key, exists = v.Key(r.Index)
+		grants = v.Grants(r.Index)
+	})
 	if !exists {
 		return nil, s.notFound(h.Height, "there is no key %d as of block %d", r.Index, h.Height)
 	}
 	out := &api.GetKeyResponse{Key: keyindex.Describe(key)}
+	for _, g := range grants {
+		out.Grants = append(out.Grants, &api.Grant{
+			Market: uint32(g.Market), Price: g.Price, MaxLoss: g.MaxLoss, Lost: g.Lost, Reserved: g.Reserved, MayBuy: g.MayBuy, MaySell: g.MaySell, FeesLeft: g.FeesLeft,
+		})
+	}
 	out.Position, out.Freshness = s.stamp(h.Position)
 	return out, nil
 }
@@ -134,7 +143,9 @@ func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 			return s.noAccount(r.Account, h.Position)
 		}
 		for _, o := range orders[:min(limit, len(orders))] {
-			out.Orders = append(out.Orders, &api.Order{Id: o.ID, Market: uint32(o.Market), Side: history.Side(o.Side), Price: o.Price, Lots: o.Lots})
+			out.Orders = append(out.Orders, &api.Order{
+				Id: o.ID, Market: uint32(o.Market), Side: history.Side(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.PlacedLots - o.Lots,
+			})
 		}
 		out.More = len(orders) > limit
 		out.Position, out.Freshness = s.stamp(h.Position)

@@ -105,7 +105,7 @@ func packs(op *frame.Op) bool {
 	switch op.Kind {
 	case frame.Transfer:
 		return !op.HasReference()
-	case frame.PlaceOrder, frame.Cancel, frame.CancelAll, frame.RevokeKey:
+	case frame.PlaceOrder, frame.Replace, frame.Cancel, frame.CancelAll, frame.RevokeKey:
 		return true
 	default:
 		return false

@@ -4,7 +4,7 @@ package events
 type EventKind uint8
 
 // The kinds of event. Credited and Debited account for every change in what an
-// account owns, held or not; Filled, Rested and Cancelled for every change in a book.
+// account owns, held or not; Filled, Rested, Reduced and Cancelled for every change in a book.
 const (
 	// Account's Asset rose by Amount, to After, for Reason. Other is the payer, or NoAccount.
 	Credited EventKind = iota + 1
@@ -28,6 +28,11 @@ const (
 	KeyAdded
 	// Account's key number After was revoked.
 	KeyRemoved
+	// A replacement took Amount lots off Account's order OrderID, which keeps its place. After lots are left at Price.
+	Reduced
+	// Amount lots of the order that replaced Account's OrderID neither traded nor rest. For a
+	// new order that is not recorded, since it follows from the operation.
+	Dropped
 )
 
 // NoAccount stands in a record for the world outside the exchange.

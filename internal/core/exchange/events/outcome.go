@@ -23,7 +23,7 @@ const (
 	WouldCross // a post-only order would have met the other side
 	Unfilled   // an immediate-or-cancel order traded nothing; it may have removed its owner's orders
 	CutShort   // work ran out in a sweep: its fills stand and its remainder is dropped
-	More       // work ran out in a cancel-all: some orders are gone and some remain
+	More       // work ran out in a cancel-all or a sweep: some orders remain. A revocation or a grant has taken effect.
 	NotAllowed // the key may only trade
 	KeyRevoked
 	BadKey // not a point of the curve, or one that anybody can sign for
@@ -38,6 +38,11 @@ const (
 	InsufficientFee    // the amount is available, and the fee is not
 	BadAddress         // nobody can own the address of a withdrawal, or anybody can
 	Reopening          // the order would trade, while cancels go first after an upgrade
+
+	// From edition 2.
+	NoGrant      // the key is limited, and has no grant in this market
+	OverPosition // the order could take the key past its grant's position
+	OverBudget   // the order could lose more, or pay more in fees, than its key's grant has left
 
 	// Outcomes is how many there are.
 	Outcomes
@@ -77,4 +82,7 @@ const (
 	ByFee
 	ByCancel
 	BySelfTrade // its owner's own incoming order met it
+	ByReplacement
+	ByRevocation // of the key that placed it
+	ByNewGrant   // to that key
 )

@@ -12,6 +12,7 @@ type Key struct {
 	NextSequence uint64
 	NextForced   uint64 // the next sequence number for a forced transaction
 	TradeOnly    bool
+	Limited      bool // it places orders only under grants
 	Revoked      bool
 	First        bool // the account was opened with it
 }

@@ -16,6 +16,7 @@ var (
 		BadKey: "bad_key", OwnKey: "own_key", StateFull: "state_full", Refunded: "refunded",
 		Expired: "expired", DuplicateReference: "duplicate_reference", ReferenceConflict: "reference_conflict",
 		InsufficientFee: "insufficient_fee", BadAddress: "bad_address", Reopening: "reopening",
+		NoGrant: "no_grant", OverPosition: "over_position", OverBudget: "over_budget",
 	}
 	statusNames = []string{
 		Executed: "executed", SequenceUsed: "sequence_used", SequenceGap: "sequence_gap", UnknownKey: "unknown_key",
@@ -24,10 +25,12 @@ var (
 	reasonNames  = []string{
 		NoReason: "", ByTransfer: "transfer", ByTrade: "trade", ByDeposit: "deposit",
 		ByWithdrawal: "withdrawal", ByFee: "fee", ByCancel: "cancel", BySelfTrade: "self_trade",
+		ByReplacement: "replaced", ByRevocation: "revoked", ByNewGrant: "new_grant",
 	}
 	eventNames = []string{
 		Credited: "credited", Debited: "debited", Filled: "filled", Rested: "rested", Cancelled: "cancelled",
 		Withdrew: "withdrew", AccountOpened: "account_opened", KeyAdded: "key_added", KeyRemoved: "key_revoked",
+		Reduced: "reduced", Dropped: "dropped",
 	}
 )
 

@@ -1,6 +1,9 @@
 package rules
 
-import . "github.com/tidewell/quayside/internal/core/exchange/events"
+import (
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
 
 // checkNewAccount says whether a public key can open an account.
 func (x *exchange) checkNewAccount(public *[32]byte) Outcome {
@@ -45,16 +48,16 @@ func (p *params) keyFee(inUse uint32) (fee uint64, room bool) {
 }
 
 // addKey finds no room at a price above both the usual one and what the signer has agreed to.
-func (x *exchange) addKey(public *[32]byte, tradeOnly bool, agreed uint64) Outcome {
+func (x *exchange) addKey(op *frame.Op) Outcome {
 	switch fee, room := x.params.keyFee(x.keysInUse()); {
-	case !room || fee > max(x.params.fees.AddKey, agreed):
+	case !room || fee > max(x.params.fees.AddKey, op.MaxFee):
 		return StateFull
-	case !x.host.UsableKey(public):
+	case !x.host.UsableKey(&op.PublicKey):
 		return BadKey
 	case !x.burn(fee):
 		return InsufficientFee
 	}
-	x.appendKey(x.account, public, tradeOnly)
+	x.appendKey(x.account, &op.PublicKey, op.TradeOnly, op.TradeOnly && !op.NoLimit)
 	return OK
 }
 
@@ -109,39 +112,48 @@ func (x *exchange) openFor(o *opener, public *[32]byte) uint32 {
 func (x *exchange) newAccount(public *[32]byte) uint32 {
 	account := x.counters.accounts
 	x.counters.accounts++
-	x.appendKey(account, public, false)
+	x.appendKey(account, public, false, false)
 	return account
 }
 
-func (x *exchange) appendKey(account uint32, public *[32]byte, tradeOnly bool) {
+func (x *exchange) appendKey(account uint32, public *[32]byte, tradeOnly, limited bool) {
 	index := x.counters.keys
 	x.counters.keys++
 
 	var owner accountCell
 	x.host.Load(accountRegion|uint64(account), raw(&owner))
 	var key keyCell
-	key.public, key.account, key.tradeOnly = *public, account, tradeOnly
+	key.public, key.account, key.tradeOnly, key.flags = *public, account, tradeOnly, namedKey
+	if limited {
+		key.flags |= limitedKey
+	}
 	key.older, owner.newestKey = owner.newestKey, index+1
 	x.host.Store(accountRegion|uint64(account), raw(&owner))
 	x.host.Store(keyRegion|uint64(index), raw(&key))
 	x.host.recordKey(uint64(index), &key)
 }
 
+// loadOwnKey reports whether this block may name a key, and it is one of the signer's account.
+func (x *exchange) loadOwnKey(index uint64, key *keyCell) bool {
+	if !x.hasKey(index) {
+		return false
+	}
+	x.host.Load(keyRegion|index, raw(key))
+	return key.account == x.account
+}
+
 // revokeKey marks a key and keeps its bytes, so frames that it signed stay authentic.
 func (x *exchange) revokeKey(index uint64) Outcome {
-	if !x.hasKey(index) {
-		return NoSuchKey
-	}
 	var key keyCell
-	x.host.Load(keyRegion|index, raw(&key))
 	switch {
-	case key.account != x.account || key.revoked:
+	case !x.loadOwnKey(index, &key) || key.revoked:
 		return NoSuchKey
 	case index == x.signer:
 		return OwnKey
 	}
 	key.revoked = true
+	x.endOrders(&key, ByRevocation)
 	x.host.Store(keyRegion|index, raw(&key))
 	x.host.recordKey(index, &key)
-	return OK
+	return x.sweepFor(index, &key)
 }

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"math"
+
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
 	"github.com/tidewell/quayside/internal/core/frame"
 )
@@ -15,10 +17,10 @@ type exchange struct {
 	height   uint64   // of the frame's block
 
 	// The transaction in progress.
-	signer             uint64
-	account            uint32
-	revoked, tradeOnly bool // its key's
-	work               meter
+	signer                      uint64
+	account                     uint32
+	revoked, tradeOnly, limited bool // its key's
+	work                        meter
 	// mayPassOutbox lets a forced transaction make one withdrawal, however full the outbox is.
 	mayPassOutbox bool
 }
@@ -157,7 +159,7 @@ func (x *exchange) expired(tx *frame.Entry) bool { return tx.LastBlock != 0 && x
 func (x *exchange) signIn(tx *frame.Entry, forced bool) (status Status) {
 	key := edit[keyCell](x.host, keyRegion|tx.Key)
 	x.signer, x.account, x.mayPassOutbox = tx.Key, key.account, forced
-	x.revoked, x.tradeOnly = key.revoked, key.tradeOnly
+	x.revoked, x.tradeOnly, x.limited = key.revoked, key.tradeOnly, key.flags&limitedKey != 0
 
 	// The two counters are apart, and a revoked key's still advance, so nothing
 	// sent through the inbox can void a number that the sequencer has accepted.
@@ -166,6 +168,8 @@ func (x *exchange) signIn(tx *frame.Entry, forced bool) (status Status) {
 		next = &key.forced
 	}
 	switch {
+	case forced && tx.Sequence >= frame.Dated:
+		status = x.useDate(key, tx.Sequence-frame.Dated)
 	case tx.Sequence < *next:
 		status = SequenceUsed
 	case tx.Sequence > *next:
@@ -177,8 +181,20 @@ func (x *exchange) signIn(tx *frame.Entry, forced bool) (status Status) {
 	return status
 }
 
+// useDate takes a dated number. One that is ahead of the ledger is refused, or its signer could use them all up.
+func (x *exchange) useDate(key *keyCell, date uint64) Status {
+	switch {
+	case date <= uint64(key.dated):
+		return SequenceUsed
+	case date > min(x.height, math.MaxUint32):
+		return SequenceGap
+	}
+	key.dated = uint32(date)
+	return Executed
+}
+
 func (x *exchange) operation(op *frame.Op) Outcome {
-	trades := op.Kind == frame.PlaceOrder || op.Kind == frame.Cancel || op.Kind == frame.CancelAll
+	trades := op.Places() || op.Kind == frame.Cancel || op.Kind == frame.CancelAll || op.Kind == frame.Sweep
 	switch {
 	case !x.work.operation(op):
 		return OutOfWork
@@ -190,14 +206,18 @@ func (x *exchange) operation(op *frame.Op) Outcome {
 	switch op.Kind {
 	case frame.Transfer:
 		return x.transfer(op)
-	case frame.PlaceOrder, frame.Cancel, frame.CancelAll:
+	case frame.PlaceOrder, frame.Replace, frame.Cancel, frame.CancelAll:
 		return x.trade(op)
 	case frame.Withdraw:
 		return x.withdraw(op)
 	case frame.OpenAccount:
 		return x.openAccount(&op.PublicKey)
 	case frame.AddKey:
-		return x.addKey(&op.PublicKey, op.TradeOnly, op.MaxFee)
+		return x.addKey(op)
+	case frame.Grant:
+		return x.grant(op)
+	case frame.Sweep:
+		return x.sweep(op.Key)
 	default:
 		return x.revokeKey(op.Key)
 	}

@@ -26,6 +26,9 @@ func (v View) Extents() []state.Extent {
 		extent(openerRegion, 1, uint64(c.keys)+1),
 		extent(outboxRegion, c.cleared, c.withdrawals),
 	}
+	if read[params](v, paramsIndex).edition >= Edition {
+		extents = append(extents, extent(sweepRegion, 0, uint64(c.accounts)/sweepsPerCell+1))
+	}
 	markets := read[params](v, paramsIndex).markets
 	if markets > marketsPerWord {
 		extents = append(extents, extent(presenceRegion, 0, uint64(c.accounts)/2+1))

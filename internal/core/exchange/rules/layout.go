@@ -43,6 +43,7 @@ const (
 	openerRegion    uint64 = 8 << regionShift // the index of the keys that opened accounts, at 1 + the key's number
 	marketRegion    uint64 = 9 << regionShift // see [market]
 	presenceRegion  uint64 = 10 << regionShift
+	sweepRegion     uint64 = 13 << regionShift // see [sweepState]
 	outboxRegion    uint64 = 15 << regionShift
 )
 
@@ -103,8 +104,16 @@ type keyCell struct {
 	older     uint32 // 1 + the account's previous key, or 0
 	tradeOnly bool
 	revoked   bool
-	Unused    [6]byte
+	flags     uint8
+	grants    uint8  // 1 + the market of its newest grant, or 0
+	dated     uint32 // the last forced transaction's that had a dated number, less [frame.Dated]
 }
+
+// The flags of a key.
+const (
+	limitedKey = 1 << iota // it places orders only under grants
+	namedKey               // every order that it has placed, and that has not ended, names it
+)
 
 // accountCell keeps asset 0 and the first two others that the account ever
 // holds, so that most payments and trades touch one cell for each party.

@@ -29,7 +29,7 @@ func TestEveryCellIsExactly64NamedBytes(t *testing.T) {
 		counters{}, params{}, totals{}, keyCell{}, accountCell{}, walletCell{},
 		table{}, marketCell{},
 		terms{}, annexCell{}, indexCell{}, referenceCell{}, openerCell{},
-		fork{}, restingCell{}, queueCell{}, spareCell{}, presenceCell{},
+		fork{}, restingCell{}, queueCell{}, spareCell{}, presenceCell{}, grantCell{}, sweepCell{},
 	} {
 		if typ := reflect.TypeOf(value); typ.Size() != state.CellBytes || dense(typ) != state.CellBytes {
 			t.Errorf("%v has %d bytes, %d of them named", typ, typ.Size(), dense(typ))

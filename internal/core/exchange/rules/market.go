@@ -9,8 +9,8 @@ import (
 // else. Its part holds, in this order:
 //
 //	the roots of the tries of orders, each shared by the accounts that agree in 18 bits
-//	the roots of the two tries of prices
-//	a pool of orders, queues and forks
+//	the roots of the two tries of prices, and of the one of grants
+//	a pool of orders, queues, grants and forks
 const (
 	orderRoots     = 1 << 18
 	pricesAt   ref = orderRoots / 16
@@ -50,7 +50,9 @@ type restingCell struct {
 	// The link that leads off an end of the queue is stale, which spares a write to a cold neighbour.
 	older, newer ref
 	side         frame.Side
-	Unused       [23]byte
+	Pad          [3]byte
+	by           placer
+	Unused       [12]byte
 }
 
 // queueCell is the orders at one price, and a leaf in its side's trie.
@@ -73,7 +75,8 @@ type spareCell struct {
 type change struct {
 	lots, queueLots    uint64 // the lots that rested, traded or left, and those now at the price
 	account, id, price uint32
-	kind               EventKind // Rested, Filled or Cancelled
+	by                 placer
+	kind               EventKind // Rested, Filled, Reduced or Cancelled
 	why                Reason
 	side               frame.Side
 	gone               bool // the order has left the book
@@ -92,6 +95,8 @@ type market struct {
 	changed bool
 
 	taker, takerID uint32 // the incoming order
+	placer         placer
+	takerGrant     ref    // or 0
 	fee            uint64 // what it pays if it rests
 	count          int
 	changes        [maxChanges]change
@@ -99,7 +104,7 @@ type market struct {
 
 func (m *market) open(h *Host, number uint8) {
 	h.Load(marketsStart+uint64(number), raw(&m.marketCell))
-	m.host, m.first, m.number, m.changed, m.count = h, marketBase(number), number, false, 0
+	m.host, m.first, m.number, m.changed, m.count, m.takerGrant = h, marketBase(number), number, false, 0, 0
 }
 
 func (m *market) close() {
@@ -145,6 +150,7 @@ func (m *market) note(kind EventKind, why Reason, order *restingCell, lots, queu
 	c := &m.changes[m.count]
 	m.count++
 	c.lots, c.queueLots, c.account, c.id, c.price = lots, queueLots, order.account, order.id, order.price
+	c.by = order.by
 	c.kind, c.why, c.side, c.gone, c.last = kind, why, order.side, false, false
 	return c
 }
@@ -166,7 +172,7 @@ func (m *market) rest(name, level *path, side frame.Side, lots, placedLots uint6
 	order := edit[restingCell](m.host, m.at(at))
 	*order = restingCell{}
 	order.id, order.account, order.side, order.price = uint32(name.key), uint32(name.key>>idBits), side, price
-	order.lots, order.placedLots, order.queue = lots, placedLots, queueAt
+	order.lots, order.placedLots, order.queue, order.by = lots, placedLots, queueAt, m.placer
 
 	queue := edit[queueCell](m.host, m.at(queueAt))
 	if queue.orders == 0 {
@@ -243,9 +249,9 @@ func (m *market) forget(name *path, c *change) {
 }
 
 // cancel removes the order at the end of a path.
-func (m *market) cancel(name *path) {
+func (m *market) cancel(name *path, why Reason) {
 	at := ref(name.end())
-	m.forget(name, m.dequeue(at, get[restingCell](m.host, m.at(at)), Cancelled, ByCancel))
+	m.forget(name, m.dequeue(at, get[restingCell](m.host, m.at(at)), Cancelled, why))
 }
 
 // findLowest fills in the path to an account's order with the lowest id, and reports whether it has any.
@@ -274,26 +280,33 @@ func (m *market) reaches(op *frame.Op) bool {
 	return front != 0 && m.keyOf(link(front)) <= uint64(rank(other, uint32(op.Price)))
 }
 
-// meet trades up to lots with a side's first order, or removes it if it is the taker's own, and returns the lots traded.
+// meet trades up to lots with a side's first order, or removes it if it has ended or is the taker's own, and returns the lots traded.
 func (m *market) meet(side frame.Side, lots uint64) (traded uint64) {
 	m.host.prefetchMakers(m, side)
 	at := get[queueCell](m.host, m.at(m.front[side&1])).oldest
-	switch maker := get[restingCell](m.host, m.at(at)); {
+	maker := get[restingCell](m.host, m.at(at))
+	switch ended := m.ended(maker); {
+	case ended != NoReason:
+		m.bury(m.dequeue(at, maker, Cancelled, ended))
 	case maker.account == m.taker:
 		m.bury(m.dequeue(at, maker, Cancelled, BySelfTrade))
 	case maker.lots <= lots:
 		traded = maker.lots
 		m.bury(m.dequeue(at, maker, Filled, NoReason))
 	default:
-		maker = edit[restingCell](m.host, m.at(at))
-		queue := edit[queueCell](m.host, m.at(maker.queue))
-		maker.lots -= lots
-		queue.lots -= lots
 		traded = lots
-		m.note(Filled, NoReason, maker, lots, queue.lots)
+		m.shrink(edit[restingCell](m.host, m.at(at)), Filled, lots)
 	}
 	m.host.Commit()
 	return traded
+}
+
+// shrink takes some of its lots off an order that is being edited, and notes that.
+func (m *market) shrink(order *restingCell, kind EventKind, lots uint64) {
+	queue := edit[queueCell](m.host, m.at(order.queue))
+	order.lots -= lots
+	queue.lots -= lots
+	m.note(kind, NoReason, order, lots, queue.lots)
 }
 
 // bury is [market.forget] for an order that was found by its price.

@@ -108,6 +108,9 @@ func (h *Host) scoutBook(market uint8, account uint32, op *frame.Op) {
 		if op.TimeInForce != frame.ImmediateOrCancel {
 			h.scoutPrice(market, op.Side, uint32(op.Price), toQueue)
 		}
+	case frame.Replace:
+		h.scoutOrder(market, account, op.OrderID, toCancel)
+		h.scoutPrice(market, op.Side, uint32(op.Price), toQueue)
 	case frame.Cancel:
 		h.scoutOrder(market, account, op.OrderID, toCancel)
 	default:
@@ -170,6 +173,7 @@ func (h *Host) advance(s *search) {
 		}
 		h.scoutOrder(s.market, order.account, order.id, toLeaf)
 		h.scoutStakes(s.market, order.account)
+		h.fetch(sweepIndex(order.account))
 	case toPurse:
 		if owner := as[accountCell](s.at); owner.keepsInWallet(uint8(s.key>>8)) || owner.keepsInWallet(uint8(s.key)) {
 			h.search(owner.wallet.in(walletRegion), toWallet, 0, s.key)
@@ -255,7 +259,7 @@ func (h *Host) scoutRange(s *Scratch, first, end uint32) {
 		case frame.Transfer:
 			h.scoutBalance(uint64(account), op.Asset)
 			h.scoutBalance(op.Account, op.Asset)
-		case frame.PlaceOrder, frame.Cancel:
+		case frame.PlaceOrder, frame.Replace, frame.Cancel:
 			h.scoutStakes(op.Market, account)
 			h.scoutBook(op.Market, account, &op)
 		case frame.CancelAll:

@@ -24,6 +24,19 @@ func (x *exchange) isPresent(account uint32, market uint8) bool {
 	return x.presence(account, market)>>(market%marketsPerWord)&1 != 0
 }
 
+// presentFrom returns the first market from a number on in which the signer has orders.
+func (x *exchange) presentFrom(market uint64) (_ uint8, found bool) {
+	for ; market < x.params.markets; market += marketsPerWord - market%marketsPerWord {
+		if present := x.presence(x.account, uint8(market)) >> (market % marketsPerWord); present != 0 {
+			for ; present&1 == 0; present >>= 1 {
+				market++
+			}
+			return uint8(market), true
+		}
+	}
+	return 0, false
+}
+
 func (x *exchange) editPresence(owner *accountCell, account uint32, market uint8) *uint32 {
 	if market < marketsPerWord {
 		return (*uint32)(&owner.orders)

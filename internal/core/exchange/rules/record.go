@@ -36,3 +36,9 @@ func (h *Host) recordChange(m *market, c *change) {
 		e.Other, e.OtherOrderID = uint64(m.taker), m.takerID
 	}
 }
+
+func (h *Host) recordDropped(m *market, op *frame.Op, lots uint64) {
+	if e := h.Recorder.Add(Dropped, m.taker, lots, 0); e != nil {
+		e.Market, e.Side, e.OrderID, e.Price = m.number, op.Side, op.OrderID, op.Price
+	}
+}

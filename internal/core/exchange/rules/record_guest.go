@@ -14,6 +14,7 @@ func (*Host) prefetchSpares(*market)                                            
 func (*Host) prefetchOwners(*market)                                                 {}
 func (*Host) prefetchMakers(*market, frame.Side)                                     {}
 func (*Host) recordChange(*market, *change)                                          {}
+func (*Host) recordDropped(*market, *frame.Op, uint64)                               {}
 func (*Host) recordFrame(Verdict)                                                    {}
 func (*Host) recordTx(*frame.Entry, uint32, Status, uint32)                          {}
 func (*Host) recordOutcome(Outcome)                                                  {}

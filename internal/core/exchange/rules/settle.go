@@ -27,13 +27,16 @@ func (x *exchange) settle(m *market) {
 	for i := range m.count {
 		c := &m.changes[i]
 		x.host.recordChange(m, c)
+		if c.by.serial != 0 || m.takerGrant != 0 {
+			m.charge(c)
+		}
 		asset, amount := m.stake(c.side, c.price, c.lots)
 		switch c.kind {
 		case Rested:
 			x.adjust(c.account, asset, -amount, amount)
 			x.countOrder(c.account, m.number)
 			x.burn(m.fee)
-		case Cancelled:
+		case Cancelled, Reduced:
 			x.adjust(c.account, asset, amount, -amount)
 		default:
 			// The taker's funds were checked at its limit, and this price is no worse.

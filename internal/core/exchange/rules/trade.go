@@ -31,7 +31,7 @@ func (m *marketCell) checkOrder(op *frame.Op) Outcome {
 	return OK
 }
 
-// trade runs an order, a cancel or a cancel-all.
+// trade runs an order, a replacement, a cancel or a cancel-all.
 func (x *exchange) trade(op *frame.Op) Outcome {
 	switch {
 	case uint64(op.Market) >= x.params.markets && (op.Kind != frame.CancelAll || op.Market != frame.AllMarkets):
@@ -49,6 +49,8 @@ func (x *exchange) tradeIn(number uint8, op *frame.Op) (outcome Outcome) {
 	switch op.Kind {
 	case frame.PlaceOrder:
 		outcome = x.placeOrder(m, op)
+	case frame.Replace:
+		outcome = x.replace(m, op)
 	case frame.Cancel:
 		outcome = x.cancel(m, op.OrderID)
 	default:
@@ -70,8 +72,12 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 	n.asset, n.amount = m.stake(op.Side, uint32(op.Price), op.Lots)
 	n.rests = op.TimeInForce != frame.ImmediateOrCancel
 	n.full = n.rests && m.orders >= m.room
-	if n.rests && m.orders > m.room/2 {
-		n.fee = uint64(x.params.room.CrowdFee)
+	if n.rests {
+		n.fee = x.crowdFee(m)
+	}
+	m.fee = n.fee
+	if outcome := x.permit(m, op, op.Lots, nil); outcome != OK {
+		return outcome
 	}
 	if outcome := x.admit(&n); outcome != OK {
 		return outcome
@@ -79,17 +85,14 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 
 	lots, unpaid := op.Lots, OutOfWork
 	if m.reaches(op) {
-		if op.TimeInForce == frame.PostOnly {
-			return WouldCross
+		if outcome := x.mayTake(op); outcome != OK {
+			return outcome
 		}
-		if x.reopening() {
-			return Reopening
-		}
-		if !x.sweep(m, op, &lots) {
+		if !x.match(m, op, &lots) {
 			return CutShort
 		}
 		if lots != 0 && n.rests {
-			m.find(&name, name.root, name.key) // the sweep may have changed that trie
+			m.find(&name, name.root, name.key) // matching may have changed that trie
 			unpaid = CutShort
 		}
 	}
@@ -101,7 +104,6 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 			return unpaid
 		}
 		m.rest(&name, &level, op.Side, lots, op.Lots)
-		m.fee = n.fee
 		x.settle(m)
 	case lots == op.Lots:
 		return Unfilled
@@ -109,10 +111,28 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 	return OK
 }
 
-// sweep trades an order that reaches the book, best price and then oldest first.
+// crowdFee returns what it costs to take more of a market's room.
+func (x *exchange) crowdFee(m *market) uint64 {
+	if m.orders > m.room/2 {
+		return uint64(x.params.room.CrowdFee)
+	}
+	return 0
+}
+
+// mayTake says whether an order that reaches the book may trade.
+func (x *exchange) mayTake(op *frame.Op) Outcome {
+	switch {
+	case op.TimeInForce == frame.PostOnly:
+		return WouldCross
+	case x.reopening():
+		return Reopening
+	}
+	return OK
+}
+
+// match trades the incoming order, which reaches the book, best price and then oldest first.
 // It takes what it trades from lots, and reports whether the work was enough.
-func (x *exchange) sweep(m *market, op *frame.Op, lots *uint64) (finished bool) {
-	m.taker, m.takerID = x.account, op.OrderID
+func (x *exchange) match(m *market, op *frame.Op, lots *uint64) (finished bool) {
 	for !finished && x.work.fill() {
 		if m.count == maxChanges {
 			x.settle(m)
@@ -129,7 +149,7 @@ func (x *exchange) cancel(m *market, id uint32) Outcome {
 	if !m.find(&name, ordersOf(x.account), orderKey(x.account, id)) {
 		return NoSuchOrder
 	}
-	m.cancel(&name)
+	m.cancel(&name, ByCancel)
 	x.settle(m)
 	return OK
 }
@@ -141,7 +161,7 @@ func (x *exchange) cancelEach(m *market) Outcome {
 		if !x.work.removal() {
 			return More
 		}
-		m.cancel(&name)
+		m.cancel(&name, ByCancel)
 		last = m.changes[0].last
 	}
 	return OK
@@ -157,11 +177,9 @@ func (x *exchange) cancelAll(number uint8) Outcome {
 		}
 		return x.cancelAllIn(number, &op)
 	}
-	for first := uint64(0); first < x.params.markets; first += marketsPerWord {
-		for market, present := uint8(first), x.presence(x.account, uint8(first)); present != 0; market, present = market+1, present>>1 {
-			if present&1 != 0 && x.cancelAllIn(market, &op) == More {
-				return More
-			}
+	for market, found := x.presentFrom(0); found; market, found = x.presentFrom(uint64(market) + 1) {
+		if x.cancelAllIn(market, &op) == More {
+			return More
 		}
 	}
 	return OK

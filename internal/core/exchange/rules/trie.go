@@ -116,22 +116,50 @@ func highestDigit(value uint64) (shift uint) {
 	return shift
 }
 
-// insert adds a leaf for the key that a path did not find.
-func (m *market) insert(p *path, leaf ref) {
+// diverge compares the key that a path did not find with the nearest one, in a trie that is not empty.
+// They first differ in the digit at shift, which is also true of every key under the path's link at depth.
+func (m *market) diverge(p *path) (other uint64, shift uint, depth int) {
 	nearest := p.end()
-	if nearest == 0 && p.depth == 0 {
-		m.setLink(p.root, link(leaf))
-		return
-	}
 	if nearest == 0 {
 		nearest = m.least(p.links[p.depth-1])
 	}
-	other := m.keyOf(nearest)
-	shift := highestDigit(other ^ p.key)
-	depth := p.depth
+	other = m.keyOf(nearest)
+	shift = highestDigit(other ^ p.key)
+	depth = p.depth
 	for depth > 0 && p.links[depth-1].shift() < shift {
 		depth--
 	}
+	return other, shift, depth
+}
+
+// findFrom fills in the path to the lowest key that is from or higher, and reports whether there is one.
+func (m *market) findFrom(p *path, root slot, from uint64) bool {
+	found := m.find(p, root, from)
+	if found || p.links[0] == 0 {
+		return found
+	}
+	other, _, depth := m.diverge(p)
+	var higher link
+	if other > from {
+		higher = p.links[depth]
+	}
+	for ; higher == 0 && depth > 0; depth-- {
+		above := p.links[depth-1]
+		f := get[fork](m.host, m.at(above.ref()))
+		for digit := above.digit(from) + 1; higher == 0 && int(digit) < len(f); digit++ {
+			higher = f[digit&15]
+		}
+	}
+	return higher != 0 && m.find(p, root, m.keyOf(m.least(higher)))
+}
+
+// insert adds a leaf for the key that a path did not find.
+func (m *market) insert(p *path, leaf ref) {
+	if p.links[0] == 0 {
+		m.setLink(p.root, link(leaf))
+		return
+	}
+	other, shift, depth := m.diverge(p)
 	displaced := p.links[depth]
 	if displaced == 0 {
 		m.setLink(p.slot(depth), link(leaf))

@@ -86,7 +86,7 @@ func (v View) Totals() []uint64 {
 func (k *keyCell) view(index uint64) Key {
 	return Key{
 		Index: index, PublicKey: k.public, Account: uint64(k.account),
-		NextSequence: k.sequence, NextForced: k.forced, TradeOnly: k.tradeOnly, Revoked: k.revoked, First: k.older == 0,
+		NextSequence: k.sequence, NextForced: k.forced, TradeOnly: k.tradeOnly, Limited: k.flags&limitedKey != 0, Revoked: k.revoked, First: k.older == 0,
 	}
 }
 

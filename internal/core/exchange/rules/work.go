@@ -15,10 +15,12 @@ const (
 	TransferWork  = 4
 	ReferenceWork = 16 // a transfer with a reference, which walks up to three indexes
 	OrderWork     = 4  // and FillWork for each resting order that it meets
-	FillWork      = 8  // also for resting at a price that is new, or more than NearTicks behind the best
+	FillWork      = 8  // also for resting at a price that is new, or more than NearTicks behind the best, and for each order or grant in a sweep
 	CancelWork    = 4  // also for each order of a cancel-all
 	KeyWork       = 32 // opening an account or adding a key, which decompresses a point
 	WithdrawWork  = KeyWork
+	ReplaceWork   = CancelWork + OrderWork + FillWork // so that it can always rest; a sweep costs the same
+	GrantWork     = 32
 
 	// NearTicks bounds the prices at which an order rests cheaply, so that their cells fit a processor's cache.
 	NearTicks = 1024
@@ -46,6 +48,10 @@ func WorkOf(op *frame.Op) uint32 {
 		return WithdrawWork
 	case frame.OpenAccount, frame.AddKey:
 		return KeyWork
+	case frame.Replace, frame.Sweep:
+		return ReplaceWork
+	case frame.Grant:
+		return GrantWork
 	default:
 		return BaseWork
 	}
@@ -55,9 +61,11 @@ func WorkOf(op *frame.Op) uint32 {
 func FixedWork(tx *frame.Entry) uint32 {
 	orders, cancels, references := uint32(tx.Orders), uint32(tx.Cancels), uint32(tx.References)
 	keys, slight := uint32(tx.PublicKeys), uint32(tx.CancelAlls+tx.Revocations)
-	transfers := uint32(tx.Ops) - orders - cancels - references - keys - slight
+	replacements, grants := uint32(tx.Replacements), uint32(tx.Grants)
+	transfers := uint32(tx.Ops) - replacements - grants - orders - cancels - references - keys - slight
 	return min(frame.TxWork,
-		transfers*TransferWork+orders*OrderWork+cancels*CancelWork+references*ReferenceWork+keys*KeyWork+slight*BaseWork)
+		replacements*ReplaceWork+grants*GrantWork+
+			transfers*TransferWork+orders*OrderWork+cancels*CancelWork+references*ReferenceWork+keys*KeyWork+slight*BaseWork)
 }
 
 // reserved returns what a frame keeps back for a transaction until its turn.

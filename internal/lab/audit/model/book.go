@@ -22,7 +22,11 @@ type Order struct {
 	Account     uint64
 	Sell        bool
 	Price, Lots uint64
+	Filled      uint64
 	place       *list.Element
+	key         *uint64 // that placed it, from edition 2
+	grant       *Grant
+	ended       bool
 }
 
 // Trade is one fill, at the maker's price.
@@ -138,45 +142,62 @@ func overflows(factors ...uint64) bool {
 	return false
 }
 
-func (x *Exchange) place(account uint64, p *op) string {
-	o := &Order{OrderName: OrderName{p.market, uint32(p.target)}, Account: account, Sell: p.flags&sellFlag != 0, Price: p.price, Lots: p.amount}
-	m, open, ioc := x.terms.Markets[o.Market], x.Accounts[account].Orders, p.flags&iocFlag != 0
-	asset, amount := x.cost(o, o.Lots)
-	fee := x.crowdFee(o.Market, ioc)
-	funds := x.checkFunds(account, asset, amount, fee)
-	switch {
+func newOrder(account uint64, p *op) *Order {
+	return &Order{OrderName: OrderName{p.market, uint32(p.target)}, Account: account, Sell: p.flags&sellFlag != 0, Price: p.price, Lots: p.amount}
+}
+
+func (x *Exchange) checkNumbers(o *Order) string {
+	switch m := x.terms.Markets[o.Market]; {
 	case o.Lots == 0:
 		return "zero_amount"
 	case o.Price == 0 || o.Price > math.MaxUint32:
 		return "bad_price"
 	case overflows(o.Lots, m.Lot) || overflows(o.Lots, o.Price, m.Tick):
 		return "overflow"
+	}
+	return outcomeOK
+}
+
+func (x *Exchange) checkCrossing(o *Order, p *op) string {
+	switch {
+	case p.flags&postOnlyFlag != 0 && x.reached(o) != nil:
+		return "would_cross"
+	case x.terms.Edition >= 1 && x.height < x.tradesFrom && x.reached(o) != nil:
+		return "reopening"
+	}
+	return outcomeOK
+}
+
+func (x *Exchange) place(signer uint64, p *op) string {
+	account := x.Keys[signer].Account
+	o, open, ioc := newOrder(account, p), x.Accounts[account].Orders, p.flags&iocFlag != 0
+	asset, amount := x.cost(o, o.Lots)
+	fee := x.crowdFee(o.Market, ioc)
+	numbers, permit := x.checkNumbers(o), x.permit(signer, o, fee, nil)
+	funds, crossing := x.checkFunds(account, asset, amount, fee), x.checkCrossing(o, p)
+	switch {
+	case numbers != outcomeOK:
+		return numbers
 	case open[o.OrderName] != nil:
 		return "duplicate_order"
+	case permit != outcomeOK:
+		return permit
 	case !ioc && len(open) >= maxOpenOrders:
 		return "too_many_orders"
 	case !ioc && !x.roomForOrder(o.Market):
 		return outcomeFull
 	case funds != outcomeOK:
 		return funds
-	case p.flags&postOnlyFlag != 0 && x.reached(o) != nil:
-		return "would_cross"
-	case x.terms.Edition >= 1 && x.height < x.tradesFrom && x.reached(o) != nil:
-		return "reopening"
+	case crossing != outcomeOK:
+		return crossing
 	}
 	unpaid := "out_of_work"
-	for maker := x.reached(o); maker != nil && o.Lots > 0; maker = x.reached(o) {
+	if x.reached(o) != nil {
 		unpaid = "cut_short"
-		switch {
-		case !x.payForMeeting():
-			return "cut_short"
-		case maker.Account == account:
-			x.release(maker, maker.Lots)
-		default:
-			x.fill(o, maker)
-		}
 	}
 	switch {
+	case !x.match(o):
+		return "cut_short"
 	case ioc && o.Lots == p.amount:
 		return "unfilled"
 	case !ioc && o.Lots > 0 && !x.payForResting(o):
@@ -184,6 +205,53 @@ func (x *Exchange) place(account uint64, p *op) string {
 	case !ioc && o.Lots > 0:
 		x.rest(o)
 		x.payCrowdFee(account, fee)
+		x.chargeFee(o.grant, fee)
+	}
+	return outcomeOK
+}
+
+// match trades an incoming order, and reports whether the work was enough.
+func (x *Exchange) match(o *Order) bool {
+	for maker := x.reached(o); maker != nil && o.Lots > 0; maker = x.reached(o) {
+		switch {
+		case !x.payForMeeting():
+			return false
+		case maker.ended || maker.Account == o.Account:
+			x.release(maker, maker.Lots)
+		default:
+			x.fill(o, maker)
+		}
+	}
+	return true
+}
+
+func (x *Exchange) replace(signer uint64, p *op) string {
+	o := newOrder(x.Keys[signer].Account, p)
+	old := x.Accounts[o.Account].Orders[o.OrderName]
+	if outcome := x.checkNumbers(o); outcome != outcomeOK {
+		return outcome
+	}
+	if old == nil || old.ended || old.Sell != o.Sell {
+		return "no_such_order"
+	}
+	o.Filled, o.Lots = old.Filled, o.Lots-min(o.Lots, old.Filled)
+	if o.Lots == 0 || o.Price == old.Price && o.Lots <= old.Lots {
+		x.release(old, old.Lots-o.Lots)
+		return outcomeOK
+	}
+	asset, amount := x.cost(o, o.Lots)
+	_, held := x.cost(old, old.Lots)
+	for _, outcome := range []string{x.permit(signer, o, 0, old), x.checkFunds(o.Account, asset, amount-min(amount, held), 0), x.checkCrossing(o, p)} {
+		if outcome != outcomeOK {
+			return outcome
+		}
+	}
+	x.release(old, old.Lots)
+	if !x.match(o) {
+		return "cut_short"
+	}
+	if o.Lots > 0 {
+		x.rest(o)
 	}
 	return outcomeOK
 }
@@ -191,7 +259,9 @@ func (x *Exchange) place(account uint64, p *op) string {
 func (x *Exchange) fill(taker, maker *Order) {
 	lots, m := min(taker.Lots, maker.Lots), x.terms.Markets[taker.Market]
 	x.release(maker, lots)
-	taker.Lots -= lots
+	taker.Lots, taker.Filled, maker.Filled = taker.Lots-lots, taker.Filled+lots, maker.Filled+lots
+	x.chargeFill(taker, maker.Price, lots)
+	x.chargeFill(maker, maker.Price, lots)
 	seller, buyer := maker.Account, taker.Account
 	if taker.Sell {
 		seller, buyer = buyer, seller
@@ -220,7 +290,7 @@ func (x *Exchange) cancelAll(account uint64, market uint8) string {
 			orders = append(orders, order)
 		}
 	}
-	slices.SortFunc(orders, func(a, b *Order) int { return cmp.Or(cmp.Compare(a.Market, b.Market), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(orders, func(a, b *Order) int { return compareNames(a.OrderName, b.OrderName) })
 	for removed, order := range orders {
 		if !x.payForRemoval() {
 			x.Lost = x.Lost || removed > 0 && x.used.markets == nil

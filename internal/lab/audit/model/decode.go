@@ -16,6 +16,9 @@ const (
 	openAccount
 	addKey
 	revokeKey
+	replace = iota + 3
+	grant
+	sweep
 )
 
 const (
@@ -27,6 +30,7 @@ const (
 	textFlag      = 0x10
 	digestFlag    = 0x20
 	maxFeeFlag    = 0x20
+	noLimitFlag   = 0x40
 	lastBlockTag  = 0x89
 	saltTag       = 0x8a
 
@@ -49,6 +53,7 @@ type op struct {
 	target        uint64 // an account, a key or an order's id
 	amount        uint64 // of an asset, or of lots, or the most that a key may cost
 	price         uint64
+	loss, fees    uint64 // of a grant
 	key           [32]byte
 	reference     string
 }
@@ -116,6 +121,12 @@ func (r *reader) op() (o op, more bool) {
 		if allowed = sellFlag | iocFlag; o.flags&iocFlag == 0 {
 			allowed |= postOnlyFlag
 		}
+	case replace:
+		o.market, o.target, o.price, o.amount = r.take(1)[0], r.varint(), r.varint(), r.varint()
+		allowed = sellFlag | postOnlyFlag
+	case grant:
+		o.market, o.target, o.price, o.amount = r.take(1)[0], r.varint(), r.varint(), r.varint()
+		o.loss, o.fees = r.varint(), r.varint()
 	case cancel:
 		o.market, o.target = r.take(1)[0], r.varint()
 	case cancelAll:
@@ -126,16 +137,19 @@ func (r *reader) op() (o op, more bool) {
 		o.key = [32]byte(r.take(32))
 	case addKey:
 		o.key, allowed = [32]byte(r.take(32)), tradeOnlyFlag|maxFeeFlag
+		if o.flags&tradeOnlyFlag != 0 {
+			allowed |= noLimitFlag
+		}
 		if o.flags&maxFeeFlag != 0 {
 			o.amount = r.varint()
 			r.bad = r.bad || o.amount == 0
 		}
-	case revokeKey:
+	case revokeKey, sweep:
 		o.target = r.varint()
 	default:
 		r.bad = true
 	}
-	if o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == cancel) && o.target > math.MaxUint32 {
+	if o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == replace || o.kind == cancel) && o.target > math.MaxUint32 {
 		r.bad = true
 	}
 	return o, tag&moreFlag != 0

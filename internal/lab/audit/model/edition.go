@@ -63,9 +63,16 @@ func (x *Exchange) Upgrade(data []byte) {
 
 // Reads reports whether the edition in force can read a frame. To an earlier one it is malformed.
 func (x *Exchange) Reads(f Frame) bool {
+	if x.terms.Edition < 2 && slices.ContainsFunc(f.Txs, func(tx Tx) bool { return slices.ContainsFunc(tx.ops, needsEdition2) }) {
+		return false
+	}
 	return x.terms.Edition >= 1 || !slices.ContainsFunc(f.Txs, func(tx Tx) bool {
 		return tx.lastBlock != 0 || tx.salted || slices.ContainsFunc(tx.ops, func(o op) bool { return o.reference != "" || o.kind == addKey && o.amount != 0 })
 	})
+}
+
+func needsEdition2(o op) bool {
+	return o.kind >= replace || o.kind == addKey && o.flags&noLimitFlag != 0
 }
 
 // Affords reports whether a frame declares the work that its young keys cost. If not, it is skipped.
@@ -138,5 +145,7 @@ func (x *Exchange) openLater(public [32]byte) uint64 {
 	if _, taken := x.openedBy(public); !taken && x.terms.Edition >= 1 {
 		x.openers[public] = uint64(len(x.Keys))
 	}
-	return x.Open(public)
+	account := x.Open(public)
+	x.Keys[len(x.Keys)-1].named = x.terms.Edition >= 2
+	return account
 }

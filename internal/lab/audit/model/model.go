@@ -10,11 +10,13 @@
 package model
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 )
 
 const (
+	firstDated   = 1 << 63
 	feeAsset     = 0
 	feeAccount   = 0
 	outcomeOK    = "ok"
@@ -50,6 +52,8 @@ type Balance struct {
 type Account struct {
 	Balances []Balance // in no order, and some may be empty
 	Orders   map[OrderName]*Order
+
+	sweepFrom *OrderName // nil unless its sweep is under way
 }
 
 // Key is an entry of the key table.
@@ -59,6 +63,11 @@ type Key struct {
 	TradeOnly, Revoked bool
 	First              bool // it opened its account
 	Next, NextForced   uint64
+	Limited            bool
+	Grants             []*Grant // oldest first
+
+	named bool   // no order that names no key can be its own
+	date  uint64 // of its last dated number
 }
 
 // Withdrawal is money that the ledger owes.
@@ -197,15 +206,10 @@ func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
 	for i := range f.Txs {
 		tx := &f.Txs[i]
 		kept -= x.fixedWork(tx)
-		next := &x.Keys[tx.Key].Next
-		if forced {
-			next = &x.Keys[tx.Key].NextForced
-		}
-		if tx.Sequence != *next {
+		if !x.useNumber(tx, forced) {
 			yield(tx, Result{})
 			continue
 		}
-		*next++
 		if x.expired(tx) {
 			yield(tx, Result{Applied: true, Outcomes: slices.Repeat([]string{outcomeExpired}, len(tx.ops))})
 			continue
@@ -221,17 +225,35 @@ func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
 	}
 }
 
+// useNumber reports whether a transaction's sequence number is good, and uses it up.
+func (x *Exchange) useNumber(tx *Tx, forced bool) bool {
+	key := &x.Keys[tx.Key]
+	if date := tx.Sequence - firstDated; forced && x.terms.Edition >= 2 && date > key.date && date <= min(x.height, math.MaxUint32) {
+		key.date = date
+		return true
+	}
+	next := &key.Next
+	if forced {
+		next = &key.NextForced
+	}
+	if tx.Sequence != *next {
+		return false
+	}
+	*next++
+	return true
+}
+
 func (x *Exchange) run(signer uint64, o *op) string {
 	key := x.Keys[signer]
-	trading := o.kind == placeOrder || o.kind == cancel || o.kind == cancelAll
+	trading := o.kind == placeOrder || o.kind == replace || o.kind == cancel || o.kind == cancelAll
 	switch {
 	case !x.payForOp(o):
 		return "out_of_work"
 	case key.Revoked:
 		return "key_revoked"
-	case key.TradeOnly && !trading:
+	case key.TradeOnly && !trading && o.kind != sweep:
 		return "not_allowed"
-	case trading && int(o.market) >= len(x.books) && (o.kind != cancelAll || o.market != allMarkets):
+	case (trading || o.kind == grant) && int(o.market) >= len(x.books) && (o.kind != cancelAll || o.market != allMarkets):
 		return "no_such_market"
 	case (o.kind == transfer || o.kind == withdraw) && int(o.asset) >= x.terms.Assets:
 		return "no_such_asset"
@@ -240,7 +262,13 @@ func (x *Exchange) run(signer uint64, o *op) string {
 	case transfer:
 		return x.transfer(key.Account, o)
 	case placeOrder:
-		return x.place(key.Account, o)
+		return x.place(signer, o)
+	case replace:
+		return x.replace(signer, o)
+	case grant:
+		return x.grant(key.Account, o)
+	case sweep:
+		return x.sweep(key.Account, o.target)
 	case cancel:
 		return x.cancel(key.Account, o)
 	case cancelAll:
@@ -319,7 +347,9 @@ func (x *Exchange) register(payer uint64, o *op) string {
 	case o.kind == openAccount:
 		x.openLater(o.key)
 	default:
-		x.Keys = append(x.Keys, Key{Public: o.key, Account: payer, TradeOnly: o.flags&tradeOnlyFlag != 0})
+		named := x.terms.Edition >= 2
+		limited := named && o.flags&(tradeOnlyFlag|noLimitFlag) == tradeOnlyFlag
+		x.Keys = append(x.Keys, Key{Public: o.key, Account: payer, TradeOnly: o.flags&tradeOnlyFlag != 0, Limited: limited, named: named})
 	}
 	x.used.newKeys++
 	return outcomeOK
@@ -334,5 +364,9 @@ func (x *Exchange) revoke(signer, target uint64) string {
 	}
 	x.Keys[target].Revoked = true
 	x.Revoked = append(x.Revoked, target)
-	return outcomeOK
+	if x.terms.Edition < 2 {
+		return outcomeOK
+	}
+	x.endOrders(target)
+	return x.sweep(x.Keys[signer].Account, target)
 }

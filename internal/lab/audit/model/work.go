@@ -10,7 +10,7 @@ const (
 // opWork is edition 0's, and laterWork that from edition 1.
 var opWork = [...]uint64{transfer: 2, placeOrder: 4, cancel: 4, cancelAll: 1, withdraw: 2, openAccount: 16, addKey: 16, revokeKey: 1}
 
-var laterWork = [...]uint64{transfer: 4, placeOrder: 4, withdraw: 32, openAccount: 32, addKey: 32, revokeKey: 1}
+var laterWork = [...]uint64{transfer: 4, placeOrder: 4, withdraw: 32, openAccount: 32, addKey: 32, revokeKey: 1, replace: 16, grant: 32, sweep: 16}
 
 // budget is the running transaction's work.
 type budget struct {

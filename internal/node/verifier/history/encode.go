@@ -175,7 +175,7 @@ func appendEvent(dst []byte, tx byte, v *exchange.Event) []byte {
 	case exchange.Filled:
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, v.Other), uint64(v.OtherOrderID))
 		fallthrough
-	case exchange.Rested, exchange.Cancelled:
+	case exchange.Rested, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
 		dst = binary.AppendUvarint(append(dst, v.Market, byte(v.Side)), v.Price)
 		return binary.AppendUvarint(dst, uint64(v.OrderID))
 	default:

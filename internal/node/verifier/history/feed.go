@@ -2,7 +2,6 @@ package history
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -43,15 +42,13 @@ func (v View) involving(account *uint64, from uint64) iter.Seq2[*segmentlog.Reco
 }
 
 // Transactions returns transactions in full: all, or those that an account
-// signed or that changed its balances.
+// signed or that changed its balances or its orders.
 func (v View) Transactions(from uint64, account *uint64) (*api.WatchTransactionsResponse, error) {
 	out := new(api.WatchTransactionsResponse)
 	var err error
 	out.Next, out.Height, err = v.step(pages(v.involving(account, from)), from, fullStepBytes, func(p *page) bool {
 		for i := p.indexFrom(from); i < len(p.txs); i++ {
-			tx := &p.txs[i]
-			if account == nil || tx.signed() && tx.account == *account ||
-				slices.ContainsFunc(p.eventsOf(tx), func(e event) bool { return e.changesBalance() && e.Account == *account }) {
+			if account == nil || p.involves(&p.txs[i], *account) {
 				out.Transactions = append(out.Transactions, p.transaction(v.chain, i))
 			}
 		}

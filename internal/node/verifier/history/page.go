@@ -65,7 +65,7 @@ func (v *event) changesBalance() bool {
 }
 
 func (v *event) changesBook() bool {
-	return v.Kind == exchange.Filled || v.Kind == exchange.Rested || v.Kind == exchange.Cancelled
+	return v.Kind == exchange.Filled || v.Kind == exchange.Rested || v.Kind == exchange.Cancelled || v.Kind == exchange.Reduced
 }
 
 // decode fills p from a record, reusing its memory.
@@ -129,7 +129,7 @@ func (p *page) tradesFrom(from uint64) (trades uint32) {
 				trades++
 			}
 			in.skip(5, 2, 2)
-		case exchange.Rested, exchange.Cancelled:
+		case exchange.Rested, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
 			in.skip(3, 2, 2)
 		default:
 			in.skip(3, 1, 1)
@@ -244,7 +244,7 @@ func (c *cursor) event(v *event) {
 	case exchange.Filled:
 		v.Other, v.OtherOrderID = c.uvarint(), uint32(c.uvarint())
 		fallthrough
-	case exchange.Rested, exchange.Cancelled:
+	case exchange.Rested, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
 		v.Market, v.Side, v.Price, v.OrderID = c.byte(), frame.Side(c.byte()), c.uvarint(), uint32(c.uvarint())
 	default:
 		v.Asset, v.Other = c.byte(), c.uvarint()

@@ -128,6 +128,10 @@ func (x *indexer) pageTerms(dst []segmentlog.Term) []segmentlog.Term {
 			once(accountTerm(v.Account, v.Asset))
 		case exchange.Filled:
 			once(tradedMarkets.term(uint64(v.Market)))
+		case exchange.Cancelled:
+			if v.Account != x.page.txs[v.tx].account { // a stranger has met an order that had ended
+				once(accountTerm(v.Account, signerSlot))
+			}
 		case exchange.Withdrew:
 			dst = append(dst, withdrawals.term(v.After))
 		}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/tidewell/quayside/api"
+)
+
+// OrderName names one of an account's orders.
+type OrderName struct {
+	Market uint8
+	ID     uint32
+}
+
+// OpenOrder is what is left of an order.
+type OpenOrder struct {
+	Side        Side
+	Price, Lots uint64
+	Filled      uint64 // add it to the lots that you want open, for the size of a [Replace]
+}
+
+// OpenOrders is an account's resting orders. It is not safe for concurrent use.
+type OpenOrders struct {
+	Account uint64
+	Orders  map[OrderName]OpenOrder
+	Events  []*api.OrderEvent // that [Client.FollowOrders] has just applied
+	Height  uint64            // the last ledger block that it covers in full
+	Next    uint64            // it holds before the transaction with this number
+	Stale   bool              // no verifier is current
+}
+
+// Apply takes in the next events, from any feed. It passes over those of other accounts.
+func (o *OpenOrders) Apply(events []*api.OrderEvent) {
+	if o.Orders == nil {
+		o.Orders = map[OrderName]OpenOrder{}
+	}
+	for _, e := range events {
+		if e.Account == o.Account {
+			o.apply(e)
+		}
+	}
+}
+
+func (o *OpenOrders) apply(e *api.OrderEvent) {
+	name := OrderName{uint8(e.Market), e.OrderId}
+	switch {
+	case e.Kind == "rested":
+		o.Orders[name] = OpenOrder{Side: sideOf(e.Side), Price: e.Price, Lots: e.Lots, Filled: e.Filled}
+	case !e.Incoming:
+		order := o.Orders[name]
+		order.Lots -= min(order.Lots, e.Lots)
+		if e.Kind == "filled" {
+			order.Filled += e.Lots
+		}
+		o.Orders[name] = order
+		if order.Lots == 0 {
+			delete(o.Orders, name)
+		}
+	}
+}
+
+func sideOf(side api.OrderSide) Side {
+	if side == api.OrderSide_ORDER_SIDE_SELL {
+		return Sell
+	}
+	return Buy
+}
+
+// WatchOrders follows every change of an account's orders: see [Client.WatchTransactions].
+// [Client.FollowOrders] applies them for you.
+func (c *Client) WatchOrders(ctx context.Context, from, account uint64) iter.Seq2[*api.WatchOrdersResponse, error] {
+	return posted(ctx, c, from, verifier.WatchOrders, func(from *uint64) *api.WatchOrdersRequest {
+		return &api.WatchOrdersRequest{From: from, Account: account}
+	})
+}
+
+// FollowOrders keeps a copy of an account's posted orders, and yields it after each
+// message of its feed. The copy is good until the next turn of the loop.
+func (c *Client) FollowOrders(ctx context.Context, account uint64) iter.Seq2[*OpenOrders, error] {
+	return func(yield func(*OpenOrders, error) bool) {
+		first, err := c.Orders(ctx, account)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		open := &OpenOrders{Account: account, Orders: map[OrderName]OpenOrder{}}
+		for _, o := range first.Orders {
+			open.Orders[OrderName{uint8(o.Market), o.Id}] = OpenOrder{Side: sideOf(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.Filled}
+		}
+		for update, err := range c.WatchOrders(ctx, first.Position.Transactions, account) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			open.Apply(update.Events)
+			open.Events, open.Height, open.Next, open.Stale = update.Events, max(update.Height, first.Position.Height), update.Next, update.Freshness.GetStale()
+			if !yield(open, nil) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package rules
+
+import (
+	"math"
+	"math/bits"
+
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// A grant bounds what a trading key can lose in one market. The owner names a price, and every
+// trade is a loss or a gain against it. Say the price is 100, and the key bids 103 for 10 lots.
+// That could lose 30, which is reserved while the order rests. If 4 lots trade and the rest
+// is cancelled, 12 are lost. Selling them again at 101 wins 4 back.
+//
+// The true price may have moved, so a grant also bounds the key's position. At any price P, the account
+// is then at most maxLoss + |P - price| × lots poorer for the key's trades, whatever other grants say.
+//
+// Grants lie in their market's pool, so a market reads no account to keep them.
+
+// grantCell is a leaf in its market's trie of grants.
+type grantCell struct {
+	key                     uint64
+	maxLoss, lost, reserved uint64    // in the quote asset; the last two never add up to more than the first
+	room                    [2]uint64 // the lots that may still be ordered, by side
+	price                   uint32
+	serial                  uint32 // counts this key's grants in this market, from 1
+	fees                    uint32 // the crowd fees that it may still pay, if the quote is not [FeeAsset]
+	orders                  uint16 // that rest under it
+	older                   uint8  // as [keyCell.grants], for the key's grant before this one
+	Unused                  uint8
+}
+
+func grantsRoot() slot { return slot{pricesAt, 2} }
+
+// findGrant returns a key's grant, or 0.
+func (m *market) findGrant(key uint64) ref {
+	var p path
+	if !m.find(&p, grantsRoot(), key) {
+		return 0
+	}
+	return ref(p.end())
+}
+
+// grantOf returns the grant that an order was placed under, or 0 if it had none or that has been replaced.
+func (m *market) grantOf(by placer) ref {
+	if by.serial == 0 {
+		return 0
+	}
+	at := m.findGrant(uint64(by.key - 1))
+	if at == 0 || get[grantCell](m.host, m.at(at)).serial != by.serial {
+		return 0
+	}
+	return at
+}
+
+// against returns what a trade loses and gains, of which one is 0. Neither can overflow: an order's value was checked, and so was the room's.
+func (g *grantCell) against(m *market, side frame.Side, price uint32, lots uint64) (loss, gain uint64) {
+	paid, worth := lots*uint64(price)*m.tick, lots*uint64(g.price)*m.tick
+	if side == frame.Sell {
+		paid, worth = worth, paid
+	}
+	return paid - min(paid, worth), worth - min(paid, worth)
+}
+
+// allows says whether an order fits, if all of it trades at its limit.
+func (g *grantCell) allows(m *market, op *frame.Op, lots, fee uint64) Outcome {
+	if lots > g.room[op.Side&1] {
+		return OverPosition
+	}
+	worst, _ := g.against(m, op.Side, uint32(op.Price), lots)
+	left := g.maxLoss - g.lost - g.reserved
+	feesLeft := uint64(g.fees)
+	if m.quote == FeeAsset {
+		feesLeft = left - min(left, worst)
+	}
+	if worst > left || fee > feesLeft {
+		return OverBudget
+	}
+	return OK
+}
+
+func (g *grantCell) reserve(m *market, side frame.Side, price uint32, lots uint64) {
+	worst, _ := g.against(m, side, price, lots)
+	g.reserved += worst
+	g.room[side&1] -= lots
+}
+
+func (g *grantCell) release(m *market, side frame.Side, price uint32, lots uint64) {
+	worst, _ := g.against(m, side, price, lots)
+	g.reserved -= worst
+	g.room[side&1] += lots
+}
+
+// trade lets a gain make up only for earlier losses, so that a thief cannot also lose what the key has earned.
+func (g *grantCell) trade(m *market, side frame.Side, price uint32, lots uint64) {
+	loss, gain := g.against(m, side, price, lots)
+	g.lost += loss - min(gain, g.lost)
+	g.room[side&1] -= lots
+	g.room[side.Opposite()&1] += lots
+}
+
+func (g *grantCell) payFee(m *market) {
+	if m.quote == FeeAsset {
+		g.lost += m.fee
+	} else {
+		g.fees -= uint32(m.fee)
+	}
+}
+
+// charge enters a change in the grants of the resting order and of the incoming one.
+func (m *market) charge(c *change) {
+	if c.kind == Filled && m.takerGrant != 0 {
+		edit[grantCell](m.host, m.at(m.takerGrant)).trade(m, c.side.Opposite(), c.price, c.lots)
+		m.host.Commit()
+	}
+	if at := m.grantOf(c.by); at != 0 {
+		edit[grantCell](m.host, m.at(at)).follow(m, c)
+	}
+	m.host.Commit()
+}
+
+// follow enters a change of an order that was placed under the grant.
+func (g *grantCell) follow(m *market, c *change) {
+	if c.kind == Rested {
+		g.reserve(m, c.side, c.price, c.lots)
+		g.payFee(m)
+		g.orders++
+		return
+	}
+	g.release(m, c.side, c.price, c.lots)
+	if c.kind == Filled {
+		g.trade(m, c.side, c.price, c.lots)
+	}
+	if c.gone {
+		g.orders--
+	}
+}
+
+// permit makes an order the market's incoming one, and says whether the signer may place so many lots. Any order that it replaces counts as gone.
+func (x *exchange) permit(m *market, op *frame.Op, lots uint64, replaced *restingCell) Outcome {
+	m.taker, m.takerID, m.takerGrant = x.account, op.OrderID, 0
+	m.placer.key, m.placer.serial = uint32(x.signer)+1, 0
+	if !x.limited {
+		return OK
+	}
+	m.takerGrant = m.findGrant(x.signer)
+	m.host.Commit()
+	if m.takerGrant == 0 {
+		return NoGrant
+	}
+	var g grantCell
+	m.host.Load(m.at(m.takerGrant), raw(&g))
+	m.placer.serial = g.serial
+	if replaced != nil && replaced.by == m.placer {
+		g.release(m, replaced.side, replaced.price, replaced.lots)
+	}
+	return g.allows(m, op, lots, m.fee)
+}
+
+// grant limits a trading key, and starts its count in one market anew.
+func (x *exchange) grant(op *frame.Op) Outcome {
+	if uint64(op.Market) >= x.params.markets {
+		return NoSuchMarket
+	}
+	m := &x.host.market
+	m.open(x.host, op.Market)
+	outcome := x.setGrant(m, op)
+	m.close()
+	if outcome != OK {
+		return outcome
+	}
+	return x.sweep(op.Key)
+}
+
+func (x *exchange) setGrant(m *market, op *frame.Op) Outcome {
+	ticksCarry, ticks := bits.Mul64(op.Lots, 2*op.Price) // a key that has sold all that it may can buy twice that
+	quoteCarry, _ := bits.Mul64(ticks, m.tick)
+	var key keyCell
+	switch {
+	case op.Price == 0 || op.Price > MaxPrice:
+		return BadPrice
+	case ticksCarry|quoteCarry != 0:
+		return Overflow
+	case !x.loadOwnKey(op.Key, &key) || key.revoked || !key.tradeOnly:
+		return NoSuchKey
+	}
+	at := m.findGrant(op.Key)
+	m.host.Commit()
+	if at == 0 {
+		switch {
+		case m.orders >= m.room:
+			return StateFull
+		case !x.burn(x.crowdFee(m)):
+			return InsufficientFee
+		}
+		at = m.addGrant(op.Key, &key)
+	}
+	g := edit[grantCell](m.host, m.at(at))
+	endsOrders := g.orders > 0 || key.flags&limitedKey == 0
+	g.maxLoss, g.lost, g.reserved, g.room[0], g.room[1] = op.Amount, 0, 0, op.Lots, op.Lots
+	g.price, g.serial, g.fees, g.orders = uint32(op.Price), max(g.serial+1, 1), uint32(min(op.MaxFee, math.MaxUint32)), 0
+	m.host.Commit()
+	if endsOrders {
+		x.endOrders(&key, ByNewGrant)
+	}
+	key.flags |= limitedKey
+	x.host.Store(keyRegion|op.Key, raw(&key))
+	return OK
+}
+
+// addGrant makes an empty grant, which takes the room of an order. The caller stores the key.
+func (m *market) addGrant(index uint64, key *keyCell) ref {
+	var p path
+	m.find(&p, grantsRoot(), index)
+	at := m.take()
+	g := edit[grantCell](m.host, m.at(at))
+	*g = grantCell{}
+	g.key, g.older, key.grants = index, key.grants, m.number+1
+	m.insert(&p, at)
+	m.orders++
+	m.host.Commit()
+	return at
+}
+
+// removeGrant frees a key's newest grant, which is in this market. The caller stores the key.
+func (m *market) removeGrant(index uint64, key *keyCell) {
+	var p path
+	m.find(&p, grantsRoot(), index)
+	key.grants = get[grantCell](m.host, m.at(ref(p.end()))).older
+	m.remove(&p)
+	m.orders--
+}

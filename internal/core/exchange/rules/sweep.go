@@ -1,0 +1,147 @@
+package rules
+
+import (
+	"math"
+
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+)
+
+// Revoking a key ends its orders, and so does a new grant. There may be more of them than one
+// transaction can remove, so they end at once and leave the book later. An ended order never
+// trades: whoever meets it removes it. The others go in the account's sweep, which looks at its orders
+// in turn, as far as the work allows. Only an account whose sweep is under way has ended orders.
+
+// placer is who placed an order.
+type placer struct {
+	key    uint32 // 1 + its index, or 0 for an order from before edition 2
+	serial uint32 // of the key's grant, or 0 for none
+}
+
+// sweepState is empty unless the account's sweep is under way.
+type sweepState struct {
+	id       uint32 // with market, the first name that it has not passed
+	market   uint8
+	underWay bool
+	keyless  Reason // why the orders that name no key have ended, if they have
+	Unused   uint8
+}
+
+const sweepsPerCell = 8
+
+type sweepCell [sweepsPerCell]sweepState
+
+func sweepIndex(account uint32) uint64 { return sweepRegion | uint64(account/sweepsPerCell) }
+
+func (x *exchange) loadSweep() sweepState {
+	s := get[sweepCell](x.host, sweepIndex(x.account))[x.account%sweepsPerCell]
+	x.host.Commit()
+	return s
+}
+
+func (x *exchange) storeSweep(s sweepState) {
+	edit[sweepCell](x.host, sweepIndex(x.account))[x.account%sweepsPerCell] = s
+	x.host.Commit()
+}
+
+// endOrders starts the signer's sweep again, since a key's orders are ending. An order that
+// names no key may be any old key's, so all of those end with it. The caller stores the key.
+func (x *exchange) endOrders(key *keyCell, why Reason) {
+	s := x.loadSweep()
+	s.id, s.market, s.underWay = 0, 0, true
+	if key.flags&namedKey == 0 {
+		s.keyless = why
+		key.flags |= namedKey
+	}
+	x.storeSweep(s)
+}
+
+// ended returns why an order has ended, or NoReason. It does not end the step.
+func (m *market) ended(order *restingCell) Reason {
+	s := &get[sweepCell](m.host, sweepIndex(order.account))[order.account%sweepsPerCell]
+	if !s.underWay || order.by.key == 0 {
+		return s.keyless
+	}
+	switch key := get[keyCell](m.host, keyRegion|uint64(order.by.key-1)); {
+	case key.revoked:
+		return ByRevocation
+	case key.flags&limitedKey != 0 && m.grantOf(order.by) == 0:
+		return ByNewGrant
+	}
+	return NoReason
+}
+
+func (x *exchange) sweep(index uint64) Outcome {
+	var key keyCell
+	if !x.loadOwnKey(index, &key) {
+		return NoSuchKey
+	}
+	return x.sweepFor(index, &key)
+}
+
+// sweepFor goes on with the signer's sweep. If one of its keys is revoked, it then frees that key's grants.
+func (x *exchange) sweepFor(index uint64, key *keyCell) Outcome {
+	if s := x.loadSweep(); s.underWay {
+		finished := x.sweepOrders(&s)
+		if finished {
+			s.id, s.market, s.underWay, s.keyless = 0, 0, false, NoReason
+		}
+		x.storeSweep(s)
+		if !finished {
+			return More
+		}
+	}
+	for m := &x.host.market; key.revoked && key.grants != 0; {
+		if !x.work.fill() {
+			return More
+		}
+		m.open(x.host, key.grants-1)
+		m.removeGrant(index, key)
+		m.close()
+		x.host.Store(keyRegion|index, raw(key))
+	}
+	return OK
+}
+
+// sweepOrders reports whether it came to the end. From the start there is sure to be an order to look
+// at, so that is paid for before it is sought: a revocation's own unit of work would not cover the search.
+func (x *exchange) sweepOrders(s *sweepState) bool {
+	open := get[accountCell](x.host, accountRegion|uint64(x.account)).openOrders
+	x.host.Commit()
+	paid := s.market == 0 && s.id == 0
+	if open == 0 || paid && !x.work.fill() {
+		return open == 0
+	}
+	m := &x.host.market
+	for number, found := x.presentFrom(uint64(s.market)); found; number, found = x.presentFrom(uint64(number) + 1) {
+		m.open(x.host, number)
+		finished := x.sweepMarket(m, s, paid)
+		m.close()
+		if !finished {
+			return false
+		}
+		paid = false
+	}
+	return true
+}
+
+// sweepMarket looks at the signer's orders that the sweep has not passed. Paid says that the first is paid for.
+func (x *exchange) sweepMarket(m *market, s *sweepState, paid bool) (finished bool) {
+	var name path
+	next := orderKey(x.account, 0)
+	if m.number == s.market {
+		next = orderKey(x.account, s.id)
+	}
+	for ; m.findFrom(&name, ordersOf(x.account), next) && uint32(name.key>>idBits) == x.account; next, paid = name.key+1, false {
+		if !paid && !x.work.fill() {
+			return false
+		}
+		s.market, s.id = m.number, min(uint32(name.key), math.MaxUint32-1)+1
+		why := m.ended(get[restingCell](m.host, m.at(ref(name.end()))))
+		m.host.Commit()
+		if why != NoReason {
+			m.cancel(&name, why)
+			x.settle(m)
+		}
+	}
+	return true
+}

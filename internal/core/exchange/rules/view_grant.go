@@ -1,0 +1,38 @@
+//go:build !guest
+
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// Grant is what a trading key may lose in one market, and what is left of that.
+type Grant struct {
+	Market                  uint8
+	Price                   uint64
+	MaxLoss, Lost, Reserved uint64
+	MayBuy, MaySell         uint64
+	FeesLeft                uint64
+}
+
+// Grants returns a key's grants, by market. A revoked key has none.
+func (v View) Grants(index uint64) (grants []Grant) {
+	key := read[keyCell](v, keyRegion|index%MaxKeys)
+	for next := key.grants; next != 0 && !key.revoked; {
+		market := next - 1
+		next = 0
+		v.visit(market, grantsRoot(), index, func(at uint64) bool {
+			g := read[grantCell](v, at)
+			grants, next = append(grants, Grant{
+				Market: market, Price: uint64(g.price), MaxLoss: g.maxLoss, Lost: g.lost, Reserved: g.reserved,
+				MayBuy: g.room[frame.Buy], MaySell: g.room[frame.Sell], FeesLeft: uint64(g.fees),
+			}), g.older
+			return false
+		})
+	}
+	slices.SortFunc(grants, func(a, b Grant) int { return cmp.Compare(a.Market, b.Market) })
+	return grants
+}

@@ -1,0 +1,195 @@
+package machine
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
+)
+
+// deal runs replacements, grants and revocations natively, in the guest and in the model. Odd seeds begin on edition 1.
+// Frames often have too little work, so that ended orders stay in the books.
+func deal(t *testing.T, seed uint64, frames int) *exchange.Recorder {
+	setup := testSetup(exchange.Room{NewKeys: 200, Orders: 60, CrowdFee: 5, Outbox: 1})
+	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = exchange.Edition-uint32(seed%2), 2, 24
+	x, random := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 3)), rand.New(rand.NewPCG(seed, 1))
+	view := exchange.NewView(x.host.State)
+	for n := range frames {
+		index, ops := workload.Dealing{Random: random, View: view, PublicKey: publicKey(0)}.Next()
+		key, _ := view.Key(index)
+		p := frame.Placed{First: true, Height: uint64(n + 1)}
+		switch roll := random.IntN(10); {
+		case n == frames/4:
+			item := frame.UpgradeItem{Image: Editions()[exchange.Edition].Hash(), TradesFrom: p.Height + 5, DayBlocks: 2, ReferenceRoom: 24}
+			p.Kind, p.Bytes = frame.Upgrade, item.Append(nil)
+		case roll == 0:
+			number := frame.Dated + p.Height + 1 - random.Uint64N(20)
+			p.Kind, p.Bytes = frame.Forced, frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, index, number, ops)
+		default:
+			tx := frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainSequenced, index, key.NextSequence, ops)
+			entry := must(frame.ParseTx(tx)).Entry
+			p.Bytes = aggregate([][]byte{tx}, [][32]byte{publicKey(0)}, exchange.FixedWork(&entry)+random.Uint32N(1<<roll))
+		}
+		x.add(p, true)
+	}
+	_, did := x.replay(t)
+	requireModelAgrees(t, setup, x)
+	return did
+}
+
+func TestGuestNativeAndModelAgreeOnDealing(t *testing.T) {
+	var outcomes []exchange.Outcome
+	var events []exchange.Event
+	for seed := range uint64(4) {
+		did := deal(t, seed, 1200)
+		outcomes, events = append(outcomes, did.Outcomes...), append(events, did.Events...)
+	}
+	require.Subset(t, outcomes, []exchange.Outcome{exchange.NoGrant, exchange.OverPosition, exchange.OverBudget, exchange.More, exchange.StateFull})
+	for _, want := range []exchange.Event{
+		{Kind: exchange.Reduced}, {Kind: exchange.Dropped}, {Kind: exchange.Cancelled, Reason: exchange.ByReplacement},
+		{Kind: exchange.Cancelled, Reason: exchange.ByRevocation}, {Kind: exchange.Cancelled, Reason: exchange.ByNewGrant},
+	} {
+		require.True(t, slices.ContainsFunc(events, func(e exchange.Event) bool { return e.Kind == want.Kind && e.Reason == want.Reason }), "%+v", want)
+	}
+}
+
+func FuzzDealing(f *testing.F) {
+	f.Add(uint64(5))
+	f.Fuzz(func(t *testing.T, seed uint64) { deal(t, seed, 400) })
+}
+
+// The key cell's fields, as the exchange lays them out.
+const (
+	keyRights      = 56
+	limitedTrading = 1 | 3<<16
+	everyLot       = 1 << 28
+)
+
+func grantOf(key uint64) frame.Op {
+	return frame.Op{Kind: frame.Grant, Market: deepMarket, Key: key, Price: 1 << 30, Lots: everyLot, Amount: 1 << 62}
+}
+
+// limit makes an account's first key a trading key with a grant.
+func (x *venue) limit(account uint64) {
+	owner := exchange.NewView(x.host.State).KeyCount()
+	x.forced(account, []frame.Op{{Kind: frame.AddKey, PublicKey: publicKey(0)}})
+	x.host.NewBlock()
+	x.put(state.At(1, account), keyRights, limitedTrading)
+	x.forced(owner, []frame.Op{grantOf(account)})
+}
+
+// deepGrants gives the keys of a frame's signers and of their makers a grant each, in a trie as deep as those of a key table of 2^31.
+func (x *venue) deepGrants(accounts ...uint64) {
+	for _, account := range accounts {
+		x.limit(account)
+	}
+	const sponsor = makersFrom - 2
+	for digit := 4; digit < 8; digit++ {
+		key := uint64(1) << (4 * digit)
+		x.put(exchange.CountersCell, 12, uint32(key+1))
+		x.host.State.Set(state.At(1, key), x.host.State.Get(state.At(1, sponsor)))
+		x.put(state.At(1, key), keyRights, limitedTrading)
+		x.forced(sponsor, []frame.Op{grantOf(key)})
+	}
+	x.host.NewBlock()
+}
+
+func first(count uint64) (accounts []uint64) {
+	for account := range count {
+		accounts = append(accounts, account)
+	}
+	return accounts
+}
+
+func replacing(op frame.Op, price uint64) frame.Op {
+	op.Kind, op.Price = frame.Replace, price
+	return op
+}
+
+// underWay makes it as if an account's sweep had run out of work.
+func (x *venue) underWay(account uint64) { x.put(state.At(13, account/8), int(account%8)*8+4, 1<<8) }
+
+// heavyDealing is heavyFrames for what edition 2 adds.
+var heavyDealing = map[string]func(*venue) [][]frame.Op{
+	"orders under grants": func(x *venue) [][]frame.Op {
+		txs := x.deepBids()
+		x.deepGrants(first(frame.MaxSignatures)...)
+		return txs
+	},
+	"cancels under grants": func(x *venue) [][]frame.Op {
+		txs := x.deepBids()
+		x.deepGrants(first(frame.MaxSignatures)...)
+		for account, ops := range txs {
+			x.forced(uint64(account), ops)
+		}
+		return fill(1, always(frame.Op{Kind: frame.Cancel}))
+	},
+	"replacements under grants": func(x *venue) [][]frame.Op {
+		txs := x.deepBids()
+		x.deepGrants(first(frame.MaxSignatures)...)
+		for account, ops := range txs {
+			x.forced(uint64(account), ops)
+			x.underWay(uint64(account))
+			ops[0] = replacing(ops[0], ops[0].Price^2)
+		}
+		return txs
+	},
+	"fills between grants": func(x *venue) [][]frame.Op {
+		accounts := first(fullTxs)
+		for n := range uint64(fullTxs * fillsPerSweep) {
+			accounts = append(accounts, makersFrom+4*n)
+		}
+		for _, account := range accounts {
+			x.bury(account)
+		}
+		x.deepGrants(accounts...)
+		for n, maker := range accounts[fullTxs:] {
+			x.forced(maker, []frame.Op{sell(0, spread(n))})
+			x.underWay(maker)
+		}
+		return slices.Repeat([][]frame.Op{{sweep}}, fullTxs)
+	},
+	"revocations that end many orders": func(x *venue) (txs [][]frame.Op) {
+		for account := range uint64(fullTxs) {
+			key := x.addBot(account)
+			x.forced(account, []frame.Op{grantOf(key)})
+			x.forced(key, slices.Concat(fill(frame.MaxOps, func(n int) frame.Op { return sell(deepID(n), spread(2*n+int(account))) })[:2]...))
+			txs = append(txs, []frame.Op{{Kind: frame.RevokeKey, Key: key}})
+		}
+		return txs
+	},
+	"revocations that end none": func(x *venue) [][]frame.Op {
+		return fill(frame.MaxOps, func(n int) frame.Op { return frame.Op{Kind: frame.RevokeKey, Key: x.addBot(uint64(n / frame.MaxOps))} })
+	},
+	"new grants": func(x *venue) [][]frame.Op {
+		return fill(1, func(n int) frame.Op { return grantOf(x.addBot(uint64(n))) })
+	},
+}
+
+func (x *venue) addBot(account uint64) (key uint64) {
+	key = exchange.NewView(x.host.State).KeyCount()
+	x.forced(account, []frame.Op{{Kind: frame.AddKey, PublicKey: publicKey(0), TradeOnly: true}})
+	x.host.NewBlock()
+	return key
+}
+
+func TestHeaviestDealingFitsTheStepLimit(t *testing.T) {
+	for name, prepare := range heavyDealing {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			x := withOneKey(heavyAccounts)
+			txs := prepare(x)
+			x.host.NewBlock() // no key is young
+			full, idle, did := x.weigh(t, txs, 0)
+			require.Subset(t, []exchange.Outcome{exchange.OK, exchange.CutShort, exchange.More}, did.Outcomes)
+			requireFits(t, full, idle)
+		})
+	}
+}
