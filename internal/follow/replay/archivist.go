@@ -22,7 +22,7 @@ const (
 
 func (d folder) wholeBytes() int { return cmp.Or(d.maxWholeBytes, maxWholeBytes) }
 
-// archivist is the one goroutine that reads or deletes batches on disk. It
+// archivist is the one goroutine that reads batches on disk, or has them deleted. It
 // moves the final state and answers inquiries, so neither holds up the head.
 type archivist struct {
 	*Engine
@@ -63,9 +63,7 @@ func (a *archivist) run() error {
 		if err := a.Err(); err != nil {
 			return err
 		}
-		if err := a.prune(); err != nil {
-			return err
-		}
+		a.prune()
 		a.takeCursor()
 		var err error
 		if wait, due := a.finalWait(); due && wait == 0 {
@@ -104,17 +102,16 @@ func (a *archivist) run() error {
 	}
 }
 
-// nextInquiry takes the oldest that can be answered. It is for the caller to
+// nextInquiry takes the oldest. It is for the caller to
 // put them in a good order, since only it knows when each is due.
 func (a *archivist) nextInquiry() *inquiry {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	best := slices.IndexFunc(a.inquiries, func(q *inquiry) bool { return q.batch.isWritten() })
-	if best < 0 {
+	if len(a.inquiries) == 0 {
 		return nil
 	}
-	q := a.inquiries[best]
-	a.inquiries = slices.Delete(a.inquiries, best, best+1)
+	q := a.inquiries[0]
+	a.inquiries = slices.Delete(a.inquiries, 0, 1)
 	return q
 }
 
@@ -159,7 +156,7 @@ func (a *archivist) shortcut(c *cursor, to position) {
 }
 
 // prune deletes the batches that neither a restart nor a dispute can need.
-func (a *archivist) prune() error {
+func (a *archivist) prune() {
 	a.mu.Lock()
 	oldest := min(a.saved.final, a.onDisk, a.final.at.Batch)
 	if a.offered.at.batch <= oldest {
@@ -168,7 +165,7 @@ func (a *archivist) prune() error {
 	maps.DeleteFunc(a.batches, func(n uint64, _ *batch) bool { return n < oldest })
 	a.mu.Unlock()
 	if oldest == a.oldest {
-		return nil
+		return
 	}
 	if a.oldest = oldest; a.cursor.at.batch <= oldest {
 		a.cursor.release()
@@ -176,10 +173,12 @@ func (a *archivist) prune() error {
 	if a.probe.at.batch <= oldest {
 		a.probe.cursor.release()
 	}
-	// Otherwise only the latest checkpoint might say so, and with that damaged no state could be salvaged.
-	err := finalFormat.Write(a.disk.finalPath(oldest), func(w io.Writer) error { return put(w, label{Chain: a.disk.Chain, Batch: oldest}) })
-	if err != nil {
-		return err
-	}
-	return a.disk.keepOnly(oldest, math.MaxUint64)
+	a.scribe.queue(func() error {
+		// Otherwise only the latest checkpoint might say so, and with that damaged no state could be salvaged.
+		err := finalFormat.Write(a.disk.finalPath(oldest), func(w io.Writer) error { return put(w, label{Chain: a.disk.Chain, Batch: oldest}) })
+		if err != nil {
+			return err
+		}
+		return a.disk.keepOnly(oldest, math.MaxUint64)
+	})
 }

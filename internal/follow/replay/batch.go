@@ -14,7 +14,7 @@ type batch struct {
 	// The engine's lock guards these two, once the batch is sealed.
 	roots map[uint32]merkle.Hash // before some frames, and after the last
 	gaps  []gap                  // rising
-	// These are the archivist's, once the batch is written.
+	// These are the archivist's, once the batch is sealed.
 	leaves []merkle.Hash // of the frames; a watcher has none until they are needed
 	tree   *merkle.Tree  // over them, from the first witness on
 }
@@ -35,13 +35,4 @@ func (b *batch) bytes() (count int) {
 		count += int(p.Bytes)
 	}
 	return count
-}
-
-func (b *batch) isWritten() bool {
-	select {
-	case <-b.written:
-		return true
-	default:
-		return false
-	}
 }

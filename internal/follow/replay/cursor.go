@@ -71,18 +71,23 @@ func (e *Engine) spans(from, to position) (spans []span) {
 // visit calls use with the part of each span, in order. The part is good only during the call.
 func (e *Engine) visit(spans []span, use func(span, *part) error) error {
 	type result struct {
-		part *part
-		err  error
+		part   *part
+		err    error
+		loaded bool // from the disk, so it is this call's own
 	}
 	reads := make([]chan result, 0, len(spans))
 	for i, s := range spans {
 		for len(reads) < min(len(spans), i+1+readAhead()) {
 			next, done := spans[len(reads)], make(chan result, 1)
 			reads = append(reads, done)
+			if p := e.scribe.unwritten(partKey{next.batch.Batch, next.part}); p != nil {
+				done <- result{part: p}
+				continue
+			}
 			go func() {
 				defer e.cores.lend(1)()
 				p, err := e.disk.readPart(next.batch, next.part)
-				done <- result{p, err}
+				done <- result{p, err, true}
 			}()
 		}
 		read := <-reads[i]
@@ -92,7 +97,9 @@ func (e *Engine) visit(spans []span, use func(span, *part) error) error {
 		if err := use(s, read.part); err != nil {
 			return err
 		}
-		read.part.recycle()
+		if read.loaded {
+			read.part.recycle()
+		}
 	}
 	return nil
 }

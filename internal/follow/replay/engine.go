@@ -19,8 +19,6 @@ const (
 	// partBytes is about how much of a batch goes in one file, and so how much
 	// of one is in memory when it is written or read.
 	partBytes = 16 << 20
-	// maxQueuedParts may wait for the disk, 256 MiB, before Publish does.
-	maxQueuedParts = 16
 )
 
 var (
@@ -83,7 +81,7 @@ type Engine struct {
 	snapshotAt    uint64
 	sinceSnapshot int // bytes of parts
 
-	writes    chan func() error
+	scribe    *scribe
 	snapshots chan *snapshot
 	wake      chan struct{} // tells the archivist that there may be work
 	stopped   context.Context
@@ -210,14 +208,7 @@ func (e *Engine) queuePart() {
 	p, batch, number := e.part, e.open.Batch, len(e.open.parts)
 	e.part, e.open.parts = new(part), append(e.open.parts, p.info)
 	e.sinceSnapshot += int(p.info.Bytes)
-	e.queue(func() error { return e.disk.writePart(batch, number, p, e.spread) })
-}
-
-func (e *Engine) queue(write func() error) {
-	select {
-	case e.writes <- write:
-	case <-e.Done():
-	}
+	e.scribe.queuePart(e.stopped, partKey{batch, number}, p, func() error { return e.disk.writePart(batch, number, p, e.spread) })
 }
 
 // Seal ends the open batch, whose number is given, and returns its root.
@@ -232,15 +223,11 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 	e.mirror.following.Wait()
 	b.Height, b.Root = e.mirror.height, e.mirror.store.Root()
 	e.learnRoot(b, b.frames(), b.Root)
-	surveyed := len(b.gaps) == 0 && !e.disk.Watcher
-	e.queue(func() error {
-		if surveyed {
-			if err := e.saveSurvey(b); err != nil {
-				return err
-			}
-		}
+	if len(b.gaps) == 0 && !e.disk.Watcher {
+		e.saveSurvey(b)
+	}
+	e.scribe.queue(func() error {
 		close(b.written)
-		e.wakeArchivist()
 		return nil
 	})
 	e.takeSnapshotIfDue(b)
@@ -249,6 +236,7 @@ func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.batches[number] = b
+	e.wakeArchivist()
 	return b.Root, e.Err()
 }
 

@@ -130,7 +130,7 @@ func newEngine(d folder, batches map[uint64]*batch, at Checkpoint, onDisk uint64
 	e := &Engine{
 		disk: d, resumed: at, cores: newCores(), open: newBatch(at.Batch + 1), part: new(part),
 		snapshotAt: onDisk, snapshotBytes: snapshotBytes,
-		writes: make(chan func() error, maxQueuedParts), snapshots: make(chan *snapshot, 1), wake: make(chan struct{}, 1),
+		scribe: newScribe(), snapshots: make(chan *snapshot, 1), wake: make(chan struct{}, 1),
 		batches: batches, saved: batches[at.Batch], decided: batches[at.Batch].final, onDisk: onDisk,
 	}
 	e.final.ready = make(chan struct{})
@@ -144,7 +144,7 @@ func newEngine(d folder, batches map[uint64]*batch, at Checkpoint, onDisk uint64
 func (e *Engine) start(store *state.Store, spare cursor) {
 	e.head = newExecutor(e.disk.Chain, e.cores, store.CopyCells())
 	e.mirror.store, e.mirror.height = store, e.resumed.Height
-	serve(e, e.writes, func(write func() error) error { return write() })
+	serve(e, e.scribe.more, func(struct{}) error { return e.scribe.work(e.stopped) })
 	serve(e, e.snapshots, e.writeSnapshot)
 	e.workers.Go(func() { e.stop((&archivist{Engine: e, cursor: spare}).run()) })
 }

@@ -80,7 +80,7 @@ func (a *archivist) takeCursor() {
 	defer a.mu.Unlock()
 	if b := a.batches[a.offered.at.batch-1]; a.cursor.store != nil {
 		a.offered.release()
-	} else if b != nil && b.isWritten() {
+	} else if b != nil {
 		a.cursor, a.offered = a.offered, cursor{}
 	}
 	a.hasCursor = a.cursor.store != nil || a.offered.store != nil
@@ -104,7 +104,7 @@ func (a *archivist) nextToSurvey() *batch {
 func (a *archivist) oldestWithGaps() *batch {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for n := a.decided + 1; a.batches[n] != nil && a.batches[n].isWritten(); n++ {
+	for n := a.decided + 1; a.batches[n] != nil; n++ {
 		if len(a.batches[n].gaps) > 0 && !a.disk.Watcher {
 			return a.batches[n]
 		}
@@ -148,7 +148,7 @@ func (a *archivist) survey(b *batch, parts int) error {
 	}
 	if err == nil && left.first == left.end && len(b.gaps) == 1 {
 		if err = a.list(b); err == nil {
-			err = a.saveSurvey(b)
+			a.saveSurvey(b)
 		}
 	}
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // saveSurvey writes: u32 count ‖ that many u32 frames ‖ the root before each ‖ every frame's leaf.
-func (e *Engine) saveSurvey(b *batch) error {
+func (e *Engine) saveSurvey(b *batch) {
 	e.mu.Lock()
 	frames, hashes := slices.Sorted(maps.Keys(b.roots)), make([]byte, 0, (len(b.roots)+len(b.leaves))*len(merkle.Hash{}))
 	for _, f := range frames {
@@ -23,8 +23,10 @@ func (e *Engine) saveSurvey(b *batch) error {
 	for i := range b.leaves {
 		hashes = append(hashes, b.leaves[i][:]...)
 	}
-	return rootsFormat.Write(e.disk.rootsPath(b.Batch), func(w io.Writer) error {
-		return put(w, label{Chain: e.disk.Chain, Batch: b.Batch}, uint32(len(frames)), frames, hashes)
+	e.scribe.queue(func() error {
+		return rootsFormat.Write(e.disk.rootsPath(b.Batch), func(w io.Writer) error {
+			return put(w, label{Chain: e.disk.Chain, Batch: b.Batch}, uint32(len(frames)), frames, hashes)
+		})
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/follow"
@@ -43,6 +44,9 @@ type checkpoint struct {
 	Agreed        uint64
 
 	sealed bool // the block sealed Batch, so the engine has not saved it yet
+	height uint64
+	// historyDue is when it is saved even if history is not. A crash would then leave a gap in history.
+	historyDue time.Time
 }
 
 func (n *node) checkpointPath(batch uint64) string {
@@ -98,10 +102,10 @@ func (n *node) save(ctx context.Context) error {
 			c.Change = delta.Make(atSeal, c.Chain)
 		}
 		c.Chain = nil
-		n.pause("save", c.Batch)
-		if err := n.history.Sync(); err != nil {
+		if err := n.awaitSynced(ctx, c); err != nil {
 			return err
 		}
+		n.pause("save", c.Batch)
 		if err := n.writeCheckpoint(c); err != nil || !c.sealed {
 			return err
 		}
@@ -112,4 +116,11 @@ func (n *node) save(ctx context.Context) error {
 		n.pause("engine saved", c.Batch)
 		return disk.Remove(n.checkpointPath(c.Batch - 1))
 	})
+}
+
+func (n *node) awaitSynced(ctx context.Context, c *checkpoint) error {
+	patience, cancel := context.WithDeadline(ctx, c.historyDue)
+	defer cancel()
+	n.synced.await(patience, func(height *uint64) bool { return *height >= c.height })
+	return ctx.Err()
 }

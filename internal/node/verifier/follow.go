@@ -86,6 +86,7 @@ type block struct {
 	replayBytes  int64
 	historyBytes int64
 	shed         bool // history had no room for it
+	saved        bool // its checkpoint waits for history
 }
 
 // follower is the first stage, as a [follow.Machine]. It plays the game on each block, and queues it for replay.

@@ -77,6 +77,14 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	recorded, a := g.recorded.get(), g.assess()
+	raised := g.alerts(a)
+	desc := prometheus.NewDesc(metricPrefix+"alert", "1 while the named alert is raised.", []string{"name"}, nil)
+	for _, name := range alertNames {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, oneIf(slices.ContainsFunc(raised, func(a alert) bool { return a.name == name })), name)
+	}
+	if g.isStarting(a.head) {
+		return
+	}
 	tip := max(g.contact.likelyTip(), a.view.Height)
 	gauge("safety_blocks", "Blocks until a root that this node has not checked or beaten could become final.", float64(a.blocksLeft))
 	gauge("window_blocks", "The challenge window, which is the most that safety_blocks can be.", float64(a.view.params.Window))
@@ -107,11 +115,6 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		if c.Duels > 0 {
 			gauge("clock_blocks_left", "The fewest blocks left on any of this node's clocks.", float64(c.ClockLeft))
 		}
-	}
-	raised := g.alerts(a)
-	desc := prometheus.NewDesc(metricPrefix+"alert", "1 while the named alert is raised.", []string{"name"}, nil)
-	for _, name := range alertNames {
-		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, oneIf(slices.ContainsFunc(raised, func(a alert) bool { return a.name == name })), name)
 	}
 }
 

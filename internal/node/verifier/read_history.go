@@ -120,7 +120,7 @@ func deposit(view history.View, inboxNumber, placed uint64) (*api.Transaction, e
 func (s *service) mend(damage error) error {
 	s.log.Warn("history is damaged, and is being mended", "error", damage)
 	if err := s.history.Mend(damage); err != nil {
-		s.stop(err)
+		return refuse(connect.CodeUnavailable, "this node found damage in its history, and cannot mend it for now; ask another verifier")
 	}
 	s.publishHistory()
 	return refuse(connect.CodeUnavailable, "this node found damage in its history, and has mended it; retry, or ask another verifier")

@@ -35,16 +35,27 @@ func (n *node) handToHistory(ctx context.Context, b *block, allowance *rate.Limi
 		b.historyBytes += int64(uintptr(len(r.Txs))*unsafe.Sizeof(exchange.TxResult{}) + uintptr(len(r.Events))*unsafe.Sizeof(exchange.Event{}))
 	}
 	b.historyBytes = min(b.historyBytes, n.historyRoomBytes)
-	for !n.historyRoom.TryAcquire(b.historyBytes) {
+	for len(n.toRecord) == cap(n.toRecord) || !n.historyRoom.TryAcquire(b.historyBytes) {
 		if n.atRisk() && !allowance.Allow() {
-			b.shed, b.historyBytes, b.Frames, b.Results, b.Decided = true, 0, nil, nil, nil
-			break
+			n.shed(b)
+			return nil
 		}
 		if !clock.Sleep(ctx, historyPatience) {
 			return ctx.Err()
 		}
 	}
 	return send(ctx, n.toRecord, b)
+}
+
+// shed leaves a block out of history. If the queue is too full even to say so, the next block shows the gap.
+func (n *node) shed(b *block) {
+	n.metrics.shedBlocks.Inc()
+	n.log.Warn("history fell too far behind replay, and will be refilled later; the disk is too slow", "block", b.Height)
+	b.shed, b.historyBytes, b.Frames, b.Results, b.Decided = true, 0, nil, nil, nil
+	select {
+	case n.toRecord <- b:
+	default:
+	}
 }
 
 // atRisk reports whether a root that the node has not checked or beaten is in
@@ -60,17 +71,28 @@ func (n *node) atRisk() bool {
 func (n *node) record(ctx context.Context) error {
 	return each(ctx, n.toRecord, func(b *block) error {
 		n.pause("record", b.Height)
-		if err := n.append(b); err != nil {
-			return err
-		}
+		n.append(b)
 		n.historyRoom.Release(b.historyBytes)
 		n.publishHistory()
 		n.storedBatch.Store(b.final.Batch)
-		if b.checkpoint == nil {
-			return nil
+		if b.saved {
+			n.unsynced.set(&b.Height)
 		}
-		return send(ctx, n.toSave, b.checkpoint)
+		return nil
 	})
+}
+
+// syncHistory puts history on the disk as far as the next checkpoint. It is apart from saving, which must not hang with it.
+func (n *node) syncHistory(ctx context.Context) error {
+	for done := uint64(0); ; {
+		height := n.unsynced.await(ctx, func(height *uint64) bool { return *height > done })
+		if height == nil {
+			return ctx.Err()
+		}
+		_ = n.history.Sync() // the store is then out of service, and says so
+		done = *height
+		n.synced.set(height)
+	}
 }
 
 // publishHistory shows readers history as it is now. Any goroutine may call it.
@@ -80,18 +102,15 @@ func (n *node) publishHistory() {
 	n.recorded.set(new(n.history.View()))
 }
 
-func (n *node) append(b *block) error {
+// append leaves a failure to the store, which raises an alert and mends itself.
+func (n *node) append(b *block) {
 	if b.shed {
-		n.metrics.shedBlocks.Inc()
-		n.log.Warn("history fell too far behind replay, and will be refilled later; the disk is too slow", "block", b.Height)
-		return n.history.Skip(b.Position)
+		_ = n.history.Skip(b.Position)
+		return
 	}
-	if err := n.history.Append(&b.Block); err != nil {
-		return err
-	}
+	_ = n.history.Append(&b.Block)
 	if b.Results != nil {
 		n.recorders.put(b.Results)
 	}
 	n.metrics.count(b.Summary)
-	return nil
 }

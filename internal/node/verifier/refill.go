@@ -336,6 +336,8 @@ func (n *node) gapNote(recorded *history.View) string {
 	}
 	note := fmt.Sprintf("history starts at block %d (transaction %d)", start.Height+1, start.Transactions)
 	switch progress := n.refilled.Load(); {
+	case n.history.Failure() != nil:
+		return note + ": its files have failed, and it will be refilled once they work"
 	case len(n.history.Gaps()) == 0:
 		return note + ": there is no room for more; raise history_mib or free some disk, and a restart refills it"
 	case progress == nil || progress.problem == nil && progress.target == 0:

@@ -62,7 +62,13 @@ func (n *node) replay(ctx context.Context) error {
 			}
 			n.frameRoom.Release(b.frameBytes)
 			n.replayRoom.Release(b.replayBytes)
-			return n.handToHistory(ctx, b, allowance)
+			checkpoint := b.checkpoint
+			b.checkpoint, b.saved = nil, checkpoint != nil
+			if err := n.handToHistory(ctx, b, allowance); err != nil || checkpoint == nil {
+				return err
+			}
+			checkpoint.height, checkpoint.historyDue = b.Height, time.Now().Add(time.Duration(b.params.Window/2)*n.genesis.BlockTime())
+			return send(ctx, n.toSave, checkpoint)
 		})
 	})
 	return tasks.Wait()

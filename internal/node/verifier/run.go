@@ -47,6 +47,8 @@ type node struct {
 	head     *latest[head]
 	recorded *latest[history.View]
 	pressure *latest[pressure] // nil until the challenger has had a move to make
+	// The last blocks with a checkpoint that history has recorded, and has synced.
+	unsynced, synced *latest[uint64]
 
 	publishing sync.Mutex                     // orders what is published as recorded
 	refilled   atomic.Pointer[refillProgress] // nil unless a refill has begun
@@ -160,6 +162,7 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 		cfg: cfg, data: filepath.Join(homeDir, home.DataDir), log: log, genesis: g, id: g.ID(), key: key,
 		up: up, contact: newContact(g, up), metrics: newMetrics(),
 		ledger: newLatest[ledgerView](), head: newLatest[head](), recorded: newLatest[history.View](), pressure: newLatest[pressure](),
+		unsynced: newLatest[uint64](), synced: newLatest[uint64](),
 		toReplay: make(chan *block, maxQueuedBlocks), toRecord: make(chan *block, maxQueuedBlocks),
 		toSave:     make(chan *checkpoint, maxQueuedCheckpoints),
 		replayRoom: semaphore.NewWeighted(replayQueueBytes), historyRoom: semaphore.NewWeighted(historyQueueBytes),
@@ -184,6 +187,7 @@ func (n *node) run(parent context.Context) error {
 	opened := func() {
 		start(n.replay)
 		start(n.record)
+		start(n.syncHistory)
 		start(n.save)
 		start(n.refill)
 		start(n.watchEngine)
@@ -195,7 +199,7 @@ func (n *node) run(parent context.Context) error {
 	start(func(ctx context.Context) error { return n.follow(ctx, opened) })
 	tasks.Wait()
 	if n.history != nil {
-		stop(n.history.Close())
+		_ = n.history.Close() // the next start recovers it
 	}
 	if n.engine != nil {
 		stop(n.engine.Close())

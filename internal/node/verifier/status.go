@@ -93,7 +93,15 @@ type alert struct{ name, text string }
 
 var alertNames = []string{
 	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_cover", "low_clock", "slow_link", "low_memory",
-	"short_history", "low_disk", "braking", "barred", "unsurveyed", "no_spare_bond",
+	"short_history", "low_disk", "braking", "barred", "unsurveyed", "no_spare_bond", "history_failed",
+}
+
+// isStarting reports whether the node has only just started, and is catching up. Its position then says nothing of the chain's
+// danger. The wait is a small part of the window, so a node that does not catch up still raises its alerts in good time.
+func (n *node) isStarting(h *head) bool {
+	const windowShare, least = 30, 5 * time.Second
+	grace := max(least, time.Duration(h.params.Window/windowShare)*n.genesis.BlockTime())
+	return time.Since(n.contact.started) < grace && n.contact.notReached(h.Height) != ""
 }
 
 func (n *node) alerts(a assessment) (alerts []alert) {
@@ -104,9 +112,16 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 	}
 	params, fresh := a.view.params, n.contact.freshness(a.head.Height)
 	add(a.head.diverged(), "diverged", "%s", divergence(a.head))
+	if n.isStarting(a.head) {
+		return alerts
+	}
+	failure := n.history.Failure()
+	add(failure != nil, "history_failed", "history is out of service, and the node goes on without it: %v", failure)
+	// Until the node has followed the ledger to where it was at the start, the duels that it sees may be long over.
+	current := n.contact.notReached(a.view.Height) == ""
 	add(a.blocksLeft < int64(params.Window/4), "low_safety",
 		"a root that this node has not checked or beaten %s %d blocks", disputelog.LowSafety, max(a.blocksLeft, 0))
-	add(a.Invalid > 0, "invalid_root", "invalid roots that are not beaten yet: %d", a.Invalid)
+	add(current && a.Invalid > 0, "invalid_root", "invalid roots that are not beaten yet: %d", a.Invalid)
 	add(n.braking.Load(), "braking", "replay is %d blocks behind, so this node is braking the ledger to its floor, which adds to its stake's debt",
 		fresh.BlocksBehind)
 	add(fresh.Stale, "stale", "%s", fresh.Reason)
@@ -132,7 +147,7 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 		add(params.Ranked() && c.OutrankedBy >= params.Cover/2, "low_cover",
 			"%d stakes outrank this node's, and at %d it is no longer sure to win", c.OutrankedBy, params.Cover)
 		left := c.ClockLeft - min(c.ClockLeft, unseen)
-		add(c.Duels > 0 && left < params.Clock/4, "low_clock", "a duel's clock may have only %d blocks left", left)
+		add(current && c.Duels > 0 && left < params.Clock/4, "low_clock", "a duel's clock may have only %d blocks left", left)
 	}
 	return alerts
 }

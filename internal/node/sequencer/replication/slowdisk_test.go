@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
-	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
@@ -71,36 +69,11 @@ func TestLeaderWithASlowDiskStandsAside(t *testing.T) {
 	t.Fatalf("node %d kept the lead", slow)
 }
 
-// frozenDisk holds up every write, as a frozen file system does, and no sync.
-type frozenDisk struct {
-	disk.FS
-	frozen *sync.RWMutex
-}
-
-type frozenFile struct {
-	disk.File
-	frozen *sync.RWMutex
-}
-
-func (d frozenDisk) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, error) {
-	file, err := d.FS.OpenFile(path, flag, mode)
-	if err != nil {
-		return nil, err
-	}
-	return frozenFile{file, d.frozen}, nil
-}
-
-func (f frozenFile) WriteAt(p []byte, at int64) (int, error) {
-	f.frozen.RLock()
-	defer f.frozen.RUnlock()
-	return f.File.WriteAt(p, at)
-}
-
 func TestLeaderWhoseWritesAreBlockedStandsAside(t *testing.T) {
-	var frozen [3]sync.RWMutex
+	var disks [3]*disktest.Freezer
 	members := startGroupOn(t, func(i int) string {
 		dir := t.TempDir()
-		t.Cleanup(disk.Mount(dir, frozenDisk{disktest.Mount(t, dir), &frozen[i]}))
+		disks[i] = disktest.Freezable(t, dir)
 		return dir
 	}, func(int) {})
 	leaderBesides := func(old int) (leader int) {
@@ -111,8 +84,7 @@ func TestLeaderWhoseWritesAreBlockedStandsAside(t *testing.T) {
 		return leader
 	}
 	stuck := leaderBesides(-1)
-	frozen[stuck].Lock()
-	defer frozen[stuck].Unlock()
+	defer disks[stuck].Freeze()()
 	go members[stuck].raft.Load().Apply([]byte("a payment"), 0)
 	leaderBesides(stuck)
 }

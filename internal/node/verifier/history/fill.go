@@ -11,14 +11,19 @@ import (
 type Gap = segmentlog.Gap
 
 // Gaps returns those that there is room to fill, oldest first. Any goroutine may call it.
-func (s *Store) Gaps() []Gap { return s.log.Gaps() }
+func (s *Store) Gaps() []Gap { return s.log.Load().Gaps() }
 
 // Reopen makes a gap that has the block, or history's last block if that is earlier. Any goroutine may call it.
-func (s *Store) Reopen(height uint64) error { return s.log.Reopen(height) }
+func (s *Store) Reopen(height uint64) error {
+	return s.beside(func(log *segmentlog.Log) error { return log.Reopen(height) })
+}
 
 // HasDispute reports whether a batch's story is anywhere in history. Any goroutine may call it.
 func (s *Store) HasDispute(batch uint64) (bool, error) {
-	_, err := View{s.log.View().WithOlder(), s.chain}.Dispute(batch)
+	if err := s.Failure(); err != nil {
+		return false, err
+	}
+	_, err := View{s.log.Load().View().WithOlder(), s.chain}.Dispute(batch)
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	} else if errors.Is(err, disk.ErrDamaged) {
@@ -35,7 +40,7 @@ type Filler struct {
 
 // Filler returns a filler. A store may have one at a time.
 func (s *Store) Filler() *Filler {
-	return &Filler{log: s.log.Filler()}
+	return &Filler{log: s.log.Load().Filler()}
 }
 
 // Append adds a block of a gap.

@@ -59,40 +59,6 @@ type Block struct {
 	Decided   []*api.GetDisputeResponse
 }
 
-// Store is the writing end of history, for one goroutine. Any may call View and Sync.
-type Store struct {
-	log     *segmentlog.Log
-	chain   frame.ChainID
-	encoder blockEncoder
-}
-
-// Open recovers the history in dir, which may take budget bytes. It ends
-// at start or later: if it did not reach so far, there is a gap.
-func Open(dir string, chain frame.ChainID, budget int64, start Position) (*Store, error) {
-	log, err := segmentlog.Open(dir, budget, start, termsOf(chain))
-	if err != nil {
-		return nil, err
-	}
-	return &Store{log: log, chain: chain}, nil
-}
-
-// LeaveFree makes history drop its oldest part, whatever its budget, while the disk has fewer bytes free.
-func (s *Store) LeaveFree(bytes int64) error { return s.log.LeaveFree(bytes) }
-
-// Append adds the next block, unless it is already there.
-func (s *Store) Append(b *Block) error {
-	if end := s.log.View().End(); b.Summary.Height <= end.Height {
-		return nil
-	} else if end != b.before() {
-		return fmt.Errorf("history ends at %+v, and cannot go on from %+v", end, b.before())
-	}
-	records, err := s.encoder.encode(b)
-	if err != nil {
-		return err
-	}
-	return s.log.Append(records)
-}
-
 func (b *Block) before() Position {
 	return Position{Height: b.Summary.Height - 1, Transactions: b.Summary.FirstTransaction}
 }
@@ -122,15 +88,6 @@ func (e *blockEncoder) encode(b *Block) ([]segmentlog.Record, error) {
 	return records, err
 }
 
-// Skip passes over the blocks up to a position, unless they are already there.
-// Views then start there, until a [Filler] has closed the gap.
-func (s *Store) Skip(to Position) error {
-	if to.Height <= s.log.View().End().Height {
-		return nil
-	}
-	return s.log.Skip(to)
-}
-
 // A batch's records start with its number and its count of invalid roots, for the indexer.
 const batchPrefixBytes = 12
 
@@ -145,20 +102,8 @@ func Listed(b *api.Batch) *api.Batch {
 	return listed
 }
 
-// Mend repairs what a read found damaged, or cuts it out and leaves a gap. Any goroutine may call it.
-func (s *Store) Mend(found error) error { return s.log.Mend(found) }
-
-// Sync makes every block appended so far survive a power loss.
-func (s *Store) Sync() error { return s.log.Sync() }
-
-// Close closes the store and all its views.
-func (s *Store) Close() error { return s.log.Close() }
-
 // View is history at one moment. It never changes, and any goroutine may read it.
 type View struct {
 	*segmentlog.View
 	chain frame.ChainID
 }
-
-// View returns history as it is now.
-func (s *Store) View() View { return View{s.log.View(), s.chain} }

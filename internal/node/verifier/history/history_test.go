@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -11,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
 // Package verifier's tests check the answers through the API, against the state.
@@ -96,12 +99,39 @@ func TestPagesHoldExactlyWhatWasRecorded(t *testing.T) {
 	}
 }
 
-func TestBlockAfterAHoleIsRefused(t *testing.T) {
+func TestABlockThatIsLeftOutBecomesAGap(t *testing.T) {
 	store, s := open(t, 1<<30), newSource(100, workload.Transfers)
 	s.block(1)
-	if err := store.Append(s.block(1)); err == nil {
-		t.Error("block 2 was taken with no block 1")
+	missed := s.at
+	add(t, store, s.block(1))
+	require.Equal(t, missed, store.View().Start())
+	require.Equal(t, []Gap{{To: missed}}, store.Gaps())
+}
+
+func TestAStoreWhoseFilesFailDeniesNothingAndComesBack(t *testing.T) {
+	dir, s := t.TempDir(), newSource(100, workload.Transfers)
+	device := disktest.Mount(t, dir)
+	store := must(Open(dir, testChain, 1<<30, Position{}))
+	defer store.Close()
+	add(t, store, s.block(1))
+	require.NoError(t, store.Sync())
+	kept := s.at
+
+	device.PowerOff()
+	for range 2 * retryBlocks {
+		require.ErrorIs(t, store.Append(s.block(1)), disktest.ErrOff)
+		require.Equal(t, s.at, store.View().Start())
+		require.Equal(t, s.at, store.View().End())
+		_, err := store.View().ByNumber(0)
+		require.ErrorIs(t, err, ErrDropped)
 	}
+	require.ErrorIs(t, store.Failure(), disktest.ErrOff)
+
+	device.PowerOn(rand.New(rand.NewPCG(1, 1)))
+	missed := s.at
+	add(t, store, s.block(1))
+	require.NoError(t, store.Failure())
+	require.Equal(t, []Gap{{From: kept, To: missed}}, store.Gaps())
 }
 
 // Once the oldest history is gone, a statement opens with the balances of its own first line.

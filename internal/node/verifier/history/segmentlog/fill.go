@@ -2,6 +2,7 @@ package segmentlog
 
 import (
 	"errors"
+	"os"
 	"slices"
 )
 
@@ -11,6 +12,9 @@ type Gap struct{ From, To Position }
 // Gaps returns the gaps that are worth filling, oldest first. The one before the
 // oldest segment is not if there is little room, since it would be dropped again.
 func (l *Log) Gaps() (gaps []Gap) {
+	if l.closed.Load() {
+		return nil
+	}
 	v := l.View()
 	var end Position
 	if l.Trimmed() || v.Bytes() > l.budget/4*3 || l.freeIsUnder(2*l.reserve) {
@@ -53,8 +57,28 @@ func (l *Log) Filler() *Filler {
 // Append adds the records of a block in a gap, which follows the position before.
 // Blocks are shown to readers a segment at a time, and when the gap is closed.
 func (f *Filler) Append(before Position, records []Record) error {
+	return f.whileOpen(func() error { return f.append(before, records) })
+}
+
+// Flush syncs what has been appended, and adds it to the log. The filler then has no open file.
+func (f *Filler) Flush() error { return f.whileOpen(f.flush) }
+
+func (f *Filler) whileOpen(change func() error) error {
+	f.log.filling.Lock()
+	defer f.log.filling.Unlock()
+	if !f.log.closed.Load() {
+		return change()
+	}
+	if f.open != nil {
+		_ = f.open.close() // the next log to open recovers it
+		f.open = nil
+	}
+	return os.ErrClosed
+}
+
+func (f *Filler) append(before Position, records []Record) error {
 	if f.open != nil && f.open.end != before {
-		if err := f.Flush(); err != nil {
+		if err := f.flush(); err != nil {
 			return err
 		}
 	}
@@ -71,23 +95,22 @@ func (f *Filler) Append(before Position, records []Record) error {
 	}
 	*f.open = longer
 	if f.log.isFull(f.open) || slices.ContainsFunc(f.log.View().all, func(s segment) bool { return s.start == longer.end }) {
-		return f.Flush()
+		return f.flush()
 	}
 	return nil
 }
 
-// Flush syncs what has been appended, and adds it to the log. The filler then has no open file.
-func (f *Filler) Flush() error {
+func (f *Filler) flush() error {
 	s := f.open
 	if s == nil {
 		return nil
 	}
 	f.open = nil
 	if s.isEmpty() {
-		return errors.Join(s.close(), remove(s.path))
+		return errors.Join(s.close(), s.remove())
 	}
 	if err := s.seal(); err != nil {
-		return errors.Join(err, s.close(), remove(s.path))
+		return errors.Join(err, s.close(), s.remove())
 	}
 	f.log.writing.Lock()
 	defer f.log.writing.Unlock()

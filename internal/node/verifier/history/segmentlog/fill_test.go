@@ -27,13 +27,8 @@ func (m *model) readAll() error {
 		return err
 	}
 	for _, s := range v.all {
-		r, record := reader{file: s.log, limit: s.size}, Record{}
-		for offset := logHeaderBytes; offset < s.size; {
-			size, err := r.read(offset, &record)
-			if err != nil {
-				return err
-			}
-			offset += size
+		if err := s.scan(0, func(*Record, error) bool { return true }); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
-	"os"
 	"slices"
 	"sort"
 
@@ -109,7 +108,6 @@ func sortByTerm(entries []uint64) []uint64 {
 
 // sealedIndex is an index on disk. Its format's version is in the meta file.
 type sealedIndex struct {
-	file    *os.File
 	entries int
 	fences  []fence
 }
@@ -140,21 +138,23 @@ func writeIndex(path string, entries []uint64) (*sealedIndex, error) {
 		}
 		return nil
 	})
-	if err == nil {
-		index.file, err = os.Open(path)
-	}
 	return index, err
 }
 
-func (x *sealedIndex) find(offsets []int64, s span) ([]int64, error) {
+func (x *sealedIndex) find(of *files, s span) (offsets []int64, _ error) {
+	file, err := of.open(".index")
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	var buffer [fenceEntries * entryBytes]byte
 	for i := sort.Search(len(x.fences), func(i int) bool { return x.fences[i].Last >= s.low }); i < len(x.fences); i++ {
 		block := buffer[:min(x.entries-i*fenceEntries, fenceEntries)*entryBytes]
-		if err := readAt(x.file, block, int64(i*len(buffer))); err != nil {
+		if err := readAt(file, block, int64(i*len(buffer))); err != nil {
 			return nil, err
 		}
 		if crc32.Checksum(block, castagnoli) != x.fences[i].Sum {
-			return nil, damaged(x.file, "block %d does not match its checksum", i)
+			return nil, damaged(file, "block %d does not match its checksum", i)
 		}
 		for ; len(block) > 0; block = block[entryBytes:] {
 			offsets = s.collect(offsets, binary.LittleEndian.Uint64(block))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 	"syscall"
 
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -66,7 +65,7 @@ func (r *Record) append(dst []byte) []byte {
 
 // reader reads the records of one file, up to its limit, through a window.
 type reader struct {
-	file   disk.File
+	file   openFile
 	limit  int64
 	window []byte
 	at     int64 // the window's offset in the file
@@ -114,11 +113,9 @@ func (r *reader) read(offset int64, record *Record) (int64, error) {
 	return int64(len(data)), nil
 }
 
-func readAt(file disk.File, dst []byte, offset int64) error {
+func readAt(file openFile, dst []byte, offset int64) error {
 	_, err := file.ReadAt(dst, offset)
 	switch {
-	case errors.Is(err, os.ErrClosed):
-		return ErrDropped
 	case errors.Is(err, io.EOF):
 		return damaged(file, "it ends before byte %d", offset+int64(len(dst)))
 	case errors.Is(err, syscall.EIO):
@@ -127,17 +124,17 @@ func readAt(file disk.File, dst []byte, offset int64) error {
 	return err
 }
 
-// damageError says which open file is damaged, for [Log.Mend].
+// damageError says which segment is damaged, for [Log.Mend].
 type damageError struct {
-	file disk.File
-	text string
+	of         *files
+	name, text string
 }
 
 func (e *damageError) Error() string {
-	return fmt.Sprintf("%s: %v: %s", e.file.Name(), disk.ErrDamaged, e.text)
+	return fmt.Sprintf("%s: %v: %s", e.name, disk.ErrDamaged, e.text)
 }
 func (e *damageError) Unwrap() error { return disk.ErrDamaged }
 
-func damaged(file disk.File, format string, args ...any) error {
-	return &damageError{file: file, text: fmt.Sprintf(format, args...)}
+func damaged(file openFile, format string, args ...any) error {
+	return &damageError{of: file.of, name: file.Name(), text: fmt.Sprintf(format, args...)}
 }

@@ -21,7 +21,7 @@ func (l *Log) load(start Position) error {
 	var kept []segment
 	for _, s := range found {
 		if err == nil && (s.isEmpty() || len(kept) > 0 && isNeedless(&kept[len(kept)-1], &s, start)) {
-			err = errors.Join(s.close(), remove(s.path))
+			err = errors.Join(s.close(), s.remove())
 		} else {
 			kept = append(kept, s)
 		}
@@ -65,7 +65,7 @@ func (l *Log) openAll() (segments []segment, _ error) {
 		l.numbers.Store(number + 1)
 		s, err := l.open(number)
 		if errors.Is(err, disk.ErrDamaged) { // not even its start is known
-			err = remove(s.path)
+			err = s.remove()
 		} else if err == nil {
 			segments = append(segments, s)
 		}
@@ -110,16 +110,17 @@ func (l *Log) Mend(found error) error {
 	if !ok {
 		return nil
 	}
-	old, ok, err := l.retire(func(s segment) bool { return s.log == damage.file || s.sealed != nil && s.sealed.file == damage.file })
+	old, ok, err := l.retire(func(s segment) bool { return s.files == damage.of })
 	if err != nil || !ok { // another reader may have found it first
 		return err
 	}
+	old.gone.Store(true)
 	if err := unseal(old.path); err != nil {
 		return err
 	}
 	s, err := l.open(old.number)
 	switch {
-	case errors.Is(err, disk.ErrDamaged):
+	case errors.Is(err, disk.ErrDamaged), errors.Is(err, os.ErrNotExist):
 		return l.drop(old)
 	case err != nil:
 		return err
@@ -130,12 +131,12 @@ func (l *Log) Mend(found error) error {
 		return errors.Join(err, s.close())
 	}
 	l.put(s)
-	return old.close()
+	return nil
 }
 
 // retire finds a segment, and makes sure that nothing writes to it any more. The caller holds l.writing.
 func (l *Log) retire(wanted func(segment) bool) (_ segment, found bool, _ error) {
-	if l.closed {
+	if l.closed.Load() {
 		return segment{}, false, nil
 	}
 	if v := l.View(); wanted(*v.last()) {

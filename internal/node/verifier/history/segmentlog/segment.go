@@ -27,9 +27,9 @@ var metaFormat = disk.Format{Name: "reel meta", Version: 1}
 // segment is a value: the writer extends a copy, and its slices only grow, so
 // the copy in a view stays as it was.
 type segment struct {
+	*files
 	number     uint64
-	path       string // without the extension
-	log        disk.File
+	log        disk.File // for writing, and nil once it is sealed
 	start, end Position
 	size       int64
 	marks      []mark
@@ -56,7 +56,7 @@ func segmentPath(dir string, number uint64) string {
 }
 
 func create(dir string, number uint64, start Position) (segment, error) {
-	s := segment{number: number, path: segmentPath(dir, number), start: start, end: start, size: logHeaderBytes}
+	s := segment{number: number, files: &files{path: segmentPath(dir, number)}, start: start, end: start, size: logHeaderBytes}
 	header := Record{Height: start.Height, First: start.Transactions, Payload: []byte(logMagic)}
 	err := disk.ReplaceBytes(s.path+".log", 0o644, header.append(nil))
 	if err == nil {
@@ -71,7 +71,7 @@ func openLog(path string) (disk.File, Position, error) {
 		return nil, Position{}, err
 	}
 	var header Record
-	if _, err = (&reader{file: file, limit: logHeaderBytes}).read(0, &header); err == nil && string(header.Payload) != logMagic {
+	if _, err = (&reader{file: openFile{File: file}, limit: logHeaderBytes}).read(0, &header); err == nil && string(header.Payload) != logMagic {
 		err = fmt.Errorf("%s: %w: it starts with %q, and this release reads %q", file.Name(), disk.ErrVersion, header.Payload, logMagic)
 	}
 	if err != nil {
@@ -81,15 +81,15 @@ func openLog(path string) (disk.File, Position, error) {
 }
 
 func (l *Log) open(number uint64) (s segment, err error) {
-	s = segment{number: number, path: segmentPath(l.dir, number), size: logHeaderBytes}
+	s = segment{number: number, files: &files{path: segmentPath(l.dir, number)}, size: logHeaderBytes}
 	if s.log, s.start, err = openLog(s.path); err != nil {
 		return s, err
 	}
 	s.end = s.start
-	if !s.readMeta() {
-		err = errors.Join(unseal(s.path), l.rescan(&s))
+	if s.readMeta() {
+		return s, s.close()
 	}
-	if err != nil {
+	if err := errors.Join(unseal(s.path), l.rescan(&s)); err != nil {
 		return s, errors.Join(err, s.log.Close())
 	}
 	return s, nil
@@ -104,12 +104,11 @@ func (s *segment) readMeta() bool {
 	if info, err := s.log.Stat(); err != nil || info.Size() < m.Size {
 		return false
 	}
-	index, err := os.Open(s.path + ".index")
-	if err != nil {
+	if _, err := os.Stat(s.path + ".index"); err != nil {
 		return false
 	}
 	s.end, s.size, s.marks = m.End, m.Size, m.Marks
-	s.sealed = &sealedIndex{file: index, entries: m.Entries, fences: m.Fences}
+	s.sealed = &sealedIndex{entries: m.Entries, fences: m.Fences}
 	return true
 }
 
@@ -121,7 +120,7 @@ func (l *Log) rescan(s *segment) error {
 	if err != nil {
 		return err
 	}
-	r := reader{file: s.log, limit: info.Size()}
+	r := reader{file: openFile{s.log, s.files}, limit: info.Size()}
 	for partial := *s; partial.size < r.limit; {
 		var record Record
 		_, err := r.read(partial.size, &record)
@@ -151,10 +150,10 @@ func (s *segment) seal() error {
 	}
 	m := meta{End: s.end, Size: s.size, Marks: s.marks, Entries: index.entries, Fences: index.fences}
 	if err := metaFormat.Write(s.path+".meta", func(w io.Writer) error { return gob.NewEncoder(w).Encode(m) }); err != nil {
-		return errors.Join(err, index.file.Close())
+		return err
 	}
 	s.growing, s.sealed = growingIndex{}, index
-	return nil
+	return s.close()
 }
 
 // bytes is the disk that the segment takes, or will once it is sealed.
@@ -165,19 +164,11 @@ func (s *segment) bytes() int64 {
 	return s.size + int64(s.growing.entries)*entryBytes
 }
 
+// close ends the writing of a segment.
 func (s *segment) close() error {
-	if s.sealed != nil {
-		return errors.Join(s.log.Close(), s.sealed.file.Close())
+	log := s.log
+	if s.log = nil; log == nil {
+		return nil
 	}
-	return s.log.Close()
-}
-
-// remove deletes the log first, so that a crash leaves only files that the next start sweeps away.
-func remove(path string) error {
-	for _, extension := range []string{".log", ".meta", ".index"} {
-		if err := disk.Remove(path + extension); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
+	return log.Close()
 }

@@ -10,8 +10,8 @@
 //	00000042.meta   what stays in memory: a fence and a checksum for every 4 KiB
 //	                of the index, and a mark for every 64 KiB of the log
 //
-// The newest segment has only its log, and its index is in memory. A lookup
-// costs one small read for each segment. Memory is one segment's index plus
+// The newest segment has only its log, and its index is in memory. No other's
+// files stay open. A lookup costs one small read for each segment. Memory is one segment's index plus
 // about a thousandth of the disk used.
 //
 // Records are appended a ledger block at a time, and a block is visible whole
@@ -67,13 +67,16 @@ type Log struct {
 	numbers atomic.Uint64 // of the next segment; they say nothing of the order
 	trimmed atomic.Bool   // a segment has been dropped for room
 
+	// filling is held by each call of a filler, and to close the log. Another may then open the folder.
+	filling sync.Mutex
+	closed  atomic.Bool
+
 	// mu orders changes to the view.
 	mu sync.Mutex
 
 	// writing is held to append, to mend, and to add or drop a segment.
 	writing sync.Mutex
 	writer  writer
-	closed  bool
 	// sealing holds the result of the one segment being sealed, if there is one.
 	sealing chan error
 }
@@ -90,6 +93,14 @@ func Open(dir string, budget int64, start Position, indexer Indexer) (*Log, erro
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
+}
+
+// Absent returns a closed log that holds nothing, and so starts and ends at one position.
+func Absent(at Position) *Log {
+	l := new(Log)
+	l.closed.Store(true)
+	l.view.Store(newView([]segment{{files: new(files), start: at, end: at}}))
+	return l
 }
 
 // LeaveFree makes the log drop its oldest part, whatever its budget, while the disk has fewer bytes free.
@@ -128,7 +139,7 @@ func (l *Log) drop(s segment) error {
 	l.mu.Lock()
 	l.view.Store(newView(without(l.View().all, s.number)))
 	l.mu.Unlock()
-	return errors.Join(s.close(), remove(s.path))
+	return errors.Join(s.close(), s.remove())
 }
 
 func without(segments []segment, number uint64) []segment {
@@ -227,7 +238,7 @@ func (l *Log) trim() error {
 // Sync makes every block appended so far survive a power loss. Any goroutine may call it.
 func (l *Log) Sync() error {
 	for _, s := range l.View().all {
-		if s.sealed != nil {
+		if s.log == nil {
 			continue
 		}
 		if err := s.log.Sync(); err != nil && !errors.Is(err, os.ErrClosed) {
@@ -239,11 +250,16 @@ func (l *Log) Sync() error {
 
 // Close closes the files, and with them every view.
 func (l *Log) Close() error {
+	l.filling.Lock()
+	defer l.filling.Unlock()
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	if l.closed.Swap(true) {
+		return nil
+	}
 	err := l.awaitSeal()
-	l.closed = true
 	for _, s := range l.View().all {
+		s.gone.Store(true)
 		err = errors.Join(err, s.close())
 	}
 	return err

@@ -1,6 +1,7 @@
 package segmentlog
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"sort"
@@ -63,21 +64,39 @@ func (v *View) Scan(from uint64) iter.Seq2[*Record, error] {
 			yield(nil, ErrDropped)
 			return
 		}
-		var record Record
 		for _, s := range v.from(from) {
-			r := reader{file: s.log, limit: s.size}
-			for offset := s.seek(from); offset < s.size; {
-				size, err := r.read(offset, &record)
-				if err != nil {
-					yield(nil, err)
-					return
-				}
-				if offset += size; record.Next() > from && !yield(&record, nil) {
-					return
-				}
+			if !goesOn(s.scan(from, yield), yield) {
+				return
 			}
 		}
 	}
+}
+
+// errEnough means that a reader wants no more records.
+var errEnough = errors.New("the reader has stopped")
+
+// goesOn yields the error that ended a read of one segment, and reports whether to read the next.
+func goesOn(err error, yield func(*Record, error) bool) bool {
+	if err != nil && !errors.Is(err, errEnough) {
+		yield(nil, err)
+	}
+	return err == nil
+}
+
+func (s *segment) scan(from uint64, yield func(*Record, error) bool) error {
+	return s.read(func(r *reader) error {
+		var record Record
+		for offset := s.seek(from); offset < s.size; {
+			size, err := r.read(offset, &record)
+			if err != nil {
+				return err
+			}
+			if offset += size; record.Next() > from && !yield(&record, nil) {
+				return errEnough
+			}
+		}
+		return nil
+	})
 }
 
 // Find is [View.Scan] for the records that have a term from low to high.
@@ -115,7 +134,7 @@ func (v *View) FindNewest(low, high Term) iter.Seq2[*Record, error] {
 // find returns the offsets of the records in a span, in order and once each.
 func (s *segment) find(terms span) (offsets []int64, err error) {
 	if s.sealed != nil {
-		offsets, err = s.sealed.find(nil, terms)
+		offsets, err = s.sealed.find(s.files, terms)
 	} else {
 		offsets = s.growing.find(nil, terms)
 	}
@@ -125,17 +144,18 @@ func (s *segment) find(terms span) (offsets []int64, err error) {
 
 // visit yields err or the records at offsets, and reports whether to go on.
 func (s *segment) visit(offsets []int64, err error, yield func(*Record, error) bool) bool {
-	r := reader{file: s.log, limit: s.size}
-	var record Record
-	for _, offset := range offsets {
-		if _, err = r.read(offset, &record); err != nil {
-			break
-		} else if !yield(&record, nil) {
-			return false
+	if err != nil || len(offsets) == 0 {
+		return goesOn(err, yield)
+	}
+	return goesOn(s.read(func(r *reader) error {
+		var record Record
+		for _, offset := range offsets {
+			if _, err := r.read(offset, &record); err != nil {
+				return err
+			} else if !yield(&record, nil) {
+				return errEnough
+			}
 		}
-	}
-	if err != nil {
-		yield(nil, err)
-	}
-	return err == nil
+		return nil
+	}), yield)
 }

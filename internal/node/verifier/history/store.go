@@ -1,0 +1,145 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// retryBlocks pass before a store that has failed opens its files again.
+const retryBlocks = 15
+
+// Store is the writing end of history, for one goroutine. Any may call View, Sync and Failure.
+//
+// No duel needs history, so no failure of its files ends a store. It goes out of service:
+// its views hold no block, and so deny nothing, and the blocks that it misses leave a gap.
+type Store struct {
+	dir             string
+	chain           frame.ChainID
+	budget, reserve int64
+	encoder         blockEncoder
+
+	log     atomic.Pointer[segmentlog.Log]
+	failure atomic.Pointer[error]
+	retryAt uint64 // while it is out of service, the block at which to open its files again
+}
+
+// Open recovers the history in dir, which may take budget bytes. It ends
+// at start or later: if it did not reach so far, there is a gap. It fails only on files of a later release.
+func Open(dir string, chain frame.ChainID, budget int64, start Position) (*Store, error) {
+	s := &Store{dir: dir, chain: chain, budget: budget}
+	s.log.Store(segmentlog.Absent(start))
+	if err := s.open(start); errors.Is(err, disk.ErrVersion) {
+		return nil, err
+	} else if err != nil {
+		s.suspend(err, start)
+	}
+	return s, nil
+}
+
+// LeaveFree makes history drop its oldest part, whatever its budget, while the disk has fewer bytes free.
+func (s *Store) LeaveFree(bytes int64) {
+	s.reserve = bytes
+	_ = s.beside(func(log *segmentlog.Log) error { return log.LeaveFree(bytes) }) // Failure has it
+}
+
+func (s *Store) open(start Position) error {
+	log, err := segmentlog.Open(s.dir, s.budget, start, termsOf(s.chain))
+	if err != nil {
+		return err
+	}
+	if err := log.LeaveFree(s.reserve); err != nil {
+		return errors.Join(err, log.Close())
+	}
+	s.log.Store(log)
+	s.failure.Store(nil)
+	s.retryAt = 0
+	return nil
+}
+
+func (s *Store) suspend(cause error, at Position) {
+	s.failure.Store(&cause)
+	s.retryAt = at.Height + retryBlocks
+	_ = s.log.Swap(segmentlog.Absent(at)).Close() // it has failed already
+}
+
+// Failure returns why the store is out of service, or nil.
+func (s *Store) Failure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// Append adds a block, unless it is already there. Blocks that were left out before it become a gap.
+// The store may still be used after an error.
+func (s *Store) Append(b *Block) error {
+	after := Position{Height: b.Summary.Height, Transactions: b.Summary.FirstTransaction + uint64(b.Summary.Transactions)}
+	return s.advance(b.before(), after, func(log *segmentlog.Log) error {
+		if end := log.View().End(); end.Height < b.before().Height {
+			if err := log.Skip(b.before()); err != nil {
+				return err
+			}
+		} else if end != b.before() {
+			return fmt.Errorf("history ends at %+v, and cannot go on from %+v", end, b.before())
+		}
+		records, err := s.encoder.encode(b)
+		if err != nil {
+			return err
+		}
+		return log.Append(records)
+	})
+}
+
+// Skip passes over the blocks up to a position, unless they are already there.
+// Views then start there, until a [Filler] has closed the gap.
+func (s *Store) Skip(to Position) error {
+	return s.advance(to, to, func(log *segmentlog.Log) error { return log.Skip(to) })
+}
+
+// advance makes the store end at after or later, by a write that goes on from before, or else by holding nothing.
+func (s *Store) advance(before, after Position, write func(*segmentlog.Log) error) error {
+	if after.Height < s.retryAt {
+		s.log.Store(segmentlog.Absent(after))
+		return s.Failure()
+	}
+	err := s.Failure() // another goroutine's
+	if s.retryAt != 0 {
+		err = s.open(before)
+	}
+	if log := s.log.Load(); err == nil && log.View().End().Height < after.Height {
+		err = write(log)
+	}
+	if err != nil {
+		s.suspend(err, after)
+	}
+	return err
+}
+
+// beside runs a change for a goroutine other than the writer, which suspends the store at its next block if that fails.
+func (s *Store) beside(change func(*segmentlog.Log) error) error {
+	log := s.log.Load()
+	err := change(log)
+	if err != nil && log == s.log.Load() {
+		s.failure.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+// Mend repairs what a read found damaged, or cuts it out and leaves a gap. Any goroutine may call it.
+func (s *Store) Mend(found error) error {
+	return s.beside(func(log *segmentlog.Log) error { return log.Mend(found) })
+}
+
+// Sync makes every block appended so far survive a power loss.
+func (s *Store) Sync() error { return s.beside((*segmentlog.Log).Sync) }
+
+// Close closes the store and all its views.
+func (s *Store) Close() error { return s.log.Load().Close() }
+
+// View returns history as it is now.
+func (s *Store) View() View { return View{s.log.Load().View(), s.chain} }

@@ -1,0 +1,88 @@
+package verifier
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/lab/liar"
+	"github.com/tidewell/quayside/internal/lab/liar/cast"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
+	"github.com/tidewell/quayside/internal/sys/home"
+)
+
+func TestAChallengerWinsOnAFrozenDisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	honest := w.challenger()
+	frozen := disktest.Freezable(t, honest.home)
+	honest.start()
+	thaw := frozen.Freeze()
+	defer thaw()
+	report := w.attack(liar.WrongHalt, cast.Attack{Batch: 1})
+	at := w.trade(2)
+	if r := report(); r.Removed != 1 || r.Final != 0 {
+		t.Fatalf("%+v", r)
+	}
+	thaw()
+	requireWhole(t, w.watcher().start(), honest, honest.settle(at))
+}
+
+func TestAChallengerStartsAndWinsThoughItsHistoryCannotBeOpened(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	honest := w.challenger()
+	obstacle := filepath.Join(honest.home, home.DataDir, "history")
+	check(t, os.MkdirAll(filepath.Dir(obstacle), 0o755))
+	check(t, os.WriteFile(obstacle, nil, 0o600))
+	honest.start()
+	report := w.attack(liar.WrongHalt, cast.Attack{Batch: 1})
+	at := w.trade(2)
+	if r := report(); r.Removed != 1 || r.Final != 0 {
+		t.Fatalf("%+v", r)
+	}
+	require.True(t, hasAlert(honest.status(), "history is out of service"))
+	requireCode(t, "out_of_range", second(honest.GetTransaction(t.Context(), byNumber(0))))
+
+	check(t, os.Remove(obstacle))
+	honest.until("history works", func(s *status) bool { return !hasAlert(s, "history is out of service") })
+	requireWhole(t, w.watcher().start(), honest, honest.settle(at))
+}
+
+func TestCheckpointsGoOnWhileHistoryHangs(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	p, saved := w.watcher(), make(chan struct{}, 100)
+	frozen := disktest.Freezable(t, filepath.Join(p.home, home.DataDir, "history"))
+	p.adjust = func(n *node) {
+		n.toRecord = make(chan *block, 2)
+		n.hold = func(stage string, _ uint64) {
+			if stage == "engine saved" {
+				saved <- struct{}{}
+			}
+		}
+	}
+	p.start()
+	defer frozen.Freeze()()
+	w.trade(1)
+	w.until("the batch is saved", func() bool { return len(saved) > 0 })
+}
+
+func TestARestartRaisesNoAlertForTheBlocksThatItMissed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	p := w.watcher()
+	follow := p.gateAt("follow")
+	p.start().stop()
+	stopped := w.tip()
+	w.until("a window has passed", func() bool { return w.tip() > stopped+w.ledger.Genesis.Game.Window })
+	follow.shut(t)
+	s := p.launch().until("it knows how far behind it is", func(s *status) bool { return strings.Contains(s.NotReady, "catching up") })
+	require.Empty(t, s.Alerts)
+	_, metrics := p.get("/metrics")
+	require.NotContains(t, metrics, "quayside_verifier_safety_blocks")
+	p.until("it says that it has not caught up", func(s *status) bool { return hasAlert(s, "has not checked or beaten") })
+}
