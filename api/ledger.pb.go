@@ -758,7 +758,14 @@ type LedgerGetCursorsResponse struct {
 	// What the next block's signatures must cover: 20 bytes. It is the chain's id until a restore loses blocks.
 	SigningId []byte `protobuf:"bytes,28,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	// The public keys of the validators who make the next block.
-	Validators    [][]byte `protobuf:"bytes,29,rep,name=validators,proto3" json:"validators,omitempty"`
+	Validators [][]byte `protobuf:"bytes,29,rep,name=validators,proto3" json:"validators,omitempty"`
+	// What the next block burns for a send or an inbox transaction, for each inbox item, and besides for each deposit to a key.
+	LedgerFee       uint64 `protobuf:"varint,40,opt,name=ledger_fee,json=ledgerFee,proto3" json:"ledger_fee,omitempty"`
+	InboxItemFee    uint64 `protobuf:"varint,41,opt,name=inbox_item_fee,json=inboxItemFee,proto3" json:"inbox_item_fee,omitempty"`
+	DepositToKeyFee uint64 `protobuf:"varint,42,opt,name=deposit_to_key_fee,json=depositToKeyFee,proto3" json:"deposit_to_key_fee,omitempty"`
+	// The chain was restored under rules that cannot skip the lost accounts' numbers. Until it has been
+	// upgraded it takes no chunk, and no inbox item that opens an account or adds a key.
+	AwaitsSkip    bool `protobuf:"varint,43,opt,name=awaits_skip,json=awaitsSkip,proto3" json:"awaits_skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +966,34 @@ func (x *LedgerGetCursorsResponse) GetValidators() [][]byte {
 		return x.Validators
 	}
 	return nil
+}
+
+func (x *LedgerGetCursorsResponse) GetLedgerFee() uint64 {
+	if x != nil {
+		return x.LedgerFee
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetInboxItemFee() uint64 {
+	if x != nil {
+		return x.InboxItemFee
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetDepositToKeyFee() uint64 {
+	if x != nil {
+		return x.DepositToKeyFee
+	}
+	return 0
+}
+
+func (x *LedgerGetCursorsResponse) GetAwaitsSkip() bool {
+	if x != nil {
+		return x.AwaitsSkip
+	}
+	return false
 }
 
 type LedgerGetHeaderRequest struct {
@@ -1740,7 +1775,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x04debt\x18\a \x01(\x04R\x04debt\x12\x1f\n" +
 	"\vbarred_from\x18\b \x01(\x04R\n" +
 	"barredFrom\"\x19\n" +
-	"\x17LedgerGetCursorsRequest\"\xa4\x06\n" +
+	"\x17LedgerGetCursorsRequest\"\xb7\a\n" +
 	"\x18LedgerGetCursorsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x1d\n" +
@@ -1774,7 +1809,13 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"signing_id\x18\x1c \x01(\fR\tsigningId\x12\x1e\n" +
 	"\n" +
 	"validators\x18\x1d \x03(\fR\n" +
-	"validators\"0\n" +
+	"validators\x12\x1d\n" +
+	"\n" +
+	"ledger_fee\x18( \x01(\x04R\tledgerFee\x12$\n" +
+	"\x0einbox_item_fee\x18) \x01(\x04R\finboxItemFee\x12+\n" +
+	"\x12deposit_to_key_fee\x18* \x01(\x04R\x0fdepositToKeyFee\x12\x1f\n" +
+	"\vawaits_skip\x18+ \x01(\bR\n" +
+	"awaitsSkip\"0\n" +
 	"\x16LedgerGetHeaderRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\">\n" +
 	"\x17LedgerGetHeaderResponse\x12#\n" +

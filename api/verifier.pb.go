@@ -1192,9 +1192,16 @@ type GetChainResponse struct {
 	// The edition of the rules in force, which an upgrade changes. References and last blocks need edition 1.
 	RulesEdition uint32 `protobuf:"varint,18,opt,name=rules_edition,json=rulesEdition,proto3" json:"rules_edition,omitempty"`
 	// The dispute game in force: 1 for ranked duels, 2 for the open game.
-	GameEdition   uint32 `protobuf:"varint,19,opt,name=game_edition,json=gameEdition,proto3" json:"game_edition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GameEdition uint32 `protobuf:"varint,19,opt,name=game_edition,json=gameEdition,proto3" json:"game_edition,omitempty"`
+	// What a key costs while the key table has room, and what an order pays to rest in a market that is over half full.
+	UsualAddKeyFee uint64 `protobuf:"varint,40,opt,name=usual_add_key_fee,json=usualAddKeyFee,proto3" json:"usual_add_key_fee,omitempty"`
+	CrowdFee       uint64 `protobuf:"varint,41,opt,name=crowd_fee,json=crowdFee,proto3" json:"crowd_fee,omitempty"`
+	// What the ledger burns for a send or an inbox transaction, for each inbox item, and besides for each deposit to a key.
+	LedgerFee       uint64 `protobuf:"varint,42,opt,name=ledger_fee,json=ledgerFee,proto3" json:"ledger_fee,omitempty"`
+	InboxItemFee    uint64 `protobuf:"varint,43,opt,name=inbox_item_fee,json=inboxItemFee,proto3" json:"inbox_item_fee,omitempty"`
+	DepositToKeyFee uint64 `protobuf:"varint,44,opt,name=deposit_to_key_fee,json=depositToKeyFee,proto3" json:"deposit_to_key_fee,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetChainResponse) Reset() {
@@ -1363,6 +1370,41 @@ func (x *GetChainResponse) GetRulesEdition() uint32 {
 func (x *GetChainResponse) GetGameEdition() uint32 {
 	if x != nil {
 		return x.GameEdition
+	}
+	return 0
+}
+
+func (x *GetChainResponse) GetUsualAddKeyFee() uint64 {
+	if x != nil {
+		return x.UsualAddKeyFee
+	}
+	return 0
+}
+
+func (x *GetChainResponse) GetCrowdFee() uint64 {
+	if x != nil {
+		return x.CrowdFee
+	}
+	return 0
+}
+
+func (x *GetChainResponse) GetLedgerFee() uint64 {
+	if x != nil {
+		return x.LedgerFee
+	}
+	return 0
+}
+
+func (x *GetChainResponse) GetInboxItemFee() uint64 {
+	if x != nil {
+		return x.InboxItemFee
+	}
+	return 0
+}
+
+func (x *GetChainResponse) GetDepositToKeyFee() uint64 {
+	if x != nil {
+		return x.DepositToKeyFee
 	}
 	return 0
 }
@@ -7776,7 +7818,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05duels\x18\x05 \x01(\rR\x05duels\x12*\n" +
 	"\x11decided_by_height\x18\x06 \x01(\x04R\x0fdecidedByHeight\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\"\x11\n" +
-	"\x0fGetChainRequest\"\xcd\x05\n" +
+	"\x0fGetChainRequest\"\x87\a\n" +
 	"\x10GetChainResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1d\n" +
 	"\n" +
@@ -7801,7 +7843,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\vadd_key_fee\x18\x10 \x01(\x04R\taddKeyFee\x12%\n" +
 	"\x0ewithdrawal_fee\x18\x11 \x01(\x04R\rwithdrawalFee\x12#\n" +
 	"\rrules_edition\x18\x12 \x01(\rR\frulesEdition\x12!\n" +
-	"\fgame_edition\x18\x13 \x01(\rR\vgameEdition\"K\n" +
+	"\fgame_edition\x18\x13 \x01(\rR\vgameEdition\x12)\n" +
+	"\x11usual_add_key_fee\x18( \x01(\x04R\x0eusualAddKeyFee\x12\x1b\n" +
+	"\tcrowd_fee\x18) \x01(\x04R\bcrowdFee\x12\x1d\n" +
+	"\n" +
+	"ledger_fee\x18* \x01(\x04R\tledgerFee\x12$\n" +
+	"\x0einbox_item_fee\x18+ \x01(\x04R\finboxItemFee\x12+\n" +
+	"\x12deposit_to_key_fee\x18, \x01(\x04R\x0fdepositToKeyFee\"K\n" +
 	"\x05Asset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +

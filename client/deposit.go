@@ -50,7 +50,8 @@ func (c *Client) DepositTo(ctx context.Context, payer ed25519.PrivateKey, owner 
 
 // deposit returns the account that the deposit's own outcome names.
 func (c *Client) deposit(ctx context.Context, payer ed25519.PrivateKey, d wallet.Deposit) (uint64, error) {
-	included, err := c.include(ctx, payer, ledgerCall{kind: wallet.KindInbox, asset: d.Asset, amount: d.Amount, body: func(sequence uint64) ledgerBody {
+	opens := d.Account == frame.NewAccount
+	included, err := c.include(ctx, payer, ledgerCall{kind: wallet.KindInbox, asset: d.Asset, amount: d.Amount, opens: opens, body: func(sequence uint64) ledgerBody {
 		return &wallet.Inbox{Sequence: sequence, Tip: c.Tip, Deposits: []wallet.Deposit{d}}
 	}})
 	if err != nil {

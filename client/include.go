@@ -72,7 +72,7 @@ func (c *Client) prepare(ctx context.Context, key ed25519.PrivateKey, what ledge
 		return nil, err
 	}
 	signingID, err := c.readPin.Take(before.SigningId)
-	if err := cmp.Or(err, c.checkOpen(what, before), c.checkFunds(what, AddressOf(key), account.Balances)); err != nil {
+	if err := cmp.Or(err, c.checkOpen(what, before), c.checkFunds(what, AddressOf(key), account.Balances, before)); err != nil {
 		return nil, err
 	}
 	return &inclusion{

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -20,6 +21,7 @@ type ledgerCall struct {
 	asset  uint8
 	amount uint64 // what it takes from the signer, apart from fees
 	forces bool   // it carries a forced transaction, and no money
+	opens  bool   // it is a deposit to a key
 	body   func(sequence uint64) ledgerBody
 }
 
@@ -29,6 +31,8 @@ func (c *Client) checkOpen(what ledgerCall, now *api.LedgerGetCursorsResponse) e
 	switch {
 	case what.kind == wallet.KindInbox && (closes(now.UpgradeHeight) || closes(now.GameMoveHeight)):
 		return errors.New("the ledger's inbox is paused for an upgrade or an amendment, until the batches before it are final")
+	case what.opens && now.AwaitsSkip:
+		return errors.New("the ledger has been restored, and opens no account until its rules have been upgraded")
 	case what.kind == wallet.KindInbox && now.InboxBacklogged:
 		return fmt.Errorf("the ledger's inbox is paused until batch %d is decided", now.FinalBatch+1)
 	case what.kind == wallet.KindReserve && now.GameEdition == rankedDuels && now.GameMoveHeight == 0:
@@ -37,16 +41,19 @@ func (c *Client) checkOpen(what ledgerCall, now *api.LedgerGetCursorsResponse) e
 	return nil
 }
 
-func (c *Client) checkFunds(what ledgerCall, payer Address, balances []uint64) error {
+func (c *Client) checkFunds(what ledgerCall, payer Address, balances []uint64, now *api.LedgerGetCursorsResponse) error {
 	if int(what.asset) >= len(c.genesis.Assets) {
 		return fmt.Errorf("the chain has no asset %d", what.asset)
 	}
 	if what.amount == 0 && !what.forces {
 		return errors.New("the amount is 0")
 	}
-	costs := []uint64{c.genesis.Fees.Ledger, c.Tip}
+	costs := []uint64{cmp.Or(now.LedgerFee, c.genesis.Fees.Ledger), c.Tip} // a node of an earlier release does not say
 	if what.kind == wallet.KindInbox {
-		costs = append(costs, c.genesis.Fees.InboxItem)
+		costs = append(costs, cmp.Or(now.InboxItemFee, c.genesis.Fees.InboxItem))
+	}
+	if what.opens {
+		costs = append(costs, now.DepositToKeyFee)
 	}
 	need := make([]uint64, len(c.genesis.Assets))
 	need[what.asset] = what.amount

@@ -38,7 +38,7 @@ func (c decreeGameCmd) Run(ctx context.Context, out *Output) error {
 			order.Return.Amount, err = bondAmount(state.Genesis(), "--return", c.Return)
 		}
 		if err == nil {
-			order.Terms, err = govern.OpenTerms(state, order.Return.Amount, c.edit)
+			order.Terms, err = govern.OpenTerms(state, order.Return.Amount, func(t *genesis.Terms) error { return c.edit(state.Genesis(), t) })
 		}
 		if err != nil {
 			return err
@@ -50,17 +50,17 @@ func (c decreeGameCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-func (c decreeGameCmd) edit(g *genesis.Genesis) (err error) {
+func (c decreeGameCmd) edit(g *genesis.Genesis, t *genesis.Terms) (err error) {
 	for name, value := range c.Set {
 		if !strings.HasPrefix(name, "game.") && !strings.HasPrefix(name, "limits.") {
-			return exitError{fmt.Errorf("a decree cannot set %s; it sets parameters that start with game. or limits", name), exitUsage}
+			return exitError{fmt.Errorf("a decree cannot set %s; it sets parameters that start with game. or limits, and `quayside decree room` sets fees and rooms", name), exitUsage}
 		}
-		if err := deploy.SetParameter(g, name, value); err != nil {
+		if err := deploy.SetParameter(t, name, value); err != nil {
 			return err
 		}
 	}
 	if c.Bond != "" {
-		g.Game.MinBond, err = bondAmount(g, "--bond", c.Bond)
+		t.Game.MinBond, err = bondAmount(g, "--bond", c.Bond)
 	}
 	return err
 }

@@ -27,25 +27,25 @@ func (decreeCapsCmd) Help() string {
 
 func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 	return c.draft(ctx, out, govern.Order{Action: govern.Amend, Height: c.At}, func(state *ledger.State, order *govern.Order) error {
-		g := state.Genesis().Under(state.Terms())
-		if g.Game.Ranked() {
+		t := state.Terms()
+		if t.Game.Ranked() {
 			return errors.New("only the open game has a brake; move to it first, with `quayside decree game`")
 		}
 		if len(c.Set) == 0 {
 			if state.Edition() == 0 {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")
 			}
-			g.Limits.UseDefaultCaps()
+			t.Limits.UseDefaultCaps()
 		}
 		for name, value := range c.Set {
 			if !strings.HasPrefix(name, "limits.") {
 				return usage(fmt.Errorf("%s is not a limit; `quayside decree game` sets the game's parameters", name))
 			}
-			if err := deploy.SetParameter(g, name, value); err != nil {
+			if err := deploy.SetParameter(&t, name, value); err != nil {
 				return err
 			}
 		}
-		order.Terms = g.Terms()
+		order.Terms = t
 		return nil
 	})
 }

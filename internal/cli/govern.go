@@ -76,6 +76,7 @@ type decreeCmd struct {
 	Upgrade  decreeUpgradeCmd  `cmd:"" help:"Draft a decree that schedules this release's rules."`
 	Game     decreeGameCmd     `cmd:"" help:"Draft a decree that moves the chain to the open game, or changes its bond or clock."`
 	Caps     decreeCapsCmd     `cmd:"" help:"Draft a decree that sets a block's caps, and the floor that a brake holds it to."`
+	Room     decreeRoomCmd     `cmd:"" help:"Draft a decree that raises the room for keys, orders or withdrawals, or changes fees."`
 	Debts    decreeDebtsCmd    `cmd:"" help:"List the stakes that owe for braking."`
 	Forgive  decreeForgiveCmd  `cmd:"" help:"Draft a decree that clears what a stake owes for braking."`
 	Bar      decreeBarCmd      `cmd:"" help:"Draft a decree that stops a stake from braking, once it owes half a bond."`

@@ -71,12 +71,13 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 	}
 	g, assets := n.Genesis, amount.Of(n.Genesis.Assets)
 	return out.Result(describeNetwork(n, map[string]any{
-		"dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts, "bond": g.Game.MinBond,
+		"dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts, "bond": g.Game.MinBond, "memory_gb": g.MemoryUnder(g.Terms()),
 	}), "Founded chain %s in %s, with %d accounts. A stake is %s, which covers the %s in use.\n"+
+		"A verifier with %d GB of memory can defend the largest state that anyone could make.\n"+
 		"%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
 		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
 		g.ID(), c.Dir, g.Opening.Accounts, assets.Format(genesis.BondAsset, g.Game.MinBond), assets.Format(genesis.BondAsset, g.InUse()),
-		listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+		g.MemoryUnder(g.Terms()), listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
 }
 
 func listHomes(nodes []*deploy.Node) string {

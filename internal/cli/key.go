@@ -101,14 +101,18 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-// agreeFee refuses a spare key that costs more than genesis lists, unless the user has agreed to that.
+// agreeFee refuses a spare key that costs more than the usual fee, unless the user has agreed to that.
 // It returns the highest fee to sign for, or 0 for the usual one.
 func (k keyAddCmd) agreeFee(ctx context.Context, out *Output, c *client.Client) (uint64, error) {
-	usual := c.Genesis().Fees.AddKey
 	_, agreed, err := c.ParseAmount(k.MaxFee + " " + c.Genesis().Assets[genesis.BondAsset].Symbol)
 	if err != nil {
 		return 0, usage(err)
 	}
+	fees, err := c.Fees(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	}
+	usual := fees.AddKey
 	fee, err := c.KeyFee(ctx)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", client.ErrNotTaken, err)

@@ -16,8 +16,12 @@ type marketsCmd struct{ clusterFlags }
 func (marketsCmd) Help() string { return "Example:\n\n  quayside markets" }
 
 func (m marketsCmd) Run(ctx context.Context, out *Output) error {
-	return m.with(ctx, func(_ context.Context, c *client.Client) error {
+	return m.with(ctx, func(ctx context.Context, c *client.Client) error {
 		g := c.Genesis()
+		fees, err := c.Fees(ctx)
+		if err != nil {
+			return err
+		}
 		lines := []string{"Assets:"}
 		for i, asset := range g.Assets {
 			lines = append(lines, fmt.Sprintf("  %-12s in steps of %s", asset.Symbol, c.FormatAmount(uint8(i), 1)))
@@ -29,10 +33,11 @@ func (m marketsCmd) Run(ctx context.Context, out *Output) error {
 		fee := func(units uint64) string { return c.FormatAmount(genesis.BondAsset, units) }
 		lines = append(lines, "Fees:",
 			fmt.Sprintf("  in the exchange: %s to withdraw, %s to add a key, %s to open an account; transfers and trades are free",
-				fee(g.Fees.Withdrawal), fee(g.Fees.AddKey), fee(g.Fees.OpenAccount)),
-			fmt.Sprintf("  when room is short: %s to rest an order in a market that is over half full, and rising fees for keys and references", fee(uint64(g.Room.CrowdFee))),
-			fmt.Sprintf("  on the ledger: %s to send, %s to deposit or to force a transaction", fee(g.Fees.Ledger), fee(g.Fees.Ledger+g.Fees.InboxItem)))
-		return out.Result(map[string]any{"chain_id": g.ID(), "assets": g.Assets, "markets": g.Markets, "fees": g.Fees}, "%s", strings.Join(lines, "\n"))
+				fee(fees.Withdrawal), fee(fees.AddKey), fee(fees.OpenAccount)),
+			fmt.Sprintf("  when room is short: %s to rest an order in a market that is over half full, and rising fees for keys and references", fee(fees.Crowd)),
+			fmt.Sprintf("  on the ledger: %s to send, %s to deposit or to force a transaction, and %s more if a deposit opens an account",
+				fee(fees.Ledger), fee(fees.Ledger+fees.InboxItem), fee(fees.DepositToKey)))
+		return out.Result(map[string]any{"chain_id": g.ID(), "assets": g.Assets, "markets": g.Markets, "fees": fees}, "%s", strings.Join(lines, "\n"))
 	})
 }
 

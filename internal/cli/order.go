@@ -155,7 +155,7 @@ func (f signerFlags) forceCancel(ctx context.Context, out *Output, c *client.Cli
 			out.Progress("The ledger has %s, and will post it within %d blocks, or about %v. This waits twice as long, to cancel any order that lands behind it meanwhile.", sent.ID, wait, blocksTime(c, wait))
 		})
 		if done.Transaction != nil {
-			return failure(c, done.Transaction)
+			return failure(ctx, c, done.Transaction)
 		}
 		return err
 	})

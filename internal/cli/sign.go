@@ -124,7 +124,7 @@ func (f signerFlags) doIf(ctx context.Context, out *Output, c *client.Client, ch
 			if tx, err = post(ctx, out, c, key, ops); err != nil {
 				return err
 			}
-			return failure(c, tx)
+			return failure(ctx, c, tx)
 		})
 		key.release()
 		if !errors.Is(err, client.ErrOvertaken) {
@@ -170,7 +170,7 @@ func pays(op client.Op) bool {
 // or another program's equal payment, which has been reported to its own user. So a payment is not called done.
 func adopt(ctx context.Context, c *client.Client, earlier client.Waiting) (*api.Transaction, error) {
 	tx, err := earlier.Sent.Outcome(ctx)
-	if err != nil || failure(c, tx) != nil || !slices.ContainsFunc(earlier.Ops, pays) {
+	if err != nil || failure(ctx, c, tx) != nil || !slices.ContainsFunc(earlier.Ops, pays) {
 		return tx, err
 	}
 	return nil, fmt.Errorf("%w: an equal transaction that an earlier command forced, %s, ran in block %d, and this command sent nothing. "+
@@ -227,7 +227,7 @@ var remedies = map[string]string{
 }
 
 // failure explains the first operation that did nothing. An order that was cut short has traded, so it is no failure.
-func failure(c *client.Client, tx *api.Transaction) error {
+func failure(ctx context.Context, c *client.Client, tx *api.Transaction) error {
 	failed, ok := errors.AsType[*client.OutcomeError](client.Failure(tx))
 	if !ok || failed.Outcome == "cut_short" {
 		return nil
@@ -236,9 +236,7 @@ func failure(c *client.Client, tx *api.Transaction) error {
 	if failed.Kind == "add_key" && failed.Outcome == "state_full" {
 		remedy = "the key table is full, and has no spare key at that fee; if there are dearer ones, the same command will now name their price"
 	}
-	fees := c.Genesis().Fees
-	fee := map[string]uint64{"withdraw": fees.Withdrawal, "add_key": fees.AddKey}[failed.Kind]
-	if fee > 0 && strings.HasPrefix(failed.Outcome, "insufficient_") {
+	if fee := feeLacked(ctx, c, failed); fee > 0 {
 		price := c.FormatAmount(genesis.BondAsset, fee)
 		if failed.Kind == "add_key" {
 			price += ", or more once the key table is full"
@@ -253,4 +251,16 @@ func failure(c *client.Client, tx *api.Transaction) error {
 		return failed
 	}
 	return fmt.Errorf("%w: %s (transaction %s)", failed, remedy, tx.Id)
+}
+
+// feeLacked returns the usual fee of an operation that failed for want of money, or 0 if it has none or no verifier says.
+func feeLacked(ctx context.Context, c *client.Client, failed *client.OutcomeError) uint64 {
+	if !strings.HasPrefix(failed.Outcome, "insufficient_") || failed.Kind != "withdraw" && failed.Kind != "add_key" {
+		return 0
+	}
+	fees, err := c.Fees(ctx)
+	if err != nil {
+		return 0
+	}
+	return map[string]uint64{"withdraw": fees.Withdrawal, "add_key": fees.AddKey}[failed.Kind]
 }

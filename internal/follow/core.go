@@ -173,6 +173,7 @@ func (c *Core) saveIsDue(b *Block) bool {
 	if c.saves.AtSeals && (b.Effects.Sealed != nil || c.ledger.OpenFrames() > 0) {
 		return b.Effects.Sealed != nil
 	}
-	return c.saves.Blocks > 0 && b.Height-c.savedAt >= c.saves.Blocks ||
+	blocks := min(c.saves.Blocks, c.ledger.Terms().Game.Window) // a ledger that prunes keeps little more
+	return blocks > 0 && b.Height-c.savedAt >= blocks ||
 		c.saves.Transactions > 0 && c.ledger.Posted()-c.savedPosted >= c.saves.Transactions
 }

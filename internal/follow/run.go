@@ -194,7 +194,7 @@ var errStreamEnded = errors.New("the core wants something other than the next bl
 func (s *shell) stream(ctx context.Context, from uint64) (next Action, _ error) {
 	var failed error
 	streaming, stop := context.WithCancel(ctx)
-	progress := newPace(from)
+	progress := newPace(from, s.core.ledger.Terms)
 	var shortcut *Start
 	var search sync.WaitGroup
 	search.Go(func() {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -19,13 +20,17 @@ const windowShare = 10
 
 // pace is how a stream of blocks is getting on.
 type pace struct {
+	terms func() genesis.Terms // in force; it needs no lock
+
 	mu     sync.Mutex
 	next   uint64
 	waited time.Duration // for blocks, before since
 	since  time.Time     // it has waited for the next; zero while the machine runs one
 }
 
-func newPace(next uint64) *pace { return &pace{next: next, since: time.Now()} }
+func newPace(next uint64, terms func() genesis.Terms) *pace {
+	return &pace{terms: terms, next: next, since: time.Now()}
+}
 
 // run notes that a block has come. What it returns is called when the machine is done with it.
 func (p *pace) run(height uint64) (done func()) {
@@ -91,7 +96,7 @@ func (s *shell) heldBack(ctx context.Context, p *pace) (pruned uint64) {
 	}
 	made := uint64(look / s.Genesis.BlockTime()) // by the ledger, which prunes as many
 	gained := max(next-before, made) - made
-	if gained*(s.Genesis.Game.Window/windowShare) >= (pruning.Through+1-next)*made {
+	if gained*(p.terms().Game.Window/windowShare) >= (pruning.Through+1-next)*made {
 		return 0
 	}
 	return pruning.Through

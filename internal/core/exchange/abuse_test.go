@@ -10,43 +10,31 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
-func TestADepositOpensAnAccountForNoLessThanItsFee(t *testing.T) {
-	const symptom, amount, opened = "the key table can be filled at a discount", 1000, 0
-	knownbug.Expect(t, knownbug.Bug{ID: "K7", Symptom: symptom}, func(t *testing.T) {
-		fees, setup := genesis.DefaultFees(), testSetup
-		setup.Fees.OpenAccount = fees.OpenAccount
-		x := openWith(t, setup)
-		require.Equal(t, []exchange.Outcome{exchange.OK}, x.deposit(frame.DepositItem{Account: frame.NewAccount, PublicKey: goodKey(), Amount: amount}))
-		// Many deposits can share the fee of one ledger transaction.
-		require.GreaterOrEqual(t, fees.InboxItem+amount-x.Balance(opened, usd).Available, fees.OpenAccount, symptom)
-	})
-}
-
-func TestBalancesOfFurtherAssetsHaveAPrice(t *testing.T) {
-	const symptom, payer, payee = "the state grew for nothing", 0, 1
-	knownbug.Expect(t, knownbug.Bug{ID: "K7", Symptom: symptom}, func(t *testing.T) {
-		setup, all := testSetup, make([]exchange.Holding, exchange.MaxAssets)
-		setup.Assets = exchange.MaxAssets
-		for asset := range all {
-			all[asset] = exchange.Holding{Asset: uint8(asset), Amount: funds}
+// Nobody can be charged for a first balance of an asset, since a fill or a deposit makes one too. So the bound on the state allows for all.
+func TestBalancesOfFurtherAssetsAreWithinTheWorstState(t *testing.T) {
+	const accounts, cellBytes = 200, 64
+	setup, all := testSetup, make([]exchange.Holding, exchange.MaxAssets)
+	setup.Assets = exchange.MaxAssets
+	for asset := range all {
+		all[asset] = exchange.Holding{Asset: uint8(asset), Amount: funds}
+	}
+	x := openWith(t, setup, append([][]exchange.Holding{all}, slices.Repeat([][]exchange.Holding{all[:1]}, accounts-1)...)...)
+	size := func() uint64 {
+		var snapshot bytes.Buffer
+		require.NoError(t, x.host.State.WriteSnapshot(&snapshot))
+		return uint64(snapshot.Len())
+	}
+	before := size()
+	for payee := range uint64(accounts - 1) {
+		for _, held := range all[1:] {
+			require.Equal(t, []exchange.Outcome{exchange.OK}, x.do(0, pay(payee+1, held.Asset, 1)))
 		}
-		x := openWith(t, setup, all, all[:3])
-		size := func() int {
-			var snapshot bytes.Buffer
-			require.NoError(t, x.host.State.WriteSnapshot(&snapshot))
-			return snapshot.Len()
-		}
-		before := size()
-		for _, held := range all[3:] {
-			x.do(payer, pay(payee, held.Asset, 1))
-		}
-		if grown := size() - before; grown > 0 {
-			require.Less(t, x.Balance(payer, usd).Total(), uint64(funds), "%s, by %d bytes", symptom, grown)
-		}
-	})
+	}
+	g := genesis.Genesis{Assets: make([]genesis.Asset, exchange.MaxAssets), ReferenceRoom: 1, Opening: genesis.Opening{Accounts: accounts}}
+	require.Greater(t, size(), 3*before)
+	require.LessOrEqual(t, size(), cellBytes*g.WorstCells(exchange.Room{}))
 }
 
 func TestAStolenTradingKeyCannotEmptyItsAccount(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/exchange"
 )
 
 const (
@@ -21,6 +22,12 @@ const (
 type Terms struct {
 	Limits Limits      `json:"limits"`
 	Game   game.Params `json:"game"`
+
+	// While one of these is zero it is as the genesis has it: see [Genesis.FeesUnder], [Genesis.RoomUnder] and
+	// [Genesis.MemoryUnder]. The room for references is not among them, since a reference's cell depends on it.
+	Fees     Fees          `json:"fees,omitzero"`
+	Room     exchange.Room `json:"room,omitzero"`
+	MemoryGB uint64        `json:"memory_gb,omitzero"`
 }
 
 // Reserve is money of the bond asset that is set aside. It cannot be spent or
@@ -31,14 +38,7 @@ type Reserve struct {
 }
 
 // Terms returns the terms that the chain began with.
-func (g *Genesis) Terms() Terms { return Terms{g.Limits, g.Game} }
-
-// Under returns a copy of g with other terms. Its id is not the chain's.
-func (g *Genesis) Under(t Terms) *Genesis {
-	amended := *g
-	amended.Limits, amended.Game = t.Limits, t.Game
-	return &amended
-}
+func (g *Genesis) Terms() Terms { return Terms{Limits: g.Limits, Game: g.Game} }
 
 // Ledger returns what the game needs to know of a ledger under these terms, with that many validators.
 func (t Terms) Ledger(validators int) game.Ledger {
@@ -51,17 +51,24 @@ func (t Terms) CheckValidators(count int) error { return t.Game.Validate(t.Ledge
 // Ledger returns what the game needs to know of the ledger that g founds.
 func (g *Genesis) Ledger() game.Ledger { return g.Terms().Ledger(len(g.Validators)) }
 
-// UseOpenGame gives g the open game, with the window that it has. The game's lane
-// grows at the cost of the data lane's sure share. Tie the bond afterwards.
-func (g *Genesis) UseOpenGame() {
-	l := &g.Limits
+// UseOpenGame gives t the open game for that many validators, with the window that it has. The
+// game's lane grows at the cost of the data lane's sure share. Tie the bond afterwards.
+func (t *Terms) UseOpenGame(validators int) {
+	l := &t.Limits
 	grown := max(l.GameLane.Bytes, openLaneBytes)
 	l.GameLane.Bytes = grown
 	l.DataLane.Bytes = min(l.DataLane.Bytes, l.BlockBytes-grown-l.OrdinaryLane.Bytes)
 
-	p, on := game.DefaultParams(), g.Ledger()
-	on.Validators, p.MinBond = max(on.Validators, 1), g.Game.MinBond
-	g.Game, g.Charters = p.Tolerating(on.Validators).Shortened(g.Game.Window, on), nil
+	p, on := game.DefaultParams(), t.Ledger(max(validators, 1))
+	p.MinBond = t.Game.MinBond
+	t.Game = p.Tolerating(on.Validators).Shortened(t.Game.Window, on)
+}
+
+// UseOpenGame is [Terms.UseOpenGame] for a chain that is yet to be founded.
+func (g *Genesis) UseOpenGame() {
+	t := g.Terms()
+	t.UseOpenGame(len(g.Validators))
+	g.Limits, g.Game, g.Charters = t.Limits, t.Game, nil
 }
 
 // UseRankedGame gives g the game and the block size of the first releases. It is
@@ -109,6 +116,7 @@ func (g *Genesis) CheckTerms(from, to Terms, inUse uint64, validators int) error
 	p.need(to.Limits.BlockBytes <= g.ConsensusBytes() || to.Limits.References(),
 		"block_bytes can pass %d only with chunk_bytes, since the chain's blocks carry no more than that", g.ConsensusBytes())
 	g.checkCarried(&p, to.Limits)
+	g.checkFeesAndRoom(&p, from, to)
 	if len(p) == 0 {
 		to.Limits.check(&p)
 	}

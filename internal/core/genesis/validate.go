@@ -167,10 +167,7 @@ func (g *Genesis) checkMarkets(p *problems) {
 }
 
 func (g *Genesis) checkMoney(p *problems) {
-	f := g.Fees
-	p.need(max(f.Ledger, f.InboxItem, f.OpenAccount, f.AddKey, f.Withdrawal) <= maxFee, "a fee may be at most 2^40")
-	p.need(f.Ledger >= 1 && f.InboxItem >= 1, "the ledger and inbox_item fees must be at least 1, or blocks could be filled for nothing")
-	p.need(f.Withdrawal >= 1, "the withdrawal fee must be at least 1, or ledger accounts could be added for nothing")
+	g.Fees.check(p)
 	if len(g.Opening.Totals) != len(g.Assets) {
 		p.need(false, "opening has %d totals for %d assets", len(g.Opening.Totals), len(g.Assets))
 		return

@@ -20,6 +20,9 @@ type Amendment struct {
 	Returns []genesis.Reserve `json:"returns,omitempty"`
 }
 
+// amendableEdition is the first edition of the rules whose fees and rooms the ledger can change.
+const amendableEdition = 2
+
 // appendJSON adds a value whose fields may grow from release to release.
 func appendJSON(dst []byte, value any) []byte {
 	text, err := json.Marshal(value)
@@ -40,6 +43,15 @@ func (s *State) Terms() genesis.Terms { return *s.inForce.Load() }
 
 // Limits returns the limits in force. It needs no lock.
 func (s *State) Limits() genesis.Limits { return s.inForce.Load().Limits }
+
+// Fees returns the fees in force. It needs no lock.
+func (s *State) Fees() genesis.Fees { return s.genesis.FeesUnder(*s.inForce.Load()) }
+
+// Room returns the exchange's room under the terms in force. It needs no lock.
+func (s *State) Room() exchange.Room { return s.genesis.RoomUnder(*s.inForce.Load()) }
+
+// Catalog returns the assets and markets that are listed. It needs no lock.
+func (s *State) Catalog() genesis.Catalog { return s.genesis.Catalog() }
 
 // Amendment returns the amendment that is scheduled or under way, if there is one.
 func (s *State) Amendment() (Amendment, bool) {
@@ -71,6 +83,9 @@ func (s *State) pausedAt(height uint64) bool {
 func (s *State) CheckAmendment(a Amendment) error {
 	if err := s.checkKnown(&Decree{Action: ScheduleAmendment}); err != nil {
 		return err
+	}
+	if a.ChangesExchange() && s.Edition() < amendableEdition {
+		return fmt.Errorf("%w: fees and rooms can be amended once the rules have been upgraded to edition %d", ErrTerms, amendableEdition)
 	}
 	inUse, named := s.InUse(), map[Address]bool{}
 	for _, back := range a.Returns {

@@ -104,7 +104,7 @@ func (s *State) CheckMoney() error {
 		return fmt.Errorf("accounts have %d units in reserve, and the ledger counts %d", reserved, s.reserved)
 	}
 	for asset, e := range s.escrow {
-		symbol := s.genesis.Assets[asset].Symbol
+		symbol := s.Catalog().Assets[asset].Symbol
 		if total := addCapped(found[asset], e.Held); total != issued[asset] {
 			return fmt.Errorf("the ledger has %d units of %s, and genesis issued %d", total, symbol, issued[asset])
 		}

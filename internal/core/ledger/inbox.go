@@ -24,7 +24,7 @@ func (*Inbox) Kind() Kind { return KindInbox }
 
 func (b *Inbox) appendTo(dst []byte) []byte { return (*wallet.Inbox)(b).Append(dst) }
 
-func decodeInbox(r *reader, g *genesis.Genesis, l genesis.Limits) (Body, error) {
+func decodeInbox(r *reader, listed genesis.Catalog, l genesis.Limits) (Body, error) {
 	b := &Inbox{Sequence: r.u64()}
 	for range r.count(depositSize) {
 		b.Deposits = append(b.Deposits, Deposit{Account: r.u64(), PublicKey: r.hash(), Asset: r.u8(), Amount: r.u64()})
@@ -43,7 +43,7 @@ func decodeInbox(r *reader, g *genesis.Genesis, l genesis.Limits) (Body, error) 
 			ErrTooLarge, in.items, in.work, in.bytes, l.InboxItems, l.InboxWork, l.InboxBytes)
 	}
 	for i, deposit := range b.Deposits {
-		if err := checkAmount(g, deposit.Asset, deposit.Amount); err != nil {
+		if err := checkAmount(listed, deposit.Asset, deposit.Amount); err != nil {
 			return nil, fmt.Errorf("deposit %d: %w", i, err)
 		}
 	}

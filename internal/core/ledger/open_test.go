@@ -130,10 +130,10 @@ func TestTheInboxOutlastsTheChunksInABacklogButNotForEver(t *testing.T) { // R12
 
 // move returns the amendment that takes w's chain to the open game, with the least bond.
 func (w *world) move(height uint64) Amendment {
-	g := w.genesis.Under(w.Terms())
-	g.UseOpenGame()
+	g := w.Terms()
+	g.UseOpenGame(len(w.Validators()))
 	g.Game.MinBond = g.Game.BondFor(w.InUse(), 0)
-	return Amendment{Height: height, Terms: g.Terms()}
+	return Amendment{Height: height, Terms: g}
 }
 
 func (w *world) amend(a Amendment) []byte {

@@ -20,8 +20,7 @@ func priceOf(tx *Tx, l genesis.Limits, fees genesis.Fees) float64 {
 		in := b.intake()
 		share = max(share, float64(in.items)/float64(l.InboxItems), float64(in.bytes)/float64(l.InboxBytes), float64(in.work)/float64(l.InboxWork))
 	}
-	_, fee, _ := charge(tx.Body, fees)
-	return float64(fee) / share
+	return float64(bidOf(tx.Body, fees)) / share
 }
 
 func byPrice(a, b *Tx) int { return cmp.Compare(b.price, a.price) }
@@ -59,7 +58,7 @@ func (q *payingQueue) bulk(tx *Tx) int {
 }
 
 func (q *payingQueue) add(tx *Tx) error {
-	sequence, _, _ := charge(tx.Body, q.s.genesis.Fees)
+	sequence, _, _ := q.s.charge(tx.Body)
 	next, queued := q.s.bank.sequence(tx.Signer), q.money.used[tx.Signer]
 	if sequence < next {
 		return checkTurn("sequence number", sequence, next)

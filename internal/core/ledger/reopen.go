@@ -14,7 +14,12 @@ func (s *State) ownFrame() []byte {
 		DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom,
 	}
 	if s.Edition() >= skippingEdition {
-		item.Changes = frame.Changes{NextNumber: s.skip}
+		item.NextNumber = s.skip
+	}
+	if s.Terms().ChangesExchange() {
+		fees, room := s.Fees(), s.Room()
+		item.OpenAccountFee, item.AddKeyFee, item.WithdrawalFee, item.CrowdFee = fees.OpenAccount, fees.AddKey, fees.Withdrawal, uint64(room.CrowdFee)
+		item.Keys, item.Orders, item.Outbox = s.genesis.Opening.Accounts+uint64(room.NewKeys), uint64(room.Orders), uint64(room.Outbox)
 	}
 	return item.Append(nil)
 }

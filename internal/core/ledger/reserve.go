@@ -16,12 +16,12 @@ func (*Reserve) Kind() Kind { return KindReserve }
 
 func (b *Reserve) appendTo(dst []byte) []byte { return (*wallet.Reserve)(b).Append(dst) }
 
-func decodeReserve(r *reader, g *genesis.Genesis) (Body, error) {
+func decodeReserve(r *reader, listed genesis.Catalog) (Body, error) {
 	b := &Reserve{Sequence: r.u64(), Amount: r.u64(), Tip: r.tip()}
 	if err := r.done(); err != nil {
 		return nil, err
 	}
-	return b, checkAmount(g, genesis.BondAsset, b.Amount)
+	return b, checkAmount(listed, genesis.BondAsset, b.Amount)
 }
 
 // checkReserving keeps reserves out of a ranked chain until its validators have decreed

@@ -15,7 +15,7 @@ func (*Send) Kind() Kind { return KindSend }
 
 func (b *Send) appendTo(dst []byte) []byte { return (*wallet.Send)(b).Append(dst) }
 
-func decodeSend(r *reader, g *genesis.Genesis) (Body, error) {
+func decodeSend(r *reader, listed genesis.Catalog) (Body, error) {
 	b := &Send{Sequence: r.u64(), To: r.address(), Asset: r.u8(), Amount: r.u64(), Tip: r.tip()}
 	if err := r.done(); err != nil {
 		return nil, err
@@ -23,14 +23,14 @@ func decodeSend(r *reader, g *genesis.Genesis) (Body, error) {
 	if !b.To.Usable() {
 		return nil, fmt.Errorf("%w: nobody could spend from the address %s", ErrMalformed, b.To)
 	}
-	return b, checkAmount(g, b.Asset, b.Amount)
+	return b, checkAmount(listed, b.Asset, b.Amount)
 }
 
-func checkAmount(g *genesis.Genesis, asset uint8, amount uint64) error {
-	if int(asset) >= len(g.Assets) {
-		return fmt.Errorf("%w: asset %d, of %d", ErrMalformed, asset, len(g.Assets))
+func checkAmount(listed genesis.Catalog, asset uint8, amount uint64) error {
+	if int(asset) >= len(listed.Assets) {
+		return fmt.Errorf("%w: asset %d, of %d", ErrMalformed, asset, len(listed.Assets))
 	}
-	if a := g.Assets[asset]; amount == 0 || amount > a.Supply {
+	if a := listed.Assets[asset]; amount == 0 || amount > a.Supply {
 		return fmt.Errorf("%w: an amount of %s must be 1 to %d units, not %d", ErrMalformed, a.Symbol, a.Supply, amount)
 	}
 	return nil

@@ -25,10 +25,16 @@ func (s *State) leastSkip(run []era.Act) uint64 {
 	for _, lost := range run[:len(run)-1] {
 		last = max(last, lost.Skip)
 	}
-	return max(last, s.genesis.Opening.Accounts) + 2*uint64(s.largestRoom().NewKeys)
+	return exchange.NumberPast(last, s.genesis.Opening.Accounts, s.largestRoom())
 }
 
-func (s *State) largestRoom() exchange.Room { return s.genesis.Room }
+// largestRoom counts a pending amendment, which may have taken effect in the lost blocks. Room only rises.
+func (s *State) largestRoom() exchange.Room {
+	if s.amendment != nil {
+		return s.genesis.RoomUnder(s.amendment.Terms)
+	}
+	return s.Room()
+}
 
 func (s *State) checkSkip(run []era.Act) error {
 	a := &run[len(run)-1]

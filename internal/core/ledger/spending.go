@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -12,10 +13,28 @@ type bill map[uint8]uint64
 
 func (b bill) add(asset uint8, amount uint64) { b[asset] = addCapped(b[asset], amount) }
 
-// charge returns the sequence number, the fee and the whole bill of a send, a
-// reserve or an inbox transaction.
-func charge(body Body, fees genesis.Fees) (sequence, fee uint64, total bill) {
-	fee, total = fees.Ledger, bill{}
+// OpeningFee returns what the ledger burns for each deposit to a key. Such a deposit can open an account, and
+// the rules cannot charge for that, since it may be of another asset. Editions 0 and 1 let it go free.
+func (s *State) OpeningFee() uint64 {
+	if s.Edition() < amendableEdition {
+		return 0
+	}
+	return s.Fees().OpenAccount
+}
+
+// bidOf returns what a send, a reserve or an inbox transaction pays for its place in a block. The
+// opening fee is no part of it, or those who open accounts in bulk would outbid a forced exit.
+func bidOf(body Body, fees genesis.Fees) uint64 {
+	fee := fees.Ledger
+	if b, ok := body.(*Inbox); ok {
+		fee += fees.InboxItem * uint64(len(b.Deposits)+len(b.Forced))
+	}
+	return addCapped(fee, tipOf(body))
+}
+
+// charge returns the sequence number, the fee and the whole bill of such a transaction.
+func (s *State) charge(body Body) (sequence, fee uint64, total bill) {
+	fee, total = bidOf(body, s.Fees()), bill{}
 	switch b := body.(type) {
 	case *Send:
 		sequence = b.Sequence
@@ -25,12 +44,14 @@ func charge(body Body, fees genesis.Fees) (sequence, fee uint64, total bill) {
 		total.add(genesis.BondAsset, b.Amount)
 	case *Inbox:
 		sequence = b.Sequence
-		fee += fees.InboxItem * uint64(len(b.Deposits)+len(b.Forced))
+		opening := s.OpeningFee()
 		for _, deposit := range b.Deposits {
 			total.add(deposit.Asset, deposit.Amount)
+			if deposit.Account == frame.NewAccount {
+				fee = addCapped(fee, opening)
+			}
 		}
 	}
-	fee = addCapped(fee, tipOf(body))
 	total.add(genesis.BondAsset, fee)
 	return sequence, fee, total
 }
@@ -56,7 +77,7 @@ func (sp spending) pay(tx *Tx) error {
 			return err
 		}
 	}
-	sequence, _, total := charge(tx.Body, sp.s.genesis.Fees)
+	sequence, _, total := sp.s.charge(tx.Body)
 	if err := checkTurn("sequence number", sequence, sp.s.bank.sequence(tx.Signer)+sp.used[tx.Signer]); err != nil {
 		return err
 	}
@@ -69,7 +90,7 @@ func (sp spending) pay(tx *Tx) error {
 
 // refund takes back what pay added. It must be given all of a signer's later transactions too.
 func (sp spending) refund(tx *Tx) {
-	_, _, total := charge(tx.Body, sp.s.genesis.Fees)
+	_, _, total := sp.s.charge(tx.Body)
 	for asset, amount := range total {
 		sp.spent[holding{tx.Signer, asset}] -= amount
 	}
@@ -80,7 +101,7 @@ func (sp spending) take(owner Address, total bill) error {
 	for asset, amount := range total {
 		if free := sp.free(holding{owner, asset}); amount > free {
 			return fmt.Errorf("%w: %s needs %d units of %s, fees included, and has %d",
-				ErrFunds, owner.Short(), amount, sp.s.genesis.Assets[asset].Symbol, free)
+				ErrFunds, owner.Short(), amount, sp.s.Catalog().Assets[asset].Symbol, free)
 		}
 	}
 	for asset, amount := range total {
@@ -110,7 +131,7 @@ func checkTurn(what string, got, next uint64) error {
 
 // collect takes a planned transaction's bill and sequence number, and burns its fee.
 func (s *State) collect(tx *Tx) {
-	sequence, fee, total := charge(tx.Body, s.genesis.Fees)
+	sequence, fee, total := s.charge(tx.Body)
 	for asset, amount := range total { // in any order: each of these holdings exists
 		s.bank.debit(holding{tx.Signer, asset}, amount)
 	}

@@ -156,7 +156,7 @@ func (s *State) Decode(raw []byte) (*Tx, error) {
 	}
 	tx.ID = sha256.Sum256(m)
 	if kind := body.Kind(); kind == KindSend || kind == KindInbox || kind == KindReserve {
-		tx.price = priceOf(tx, s.Limits(), s.genesis.Fees)
+		tx.price = priceOf(tx, s.Limits(), s.Fees())
 	}
 	return tx, nil
 }
@@ -164,9 +164,9 @@ func (s *State) Decode(raw []byte) (*Tx, error) {
 func (s *State) decodeBody(kind Kind, r *reader, now *era.Era) (Body, error) {
 	switch kind {
 	case KindSend:
-		return decodeSend(r, s.genesis)
+		return decodeSend(r, s.Catalog())
 	case KindInbox:
-		return decodeInbox(r, s.genesis, s.Limits())
+		return decodeInbox(r, s.Catalog(), s.Limits())
 	case KindChunk:
 		return decodeChunk(r, s.Limits())
 	case KindPayout:
@@ -178,7 +178,7 @@ func (s *State) decodeBody(kind Kind, r *reader, now *era.Era) (Body, error) {
 	case KindPlay:
 		return decodePlay(r)
 	case KindReserve:
-		return decodeReserve(r, s.genesis)
+		return decodeReserve(r, s.Catalog())
 	case KindAct:
 		return nil, fmt.Errorf("%w: an act is alone in the first block of its era, and no pool takes it", ErrMalformed)
 	case KindBundle:

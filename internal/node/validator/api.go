@@ -128,6 +128,7 @@ func (s *service) GetCursors(ctx context.Context, _ *api.LedgerGetCursorsRequest
 		Rotations: state.Rotations(), Decrees: state.Decrees(), Image: image[:],
 		GameEdition: uint32(state.GameEdition()), Bond: state.Game().Params().MinBond,
 		Backlogged: state.Backlogged(), InboxBacklogged: state.InboxBacklogged(),
+		LedgerFee: state.Fees().Ledger, InboxItemFee: state.Fees().InboxItem, DepositToKeyFee: state.OpeningFee(), AwaitsSkip: state.AwaitsSkip(),
 		BrakedThrough: state.Game().BrakedThrough(), Excess: state.Excess(), Slowed: state.Slowed().String(),
 	}
 	if amendment, ok := state.Amendment(); ok {

@@ -99,10 +99,12 @@ func (d storage) restore(g *genesis.Genesis, machines ledger.Machines) (c ledger
 //
 // Every undecided batch, and so every dispute, is after the block that sealed the
 // last final batch. A verifier's snapshot is of a final batch, and carries the
-// withdrawals that are unpaid. keep is the margin for snapshots that are older.
+// withdrawals that are unpaid. keep is the margin for snapshots that are older,
+// and is never less than the window in force, which a decree may have lengthened since the node started.
 func keepFrom(state *ledger.State, keep uint64) int64 {
-	if sealed := state.Final().SealedAt; keep != 0 && sealed > keep {
-		return int64(sealed - keep)
+	sealed, margin := state.Final().SealedAt, max(keep, minKeepWindows*state.Game().Params().Window)
+	if keep != 0 && sealed > margin {
+		return int64(sealed - margin)
 	}
 	return 1
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/follow"
@@ -38,8 +39,10 @@ type facts struct {
 	excess      uint64
 	slowed      ledger.Slowdown
 	inboxPlaced uint64
-	image       merkle.Hash          // of the guest in force
-	params      game.Params          // in force
+	image       merkle.Hash  // of the guest in force
+	params      game.Params  // in force
+	fees        genesis.Fees // in force
+	openingFee  uint64
 	overtime    *disputelog.Overtime // nil unless the next batch is undecided after its window
 }
 
@@ -49,6 +52,7 @@ func factsOf(base *ledger.State) facts {
 		sealed:   base.Sealed(), final: base.Final(), paid: base.Paid(), escrows: base.Escrows(),
 		duels: base.Game().Counts().Duels, inboxPlaced: base.InboxPlaced(),
 		excess: base.Excess(), slowed: base.Slowed(), image: base.Image(),
+		fees: base.Fees(), openingFee: base.OpeningFee(),
 		params: base.Game().Params(), overtime: disputelog.OvertimeOf(base.Game()),
 	}
 }

@@ -39,8 +39,10 @@ func (s *service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 	s.readHead(func(v exchange.View) {
 		fees := v.Setup().Fees
 		out.RulesEdition, out.AddKeyFee, out.OpenAccountFee, out.WithdrawalFee = v.Edition(), v.KeyFee(), fees.OpenAccount, fees.Withdrawal
+		out.UsualAddKeyFee, out.CrowdFee = fees.AddKey, uint64(v.Setup().Room.CrowdFee)
 	})
 	view := s.ledger.get()
+	out.LedgerFee, out.InboxItemFee, out.DepositToKeyFee = view.fees.Ledger, view.fees.InboxItem, view.openingFee
 	params := view.params
 	out.ImageHash = view.image.String()
 	out.GameEdition, out.WindowBlocks, out.ClockBlocks = disputelog.Edition(params), params.Window, params.Clock

@@ -49,7 +49,7 @@ func (s *service) FindReferences(ctx context.Context, r *api.FindReferencesReque
 			out.RulesEdition, out.Used = v.Edition(), usedReferences(v, r)
 			room, fee := v.References()
 			out.Remembered, out.Room, out.Fee, out.NextNumber = room.Used, room.Limit, fee, v.NextReference()
-			if from := v.TradesFrom(); from != 0 {
+			if from := v.Edition1From(); from != 0 && s.genesis.Setup().Edition == 0 {
 				out.UpgradedHeight = from - s.genesis.Limits.ReopeningBlocks()
 			}
 		})

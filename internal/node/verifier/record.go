@@ -8,7 +8,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -22,9 +21,13 @@ const (
 // historyAllowance is how long replay may wait for history while something is
 // at risk: a thirtieth of a window at a stretch, which rides out a slow sync,
 // and half of its time in all.
-func historyAllowance(g *genesis.Genesis) *rate.Limiter {
-	stretch := time.Duration(g.Game.Window) * g.BlockTime() / 30
-	return rate.NewLimiter(rate.Every(2*historyPatience), int(stretch/historyPatience))
+func (n *node) historyAllowance() *rate.Limiter {
+	return rate.NewLimiter(rate.Every(2*historyPatience), n.historyStretch())
+}
+
+// historyStretch returns that thirtieth of the window in force, in waits.
+func (n *node) historyStretch() int {
+	return int(time.Duration(n.ledger.get().params.Window) * n.genesis.BlockTime() / 30 / historyPatience)
 }
 
 // handToHistory queues a replayed block. If there is no room it waits, but not
@@ -36,6 +39,7 @@ func (n *node) handToHistory(ctx context.Context, b *block, allowance *rate.Limi
 	}
 	b.historyBytes = min(b.historyBytes, n.historyRoomBytes)
 	for len(n.toRecord) == cap(n.toRecord) || !n.historyRoom.TryAcquire(b.historyBytes) {
+		allowance.SetBurst(n.historyStretch())
 		if n.atRisk() && !allowance.Allow() {
 			n.shed(b)
 			return nil

@@ -28,7 +28,7 @@ const busyReads = 1000
 // replay is the second stage. It checks signatures some blocks ahead of
 // execution, and publishes each block while the next one runs.
 func (n *node) replay(ctx context.Context) error {
-	prepared, ran, allowance := make(chan *block, replay.MaxAhead), make(chan *block), historyAllowance(n.genesis)
+	prepared, ran, allowance := make(chan *block, replay.MaxAhead), make(chan *block), n.historyAllowance()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return each(ctx, n.toReplay, func(b *block) error {

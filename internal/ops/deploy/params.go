@@ -11,8 +11,8 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
-// SetParameter sets a number in g by its path in genesis.json, such as "game.window".
-func SetParameter(g *genesis.Genesis, path string, value uint64) error {
+// SetParameter sets a number in a genesis, or in terms, by its path in genesis.json, such as "game.window".
+func SetParameter[T genesis.Genesis | genesis.Terms](g *T, path string, value uint64) error {
 	names := strings.Split(path, ".")
 	if path != "reference_room" && (len(names) < 2 || !slices.Contains([]string{"limits", "game", "fees", "room"}, names[0])) {
 		return fmt.Errorf("parameter %q must start with limits., game., fees. or room., or be reference_room; docs/parameters.md lists them", path)

@@ -40,26 +40,47 @@ func (l Ledger) State(ctx context.Context) (*ledger.State, error) {
 
 // OpenTerms returns the terms in force, with the open game and any edits. Unless those
 // set the bond, it is the least that covers the money in use and returned units more.
-func OpenTerms(state *ledger.State, returned uint64, edit func(*genesis.Genesis) error) (genesis.Terms, error) {
-	g := state.Genesis().Under(state.Terms())
-	if was := g.Game; was.Ranked() {
-		g.UseOpenGame()
+func OpenTerms(state *ledger.State, returned uint64, edit func(*genesis.Terms) error) (genesis.Terms, error) {
+	t, validators := state.Terms(), len(state.Validators())
+	if was := t.Game; was.Ranked() {
+		t.UseOpenGame(validators)
 		// A short window must not cost the verifiers their spare clock, or the game its seats.
-		whole := game.DefaultParams().Tolerating(len(g.Validators))
+		whole := game.DefaultParams().Tolerating(validators)
 		whole.Window, whole.Clock, whole.MinBond = was.Window, max(whole.Clock, was.Clock), was.MinBond
-		if whole.Validate(g.Ledger()) == nil {
-			g.Game = whole
+		if whole.Validate(t.Ledger(validators)) == nil {
+			t.Game = whole
 		}
 	}
-	floor := min(g.Game.MinBond, state.Genesis().Game.MinBond)
-	g.Game.MinBond = 0
-	if err := edit(g); err != nil {
+	floor := min(t.Game.MinBond, state.Genesis().Game.MinBond)
+	t.Game.MinBond = 0
+	if err := edit(&t); err != nil {
 		return genesis.Terms{}, err
 	}
-	if g.Game.MinBond == 0 && g.Game.Tables.Stakes > 0 {
-		g.Game.MinBond = max(floor, g.Game.BondFor(state.InUse()+returned, 0))
+	if t.Game.MinBond == 0 && t.Game.Tables.Stakes > 0 {
+		t.Game.MinBond = max(floor, t.Game.BondFor(state.InUse()+returned, 0))
 	}
-	return g.Terms(), nil
+	return t, nil
+}
+
+// RoomTerms returns the terms in force with edits to their fees, rooms and memory, all of which it states in full.
+func RoomTerms(state *ledger.State, edit func(*genesis.Terms) error) (genesis.Terms, error) {
+	t := state.Terms()
+	t.Fees, t.Room, t.MemoryGB = state.Fees(), state.Room(), state.Genesis().MemoryUnder(t)
+	before := t
+	if err := edit(&t); err != nil || t == before {
+		return state.Terms(), err
+	}
+	return t, nil
+}
+
+func describeRoom(t genesis.Terms) string {
+	if !t.ChangesExchange() {
+		return ""
+	}
+	f, r := t.Fees, t.Room
+	return fmt.Sprintf("; with room for %d new keys, %d orders and %d withdrawals, on verifiers of %d GB; and with fees of "+
+		"%d units to open an account, %d for a key, %d to withdraw, %d to rest in a crowd, %d on the ledger and %d for an inbox item",
+		r.NewKeys, r.Orders, r.Outbox, t.MemoryGB, f.OpenAccount, f.AddKey, f.Withdrawal, r.CrowdFee, f.Ledger, f.InboxItem)
 }
 
 // Amendment returns what an order to [Amend] schedules.

@@ -17,9 +17,9 @@ func TestALapsedForgivenessIsNotCalledInForce(t *testing.T) {
 	c := start(t, 1, func(g *genesis.Genesis) {
 		state, err := ledger.New(g)
 		require.NoError(t, err)
-		terms, err := govern.OpenTerms(state, 0, func(g *genesis.Genesis) error { g.Limits.UseDefaultCaps(); return nil })
+		terms, err := govern.OpenTerms(state, 0, func(g *genesis.Terms) error { g.Limits.UseDefaultCaps(); return nil })
 		require.NoError(t, err)
-		*g = *g.Under(terms)
+		g.Limits, g.Game = terms.Limits, terms.Game
 	})
 	const stake = 1
 	c.until(func(s *ledger.State) bool {

@@ -144,7 +144,7 @@ func TestALapsedAmendmentIsNotTakenForItsRival(t *testing.T) {
 	state, err := c.State(c.ctx)
 	require.NoError(t, err)
 	first := govern.Order{Action: govern.Amend, Height: 1 << 30}
-	first.Terms, err = govern.OpenTerms(state, 0, func(*genesis.Genesis) error { return nil })
+	first.Terms, err = govern.OpenTerms(state, 0, func(*genesis.Terms) error { return nil })
 	require.NoError(t, err)
 	first.Terms.Game.MinBond++
 	second := first

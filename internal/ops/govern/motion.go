@@ -66,8 +66,8 @@ func (o Order) String() string {
 		if o.Return.Amount > 0 {
 			returned = fmt.Sprintf(", and return %d reserved units to %s", o.Return.Amount, o.Return.Address)
 		}
-		return fmt.Sprintf("pause data from block %d, and then play the open game with a bond of %d units, a window of %d and a clock of %d, with %s%s",
-			o.Height, p.MinBond, p.Window, p.Clock, describeCaps(o.Terms.Limits), returned)
+		return fmt.Sprintf("pause data from block %d, and then play the open game with a bond of %d units, a window of %d and a clock of %d, with %s%s%s",
+			o.Height, p.MinBond, p.Window, p.Clock, describeCaps(o.Terms.Limits), describeRoom(o.Terms), returned)
 	case Forgive:
 		return fmt.Sprintf("forgive what stake %d owes for braking, and lift any bar on it", o.Stake)
 	case Bar:

@@ -20,9 +20,9 @@ func startWithReserve(t *testing.T) (chain, govern.Order) {
 		g.Limits.ChunkBytes = 0 // so that a chunk is one transaction
 		state, err := ledger.New(g)
 		require.NoError(t, err)
-		o.Terms, err = govern.OpenTerms(state, o.Return.Amount, func(*genesis.Genesis) error { return nil })
+		o.Terms, err = govern.OpenTerms(state, o.Return.Amount, func(*genesis.Terms) error { return nil })
 		require.NoError(t, err)
-		*g = *g.Under(o.Terms)
+		g.Limits, g.Game = o.Terms.Limits, o.Terms.Game
 		g.Reserves = []genesis.Reserve{o.Return}
 	})
 	return c, o

@@ -28,7 +28,7 @@ func answering(verifiers ...*health.Answer) func(context.Context) []*health.Answ
 }
 
 func withBond(t *testing.T, state *ledger.State, bond, height uint64) govern.Order {
-	terms, err := govern.OpenTerms(state, 0, func(g *genesis.Genesis) error {
+	terms, err := govern.OpenTerms(state, 0, func(g *genesis.Terms) error {
 		g.Game.MinBond = bond
 		return nil
 	})

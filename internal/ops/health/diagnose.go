@@ -325,6 +325,10 @@ func (s Survey) closed(r Report, cursors *api.LedgerGetCursorsResponse) string {
 	if cursors.GetInboxBacklogged() {
 		return "Nothing is posted: so much data waits for a decision that the ledger takes no more. It resumes by itself once a batch is final."
 	}
+	if cursors.GetAwaitsSkip() {
+		return fmt.Sprintf("No transaction is accepted: the ledger was restored under rules that cannot skip the lost accounts' numbers. "+
+			"It resumes by itself under edition 2, from block %d at the earliest. Users can cancel and withdraw through the ledger.", cursors.GetUpgradeHeight())
+	}
 	if cursors.GetBacklogged() {
 		return "No transaction is accepted: so much data waits for a decision that the ledger takes only deposits and forced transactions. " +
 			"It resumes by itself once a batch is final."

@@ -161,14 +161,18 @@ func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
 		if err != nil {
 			return err
 		}
-		p := emptying(account.Balances, r.To, r.Network.Genesis.Fees.Withdrawal, waived)
+		fees, err := r.client.Fees(ctx)
+		if err != nil {
+			return err
+		}
+		p := emptying(account.Balances, r.To, fees.Withdrawal, waived)
 		if done || len(p.ops) == 0 {
 			return nil
 		}
 		if !client.Unfinished(failed) && p.topUp == last.topUp && slices.Equal(p.ops, last.ops) {
 			return failed // another try would only cost another fee
 		}
-		tx, err := r.force(ctx, entry, p)
+		tx, err := r.force(ctx, entry, p, fees)
 		if err != nil {
 			return err
 		}
@@ -199,9 +203,8 @@ func (r *run) noteLeft(ctx context.Context, number uint64) error {
 	return err
 }
 
-func (r *run) force(ctx context.Context, entry *api.Key, p plan) (tx *api.Transaction, err error) {
-	g := r.Network.Genesis
-	fee := g.Fees.Ledger + g.Fees.InboxItem + r.Tip
+func (r *run) force(ctx context.Context, entry *api.Key, p plan, fees client.Fees) (tx *api.Transaction, err error) {
+	fee := fees.Ledger + fees.InboxItem + r.Tip
 	cost, purpose := fee, "the ledger's fee for forcing the withdrawal"
 	if p.topUp > 0 {
 		cost, purpose = 2*fee+p.topUp, fmt.Sprintf("the exchange's withdrawal fee, of which the account lacks %s, and two ledger fees", r.money(p.topUp))

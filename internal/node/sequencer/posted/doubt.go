@@ -10,11 +10,11 @@ type doubt struct {
 }
 
 // doubts is given each block in turn, by [View.Execute].
-func (v *View) doubts(height uint64) bool {
+func (v *View) doubts(height, window uint64) bool {
 	d := &v.doubt
 	d.fromGenesis = d.fromGenesis || height == 1
 	if d.fromGenesis && d.tip == 0 && !v.tipUnknown.Load() {
 		d.tip = v.Ledger.Tip().Height
 	}
-	return d.fromGenesis && (d.tip == 0 || height+v.Genesis.Game.Window <= d.tip)
+	return d.fromGenesis && (d.tip == 0 || height+window <= d.tip)
 }

@@ -284,7 +284,7 @@ func (v *View) Execute(ctx context.Context, block *follow.Block) error {
 
 	v.running.Wait()
 	v.due = v.due || block.Save
-	doubted, save := v.doubts(effects.Height), func() {}
+	doubted, save := v.doubts(effects.Height, block.State.Terms().Game.Window), func() {}
 	if !doubted { // a restart from such a checkpoint would not know to check the rest
 		save = v.saveIfDue(block.State)
 	}

@@ -98,7 +98,7 @@ func (s *Scheduler) delay(state *ledger.State) string {
 		return fmt.Sprintf("this node sees its turns %d blocks late: its link from the ledger is too thin for this dispute, "+
 			"or its replay is far behind", s.behind)
 	}
-	allowed := game.Reaction + state.Game().Params().MaxWait(state.Genesis().Under(state.Terms()).Ledger())
+	allowed := game.Reaction + state.Game().Params().MaxWait(state.Terms().Ledger(len(state.Validators())))
 	for _, m := range s.due {
 		if m.signed != nil && m.readyAt+allowed < state.Height() {
 			return fmt.Sprintf("a move has been on its way for %d blocks, where the game allows for %d: this node cannot reach "+

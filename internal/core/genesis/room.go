@@ -1,0 +1,90 @@
+package genesis
+
+import (
+	"cmp"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+)
+
+// Catalog is the assets and markets that a chain lists. Do not change one.
+type Catalog struct {
+	Assets  []Asset
+	Markets []Market
+}
+
+// Catalog returns the assets and markets that the chain began with.
+func (g *Genesis) Catalog() Catalog { return Catalog{g.Assets, g.Markets} }
+
+// FeesUnder returns the chain's fees while t is in force.
+func (g *Genesis) FeesUnder(t Terms) Fees { return cmp.Or(t.Fees, g.Fees) }
+
+// RoomUnder returns the exchange's room while t is in force.
+func (g *Genesis) RoomUnder(t Terms) exchange.Room {
+	return cmp.Or(t.Room, g.Room, exchange.DefaultRoom())
+}
+
+// These decide which decrees are valid, so a release cannot change them for blocks that exist.
+const (
+	// cellBytes is what a verifier holds for each cell of a large state during a dispute: see docs/replay.md.
+	cellBytes = 232
+	// LeastMemoryGB is the memory of a verifier of the stated size.
+	LeastMemoryGB = 16
+	gigabyte      = 1_000_000_000
+)
+
+// WorstCells returns the most cells that the exchange's state can have with that room, whatever anyone posts,
+// apart from refunds and forced withdrawals that pass a full outbox.
+func (g *Genesis) WorstCells(room exchange.Room) uint64 {
+	const (
+		orderCells  = 4      // with its price level and its owner's index
+		marketCells = 16_385 // its head, and the top of its books
+		ringCells   = 3      // a reference, and room for two aliases
+	)
+	keys := exchange.NumberPast(0, g.Opening.Accounts, room) // the spare ones too
+	accounts := g.Opening.Accounts + uint64(room.NewKeys)
+	// In quarters of a cell: the account, its annex, its opening key's index, its presence and its balances.
+	quarters := 13 + 4*uint64((len(g.Assets)+3)/4)
+	if len(g.Markets) > 32 {
+		quarters += 2
+	}
+	return accounts*quarters/4 + keys - g.Opening.Accounts + orderCells*uint64(room.Orders) + marketCells*uint64(len(g.Markets)) +
+		uint64(room.Outbox) + ringCells*uint64(g.Setup().ReferenceRoom)
+}
+
+// WorstMemoryGB returns the memory in which a verifier can defend the worst state of that room.
+func (g *Genesis) WorstMemoryGB(room exchange.Room) uint64 {
+	return (g.WorstCells(room)*cellBytes + gigabyte - 1) / gigabyte
+}
+
+// MemoryUnder returns the memory that verifiers are told to have while t is in force, in GB.
+func (g *Genesis) MemoryUnder(t Terms) uint64 {
+	return cmp.Or(t.MemoryGB, max(LeastMemoryGB, g.WorstMemoryGB(g.RoomUnder(Terms{}))))
+}
+
+// ChangesExchange reports whether the terms have parts that came with edition 2.
+func (t Terms) ChangesExchange() bool { return t != Terms{Limits: t.Limits, Game: t.Game} }
+
+func (f Fees) check(p *problems) {
+	p.need(max(f.Ledger, f.InboxItem, f.OpenAccount, f.AddKey, f.Withdrawal) <= maxFee, "a fee may be at most 2^40")
+	p.need(f.Ledger >= 1 && f.InboxItem >= 1, "the ledger and inbox_item fees must be at least 1, or blocks could be filled for nothing")
+	p.need(f.Withdrawal >= 1, "the withdrawal fee must be at least 1, or ledger accounts could be added for nothing")
+}
+
+func (g *Genesis) checkFeesAndRoom(p *problems, from, to Terms) {
+	if !from.ChangesExchange() && !to.ChangesExchange() {
+		return
+	}
+	oldFees, fees, old, room := g.FeesUnder(from), g.FeesUnder(to), g.RoomUnder(from), g.RoomUnder(to)
+	fees.check(p)
+	p.need((to.Fees != Fees{} || from.Fees == Fees{}) && (to.Room != exchange.Room{} || from.Room == exchange.Room{}),
+		"the fees and rooms have been amended, so new terms must state them")
+	p.need((fees.OpenAccount > 0 || oldFees.OpenAccount == 0) && (fees.AddKey > 0 || oldFees.AddKey == 0) && (room.CrowdFee > 0 || old.CrowdFee == 0),
+		"a fee cannot fall to 0, or the room that it guards could be filled for nothing")
+	p.need(room.NewKeys >= old.NewKeys && room.Orders >= old.Orders && room.Outbox >= old.Outbox,
+		"room can only rise, from %d new keys, %d orders and %d withdrawals, since it may be in use", old.NewKeys, old.Orders, old.Outbox)
+	setup := g.Setup()
+	setup.Room = room
+	p.add(setup.Validate())
+	stated, worst := g.MemoryUnder(to), g.WorstMemoryGB(room)
+	p.need(worst <= stated, "with all that room in use a verifier needs %d GB, and memory_gb is %d; raise that once every verifier has so much", worst, stated)
+}
