@@ -284,10 +284,6 @@ func TestMoneyIsConservedAcrossActs(t *testing.T) {
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		w := newWorld(t, func(g *genesis.Genesis) {
-			if seed == 0 {
-				rankedGame(g)
-				return
-			}
 			g.Limits.BatchBlocks, g.Limits.InboxBlocks = 3, 4
 			g.Game = g.Game.Shortened(12, g.Ledger())
 		})

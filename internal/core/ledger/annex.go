@@ -22,6 +22,7 @@ type annex struct {
 	Acts     merkle.Hash `json:"acts,omitzero"`
 	Skip     uint64      `json:"skip,omitempty"`
 	Signings []signing   `json:"signings,omitempty"`
+	Moved    moved       `json:"moved,omitzero"`
 }
 
 // encodeAnnex returns nil if the annex is empty.
@@ -32,6 +33,7 @@ func (s *State) encodeAnnex() []byte {
 	}
 	if now := s.Era(); now.Number > 0 {
 		a.Era, a.Acts, a.Skip, a.Signings = &now, s.actsHash, s.skip, s.earlierSignings()
+		a.Moved = s.moved
 	}
 	encoded := appendJSON(nil, a)
 	if string(encoded[lengthSize:]) == "{}" {
@@ -46,7 +48,7 @@ func (s *State) readAnnex(r *reader) (a annex) {
 		return annex{}
 	}
 	s.amendment, s.reserved, s.weights = a.Amendment, a.Reserved, weights{a.Weights, a.OpenWeight}
-	s.excess, s.skip = a.Excess, a.Skip
+	s.excess, s.skip, s.moved = a.Excess, a.Skip, a.Moved
 	if a.Era != nil {
 		s.era.Store(a.Era)
 	}

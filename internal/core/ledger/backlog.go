@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -52,15 +53,19 @@ func BacklogLimit(t genesis.Terms) uint64 {
 // MostBacklog is [BacklogLimit] with what the inbox can add.
 func MostBacklog(t genesis.Terms) uint64 { return BacklogLimit(t) + inboxReserve }
 
+func loadOfAll(frames []frame.Placed) (load Load, size int) {
+	for _, f := range frames {
+		load, size = load.Plus(LoadOf(f.Kind, f.Bytes)), size+len(f.Bytes)
+	}
+	return load, size
+}
+
 func (s *State) weigh(e *Effects) {
 	if s.game.Params().Ranked() {
 		return
 	}
-	var load Load
-	var size int
-	for _, f := range e.Frames {
-		load, size = load.Plus(LoadOf(f.Kind, f.Bytes)), size+len(f.Bytes)
-	}
+	s.weighNotice(e)
+	load, size := loadOfAll(e.Frames)
 	s.weights.open += weightOf(load, size, s.Limits().AtCaps())
 	s.excess += max(weightOf(load, size, s.Limits().AtFloor()), game.FloorBlock) - game.FloorBlock
 	if e.Sealed != nil {

@@ -15,10 +15,12 @@ import (
 
 func onEdition1(g *genesis.Genesis) { g.Image = retired.Images()[1].Hash }
 
+type traces map[*ed25519.PrivateKey]toyTrace
+
 // fight plays each key's duels by its trace until none is left.
-func (w *world) fight(traces map[*ed25519.PrivateKey]toyTrace) {
+func (w *world) fight(by traces) {
 	for w.block(); w.game.Counts().Duels > 0; w.block() {
-		for key, trace := range traces {
+		for key, trace := range by {
 			for _, duel := range player.Due(w.game, game.Key(addressOf(*key))) {
 				move, err := player.Answer(w.game.Params(), duel, trace)
 				require.NoError(w, err)
@@ -39,9 +41,9 @@ func (w *world) playLiars() (gains [3]int64) {
 	for tag := range uint32(6) {
 		w.submit(w.stake(bob, 10*uint32(batch)+tag, toyHash(2)))
 	}
-	w.fight(map[*ed25519.PrivateKey]toyTrace{&alice: late, &bob: early})
+	w.fight(traces{&alice: late, &bob: early})
 	w.submit(w.stake(carol, 0, toyHash(3)))
-	w.fight(map[*ed25519.PrivateKey]toyTrace{&alice: late, &carol: truth})
+	w.fight(traces{&alice: late, &carol: truth})
 	w.restart()
 	w.runUntil(func() bool { return w.Final().Batch == batch })
 	require.Equal(w, toyHash(3), w.Final().Root)

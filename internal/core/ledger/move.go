@@ -15,7 +15,11 @@ import (
 // frame often enough for full ones, and places nothing else before the last.
 
 func (s *State) orderRoom() uint32 {
-	return cmp.Or(s.genesis.Setup().Room, exchange.DefaultRoom()).Orders
+	room := cmp.Or(s.genesis.Setup().Room, exchange.DefaultRoom()).Orders
+	if s.moved.BooksFit {
+		return min(room, exchange.MaxMovedOrders)
+	}
+	return room
 }
 
 // checkSuccessor says why an image could not take over the exchange's state.

@@ -19,7 +19,6 @@ func TestNothingStopsAnEarlierReleasesVerifierBeforeAnUpgradeDoes(t *testing.T) 
 	w := newWorld(t, firstReleases)
 	w.seal()
 	nothingNewLands := func() {
-		w.refuses(game.ErrOtherGame, w.sign(alice, &Reserve{Amount: 1}))
 		w.refuses(game.ErrOtherGame, w.stake(alice, 0, toyHash(1)))
 		w.refuses(game.ErrOtherGame, w.brake(alice, 10))
 		w.rejects(ErrMalformed, bundleOf())

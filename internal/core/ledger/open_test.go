@@ -145,7 +145,6 @@ func TestARankedChainMovesByDecree(t *testing.T) {
 	require.EqualValues(t, firstVersion, w.Marshal()[0])
 	early := w.move(2000)
 	reserve := w.sign(alice, &Reserve{Amount: wealth / 2})
-	w.refuses(game.ErrOtherGame, reserve)
 	w.block(w.amend(early))
 	w.block(reserve)
 	a := w.move(w.height + 601)

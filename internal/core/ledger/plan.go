@@ -138,7 +138,7 @@ func (p *plan) addChunk(tx *Tx, c *Chunk) error {
 	if p.s.AwaitsSkip() {
 		return p.s.errAwaitsSkip()
 	}
-	if err := p.s.checkData(p.height, 0); err != nil {
+	if err := cmp.Or(p.s.checkData(p.height, 0), p.s.checkNotice()); err != nil {
 		return err
 	}
 	if err := cmp.Or(p.s.checkOperator(tx.Signer), checkTurn("chunk", c.Number, p.chunks+1), checkLink(c, p.lastChunk)); err != nil {

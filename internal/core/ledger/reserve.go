@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"fmt"
-
-	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger/wallet"
 )
@@ -22,16 +19,6 @@ func decodeReserve(r *reader, listed genesis.Catalog) (Body, error) {
 		return nil, err
 	}
 	return b, checkAmount(listed, genesis.BondAsset, b.Amount)
-}
-
-// checkReserving keeps reserves out of a ranked chain until its validators have decreed
-// its move. A release that knows no reserves stops at one, so a stranger could
-// otherwise stop every verifier that has yet to be upgraded.
-func (s *State) checkReserving() error {
-	if s.game.Params().Ranked() && s.amendment == nil {
-		return fmt.Errorf("%w: money can be reserved once a decree has scheduled the open game", game.ErrOtherGame)
-	}
-	return nil
 }
 
 // reservedAsset is how the bank names reserves. No chain has so many assets.

@@ -72,11 +72,6 @@ func (s *State) newSpending(locked func(game.Key) uint64) spending {
 
 // pay adds a send, a reserve or an inbox transaction, or changes nothing.
 func (sp spending) pay(tx *Tx) error {
-	if tx.Body.Kind() == KindReserve {
-		if err := sp.s.checkReserving(); err != nil {
-			return err
-		}
-	}
 	sequence, _, total := sp.s.charge(tx.Body)
 	if err := checkTurn("sequence number", sequence, sp.s.bank.sequence(tx.Signer)+sp.used[tx.Signer]); err != nil {
 		return err

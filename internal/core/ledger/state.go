@@ -22,7 +22,7 @@ type State struct {
 
 	bank   bank
 	escrow []Escrow // by asset
-	burned uint64   // fees, and halves of forfeited stakes
+	burned uint64   // fees, fines and forfeited stakes
 	paid   uint64   // withdrawals settled
 
 	chunks    uint64 // taken so far
@@ -50,6 +50,7 @@ type State struct {
 	reserved  uint64
 	weights   weights
 	excess    uint64
+	moved     moved
 
 	// The rest follows from the above, or only saves work.
 	issued   uint64 // of the bond asset

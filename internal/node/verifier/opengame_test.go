@@ -50,7 +50,8 @@ func TestOneBondBeatsTwoHundredWithinTheWindow(t *testing.T) {
 	require.Equal(t, []uint32{2, 1, 0}, []uint32{d.GameEdition, last.Tables, uint32(d.Rivals[0].Out)})
 	require.Equal(t, w.g.Game.MinBond, s.Challenger.Staked)
 	require.False(t, s.Exposed)
-	require.Empty(t, s.Alerts)
+	require.Len(t, s.Alerts, 1)
+	require.True(t, hasAlert(s, "no second bond"), "it has won nothing")
 }
 
 func TestAChallengerWithNoSecondBondSaysSo(t *testing.T) {

@@ -91,6 +91,21 @@ func (s *State) removeChain(k *stake, heir Key) {
 // expire, so one from blocks that a restore has lost would count in a later duel of the same number.
 const rankedDuels = 1_000_000_000_000
 
+func (s *State) adopt(p Params) {
+	if s.params.Ranked() {
+		s.lastDuel += rankedDuels
+	}
+	s.params, s.charters, s.chartered = p, nil, map[Key]bool{}
+}
+
+// Move voids the game, and goes on with the open game's parameters p. No batch can be backed before block from.
+func (s *State) Move(p Params, from uint64) Effects {
+	s.backingFrom = from
+	voided := s.Void()
+	s.adopt(p)
+	return voided
+}
+
 // Reopen moves a game with no undecided batch to the open game's parameters p. It
 // keeps the final root and the counters. Every stake is retired, and paid back whole at once:
 // a verifier may need that money for its new bond, and a crowd could keep its release out of every block.
@@ -98,10 +113,7 @@ func (s *State) Reopen(p Params) Effects {
 	if s.sealed != s.final.Batch || p.Ranked() {
 		panic("game: only a game with every batch decided can move, and only to the open game")
 	}
-	if s.params.Ranked() {
-		s.lastDuel += rankedDuels
-	}
-	s.params, s.charters, s.chartered = p, nil, map[Key]bool{}
+	s.adopt(p)
 	for _, k := range slices.Collect(s.stakes.all()) {
 		k.Chartered, k.Out, k.Debt = false, Retired, 0
 		s.release(k)

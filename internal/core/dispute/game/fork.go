@@ -83,7 +83,7 @@ func (c *claim) addLive(n int) {
 
 // openBatches lets in sealed batches, up to the first Open that are undecided.
 func (s *State) openBatches() {
-	for uint64(len(s.batches)) < min(s.sealed-s.final.Batch, uint64(s.params.Open)) {
+	for s.now() >= s.backingFrom && uint64(len(s.batches)) < min(s.sealed-s.final.Batch, uint64(s.params.Open)) {
 		s.batches = append(s.batches, &batch{forks: map[merkle.Hash]*fork{}, claims: map[claimName]*claim{}})
 	}
 }
@@ -97,6 +97,9 @@ func (s *State) batch(n uint64) *batch {
 }
 
 func (s *State) errBatch(n uint64) error {
+	if s.now() < s.backingFrom {
+		return fmt.Errorf("%w: the chain has been moved to the open game, which takes backings from block %d", ErrBatch, s.backingFrom)
+	}
 	return fmt.Errorf("%w: batch %d; %d is final, %d is the last sealed, and %d can be open at once",
 		ErrBatch, n, s.final.Batch, s.sealed, s.params.Open)
 }

@@ -12,6 +12,8 @@ type Config struct {
 	Params   Params
 	Charters []Key
 	Opening  merkle.Hash // the root of batch 0
+	// BackingFrom is as given to [State.Move], if the game has been moved.
+	BackingFrom uint64
 	// Rewards, if it is set, says whether the chain still runs the rules that paid half of a forfeit out.
 	Rewards func() bool
 }
@@ -40,6 +42,8 @@ type State struct {
 	params   Params
 	charters []Key
 	rewards  func() bool
+	// backingFrom is the first block in which a batch can be backed.
+	backingFrom uint64
 
 	height    uint64 // blocks ended
 	final     Final
@@ -67,12 +71,13 @@ type State struct {
 // New returns the game before block 1.
 func New(cfg Config) *State {
 	return &State{
-		params:    cfg.Params,
-		charters:  slices.Clone(cfg.Charters),
-		rewards:   cfg.Rewards,
-		final:     Final{Root: cfg.Opening},
-		stakes:    stakeTable{byOwner: map[Key]map[uint32]*stake{}},
-		chartered: map[Key]bool{},
+		params:      cfg.Params,
+		charters:    slices.Clone(cfg.Charters),
+		rewards:     cfg.Rewards,
+		backingFrom: cfg.BackingFrom,
+		final:       Final{Root: cfg.Opening},
+		stakes:      stakeTable{byOwner: map[Key]map[uint32]*stake{}},
+		chartered:   map[Key]bool{},
 	}
 }
 
@@ -155,6 +160,7 @@ func (s *State) EndBlock() Effects {
 		s.countCrowd()
 	}
 	s.height, s.rematch, s.landed = s.height+1, false, 0
+	s.openBatches()
 	return s.takeEffects()
 }
 

@@ -55,11 +55,11 @@ type batch struct {
 	Backings []backing
 	Duels    map[game.DuelID]*duel
 	Dropped  int // of Duels, those that ended with no winner
-	// Unlisted has the moves of the dropped duels that are not kept, by the root that they were made for.
-	Unlisted map[game.Entry]played
-	Started  int     // duels, with those that were dropped before any move
-	Rounds   []round // the latest
-	Dealt    int     // rounds, with those that are no longer listed
+	// Unkept has the moves of the dropped duels that are not kept, by the stake that made them.
+	Unkept  map[game.StakeID]played
+	Started int     // duels, with those that were dropped before any move
+	Rounds  []round // the latest
+	Dealt   int     // rounds, with those that are no longer listed
 
 	shared bool // a caller has Outline.Claims, so it is copied before a change
 }
@@ -234,19 +234,33 @@ func (b *batch) edit() []Claim {
 // Forget drops the batches through number, which must be decided.
 func (c *Chronicle) Forget(number uint64) {
 	for c.Floor < number && len(c.Batches) > 0 {
-		b := c.Batches[0]
-		for i := range b.Claims {
-			delete(c.claims, b.entry(i))
-		}
-		for id := range b.Duels {
-			delete(c.duels, id)
-		}
-		for _, backed := range b.Backings {
-			s := c.Stakes[backed.Stake]
-			if s.Backed = slices.DeleteFunc(s.Backed, func(at place) bool { return at.Batch == b.Number }); len(s.Backed) == 0 {
-				delete(c.Stakes, backed.Stake)
-			}
-		}
+		c.unindex(c.Batches[0])
 		c.Batches, c.Floor = slices.Delete(c.Batches, 0, 1), c.Floor+1
+	}
+}
+
+// unindex drops all that points to a batch's claims and duels.
+func (c *Chronicle) unindex(b *batch) {
+	for i := range b.Claims {
+		delete(c.claims, b.entry(i))
+	}
+	for id := range b.Duels {
+		delete(c.duels, id)
+	}
+	for _, backed := range b.Backings {
+		s := c.Stakes[backed.Stake]
+		if s.Backed = slices.DeleteFunc(s.Backed, func(at place) bool { return at.Batch == b.Number }); len(s.Backed) == 0 {
+			delete(c.Stakes, backed.Stake)
+		}
+	}
+}
+
+// void starts the story of each undecided batch afresh, under the game's parameters p.
+func (c *Chronicle) void(p game.Params) {
+	for i, b := range c.Batches {
+		if !b.decided() {
+			c.unindex(b)
+			c.Batches[i] = &batch{Outline: Outline{Batch: b.Batch, First: b.First, Game: p}, Counts: b.Counts}
+		}
 	}
 }

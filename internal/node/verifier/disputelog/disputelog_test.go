@@ -242,6 +242,7 @@ func dropDuels(c *Chronicle, count int) {
 func TestDroppedDuelsAreCountedButNotAllKept(t *testing.T) {
 	s := newScript(t)
 	const count = maxDropped + 100
+	s.block(10, game.Backed{Backing: backing1(1, first, 10)}, game.Backed{Backing: backing1(2, lie, 10)})
 	dropDuels(s.Chronicle, count)
 	s.block(1000)
 	if kept := len(s.Batches[0].Duels); kept != maxDropped {
@@ -250,5 +251,22 @@ func TestDroppedDuelsAreCountedButNotAllKept(t *testing.T) {
 	got := Judge{Params: params, Truth: checked}.Dispute(s.Story(1))
 	if got.DuelCount != count || got.HonestMoves != count || got.HonestWaitMaxBlocks != count-1 {
 		t.Errorf("%d duels, with %d honest moves of which the slowest took %d", got.DuelCount, got.HonestMoves, got.HonestWaitMaxBlocks)
+	}
+}
+
+func TestNoLiarsMoveCountsAsHonest(t *testing.T) {
+	s := newScript(t)
+	later := game.Backing{Entry: game.Entry{Batch: 2, Parent: first, Root: lie}, Stake: 2, At: 10, Opened: 10}
+	s.block(10, game.Backed{Backing: backing1(1, first, 10)}, game.Backed{Backing: backing1(2, first, 10)}, game.Backed{Backing: later},
+		game.Backed{Backing: backing1(3, first, 10)}, game.Backed{Backing: backing1(4, lie, 10)})
+	for stake, waited := range map[game.StakeID]uint64{1: 3, 2: 50, 3: 90} {
+		duel := game.Duel{ID: game.DuelID(stake), Batch: 1, Parent: opening, Cuts: make([]merkle.Hash, 65)}
+		duel.Sides = [2]game.Side{{Stake: stake, Root: first}, {Stake: 4, Root: lie}}
+		s.block(100, game.DuelStarted{Duel: duel}, game.Split{Duel: duel, Waited: waited})
+	}
+	s.block(200, game.Out{Stake: game.Stake{ID: 3, Out: game.ByClock}}) // it has thrown its duel
+	got := Judge{Params: params, Truth: checked}.Dispute(s.Story(1))
+	if got.HonestMoves != 1 || got.HonestWaitMaxBlocks != 3 {
+		t.Errorf("%d honest moves, of which the slowest took %d", got.HonestMoves, got.HonestWaitMaxBlocks)
 	}
 }

@@ -100,6 +100,8 @@ func (c *Chronicle) observe(event game.Event, block *ledger.Effects, g *game.Sta
 		if !e.Late { // a late entry is only a link in its stake's chain
 			c.back(e, g)
 		}
+	case game.Voided:
+		c.void(g.Params())
 	case game.Dealt:
 		if b := c.batch(e.Batch); b != nil {
 			b.deal(e, height)
@@ -245,12 +247,11 @@ func (c *Chronicle) drop(b *batch, d *duel) {
 		return
 	}
 	delete(b.Duels, d.ID)
-	if b.Unlisted == nil {
-		b.Unlisted = map[game.Entry]played{}
+	if b.Unkept == nil {
+		b.Unkept = map[game.StakeID]played{}
 	}
-	for side, root := range d.Roots {
-		entry := game.Entry{Batch: b.Number, Parent: d.Parent, Root: root}
-		b.Unlisted[entry] = b.Unlisted[entry].plus(d.played(side))
+	for side, stake := range d.Stakes {
+		b.Unkept[stake] = b.Unkept[stake].plus(d.played(side))
 	}
 }
 

@@ -19,18 +19,19 @@ const (
 // Story is a copy of all that is known of one batch. It never changes.
 type Story struct {
 	Outline
-	counts   []uint16
-	rivals   []rival
-	duels    []duel
-	started  int
-	rounds   []round
-	dealt    int
-	unlisted map[game.Entry]played
+	counts  []uint16
+	rivals  []rival
+	duels   []duel
+	started int
+	rounds  []round
+	dealt   int
+	unkept  map[game.StakeID]played
 }
 
 type rival struct {
 	backing
 	facts Facts
+	last  game.Entry // of its chain
 }
 
 // Story returns a batch's story so far, or nil if the batch is not recorded.
@@ -41,10 +42,12 @@ func (c *Chronicle) Story(number uint64) *Story {
 		return nil
 	}
 	s := &Story{Outline: c.outline(b), counts: b.Counts, started: b.Started, rounds: slices.Clone(b.Rounds), dealt: b.Dealt}
-	s.Claims, s.unlisted = slices.Clone(s.Claims), maps.Clone(b.Unlisted)
+	s.Claims, s.unkept = slices.Clone(s.Claims), maps.Clone(b.Unkept)
 	s.rivals, s.duels = make([]rival, 0, len(b.Backings)), make([]duel, 0, len(b.Duels))
 	for _, backed := range b.Backings {
-		s.rivals = append(s.rivals, rival{backed, c.Stakes[backed.Stake].Facts})
+		k := c.Stakes[backed.Stake]
+		last := slices.MaxFunc(k.Backed, func(a, b place) int { return cmp.Compare(a.Batch, b.Batch) })
+		s.rivals = append(s.rivals, rival{backed, k.Facts, c.batch(last.Batch).entry(last.Claim)})
 	}
 	for _, d := range b.Duels {
 		s.duels = append(s.duels, *d)
@@ -81,10 +84,9 @@ func (j Judge) tell(s *Story, listed func(*duel) bool) *api.GetDisputeResponse {
 	j.tellRivals(s, out)
 
 	var defence played
-	for entry, moves := range s.unlisted {
-		if j.verdict(s.Number, entry.Parent, entry.Root) == api.Verdict_VERDICT_VALID {
-			defence = defence.plus(moves)
-		}
+	blameless := j.blameless(s)
+	for stake := range blameless {
+		defence = defence.plus(s.unkept[stake])
 	}
 	// Most duels among liars are dropped, so those that put a stake out go ahead of them.
 	var honest, decided, others []*duel
@@ -103,7 +105,10 @@ func (j Judge) tell(s *Story, listed func(*duel) bool) *api.GetDisputeResponse {
 			others = append(others, d)
 			continue
 		}
-		honest, defence = append(honest, d), defence.plus(d.played(side))
+		honest = append(honest, d)
+		if blameless[d.Stakes[side]] {
+			defence = defence.plus(d.played(side))
+		}
 	}
 	out.HonestMoves, out.HonestWaitMaxBlocks = uint32(defence.Moves), defence.WaitedMax
 	for _, duels := range [][]*duel{honest, decided, others} {
@@ -114,6 +119,19 @@ func (j Judge) tell(s *Story, listed func(*duel) bool) *api.GetDisputeResponse {
 		}
 	}
 	return out
+}
+
+// blameless returns the valid root's backers, less those that are out or lie about a later batch. A liar can back a valid root too, and dawdle.
+func (j Judge) blameless(s *Story) map[game.StakeID]bool {
+	stakes := map[game.StakeID]bool{}
+	for _, r := range s.rivals {
+		claim := &s.Claims[r.Claim]
+		valid := j.verdict(s.Number, claim.Parent, claim.Root) == api.Verdict_VERDICT_VALID
+		if valid && r.facts.Out == game.NotOut && j.verdict(r.last.Batch, r.last.Parent, r.last.Root) != api.Verdict_VERDICT_INVALID {
+			stakes[r.Stake] = true
+		}
+	}
+	return stakes
 }
 
 func (j Judge) tellRivals(s *Story, out *api.GetDisputeResponse) {

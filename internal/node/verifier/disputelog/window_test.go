@@ -111,3 +111,19 @@ func TestABatchKeepsItsWindowWhenADecreeChangesTheGame(t *testing.T) {
 	amended.Params.Window += 80
 	require.EqualValues(t, 310, amended.Batch(&m.outlines[0], 2).WindowCloses)
 }
+
+func TestAVoidedBatchStartsAfresh(t *testing.T) {
+	m := newMatch(t)
+	m.back(10, 0, first, second)
+	m.back(20, 1, lie)
+	m.events = m.Void().Events
+	m.endThrough(21)
+	require.Equal(t, Safety{Until: 321}, m.judge().Safety(m.outlines))
+	require.Empty(t, m.chronicle.Stakes)
+
+	m.back(100, 0, first)
+	m.endThrough(400)
+	told := m.judge().Dispute(m.chronicle.Story(1))
+	require.Equal(t, first.String(), told.Batch.FinalRoot)
+	require.Equal(t, []uint32{1, 1, 0}, []uint32{told.Batch.RootCount, told.RivalCount, told.DuelCount})
+}
