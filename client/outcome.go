@@ -15,9 +15,11 @@ var (
 	ErrRepeated = errors.New("this payment was already made under that reference, and was not made again")
 	// ErrReferenceTaken is the outcome "reference_conflict".
 	ErrReferenceTaken = errors.New("the reference was already used for another payee or amount, and nothing was paid")
+	// ErrSimilar is the outcome "similar_reference". It does not mean that this payment has been made: a person must decide that.
+	ErrSimilar = errors.New("an equal payment was made under a reference that looks like this one, and nothing was paid")
 )
 
-var meanings = map[string]error{"expired": ErrExpired, "duplicate_reference": ErrRepeated, "reference_conflict": ErrReferenceTaken}
+var meanings = map[string]error{"expired": ErrExpired, "duplicate_reference": ErrRepeated, "reference_conflict": ErrReferenceTaken, "similar_reference": ErrSimilar}
 
 // OutcomeError names the first operation of a posted transaction that was not "ok".
 type OutcomeError struct {

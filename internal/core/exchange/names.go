@@ -54,6 +54,7 @@ const (
 	Refunded           = events.Refunded
 	Expired            = events.Expired
 	DuplicateReference = events.DuplicateReference
+	SimilarReference   = events.SimilarReference
 	ReferenceConflict  = events.ReferenceConflict
 	InsufficientFee    = events.InsufficientFee
 	BadAddress         = events.BadAddress
@@ -137,26 +138,28 @@ type (
 
 // From package rules.
 const (
-	MaxKeys          = rules.MaxKeys
-	MaxOpenOrders    = rules.MaxOpenOrders
-	MaxPrice         = rules.MaxPrice
-	FeeAsset         = rules.FeeAsset
-	CountersCell     = rules.CountersCell
-	HeadBits         = rules.HeadBits
-	ReferenceDays    = rules.ReferenceDays
-	BaseWork         = rules.BaseWork
-	TransferWork     = rules.TransferWork
-	ReferenceWork    = rules.ReferenceWork
-	OrderWork        = rules.OrderWork
-	FillWork         = rules.FillWork
-	CancelWork       = rules.CancelWork
-	KeyWork          = rules.KeyWork
-	WithdrawWork     = rules.WithdrawWork
-	ReplaceWork      = rules.ReplaceWork
-	GrantWork        = rules.GrantWork
-	YoungKeyWork     = rules.YoungKeyWork
-	NearTicks        = rules.NearTicks
-	UnitInstructions = rules.UnitInstructions
+	MaxKeys             = rules.MaxKeys
+	MaxOpenOrders       = rules.MaxOpenOrders
+	MaxPrice            = rules.MaxPrice
+	FeeAsset            = rules.FeeAsset
+	CountersCell        = rules.CountersCell
+	HeadBits            = rules.HeadBits
+	ReferenceDays       = rules.ReferenceDays
+	BaseWork            = rules.BaseWork
+	TransferWork        = rules.TransferWork
+	AliasesPerReference = rules.AliasesPerReference
+	AliasWork           = rules.AliasWork
+	ReferenceWork       = rules.ReferenceWork
+	OrderWork           = rules.OrderWork
+	FillWork            = rules.FillWork
+	CancelWork          = rules.CancelWork
+	KeyWork             = rules.KeyWork
+	WithdrawWork        = rules.WithdrawWork
+	ReplaceWork         = rules.ReplaceWork
+	GrantWork           = rules.GrantWork
+	YoungKeyWork        = rules.YoungKeyWork
+	NearTicks           = rules.NearTicks
+	UnitInstructions    = rules.UnitInstructions
 )
 
 // From package rules.

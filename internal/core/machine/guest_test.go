@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -78,8 +79,20 @@ func (g *traffic) op() frame.Op {
 		if g.rng.IntN(2) == 0 {
 			op.Account, op.Asset, op.Amount = uint64(n), 1, 1
 		}
+		if g.sendsAliases() {
+			op.Reference = frame.NewReference(strconv.Itoa(g.rng.IntN(1000)))
+			op.Aliases = frame.Aliases{Count: uint8(1 + g.rng.IntN(frame.MaxAliases)), Names: [frame.MaxAliases]uint64{g.number(3), g.number(9), g.number(9)}, After: g.number(40)}
+		}
 	}
 	return op
+}
+
+// sendsAliases is rarely true before edition 2, where they spoil their frame.
+func (g *traffic) sendsAliases() bool {
+	if exchange.NewView(g.host.State).Edition() < 2 {
+		return g.rng.IntN(20) == 0
+	}
+	return g.rng.IntN(2) == 0
 }
 
 // sendsNew says whether to use an encoding of edition 1, one time in n. Under edition 0, where it spoils its frame, that is rarer.

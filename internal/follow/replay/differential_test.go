@@ -52,7 +52,8 @@ func TestEveryJudgeAgreesOnHostileChains(t *testing.T) {
 	}
 	t.Logf("%+v", *seen)
 	for _, outcome := range []exchange.Outcome{
-		exchange.Expired, exchange.DuplicateReference, exchange.ReferenceConflict, exchange.Reopening, exchange.CutShort, exchange.StateFull,
+		exchange.Expired, exchange.DuplicateReference, exchange.ReferenceConflict, exchange.SimilarReference,
+		exchange.Reopening, exchange.CutShort, exchange.StateFull,
 	} {
 		require.NotZero(t, seen.outcomes[outcome], "no operation ended in %s", outcome)
 	}

@@ -166,6 +166,9 @@ func (g *hostile) op(account uint64, modern bool) frame.Op {
 		if op.Kind == frame.Transfer && g.oneIn(2) { // the same payment again
 			op.Account, op.Asset, op.Amount = 0, 0, 1
 		}
+		if g.Edition() >= 2 && g.oneIn(2) {
+			op.Aliases = frame.Aliases{Count: pick[uint8](g, 1, 2, 3), Names: [frame.MaxAliases]uint64{g.number(2), g.number(9), g.number(400)}, After: g.number(9)}
+		}
 	}
 	return op
 }

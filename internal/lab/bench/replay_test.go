@@ -30,7 +30,7 @@ func TestReplayAttacksDoTheirWork(t *testing.T) {
 		return result
 	}
 	for _, attack := range []hostile.Attack{
-		hostile.Transfers, hostile.Keys, hostile.Withdrawals, hostile.References,
+		hostile.Transfers, hostile.Keys, hostile.Withdrawals, hostile.References, hostile.Aliases,
 		hostile.Sweeps, hostile.Cancels, hostile.Singles, hostile.Queues, hostile.Takers,
 	} {
 		result := run(6000, hostile.Config{Attack: attack, ForgedEvery: 1, FreshKeys: attack == hostile.Cancels, OneThread: attack == hostile.Queues})

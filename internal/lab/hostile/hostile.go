@@ -28,6 +28,7 @@ const (
 	Keys        Attack = "keys"        // each of which must be decoded
 	Withdrawals Attack = "withdrawals" // each of whose addresses must be decoded
 	References  Attack = "references"  // transfers that each add to a deep index
+	Aliases     Attack = "aliases"     // the same, with three aliases each
 	Dust        Attack = "dust"        // a unit of every asset to every account
 	Young       Attack = "young"       // forged frames that pay to name a key from the block before
 	Sweeps      Attack = "sweeps"      // every book is filled, and then bought
@@ -180,11 +181,16 @@ func (o *Operator) heavyTx() (signer uint64, ops []frame.Op, work uint32) {
 		for range frame.TxWork / exchange.WithdrawWork {
 			ops = append(ops, frame.Op{Kind: frame.Withdraw, Asset: uint8(o.rng.IntN(assets)), PublicKey: o.Population.PublicKey(o.anyone()), Amount: 1})
 		}
-	case References:
-		for range frame.MaxOps {
+	case References, Aliases:
+		var aliases frame.Aliases
+		if o.Attack == Aliases {
+			aliases.Count = frame.MaxAliases
+		}
+		for range frame.TxWork / (exchange.ReferenceWork + exchange.AliasWork*int(aliases.Count)) {
 			o.referenced++
 			reference := frame.NewReference(strconv.FormatUint(o.referenced, 36))
-			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint8(o.rng.IntN(assets)), Account: o.anyone(), Amount: 1, Reference: reference})
+			aliases.Names = [frame.MaxAliases]uint64{o.rng.Uint64(), o.rng.Uint64(), o.rng.Uint64()}
+			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint8(o.rng.IntN(assets)), Account: o.anyone(), Amount: 1, Reference: reference, Aliases: aliases})
 		}
 		return o.dealers[0], ops, workOf(ops)
 	case Sweeps, Cancels, Singles, Queues, Takers:

@@ -49,6 +49,7 @@ func (s *service) FindReferences(ctx context.Context, r *api.FindReferencesReque
 			out.RulesEdition, out.Used = v.Edition(), usedReferences(v, r)
 			room, fee := v.References()
 			out.Remembered, out.Room, out.Fee, out.NextNumber = room.Used, room.Limit, fee, v.NextReference()
+			out.Aliases = v.Aliases()
 			if from := v.Edition1From(); from != 0 && s.genesis.Setup().Edition == 0 {
 				out.UpgradedHeight = from - s.genesis.Limits.ReopeningBlocks()
 			}
@@ -101,7 +102,7 @@ func (s *service) ListReferences(ctx context.Context, r *api.ListReferencesReque
 		for _, used := range page {
 			if len(r.Payees) == 0 || slices.Contains(r.Payees, used.To) {
 				out.References = append(out.References, &api.RememberedReference{
-					Name: used.Name.String(), Number: used.Number, To: used.To, Asset: uint32(used.Asset), Amount: used.Amount,
+					Name: used.Name.String(), Number: used.Number, To: used.To, Asset: uint32(used.Asset), Amount: used.Amount, Aliases: used.Aliases,
 				})
 			}
 		}

@@ -35,7 +35,7 @@ func (p *packedOp) unpack(op *frame.Op) {
 	op.Market, op.Asset = p.where, p.where
 	op.Price, op.Account, op.Key = p.target, p.target, p.target
 	op.Lots, op.Amount = p.size, p.size
-	op.Reference = frame.Reference{}
+	op.Reference, op.Aliases.Count = frame.Reference{}, 0
 }
 
 // Decode reads a frame, which may hold any bytes. It leaves out the operations of one that is not authentic.

@@ -40,9 +40,10 @@ const (
 	Reopening          // the order would trade, while cancels go first after an upgrade
 
 	// From edition 2.
-	NoGrant      // the key is limited, and has no grant in this market
-	OverPosition // the order could take the key past its grant's position
-	OverBudget   // the order could lose more, or pay more in fees, than its key's grant has left
+	NoGrant          // the key is limited, and has no grant in this market
+	OverPosition     // the order could take the key past its grant's position
+	OverBudget       // the order could lose more, or pay more in fees, than its key's grant has left
+	SimilarReference // an equal payment has carried one of the transfer's aliases, and may be this one
 
 	// Outcomes is how many there are.
 	Outcomes

@@ -16,7 +16,7 @@ var (
 		BadKey: "bad_key", OwnKey: "own_key", StateFull: "state_full", Refunded: "refunded",
 		Expired: "expired", DuplicateReference: "duplicate_reference", ReferenceConflict: "reference_conflict",
 		InsufficientFee: "insufficient_fee", BadAddress: "bad_address", Reopening: "reopening",
-		NoGrant: "no_grant", OverPosition: "over_position", OverBudget: "over_budget",
+		NoGrant: "no_grant", OverPosition: "over_position", OverBudget: "over_budget", SimilarReference: "similar_reference",
 	}
 	statusNames = []string{
 		Executed: "executed", SequenceUsed: "sequence_used", SequenceGap: "sequence_gap", UnknownKey: "unknown_key",

@@ -27,7 +27,8 @@ func (v View) Extents() []state.Extent {
 		extent(outboxRegion, c.cleared, c.withdrawals),
 	}
 	if read[params](v, paramsIndex).edition >= Edition {
-		extents = append(extents, extent(sweepRegion, 0, uint64(c.accounts)/sweepsPerCell+1))
+		extents = append(extents, extent(sweepRegion, 0, uint64(c.accounts)/sweepsPerCell+1),
+			extent(aliasRegion, 1, min(read[aliasRing](v, aliasRingIndex).aliases, read[terms](v, termsIndex).aliasRoom())+1))
 	}
 	markets := read[params](v, paramsIndex).markets
 	if markets > marketsPerWord {

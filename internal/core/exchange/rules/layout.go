@@ -29,11 +29,12 @@ const (
 const (
 	regionShift = 36
 
-	countersIndex uint64 = 0
-	paramsIndex   uint64 = 1
-	termsIndex    uint64 = 2
-	totalsStart   uint64 = 8   // eight assets to a cell
-	marketsStart  uint64 = 256 // one market to a cell
+	countersIndex  uint64 = 0
+	paramsIndex    uint64 = 1
+	termsIndex     uint64 = 2
+	aliasRingIndex uint64 = 4
+	totalsStart    uint64 = 8   // eight assets to a cell
+	marketsStart   uint64 = 256 // one market to a cell
 
 	keyRegion       uint64 = 1 << regionShift
 	accountRegion   uint64 = 2 << regionShift
@@ -43,6 +44,7 @@ const (
 	openerRegion    uint64 = 8 << regionShift // the index of the keys that opened accounts, at 1 + the key's number
 	marketRegion    uint64 = 9 << regionShift // see [market]
 	presenceRegion  uint64 = 10 << regionShift
+	aliasRegion     uint64 = 11 << regionShift
 	sweepRegion     uint64 = 13 << regionShift // see [sweepState]
 	outboxRegion    uint64 = 15 << regionShift
 )
@@ -144,7 +146,9 @@ type referenceCell struct {
 	payer, payee uint32
 	day          uint32
 	asset        uint8
-	Unused       [11]byte
+	aliases      uint8 // how many it carried, which follow each other in their ring
+	Unused       [6]byte
+	firstAlias   ref
 }
 
 // openerCell names the key whose account takes the deposits to a public key.
@@ -181,7 +185,7 @@ type cell = [64]byte
 // raw views one of the structs above as its cell. A test checks their sizes.
 func raw[T any](value *T) *cell { return (*cell)(unsafe.Pointer(value)) }
 
-func asIndexCell[T referenceCell | openerCell](c *T) *indexCell {
+func asIndexCell[T referenceCell | aliasCell | openerCell](c *T) *indexCell {
 	return (*indexCell)(unsafe.Pointer(c))
 }
 

@@ -28,7 +28,7 @@ func TestEveryCellIsExactly64NamedBytes(t *testing.T) {
 	for _, value := range []any{
 		counters{}, params{}, totals{}, keyCell{}, accountCell{}, walletCell{},
 		table{}, marketCell{},
-		terms{}, annexCell{}, indexCell{}, referenceCell{}, openerCell{},
+		terms{}, annexCell{}, indexCell{}, referenceCell{}, aliasRing{}, aliasCell{}, openerCell{},
 		fork{}, restingCell{}, queueCell{}, spareCell{}, presenceCell{}, grantCell{}, sweepCell{},
 	} {
 		if typ := reflect.TypeOf(value); typ.Size() != state.CellBytes || dense(typ) != state.CellBytes {

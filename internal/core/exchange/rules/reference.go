@@ -28,18 +28,21 @@ func (t *terms) day(height uint64) uint32 { return uint32(height / uint64(t.dayB
 // referenceAt returns where the nth reference ever used is kept.
 func (t *terms) referenceAt(n uint64) ref { return ref(n%uint64(t.referenceRoom)) + 1 }
 
-// referenceFee is 0 while half of the ring is free. Then it is 1, and doubles
+// ringFee is 0 while half of a ring is free. Then it is 1, and doubles
 // as the rest fills. So whoever raises the price pays it half a million times
 // at the default room, and cannot afford to shut others out.
-func (t *terms) referenceFee() uint64 {
-	used, room := t.references-t.forgotten, uint64(t.referenceRoom)
+func ringFee(used, room uint64) uint64 {
 	if 2*used < room {
 		return 0
 	}
 	return 1 << ((2*used - room) * feeDoublings / room)
 }
 
-// referencedTransfer makes a transfer that has passed its other checks, unless its reference is used.
+func (t *terms) referenceFee() uint64 {
+	return ringFee(t.references-t.forgotten, uint64(t.referenceRoom))
+}
+
+// referencedTransfer makes a transfer that has passed its other checks, unless its reference or an alias is used.
 func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 	var t terms
 	x.host.Load(termsIndex, raw(&t))
@@ -47,6 +50,10 @@ func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 	// It runs for a refused transfer too, so a full ring drains.
 	if x.forgetOld(&t) {
 		fee = 0 // the state does not grow
+	}
+	var claim aliasClaim
+	if op.Aliases.Count > 0 {
+		fee = max(fee, x.makeRoomForAliases(&claim, &t, op.Aliases.Count))
 	}
 
 	var extra annexCell
@@ -59,7 +66,9 @@ func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 		return DuplicateReference
 	case free.at != 0:
 		return ReferenceConflict
-	case t.references-t.forgotten == uint64(t.referenceRoom):
+	case x.hasSimilar(&claim, &t, op):
+		return SimilarReference
+	case t.references-t.forgotten == uint64(t.referenceRoom) || claim.ring.aliases-claim.ring.forgotten+uint64(op.Aliases.Count) > t.aliasRoom():
 		return StateFull
 	}
 	if outcome := x.checkFunds(op.Asset, op.Amount, fee); outcome != OK {
@@ -71,6 +80,9 @@ func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 	var entry referenceCell
 	entry.name, entry.day = name, t.day(x.height)
 	entry.payer, entry.payee, entry.asset, entry.amount = x.account, uint32(op.Account), op.Asset, op.Amount
+	if op.Aliases.Count > 0 {
+		entry.aliases, entry.firstAlias = op.Aliases.Count, x.takeAliases(&claim, &t, &op.Aliases)
+	}
 	at := t.referenceAt(t.references)
 	x.host.Store(at.in(referenceRegion), raw(&entry))
 	x.link(referenceRegion, root, free, at)

@@ -75,8 +75,9 @@ func (n ReferenceName) String() string {
 // Remembered is a used reference.
 type Remembered struct {
 	Payment
-	Name   ReferenceName
-	Number uint64 // among those of all accounts, from 0
+	Name    ReferenceName
+	Number  uint64 // among those of all accounts, from 0
+	Aliases []uint64
 }
 
 // ListReferences returns one page of an account's references, having read about limit cells. Next is where
@@ -110,10 +111,23 @@ func (v View) ListReferences(account, from uint64, limit int) (page []Remembered
 		c, room := read[referenceCell](v, at.in(referenceRegion)), uint64(t.referenceRoom)
 		if rank := rankOf(c.name); rank >= from && (next == 0 || rank < next) {
 			number := t.forgotten + (uint64(at)+room-uint64(t.referenceAt(t.forgotten)))%room
-			page = append(page, Remembered{Payment{To: uint64(c.payee), Asset: c.asset, Amount: c.amount}, ReferenceName(c.name), number})
+			page = append(page, Remembered{Payment{To: uint64(c.payee), Asset: c.asset, Amount: c.amount}, ReferenceName(c.name), number, v.aliasesOf(c, t)})
 		}
 	}
 	return page, next
+}
+
+func (v View) aliasesOf(c *referenceCell, t *terms) (aliases []uint64) {
+	for i := range uint64(c.aliases) {
+		aliases = append(aliases, read[aliasCell](v, t.aliasAt(uint64(c.firstAlias)-1+i).in(aliasRegion)).alias)
+	}
+	return aliases
+}
+
+// Aliases returns how many the ring holds.
+func (v View) Aliases() uint64 {
+	ring := read[aliasRing](v, aliasRingIndex)
+	return ring.aliases - ring.forgotten
 }
 
 // rankOf reverses the order of a name's first 32 branches, which have two bits each.
@@ -126,12 +140,12 @@ func rankOf(name digest) uint64 {
 // NextReference returns the number that the next reference will have.
 func (v View) NextReference() uint64 { return read[terms](v, termsIndex).references }
 
-// ReferenceFee returns the most that a reference costs while so many are remembered. One that finds no room is refused, for nothing.
+// ReferenceFee returns the most that a reference, or a transfer's aliases, cost while so many are remembered. One that finds no room is refused, for nothing.
 func ReferenceFee(remembered, room uint64) uint64 {
 	if remembered >= room {
 		return 0
 	}
-	return (&terms{references: remembered, referenceRoom: uint32(room)}).referenceFee()
+	return ringFee(remembered, room)
 }
 
 // References returns how many are remembered, and the most that the next one costs.

@@ -14,6 +14,7 @@ const (
 	BaseWork      = 1 // a revocation, or the start of a cancel-all
 	TransferWork  = 4
 	ReferenceWork = 16 // a transfer with a reference, which walks up to three indexes
+	AliasWork     = 16 // more for each of its aliases, which walks its index up to four times
 	OrderWork     = 4  // and FillWork for each resting order that it meets
 	FillWork      = 8  // also for resting at a price that is new, or more than NearTicks behind the best, and for each order or grant in a sweep
 	CancelWork    = 4  // also for each order of a cancel-all
@@ -37,7 +38,7 @@ func WorkOf(op *frame.Op) uint32 {
 	switch op.Kind {
 	case frame.Transfer:
 		if op.HasReference() {
-			return ReferenceWork
+			return ReferenceWork + AliasWork*uint32(op.Aliases.Count)
 		}
 		return TransferWork
 	case frame.PlaceOrder:
@@ -64,7 +65,7 @@ func FixedWork(tx *frame.Entry) uint32 {
 	replacements, grants := uint32(tx.Replacements), uint32(tx.Grants)
 	transfers := uint32(tx.Ops) - replacements - grants - orders - cancels - references - keys - slight
 	return min(frame.TxWork,
-		replacements*ReplaceWork+grants*GrantWork+
+		replacements*ReplaceWork+grants*GrantWork+uint32(tx.Aliases)*AliasWork+
 			transfers*TransferWork+orders*OrderWork+cancels*CancelWork+references*ReferenceWork+keys*KeyWork+slight*BaseWork)
 }
 

@@ -29,6 +29,7 @@ const (
 	postOnlyFlag  = 0x40
 	textFlag      = 0x10
 	digestFlag    = 0x20
+	aliasFlag     = 0x40
 	maxFeeFlag    = 0x20
 	noLimitFlag   = 0x40
 	lastBlockTag  = 0x89
@@ -56,6 +57,8 @@ type op struct {
 	loss, fees    uint64 // of a grant
 	key           [32]byte
 	reference     string
+	aliases       []string
+	after         uint64
 }
 
 // Tx is a decoded transaction. It points into the bytes that it came from.
@@ -108,13 +111,17 @@ func (r *reader) op() (o op, more bool) {
 	switch o.kind {
 	case transfer:
 		o.asset, o.target, o.amount = r.take(1)[0], r.varint(), r.varint()
-		switch o.flags {
+		switch o.flags &^ aliasFlag {
 		case textFlag:
 			o.reference, allowed = string(r.take(int(r.take(1)[0]))), textFlag
 			unprintable := strings.ContainsFunc(o.reference, func(c rune) bool { return c < 0x20 || c > 0x7e })
 			r.bad = r.bad || o.reference == "" || len(o.reference) > maxText || unprintable
 		case digestFlag:
 			o.reference, allowed = string(r.take(digestBytes)), digestFlag
+		}
+		if allowed != 0 && o.flags&aliasFlag != 0 {
+			allowed |= aliasFlag
+			r.aliases(&o)
 		}
 	case placeOrder:
 		o.market, o.target, o.price, o.amount = r.take(1)[0], r.varint(), r.varint(), r.varint()

@@ -72,7 +72,7 @@ func (x *Exchange) Reads(f Frame) bool {
 }
 
 func needsEdition2(o op) bool {
-	return o.kind >= replace || o.kind == addKey && o.flags&noLimitFlag != 0
+	return o.kind >= replace || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0
 }
 
 // Affords reports whether a frame declares the work that its young keys cost. If not, it is skipped.
@@ -92,24 +92,32 @@ func (x *Exchange) lacksFee() string {
 	return outcomeNoFee
 }
 
-func (x *Exchange) referencedTransfer(from uint64, o *op) string {
-	var fee uint64
-	room, today := x.terms.Room.References, x.height/x.terms.DayBlocks
-	if used := uint64(len(x.remembered)); 2*used >= room {
-		fee = 1 << (2*feeSteps*used/room - feeSteps)
+func crowdingFee(used, room uint64) uint64 {
+	if 2*used < room {
+		return 0
 	}
+	return 1 << (2*feeSteps*used/room - feeSteps)
+}
+
+func (x *Exchange) referencedTransfer(from uint64, o *op) string {
+	room, today := x.terms.Room.References, x.height/x.terms.DayBlocks
+	fee := crowdingFee(uint64(len(x.remembered)), room)
 	for n := 0; n < forgottenEach && len(x.remembered) > 0 && today > x.remembered[0].day+referenceDays; n++ {
 		delete(x.references, x.remembered[0].referenceName)
 		x.remembered, fee = x.remembered[1:], 0
 	}
-	name, this := referenceName{from, o.flags, o.reference}, payment{o.target, o.amount, o.asset}
+	oldest := x.aliases.payments - uint64(len(x.remembered))
+	fee = max(fee, x.aliases.forget(len(o.aliases), oldest, aliasRoom*room))
+	name, this := referenceName{from, o.flags &^ aliasFlag, o.reference}, payment{o.target, o.amount, o.asset}
 	earlier, used := x.references[name]
 	switch {
 	case used && earlier == this:
 		return "duplicate_reference"
 	case used:
 		return "reference_conflict"
-	case uint64(len(x.remembered)) == room:
+	case x.aliases.holds(from, o, max(o.after, oldest)):
+		return "similar_reference"
+	case uint64(len(x.remembered)) == room || uint64(len(x.aliases.kept)+len(o.aliases)) > aliasRoom*room:
 		return outcomeFull
 	}
 	if outcome := x.checkFunds(from, o.asset, o.amount, fee); outcome != outcomeOK {
@@ -118,6 +126,7 @@ func (x *Exchange) referencedTransfer(from uint64, o *op) string {
 	x.balance(from, feeAsset).Available -= fee // burned
 	x.move(from, o.target, o.asset, o.amount)
 	x.references[name], x.remembered = this, append(x.remembered, usedReference{name, today})
+	x.aliases.add(from, o)
 	return outcomeOK
 }
 

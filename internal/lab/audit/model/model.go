@@ -107,7 +107,8 @@ type Exchange struct {
 
 	height, tradesFrom uint64
 	references         map[referenceName]payment
-	remembered         []usedReference     // oldest first
+	remembered         []usedReference // oldest first
+	aliases            aliasBook
 	openers            map[[32]byte]uint64 // key numbers
 	waived             map[exit]bool
 

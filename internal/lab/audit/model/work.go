@@ -25,7 +25,7 @@ func (x *Exchange) priceOf(o *op) uint64 {
 	case x.terms.Edition == 0 || o.kind == cancel || o.kind == cancelAll:
 		return opWork[o.kind]
 	case o.reference != "":
-		return referenceWork
+		return referenceWork + aliasWork*uint64(len(o.aliases))
 	}
 	return laterWork[o.kind]
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/hex"
+	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -71,7 +72,7 @@ func describeOp(op *frame.Op) *api.Operation {
 	out := &api.Operation{
 		Kind: op.Kind.String(), Asset: uint32(op.Asset), Amount: max(op.Amount, op.MaxFee), To: op.Account,
 		Market: uint32(op.Market), Price: op.Price, Lots: op.Lots, OrderId: op.OrderID, TradeOnly: op.TradeOnly, Key: op.Key,
-		Reference: op.Reference.String(),
+		Reference: op.Reference.String(), Aliases: slices.Clone(op.Aliases.Names[:op.Aliases.Count]), After: op.Aliases.After,
 	}
 	switch op.Kind {
 	case frame.PlaceOrder:

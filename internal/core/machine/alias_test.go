@@ -1,0 +1,91 @@
+package machine
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
+)
+
+// Few payers, amounts and aliases meet in small rings, which fill, charge, drain and wrap.
+func TestGuestNativeAndModelAgreeOnAliases(t *testing.T) {
+	setup := crampedSetup(exchange.Edition)
+	g := newTrafficWith(setup, 1)
+	height := uint64(1)
+	for range 150 {
+		height += g.rng.Uint64N(15)
+		payer, ops := g.rng.Uint64N(2), make([]frame.Op, 1+g.rng.IntN(5))
+		view := exchange.NewView(g.host.State)
+		for i := range ops {
+			ops[i] = frame.Op{Kind: frame.Transfer, Account: 2, Asset: 1, Amount: 1 + g.rng.Uint64N(2), Reference: frame.NewReference(strconv.Itoa(g.rng.IntN(200)))}
+			ops[i].Aliases = frame.Aliases{
+				Count: uint8(min(g.rng.IntN(9), frame.MaxAliases)), Names: [frame.MaxAliases]uint64{g.number(9), g.number(9), g.number(40)},
+				After: g.rng.Uint64N(2) * view.NextReference(),
+			}
+		}
+		key, _ := view.Key(payer)
+		tx := frame.Sign(seeded.PrivateKey(1, payer), testChain, frame.DomainForced, payer, key.NextForced, ops)
+		g.add(frame.Placed{Kind: frame.Forced, First: true, Height: height, Bytes: tx}, true)
+	}
+	_, did := g.replay(t)
+	requireModelAgrees(t, setup, g.venue)
+	require.Subset(t, did.Outcomes, []exchange.Outcome{exchange.OK, exchange.SimilarReference, exchange.StateFull, exchange.DuplicateReference})
+	require.Greater(t, exchange.NewView(g.host.State).NextReference(), 2*uint64(setup.ReferenceRoom), "the rings did not wrap")
+}
+
+// Every alias that is forgotten, looked up or added lies at the bottom of the index, as in [TestHeaviestReferencesFitTheStepLimit].
+func TestHeaviestAliasesFitTheStepLimit(t *testing.T) {
+	const (
+		ringCell, aliasRegion = 4, 11 << state.RegionBits
+		forgotten             = 2 * frame.MaxAliases
+	)
+	op := frame.Op{Kind: frame.Transfer, Asset: 7, Account: 9, Amount: 1, Reference: frame.NewReference("a")}
+	op.Aliases = frame.Aliases{Count: frame.MaxAliases, Names: [frame.MaxAliases]uint64{0, 1, 2}}
+	txs := fill(1, always(op))[:forgotten]
+	x, next := withOneKey(heavyAccounts), uint32(1<<20)
+	const root = 1<<20 - 1
+	plant := func(name [16]byte, end uint32) {
+		at := uint32(root)
+		for digit := range nameDigits {
+			offset := 16 + 4*int(name[digit/4]>>(digit%4*2)&3)
+			child := binary.LittleEndian.Uint32(x.host.State.Get(aliasRegion | state.Index(at))[offset:])
+			if digit == nameDigits-1 {
+				child = end
+			} else if child == 0 {
+				child, next = next, next+1
+			}
+			x.put(aliasRegion|state.Index(at), offset, child)
+			at = child
+		}
+	}
+	for account := range uint32(len(txs)) {
+		for _, alias := range op.Aliases.Names {
+			spelling := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, alias), op.Amount)
+			spelling = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(spelling, account), uint32(op.Account))
+			plant(nameOf(append(spelling, op.Asset)), 0)
+		}
+	}
+	old := uint32(forgotten * len(txs))
+	for n := range old {
+		name := nameOf([]byte{byte(n)})
+		plant(name, 1+n)
+		x.host.State.Set(aliasRegion|state.Index(1+n), (*state.Cell)(append(name[:], make([]byte, 48)...)))
+	}
+	x.put(ringCell, 0, old)
+	x.put(ringCell, 16, root)
+	x.put(termsCell, 16, 1)
+	x.put(termsCell, 24, 1)
+	full, idle, did := x.weigh(t, txs, 0)
+	require.Equal(t, []exchange.Outcome{exchange.OK}, slices.Compact(did.Outcomes))
+	require.Greater(t, full.run.frame.State.Len(), (forgotten+frame.MaxAliases)*(nameDigits-8)*len(txs), "every path was walked")
+	perAlias := (full.end.Steps - idle.end.Steps) / uint32(frame.MaxAliases*len(txs))
+	t.Log(perAlias, "instructions for an alias, with its share of the transfer")
+	require.LessOrEqual(t, perAlias, uint32(exchange.AliasWork*exchange.UnitInstructions))
+}
