@@ -2,90 +2,137 @@ package jobs
 
 import (
 	"context"
+	"encoding/csv"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
-// vouch is the user's word that no row has been paid so far.
-func (w *world) vouch(t *testing.T) string { return fmt.Sprint(" --since ", w.now(t)) }
+const mayBePaid = "may have been paid already"
+
+// doubts returns the answer that would call each doubted row of a file new.
+func (w *world) doubts(t *testing.T, file string) map[int]string {
+	ifNew := map[int]string{}
+	for _, doubt := range must(csv.NewReader(strings.NewReader(w.read(t, strings.TrimSuffix(file, ".csv")+".doubts.csv"))).ReadAll())(t)[1:] {
+		ifNew[must(strconv.Atoi(doubt[0]))(t)] = doubt[4]
+	}
+	return ifNew
+}
+
+// answer gives a file a column of answers, in place of any that it has. Doubted rows are called new, unless they are listed as paid.
+func (w *world) answer(t *testing.T, file string, paid ...int) {
+	answers := w.doubts(t, file)
+	for _, row := range paid {
+		answers[row] = "paid"
+	}
+	answers[1] = "answer"
+	rows := must(csv.NewReader(strings.NewReader(w.read(t, file))).ReadAll())(t)
+	width := len(slices.DeleteFunc(slices.Clone(rows[0]), func(heading string) bool { return heading == "answer" }))
+	for i, row := range rows {
+		answer, given := answers[i+1]
+		if given || len(row) == width {
+			rows[i] = append(row[:width], answer)
+		}
+	}
+	var text strings.Builder
+	check(t, csv.NewWriter(&text).WriteAll(rows))
+	w.write(t, file, text.String())
+}
+
+// after returns the flag that a refused transfer asks for.
+func (w *world) after(t *testing.T, line string, wants ...string) string {
+	t.Helper()
+	return regexp.MustCompile(` --after [\d/]+`).FindString(w.run(t, 2, line, append(wants, "--after")...))
+}
+
+func TestAMonthOfNewInvoicesNeedsNoAnswer(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, exchange.Edition)
+	short := w.shortHistory(t)
+	w.payFile(t, 0, "march.csv", heading+"20,1,USD,1001\n21,8.50,USD,März 7\n22,4.50,USD,INV-900001\n23,7,USD,2027-01-11\n")
+	w.payFile(t, 0, "april.csv"+short, heading+"24,2.50,USD,1001\n21,8.50,USD,INV-8\n22,4.50,USD,INV-900002\n23,7,USD,2027-11-01\n", "4 of 4 rows are paid.")
+	w.run(t, 0, "transfer --key 3.key --to 21 8.50 USD --reference März-8"+short)
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 3 * 850, 22: 900, 23: 1400, 24: 250})
+}
+
+func TestEveryDoubtIsListedAndAnsweredForItsOwnRow(t *testing.T) {
+	t.Parallel()
+	const rows = 30
+	w, owed := smallChain(t, exchange.Edition), map[uint64]uint64{}
+	march, april := heading, heading
+	for payee := uint64(100); payee < 100+rows; payee++ {
+		march, april, owed[payee] = march+fmt.Sprintf("%d,1,USD,%[1]d-1-11\n", payee), april+fmt.Sprintf("%d,1,USD,%[1]d-11-1\n", payee), 200
+	}
+	w.payFile(t, 0, "march.csv", march)
+	w.payFile(t, 2, "april.csv", april+"20,1,USD,new\n", mayBePaid, "All 30 are in april.doubts.csv")
+	require.Len(t, w.doubts(t, "april.csv"), rows)
+
+	w.answer(t, "april.csv", 2)
+	answered := w.read(t, "april.csv")
+	w.payFile(t, 2, "april.csv", strings.Replace(answered, ",after 2\n", ",\n", 1), "row 3:", "All 1 are in")
+	w.payFile(t, 0, "april.csv", answered, "30 of 30 rows are paid.", `1 rows have the answer "paid"`)
+	require.NoFileExists(t, filepath.Join(w.dir, "april.doubts.csv"))
+	require.Contains(t, w.read(t, "april.results.csv"), "100-11-1,answered paid")
+	w.payFile(t, 0, "copy.csv", answered, "30 of them before")
+	owed[100], owed[20] = 100, 100
+	w.wantPaidOnce(t, 0, owed)
+}
+
+func TestAFileThatASpreadsheetHasSavedIsNotPaidAgain(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, exchange.Edition)
+	const saved = heading + "20,1,USD,4000123412341230\n21,1,USD,2027010800012340000\n22,1,USD,1/11/2027\n23,1,USD,#NAME?\n"
+	w.payFile(t, 0, "march.csv", heading+"20,1.00,USD,4000123412341234\n21,1.00,USD,2027010800012345678\n22,1.00,USD,2027-01-11\n23,1.00,USD,-A-1\n")
+	w.payFile(t, 2, "march.csv", saved, "now changed or gone", "All 4 are in")
+	w.payFile(t, 2, "elsewhere.csv", saved, "All 3 are in")
+	w.run(t, 2, "pay --key 3.key elsewhere.csv"+w.shortHistory(t), "All 3 are in")
+	w.answer(t, "march.csv", 2, 3, 4, 5)
+	w.run(t, 0, "pay --key 3.key march.csv", `4 rows have the answer "paid"`)
+	w.payFile(t, 2, "march.csv", saved, "All 4 are in")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100, 22: 100, 23: 100})
+}
 
 func TestAnAnswerDoesNotCoverARowThatWasPaidByHandAfterIt(t *testing.T) {
 	t.Parallel()
-	w := smallChain(t, len(machine.Editions())-1)
-	const stale = "do not cover"
-	byHand := func(payee int, more string) {
-		w.run(t, 0, fmt.Sprint("transfer --key 3.key --to ", payee, " 1 USD", more))
+	for _, edition := range []int{1, exchange.Edition} {
+		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
+			t.Parallel()
+			w := smallChain(t, edition)
+			w.payFile(t, 0, "march.csv", heading+"20,1,USD,INV-7\n21,1,USD,\n22,1,USD,\n")
+			w.payFile(t, 2, "april.csv", heading+"20,1,USD,INV/7\n21,1,USD,\n22,1,USD,\n", "All 3 are in")
+			w.answer(t, "april.csv")
+			byHand := "transfer --key 3.key --to 20 1 USD --reference INV.07"
+			w.run(t, 0, byHand+w.after(t, byHand, `"INV-7"`))
+			w.run(t, 0, "transfer --key 3.key --to 21 1 USD")
+			w.run(t, 2, "pay --key 3.key april.csv", `under "INV.07"`, "row 3: 1.00 USD to account 21", "All 2 are in")
+			w.answer(t, "april.csv", 2, 3)
+			w.run(t, 0, "pay --key 3.key april.csv", "1 of 1 rows are paid.")
+			w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference INV+7 --after 20270101", "the chain has come only to")
+			w.wantPaidOnce(t, 0, map[uint64]uint64{20: 200, 21: 200, 22: 200})
+		})
 	}
-	down := []string{serveMock(t, http.HandlerFunc(func(answer http.ResponseWriter, _ *http.Request) {
-		answer.WriteHeader(http.StatusServiceUnavailable)
-	}))}
-	network, noSequencer, noNode := *w.cluster.Network, t.TempDir(), t.TempDir()
-	network.Sequencers = down
-	check(t, network.Save(noSequencer))
-	network.Verifiers = down
-	check(t, network.Save(noNode))
-	fails := func(line, network string) {
-		if w.command(line+" --timeout 1s --network "+network).Run() == nil {
-			t.Errorf("quayside %s succeeded with no sequencer", line)
-		}
-	}
-
-	w.write(t, "unsent.csv", heading+"20,1,USD,INV-7\n")
-	fails("pay --key 3.key unsent.csv --rest", noSequencer)
-	byHand(20, " --reference INV/07")
-	w.run(t, 2, "pay --key 3.key unsent.csv --rest", `was paid under "INV/07"`, stale)
-
-	w.write(t, "offline.csv", bare+"21,1,USD\n")
-	fails("pay --key 3.key offline.csv --new 2027-02", noNode)
-	byHand(21, "")
-	w.run(t, 2, "pay --key 3.key offline.csv --new 2027-02", "to account 21 was paid", stale)
-	w.run(t, 2, "pay --key 3.key offline.csv --new 2027-02", stale)
-
-	w.write(t, "saved.csv", bare+"22,1,USD\n")
-	w.killOnTheWire(t, "pay --key 3.key saved.csv --new 2027-02")
-	byHand(22, "")
-	w.payFile(t, 2, "saved.csv --new 2027-02", bare+"22,1,USD\n23,1,USD\n", "to account 22 was paid", stale)
-
-	w.payFile(t, 2, "mended.csv --new 2027-02", bare+"24,1,USD\n25,one,USD\n")
-	byHand(24, "")
-	w.payFile(t, 2, "mended.csv --new 2027-02", bare+"24,1,USD\n25,1,USD\n", "to account 24 was paid", stale)
-
-	w.payFile(t, 2, "asked.csv", bare+"24,1,USD\n26,1,USD\n", "to account 24 was paid", "--new NAME")
-	answer := "asked.csv --new 2027-03" + w.vouch(t)
-	byHand(26, "")
-	w.run(t, 2, "pay --key 3.key asked.csv", "--new NAME")
-	w.run(t, 2, "pay --key 3.key "+answer, "to account 26 was paid", stale)
-
-	w.write(t, "mistyped.csv", bare+"27,1,USD\n")
-	fails("pay --key 3.key mistyped.csv --new 2027-02", "no/such/folder")
-	byHand(27, "")
-	w.run(t, 2, "pay --key 3.key mistyped.csv --new 2027-02", "to account 27 was paid", stale)
-	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100, 22: 100, 24: 100, 26: 100, 27: 100})
-
-	// --since covers what came before it, and a row that equals no payment needs none.
-	w.payFile(t, 0, answer, bare+"24,1,USD\n", "1 of 1 rows are paid")
-	w.run(t, 0, "pay --key 3.key offline.csv --new 2027-02"+w.vouch(t), "1 of 1 rows are paid")
-	w.payFile(t, 0, "unequal.csv --new 2027-03", bare+"21,2,USD\n", "1 of 1 rows are paid")
-	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 400, 22: 100, 24: 200, 26: 100, 27: 100})
 }
 
 func TestAnAnswerDoesNotCoverAPaymentBehindAPageOfTheStatement(t *testing.T) {
 	t.Parallel()
-	w := smallChain(t, len(machine.Editions())-1)
-	answer := " --new 2027-02" + w.vouch(t)
+	w := smallChain(t, exchange.Edition)
+	answered := fmt.Sprintf("account,amount,asset,answer\n%%d,1,USD,after 0/%d\n", w.now(t))
 	w.write(t, "begun.csv", bare+"22,1,USD\n")
 	w.killOnTheWire(t, "pay --key 3.key begun.csv")
 	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
@@ -97,49 +144,60 @@ func TestAnAnswerDoesNotCoverAPaymentBehindAPageOfTheStatement(t *testing.T) {
 		last = must(signer.Send(w.ctx, slices.Repeat([]client.Op{client.Transfer(23, usd, 1)}, client.MaxOps)...))(t)
 	}
 	must(last.Outcome(w.ctx))(t)
-	w.payFile(t, 2, "plain.csv"+answer, bare+"20,1,USD\n", "to account 20 was paid")
-	w.payFile(t, 2, "invoiced.csv"+answer, bare+"21,1,USD\n", "too far back")
-	w.run(t, 2, "pay --key 3.key begun.csv", "to account 22 was paid")
-	w.run(t, 0, "pay --key 3.key invoiced.csv --new 2027-02"+w.vouch(t), "1 of 1 rows are paid")
+	w.payFile(t, 2, "plain.csv", fmt.Sprintf(answered, 20), "the same was paid with none")
+	w.payFile(t, 2, "invoiced.csv", fmt.Sprintf(answered, 21), "further back than a statement shows")
+	w.run(t, 2, "pay --key 3.key begun.csv", "the same was paid with none")
+	w.answer(t, "invoiced.csv")
+	w.run(t, 0, "pay --key 3.key invoiced.csv", "1 of 1 rows are paid")
 }
 
-func TestTransferShowsEveryPaymentThatItsAdviceWouldCover(t *testing.T) {
-	t.Parallel()
-	w := smallChain(t, len(machine.Editions())-1)
-	for _, reference := range []string{"1-12", "11/2", "März"} {
-		w.run(t, 0, "transfer --key 3.key --to 20 1 USD --reference "+reference+w.vouch(t))
-	}
-	w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference 11-2", `"1-12"`, `"11/2"`, "only shows as sha256:")
+// throughVerifier returns the flag that makes a command read through handlers of its own.
+func (w *world) throughVerifier(t *testing.T, procedure string, handler http.Handler) string {
+	return " " + w.lagging(t, func(n *client.Network) *[]string { return &n.Verifiers }, map[string]http.Handler{procedure: handler})
 }
 
-func TestASecondKeyIsShownThePaymentThatItsAdviceWouldCover(t *testing.T) {
-	t.Parallel()
-	w := smallChain(t, 0)
-	second := w.withSecondKey(t)
-	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
-	w.write(t, "march.csv", bare+"20,1,USD\n")
-	w.run(t, 2, "pay march.csv "+second, "the oldest key", "to account 20 was paid in block")
+func (w *world) verifier() apiconnect.VerifierServiceClient {
+	return apiconnect.NewVerifierServiceClient(call.NewClient(), call.URL(w.cluster.Verifiers[0]))
 }
 
 func TestTheAdviceDoesNotCoverAPaymentThatLandedDuringTheCheck(t *testing.T) {
 	t.Parallel()
-	w := smallChain(t, len(machine.Editions())-1)
+	w := smallChain(t, exchange.Edition)
 	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
 	const procedure = apiconnect.VerifierServiceGetStatementProcedure
-	verifier, byHand := apiconnect.NewVerifierServiceClient(call.NewClient(), call.URL(w.cluster.Verifiers[0])), w.signer(t, house)
+	byHand := w.signer(t, house)
 	var once sync.Once
-	network := w.lagging(t, func(n *client.Network) *[]string { return &n.Verifiers }, map[string]http.Handler{
-		procedure: connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, r *api.GetStatementRequest) (*api.GetStatementResponse, error) {
-			once.Do(func() {
-				_, err := byHand.Do(w.ctx, client.Transfer(21, usd, 100))
-				assert.NoError(t, err)
-			})
-			return verifier.GetStatement(ctx, r)
-		}),
-	})
-	w.write(t, "may.csv", bare+"20,1,USD\n21,1,USD\n")
-	const pay = "pay --key 3.key may.csv --new May "
-	advice := regexp.MustCompile(`--since \d+`).FindString(w.run(t, 2, pay+network, "to account 20 was paid"))
-	w.run(t, 2, pay+advice, "to account 21 was paid")
-	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100})
+	network := w.throughVerifier(t, procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, r *api.GetStatementRequest) (*api.GetStatementResponse, error) {
+		before, err := w.verifier().GetStatement(ctx, r)
+		once.Do(func() {
+			_, err := byHand.Do(w.ctx, client.Transfer(20, usd, 100))
+			assert.NoError(t, err)
+		})
+		return before, err
+	}))
+	w.payFile(t, 2, "may.csv"+network, bare+"20,1,USD\n", mayBePaid)
+	w.answer(t, "may.csv")
+	w.run(t, 2, "pay --key 3.key may.csv", mayBePaid)
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 200})
+}
+
+// The verifier is made to say that the chain has just left edition 0, whose payments have no references.
+func TestARowThatEdition0PaidIsNotPaidAgain(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, exchange.Edition)
+	const procedure = apiconnect.VerifierServiceFindReferencesProcedure
+	upgraded := w.throughVerifier(t, procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, r *api.FindReferencesRequest) (*api.FindReferencesResponse, error) {
+		found, err := w.verifier().FindReferences(ctx, r)
+		if err == nil {
+			found.UpgradedHeight = 1
+		}
+		return found, err
+	}))
+	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
+	w.payFile(t, 2, "march.csv"+upgraded, heading+"20,1,USD,INV-1\n21,1,USD,INV-2\n", "had no references", "All 1 are in")
+	byHand := "transfer --key 3.key --to 20 1 USD --reference INV-3" + upgraded
+	w.run(t, 0, byHand+w.after(t, byHand, "had no references"))
+	w.answer(t, "march.csv", 2)
+	w.run(t, 0, "pay --key 3.key march.csv"+upgraded, "1 of 1 rows are paid")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 200, 21: 100})
 }

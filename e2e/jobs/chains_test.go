@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -14,8 +12,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/machine"
-	"github.com/tidewell/quayside/internal/lab/cases"
-	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -79,7 +75,7 @@ func (w *world) whileStopped(t *testing.T, change func(data string) error) {
 
 func TestAChainFromABackupIsPaidAgain(t *testing.T) {
 	t.Parallel()
-	for edition := range machine.Editions() {
+	for _, edition := range []int{1, exchange.Edition} {
 		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
 			t.Parallel()
 			w := smallChain(t, edition)
@@ -92,67 +88,5 @@ func TestAChainFromABackupIsPaidAgain(t *testing.T) {
 			w.run(t, 0, "pay --key 3.key small.csv", "2 of 2 rows are paid.")
 			w.wantPaidOnce(t, 0, map[uint64]uint64{500: 123456, 501: 9910})
 		})
-	}
-}
-
-// TestOldRules pays under edition 0, where the chain has no references, and then through the upgrade.
-func TestOldRules(t *testing.T) {
-	t.Parallel()
-	w := smallChain(t, 0)
-	owed := map[uint64]uint64{}
-	var rows []string
-	for account := uint64(100); account < 900; account++ {
-		rows, owed[account] = append(rows, fmt.Sprintf("%d,1.00,USD,INV-%[1]d\n", account)), 100
-	}
-	w.run(t, 3, "transfer --key 3.key --to 50 1 USD --reference a", "reference")
-
-	t.Log("one key on two machines, with the rows in two orders")
-	check(t, keyfile.Write(filepath.Join(w.dir, "copy.key"), keyOf(house)))
-	w.write(t, "3.csv", heading+strings.Join(rows, ""))
-	slices.Reverse(rows)
-	w.write(t, "copy.csv", heading+strings.Join(rows, ""))
-	var both sync.WaitGroup
-	for _, name := range []string{"3", "copy"} {
-		both.Go(func() {
-			output, _ := w.command(fmt.Sprintf("pay --key %s.key %[1]s.csv", name)).CombinedOutput()
-			t.Logf("%.400s", output)
-		})
-	}
-	both.Wait()
-	w.wantPaidOnce(t, 0, owed)
-
-	t.Log("what it cannot be sure of")
-	w.payFile(t, 2, "part.csv", heading+rows[0], "when the rules had no references", "--since")
-	w.run(t, 0, "key add --key 3.key --full-rights "+w.run(t, 0, "key new second.key"))
-	w.write(t, "new.csv", heading+"20,5.00,USD,a\n21,7.50,USD,b\n")
-	w.run(t, 2, "pay --key second.key --account 3 new.csv", "another of the account's keys")
-	short, dir := *w.cluster.Network, t.TempDir()
-	short.Verifiers = []string{must(cases.StandIn(t.Context(), "short", w.Genesis().ID().String(), short.Verifiers[0]))(t)}
-	check(t, short.Save(dir))
-	w.run(t, 2, "pay --key 3.key new.csv --network "+dir, "no verifier keeps enough history")
-	w.run(t, 0, "pay --key 3.key new.csv", "2 of 2 rows are paid.")
-	w.payFile(t, 0, "new.csv", heading+"21,7.50,USD,b\n20,5.00,USD,a\n", "2 of them before")
-	w.payFile(t, 2, "new.csv", heading+"23,5.00,USD,a\n21,7.50,USD,b\n", "changed or gone")
-	w.payFile(t, 2, "new.csv", heading+"20,5.01,USD,a\n21,7.50,USD,b\n", `"a" has paid 5.00 USD`)
-	since := fmt.Sprint(" --since ", w.now(t))
-	w.payFile(t, 0, "april.csv"+since, heading+"20,5.00,USD,April\n", "1 of 1 rows are paid.")
-	w.payFile(t, 2, "again.csv"+since, heading+"20,5.00,USD,April\n", "was paid in block")
-
-	t.Log("after the upgrade, the earlier payments still have no references")
-	w.upgrade(t)
-	w.run(t, 2, "pay --key 3.key part.csv", "when the rules had no references")
-	w.run(t, 0, "pay --key 3.key april.csv", "1 of them before")
-	w.payFile(t, 0, "later.csv", heading+"22,1.00,USD,c\n")
-	w.payFile(t, 0, "later2.csv", heading+"22,1.00,USD,c\n", "1 of them before")
-	owed[20], owed[21], owed[22] = 1000, 750, 100
-	w.wantPaidOnce(t, 0, owed)
-}
-
-func (w *world) upgrade(t *testing.T) {
-	w.run(t, 0, "decree upgrade upgrade.json")
-	w.run(t, 0, "decree vote upgrade.json --home "+w.cluster.Of(deploy.Ledger)[0].Home)
-	w.run(t, 0, "decree send upgrade.json")
-	for must(w.References(w.ctx, house, nil))(t).RulesEdition == 0 {
-		time.Sleep(devnettest.BlockTime)
 	}
 }

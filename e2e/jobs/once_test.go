@@ -50,8 +50,8 @@ func (w *world) twoKeys(t *testing.T) {
 	slices.Reverse(rows)
 	w.write(t, "second.csv", heading+strings.Join(rows, ""))
 	var both sync.WaitGroup
-	both.Go(func() { w.run(t, 0, "pay --key 3.key first.csv --rest", "900 of 900 rows are paid") })
-	both.Go(func() { w.run(t, 0, "pay --key second.key --account 3 second.csv --rest", "900 of 900 rows are paid") })
+	both.Go(func() { w.run(t, 0, "pay --key 3.key first.csv", "900 of 900 rows are paid") })
+	both.Go(func() { w.run(t, 0, "pay --key second.key --account 3 second.csv", "900 of 900 rows are paid") })
 	both.Wait()
 	w.wantPaidOnce(t, since, owed)
 }
@@ -62,24 +62,28 @@ func (w *world) nextMonth(t *testing.T) {
 	const january, february = bare + "20,500.00,USD\n21,750.00,USD\n", bare + "20,500.00,USD\n21,750.00,USD\n22,100.00,USD\n"
 	w.payFile(t, 0, "retainers.csv", january, "2 of 2 rows are paid.")
 	w.run(t, 0, "pay --key 3.key retainers.csv", "2 of them before")
-	w.payFile(t, 2, "retainers.csv", january, "row 2: it has no reference", "--new NAME", "--rest")
-	w.payFile(t, 2, "elsewhere.csv", january, "--new NAME")
-	w.payFile(t, 2, "retainers.csv", february, "--new NAME")
-	w.payFile(t, 2, "retainers.csv", bare+"23,500.00,USD\n21,750.00,USD\n", "two ways")
-	w.payFile(t, 2, "retainers.csv", bare+"23,500.00,USD\n", "a row that is now changed or gone")
+	w.payFile(t, 2, "retainers.csv", january, "row 2: 500.00 USD to account 20: it has no reference")
+	w.payFile(t, 2, "elsewhere.csv", january, "All 2 are in")
+	w.payFile(t, 2, "retainers.csv", bare+"23,500.00,USD\n21,750.00,USD\n", "All 2 are in")
+	w.payFile(t, 2, "retainers.csv", bare+"23,500.00,USD\n", "now changed or gone")
 	w.payFile(t, 2, "retainers.csv", heading+"20,500.00,USD,added later\n", "changed or gone")
-	w.payFile(t, 2, "retainers.csv --new February", february, "to account 20 was paid", "to account 21 was paid", "--since")
-	w.payFile(t, 0, "retainers.csv --new February"+w.vouch(t), february, "3 of 3 rows are paid.")
-	w.payFile(t, 0, "elsewhere.csv --new February", february, "3 of them before")
-	w.payFile(t, 2, "retainers.csv --new February", strings.Replace(february, "20,", "23,", 1), "changed or gone")
-	w.payFile(t, 0, "elsewhere.csv --rest"+w.vouch(t), january+"21,750.00,USD\n", "3 of 3 rows are paid, 2 of them before")
+	w.payFile(t, 2, "retainers.csv", february, "All 2 are in")
+	w.answer(t, "retainers.csv")
+	w.run(t, 0, "pay --key 3.key retainers.csv", "3 of 3 rows are paid.")
+	w.run(t, 0, "pay --key 3.key retainers.csv", "3 of them before")
+	w.payFile(t, 2, "elsewhere.csv", w.read(t, "retainers.csv"), "All 3 are in") // with last month's answers
+	w.payFile(t, 2, "elsewhere.csv", january+"21,750.00,USD\n", "All 3 are in")
+	w.answer(t, "elsewhere.csv", 2, 3)
+	w.run(t, 0, "pay --key 3.key elsewhere.csv", "1 of 1 rows are paid.")
 
 	const april = heading + "20,500.00,USD,April\n30,1.11,USD,April\n"
 	w.payFile(t, 0, "monthly.csv", april, "2 of 2 rows are paid.")
-	w.payFile(t, 2, "monthly.csv", strings.Replace(april, "30,", "31,", 1), "two ways")
-	w.payFile(t, 2, "copy.csv", strings.Replace(april, "30,", "31,", 1), "two ways")
+	w.payFile(t, 2, "monthly.csv", strings.Replace(april, "30,", "31,", 1), "changed or gone")
+	w.payFile(t, 2, "copy.csv", strings.Replace(april, "30,", "31,", 1), "to another account, lastly 30")
 	w.payFile(t, 0, "monthly.csv", april+"32,2.22,USD,April\n", "3 of 3 rows are paid, 2 of them before")
-	w.payFile(t, 0, "monthly.csv", strings.ReplaceAll(april, "April", "May")+"33,0,USD,May\nTotal,501.11,,\n", "2 of 2 rows are paid.")
+	may := strings.ReplaceAll(april, "April", "May") + "33,0,USD,May\nTotal,501.11,,\n"
+	w.payFile(t, 2, "monthly.csv", may, "changed or gone")
+	w.payFile(t, 0, "monthly-may.csv", may, "2 of 2 rows are paid.")
 	w.wantPaidOnce(t, since, map[uint64]uint64{20: 4 * 50_000, 21: 3 * 75_000, 22: 10_000, 30: 2 * 111, 32: 222})
 	w.syncVerifiers(t)
 	require.Contains(t, w.run(t, 0, "statement --account 30"), ",May @30,May\n")
@@ -96,7 +100,7 @@ func (w *world) references(t *testing.T) {
 	w.payFile(t, 0, "resaved.csv", "Account,Amount,Invoice\n51,1 USD,51\n", "1 of them before")
 	w.payFile(t, 0, "typed.csv", heading+"52,1,USD,INV-ab-01\n53,1,USD,000000000042\n", "2 of 2 rows are paid.")
 	for _, row := range []string{"52,1,USD,INV-AB-01", "52,1,USD,INV ab 1", "52,1,USD,'INV-ab-01", "53,1,USD,42"} {
-		w.payFile(t, 2, "retyped.csv", heading+row+"\n", "was paid under", "--rest")
+		w.payFile(t, 2, "retyped.csv", heading+row+"\n", "a reference like this one")
 	}
 	w.payFile(t, 0, "retyped.csv", heading+"52,1,USD,INV-ab-10\n", "1 of 1 rows are paid.")
 	w.payFile(t, 0, "shared.csv", heading+"54,1,USD,June\n55,1,USD,June\n", "2 of 2 rows are paid.")
@@ -104,7 +108,7 @@ func (w *world) references(t *testing.T) {
 		"50 12.34 USD --reference inv-0050", "50 12.34 USD --reference ＩＮＶ-0050",
 		"51 1 USD --reference 51", "52 1 USD --reference Inv/AB/1", "55 1 USD --reference June",
 	} {
-		w.run(t, 2, "transfer --key 3.key --to "+again, "already paid")
+		w.run(t, 2, "transfer --key 3.key --to "+again, "already")
 	}
 	w.run(t, 0, "transfer --key 3.key --to 51 2 USD --reference 051")
 	w.wantPaidOnce(t, since, map[uint64]uint64{50: 1234, 51: 300, 52: 200, 53: 100, 54: 100, 55: 100})

@@ -105,7 +105,7 @@ func (w *world) badFiles(t *testing.T) {
 	pay(0, "april.csv", "12,3.33,USD,c\n11,2.22,USD,b\n10,1.11,USD,a\n10,0.01,USD,d\n", "4 of 4 rows are paid, 2 of them before")
 	pay(0, "renamed.csv", good, "2 of 2 rows are paid, 2 of them before")
 	pay(2, "renamed.csv", "10,1.12,USD,a\n", `row 2: "a" has paid 1.11 USD to account 10`)
-	pay(2, "renamed.csv", "13,1.11,USD,a\n", "the row now says account 13")
+	pay(2, "renamed.csv", "13,1.11,USD,a\n", "has paid that amount to another account")
 	w.write(t, "renamed.csv", heading+good)
 	w.run(t, 0, "pay --key 3.key renamed.csv --journal april.journal", "2 of them before")
 	w.run(t, 2, "pay --key 2.key april.csv", "journal of account 3")

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"bytes"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -11,79 +12,40 @@ import (
 
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/machine"
-	"github.com/tidewell/quayside/internal/lab/cases"
 	"github.com/tidewell/quayside/internal/ops/deploy"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
+// Edition 1 has no aliases, and nor have the payments of release 0.2.0.
 func TestAReferenceThatCannotBeReadIsNotPaidAgainWhenItIsRetyped(t *testing.T) {
 	t.Parallel()
-	w := smallChain(t, len(machine.Editions())-1)
-	short, dir := *w.cluster.Network, t.TempDir()
-	short.Verifiers = []string{must(cases.StandIn(t.Context(), "short", w.Genesis().ID().String(), short.Verifiers[0]))(t)}
-	check(t, short.Save(dir))
+	w := smallChain(t, 1)
+	short := w.shortHistory(t)
 	w.payFile(t, 0, "march.csv", heading+"20,1,USD,MüllerGmbH-1\n21,1,USD,INV-1\n", "2 of 2 rows are paid.")
 
-	w.payFile(t, 2, "hashed.csv", heading+"20,1,USD,MüllerGmbh/1\n", "only shows as sha256:", "--since")
-	w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference MüllerGmbh/1", "only shows as sha256:", "--since")
-	w.payFile(t, 2, "old.csv --network "+dir, heading+"21,1,USD,INV/01\n", "too far back", "--since")
-	w.run(t, 2, "transfer --key 3.key --to 21 1 USD --reference INV/01 --network "+dir, "too far back", "--since")
+	w.payFile(t, 2, "hashed.csv", heading+"20,1,USD,MüllerGmbh/1\n", `cannot be compared, under "sha256:`)
+	after := w.after(t, "transfer --key 3.key --to 20 1 USD --reference MüllerGmbh/1", `under "sha256:`)
+	w.payFile(t, 2, "old.csv"+short, heading+"21,1,USD,INV/01\n", "further back")
+	w.payFile(t, 0, "unequal.csv"+short, heading+"21,2,USD,INV-2\n22,1,USD,INV-3\n", "2 of 2 rows are paid.")
 
-	w.payFile(t, 0, "unequal.csv --network "+dir, heading+"21,2,USD,INV-2\n22,1,USD,INV-3\n", "2 of 2 rows are paid.")
-	since := fmt.Sprint(" --since ", w.now(t))
-	w.payFile(t, 0, "april.csv"+since, heading+"20,1,USD,MüllerGmbH-2\n", "1 of 1 rows are paid.")
-	w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference MüllerGmbh/2"+since, "only shows as sha256:")
-	w.run(t, 0, fmt.Sprint("transfer --key 3.key --to 21 1 USD --reference INV-4 --network ", dir, " --since ", w.now(t)))
+	w.payFile(t, 2, "april.csv", heading+"20,1,USD,MüllerGmbH-2\n", mayBePaid)
+	w.answer(t, "april.csv")
+	w.run(t, 0, "pay --key 3.key april.csv", "1 of 1 rows are paid.")
+	w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference MüllerGmbh/2"+after, `under "sha256:`)
+	further := "transfer --key 3.key --to 21 1 USD --reference INV-4" + short
+	w.run(t, 0, further+w.after(t, further, "further back"))
 	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 200, 21: 400, 22: 100})
 }
 
-func TestARunThatGoesOnAsksOnlyAboutPaymentsThatWereMadeMeanwhile(t *testing.T) {
+func TestARunThatGoesOnAsksAboutPaymentsThatWereMadeMeanwhile(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
-	w.payFile(t, 0, "march.csv", heading+"20,1,USD,März\n", "1 of 1 rows are paid.")
-	w.write(t, "april.csv", heading+"20,1,USD,April\n21,1,USD,INV-1\n")
-	w.killOnTheWire(t, fmt.Sprint("pay --key 3.key april.csv --since ", w.now(t)))
-	w.run(t, 0, "pay --key 3.key april.csv --check", "2 rows are to be paid")
+	w.write(t, "april.csv", heading+"20,1,USD,April\n21,1,USD,INV-1\n24,1,USD,\n")
+	w.killOnTheWire(t, "pay --key 3.key april.csv")
+	w.run(t, 0, "pay --key 3.key april.csv --check", "3 rows are to be paid")
 	w.run(t, 0, "transfer --key 3.key --to 21 1 USD --reference INV/01")
-	w.run(t, 2, "pay --key 3.key april.csv", `was paid under "INV/01"`)
-	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100})
-}
-
-func TestNoAnswerCoversMoreThanWasAsked(t *testing.T) {
-	t.Parallel()
-	w := smallChain(t, len(machine.Editions())-1)
-	w.payFile(t, 0, "march.csv", heading+"20,1,USD,März-1\n21,1,USD,INV-1\n22,1,USD,2027.1\n", "3 of 3 rows are paid.")
-	w.payFile(t, 2, "april.csv", heading+"20,1,USD,März/1\n21,1,USD,INV/1\n23,1,USD,INV-1\n",
-		"row 2: 1.00 USD to account 20 was paid", `row 3: it has the reference "INV/1"`, `row 4: "INV-1" has paid`)
-	w.run(t, 2, "pay --key 3.key april.csv --rest", "only shows as sha256:")
-	w.run(t, 2, "pay --key 3.key april.csv --rest --since 20270101", "transactions are posted")
-	w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference März/1 --since 20270101", "transactions are posted")
-	w.run(t, 2, "transfer --key 3.key --to 22 1 USD --reference 2027.10", "--since")
-	w.run(t, 0, fmt.Sprint("transfer --key 3.key --to 22 1 USD --reference 2027.10 --since ", w.now(t)))
-
-	w.write(t, "bare.csv", bare+"24,1,USD\n")
-	w.killOnTheWire(t, "pay --key 3.key bare.csv")
 	w.run(t, 0, "transfer --key 3.key --to 24 1 USD")
-	w.run(t, 2, "pay --key 3.key bare.csv", "it has no reference, and 1.00 USD to account 24 was paid")
-	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100, 22: 200, 24: 100})
-}
-
-func TestTheAnswersThatBeganARunDoNotCoverPaymentsMadeMeanwhile(t *testing.T) {
-	t.Parallel()
-	w := smallChain(t, len(machine.Editions())-1)
-	w.write(t, "named.csv", bare+"20,1,USD\n")
-	w.killOnTheWire(t, "pay --key 3.key named.csv --new 2027-02")
-	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
-	w.run(t, 2, "pay --key 3.key named.csv --new 2027-02", "it has no reference, and 1.00 USD to account 20 was paid", "after this run began")
-
-	w.write(t, "rest.csv", heading+"21,1,USD,INV-7\n")
-	w.killOnTheWire(t, "pay --key 3.key rest.csv --rest")
-	w.run(t, 0, "transfer --key 3.key --to 21 1 USD --reference INV/07")
-	w.run(t, 2, "pay --key 3.key rest.csv --rest", `was paid under "INV/07"`, "after this run began")
-	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100})
-
-	w.run(t, 0, fmt.Sprint("pay --key 3.key named.csv --new 2027-02 --since ", w.now(t)), "1 of 1 rows are paid")
-	w.run(t, 0, fmt.Sprint("pay --key 3.key rest.csv --rest --since ", w.now(t)), "1 of 1 rows are paid")
+	w.run(t, 2, "pay --key 3.key april.csv", `under "INV/01"`, "row 4: 1.00 USD to account 24", "All 2 are in")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{21: 100, 24: 100})
 }
 
 // withSecondKey gives the house another key, and returns the flags that use it.
@@ -103,8 +65,8 @@ func TestAnotherKeysAcceptedTransactionIsWaitedFor(t *testing.T) {
 
 	w.run(t, 1, transfer+" --timeout 2s")
 	w.run(t, 1, "pay march.csv --timeout 2s"+second+holding)
-	w.run(t, 2, transfer+" --force", "the sequencers hold", "--since")
-	w.run(t, 0, transfer+" --force --since 0")
+	w.run(t, 2, transfer+" --force", "the sequencers hold", "--after 0")
+	w.run(t, 0, transfer+" --force --after 0")
 	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100})
 }
 
@@ -117,7 +79,7 @@ func TestASpellingThatWaitsInTheInboxIsNotPaidAgain(t *testing.T) {
 	faucet := must(client.ReadKey(filepath.Join(w.dir, ".quayside/faucet.key")))(t)
 	entry := must(w.OwnKey(w.ctx, client.AddressOf(keyOf(house))))(t)
 	must(w.Force(w.ctx, faucet, keyOf(house), entry, client.Pay(20, usd, 100, "INV-1")))(t)
-	w.run(t, 2, "transfer --to 20 1 USD --reference inv/1 --force"+second, `already paid to account 20 under "INV-1"`)
+	w.run(t, 2, "transfer --to 20 1 USD --reference inv/1 --force"+second, `under "INV-1"`)
 }
 
 func TestAPlainTransferThatWaitsInTheInboxIsNotPaidAgain(t *testing.T) {
@@ -131,7 +93,7 @@ func TestAPlainTransferThatWaitsInTheInboxIsNotPaidAgain(t *testing.T) {
 	faucet := must(client.ReadKey(filepath.Join(w.dir, ".quayside/faucet.key")))(t)
 	entry := must(w.OwnKey(w.ctx, client.AddressOf(keyOf(house))))(t)
 	must(w.Force(w.ctx, faucet, keyOf(house), entry, client.Transfer(20, usd, 100)))(t)
-	w.run(t, 2, "pay bare.csv --check"+second+idle, "it has no reference, and 1.00 USD to account 20 was paid")
+	w.run(t, 2, "pay bare.csv --check"+second+idle, "it has no reference, and the same was paid")
 }
 
 func TestHeldTransactionsDoNotHideAPostedSpelling(t *testing.T) {
@@ -145,16 +107,31 @@ func TestHeldTransactionsDoNotHideAPostedSpelling(t *testing.T) {
 
 func TestTwoKeysThatSendTwoSpellingsAtOncePayOnce(t *testing.T) {
 	t.Parallel()
-	const symptom = "it was paid twice"
-	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: symptom}, func(t *testing.T) {
-		w := smallChain(t, len(machine.Editions())-1)
-		second := w.withSecondKey(t)
-		deliver := w.killOnTheWire(t, "transfer --key 3.key --to 20 1 USD --reference INV-1")
-		_ = w.command("transfer --to 20 1 USD --reference inv-1" + second).Run()
-		deliver()
-		w.sync(t)
-		require.EqualValues(t, riches+100, w.balance(t, 20), symptom)
-	})
+	w := smallChain(t, len(machine.Editions())-1)
+	second := w.withSecondKey(t)
+	deliver := w.killOnTheWire(t, "transfer --key 3.key --to 20 1 USD --reference INV-1")
+	w.run(t, 0, "transfer --to 20 1 USD --reference inv-1"+second)
+	deliver()
+	w.sync(t)
+	w.wantBalance(t, 20, riches+100)
+
+	// A run that is overtaken so says which row is now in doubt, and has paid the others.
+	link, network := w.detour(t)
+	w.write(t, "march.csv", heading+"21,1,USD,INV-2\n22,1,USD,INV-3\n")
+	var output bytes.Buffer
+	run := w.command("pay --key 3.key march.csv" + network)
+	run.Stderr = &output
+	check(t, run.Start())
+	select {
+	case <-link.held:
+	case <-w.ctx.Done():
+	}
+	w.run(t, 0, "transfer --to 21 1 USD --reference inv/02"+second)
+	close(link.open)
+	require.Error(t, run.Wait())
+	require.Contains(t, output.String(), `under "inv/02"`)
+	require.Contains(t, w.read(t, "march.results.csv"), "INV-2,failed,similar_reference")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100, 22: 100})
 }
 
 func TestAllOfAnAccountsReferencesAreListedThoughTheyFillPages(t *testing.T) {

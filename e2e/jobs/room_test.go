@@ -25,7 +25,7 @@ func TestAFullRoomOfReferencesPaysNobodyTwice(t *testing.T) {
 	}
 	w.payFile(t, 5, "march.csv", text, "32 of 40 rows are paid.")
 	w.run(t, 5, "pay --key 3.key march.csv", "32 of them before")
-	w.payFile(t, 5, "copy.csv --rest", text, "32 of them before")
+	w.payFile(t, 5, "copy.csv", text, "32 of them before")
 	for _, results := range []string{"march.results.csv", "copy.results.csv"} {
 		require.Equal(t, rows-room, strings.Count(w.read(t, results), "failed,state_full"), results)
 	}

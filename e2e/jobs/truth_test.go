@@ -107,25 +107,20 @@ func (w *world) filesNamedAlike(t *testing.T) {
 	w.write(t, "retainers.2027.02", rows)
 	modified := must(os.Stat(filepath.Join(w.dir, "retainers.2027.01")))(t).ModTime()
 	check(t, os.Chtimes(filepath.Join(w.dir, "retainers.2027.02"), modified, modified))
-	w.run(t, 2, "pay --key 3.key retainers.2027.02", "--new NAME")
-	w.run(t, 2, "pay --key 3.key retainers.2027.02 --journal retainers.2027.01.journal", "--new NAME")
-	w.run(t, 0, "pay --key 3.key retainers.2027.02 --new February"+w.vouch(t), "1 of 1 rows are paid.")
+	w.run(t, 2, "pay --key 3.key retainers.2027.02", mayBePaid)
+	w.run(t, 2, "pay --key 3.key retainers.2027.02 --journal retainers.2027.01.journal", mayBePaid)
+	w.answer(t, "retainers.2027.02")
+	w.run(t, 0, "pay --key 3.key retainers.2027.02", "1 of 1 rows are paid.")
 	require.Equal(t, january, must(os.ReadFile(results[0]))(t))
 	w.wantPaidOnce(t, since, map[uint64]uint64{11: 100_000})
 }
 
-// lostReferences answers --rest, "this is the earlier run", for rows that the earlier run paid under other names.
 func (w *world) lostReferences(t *testing.T) {
 	since := w.now(t)
-	w.payFile(t, 0, "named.csv --new March", bare+"12,5,USD\n")
-	w.run(t, 2, "pay --key 3.key named.csv", "--rest")
-	w.run(t, 2, "pay --key 3.key named.csv --rest", "this file has sent 5.00 USD")
-	w.run(t, 0, "pay --key 3.key named.csv --new March", "1 of them before")
-
 	w.payFile(t, 0, "invoices.csv", heading+"13,6,USD,INV-13\n")
-	w.payFile(t, 2, "invoices.csv --rest", bare+"13,6,USD\n", "it has no reference")
-	w.payFile(t, 2, "copy.csv --rest", bare+"13,6,USD\n", "it has no reference")
-	w.wantPaidOnce(t, since, map[uint64]uint64{12: 500, 13: 600})
+	w.payFile(t, 2, "invoices.csv", bare+"13,6,USD\n", "it has no reference", "changed or gone")
+	w.payFile(t, 2, "copy.csv", bare+"13,6,USD\n", "it has no reference")
+	w.wantPaidOnce(t, since, map[uint64]uint64{13: 600})
 }
 
 func (w *world) secondWatch(t *testing.T) {

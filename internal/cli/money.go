@@ -152,9 +152,9 @@ type transferCmd struct {
 	amountArg
 	To        uint64  `required:"" help:"The account to pay."`
 	Reference *string `help:"Such as an invoice's number. It is public, both statements show it, and your account can pay under it only once."`
-	// It lets a payment go on where the command would stop to ask; that was not measured. It is off because
-	// a wrong answer pays twice. Give it only when transfer asks for it. See journal/bugs/CL20-a-hashed-reference-in-capitals.md.
-	Since *uint64 `placeholder:"N" help:"With --reference, where an equal payment's reference cannot be read: this one was not made before transaction N, and is not on its way."`
+	// It lets a payment go on where the command would stop to ask. It is off because a wrong
+	// answer pays twice. Give it only when transfer asks for it. See journal/aliases.md.
+	After *payrun.After `placeholder:"N" help:"With --reference, when the command asks: this is none of the payments that it showed."`
 }
 
 func (transferCmd) Help() string {
@@ -167,18 +167,20 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		op, check := client.Transfer(t.To, asset, units), func(*heldKey) error { return nil }
-		if t.Reference != nil {
-			reference := payrun.Clean(*t.Reference)
-			if reference == "" {
-				return usage(errors.New("the reference is empty"))
+		ops, check := []client.Op{client.Transfer(t.To, asset, units)}, func(*heldKey) error { return nil }
+		switch {
+		case t.Reference == nil && t.After != nil:
+			return usage(errors.New("--after needs --reference"))
+		case t.Reference == nil:
+		case payrun.Clean(*t.Reference) == "":
+			return usage(errors.New("the reference is empty"))
+		default:
+			check = func(key *heldKey) (err error) {
+				ops[0], err = t.checkSpelling(ctx, out, c, key, payrun.Payment{Account: t.To, Asset: asset, Amount: units})
+				return err
 			}
-			check = func(key *heldKey) error {
-				return t.checkSpelling(ctx, out, c, key, payrun.Payment{Account: t.To, Asset: asset, Amount: units})
-			}
-			op = client.Pay(t.To, asset, units, reference)
 		}
-		tx, err := t.doIf(ctx, out, c, check, op)
+		tx, err := t.doIf(ctx, out, c, check, ops...)
 		if err != nil {
 			return err
 		}
@@ -186,25 +188,25 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-// checkSpelling refuses a payment that was made under what is most likely the same reference, typed another way.
-func (t transferCmd) checkSpelling(ctx context.Context, out *Output, c *client.Client, key *heldKey, p payrun.Payment) error {
+// checkSpelling returns the transfer to sign, unless it may have been made under the same reference typed another way.
+func (t transferCmd) checkSpelling(ctx context.Context, out *Output, c *client.Client, key *heldKey, p payrun.Payment) (op client.Op, err error) {
 	if err := catchUp(ctx, c, "whether this is already paid"); err != nil {
-		return fmt.Errorf("nothing was sent: %w", err)
+		return op, fmt.Errorf("nothing was sent: %w", err)
 	}
 	if !t.Force { // so that silent sequencers are reported as for any other transaction
 		signer, err := key.signer(ctx, out, c)
 		if err != nil {
-			return err
+			return op, err
 		}
 		signer.Close()
 	}
-	err := payrun.Single{Client: c, Payer: key.entry.Account, Payment: p, Typed: *t.Reference, Forced: t.Force, Since: t.Since}.Check(ctx)
+	op, err = payrun.Single{Client: c, Payer: key.entry.Account, Payment: p, Typed: *t.Reference, Forced: t.Force, After: t.After}.Check(ctx)
 	if errors.Is(err, payrun.ErrMayBePaid) {
-		return usage(err)
+		return op, usage(err)
 	} else if err != nil {
-		return err
+		return op, err
 	}
-	return tellReferenceFee(ctx, out, c)
+	return op, tellReferenceFee(ctx, out, c)
 }
 
 func tellReferenceFee(ctx context.Context, out *Output, c *client.Client) error {

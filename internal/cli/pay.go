@@ -18,21 +18,16 @@ import (
 
 type payCmd struct {
 	keyFlags
-	File    string `arg:"" help:"A CSV file with the columns account, amount, asset and, if you like, reference."`
+	File    string `arg:"" help:"A CSV file with the columns account, amount, asset and, if you like, reference and answer."`
 	Check   bool   `help:"Check the file, and pay nothing."`
 	Results string `placeholder:"CSV" help:"Where to write each row's result. By default, NAME.results.csv beside the file."`
 	Journal string `placeholder:"FILE" help:"The record of what has been sent from this file. By default, NAME.journal beside it."`
-
-	// These three let a run go on where it would stop to ask; that was not measured. They are off because a wrong
-	// answer pays a row twice or not at all. Give one only when pay asks for it. See journal/paying-once.md.
-	New   string  `placeholder:"NAME" help:"The rows with no reference are new payments. If they equal earlier ones, --since is needed too. NAME, such as 2027-02, tells this run from the others."`
-	Rest  bool    `help:"Where the file can be read in two ways: the rows that look paid are paid, so pay the rest."`
-	Since *uint64 `placeholder:"N" help:"Where earlier payments cannot be told from these: no row was paid before transaction N, or is being paid with another key."`
 	markFlag
 }
 
 func (payCmd) Help() string {
-	return "The whole file is checked first. If the run is interrupted, give the same command again: nobody is paid twice.\n\n" +
+	return "The whole file is checked first. If the run is interrupted, give the same command again: nobody is paid twice. " +
+		"Rows that may have been paid are listed in NAME.doubts.csv, and nothing is sent until each has an answer.\n\n" +
 		"Example:\n\n  quayside pay --key clearing.key march.csv"
 }
 
@@ -42,13 +37,14 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		name = strings.TrimSuffix(name, ending)
 	}
 	p.Journal, p.Results = cmp.Or(p.Journal, name+".journal"), cmp.Or(p.Results, name+".results.csv")
-	if err := distinctFiles(p.File, p.Key, p.Journal, p.Results); err != nil {
+	doubts := filepath.Join(filepath.Dir(p.Results), filepath.Base(name)+".doubts.csv")
+	if err := distinctFiles(p.File, p.Key, p.Journal, p.Results, doubts); err != nil {
 		return err
-	} else if err := cmp.Or(outfile.Check(p.Journal), outfile.Check(p.Results)); err != nil {
+	} else if err := cmp.Or(outfile.Check(p.Journal), outfile.Check(p.Results), outfile.Check(doubts)); err != nil {
 		return usage(err)
 	}
 	return p.with(ctx, func(ctx context.Context, c *client.Client) error {
-		file, err := payrun.Read(p.File, p.DecimalMark, c.Genesis().Assets, p.New)
+		file, err := payrun.Read(p.File, p.DecimalMark, c.Genesis().Assets)
 		if err != nil {
 			return exitError{fmt.Errorf("no payment was sent, because %w:\n%w", payrun.ErrRefused, err), exitUsage}
 		}
@@ -70,15 +66,22 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 				return fmt.Errorf("no payment was sent: %w", err)
 			}
 		}
-		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Rest: p.Rest, Since: p.Since, Tell: out.Progress}
+		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Tell: out.Progress}
 		stop := out.meter("payments", func() (done, due int64) { return run.Done.Load(), run.Due.Load() })
 		out.mayMove()
 		err = run.Pay(ctx, p.Check)
 		out.sent.Store(run.Due.Load() > 0)
 		stop()
-		if errors.Is(err, payrun.ErrRefused) && run.Due.Load() == 0 {
+		inDoubt := errors.Is(err, payrun.ErrDoubts)
+		if inDoubt {
+			err = listDoubts(file, doubts, err)
+		} else if run.Accepted {
+			_ = os.Remove(doubts) // it is out of date, if there is one
+		}
+		switch {
+		case (inDoubt || errors.Is(err, payrun.ErrRefused)) && run.Due.Load() == 0:
 			return exitError{fmt.Errorf("no payment was sent, because %w", err), exitUsage}
-		} else if err != nil {
+		case err != nil && !inDoubt && !errors.Is(err, client.ErrOldRules):
 			err = fmt.Errorf("%w\nGive the same command again to go on; nobody will be paid twice", err)
 		}
 		if !run.Accepted {
@@ -86,6 +89,16 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		}
 		return p.report(out, c, run, err)
 	})
+}
+
+// listDoubts writes the rows that are in doubt to path, and adds to their error how to answer.
+func listDoubts(file *payrun.File, path string, doubts error) error {
+	listed := fmt.Sprintf("All %s are in %s.", amount.Count(file.Doubts()), path)
+	if err := file.WriteDoubts(path); err != nil {
+		listed = fmt.Sprintf("They could not all be listed: %v.", err)
+	}
+	return fmt.Errorf("%w\n%s Give %s a column \"answer\". In each of those rows write \"paid\", or the answer that is shown for a new payment, "+
+		"and give the same command again. A month's new invoices raise fewest doubts with a reference each, in a file with a new name", doubts, listed, file.Path)
 }
 
 func describeFile(out *Output, c *client.Client, file *payrun.File) {
@@ -112,11 +125,15 @@ func totals(c *client.Client, file *payrun.File) (amounts []string) {
 
 func (p payCmd) report(out *Output, c *client.Client, run *payrun.Run, failure error) error {
 	file := run.File
-	rows := len(file.Rows) - file.Count(payrun.Zero)
+	answered := file.Count(payrun.AnsweredPaid)
+	rows := len(file.Rows) - file.Count(payrun.Zero) - answered
 	paid, failed, unknown := file.Count(payrun.Paid), file.Count(payrun.Failed), file.Count(payrun.Unknown)
 	summary := map[string]any{
 		"rows": rows, "totals": totals(c, file), "paid": paid, "paid_before": run.PaidBefore,
-		"failed": failed, "unknown": unknown, "not_sent": file.Count(payrun.NotSent), "nothing_due": file.Count(payrun.Zero),
+		"failed": failed, "unknown": unknown, "not_sent": file.Count(payrun.NotSent), "nothing_due": file.Count(payrun.Zero), "answered_paid": answered,
+	}
+	if answered > 0 {
+		out.Progress("%s rows have the answer \"paid\", and are passed over.", amount.Count(answered))
 	}
 	if run.Removed > 0 {
 		out.Progress("This file has also made %s payments for rows that are no longer in it.", amount.Count(run.Removed))

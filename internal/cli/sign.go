@@ -155,11 +155,17 @@ func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops
 // One that pays nothing counts only if it is the last, since one behind it may undo it.
 func standIn(waiting []client.Waiting, ops []client.Op) int {
 	for at, earlier := range waiting {
-		if slices.Equal(earlier.Ops, ops) && (at == len(waiting)-1 || slices.ContainsFunc(ops, pays)) {
+		if slices.EqualFunc(earlier.Ops, ops, same) && (at == len(waiting)-1 || slices.ContainsFunc(ops, pays)) {
 			return at
 		}
 	}
 	return -1
+}
+
+// same disregards how far the chain had come when each was checked.
+func same(a, b client.Op) bool {
+	a.Aliases.After = b.Aliases.After
+	return a == b
 }
 
 func pays(op client.Op) bool {
@@ -216,6 +222,7 @@ func sequence(ctx context.Context, out *Output, c *client.Client, key *heldKey, 
 var remedies = map[string]string{
 	"insufficient_funds": "the available balance does not cover it; see `quayside balance`",
 	"no_such_account":    "check the account's number",
+	"similar_reference":  "it came after this command's check; give the command again to see it",
 	"no_such_order":      "it has been filled or cancelled, or was never placed",
 	"duplicate_order":    "an open order has that --id",
 	"would_cross":        "a post-only order may not trade at once",

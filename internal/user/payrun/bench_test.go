@@ -23,7 +23,7 @@ func BenchmarkFiles(b *testing.B) {
 	}
 	check(os.WriteFile(path, text, 0o600))
 	for b.Loop() {
-		f, err := Read(path, 0, []genesis.Asset{{Symbol: "USD", Decimals: 2}}, "")
+		f, err := Read(path, 0, []genesis.Asset{{Symbol: "USD", Decimals: 2}})
 		check(err)
 		check(f.place(f.rows((*Row).unpaid), uses{}))
 		j := &journal{path: path + ".journal"}

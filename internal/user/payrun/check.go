@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sort"
 	"time"
 
-	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/sheet"
@@ -38,40 +36,28 @@ func (r *Run) check(ctx context.Context) ([]*Row, error) {
 	}
 	strays := r.journal.match(f.Rows)
 	r.continues = r.journal.continues(f, time.Now())
-	r.owed = r.Rest || r.continues
-	var doubts []error // all are shown together, since one --rest answers them all
-	note := func(err error) error {
-		if errors.Is(err, ErrAmbiguous) {
-			doubts, err = append(doubts, err), nil
-		}
-		return err
-	}
 	due, err := r.findDue(ctx)
-	if err = note(err); err == nil {
-		err = f.checkChanges(due, strays)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && !r.owed {
-		err = note(errors.Join(f.checkBare(), f.checkEdits(due, strays)))
-	} else if err == nil && !r.continues {
-		err = note(f.checkRenamed(due, strays))
+	if !r.continues {
+		f.reopenBare()
+		due = f.rows((*Row).unpaid)
 	}
-	if err == nil && len(due) > 0 {
-		err = refused(checkSince(r.Since, r.rules))
-	}
-	if err == nil && len(due) > 0 {
-		err = note(r.checkRecent(ctx, due))
-	}
-	if err == nil && len(due) > 0 && len(doubts) > 0 { // a --since that one of them advises would answer this too
-		doubts = append(doubts, r.checkUnreferenced(ctx, due))
-	}
-	err = cmp.Or(err, errors.Join(doubts...))
 	r.PaidBefore, r.Removed = f.Count(Paid), len(strays)
-	for _, check := range []func(context.Context, []*Row) error{r.checkAccounts, r.checkUnreferenced, r.checkFunds} {
-		if err == nil && len(due) > 0 {
-			err = check(ctx, due)
+	if len(due) == 0 {
+		return nil, nil
+	}
+	if err := cmp.Or(f.checkChanges(due, strays), f.checkAnswers(due, placeOf(r.rules))); err != nil {
+		return nil, err
+	}
+	f.suspectEdits(due, strays)
+	for _, check := range []func(context.Context, []*Row) error{r.checkAccounts, r.checkDoubts, r.checkFunds} {
+		if err := check(ctx, due); err != nil {
+			return nil, err
 		}
 	}
-	return due, err
+	return due, nil
 }
 
 // recheck returns the rows that are still to pay, after a round in which others may have paid some.
@@ -81,7 +67,7 @@ func (r *Run) recheck(ctx context.Context) ([]*Row, error) {
 	}
 	due, err := r.findDue(ctx)
 	if err == nil && len(due) > 0 {
-		err = r.checkUnreferenced(ctx, due)
+		err = r.checkDoubts(ctx, due)
 	}
 	return due, err
 }
@@ -89,112 +75,40 @@ func (r *Run) recheck(ctx context.Context) ([]*Row, error) {
 // findDue asks the chain's references about the rows that no known transaction has paid.
 func (r *Run) findDue(ctx context.Context) (_ []*Row, err error) {
 	f := r.File
-	if r.rules, err = r.Client.References(ctx, r.Signer.Account, nil); err != nil || !r.hasReferences() {
-		return f.rows((*Row).unpaid), err
+	if r.rules, err = r.Client.References(ctx, r.Signer.Account, nil); err != nil {
+		return nil, err
 	}
 	open := f.rows(func(row *Row) bool { return row.unpaid() || row.Result == Unknown })
 	used, err := r.findUses(ctx, open)
 	if err == nil {
 		err = f.place(open, used)
 	}
-	due := f.rows((*Row).unpaid)
-	if err == nil && !r.owed {
-		err = f.checkOwners(due, used)
-	}
-	return due, err
+	return f.rows((*Row).unpaid), err
 }
 
-// checkRecent asks about a row that equals a recent payment, unless both have references that can be seen to differ.
-// A file looks like that when it has lost its column of references, or they have been typed or saved again.
-func (r *Run) checkRecent(ctx context.Context, due []*Row) error {
-	if !r.hasReferences() {
-		return nil
-	}
-	asked := due
-	if r.Rest && !r.continues { // it answers for a retyped reference or a further equal row, and not for a row that has lost its reference
-		asked = slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return row.Reference != 0 || row.Repeat > 0 })
-	}
-	wanted, from := map[Payment]bool{}, uint64(0)
+func (f *File) checkAnswers(due []*Row, now After) error {
+	problems := &sheet.RowsError{Path: f.Path}
 	for _, row := range due {
-		wanted[row.money()] = true
+		if err := row.answer.checkReached(now); err != nil {
+			problems.Add(row.Number, err)
+		}
 	}
-	if r.continues { // earlier payments were asked about before
-		from = r.journal.NextReference
+	return refused(problems.Err())
+}
+
+// checkDoubts compares the rows with each other and with the chain's payments, and reports all that are in doubt.
+func (r *Run) checkDoubts(ctx context.Context, due []*Row) error {
+	wanted := reading{client: r.Client, payer: r.Signer.Account, rules: r.rules, due: due, ours: r.journal.sent()}
+	if r.continues || r.Accepted {
+		wanted.begun = &r.journal.NextTransaction
 	}
-	equal, err := findEqual(ctx, r.Client, r.Signer.Account, wanted, from)
+	past, err := wanted.read(ctx)
 	if err != nil {
 		return err
 	}
-	equal.dropOwn(r.File)
-	if r.continues && len(equal) == 0 && !slices.ContainsFunc(asked, func(row *Row) bool { return row.reference == "" }) {
-		return nil
-	}
-	statement, err := r.Client.LatestStatement(ctx, r.Signer.Account)
-	if err != nil {
-		return err
-	}
-	vouched, height := *cmp.Or(r.Since, new(uint64)), r.rules.Position.GetHeight() // a later line may be a copy's, of these rows
-	shown := r.rules.Position.GetTransactions()                                    // so the advice must not cover it
-	var lookalikes error
-	why := "--new and --rest do not cover those payments, since a row may have been paid after you first gave one."
-	if r.continues {
-		why = "Those payments were made after this run began."
-	} else {
-		lookalikes = r.File.checkLookalikes(asked, statement.Lines, height)
-	}
-	lines := slices.DeleteFunc(equal.lines(statement), func(line *api.StatementLine) bool { return line.Transaction < vouched })
-	if r.continues {
-		vouched = max(vouched, r.journal.NextTransaction)
-	}
-	unseen := statement.Partial && vouched < statement.From
-	if r.continues || r.Rest || r.File.name != "" {
-		plain, err := r.plainSince(ctx, statement, vouched, due)
-		if unseen = client.IsDropped(err) || unseen; err != nil && !client.IsDropped(err) {
-			return err
-		}
-		lookalikes = errors.Join(lookalikes, r.File.checkMeanwhile(due, append(lines, plain...), height, shown, why))
-	}
-	if unseen {
-		err = r.File.checkUnseen(due, statement.From, shown)
-	}
-	return errors.Join(err, lookalikes, r.File.checkUnread(due, equal.unread(statement, r.Since), shown))
-}
-
-// plainSince returns the payments with no reference, from a transaction on, that equal a row with none and did not come from this file.
-// It reads further back than the latest statement if it must.
-func (r *Run) plainSince(ctx context.Context, latest *api.GetStatementResponse, from uint64, due []*Row) (lines []*api.StatementLine, _ error) {
-	bare, ours := map[Payment]bool{}, r.journal.sent()
-	for _, row := range due {
-		if row.reference == "" {
-			bare[row.money()] = true
-		}
-	}
-	take := func(page *api.GetStatementResponse) {
-		for _, line := range page.Lines {
-			if payment, ok := paymentIn(line); ok && bare[payment] && line.Reference == "" && line.Transaction >= from && !ours[line.TransactionId] {
-				lines = append(lines, line)
-			}
-		}
-	}
-	var failed error
-	if len(bare) > 0 && from < latest.From {
-		for page, err := range r.Client.Statement(ctx, r.Signer.Account, &from) {
-			if failed = err; err != nil || page.From >= latest.From {
-				break
-			}
-			take(page)
-		}
-	}
-	take(latest)
-	return lines, failed
-}
-
-// checkSince refuses a number that is not posted yet, such as a date. It would vouch for payments still to come.
-func checkSince(since *uint64, rules *api.FindReferencesResponse) error {
-	if now := rules.Position.GetTransactions(); since != nil && *since > now {
-		return fmt.Errorf("--since is %d, and only %d transactions are posted", *since, now)
-	}
-	return nil
+	r.File.suspectTwins(due)
+	r.File.suspectPast(due, past, wanted.begun)
+	return r.File.doubtsError()
 }
 
 // checkAccounts refuses rows for accounts that do not exist. Numbers are dense, so it needs few reads.
@@ -236,7 +150,7 @@ func (r *Run) checkFunds(ctx context.Context, due []*Row) error {
 	for _, row := range due {
 		need[row.Asset] += row.Amount
 	}
-	fees, _ := r.fees(r.rules.Remembered, uint64(len(due)))
+	fees, _ := r.fees(r.rules.Remembered, r.rules.Aliases, due)
 	withFees := map[uint8]string{}
 	if fees > 0 {
 		need[genesis.BondAsset] += min(fees, ^need[genesis.BondAsset])

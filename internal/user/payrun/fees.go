@@ -2,16 +2,27 @@ package payrun
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/amount"
 )
 
-// fees returns the most that count references cost, after so many are remembered, and the most that one of them does.
-func (r *Run) fees(remembered, count uint64) (total, highest uint64) {
-	for n := range count {
-		fee := exchange.ReferenceFee(remembered+n, r.rules.Room)
+// fees returns the most that some rows' references cost, after so many references and aliases are remembered, and the most that one of them does.
+func (r *Run) fees(references, aliases uint64, rows []*Row) (total, highest uint64) {
+	room := r.rules.Room
+	if 2*(references+uint64(len(rows))) < room && aliases+frame.MaxAliases*uint64(len(rows)) < room {
+		return 0, 0
+	}
+	for _, row := range rows {
+		fee := exchange.ReferenceFee(references, room)
+		references++
+		if hasAliases(r.rules) {
+			fee = max(fee, exchange.ReferenceFee(aliases, exchange.AliasesPerReference*room))
+			aliases += uint64(len(row.aliases()))
+		}
 		total, highest = total+fee, max(highest, fee)
 	}
 	return total, highest
@@ -19,26 +30,27 @@ func (r *Run) fees(remembered, count uint64) (total, highest uint64) {
 
 func (r *Run) fee(units uint64) string { return r.File.assets.Format(genesis.BondAsset, units) }
 
-// announceFees tells what the references of so many payments cost if nobody else uses any, and returns that.
-func (r *Run) announceFees(count int) uint64 {
-	total, highest := r.fees(r.rules.Remembered, uint64(count))
+// announceFees tells what the references of some rows cost if nobody else uses any, and returns that.
+func (r *Run) announceFees(due []*Row) uint64 {
+	total, highest := r.fees(r.rules.Remembered, r.rules.Aliases, due)
 	if total > 0 && r.Tell != nil {
-		r.Tell("The references of %s payments will cost up to %s in all, and up to %s each.", amount.Count(count), r.fee(total), r.fee(highest))
+		r.Tell("The references of %s payments will cost up to %s in all, and up to %s each.", amount.Count(len(due)), r.fee(total), r.fee(highest))
 	}
 	return total
 }
 
 // reviewFees tells if the run's references may have cost more than was announced, as they do if other payers' came first.
-func (r *Run) reviewFees(ctx context.Context, announced uint64) {
-	done := uint64(r.Done.Load())
-	if done == 0 || !r.hasReferences() || r.Tell == nil {
+func (r *Run) reviewFees(ctx context.Context, announced uint64, due []*Row) {
+	done := slices.DeleteFunc(due, func(row *Row) bool { return row.Result != Paid || row.tx == nil })
+	if len(done) == 0 || r.Tell == nil {
 		return
 	}
 	now, err := r.Client.References(ctx, r.Signer.Account, nil)
 	if err != nil { // the payments stand, and the statement has their fees
 		return
 	}
-	if most, _ := r.fees(now.Remembered-min(done, now.Remembered), done); most > announced {
+	own := uint64(len(done)) // each has one alias at least
+	if most, _ := r.fees(now.Remembered-min(own, now.Remembered), now.Aliases-min(own, now.Aliases), done); most > announced {
 		r.Tell("Other payers have used references meanwhile, so this run's may have cost up to %s in all; the statement lists each fee.", r.fee(most))
 	}
 }

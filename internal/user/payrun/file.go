@@ -12,6 +12,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/amount"
 	"github.com/tidewell/quayside/internal/user/outfile"
@@ -27,6 +28,7 @@ var columns = []sheet.Column{
 		"invoice", "invoice number", "invoice no", "invoice nr", "invoice id", "invoice ref", "invoice reference",
 	}, Optional: true},
 	{Names: []string{"from account", "payer account"}, Optional: true},
+	{Names: []string{"answer"}, Optional: true},
 }
 
 // Payment is what a row asks for. Rows are known by this and not by their place,
@@ -35,14 +37,18 @@ type Payment struct {
 	Account   uint64
 	Asset     uint8
 	Amount    uint64
-	Reference uint64 // a hash of the reference, or else of the run's name; 0 if there is neither
+	Reference uint64 // a hash of the reference; 0 if there is none
 	Repeat    int    // how many equal rows, with no reference, stand above it
+	After     After  // the answer that sets a row with no reference apart from earlier ones
 }
 
 // money is a payment as a statement or the chain's state shows it.
 func (p Payment) money() Payment {
 	return Payment{Account: p.Account, Asset: p.Asset, Amount: p.Amount}
 }
+
+// sum is a payment with no payee.
+func (p Payment) sum() Payment { return Payment{Asset: p.Asset, Amount: p.Amount} }
 
 // Row is one payment of a file, and what has become of it.
 type Row struct {
@@ -51,6 +57,8 @@ type Row struct {
 	reference string // as the file has it, or ""
 	original  string // what it was before a spreadsheet mangled it, or ""
 	onChain   string // the reference under which it is sent, once that is settled
+	answer    *After // the user's word that it is a new payment, or nil
+	doubt     *doubt // nil unless the user must answer for it
 
 	Result  Result
 	outcome string       // the exchange's word, if it failed
@@ -59,6 +67,24 @@ type Row struct {
 
 func (r *Row) unpaid() bool { return r.Result == NotSent || r.Result == Failed }
 
+// text is the reference as its author meant it.
+func (r *Row) text() string { return unqualified(cmp.Or(r.original, r.reference), r.Account) }
+
+func (r *Row) looks() looks { return looksOf(r.text(), r.Account) }
+
+// shared reports whether the row's reference is in use for another payee.
+func (r *Row) shared() bool {
+	return r.reference != "" && r.onChain == Qualified(r.reference, r.Account)
+}
+
+// aliases returns what the row's transfer carries. Those of rows with no reference differ only between equal rows of one file.
+func (r *Row) aliases() []uint64 {
+	if r.reference == "" {
+		return []uint64{hash(fmt.Sprint("\x00", r.Repeat))}
+	}
+	return client.AliasesOf(r.text())
+}
+
 // Result is how far a row has come.
 type Result uint8
 
@@ -66,13 +92,14 @@ type Result uint8
 const (
 	NotSent Result = iota
 	Paid
-	Failed  // posted, with an outcome that moved no money
-	Unknown // sent, and perhaps paid
-	Zero    // its amount is 0
+	Failed       // posted, with an outcome that moved no money
+	Unknown      // sent, and perhaps paid
+	Zero         // its amount is 0
+	AnsweredPaid // the user says so
 )
 
 func (r Result) String() string {
-	return [...]string{"not sent", "paid", "failed", "unknown", "nothing due"}[r]
+	return [...]string{"not sent", "paid", "failed", "unknown", "nothing due", "answered paid"}[r]
 }
 
 // File is a file of payments whose every row is well formed.
@@ -84,7 +111,6 @@ type File struct {
 	// Repeats counts rows with no reference that equal an earlier one. Each is paid.
 	Repeats int
 
-	name    string // of the run, for rows with no reference
 	version version
 	payers  map[uint64]int // the first row that names each paying account
 	assets  amount.Assets
@@ -103,49 +129,16 @@ type invoice struct {
 	reference string // folded
 }
 
-// unnamed stands in references for the name of a run that has none.
-const unnamed = "pay"
-
-var (
-	// A name has only what its one spelling can tell apart: "A+" and "A-" would pass for each other.
-	nameForm      = regexp.MustCompile(`^([\pL\pM\d]+([\pP ]+[\pL\pM\d]+)*)?$`)
-	nameParts     = regexp.MustCompile(`\d+|[\pL\pM]([\pP ]*[\pL\pM])*`)
-	insignificant = regexp.MustCompile(`[\pP ]|^0+(\d)`)
-)
-
-// runName is the one spelling of a run's name that goes into references: its letters in lower case
-// and its numbers with no leading zeros, with a hyphen on each inner side of a number.
-func runName(typed string) (string, error) {
-	lower := caseless(Clean(typed))
-	if !nameForm.MatchString(lower) {
-		return "", fmt.Errorf("a run's name has letters and the digits 0 to 9, with spaces or punctuation only between them; %q does not", typed)
-	}
-	parts := nameParts.FindAllString(lower, -1)
-	for i, part := range parts {
-		parts[i] = insignificant.ReplaceAllString(part, "$1")
-	}
-	name := strings.Join(parts, "-")
-	if name == unnamed {
-		return "", fmt.Errorf("%q is what runs with no name go by; choose another name", typed)
-	}
-	return name, nil
-}
-
 // usualRowBytes sizes the tables of a file before it is read.
 const usualRowBytes = 24
 
 // Read reads the file at path. Mark is its decimal mark, or 0 if the user has not stated one.
-// Name, if not empty, sets its rows that have no reference apart from equal ones of other runs.
-func Read(path string, mark amount.Mark, assets []genesis.Asset, name string) (*File, error) {
-	name, err := runName(name)
-	if err != nil {
-		return nil, err
-	}
+func Read(path string, mark amount.Mark, assets []genesis.Asset) (*File, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Path: path, name: name, assets: amount.Of(assets), payers: map[uint64]int{}}
+	f := &File{Path: path, assets: amount.Of(assets), payers: map[uint64]int{}}
 	f.version.Name, f.version.Modified = info.Name(), info.ModTime().UnixNano()
 	rows := min(info.Size()/usualRowBytes, 1<<20)
 	f.Rows = make([]Row, 0, rows)
@@ -168,10 +161,10 @@ type reader struct {
 	equal    map[Payment]int // how many rows ask for each payment that has no reference
 }
 
-var scientific = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
+var scientific = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d\d\d?$`)
 
 func (r *reader) take(cells sheet.Row) (err error) {
-	account, sum, asset, reference, payer := cells.Cells[0], cells.Cells[1], cells.Cells[2], cells.Cells[3], cells.Cells[4]
+	account, sum, asset, reference, payer, answer := cells.Cells[0], cells.Cells[1], cells.Cells[2], cells.Cells[3], cells.Cells[4], cells.Cells[5]
 	if cells.Total {
 		return r.tally.Check(r.notation, sum, asset)
 	}
@@ -183,7 +176,7 @@ func (r *reader) take(cells sheet.Row) (err error) {
 	if row.Asset, row.Amount, err = r.assets.Cell(r.notation, sum, asset); err != nil {
 		return err
 	}
-	if err := r.notePayer(payer, row.Number); err != nil {
+	if err := cmp.Or(r.notePayer(payer, row.Number), row.takeAnswer(answer)); err != nil {
 		return err
 	}
 	switch {
@@ -193,7 +186,7 @@ func (r *reader) take(cells sheet.Row) (err error) {
 		row.Result = Zero
 	case row.reference == "":
 		r.nameRow(&row)
-	case strings.Contains(row.reference, "E+") && scientific.MatchString(row.reference):
+	case strings.Contains(row.reference, "+") && scientific.MatchString(row.reference):
 		return fmt.Errorf("the reference %q is a number whose digits a spreadsheet has cut off; format the column as text", row.reference)
 	default:
 		same := invoice{row.Account, fold(row.reference)}
@@ -203,7 +196,7 @@ func (r *reader) take(cells sheet.Row) (err error) {
 		r.invoices[same], row.Reference = row.Number, hash(row.reference)
 	}
 	const odd = 0x9e3779b97f4a7c15
-	r.version.Digest = (((r.version.Digest+row.Account)*odd+row.Amount)*odd+row.Reference)*odd + uint64(row.Asset)
+	r.version.Digest = (((r.version.Digest+row.Account)*odd+row.Amount)*odd+row.Reference)*odd + uint64(row.Asset) + row.After.Transactions<<8
 	r.Rows = append(r.Rows, row)
 	return r.tally.Add(row.Asset, row.Amount)
 }
@@ -217,15 +210,17 @@ func (r *reader) notePayer(cell string, row int) error {
 	return err
 }
 
-// nameRow makes a reference of a row's own contents, so that the chain pays it once, too.
+// nameRow makes a reference of a row's own contents and answer, so that the chain pays it once, too.
 func (r *reader) nameRow(row *Row) {
-	if r.name != "" {
-		row.Reference = hash("\x00" + r.name)
+	row.Repeat = r.equal[row.money()]
+	r.equal[row.money()]++
+	row.onChain = fmt.Sprintf("pay:%d:%s%s", row.Account, r.assets.Unit(row.Asset).Plain(row.Amount), r.assets.Symbol(row.Asset))
+	if row.answer != nil {
+		row.After = *row.answer
 	}
-	first := row.Payment
-	row.Repeat = r.equal[first]
-	r.equal[first]++
-	row.onChain = fmt.Sprintf("%s:%d:%s%s", cmp.Or(r.name, unnamed), row.Account, r.assets.Unit(row.Asset).Plain(row.Amount), r.assets.Symbol(row.Asset))
+	if row.After.References > 0 {
+		row.onChain += fmt.Sprint(">", row.After.References)
+	}
 	if row.Repeat > 0 {
 		r.Repeats++
 		row.onChain += fmt.Sprint("#", row.Repeat+1)

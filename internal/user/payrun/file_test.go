@@ -12,14 +12,14 @@ import (
 
 const heading = "account,amount,asset,reference\n"
 
-func readNamed(t *testing.T, text, name string) (*File, error) {
+func tryRead(t *testing.T, text string) (*File, error) {
 	path := filepath.Join(t.TempDir(), "pay.csv")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	return Read(path, 0, []genesis.Asset{{Symbol: "USD", Decimals: 2}, {Symbol: "LAX"}}, name)
+	return Read(path, 0, []genesis.Asset{{Symbol: "USD", Decimals: 2}, {Symbol: "LAX"}})
 }
 
 func read(t *testing.T, text string) *File {
-	f, err := readNamed(t, text, "")
+	f, err := tryRead(t, text)
 	require.NoError(t, err, text)
 	return f
 }
@@ -53,9 +53,13 @@ func TestFilesThatAreRefused(t *testing.T) {
 		heading + "40,1,USD,INV-1\n40,2,USD,inv-1\n":                            "row 3: it repeats row 2",
 		heading + "40,1,USD,1.23457E+11\n":                                      "format the column as text",
 		heading + "40,1,USD,\"12 inch\n41,5,USD,b\n42,6,USD,pipe\"\n43,7,USD,d": "row 2: the quote",
+		heading + "40,1,USD,1.2e+18\n":                                          "format the column as text",
+		answered + "40,1,USD,a,yes\n":                                           `neither "paid" nor`,
+		answered + "40,1,USD,a,after March\n":                                   "copy it from the question",
+		"account,amount,asset,reference,anwser\n40,1,USD,a,paid\n":              `looks like "answer"`,
 		"account,amount,asset,reference,invoice\n40,1,USD,a,b\n":                "rename one",
 	} {
-		_, err := readNamed(t, text, "")
+		_, err := tryRead(t, text)
 		require.ErrorContains(t, err, cause, text)
 	}
 }

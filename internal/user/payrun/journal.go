@@ -27,8 +27,8 @@ type journal struct {
 	Transactions []*transaction
 	File         version   // as the last run accepted it
 	Finished     time.Time // when that run had paid every row
-	// The numbers of the chain's first reference and transaction that the last run's checks may not have seen.
-	NextReference, NextTransaction uint64
+	// NextTransaction is the first that the last run's checks may not have seen.
+	NextTransaction uint64
 
 	path string
 }
@@ -38,8 +38,8 @@ type transaction struct {
 	ID            string
 	Key, Sequence uint64
 	Payments      []Payment
-	Looks         []gist // of their references; earlier releases kept none
-	Referenced    bool   // its transfers carry references
+	Referenced    bool  // its transfers carry references, as all do but those of edition 0
+	By            After // no answer that was given before it was signed covers this; earlier releases kept none
 
 	Height    uint64         // where it was last seen posted, or 0
 	Failures  map[int]string // outcomes other than "ok", by payment
@@ -117,15 +117,21 @@ func (j *journal) continues(f *File, now time.Time) bool {
 }
 
 // accept starts a run of f. It forgets the transactions that have no row in f, if the chain remembers their references.
+// It keeps those that a row was answered to be, in case the answer is taken out again.
 func (j *journal) accept(f *File) {
 	if j.File != f.version {
 		j.File, j.Finished = f.version, time.Time{}
 	}
-	wanted := map[*transaction]bool{}
+	wanted, answered := map[*transaction]bool{}, map[Payment]bool{}
 	for i := range f.Rows {
 		wanted[f.Rows[i].tx] = true
+		if f.Rows[i].Result == AnsweredPaid {
+			answered[f.Rows[i].money()] = true
+		}
 	}
-	j.Transactions = slices.DeleteFunc(j.Transactions, func(t *transaction) bool { return t.Referenced && !wanted[t] })
+	j.Transactions = slices.DeleteFunc(j.Transactions, func(t *transaction) bool {
+		return t.Referenced && !wanted[t] && !slices.ContainsFunc(t.Payments, func(p Payment) bool { return answered[p.money()] })
+	})
 }
 
 // sent says of a transaction's id whether it came from this file.
@@ -140,8 +146,7 @@ func (j *journal) sent() map[string]bool {
 // stray is a payment that may have been made from this file, and that no row asks for any more.
 type stray struct {
 	Payment
-	referenced bool
-	gist       gist
+	by After
 }
 
 // match gives each row the result of its attempt that got furthest.
@@ -158,12 +163,8 @@ func (j *journal) match(rows []Row) (strays []stray) {
 			switch row, result := byPayment[payment], tx.result(at); {
 			case tx.void:
 			case row == nil && result != Failed:
-				s := stray{Payment: payment, referenced: tx.Referenced}
-				if at < len(tx.Looks) {
-					s.gist = tx.Looks[at]
-				}
-				strays = append(strays, s)
-			case row != nil && (row.unpaid() || result == Paid):
+				strays = append(strays, stray{payment, tx.By})
+			case row != nil && row.Result != AnsweredPaid && (row.unpaid() || result == Paid):
 				row.take(tx, at)
 			}
 		}

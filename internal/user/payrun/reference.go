@@ -6,7 +6,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 )
@@ -30,12 +29,6 @@ func Clean(reference string) string {
 		return r
 	}, reference)
 	return norm.NFC.String(strings.Join(strings.Fields(visible), " "))
-}
-
-// caseless gives one spelling to a text in any case or width. Folding alone, which ß needs, would keep ı and İ apart from i.
-func caseless(text string) string {
-	folded := cases.Fold().String(strings.ToLower(strings.ToUpper(norm.NFKC.String(text))))
-	return norm.NFC.String(strings.ReplaceAll(folded, "i\u0307", "i")) // which is what some programs make of İ
 }
 
 // Qualified is what goes on the chain for a payee whose reference the payer has already used for another.

@@ -1,17 +1,18 @@
 // Package payrun pays every row of a file once, from however many machines and however often it is interrupted.
 //
 // Each row's transfer carries a reference, and the chain refuses a second transfer
-// of one account under it. So the chain says what is paid: a run asks it about every
-// row, and sends the rest, 256 to a transaction. A row with no reference gets one made
-// from its own contents, which next month's equal row would get too, so there the run asks the user.
+// of one account under it. So the chain says what is paid: a run asks it about every row, and sends the rest.
+// A row with no reference gets one made from its own contents.
+//
+// A row that may have been paid in another spelling, or whose contents next month's row would share, is a doubt.
+// Nothing is sent until the user has answered each in the row itself: "paid", or "after" a place in the chain's order.
+// The check sees all payments up to some place, and each transfer names that place beside its aliases.
+// So the rules refuse one that a later payment has overtaken, and the run checks it again.
 //
 // A journal beside the file keeps what its runs have signed. That tells which
 // transaction paid a row, which paid rows have since left the file, and which sequence
 // numbers a dead run may still have on a wire. Those are spent on empty transactions
 // first, so that a row which the user has removed cannot be paid late.
-//
-// Rules of edition 0 have no references. There the account's statement stands in for
-// them, and a run refuses whatever that cannot settle. It does so for 90 days after an upgrade too.
 package payrun
 
 import (
@@ -28,6 +29,8 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 // lookups is how many reads are open at once.
@@ -39,11 +42,6 @@ type Run struct {
 	Signer  *client.Signer
 	File    *File
 	Journal string // its path
-	// Rest answers [ErrAmbiguous]: the rows that look paid are paid, and the others are to be.
-	Rest bool
-	// Since is the user's word that no row was paid before this transaction number, nor is being paid
-	// with another key. Nothing else lets a row be paid beside a payment that may be its own: unlike Rest or a name, it cannot come to cover a later one.
-	Since *uint64
 	// Tell, if set, is told of fees.
 	Tell func(format string, args ...any)
 	// Due and Done count the payments that this run sends, and those with an outcome. Read them at any time.
@@ -56,9 +54,7 @@ type Run struct {
 
 	journal   *journal
 	rules     *api.FindReferencesResponse
-	checked   uint64 // the checks have seen all of the key's transactions below this number
-	continues bool   // it is the last run again, on an untouched file
-	owed      bool   // the user has said, in this run or the one that it continues, that unpaid rows are owed
+	continues bool // it is the last run again, on an untouched file
 }
 
 // Pay checks the file against the chain, and pays what is due. With checkOnly it pays nothing.
@@ -73,42 +69,44 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 	if r.journal, err = openJournal(r.Journal, r.Client.Genesis().ID().String(), r.Signer.Account); err != nil {
 		return refused(err)
 	}
+	if rules, err := r.Client.Rules(ctx); err != nil {
+		return err
+	} else if !rules.References {
+		return client.ErrOldRules
+	}
 	due, err := r.check(ctx)
 	r.Accepted = err == nil
 	if err != nil {
 		return err
 	}
-	fees := r.announceFees(len(due))
+	fees := r.announceFees(due)
 	if checkOnly {
 		return nil
 	}
-	defer r.reviewFees(ctx, fees)
+	defer r.reviewFees(ctx, fees, due)
 	r.journal.accept(r.File)
-	r.journal.NextReference, r.journal.NextTransaction = r.rules.NextNumber, r.rules.Position.GetTransactions()
+	r.journal.NextTransaction = r.rules.Position.GetTransactions()
 	err = r.pay(ctx, due)
-	if r.journal.Finished.IsZero() && r.File.Count(Paid)+r.File.Count(Zero) == len(r.File.Rows) {
+	if r.journal.Finished.IsZero() && r.File.Count(Paid)+r.File.Count(Zero)+r.File.Count(AnsweredPaid) == len(r.File.Rows) {
 		r.journal.Finished = time.Now()
 	}
 	return errors.Join(err, r.journal.save())
 }
 
-func (r *Run) hasReferences() bool { return r.rules.RulesEdition > 0 }
+func hasAliases(rules *api.FindReferencesResponse) bool { return rules.RulesEdition >= 2 }
 
 // pay sends the rows in rounds, until each is paid or one has failed for a cause that sending again would not mend.
 func (r *Run) pay(ctx context.Context, due []*Row) error {
 	for len(due) > 0 {
 		r.Due.Store(r.Done.Load() + int64(len(due)))
-		ready := due
-		if r.hasReferences() {
-			ready = slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return row.onChain == "" })
-		}
-		overtaken, err := r.send(ctx, ready)
+		ready := slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return row.onChain == "" })
+		err := r.send(ctx, ready)
 		if err != nil {
 			return err
 		}
 		stuck := slices.ContainsFunc(ready, func(row *Row) bool { return row.Result == Failed && !slices.Contains(passing, row.outcome) })
 		due = r.File.rows((*Row).unpaid)
-		if len(due) > 0 && (r.hasReferences() || overtaken) {
+		if len(due) > 0 {
 			if due, err = r.recheck(ctx); err != nil {
 				return err
 			}
@@ -121,23 +119,42 @@ func (r *Run) pay(ctx context.Context, due []*Row) error {
 }
 
 // passing are the outcomes after which a row is looked up, and sent again if it is still unpaid.
-var passing = []string{"out_of_work", "duplicate_reference", "reference_conflict"}
+var passing = []string{"out_of_work", "duplicate_reference", "reference_conflict", "similar_reference"}
 
-// send journals and sends the rows, and gives them their results. It reports whether another program was using the key.
-func (r *Run) send(ctx context.Context, due []*Row) (bool, error) {
+// part is one transaction of a run.
+type part struct {
+	rows []*Row
+	ops  []client.Op
+}
+
+// divide fills each transaction as far as its work allows. Its bytes then fit too.
+func (r *Run) divide(due []*Row) (parts []part) {
+	work := uint32(frame.TxWork)
+	for _, row := range due {
+		op := row.transfer(r.rules)
+		if work += exchange.WorkOf(&op); work > frame.TxWork {
+			parts, work = append(parts, part{}), exchange.WorkOf(&op)
+		}
+		last := &parts[len(parts)-1]
+		last.rows, last.ops = append(last.rows, row), append(last.ops, op)
+	}
+	return parts
+}
+
+// transfer returns the payment of a row that has been compared with all that was posted when the rules were read.
+func (r *Row) transfer(rules *api.FindReferencesResponse) client.Op {
+	op := client.Pay(r.Account, r.Asset, r.Amount, r.onChain)
+	if hasAliases(rules) {
+		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], r.aliases())), rules.NextNumber
+	}
+	return op
+}
+
+// send journals and sends the rows, and gives them their results. It stops early if another program is using the key.
+func (r *Run) send(ctx context.Context, due []*Row) error {
 	var overtaken atomic.Bool
-	for wave := range slices.Chunk(due, client.MaxOps*client.MaxRecorded) {
-		parts := slices.Collect(slices.Chunk(wave, client.MaxOps))
-		txs, transfers := make([]*transaction, len(parts)), make([][]client.Op, len(parts))
-		for i, rows := range parts {
-			txs[i], transfers[i] = r.transfers(rows)
-		}
-		submit := r.sendTogether
-		if unguarded(r.Client, r.rules) {
-			submit = r.sendInTurn
-		}
-		sent, err := submit(ctx, txs, transfers)
-		overtaken.Store(len(sent) < len(txs))
+	for parts := range slices.Chunk(r.divide(due), client.MaxRecorded) {
+		txs, sent, err := r.submit(ctx, parts)
 		var group errgroup.Group
 		group.SetLimit(lookups)
 		for i, tx := range txs[:len(sent)] {
@@ -149,7 +166,7 @@ func (r *Run) send(ctx context.Context, due []*Row) (bool, error) {
 				} else if err == nil {
 					err = tx.learn(posted)
 				}
-				for at, row := range parts[i] {
+				for at, row := range parts[i].rows {
 					row.take(tx, at)
 					if row.Result == Paid {
 						r.Done.Add(1)
@@ -159,30 +176,27 @@ func (r *Run) send(ctx context.Context, due []*Row) (bool, error) {
 			})
 		}
 		if err = cmp.Or(group.Wait(), err); err != nil || overtaken.Load() {
-			return overtaken.Load(), err
+			return err
 		}
 	}
-	return false, nil
+	return nil
 }
 
-func (r *Run) sendTogether(ctx context.Context, txs []*transaction, transfers [][]client.Op) ([]*client.Sent, error) {
-	return r.Signer.SendRecorded(ctx, transfers, func(sent []*client.Sent) error {
+// submit sends transactions once the journal has them.
+func (r *Run) submit(ctx context.Context, parts []part) ([]*transaction, []*client.Sent, error) {
+	txs, transfers := make([]*transaction, len(parts)), make([][]client.Op, len(parts))
+	for i, p := range parts {
+		txs[i], transfers[i] = &transaction{Referenced: true, By: After{References: r.rules.NextNumber + 1}}, p.ops
+		for _, row := range p.rows {
+			txs[i].Payments = append(txs[i].Payments, row.Payment)
+		}
+	}
+	sent, err := r.Signer.SendRecorded(ctx, transfers, func(sent []*client.Sent) error {
 		for i, tx := range txs {
 			tx.ID, tx.Key, tx.Sequence = sent[i].ID, sent[i].Key, sent[i].Sequence
 		}
 		r.journal.Transactions = append(r.journal.Transactions, txs...)
 		return r.journal.save()
 	})
-}
-
-func (r *Run) transfers(rows []*Row) (*transaction, []client.Op) {
-	tx, ops := &transaction{Payments: make([]Payment, len(rows)), Referenced: r.hasReferences()}, make([]client.Op, len(rows))
-	for i, row := range rows {
-		tx.Payments[i], ops[i] = row.Payment, client.Transfer(row.Account, row.Asset, row.Amount)
-		tx.Looks = append(tx.Looks, gistOf(row.reference))
-		if tx.Referenced {
-			ops[i] = client.Pay(row.Account, row.Asset, row.Amount, row.onChain)
-		}
-	}
-	return tx, ops
+	return txs, sent, err
 }

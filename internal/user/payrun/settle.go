@@ -52,15 +52,11 @@ func (r *Run) catchUp(ctx context.Context) error {
 	case key.NextSequence < next:
 		return fmt.Errorf("key %d has been revoked", key.Index)
 	}
-	r.checked = next
 	return nil
 }
 
 // awaitOthers waits for the payments that the account's other keys, or the inbox, have on their way.
 func (r *Run) awaitOthers(ctx context.Context) error {
-	if rules, err := r.Client.Rules(ctx); err != nil || !rules.References {
-		return err
-	}
 	keys, err := payingKeys(ctx, r.Client, r.Signer.Account)
 	if err == nil {
 		err = awaitForced(ctx, r.Client, keys, func(op client.Op) bool { return op.Kind == frame.Transfer })

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/norm"
+)
+
+// PayUnlessSimilar is [Pay], but the chain also refuses it if the same payee has been paid the same amount under
+// another spelling of the reference, by a transfer that carried aliases: see [ErrSimilar]. It needs edition 2 of the rules.
+//
+// After is 0 unless you know that the payment is none of the chain's first so many with a reference.
+// Each alias costs as much work as the reference, so 64 such payments always fit a transaction.
+func PayUnlessSimilar(to uint64, asset uint8, amount uint64, reference string, after uint64) Op {
+	op := Pay(to, asset, amount, reference)
+	if op.HasReference() {
+		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], AliasesOf(reference))), after
+	}
+	return op
+}
+
+var (
+	plainNumber   = regexp.MustCompile(`^\d[\d.,' ]*$`)
+	fractionZeros = regexp.MustCompile(`([.,]\d*?)0+$`)
+	separators    = strings.NewReplacer(".", "", ",", "", "'", "", " ", "")
+)
+
+// AliasesOf returns one to three hashes of what retyping leaves of a reference: its letters and digits, whatever their case,
+// accents and punctuation. "Inv 2027/07" has those of "INV2027-7", which keeps its numbers apart, and of "INV202707".
+// A plain number has another, without the zeros that a spreadsheet adds or drops at either end.
+func AliasesOf(reference string) []uint64 {
+	reference = capitals(reference)
+	var numbers, all []rune
+	inNumber, afterNumber, leading := false, false, false
+	for _, r := range reference {
+		digit := unicode.IsDigit(r)
+		if digit && !inNumber && afterNumber {
+			numbers = append(numbers, '-')
+		}
+		inNumber, leading = digit, (leading || !inNumber) && r == '0'
+		if !digit && !unicode.IsLetter(r) {
+			continue
+		}
+		all, afterNumber = append(all, r), digit
+		if !leading {
+			numbers = append(numbers, r)
+		}
+	}
+	spellings := []string{string(numbers), string(all)}
+	if plainNumber.MatchString(reference) {
+		spellings = append(spellings, strings.TrimLeft(separators.Replace(fractionZeros.ReplaceAllString(reference, "$1")), "0"))
+	}
+	var aliases []uint64
+	for i, spelling := range spellings {
+		if !slices.Contains(spellings[:i], spelling) {
+			sum := sha256.Sum256([]byte(spelling))
+			aliases = append(aliases, binary.LittleEndian.Uint64(sum[:]))
+		}
+	}
+	return aliases
+}
+
+// capitals goes by way of small letters, since ẞ is its own capital and ß has "SS".
+func capitals(text string) string {
+	if utf8.RuneCountInString(text) == len(text) {
+		return strings.ToUpper(text)
+	}
+	return cases.Upper(language.Und).String(cases.Lower(language.Und).String(norm.NFKD.String(text)))
+}

@@ -1,0 +1,179 @@
+package payrun
+
+import (
+	"fmt"
+	"math/big"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewell/quayside/client"
+)
+
+// A spreadsheet saves what it took for a number or a date in a form of its own, which aliases do not survive.
+// No alias could cover those forms without making neighbours in a series look alike, so they are tried one by one.
+
+// rewritings returns an alias of each form that a spreadsheet may make of a reference, or may have made it from.
+func rewritings(reference string) (aliases []uint64) {
+	for _, text := range slices.Concat(asNumber(reference), asDate(reference)) {
+		aliases = append(aliases, client.AliasesOf(text)[0])
+	}
+	return aliases
+}
+
+// keptDigits is how many digits of a number a spreadsheet keeps.
+const keptDigits = 15
+
+var (
+	wholeNumber = regexp.MustCompile(`^[\d,' ]+$`)
+	notDigit    = regexp.MustCompile(`\D`)
+	exponent    = regexp.MustCompile(`^(\d+)[Ee](\d\d?)$`)
+)
+
+// longDigits returns the digits of a whole number that has more than a spreadsheet keeps, and otherwise "".
+func longDigits(reference string) string {
+	if len(reference) <= keptDigits || !wholeNumber.MatchString(reference) {
+		return ""
+	}
+	digits := strings.TrimLeft(notDigit.ReplaceAllString(reference, ""), "0")
+	if len(digits) <= keptDigits {
+		return ""
+	}
+	return digits
+}
+
+// mayHaveLostDigits reports whether a reference is what a spreadsheet leaves of a long number. Too many could have been its source to try them.
+func mayHaveLostDigits(reference string) bool {
+	digits := longDigits(reference)
+	return digits != "" && strings.Trim(digits[keptDigits:], "0") == ""
+}
+
+// asNumber returns a long number with its end cut off and rounded off, or "12E3" written out.
+func asNumber(reference string) []string {
+	if parts := exponent.FindStringSubmatch(reference); parts != nil {
+		zeros, _ := strconv.Atoi(parts[2]) // it has one or two digits
+		return []string{parts[1] + strings.Repeat("0", zeros)}
+	}
+	digits := longDigits(reference)
+	if digits == "" || mayHaveLostDigits(reference) {
+		return nil
+	}
+	kept, _ := new(big.Int).SetString(digits[:keptDigits], 10)
+	zeros := strings.Repeat("0", len(digits)-keptDigits)
+	forms := []string{kept.String() + zeros}
+	if digits[keptDigits] >= '5' {
+		forms = append(forms, kept.Add(kept, big.NewInt(1)).String()+zeros)
+	}
+	return forms
+}
+
+// date may lack its year or its day, which is then 0.
+type date struct{ year, month, day int }
+
+var (
+	dateForm  = regexp.MustCompile(`^(\d{1,4}|\pL{3,9})[-/. ]*(\d{1,2}|\pL{3,9}|\d{4})(?:[-/., ]+(\d{1,4}))?\.?(?:[ T]0?0:00(?::00)?)?$`)
+	serialDay = regexp.MustCompile(`^[45]\d{4}$`) // from 2009 to 2064
+	dayZero   = time.Date(1899, time.December, 30, 0, 0, 0, 0, time.UTC)
+
+	// The orders in which the parts of a date are written.
+	dateOrders = []string{"ymd", "dmy", "mdy", "dm", "md", "ym", "my"}
+	monthNames = [12][]string{
+		{"jan", "january", "januar"}, {"feb", "february", "februar"}, {"mar", "march", "mär", "mrz", "märz"}, {"apr", "april"},
+		{"may", "mai"}, {"jun", "june", "juni"}, {"jul", "july", "juli"}, {"aug", "august"},
+		{"sep", "sept", "september"}, {"oct", "october", "okt", "oktober"}, {"nov", "november"}, {"dec", "december", "dez", "dezember"},
+	}
+)
+
+// asDate returns the other ways to write the dates that a reference may stand for.
+// It leaves out those of the reference's own shape: 2027-01-02 is no rewriting of 2027-02-01.
+func asDate(reference string) (forms []string) {
+	var parts []string
+	var dates []date
+	if serialDay.MatchString(reference) {
+		days, _ := strconv.Atoi(reference) // it has five digits
+		day := dayZero.AddDate(0, 0, days)
+		parts, dates = []string{reference}, []date{{day.Year(), int(day.Month()), day.Day()}}
+	} else if match := dateForm.FindStringSubmatch(strings.ToLower(reference)); match != nil && !isNumber(reference) {
+		parts = slices.DeleteFunc(match[1:], func(part string) bool { return part == "" })
+		for _, order := range dateOrders {
+			if d, ok := readDate(parts, order); ok {
+				dates = append(dates, d)
+			}
+		}
+	}
+	for _, d := range dates {
+		for _, written := range d.spellings() {
+			if shapeOf(written) != shapeOf(parts) {
+				forms = append(forms, strings.Join(written, "-"))
+			}
+		}
+	}
+	return forms
+}
+
+// shapeOf tells names, long numbers and short ones apart.
+func shapeOf(parts []string) (shape string) {
+	for _, part := range parts {
+		switch {
+		case !isNumber(part):
+			shape += "n"
+		case len(part) > 2:
+			shape += "l"
+		default:
+			shape += "s"
+		}
+	}
+	return shape
+}
+
+func readDate(parts []string, order string) (d date, ok bool) {
+	if len(parts) != len(order) {
+		return d, false
+	}
+	for i, part := range parts {
+		n, err := strconv.Atoi(part)
+		switch {
+		case order[i] == 'm' && err != nil:
+			d.month = 1 + slices.IndexFunc(monthNames[:], func(names []string) bool { return slices.Contains(names, part) })
+		case order[i] == 'm' && n <= len(monthNames):
+			d.month = n
+		case order[i] == 'd' && n >= 1 && n <= 31:
+			d.day = n
+		case order[i] == 'y' && n >= 10 && (n < 100 || n/100 == 20):
+			d.year = 2000 + n%100
+		default:
+			return d, false
+		}
+	}
+	return d, d.month != 0
+}
+
+// spellings returns the parts of each way to write a date. A month stands for its first day, and the year may be left out.
+func (d date) spellings() (all [][]string) {
+	day := max(d.day, 1)
+	forms := map[rune][]string{'m': append([]string{strconv.Itoa(d.month)}, monthNames[d.month-1]...), 'd': {strconv.Itoa(day)}}
+	if d.year != 0 {
+		forms['y'] = []string{strconv.Itoa(d.year), strconv.Itoa(d.year % 100)}
+		days := time.Date(d.year, time.Month(d.month), day, 0, 0, 0, 0, time.UTC).Sub(dayZero) / (24 * time.Hour)
+		all = append(all, []string{fmt.Sprint(int64(days))})
+	}
+	for _, order := range dateOrders {
+		if !strings.Contains(order, "d") && day != 1 || !strings.Contains(order, "y") && d.day == 0 {
+			continue
+		}
+		written := [][]string{nil}
+		for _, part := range order {
+			var longer [][]string
+			for _, start := range written {
+				for _, form := range forms[part] {
+					longer = append(longer, append(slices.Clone(start), form))
+				}
+			}
+			written = longer
+		}
+		all = append(all, written...)
+	}
+	return all
+}
