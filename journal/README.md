@@ -63,6 +63,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [leaving](leaving.md) | How does one command take an account out with only the ledger? |
 | | [typescript-client](typescript-client.md) | How does one client serve Node and browsers? |
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
+| | [aliases](aliases.md) | How do the rules refuse a second spelling, and how does `pay` ask about one row? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |
 | | [operating](operating.md) | How is a cluster founded, and its certificates trusted? |
 | all nodes | [client-budget](client-budget.md) | How is what a stranger can cost a node bounded, without handing it the whole bound? |

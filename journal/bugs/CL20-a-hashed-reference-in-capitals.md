@@ -1,6 +1,6 @@
 # CL20: a paid file was paid again once its references were retyped
 
-Status: partly fixed
+Status: fixed
 
 - **Found by** a tester of the clients. The developer, by reading, found the cases of two spellings in one file, and of a run that goes on.
 - **Showed:** `Rechnung März 2027` was paid, and then `RECHNUNG MÄRZ 2027` too, by `pay` and by `transfer`, with exit 0. So was `INV20270142` after `INV-2027-0142`,
@@ -25,13 +25,18 @@ Status: partly fixed
   `--new` and `--rest` still counted as fresh answers if the last try never passed its checks, or the file had been saved again: [CL39](CL39-an-answer-covered-a-later-payment.md).
 - **Rejected:** asking about every row when history is short would ask always, since a busy chain writes 250 GB of it a day.
 
-## What is left
+## What was left
 
-Two spellings are both paid if the second is checked while the first is signed and no node reports it: two keys send at the same moment, the first is held up on its way,
-or the second is forced while the sequencers that hold the first are silent. `jobs.TestTwoKeysThatSendTwoSpellingsAtOncePayOnce` shows it, and is expected to fail.
+Two spellings were both paid if the second is checked while the first is signed and no node reports it: two keys send at the same moment, the first is held up on its way,
+or the second is forced while the sequencers that hold the first are silent. `jobs.TestTwoKeysThatSendTwoSpellingsAtOncePayOnce` shows it.
 
 No check by a command can fix that. The second command gets the very answers that it would get if the first had never run, and on those it must pay. Nothing can be taken back once both are posted.
 
 Only the rules see both, and they compare bytes, so both spellings would have to be posted as one folded text. We did not do that. Ids that differ only in case or punctuation could then never both be paid,
 a payee would see text that nobody wrote, and the commands would no longer meet the libraries, which post what they are given. A second, folded reference beside the first would not help:
 the operations of a transaction succeed or fail each by itself.
+
+## The fix in the rules
+
+A transfer now carries its looser spellings as [aliases](../aliases.md), in the same operation as its reference, and edition 2 refuses one that an equal payment has carried. `--since`, `--rest` and `--new` are gone, and the tests that are named for them above.
+That test paid twice with the new commands on rules that ignored aliases, and passes with the rule. A payment with no aliases, as a program may send, is still guarded only by the commands' checks.

@@ -9,7 +9,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | id | what went wrong | status |
 | --- | --- | --- |
 | [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | partly fixed |
-| [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
@@ -44,6 +43,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL10](CL10-an-outage-failed-the-fault-test.md) | the TypeScript fault test came out some cents short | fixed |
 | [CL12](CL12-one-validator-chose-a-deposits-outcome.md) | one validator could point a deposit at another's outcome | fixed |
 | [CL13](CL13-another-key-forgot-pending-payments.md) | pay forgot payments that another key still had on the wire | fixed |
+| [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | fixed |
 | [CL21](CL21-a-lagging-verifier-said-unpaid.md) | commands believed a lagging verifier that nothing had been paid | fixed |
 | [CL22](CL22-clients-refused-the-inbox-reserve.md) | our own clients would not use the inbox's reserve | fixed |
 | [CL23](CL23-a-forced-cancel-missed-an-order.md) | a forced cancel said that all were cancelled, and left an order | fixed |
@@ -224,6 +224,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP37](OP37-foreignchunk-was-blind-after-a-restore.md) | `ForeignChunk` was blind after a whole restore | fixed |
 | [PA60](PA60-a-misnamed-field-got-account-0.md) | a misnamed JSON field got another account's or market's data | fixed |
 | [PA61](PA61-a-mistyped-address-was-paid.md) | an address in lower case with one wrong digit was paid | fixed |
+| [PA62](PA62-a-spreadsheet-rewrote-a-reference.md) | `pay` paid twice once a spreadsheet had rewritten a reference | fixed |
+| [PA63](PA63-new-invoices-were-refused.md) | `pay` refused whole files of new invoices | fixed |
 | [PC1](PC1-voting-while-behind.md) | a node that was still far behind voted | fixed |
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
 | [PC11](PC11-a-failing-sequencer-closed-its-port-at-once.md) | a sequencer that dropped its log reset its clients' connections | fixed |

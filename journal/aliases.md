@@ -1,0 +1,40 @@
+# Aliases, and doubts that are answered row by row
+
+**Problem.** The rules compared references exactly, and the commands made up for that by reading statements. That left a race that no command could close
+([CL20](bugs/CL20-a-hashed-reference-in-capitals.md)), and questions about every payment whose text could not be read ([PA63](bugs/PA63-new-invoices-were-refused.md)).
+Three flags answered for whole files, and eight earlier bugs were a flag that covered more than its user had been shown.
+
+## The rule
+
+| option | verdict |
+| --- | --- |
+| Fold references in the rules | The guest would need Unicode's tables, frozen for ever, and ids that differ only in case could never both be paid. |
+| A `repeat` number hashed into each alias, to pass a false alarm | In a model it paid `1-01` again as `101`: the repeat moves all aliases, and frees those that did not clash. |
+| Hashes that the payer makes, and a place `after` | Chosen. An answer passes only the payments before it, and the new payment takes the aliases over. |
+
+- **One index for the chain,** and not one for each account. Its root is in the ring's head, so a payment stores no annex. A name includes the payer.
+- **An alias has no day.** It is old when its payment's reference is forgotten. With its own clock it could refuse a transfer for a payment that no read lists.
+- **Its ring is twice the references', with the same prices.** A common ring would have let three aliases shorten or crowd out references. No decree changes either size, since a cell's place is its number modulo the room.
+  At worst that is 2 GiB more at the default room, which costs tens of billions of units in fees to reach.
+- **No new read.** A reference's cell points at its aliases, so `ListReferences`, which `pay` read anyway, gives them. A takeover then hides nothing from `pay`.
+- **Work:** 16 for each. On paths of 64 nodes, which nobody can find, an alias takes 12,708 instructions of the 16,000 that this allows (`TestHeaviestAliasesFitTheStepLimit`).
+
+The first draft ran a reference's numbers together, to save a cell. That made `2027-01-11` look like `2027-11-01`, which it had not before. A hyphen between adjacent numbers keeps them apart, and `INV-1001` still has one alias.
+
+## `pay`
+
+The draft sent each row's answer as its `after`. Sending the place that the check has seen is simpler: the rule becomes "no lookalike since my check", two alike rows of one file need no special case, and a refusal always means that there is a new payment to show.
+
+| where answers live | verdict |
+| --- | --- |
+| In the file of doubts, as `new` or `paid` | Less to type. But a stale `paid` would pass over next month's equal row, unless answers were tied to the file's version, and then mending one row loses them all. |
+| In the payments file, with the place | Chosen. It needs no state, and travels with a copy. |
+
+An answer can have two numbers. Payments with no reference have no number in the rules, so only a transaction's number can cover them. A row with no reference is posted under the first alone, so two machines that were asked at different times still agree on edition 1.
+
+**A spreadsheet's forms are tried, and not carried.** An alias of a number's first 15 digits would make neighbours in a long series look alike, and one of a date's sorted parts would join 2 January to 1 February.
+So `pay` hashes each form that a row could have become or come from, and compares those with the aliases that it has listed. Only a cut number has too many sources to try. It is a doubt beside any equal payment whose text is unseen.
+
+**A paid row that has gone** is a doubt for any equal row, even `April` for `March`. Asking only where a spreadsheet could have done it would spare those who save each month over the last, but it is a guess, and a wrong one pays twice.
+
+**Edition 0** no longer trades, so its sending in turn and its one paying key are gone. For 90 days its payments are still looked for in the statement. That time used to start again at every upgrade; it now counts only from the end of edition 0.
