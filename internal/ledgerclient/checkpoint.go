@@ -1,10 +1,12 @@
 package ledgerclient
 
 import (
-	"cmp"
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"sync"
@@ -14,14 +16,8 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 )
 
-const (
-	// maxUnvouchedBytes bounds a checkpoint whose size no more nodes vouch for than may lie. It is a state with 21 million balances.
-	maxUnvouchedBytes = 1 << 30
-	// checkpointSlack is how much a checkpoint may exceed twice the size that was offered.
-	checkpointSlack = 16 << 20
-	// checkpointPerByte is how long a smaller checkpoint gets before a far larger one is tried: 1 s for 1 MB.
-	checkpointPerByte = time.Microsecond
-)
+// checkpointSlack is the size up to which a checkpoint is fetched on nobody's word. It is a state with 340,000 balances.
+const checkpointSlack = 16 << 20
 
 // Checkpoint is a ledger node's saved state.
 type Checkpoint struct {
@@ -41,9 +37,9 @@ func (c Checkpoint) Encode() []byte {
 // timeBytes is what an encoded checkpoint has before its state.
 const timeBytes = 8
 
-// CheckpointHeight is [ledger.HeightOf] for what [Checkpoint.Encode] wrote.
+// CheckpointHeight returns the height that an encoded checkpoint states.
 func CheckpointHeight(encoded []byte) uint64 {
-	return ledger.HeightOf(encoded[min(timeBytes, len(encoded)):])
+	return ledger.HeadOf(encoded[min(timeBytes, len(encoded)):]).Height
 }
 
 // DecodeCheckpoint reads what [Checkpoint.Encode] wrote.
@@ -59,20 +55,13 @@ func DecodeCheckpoint(g *genesis.Genesis, machines ledger.Machines, encoded []by
 // checked with [Client.CheckState]. It lets a reader that needs no old frames
 // start near the tip.
 func (c *Client) Checkpoint(ctx context.Context, machines ledger.Machines, height uint64) (Checkpoint, error) {
-	limits := checkpointLimits(c.checkpointOffers(ctx, height), c.faulty())
-	for _, limit := range limits[:len(limits)-1] {
-		try, cancel := context.WithTimeout(ctx, time.Duration(c.faulty())*fileHedge+time.Duration(limit)*checkpointPerByte)
-		checkpoint, err := c.checkpointWithin(try, machines, height, limit)
-		if cancel(); err == nil {
-			return checkpoint, nil
-		}
-	}
-	return c.checkpointWithin(ctx, machines, height, limits[len(limits)-1])
+	return c.checkpoint(ctx, machines, height, checkpointSlack)
 }
 
-func (c *Client) checkpointWithin(ctx context.Context, machines ledger.Machines, height uint64, limit int) (Checkpoint, error) {
+func (c *Client) checkpoint(ctx context.Context, machines ledger.Machines, height uint64, slack int) (Checkpoint, error) {
+	vouched := sync.OnceValue(func() int { return vouchedSize(c.checkpointOffers(ctx, height), c.faulty()) + slack })
 	return first(ctx, c, every(fileHedge), func(ctx context.Context, n *node) (Checkpoint, error) {
-		encoded, err := download(ctx, c.http, n.url+"/v1/checkpoint", limit)
+		encoded, err := c.downloadCheckpoint(ctx, n, slack, vouched)
 		if err != nil {
 			return Checkpoint{}, err
 		}
@@ -88,6 +77,39 @@ func (c *Client) checkpointWithin(ctx context.Context, machines ledger.Machines,
 		}
 		return checkpoint, c.CheckState(ctx, checkpoint.State)
 	})
+}
+
+// downloadCheckpoint fetches one that is larger than slack only if the validators have signed for its size. A state from
+// before edition 2 has no such proof, so more nodes than may lie must offer one of about its size.
+func (c *Client) downloadCheckpoint(ctx context.Context, n *node, slack int, vouched func() int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, fileTimeout)
+	defer cancel()
+	response, err := open(ctx, c.http, n.url+"/v1/checkpoint")
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.ContentLength <= int64(slack) {
+		return readAll(response, slack)
+	}
+	body := bufio.NewReader(response.Body)
+	response.Body = io.NopCloser(body)
+	start, err := body.Peek(timeBytes + ledger.HeadSize)
+	if err != nil {
+		return nil, fmt.Errorf("its checkpoint is cut short: %w", err)
+	}
+	head := ledger.HeadOf(start[timeBytes:])
+	if head.MaxSize == 0 {
+		return readAll(response, vouched())
+	}
+	signed, err := c.signedHash(ctx, head.Height)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(signed, head.Hash[:]) {
+		return nil, fmt.Errorf("%w: after block %d it is %s in its checkpoint and %x there", ErrStateMismatch, head.Height, head.Hash, signed)
+	}
+	return readAll(response, timeBytes+int(head.MaxSize))
 }
 
 // checkpointOffers returns the size of each node's checkpoint, or 0 for one that is down or not past height.
@@ -111,25 +133,11 @@ func (c *Client) checkpointOffers(ctx context.Context, height uint64) []int {
 	return sizes
 }
 
-// checkpointLimits returns the sizes up to which checkpoints are tried, in turn. One can be checked only once it has been
-// decoded, so it is bounded by what an honest node must have offered. If too few have offered any to outvote the liars,
-// a larger one may be the only true one, and is heard out when the smaller have failed.
-func checkpointLimits(offers []int, faulty int) (limits []int) {
-	slices.SortFunc(offers, func(a, b int) int { return cmp.Compare(b, a) })
-	offers = append(offers, make([]int, 2*faulty)...)
-	if offers[faulty] > 0 {
-		limits = append(limits, 2*offers[faulty]+checkpointSlack)
+// vouchedSize returns twice the largest size that an honest node must have offered, since the nodes' checkpoints are of different blocks.
+func vouchedSize(offers []int, faulty int) int {
+	if len(offers) <= faulty {
+		return 0
 	}
-	if offers[2*faulty] > 0 {
-		return limits
-	}
-	for _, offer := range slices.Backward(offers[:faulty]) {
-		if offer = min(offer, maxUnvouchedBytes); offer > 0 && (limits == nil || offer > limits[len(limits)-1]) {
-			limits = append(limits, min(2*offer+checkpointSlack, maxUnvouchedBytes))
-		}
-	}
-	if limits == nil {
-		return []int{checkpointSlack}
-	}
-	return limits
+	slices.Sort(offers)
+	return 2 * offers[len(offers)-1-faulty]
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -43,77 +42,61 @@ func TestACheckpointFarLargerThanItsPeersIsNotDownloaded(t *testing.T) {
 		return err
 	}
 	require.ErrorContains(t, refusal(offering(0, 1000), offering(1, 1000), large), "stated length is 20971520")
-	require.ErrorIs(t, refusal(large), ledger.ErrDamaged, "a node that may have the only disk is heard out")
+	require.ErrorIs(t, refusal(large, offering(2, 15<<20)), ledger.ErrDamaged, "one with no proof of its size is heard out if another node has its like")
 }
 
-// besideALiar asks two nodes of four for a checkpoint: a liar with a large one, and then an honest node, whose own may be of use.
-// It reports whether the liar's was downloaded.
-func besideALiar(t *testing.T, ofUse bool) (downloaded bool, _ error) {
+// offered returns a node that is the first one, but for its checkpoint. The flag says whether a reader has taken all of that.
+func offered(t *testing.T, address string, checkpoint []byte) (string, *atomic.Bool) {
+	whole, proxy := new(atomic.Bool), httputil.NewSingleHostReverseProxy(must(url.Parse(serve.URL(address))))
+	return mockNode(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/checkpoint" {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Length", strconv.Itoa(len(checkpoint)))
+		last := len(checkpoint) - 1
+		if _, err := w.Write(checkpoint[:last]); err == nil {
+			whole.Store(true)
+		}
+		_, _ = w.Write(checkpoint[last:])
+	}), whole
+}
+
+func TestALiarsLargeCheckpointIsNotDownloadedWhenNoOtherIsOfUse(t *testing.T) {
+	const large = 48 << 20 // far more than a stream's window
 	c, ctx := start(t, 4)
 	direct := must(ledgerclient.New(c.Genesis, c.Addresses[:1]))
 	defer direct.Close()
+	must(direct.Block(ctx, 2))
 	state := must(ledger.New(c.Genesis))
-	if must(direct.Block(ctx, 2)); ofUse {
-		must(must(direct.Block(ctx, 1)).Apply(state))
-	}
-	const large = 48 << 20 // far more than a stream's window
-	var whole atomic.Bool
-	offering := func(checkpoint []byte) string {
-		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(serve.URL(c.Addresses[0]))))
-		return mockNode(t, func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path != "/v1/checkpoint" {
-				proxy.ServeHTTP(w, r)
-				return
-			}
-			w.Header().Set("Content-Length", strconv.Itoa(len(checkpoint)))
-			last := len(checkpoint) - 1
-			if _, err := w.Write(checkpoint[:last]); err == nil && len(checkpoint) == large {
-				whole.Store(true)
-			}
-			_, _ = w.Write(checkpoint[last:])
-		})
-	}
-	up := must(ledgerclient.New(c.Genesis, []string{offering(make([]byte, large)), offering(ledgerclient.Checkpoint{State: state}.Encode())}))
-	defer up.Close()
-	up.AskFirst(0)
-	_, err := up.Checkpoint(ctx, ledger.BuiltIn(), 0)
-	return whole.Load(), err
-}
+	useless, _ := offered(t, c.Addresses[0], ledgerclient.Checkpoint{State: state}.Encode())
+	must(must(direct.Block(ctx, 1)).Apply(state))
+	truth := ledgerclient.Checkpoint{State: state}.Encode()
 
-func TestTheOnlyTrueCheckpointIsTriedBeforeALiarsLargerOne(t *testing.T) {
-	downloaded, err := besideALiar(t, true)
-	require.NoError(t, err)
-	require.False(t, downloaded)
-}
+	another := validatortest.Genesis(validatortest.Keys(4))
+	another.Nonce[0]++
+	other := must(ledger.New(another))
+	must(other.Apply(nil))
 
-// Nothing shows a checkpoint to be false until it has been decoded, and the liar may have the only disk.
-func TestALiarsLargeCheckpointIsNotDownloadedWhenNoOtherIsOfUse(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "LG-G", Symptom: "the liar's checkpoint was downloaded"}, func(t *testing.T) {
-		downloaded, err := besideALiar(t, false)
-		require.Error(t, err)
-		require.False(t, downloaded, "the liar's checkpoint was downloaded")
-	})
-}
-
-func TestCheckpointsAreTriedFromTheSmallestThatMayBeTrue(t *testing.T) {
-	const mib, slack, gib = 1 << 20, 16 << 20, 1 << 30
-	for name, c := range map[string]struct {
-		faulty       int
-		offers, want []int
-	}{
-		"enough to outvote a liar":      {1, []int{gib, mib, mib, 0}, []int{2*mib + slack}},
-		"one disk and a liar":           {1, []int{0, gib, mib, 0}, []int{2*mib + slack, gib}},
-		"one disk between two liars":    {2, []int{1, 50 * mib, 0, 0, 9 * gib, 0}, []int{2 + slack, 100*mib + slack, gib}},
-		"two that agree":                {2, []int{mib, mib + 1, 0, 0, 0, 0}, []int{2*mib + slack}},
-		"a state that has grown large":  {2, []int{3 * gib, 3 * gib, 3 * gib, 3 * gib, 3 * gib, 0}, []int{6*gib + slack}},
-		"the same, from just enough":    {2, []int{3 * gib, 3 * gib, 3 * gib, 0, 0, 0}, []int{6*gib + slack}},
-		"a size that only liars offer":  {2, []int{3 * gib, 3 * gib, 0, 0, 0, 0}, []int{gib}},
-		"a client that knows one node":  {2, []int{mib}, []int{2*mib + slack}},
-		"nobody has answered in time":   {1, []int{0, 0, 0}, []int{slack}},
-		"a ledger with a single member": {0, []int{mib}, []int{2*mib + slack}},
+	for want, start := range map[string][]byte{
+		"stated length":     nil,
+		"must be from 0":    truth,
+		"in its checkpoint": ledgerclient.Checkpoint{State: other}.Encode(),
 	} {
-		require.Equal(t, c.want, ledgerclient.CheckpointLimits(c.offers, c.faulty), name)
+		liar, downloaded := offered(t, c.Addresses[0], append(start, make([]byte, large)...))
+		up := must(ledgerclient.New(c.Genesis, []string{liar, useless}))
+		_, err := up.Checkpoint(ctx, ledger.BuiltIn(), 0)
+		up.Close()
+		require.ErrorContains(t, err, want)
+		require.False(t, downloaded.Load(), want)
 	}
+
+	only, _ := offered(t, c.Addresses[0], truth)
+	up := must(ledgerclient.New(c.Genesis, []string{only}))
+	defer up.Close()
+	got, err := up.CheckpointWithSlack(ctx, 1)
+	require.NoError(t, err, "the only disk is heard out, at any size that it proves")
+	require.Equal(t, state.Hash(), got.State.Hash())
 }
 
 func TestACheckpointOfEmptyInboxItemsCostsLittle(t *testing.T) {

@@ -15,7 +15,11 @@ func (c *Client) Gather(ctx context.Context, labels []ledger.Label, atHand func(
 
 func (c *Client) SetChunkTimeout(timeout time.Duration) { c.chunkTimeout = timeout }
 
-var CheckpointLimits, ReadAll = checkpointLimits, readAll
+var ReadAll = readAll
+
+func (c *Client) CheckpointWithSlack(ctx context.Context, slack int) (Checkpoint, error) {
+	return c.checkpoint(ctx, ledger.BuiltIn(), 0, slack)
+}
 
 func (c *Client) AskFirst(node int) {
 	c.ranking.replace(c.ranking.order(time.Now())[0], node, time.Now())

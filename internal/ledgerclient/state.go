@@ -66,7 +66,16 @@ func (c *Client) FollowState(ctx context.Context, state *ledger.State, fn func(B
 // block to check. A height that the ledger has not reached gives [ErrUnreachable]
 // within a minute, and one that it has forgotten [ErrPruned].
 func (c *Client) CheckState(ctx context.Context, state *ledger.State) error {
-	height := state.Height() + 1
+	hash, err := c.signedHash(ctx, state.Height())
+	if err != nil {
+		return err
+	}
+	return matchState(state, hash)
+}
+
+// signedHash returns the hash of the validators' state after a block.
+func (c *Client) signedHash(ctx context.Context, after uint64) ([]byte, error) {
+	height := after + 1
 	var gone atomic.Int32
 	hash, err := first(ctx, c, every(readHedge), func(ctx context.Context, n *node) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -88,7 +97,7 @@ func (c *Client) CheckState(ctx context.Context, state *ledger.State) error {
 		return header.AppHash[:], nil
 	})
 	if err != nil {
-		return c.orPruned(err, height, int(gone.Load()))
+		return nil, c.orPruned(err, height, int(gone.Load()))
 	}
-	return matchState(state, hash)
+	return hash, nil
 }

@@ -141,7 +141,8 @@ func (s *State) commitAct(b *Act, e *Effects) {
 // beginEra ends the block that opens an era, or the decree's block before it.
 func (s *State) beginEra(opened era.Era) {
 	s.era.Store(&opened)
-	s.actsHash = merkle.Leaf(era.Encode(s.acts))
+	encoded := era.Encode(s.acts)
+	s.actsHash, s.actsSize = merkle.Leaf(encoded), len(encoded)
 	s.game.Unsettle()
 }
 

@@ -16,6 +16,7 @@ type annex struct {
 	Weights    []uint64      `json:"weights,omitempty"`
 	OpenWeight uint64        `json:"open_weight,omitempty"`
 	Excess     uint64        `json:"excess,omitempty"`
+	Sized      bool          `json:"sized,omitempty"`
 
 	// Era 0 has none of these.
 	Era      *era.Era    `json:"era,omitempty"`
@@ -27,7 +28,7 @@ type annex struct {
 
 // encodeAnnex returns nil if the annex is empty.
 func (s *State) encodeAnnex() []byte {
-	a := annex{Amendment: s.amendment, Reserved: s.reserved, Weights: s.weights.sealed, OpenWeight: s.weights.open, Excess: s.excess}
+	a := annex{Amendment: s.amendment, Reserved: s.reserved, Weights: s.weights.sealed, OpenWeight: s.weights.open, Excess: s.excess, Sized: s.sized}
 	if s.Terms() != s.genesis.Terms() {
 		a.Terms = s.Terms()
 	}
@@ -48,7 +49,7 @@ func (s *State) readAnnex(r *reader) (a annex) {
 		return annex{}
 	}
 	s.amendment, s.reserved, s.weights = a.Amendment, a.Reserved, weights{a.Weights, a.OpenWeight}
-	s.excess, s.skip, s.moved = a.Excess, a.Skip, a.Moved
+	s.excess, s.skip, s.moved, s.sized = a.Excess, a.Skip, a.Moved, a.Sized
 	if a.Era != nil {
 		s.era.Store(a.Era)
 	}

@@ -172,6 +172,7 @@ func (s *State) endBlock(p *plan, e *Effects) {
 	if p.restores() {
 		s.requeue(e)
 	}
+	s.sized = s.renewed() // before the upgrade, since an earlier release runs the block that ends with it, and saves the state
 	s.finishAmendment(e)
 	s.finishUpgrade(e)
 	s.reopen(p, e)

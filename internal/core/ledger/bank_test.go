@@ -33,8 +33,8 @@ func TestPayingOneselfCostsOnlyTheFee(t *testing.T) { // fault X1
 	expect(t, "TEU", w.Balance(addressOf(alice), teu), wealth)
 }
 
-func TestTheSupplyCannotBuyMoreAccountsThanACheckpointHolds(t *testing.T) {
-	const symptom, fetched, sample = "no node could fetch the checkpoint", 1 << 30, 50 // the limit is ledgerclient's
+func TestTheSupplyCannotBuyMoreAccountsThanANodeHolds(t *testing.T) {
+	const symptom, memory, sample = "no node could hold the accounts", 4_000_000_000, 50 // a ledger node of docs/sizing.md
 	knownbug.Expect(t, knownbug.Bug{ID: "K7", Symptom: symptom}, func(t *testing.T) {
 		w := newWorld(t)
 		before := len(w.Marshal())
@@ -42,7 +42,7 @@ func TestTheSupplyCannotBuyMoreAccountsThanACheckpointHolds(t *testing.T) {
 			w.block(w.sign(alice, &Send{Sequence: uint64(i), To: addressOf(key), Amount: 1}))
 		}
 		size, price := uint64(len(w.Marshal())-before)/sample, (wealth-w.Balance(addressOf(alice), usd))/sample
-		if accounts := w.genesis.Assets[usd].Supply / price; accounts > fetched/size {
+		if accounts := w.genesis.Assets[usd].Supply / price; accounts > memory/size {
 			t.Fatalf("%s: the supply buys %d accounts, of %d bytes each", symptom, accounts, size)
 		}
 	})

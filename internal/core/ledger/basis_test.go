@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestDecisionsDoNotVoidABackingsBases(t *testing.T) { // GAME-1
@@ -107,11 +107,10 @@ func TestTwoDecreesInABlockFollowTheSameSerialsAsTheState(t *testing.T) {
 	require.Equal(t, second.nextSerial(w.height), w.Decrees())
 }
 
-func TestUnderTheFirstReleasesRulesOneNewDecreeVoidsThoseOfLostBlocks(t *testing.T) {
-	const symptom = "the ledger takes a decree from lost blocks"
-	knownbug.Expect(t, knownbug.Bug{ID: "OP32", Symptom: symptom}, func(t *testing.T) {
-		w := newWorld(t, firstReleases)
-		w.block(w.decree(w.nameOperator(carol), 5))
-		require.Error(t, w.offer(lostDecrees(t, firstReleases)[1]), symptom)
-	})
+func TestNoLostDecreeCountsAfterARestoreUnderTheFirstReleasesRules(t *testing.T) {
+	w := newWorld(t, firstReleases)
+	w.apply(w.moving(era.Restore, w.usualMove()))
+	for _, decree := range lostDecrees(t, firstReleases) {
+		w.refuses(ErrSignature, decree)
+	}
 }

@@ -182,8 +182,12 @@ func (w *world) runUntil(done func() bool) {
 func (w *world) restart() {
 	w.Helper()
 	var err error
-	if w.follower, err = toys.Unmarshal(w.genesis, w.Marshal()); err != nil {
+	saved := w.Marshal()
+	if w.follower, err = toys.Unmarshal(w.genesis, saved); err != nil {
 		w.Fatal(err)
+	}
+	if head := HeadOf(saved[:HeadSize]); w.State.sized && (head.MaxSize < uint64(len(saved)) || head.MaxSize > 3*uint64(len(saved))) {
+		w.Fatalf("a state of %d bytes proves a bound of %d", len(saved), head.MaxSize)
 	}
 }
 

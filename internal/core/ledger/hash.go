@@ -21,7 +21,12 @@ func (s *State) rehash() {
 	leaves := make([]merkle.Hash, wallet.StateLeaves)
 	inbox, bank, game := s.inbox.digest(), s.bank.cells.Root(), s.game.Hash()
 	leaves[finalLeaf] = s.Final().Leaf()
-	leaves[coreLeaf] = merkle.Leaf(s.id[:], inbox[:], s.appendCore(nil))
+	core := s.appendCore(nil)
+	leaves[coreLeaf] = merkle.Leaf(s.id[:], inbox[:], core)
+	if s.sized {
+		s.sizing = sizing{s.maxSize(len(core)), leaves[coreLeaf]}
+		leaves[coreLeaf] = sizedLeaf(s.sizing.core, s.sizing.max)
+	}
 	leaves[bankLeaf] = merkle.Leaf(appendCount(bank[:], len(s.bank.index)))
 	leaves[gameLeaf] = merkle.Leaf(game[:])
 	s.tree = merkle.NewTree(leaves)

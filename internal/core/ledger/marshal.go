@@ -17,7 +17,9 @@ import (
 // The first byte of a marshalled state.
 const (
 	firstVersion = 1
-	stateVersion = 2 // it has an annex, or its game is not the ranked one
+	annexVersion = 2 // it has an annex, or its game is not the ranked one
+	sizedVersion = 3 // its head proves its size
+	stateVersion = sizedVersion
 )
 
 // The flags that end the core.
@@ -31,9 +33,7 @@ var ErrDamaged = errors.New("damaged ledger state")
 
 // Marshal encodes the state. Its checksum is the state's own hash.
 func (s *State) Marshal() []byte {
-	hash := s.Hash()
-	b := append(append([]byte{s.version()}, s.id[:]...), hash[:]...)
-	b = s.appendCore(b)
+	b := s.appendCore(s.appendHead(nil))
 
 	b = appendCount(b, len(s.inbox.waiting))
 	for _, item := range s.inbox.waiting {
@@ -49,20 +49,14 @@ func (s *State) Marshal() []byte {
 	return append(b, s.game.Marshal()...)
 }
 
-// HeightOf returns the block after which [State.Marshal] wrote data, for a reader that has no genesis. It checks nothing.
-func HeightOf(data []byte) uint64 {
-	r := &reader{rest: data}
-	r.u8()
-	r.take(len(frame.ChainID{}))
-	r.hash()
-	return r.u64()
-}
-
 func (s *State) version() uint8 {
-	if s.game.Params().Ranked() && s.encodeAnnex() == nil {
+	switch {
+	case s.sized:
+		return sizedVersion
+	case s.game.Params().Ranked() && s.encodeAnnex() == nil:
 		return firstVersion
 	}
-	return stateVersion
+	return annexVersion
 }
 
 // appendCore encodes all that is small enough to hash afresh in every block.
@@ -117,7 +111,10 @@ func (s *State) readCore(r *reader) {
 	r.short = r.short || flags > hasUpgrade|hasAnnex
 }
 
-const batchSize = 32 + 4 + 3*8
+const (
+	batchSize    = 32 + 4 + 3*8
+	itemHeadSize = 8 + 1 + lengthSize
+)
 
 func (b Batch) appendTo(dst []byte) []byte {
 	return appendU64(le.AppendUint32(append(dst, b.Frames[:]...), b.Count), b.Number, b.Height, b.Posted)
@@ -146,9 +143,12 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 		return nil, fmt.Errorf("%w: it is of chain %s, and the genesis is of %s", ErrDamaged, id, s.id)
 	}
 	want := r.hash()
+	if version == sizedVersion {
+		r.take(HeadSize - (len(data) - len(r.rest)))
+	}
 	s.readCore(r)
 	// The shortest item is an upgrade's image. Empty ones would take many times their size.
-	items := r.count(8 + 1 + 4 + len(s.image))
+	items := r.count(itemHeadSize + len(s.image))
 	s.inbox.waiting = make([]InboxItem, 0, items)
 	for range items {
 		s.inbox.add(r.u64(), frame.Kind(r.u8()), bytes.Clone(r.bytes()))
@@ -167,6 +167,9 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 	if version != s.version() {
 		return nil, fmt.Errorf("%w: it says version %d, and is of version %d", ErrDamaged, version, s.version())
 	}
+	if !bytes.HasPrefix(data, s.appendHead(nil)) {
+		return nil, fmt.Errorf("%w: its head is not that of its content", ErrDamaged)
+	}
 	if err := s.CheckMoney(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -180,7 +183,7 @@ func (s *State) readActs(r *reader) (sound bool) {
 	}
 	encoded := r.bytes()
 	acts, err := era.Decode(encoded)
-	s.acts, s.actsHash = acts, merkle.Leaf(encoded)
+	s.acts, s.actsHash, s.actsSize = acts, merkle.Leaf(encoded), len(encoded)
 	return err == nil
 }
 

@@ -40,10 +40,9 @@ type State struct {
 	image              merkle.Hash
 	upgrade            *Upgrade
 
-	era      atomic.Pointer[era.Era]
-	acts     []era.Act // that opened the era
-	actsHash merkle.Hash
-	skip     uint64 // of the last restore
+	era  atomic.Pointer[era.Era]
+	acts []era.Act // that opened the era
+	skip uint64    // of the last restore
 
 	inForce   atomic.Pointer[genesis.Terms]
 	amendment *Amendment
@@ -51,10 +50,14 @@ type State struct {
 	weights   weights
 	excess    uint64
 	moved     moved
+	sized     bool // the hash covers a bound on the length of [State.Marshal]
 
 	// The rest follows from the above, or only saves work.
 	issued   uint64 // of the bond asset
 	tree     *merkle.Tree
+	sizing   sizing
+	actsHash merkle.Hash
+	actsSize int
 	proposal decoded // the last block decoded
 	pooled   decoded // what the pool holds, apart from the game's
 	plays    *lru.Cache[signature, *Tx]

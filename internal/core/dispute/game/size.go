@@ -1,0 +1,22 @@
+package game
+
+import "encoding/binary"
+
+// MaxSize returns a bound on the length of [State.Marshal], at far less than its cost. It is part of the ledger's hash.
+func (s *State) MaxSize() int {
+	const (
+		integer, hash = binary.MaxVarintLen64, 32
+		header        = 16*integer + hash
+		stake         = 10*integer + 2*hash
+		backing       = 6*integer + 2*hash // with a restart of its fork
+		duel          = 12 * integer
+	)
+	size := header + s.stakes.count*stake
+	for _, in := range s.batches {
+		size += 2*integer + len(in.log)*backing
+	}
+	for _, d := range s.duels {
+		size += duel + len(d.Cuts)*hash
+	}
+	return size
+}
