@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
@@ -36,7 +35,7 @@ func (s *site) steps(heading string) (blocks []string) {
 // script returns a shell in which quayside is the site's.
 func (s *site) script(text string) *exec.Cmd {
 	cmd := s.command("bash", "-c", `quayside() { "$QUAYSIDE" "$@"; }`+text)
-	cmd.Env = append(cmd.Env, "QUAYSIDE="+s.binary)
+	cmd.Env = append(cmd.Env, "QUAYSIDE="+s.binary, "PATH="+filepath.Dir(s.binary)+":"+os.Getenv("PATH")) // for what runs on a node
 	return cmd
 }
 
@@ -45,33 +44,6 @@ func (s *site) follow(heading, functions string) (output string, _ error) {
 	blocks := s.steps(heading)
 	text, err := s.script(functions + blocks[len(blocks)-1]).CombinedOutput()
 	return string(text), err
-}
-
-func TestARestoreFromBeforeTwoRotationsPostsAgain(t *testing.T) {
-	devnettest.Parallel(t)
-	s := found(t, 1)
-	s.backUp("early.tar")
-	keys := []string{s.settle().Operator}
-	for range 2 {
-		output, err := s.follow("Rotate the posting key", onThisMachine)
-		require.NoError(t, err, output)
-		key := s.settle().Operator
-		require.NotContains(t, keys, key)
-		keys = append(keys, key)
-	}
-
-	for _, n := range s.Nodes {
-		require.NoError(t, n.Wipe())
-	}
-	s.restore("early.tar", s.Of(deploy.Ledger)...)
-	s.status(7, "it was restored from a backup, so it waits until a challenger")
-	s.start(s.Nodes...)
-	s.status(7, "no sequencer has the posting key that the ledger names, "+keys[0][:8])
-	output, err := s.follow("Restore", onThisMachine)
-	require.NoError(t, err, output)
-	require.Equal(t, keys[2], s.settle().Operator)
-	s.client = s.dial()
-	s.pay().finish()
 }
 
 // backUpBlocks follows the guide on a node that has these files under data/blocks.
@@ -128,10 +100,9 @@ func TestADamagedBackupKeepsTheLastOne(t *testing.T) {
 func TestAWholeRestoreInstallsNewMachinesAndStartsNone(t *testing.T) {
 	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
 	s.shell("mkdir -p cluster/ledger0 cluster/ledger1 cluster/sequencer0")
-	functions, _, _ := strings.Cut(s.steps("Restore")[1], "stop_all &&")
-	output, err := s.script("\n" + s.steps("Start it")[0] + functions + `on() { echo "$2"; }; BINARY=/dev/null; stop_all`).Output()
+	output, err := s.script("\n" + s.steps("Start it")[0] + s.steps("Restore")[1] + `on() { echo "$2"; }; BINARY=/dev/null; stop_ledger`).Output()
 	require.NoError(t, err)
-	for _, node := range []string{"ledger0", "ledger1", "sequencer0"} {
+	for _, node := range []string{"ledger0", "ledger1"} {
 		require.Contains(t, string(output), "systemctl disable --now quayside-"+node)
 	}
 	require.NotRegexp(t, "start|enable", string(output), "not even at a reboot")

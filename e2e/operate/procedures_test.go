@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/ops/deploy"
-	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
@@ -26,8 +25,9 @@ func TestProceduresUnderLoad(t *testing.T) {
 		{"rotate the posting key", s.rotate},
 		{"replace a lost posting key", s.decreeOperator},
 		{"restore one node", func() {
-			s.restore("early.tar", s.node("ledger2"))
-			s.settle()
+			s.shell("mv early.tar ledger.tar")
+			require.NoError(t, s.node("ledger3").Wipe())
+			s.operate(s.steps("Restore")[0])
 		}},
 		{"prune", s.prune},
 		{"move machines", s.moveMachines},
@@ -40,13 +40,11 @@ func TestProceduresUnderLoad(t *testing.T) {
 
 	t.Log("restore the whole cluster")
 	before := s.cents(s.dial(), payee)
-	s.backUp("late.tar")
+	s.backUp("ledger.tar")
 	for _, n := range s.Nodes {
 		require.NoError(t, n.Wipe())
 	}
-	s.restore("late.tar", s.Of(deploy.Ledger)...)
-	s.start(s.Nodes...)
-	s.settle()
+	s.afterAct("Restore", "")
 	s.client = s.dial()
 	require.Equal(t, before, s.cents(s.client, payee))
 	s.pay().finish()
@@ -127,14 +125,6 @@ func (s *site) backUp(archive string) {
 	s.start(n)
 	s.shell("tar -C %[1]s/backup -cf %[2]s .; rm -r %[1]s/backup", n.Home, archive)
 	s.settle()
-}
-
-func (s *site) restore(archive string, nodes ...*devnet.Node) {
-	for _, n := range nodes {
-		n.Stop()
-		s.shell("rm -rf %[1]s; mkdir %[1]s; tar -C %[1]s -xf %[2]s", n.DataDir(), archive)
-	}
-	s.start(nodes...)
 }
 
 func (s *site) prune() {

@@ -2,6 +2,10 @@ package operate
 
 import (
 	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -9,23 +13,34 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ops/deploy"
-	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/ops/health"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 // withServices is [onThisMachine], but each systemctl is written to descriptor 3, and waits for a line on 4.
 const withServices = `
-install_node() { on $1 "systemctl $2 quayside-$1"; }
+install_node() { on $1 "systemctl ${2-restart} quayside-$1" </dev/null; }
 nodes() { (cd cluster && ls -d ${1:-ledger* sequencer* verifier*} 2>/dev/null); }
-on() { sh -c "$(printf %s "$2" | sed -E "s|/var/lib/quayside|$PWD/machines|g; s/chown -R quayside: data/true/
-  s/disable --now/stop/g; s/enable --now/start/g
+on() { sh -c "$(printf %s "$2" | sed -E "s|/var/lib/quayside|$PWD/machines|g
   s/systemctl ([a-z]+) quayside-([a-z0-9]+)/{ echo \1 \2 >\&3; read done <\&4; }/g")"; }
 `
 
-// operate runs a script that stops and starts nodes, and calls starting before each start.
-func (s *site) operate(script string, starting func(*devnet.Node)) {
+// afterAct follows the guide's last steps under a heading, which need the functions of a restore.
+func (s *site) afterAct(heading, variables string) {
+	steps := s.steps(heading)
+	s.operate(variables + "\n" + s.steps("Restore")[1] + steps[len(steps)-1])
+}
+
+// operate runs a script that stops and starts nodes, except those that are away.
+// The test's context cannot end the shell's children, so their waits are cut to its patience.
+func (s *site) operate(script string, away ...string) {
+	script = strings.NewReplacer("720h", "3m", "1h", "3m").Replace(script)
 	orders, ordering, err := os.Pipe()
 	require.NoError(s.t, err)
 	defer orders.Close()
@@ -40,10 +55,10 @@ func (s *site) operate(script string, starting func(*devnet.Node)) {
 	require.NoError(s.t, hearing.Close())
 	for lines := bufio.NewScanner(orders); lines.Scan(); {
 		verb, name, _ := strings.Cut(lines.Text(), " ")
-		if n := s.node(name); verb == "stop" {
-			n.Stop()
-		} else {
-			starting(n)
+		n := s.node(name)
+		if n.Stop(); verb == "stop" && n.Role == deploy.Ledger {
+			s.shell("cp cluster/%[1]s/node.key machines/%[1]s", name) // as install_node would
+		} else if !slices.Contains(away, name) {
 			s.start(n)
 		}
 		_, err := done.WriteString("\n")
@@ -52,39 +67,150 @@ func (s *site) operate(script string, starting func(*devnet.Node)) {
 	require.NoError(s.t, cmd.Wait(), &output)
 }
 
-func TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed(t *testing.T) {
+func (s *site) newAccount(key, usd string) uint64 {
+	s.run("key", "new", key)
+	s.run("deposit", "--key", key, "--from", "cluster/faucet.key", usd, "USD")
+	number, err := decode[struct{ Account json.Number }](s.t, s.run("balance", "--key", key, "--json")).Account.Int64()
+	require.NoError(s.t, err)
+	return uint64(number)
+}
+
+// copyBlocks returns what any stranger can keep of the blocks after a height: their transactions, and their chunks as they are uploaded.
+func (s *site) copyBlocks(after uint64) (txs, uploads [][]byte) {
+	up := s.ledger()
+	for height, last := after+1, s.settle().Height; height <= last; height++ {
+		b, err := up.Block(s.ctx, height)
+		require.NoError(s.t, err)
+		txs = append(txs, b.Txs...)
+		for i, label := range ledger.References(b.Txs) {
+			uploads = append(uploads, append(label.Append(nil), slices.Concat(b.Data[i].Pieces()...)...))
+		}
+	}
+	return txs, uploads
+}
+
+func (s *site) ledger() *ledgerclient.Client {
+	up, err := ledgerclient.New(s.Genesis, s.Ledger)
+	require.NoError(s.t, err)
+	s.t.Cleanup(up.Close)
+	return up
+}
+
+// A carrier opens an account after the backup and is paid, and the posting key is replaced twice.
+func TestNothingOfTheLostBlocksCountsAfterARestore(t *testing.T) { // OP32
 	devnettest.Parallel(t)
-	s := found(t, 2)
-	s.pay().finish()
+	s := found(t, 1)
+	payer := s.newAccount("payer.key", "1000")
 	s.backUp("ledger.tar")
-	s.run("check-backup", "ledger.tar")
-	s.client = s.dial()
-	s.pay().finish() // so that every node's data is ahead of the backup
+	kept := s.settle().Height
+	carrier := s.newAccount("carrier.key", "1")
+	s.run("transfer", "--key", "payer.key", "--to", fmt.Sprint(carrier), "900", "USD", "--reference", "INV-1")
+	s.decreeOperator()
+	output, err := s.follow("Rotate the posting key", onThisMachine)
+	require.NoError(t, err, output)
+	posting := s.settle().Operator
+	txs, uploads := s.copyBlocks(kept)
+	require.NotEmpty(t, uploads)
+
 	for _, n := range s.Of(deploy.Ledger) {
 		require.NoError(t, n.Wipe())
 	}
+	s.node("verifier0").Stop()
+	restore, _, _ := strings.Cut(s.steps("Restore")[2], " && quayside status")
+	s.operate(s.steps("Restore")[1]+restore, "verifier0")
+	s.status(7, "waits until a challenger stands at its last block")
+	s.start(s.node("verifier0"))
+	require.Equal(t, posting, s.settle().Operator)
 
-	steps := s.steps("Restore")
-	restore, _, _ := strings.Cut(steps[0], "restore ledger3")
-	var checked int
-	// The test's context cannot end the shell's children, so their waits are cut to its patience.
-	s.operate(restore+strings.NewReplacer("720h", "3m", "1h", "3m").Replace(steps[1]), func(n *devnet.Node) {
-		switch {
-		case n.Name == "verifier0":
-			s.status(7, "No challenger has replayed")
-			_, _, code := s.try("status", "--replayed")
-			require.Equal(t, 7, code)
-		case n.Role == deploy.Ledger && n.Name != "ledger0":
-			screen, _, _ := s.try("status", "--json")
-			report := decode[health.Report](t, screen)
-			require.Positive(t, report.Height)
-			require.True(t, slices.ContainsFunc(report.Nodes, func(row health.Row) bool {
-				return strings.HasPrefix(row.Detail, "challenger") && row.Height == report.Height
-			}), "%s starts before a challenger has replayed: %s", n.Name, screen)
-			checked++
+	stranger := s.newAccount("stranger.key", "1")
+	require.NotEqual(t, carrier, stranger)
+	nodes := serve.NewClient()
+	defer nodes.CloseIdleConnections()
+	for _, address := range s.Ledger {
+		node := apiconnect.NewLedgerServiceClient(nodes, serve.URL(address))
+		answer, err := node.Submit(s.ctx, &api.LedgerSubmitRequest{Transactions: txs})
+		require.NoError(t, err)
+		require.Len(t, answer.Refusals, len(txs), "a lost deposit, play, decree or rotation was taken")
+		for _, upload := range uploads {
+			response, err := nodes.Post(serve.URL(address)+"/v1/chunks", "application/octet-stream", bytes.NewReader(upload))
+			require.NoError(t, err)
+			var taken ledgerclient.Answer
+			require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&taken), response.Body.Close()))
+			require.NotEqual(t, ledgerclient.Held, taken.Code)
 		}
-	})
-	require.Equal(t, len(s.Of(deploy.Ledger))-1, checked)
+	}
+	_, _, code := s.try("transfer", "--key", "payer.key", "--to", fmt.Sprint(carrier), "900", "USD", "--reference", "INV-1")
+	require.NotZero(t, code, "a lost account was paid")
 	s.client = s.dial()
 	s.pay().finish()
+	require.EqualValues(t, 100, s.cents(s.client, stranger))
+	require.EqualValues(t, 100_000, s.cents(s.client, payer))
+	require.Equal(t, posting, s.settle().Operator)
+}
+
+func TestALedgerThatWaitsForALostKeyGoesOnAndLosesNothing(t *testing.T) {
+	devnettest.Parallel(t)
+	s := found(t, 1)
+	traffic := s.pay()
+	require.NoError(t, s.node("ledger4").Wipe())
+	s.shell("rm cluster/ledger4/node.key machines/ledger4/node.key")
+	restarted := s.Of(deploy.Ledger)[:2]
+	for _, n := range restarted {
+		n.Stop()
+	}
+	s.start(restarted...)
+	s.status(7, "quayside act --replace")
+	s.finishOpenBlock()
+
+	s.afterAct("Go on without a lost key", "lost="+s.Genesis.Validators[4].String())
+	traffic.flows()
+	traffic.finish()
+	s.node("ledger0").Stop() // so that the new key is needed
+	s.pay().finish()
+}
+
+// finishOpenBlock has the four validators that are left decide one block more, since some may have voted for it.
+func (s *site) finishOpenBlock() {
+	screen, _, _ := s.try("status", "--json")
+	next := fmt.Sprint(decode[health.Report](s.t, screen).Height + 1)
+	left := s.Of(deploy.Ledger)[:4]
+	for _, n := range left {
+		n.Stop()
+		s.run("act", "--finish", next, "--home", n.Home)
+	}
+	s.start(left...)
+	s.status(7, "stuck at block "+next, "ledger0, ledger1, ledger2, ledger3 will make no more until an act")
+}
+
+func TestImagesOfEveryDiskBesideARunningVerifierStopTheLedgerUntilAnAct(t *testing.T) { // OP24
+	devnettest.Parallel(t)
+	s := found(t, 1)
+	validators := s.Of(deploy.Ledger)
+	withAllStopped := func(script string) {
+		for _, n := range validators {
+			n.Stop()
+		}
+		s.shell("for home in machines/ledger?; do %s; done", script)
+		s.start(validators...)
+	}
+	withAllStopped("cp -a $home/data $home/image")
+	s.settle()
+	s.pay().finish()
+	withAllStopped("rm -r $home/data; mv $home/image $home/data")
+	s.status(7, "it has been rolled back", "quayside act --lossy")
+	s.awaitOneHeight()
+
+	s.afterAct("Go on after a rollback or a lost block", "")
+	s.client = s.dial()
+	s.pay().finish()
+}
+
+func (s *site) awaitOneHeight() {
+	up := s.ledger()
+	s.until("every ledger node has stopped at one block", func() bool {
+		nodes := up.Statuses(s.ctx)
+		return !slices.ContainsFunc(nodes, func(n ledgerclient.NodeStatus) bool {
+			return n.Err != nil || n.Status.Voting || n.Status.Height != nodes[0].Status.GetHeight()
+		})
+	})
 }

@@ -37,6 +37,7 @@ type root struct {
 	Configure   configureCmd   `cmd:"" group:"Operate" help:"Move a node to another host, or renew the certificates."`
 	Status      statusCmd      `cmd:"" group:"Operate" help:"Show the whole cluster, and what is stuck and why."`
 	CheckBackup checkBackupCmd `cmd:"" group:"Operate" help:"Look for damaged files and missing chunks in a backup of the ledger."`
+	Act         actCmd         `cmd:"" group:"Operate" help:"Let a stopped ledger go on: after a restore, a lost block or a lost key."`
 	Rotate      rotateCmd      `cmd:"" group:"Operate" help:"Replace the key with which the sequencers post."`
 	Decree      decreeCmd      `cmd:"" group:"Operate" help:"Have the validators change the rules, the game, the caps or the posting key."`
 	Version     versionCmd     `cmd:"" group:"Operate" help:"Print the release, and the hash of its guest image."`

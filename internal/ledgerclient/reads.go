@@ -10,12 +10,6 @@ import (
 	"github.com/tidewell/quayside/api"
 )
 
-// LostBlock ends the problem of a stalled node that may vote for no block but one that it has lost.
-const LostBlock = "this node is bound to a block that it signed and has lost"
-
-// Restored ends the problem of a node that keeps the ledger still until a challenger has replayed it.
-const Restored = "this node was restored from a backup or has a last block over 10 minutes old, and waits until a challenger under `verifiers` in its node.toml stands at the last block"
-
 // NodeStatus is what one node says of itself, or why it said nothing.
 type NodeStatus struct {
 	Address string

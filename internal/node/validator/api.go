@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
@@ -21,11 +20,12 @@ const (
 	pollWait = 20 * time.Second
 	// maxHeaderLoads bounds the old blocks that are in memory for their headers' sake.
 	maxHeaderLoads = 2
+	// maxHandoverBytes is as many as one answer has.
+	maxHandoverBytes = 512 << 10
 )
 
 // service is the Connect API. Its comments are in ledger.proto.
 type service struct {
-	apiconnect.UnimplementedLedgerServiceHandler
 	*node
 	headerLoads, submits *budget.Turns
 	outlines             *outlines
@@ -131,6 +131,11 @@ func (s *service) GetCursors(ctx context.Context, _ *api.LedgerGetCursorsRequest
 		LedgerFee: state.Fees().Ledger, InboxItemFee: state.Fees().InboxItem, DepositToKeyFee: state.OpeningFee(), AwaitsSkip: state.AwaitsSkip(),
 		BrakedThrough: state.Game().BrakedThrough(), Excess: state.Excess(), Slowed: state.Slowed().String(),
 	}
+	signingID := state.SigningID()
+	cursors.SigningId = signingID[:]
+	for _, key := range state.Validators() {
+		cursors.Validators = append(cursors.Validators, key[:])
+	}
 	if amendment, ok := state.Amendment(); ok {
 		cursors.GameMoveHeight = amendment.Height
 	}
@@ -138,6 +143,10 @@ func (s *service) GetCursors(ctx context.Context, _ *api.LedgerGetCursorsRequest
 		cursors.UpgradeImage, cursors.UpgradeHeight = upgrade.Image[:], upgrade.Height
 	}
 	return cursors, nil
+}
+
+func (s *service) ListHandovers(_ context.Context, r *api.LedgerListHandoversRequest) (*api.LedgerListHandoversResponse, error) {
+	return &api.LedgerListHandoversResponse{Handovers: encodeHandovers(s.eras.list().After(r.After), maxHandoverBytes)}, nil
 }
 
 func (s *service) GetHeader(ctx context.Context, r *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error) {

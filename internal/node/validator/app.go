@@ -29,6 +29,7 @@ type app struct {
 	awaited    func() []bool // the validators whose receipts a proposal waits for
 
 	// These are for the consensus goroutine alone.
+	opening    opening
 	room       *dataRoom
 	proposedAt time.Time // when this node last began a proposal
 	mostlyGame bool      // the proposal that awaits a decision is
@@ -136,6 +137,9 @@ func (a *app) submit(raw [][]byte) []error {
 
 func (a *app) Propose(round int32) [][]byte {
 	a.proposedAt = time.Now()
+	if a.opening.at(a.state.Height() + 1) {
+		return [][]byte{ledger.ActTx(a.opening.acts)}
+	}
 	references := a.references()
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -193,6 +197,9 @@ func (a *app) closeProposal(ours bool) {
 func (a *app) Check(txs [][]byte) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if err := a.opening.check(txs, a.state.Height()+1); err != nil {
+		return err
+	}
 	err := a.state.Validate(txs)
 	if errors.Is(err, ledger.ErrUnknownImage) {
 		a.fail(err)

@@ -32,24 +32,30 @@ func (n *node) catchUp(ctx context.Context) error {
 		return nil
 	}
 	for inStep := time.Now(); clock.Sleep(ctx, comet.WatchInterval); {
-		rose := n.engine.TipRose()
-		height, tip := n.store.Height(), n.engine.Tip()
+		rose, sighted := n.engine().TipRose(), n.tipRose.Next()
+		height, tip := n.store.Height(), n.tip()
 		if tip <= height {
 			select {
 			case <-rose:
+			case <-sighted:
 			case <-ctx.Done():
 			}
 			inStep = time.Now()
 		}
-		if tip <= height || tip == height+1 && time.Since(inStep) < n.timing.Fresh {
+		if tip <= height || tip == height+1 && n.engine().Tip() == tip && time.Since(inStep) < n.timing.Fresh {
 			continue
 		}
-		n.log.Info("behind; fetching blocks from peers", "height", height, "tip", tip)
+		if tip > height+1 || n.engine().TakesPart() {
+			n.log.Info("behind; fetching blocks from peers", "height", height, "tip", tip)
+		}
 		to, err := n.follow(ctx, uint64(height+1), n.ingest)
 		if to != nil {
 			err = n.prepareLeap(ctx, to)
 		}
 		if _, leap := errors.AsType[*leapError](err); leap || diskFailed(err) {
+			return err
+		}
+		if err := n.learnFromClient(); diskFailed(err) {
 			return err
 		}
 		if !errors.Is(err, errEnough) && ctx.Err() == nil {
@@ -63,16 +69,26 @@ func (n *node) catchUp(ctx context.Context) error {
 
 // ingest hands a fetched block to consensus, once its chunks are on the disk.
 func (n *node) ingest(ctx context.Context, b ledgerclient.Block) error {
+	if err := n.learnFromClient(); err != nil {
+		return err
+	}
+	switch e := n.eraAt(b.Height); {
+	case e.Name() != b.Record.Block.ChainID || n.barred(e, b.Height):
+		return fmt.Errorf("a peer gave a block %d that an act drops", b.Height)
+	case e.ID != n.engine().Era.ID && b.Height > uint64(n.store.Height()):
+		<-ctx.Done() // the term is about to end, and the next goes on from here
+		return ctx.Err()
+	}
 	if err := n.chunks.Secure(ctx, ledger.References(b.Txs), data.Among(b.Data)); err != nil {
 		return err
 	}
-	if err := n.engine.Ingest(ctx, b.Record); err != nil {
+	if err := n.engine().Ingest(ctx, b.Record); err != nil {
 		if err := n.conflictWith(b); err != nil {
 			n.fail(err)
 		}
 		return err
 	}
-	if n.store.Height() >= n.engine.Tip() {
+	if n.store.Height() >= n.tip() {
 		return errEnough
 	}
 	return nil
@@ -84,12 +100,15 @@ func (n *node) conflictWith(b ledgerclient.Block) error {
 	if uint64(p.Height+1) != b.Height {
 		return nil
 	}
-	if p.Height > 0 {
+	if b.Height > n.engine().Era.First {
 		last, err := n.store.load(p.Height)
 		if err != nil {
 			return n.store.explain(p.Height, err)
 		}
 		if ours, theirs := last.Commit.BlockID.Hash, b.Record.Block.LastBlockID.Hash; !bytes.Equal(ours, theirs) {
+			if n.restoredSince(n.engine().Era.Number) {
+				return errDisowned
+			}
 			return fmt.Errorf("%w: block %d is %s here, and %s at its peers", errForked, p.Height, ours, theirs)
 		}
 	}

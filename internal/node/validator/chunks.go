@@ -40,7 +40,7 @@ func limitReading(w http.ResponseWriter) {
 
 // catchingUp refuses chunks while the node is behind. It needs its link, and would fill its room with what has been posted.
 func (s *chunkService) catchingUp(w http.ResponseWriter, labels ...ledger.Label) bool {
-	tip, height := s.engine.Tip(), s.store.Height()
+	tip, height := s.tip(), s.store.Height()
 	if tip <= height+1 || s.chunks.NeedsAny(labels) {
 		return false
 	}

@@ -4,14 +4,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/data"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
-	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -23,8 +21,8 @@ type Config struct {
 	// blocks let anyone check the chain from genesis, or refill a history. Turn it on for a node whose
 	// disk would fill, and leave two unpruned. See journal/an-hour.md and journal/one-follower.md.
 	KeepBlocks uint64   `toml:"keep_blocks,omitempty" comment:"Turns pruning on: keep this many blocks from before the last final batch. 0 keeps all."`
-	Verifiers  []string `toml:"verifiers,omitempty" comment:"Client ports of challengers. After every ledger node is restored from a backup, no block is made until one has replayed."`
-	Peers      []Peer   `toml:"peers" comment:"The other validators."`
+	Verifiers  []string `toml:"verifiers,omitempty" comment:"Client ports of challengers. After a restore or a long stop, the ledger waits until one has replayed."`
+	Peers      []Peer   `toml:"peers" comment:"The other validators, and any that are about to join."`
 }
 
 // Peer says how this node reaches another validator. Only the key says who it is.
@@ -62,32 +60,19 @@ type Hooks struct {
 // one window has lost its promise anyway, and can start again from a snapshot.
 const minKeepWindows = 1
 
-func (c Config) validate(g *genesis.Genesis, self genesis.Address) error {
-	if !slices.Contains(g.Validators, self) {
-		return fmt.Errorf("the key in %s, %s, is not a validator of this genesis", home.KeyFile, self)
-	}
+func (c Config) validate(g *genesis.Genesis) error {
 	if _, _, err := net.SplitHostPort(c.PeerListen); err != nil {
 		return fmt.Errorf("peer_listen must be host:port: %w", err)
 	}
 	if least := minKeepWindows * g.Game.Window; c.KeepBlocks != 0 && c.KeepBlocks < least {
 		return fmt.Errorf("keep_blocks is %d; use at least %d, or 0 to keep every block", c.KeepBlocks, least)
 	}
-	listed := map[genesis.Address]bool{self: true}
 	for _, peer := range c.Peers {
-		if !slices.Contains(g.Validators, peer.Key) {
-			return fmt.Errorf("peer %s is not a validator of this genesis", peer.Key)
-		}
 		if _, _, err := net.SplitHostPort(peer.Address); err != nil {
 			return fmt.Errorf("the address of peer %s must be host:port: %w", peer.Key.Short(), err)
 		}
 		if peer.API == "" {
 			return fmt.Errorf("peer %s has no api address", peer.Key.Short())
-		}
-		listed[peer.Key] = true
-	}
-	for _, key := range g.Validators {
-		if !listed[key] {
-			return fmt.Errorf("validator %s is missing from peers", key)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -100,7 +101,7 @@ func (n *node) prepareLeap(ctx context.Context, to *ledgerclient.Checkpoint) (er
 			return errEnough
 		})
 		if errors.Is(err, errEnough) {
-			return &leapError{savedState{oldest: int64(oldest), encoded: checkpoint.Encode()}}
+			return cmp.Or(n.learnFromClient(), error(&leapError{savedState{oldest: int64(oldest), encoded: checkpoint.Encode()}}))
 		}
 	}
 	return err

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -52,6 +52,10 @@ func RunWithHooks(ctx context.Context, home string, cfg Config, hooks Hooks, log
 		err := (&node{setup: s}).run(ctx)
 		if leap, ok := errors.AsType[*leapError](err); ok {
 			err = s.disk.save(s.id, leap.to)
+		} else if errors.Is(err, errDisowned) {
+			var aside string
+			aside, err = s.disk.setAside()
+			log.Warn("an act has dropped blocks that this node had; fetching the ledger anew", "kept_in", aside)
 		}
 		if err != nil {
 			return s.disk.explain(err)
@@ -99,7 +103,7 @@ func loadSetup(homeDir string, cfg Config, hooks Hooks, log *slog.Logger) (*setu
 	if s.genesisText, err = g.Marshal(); err != nil {
 		return nil, err
 	}
-	if err := cfg.validate(g, s.self); err != nil {
+	if err := cfg.validate(g); err != nil {
 		return nil, err
 	}
 	return s, s.checkOpening()
@@ -130,9 +134,18 @@ type node struct {
 	chunks  *data.Store
 	peers   *peers
 	app     *app
-	engine  *comet.Engine
+	term    atomic.Pointer[term]
 	files   *budget.Seats
-	held    atomic.Bool // see [node.hold]
+
+	eras     knownEras
+	evidence evidence
+	finish   finishing
+	sighted  atomic.Pointer[sighting]
+	tipRose  clock.Signal // when sighted did
+
+	restored bool          // it started with [storage.restoredMark]
+	held     atomic.Bool   // see [node.hold]
+	guarded  atomic.Uint64 // the era whose first block a challenger has
 }
 
 func (n *node) run(outer context.Context) error {
@@ -149,9 +162,17 @@ func (n *node) run(outer context.Context) error {
 	if n.peers.Client != nil {
 		n.peers.Reuse(n.atHand)
 	}
-	last, err := n.open(ctx)
+	var network *comet.Network
+	if err = n.open(ctx); err == nil {
+		err = n.openChunks()
+	}
 	if err == nil {
-		n.engine, err = comet.New(ctx, n.engineConfig(last))
+		network, err = comet.Listen(ctx, n.id, n.key, n.cfg.PeerListen, n.log)
+	}
+	if err == nil {
+		defer network.Close()
+		n.held.Store(n.mustHold())
+		err = n.beginTerm(ctx, network, nil)
 	}
 	if err != nil {
 		if outer.Err() != nil {
@@ -159,27 +180,15 @@ func (n *node) run(outer context.Context) error {
 		}
 		return err
 	}
-	n.held.Store(n.mustHold(last))
 	n.mount(server)
 
-	var tasks sync.WaitGroup
-	start := func(task func(context.Context) error) {
-		tasks.Go(func() {
-			if err := task(ctx); err != nil {
-				stop(err)
-			}
-		})
-	}
 	// Serving comes first. Consensus may begin by deciding a block whose chunks it must
 	// fetch, from a peer that is starting too and waits for chunks that are here.
-	start(func(ctx context.Context) error { return server.Run(ctx, n.cfg.Config) })
-	stop(n.engine.Run(ctx, func() {
+	tasks := taskGroup{ctx: ctx, fail: stop}
+	tasks.start(func(ctx context.Context) error { return server.Run(ctx, n.cfg.Config) })
+	stop(n.runTerms(ctx, network, func() {
 		n.log.Info("ledger node started", "validator", n.self.Short(), "height", n.store.Height(), "listen", n.cfg.Listen)
-		start(n.saveCheckpoints)
-		start(n.hold)
-		start(n.catchUp)
-		start(n.fillGap)
-		start(n.fetchReported)
+		tasks.start(n.saveCheckpoints, n.hold, n.awaitChallenger, n.scout, n.fillGap)
 	}))
 	tasks.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(outer)) {
@@ -188,53 +197,42 @@ func (n *node) run(outer context.Context) error {
 	return nil
 }
 
-func (n *node) engineConfig(last *signed.Record) comet.Config {
-	peers := map[genesis.Address]string{}
-	for _, peer := range n.cfg.Peers {
-		if peer.Key != n.self {
-			peers[peer.Key] = peer.Address
-		}
-	}
-	return comet.Config{
-		Genesis: n.genesis, Key: n.key, Listen: n.cfg.PeerListen, Peers: peers, Dir: n.disk.consensus(), Last: last,
-		App: n.app, Side: receiptPost{n.chunks, n.hooks.Tamper}, Log: n.log, Fail: n.fail, DiskFailed: diskFailed, SignedTwice: n.metrics.doubleSigns.Inc,
-		LastData: n.peers.lastData, Held: n.held.Load, Signed: n.hooks.Signed, Hasty: n.hooks.Hasty, Links: n.hooks.Links, WAL: n.hooks.WAL,
-	}
-}
-
-// open brings the state up to the last block on disk, and returns that. A crash at any write
-// leaves a checkpoint, an unbroken run of blocks after it, and all the chunks that they name.
-func (n *node) open(ctx context.Context) (*signed.Record, error) {
+// open brings the state up to the last block on disk. A crash at any write leaves
+// a checkpoint, an unbroken run of blocks after it, and all the chunks that they name.
+func (n *node) open(ctx context.Context) error {
 	checkpoint, oldest, err := n.disk.restore(n.genesis, n.hooks.Machines)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	n.store = newBlockStore(n.disk.blocks(), oldest, n.cfg.KeepBlocks == 0)
-	if err := n.store.skipPruned(int64(checkpoint.Oldest())); err != nil {
-		return nil, err
+	if err := errors.Join(n.store.skipPruned(int64(checkpoint.Oldest())), n.openEras()); err != nil {
+		return err
 	}
+	n.peers.teach(n.eras.list())
 	n.app = &app{timing: n.timing, keepBlocks: n.cfg.KeepBlocks, metrics: n.metrics, log: n.log, fail: n.fail, censor: n.hooks.Censor}
-	n.app.save = func(b comet.Block) error { return n.save(ctx, b) }
-	n.app.awaited = func() []bool { return n.engine.InStep() }
+	n.app.awaited = func() []bool { return n.engine().InStep() }
 	n.app.begin(checkpoint)
 
-	files := data.NewFiles(n.disk.chunks())
-	last, err := n.replay(ctx, files)
+	last, err := n.replay(ctx, data.NewFiles(n.disk.chunks()))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if last != nil {
 		block, err := comet.Encode(last)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+			return fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 		}
 		n.store.publish(block)
 	}
-	if n.chunks, err = data.Open(files, n.app.state, n.key, n.log); err != nil {
-		return nil, err
+	return errors.Join(n.openMarks(), n.openEvidence())
+}
+
+func (n *node) openChunks() (err error) {
+	if n.chunks, err = data.Open(data.NewFiles(n.disk.chunks()), n.app.state, n.key, n.log); err != nil {
+		return err
 	}
 	n.app.chunks = n.chunks
-	return last, n.retainStrays()
+	return n.retainStrays()
 }
 
 // replay applies the blocks after the checkpoint, and returns the last on the disk.
@@ -266,6 +264,9 @@ func (n *node) replay(ctx context.Context, files *data.Files) (last *signed.Reco
 		if block.Data, err = files.Load(ledger.References(block.Txs)); err != nil {
 			return nil, err
 		}
+		if err := n.noteHandover(uint64(height), block.Txs, headerOf(record)); err != nil {
+			return nil, err
+		}
 		if _, err := n.app.apply(block.Txs, block.Time, block.Data...); err != nil {
 			return nil, err
 		}
@@ -282,6 +283,11 @@ func (n *node) save(ctx context.Context, b comet.Block) error {
 	if err := n.store.write(b); err != nil {
 		return err
 	}
+	if err := n.noteHandover(uint64(b.Height), b.Txs, b.Header); err != nil {
+		return err
+	}
 	n.store.publish(b)
-	return nil
+	return n.weigh(nil)
 }
+
+func headerOf(r *signed.Record) []byte { return signed.EncodeHeader(&r.Block.Header, r.Commit) }

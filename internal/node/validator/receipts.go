@@ -11,6 +11,7 @@ import (
 // receiptPost tells each peer of this validator's receipts, and hears of theirs.
 type receiptPost struct {
 	chunks *data.Store
+	seat   int              // in the era of the links' engine, which at its ends is not the store's
 	tamper func(*data.Note) // may be nil
 }
 
@@ -24,7 +25,7 @@ func (r receiptPost) Tell(send func([]byte) bool, await func(<-chan struct{}) bo
 			clear(told)
 			toldAt = height
 		}
-		notes = slices.DeleteFunc(notes, func(n data.Note) bool { return told[n] })
+		notes = slices.DeleteFunc(notes, func(n data.Note) bool { return told[n] || int(n.Receipt.Validator) != r.seat })
 		for some := range slices.Chunk(notes, comet.MaxSideBytes/data.NoteSize) {
 			var message []byte
 			for _, note := range some {

@@ -2,15 +2,19 @@ package validator
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
@@ -23,46 +27,107 @@ const (
 	longStop = 10 * time.Minute
 )
 
-// mustHold reports whether the node, whose last block this is, may have been restored. An image of a whole disk shows only by its age.
-func (n *node) mustHold(last *signed.Record) bool {
-	return n.fromBackup() || last != nil && len(n.cfg.Verifiers) > 0 && n.hooks.Now().Sub(last.Block.Time) > longStop
+// restoredMark is there from when a node starts with blocks and no record of its votes, until that is known to be harmless.
+func (d storage) restoredMark() string { return filepath.Join(string(d), "restored") }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, os.ErrNotExist)
 }
 
-// fromBackup reports whether the node has started from a backup: it has blocks, and no record of what its key signed.
-// A devnet that lists no verifier has no money to wait for.
-func (n *node) fromBackup() bool {
-	return n.store.Height() > 0 && n.engine.Forgot() && (len(n.cfg.Verifiers) > 0 || !n.genesis.Devnet)
+// openMarks runs before consensus makes its folder. A disk that began empty has that before its first block, and so is never marked.
+func (n *node) openMarks() error {
+	if n.store.Height() > 0 && !exists(n.disk.consensus()) {
+		if err := disk.MkdirAll(n.disk.restoredMark()); err != nil {
+			return err
+		}
+	}
+	n.restored = exists(n.disk.restoredMark())
+	_, err := readJSON(finishFormat, n.disk.finishFile(), &n.finish)
+	return err
 }
 
-// hold keeps a restored node out of consensus until the ledger is safe to go on.
+// mustHold reports whether the node may have been restored. An image of a whole disk shows only by its age.
+func (n *node) mustHold() bool {
+	if p := n.pending(); p != nil && p.Opens.Kind == era.Restore && !n.restored {
+		return false // its second block waits instead
+	}
+	return n.restored || n.store.Height() > 0 && len(n.cfg.Verifiers) > 0 && n.hooks.Now().Sub(n.lastDate()) > longStop
+}
+
+// lastDate returns that of the node's last block, or of the genesis.
+func (n *node) lastDate() time.Time {
+	if b := n.store.cached(n.store.Height()); b != nil {
+		return b.Time
+	}
+	return n.genesis.Created
+}
+
+// hold keeps a node that may have been restored out of consensus, until the ledger is safe to go on.
+// Validators that have all stopped wait for every one, so one that holds keeps the whole ledger still.
 //
-// If every node was restored, the verifiers must replay from block 1, and a window that ran meanwhile could make a false
-// root final. Validators that have all stopped wait for every one, so one that holds keeps the whole ledger still.
-// If an honest peer votes, they have not all stopped, and the verifiers have lost nothing.
+// If an honest peer votes, they have not all stopped, and nothing is lost. Nor is it if one has kept its record of votes.
+// Short of that, a node from a backup waits for an act, whose signers pass for such peers.
 //
-// A long outage looks like an image, and must end without the operator. So a node that has kept its votes
-// also goes on once no verifier has been seen replaying, or past the last block, for [longStop].
+// A node with an old last block may be on an image, and so may all its peers. Their verifiers may then have to replay from block 1,
+// and a window that ran meanwhile could make a false root final. A long outage looks the same, and must end without the
+// operator. So that node also goes on once no verifier has been seen replaying, or past the last block, for [longStop].
 func (n *node) hold(ctx context.Context) error {
 	client := call.NewClient()
 	defer client.CloseIdleConnections()
-	fromBackup, astrayAt := n.fromBackup(), n.hooks.Now()
-	for n.held.Load() && clock.Sleep(ctx, holdInterval) {
-		faulty := (len(n.genesis.Validators) - 1) / 3
-		if n.engine.Standing(n.store.Height()+1).PeersVoting > faulty {
-			n.held.Store(false)
-			break
+	for astrayAt := n.hooks.Now(); n.held.Load(); {
+		if !clock.Sleep(ctx, holdInterval) {
+			return nil
 		}
-		replayed, astray := n.replayed(ctx, client)
-		now := n.hooks.Now()
-		if astray {
-			astrayAt = now
-		}
-		if replayed || !fromBackup && now.Sub(astrayAt) > longStop {
+		e := n.engine()
+		peers, faulty := e.Standing(n.store.Height()+1), e.Era.Validators.Faulty()
+		switch {
+		case peers.PeersVoting > faulty, n.restored && peers.PeersSound > faulty:
 			n.held.Store(false)
+		case !n.restored:
+			replayed, astray := n.replayed(ctx, client)
+			now := n.hooks.Now()
+			if astray {
+				astrayAt = now
+			}
+			n.held.Store(!replayed && now.Sub(astrayAt) <= longStop)
 		}
 	}
-	return nil
+	return disk.RemoveAll(n.disk.restoredMark())
 }
+
+// awaitChallenger lets the second block after a restore be made once a challenger has the first. Verifiers
+// may have to replay from block 1, and no fixed delay could be sure to cover that.
+func (n *node) awaitChallenger(ctx context.Context) error {
+	client := call.NewClient()
+	defer client.CloseIdleConnections()
+	for {
+		applied := n.app.applied.Next()
+		for e := n.app.state.Era(); e.Kind == era.Restore && uint64(n.store.Height()) == e.First && n.guarded.Load() != e.Number; {
+			if replayed, _ := n.replayed(ctx, client); replayed {
+				n.guarded.Store(e.Number)
+			} else if !clock.Sleep(ctx, holdInterval) {
+				return nil
+			}
+		}
+		select {
+		case <-applied:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// challengers returns the client ports of those that the node waits for.
+func (n *node) challengers() []string {
+	if p := n.eras.pledged.Load(); p != nil && p.Opens.ID == n.app.state.Era().ID {
+		return slices.Concat(n.cfg.Verifiers, p.Challengers)
+	}
+	return n.cfg.Verifiers
+}
+
+// needsChallenger is false for a devnet that lists none, which has no money to wait for.
+func (n *node) needsChallenger() bool { return len(n.challengers()) > 0 || !n.genesis.Devnet }
 
 // replayed reports whether a listed challenger stands at the ledger's last block. One that is past it follows a lost history.
 // One with no money counts only once all that are listed are there, since it takes a block to give it any.
@@ -70,20 +135,21 @@ func (n *node) hold(ctx context.Context) error {
 func (n *node) replayed(ctx context.Context, client *http.Client) (replayed, astray bool) {
 	ctx, cancel := context.WithTimeout(ctx, verifierPatience)
 	defer cancel()
-	statuses := make([]*api.GetVerifierStatusResponse, len(n.cfg.Verifiers))
+	listed := n.challengers()
+	statuses := make([]*api.GetVerifierStatusResponse, len(listed))
 	var calls sync.WaitGroup
-	for i, address := range n.cfg.Verifiers {
+	for i, address := range listed {
 		verifier := apiconnect.NewVerifierServiceClient(client, call.URL(address), call.Bounded(verifierAnswerBytes))
 		calls.Go(func() { statuses[i], _ = verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{}) }) // one that is down guards nothing
 	}
 	calls.Wait()
 	up := slices.DeleteFunc(statuses, func(s *api.GetVerifierStatusResponse) bool { return s.GetChainId() != n.id.String() })
-	tip := uint64(n.engine.Tip())
+	tip := uint64(n.tip())
 	there := slices.DeleteFunc(slices.Clone(up), func(s *api.GetVerifierStatusResponse) bool { return s.GetPosition().GetHeight() != tip })
 	astray = slices.ContainsFunc(up, func(s *api.GetVerifierStatusResponse) bool {
 		return s.GetPosition().GetHeight() < tip || s.GetPosition().GetHeight() > tip+1
 	})
 	return slices.ContainsFunc(there, func(s *api.GetVerifierStatusResponse) bool {
-		return s.Challenger != nil && (s.Challenger.Staked > 0 || s.Challenger.CanStake || len(there) == len(n.cfg.Verifiers))
+		return s.Challenger != nil && (s.Challenger.Staked > 0 || s.Challenger.CanStake || len(there) == len(listed))
 	}), astray
 }

@@ -6,19 +6,21 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -64,34 +66,59 @@ func asRestored(t *testing.T, c *validatortest.Cluster, node int) {
 	require.NoError(t, os.RemoveAll(filepath.Join(c.Data(node), "consensus")))
 }
 
-func TestARestoredLedgerWaitsForAChallengerInWhateverOrderItStarts(t *testing.T) {
-	t.Parallel()
-	c, verifier := guardedLedger(t)
+// awaitProblem waits until each of the nodes says that it has a problem, and all have the same block, which it returns.
+func awaitProblem(t *testing.T, c *validatortest.Cluster, problem string, nodes ...int) (height uint64) {
+	t.Helper()
+	up := c.Client(nodes...)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		all := up.Statuses(context.Background())
+		height = all[0].Status.GetHeight()
+		for _, n := range all {
+			require.Contains(t, n.Status.GetProblem(), problem)
+			require.Equal(t, height, n.Status.Height)
+		}
+	}, validatortest.Patience, 10*time.Millisecond)
+	return height
+}
+
+// restoreOne leaves the first node with a backup, and the others with empty disks.
+func restoreOne(t *testing.T, c *validatortest.Cluster) {
 	c.StopAll()
 	asRestored(t, c, 0)
+	for i := range c.Nodes[1:] {
+		c.Wipe(i + 1)
+	}
+}
+
+func restartAll(c *validatortest.Cluster) {
 	for i := range c.Nodes {
-		if i > 0 {
-			c.Wipe(i)
-		}
 		c.Restart(i)
 	}
+}
+
+func TestARestoredLedgerMakesOneBlockAfterAnActAndTheNextAfterAChallenger(t *testing.T) {
+	t.Parallel()
+	c, verifier := guardedLedger(t)
+	restoreOne(t, c)
+	restartAll(c)
+	cut := awaitProblem(t, c, ledgerclient.FromBackup, 0)
+	verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Challenger: &api.Challenger{Staked: 1}, Position: &api.Position{Height: cut}})
 	up := c.Client()
-	var tip uint64
-	awaitHold := func() {
-		require.Eventually(t, func() bool {
-			nodes := up.Statuses(t.Context())
-			tip = nodes[0].Status.GetHeight()
-			for _, n := range nodes {
-				if n.Status.GetValidatorsHeard() != 5 || n.Status.GetHeight() != tip {
-					return false
-				}
-			}
-			return strings.HasSuffix(nodes[0].Status.Problem, ledgerclient.Restored)
-		}, validatortest.Patience, 10*time.Millisecond)
-	}
-	awaitHold()
-	c.Restart(0) // the hold outlasts that
-	awaitHold()
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(up.Statuses(t.Context()), func(n ledgerclient.NodeStatus) bool {
+			return n.Status.GetHeight() < cut || n.Status.ValidatorsHeard < 5
+		})
+	}, validatortest.Patience, 10*time.Millisecond)
+	c.Restart(0) // the mark outlasts that, and no challenger lifts it
+	require.Equal(t, cut, awaitProblem(t, c, ledgerclient.FromBackup, 0))
+
+	c.Wipe(1) // a signer needs no block of its own
+	c.Act(era.Restore, nil)
+	restartAll(c)
+	tip := awaitProblem(t, c, ledgerclient.AfterRestore)
+	require.Equal(t, cut+1, tip)
+	restartAll(c)
+	require.Equal(t, tip, awaitProblem(t, c, ledgerclient.AfterRestore))
 
 	chain, challenger := c.Genesis.ID().String(), new(api.Challenger)
 	for name, status := range map[string]*api.GetVerifierStatusResponse{
@@ -107,7 +134,7 @@ func TestARestoredLedgerWaitsForAChallengerInWhateverOrderItStarts(t *testing.T)
 			require.False(t, n.Status.GetVoting(), "the verifier %s", name)
 		}
 	}
-	require.Equal(t, tip, up.Tip().Height)
+	require.Equal(t, tip, awaitProblem(t, c, ledgerclient.AfterRestore))
 
 	verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: chain, Challenger: challenger, Position: &api.Position{Height: tip}})
 	c.StartAll()
@@ -124,18 +151,20 @@ func TestOnlyAWholeRestoreWaitsForAChallenger(t *testing.T) {
 	c.StartAll()
 	asRestored(t, c, 0)
 	c.StartAll()
+	c.StopAll()
+	asRestored(t, c, 0) // the others vote no sooner than it does, but have kept their records
+	c.StartAll()
 }
 
 func TestAChallengerWithNoMoneyEndsTheWaitOnlyIfNoOtherIsListed(t *testing.T) {
 	t.Parallel()
 	c, verifier := guardedLedger(t)
-	c.StopAll()
-	asRestored(t, c, 0)
+	c.Act(era.Restore, nil)
 	listed := c.Nodes[0].Config.Verifiers
 	c.Nodes[0].Config.Verifiers = append([]string{must(serve.FreeAddress())}, listed...)
-	for i := range c.Nodes {
-		c.Restart(i)
-	}
+	c.Nodes[1].Config.Verifiers = c.Nodes[0].Config.Verifiers // two keep the ledger still
+	restartAll(c)
+	awaitProblem(t, c, ledgerclient.AfterRestore)
 	up := c.Client()
 	// poor keeps the stand-in at the ledger's last block, which a node may yet find in its log.
 	poor := func() []ledgerclient.NodeStatus {
@@ -172,14 +201,12 @@ func restoreImages(t *testing.T, c *validatortest.Cluster) {
 
 // holdsAtStart starts every node, and reports whether the first waits for a challenger or votes.
 func holdsAtStart(t *testing.T, c *validatortest.Cluster) bool {
-	for i := range c.Nodes {
-		c.Restart(i)
-	}
+	restartAll(c)
 	up := c.Client()
 	var first *api.LedgerGetStatusResponse
 	require.Eventually(t, func() bool {
 		first = up.Statuses(t.Context())[0].Status
-		return first.GetVoting() || strings.HasSuffix(first.GetProblem(), ledgerclient.Restored)
+		return first.GetVoting() || strings.HasSuffix(first.GetProblem(), ledgerclient.AwaitsChallenger)
 	}, validatortest.Patience, 10*time.Millisecond)
 	return !first.Voting
 }
@@ -249,14 +276,4 @@ func TestALongOutageEndsThoughAVerifierIsOneBlockAhead(t *testing.T) {
 		}
 		return first.GetVoting()
 	}, validatortest.Patience, 10*time.Millisecond)
-}
-
-func TestALedgerThatIsRestoredFromRecentImagesWaitsForAChallenger(t *testing.T) {
-	t.Parallel()
-	const symptom = "it goes on while its only challenger has replayed nothing"
-	knownbug.Expect(t, knownbug.Bug{ID: "OP24", Symptom: symptom}, func(t *testing.T) {
-		c, _ := guardedLedger(t)
-		restoreImages(t, c)
-		require.True(t, holdsAtStart(t, c), symptom)
-	})
 }

@@ -13,26 +13,40 @@ import (
 // flag says "caught up" for ever once it has said so.
 func (n *node) status() *api.LedgerGetStatusResponse {
 	p := n.app.progress.Load()
-	standing, tip, idle := n.engine.Standing(p.Height+1), n.engine.Tip(), time.Since(p.At)
+	engine := n.engine()
+	standing, tip, idle := engine.Standing(p.Height+1), max(n.tip(), p.Height), time.Since(p.At)
+	members, pause := engine.Era.Validators, n.pauseAt(engine.Era, uint64(p.Height+1))
+	if n.eraAt(uint64(p.Height+1)).ID != engine.Era.ID && engine.TakesPart() { // the next era's engine is a moment away
+		pause, standing.Voting = "", engine.Standing(p.Height).Voting
+	}
 	s := &api.LedgerGetStatusResponse{
 		ChainId: n.id[:], Validator: n.self[:], StateHash: p.Hash[:],
 		Height: uint64(p.Height), Tip: uint64(tip), OldestHeight: uint64(n.store.oldestHeight()),
 		IdleMillis:      uint64(idle.Milliseconds()),
-		ValidatorsHeard: uint32(standing.Heard), Quorum: uint32(n.genesis.Quorum()),
-		Voting: standing.Voting,
+		ValidatorsHeard: uint32(standing.Heard), Quorum: uint32(members.Quorum()),
+		Voting: standing.Voting, Era: n.eras.list().Newest().Number,
 	}
 	s.Gap = n.store.keepsAll && s.OldestHeight > 1
 	switch {
 	case tip > p.Height+1: // one block behind is where every node is for a moment
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_BEHIND
 		s.Problem = fmt.Sprintf("this node is behind: it has block %d, and the ledger has %d", p.Height, tip)
+	case n.held.Load() && n.restored && members.Has(n.self):
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
+		s.Problem = ledgerclient.FromBackup
+	case pause != "":
+		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
+		s.Problem = pause
+	case !members.Has(n.self):
+		s.Condition, s.ValidatorsHeard = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 0
+		s.Problem = ledgerclient.NotAValidator + ", so it follows the ledger and does not vote"
 	case s.ValidatorsHeard < s.Quorum:
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
 		s.Problem = fmt.Sprintf("no quorum: this node hears %d of %d validators, itself included, and a block needs %d",
-			s.ValidatorsHeard, len(n.genesis.Validators), s.Quorum)
+			s.ValidatorsHeard, len(members), s.Quorum)
 	case n.held.Load():
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
-		s.Problem = "no quorum: " + ledgerclient.Restored
+		s.Problem = "no quorum: this node's last block is over 10 minutes old, so it " + ledgerclient.AwaitsChallenger
 	case standing.AwaitsAll != "":
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
 		s.Problem = "no quorum: " + standing.AwaitsAll

@@ -253,24 +253,37 @@ func (s Survey) halted() string {
 		return ""
 	}
 	const what = "The ledger makes no blocks, so nothing is posted or made final: "
-	lost, quorum := s.names(deploy.Ledger, down), s.Genesis.Quorum()
+	lost, quorum := s.names(deploy.Ledger, down), s.quorum()
 	up := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) })
 	hearing := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && int(a.Ledger.ValidatorsHeard) >= quorum })
 	begun := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && a.Ledger.Height > 0 })
 	saying := func(problem string) []string {
-		return s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && strings.HasSuffix(a.Ledger.Problem, problem) })
+		return s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && strings.Contains(a.Ledger.Problem, problem) })
 	}
-	bound, held := saying(ledgerclient.LostBlock), saying(ledgerclient.Restored)
+	bound, held := saying(ledgerclient.LostBlock), saying(ledgerclient.AwaitsChallenger)
+	restored, rolledBack, signed, finished := saying(ledgerclient.FromBackup), saying(ledgerclient.RolledBack), saying(ledgerclient.AwaitsSigners), saying(ledgerclient.AwaitsAct)
+	silent := s.names(deploy.Ledger, func(a *Answer) bool { return !slices.Contains(signed, a.Name) })
 	switch {
 	case len(up) == 0:
 		return "No ledger node answers: the cluster is down, or this machine cannot reach it."
+	case len(signed) > 0:
+		return fmt.Sprintf(what+"%s signed an act that lacks votes. Run `quayside act` with the same file on %s, and start them.",
+			strings.Join(signed, ", "), strings.Join(silent, ", "))
+	case len(rolledBack) > 0:
+		return fmt.Sprintf(what+"it has been rolled back: %s saw a signed block that no validator that is up has. If any validator has a later disk, start it on that. "+
+			"Otherwise stop them all, and run `quayside act --lossy` on each.", strings.Join(rolledBack, ", "))
+	case len(restored) > 0:
+		return fmt.Sprintf(what+"%s started from a backup, and too few validators have disks of their own. Start those that do. "+
+			"If their disks are lost, stop every ledger node, and run `quayside act --lossy` on each.", strings.Join(restored, ", "))
+	case len(finished) > 0 && len(up)-len(finished) < quorum:
+		return fmt.Sprintf(what+"%s will make no more until an act. Stop every ledger node, and run `quayside act` on each.", strings.Join(finished, ", "))
 	case len(up) < quorum && len(hearing) == 0:
 		return fmt.Sprintf(what+"%d validators are up, and a block needs %d. Start %s.", len(up), quorum, strings.Join(lost, ", "))
 	case len(hearing) < quorum:
 		return fmt.Sprintf(what+"%d validators are up, but too few hear each other. Check the network between their peer ports.", len(up))
-	case len(lost) == 0 && len(held) > 0:
-		return fmt.Sprintf(what+"it has stood for over 10 minutes or it was restored from a backup, so it waits until a challenger stands at its last block. That must be one that %s can reach, "+
-			"under `verifiers` in node.toml, which `quayside configure` writes. A verifier that is past that block needs its data/ renamed. "+
+	case len(held) > 0 && len(lost) == 0 || len(saying(ledgerclient.AfterRestore)) > 0:
+		return fmt.Sprintf(what+"it has stood for over 10 minutes or it has been restored, so it waits until a challenger stands at its last block. That must be one that %s can reach, "+
+			"under `verifiers` in node.toml, which `quayside configure` writes. "+
 			"After a mere outage it also goes on once no verifier has answered for 10 minutes, or when those nodes restart with none listed.", strings.Join(held, ", "))
 	case len(lost) == 0 && len(s.names(deploy.Ledger, awaitsAll)) > 0:
 		return fmt.Sprintf(what+"validators that have just started wait to hear every other. Check the network to the peer ports of %s.",
@@ -279,15 +292,27 @@ func (s Survey) halted() string {
 		return fmt.Sprintf(what+"no validator that is up has a block, and the first one waits for the rest. Start %s.", strings.Join(lost, ", "))
 	case len(lost) > 0 && len(s.names(deploy.Ledger, awaitsAll)) > 0:
 		return fmt.Sprintf(what+"too many validators have just started, and those that are down may hold later blocks. "+
-			"Start %s, with the same disk if it survives. If that is lost for good, install the node's folder on a new machine.", strings.Join(lost, ", "))
+			"Start %s, with the same disk if it survives. If that is lost for good, install the node's folder on a new machine. "+
+			"If its key is lost too, stop every ledger node, and run `quayside act --replace` on each.", strings.Join(lost, ", "))
 	case len(bound) > 0 && len(up)-len(bound) < quorum && len(lost) > 0:
 		return fmt.Sprintf(what+"the next block was signed and then lost by %s, and no other can be made without them. Start %s, with the same disk if it survives.",
 			strings.Join(bound, ", "), strings.Join(lost, ", "))
 	case len(bound) > 0 && len(up)-len(bound) < quorum:
 		return fmt.Sprintf(what+"the next block was signed and then lost by %s, and %s it, so they vote for no other. "+
-			`If this lasts, see "A block that every holder has lost" in docs/ledger-node.md.`, strings.Join(bound, ", "), s.readerOfLostBlock())
+			"If no disk with that block can be found, stop every ledger node, and run `quayside act --lossy` on each.", strings.Join(bound, ", "), s.readerOfLostBlock())
 	}
 	return what + "a quorum is in touch, but has decided no block lately. If this lasts, look for a slow disk or link in their logs."
+}
+
+// quorum goes by the node that has most blocks, since the validators may have changed.
+func (s Survey) quorum() int {
+	var furthest *api.LedgerGetStatusResponse
+	for _, a := range s.Nodes {
+		if a.Err == nil && a.Ledger.GetHeight() > furthest.GetHeight() {
+			furthest = a.Ledger
+		}
+	}
+	return cmp.Or(int(furthest.GetQuorum()), s.Genesis.Quorum())
 }
 
 // readerOfLostBlock looks at history, since a verifier that has restarted stands at the last block that it could fetch again.

@@ -51,6 +51,12 @@ func boundUpTo(last, absent string) func(*Answer) {
 	}
 }
 
+func haltedBy(problem string) func(*Answer) {
+	return func(a *Answer) {
+		a.Ledger.Condition, a.Ledger.Problem, a.Ledger.ValidatorsHeard = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, problem, 1
+	}
+}
+
 func hasAGap(a *Answer) { a.Ledger.OldestHeight, a.Ledger.Gap = 7, true }
 
 func TestDiagnosisNamesTheFirstCause(t *testing.T) {
@@ -86,8 +92,15 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 			}
 		}, Stuck, "the peer ports of ledger2."},
 		{"a restored ledger", 0, 5, func(a *Answer) {
-			a.Ledger.Condition, a.Ledger.Problem = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, "no quorum: "+ledgerclient.Restored
+			a.Ledger.Condition, a.Ledger.Problem = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, "no quorum: "+ledgerclient.AwaitsChallenger
 		}, Stuck, "waits until a challenger stands at its last block"},
+		{"backups with no act", 0, 5, haltedBy(ledgerclient.FromBackup), Stuck, "run `quayside act --lossy` on each"},
+		{"a rollback that a reader has shown", 0, 5, haltedBy(ledgerclient.RolledBack), Stuck, "it has been rolled back"},
+		{"an act that two have signed", 0, 5, func(a *Answer) {
+			if haltedBy(ledgerclient.AwaitsSigners)(a); a.Name > "ledger1" {
+				a.Err = errors.New("refused")
+			}
+		}, Stuck, "with the same file on ledger2, ledger3, ledger4"},
 		{"a block that every holder has lost", 0, 5, boundUpTo("ledger2", ""), Stuck, "lost by ledger0, ledger1, ledger2, and a reader may have it"},
 		{"one that an absent validator may hold", 0, 5, boundUpTo("ledger0", "ledger4"), Stuck, "without them. Start ledger4, with the same disk"},
 		{"one that a verifier had before it restarted", 0, verifier0 + 1, func(a *Answer) {

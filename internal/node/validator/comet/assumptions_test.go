@@ -54,6 +54,25 @@ func testGenesis(validators int) (*genesis.Genesis, []ed25519.PrivKey) {
 	return g, keys
 }
 
+func membersOf(g *genesis.Genesis) func(p2p.ID) bool {
+	return func(peer p2p.ID) bool {
+		return slices.ContainsFunc(g.Validators, func(key genesis.Address) bool { return peerID(key) == peer })
+	}
+}
+
+// idle returns a reactor that has no channel.
+func idle() p2p.Reactor {
+	r := new(p2p.BaseReactor)
+	*r = *p2p.NewBaseReactor("Idle", r)
+	return r
+}
+
+func listen(t *testing.T, g *genesis.Genesis, key ed25519.PrivKey) *Network {
+	n := must(Listen(t.Context(), g.ID(), []byte(key), must(serve.FreeAddress()), quiet))
+	t.Cleanup(n.Close)
+	return n
+}
+
 // hashApp's hash is its height.
 type hashApp struct{ proxy.AppConnConsensus }
 
@@ -71,12 +90,12 @@ func TestDerivedStateIsWhatCometBFTComputes(t *testing.T) {
 		g, _ := testGenesis(validators)
 		v := signed.NewValidators(g)
 		executor := sm.NewBlockExecutor(derivedStore{validators: v}, quietLog(), hashApp{}, &mempool.NopMempool{}, witness{}, nil)
-		state, commit := stateAfter(g, v, nil, merkle.Hash{}), &types.Commit{}
+		state, commit := stateAfter(g.Created, v, nil, merkle.Hash{}), &types.Commit{}
 		for height := int64(1); height <= int64(4*validators); height++ {
 			block := must(state.MakeBlock(height, make([]types.Tx, height%3), commit, nil, state.Validators.Proposer.Address))
 			meta := types.NewBlockMeta(block, must(block.MakePartSet(types.BlockPartSizeBytes)))
 			state = must(executor.ApplyVerifiedBlock(state, meta.BlockID, block))
-			if derived := stateAfter(g, v, meta, merkle.Hash{byte(height)}); !bytes.Equal(derived.Bytes(), state.Bytes()) {
+			if derived := stateAfter(g.Created, v, meta, merkle.Hash{byte(height)}); !bytes.Equal(derived.Bytes(), state.Bytes()) {
 				t.Fatalf("%d validators, height %d:\nderived  %+v\ncomputed %+v", validators, height, derived, state)
 			}
 			commit = &types.Commit{Height: height, BlockID: meta.BlockID}
@@ -191,7 +210,7 @@ func startGossip(t *testing.T, lullFor time.Duration) (*lateRelay, *consensus.St
 	g, keys := testGenesis(4)
 	v, store := signed.NewValidators(g), new(blockStore)
 	cfg := NewTiming(time.Hour).consensusConfig(filepath.Join(t.TempDir(), "wal"))
-	state := consensus.NewState(cfg, stateAfter(g, v, nil, merkle.Hash{}), sm.NewBlockExecutor(nil, quietLog(), nil, nil, nil, nil),
+	state := consensus.NewState(cfg, stateAfter(g.Created, v, nil, merkle.Hash{}), sm.NewBlockExecutor(nil, quietLog(), nil, nil, nil, nil),
 		store, &mempool.NopMempool{}, witness{})
 	relay := &lateRelay{Reactor: consensus.NewReactor(state, false), wait: 300 * time.Millisecond, store: store, lull: lull{longest: lullFor}}
 	gate := &gate{deliver: relay.Reactor.Receive, arrived: relay.arrived, validators: v, state: state.GetRoundState, log: quiet}
@@ -200,8 +219,8 @@ func startGossip(t *testing.T, lullFor time.Duration) (*lateRelay, *consensus.St
 	bus := types.NewEventBus()
 	must(0, bus.Start())
 	relay.SetEventBus(bus)
-	l := must(openLinks(g, v.ChainName, keys[0], must(serve.FreeAddress()), map[string]p2p.Reactor{"C": relay}, quietLog()))
-	must(0, l.start())
+	l := must(openLinks(membersOf(g), v.ChainName, keys[0], must(serve.FreeAddress()), relay, quietLog()))
+	must(0, l.Start())
 	t.Cleanup(l.close)
 	return relay, state, v, keys
 }
@@ -307,7 +326,7 @@ func TestANodeThatIsGivenItsOwnPrevoteEarlyIsUnstuck(t *testing.T) {
 	v, dir := signed.NewValidators(g), t.TempDir()
 	cfg := NewTiming(100 * time.Millisecond).consensusConfig(filepath.Join(dir, "wal"))
 	e := &Engine{signer: must(openSigner(filepath.Join(dir, "signed"), keys[0], v.ChainName))}
-	e.consensus = consensus.NewState(cfg, stateAfter(g, v, nil, merkle.Hash{}), sm.NewBlockExecutor(nil, quietLog(), nil, nil, nil, nil),
+	e.consensus = consensus.NewState(cfg, stateAfter(g.Created, v, nil, merkle.Hash{}), sm.NewBlockExecutor(nil, quietLog(), nil, nil, nil, nil),
 		new(blockStore), &mempool.NopMempool{}, witness{})
 	bus := types.NewEventBus()
 	must(0, bus.Start())
@@ -346,8 +365,8 @@ func TestANodeThatIsGivenItsOwnPrevoteEarlyIsUnstuck(t *testing.T) {
 func TestOnlyValidatorsOfThisChainAreLetIn(t *testing.T) {
 	g, keys := testGenesis(3)
 	open := func(g *genesis.Genesis, chainName string, key ed25519.PrivKey) *links {
-		l := must(openLinks(g, chainName, key, must(serve.FreeAddress()), nil, quietLog()))
-		must(0, l.start())
+		l := must(openLinks(membersOf(g), chainName, key, must(serve.FreeAddress()), idle(), quietLog()))
+		must(0, l.Start())
 		t.Cleanup(l.close)
 		return l
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
@@ -49,9 +50,14 @@ func newCluster(t *testing.T, turn int64) *cluster { return newClusterWith(t, tu
 
 // newClusterWith sets for how long a validator that is late is waited for.
 func newClusterWith(t *testing.T, turn int64, straggle time.Duration) *cluster {
+	return newClusterIn(t, era.First, turn, straggle)
+}
+
+// newClusterIn begins in an era of which the validators have no block. The liar's turn is then one of its first five heights.
+func newClusterIn(t *testing.T, eraOf func(*genesis.Genesis) era.Era, turn int64, straggle time.Duration) *cluster {
 	g, keys := testGenesis(5)
 	g.BlockMillis, g.Created = 200, time.Now().Add(-time.Minute)
-	c := &cluster{t: t, genesis: g, validators: signed.NewValidators(g), turn: turn, straggle: straggle}
+	c := &cluster{t: t, genesis: g, validators: signed.ValidatorsOf(g, eraOf(g)), turn: turn, straggle: straggle}
 	c.grace.Store(int64(time.Hour))
 	keyAt := func(height int64) ed25519.PrivKey {
 		proposer := validatorsAt(c.validators, height).GetProposer().PubKey
@@ -59,6 +65,7 @@ func newClusterWith(t *testing.T, turn int64, straggle time.Duration) *cluster {
 	}
 	for i := range int64(len(keys) - 1) {
 		c.honest = append(c.honest, &member{cluster: c, key: keyAt(turn + 1 + i), dir: t.TempDir(), address: must(serve.FreeAddress())})
+		c.honest[i].applied.Height = firstOf(c.validators) - 1
 	}
 	c.liar = newLiar(c, keyAt(turn))
 	t.Cleanup(func() {
@@ -73,7 +80,7 @@ func newClusterWith(t *testing.T, turn int64, straggle time.Duration) *cluster {
 		})
 	}
 	c.awaitEach(c.honest, "all links", func(m *member) bool {
-		return !slices.ContainsFunc(c.honest, func(peer *member) bool { return peer != m && !m.engine.links.Peers().Has(peer.id()) })
+		return !slices.ContainsFunc(c.honest, func(peer *member) bool { return peer != m && !m.engine.Network.links.Peers().Has(peer.id()) })
 	})
 	c.awaitHeight(turn - 1)
 	return c
@@ -105,7 +112,7 @@ func (c *cluster) awaitEach(members []*member, what string, holds func(*member) 
 func (c *cluster) awaitHeight(height int64) {
 	c.t.Helper()
 	c.awaitEach(c.honest, fmt.Sprint("block ", height), func(m *member) bool {
-		return m.Progress().Height >= height && m.engine.consensus.GetLastHeight() >= height
+		return m.Progress().Height >= height && m.engine.consensus.GetRoundState().Height > height
 	})
 }
 
@@ -159,17 +166,18 @@ func (m *member) id() p2p.ID { return p2p.PubKeyToID(m.key.PubKey()) }
 func (m *member) start(prepare func(*Engine)) {
 	m.life, m.cancel = context.WithCancelCause(context.Background())
 	cfg := Config{
-		Genesis: m.genesis, Key: stded25519.PrivateKey(m.key), Listen: m.address, Dir: m.dir, Peers: map[genesis.Address]string{},
+		Genesis: m.genesis, Era: m.validators.Era, Key: stded25519.PrivateKey(m.key), Dir: m.dir, Peers: map[genesis.Address]string{},
 		App: m, Side: m, Log: slog.New(slog.NewTextHandler(m, nil)), Fail: m.cancel, DiskFailed: func(error) bool { return false },
 		SignedTwice: func() {}, LastData: m.lastData, Hasty: func() bool { return true },
 		Links: func(r *Reactors) { r.Consensus = tap{r.Consensus, m} },
 	}
+	cfg.Network = must(Listen(m.life, m.genesis.ID(), cfg.Key, m.address, cfg.Log))
 	for _, peer := range m.honest {
 		if peer != m {
 			cfg.Peers[genesis.Address(peer.key.PubKey().Bytes())] = peer.address
 		}
 	}
-	if height := m.Progress().Height; height > 0 {
+	if height := m.Progress().Height; height >= firstOf(m.validators) {
 		cfg.Last = must(signed.DecodeRecord(m.record(height)))
 	}
 	e := must(New(m.life, cfg))
@@ -180,7 +188,11 @@ func (m *member) start(prepare func(*Engine)) {
 	}
 	started, done, life := make(chan struct{}), make(chan error, 1), m.life
 	m.engine, m.done = e, done
-	go func() { done <- e.Run(life, func() { close(started) }) }()
+	go func() {
+		err := e.Run(life, func() { close(started) })
+		cfg.Network.Close()
+		done <- err
+	}()
 	select {
 	case <-started:
 	case err := <-done:
@@ -208,7 +220,7 @@ func (m *member) holdRelay(wait time.Duration) {
 func (m *member) record(height int64) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.records[height-1]
+	return m.records[height-firstOf(m.validators)]
 }
 
 func (m *member) Write(line []byte) (int, error) {

@@ -17,7 +17,7 @@ const clockTolerance = time.Minute
 // lower median, which two of seven can set. Those votes may be a bare quorum, in which a minority of
 // all validators is half. So a date in this node's future needs the votes of a true majority.
 func checkDate(block *types.Block, voters *types.ValidatorSet, now time.Time) error {
-	if block.Height == 1 { // it has the date of the genesis
+	if block.LastCommit.Size() == 0 { // an era's first has a date that nobody chooses
 		return nil
 	}
 	median, err := sm.MedianTime(block.LastCommit, voters)

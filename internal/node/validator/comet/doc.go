@@ -15,12 +15,15 @@
 //	relay.go     lets a proposer send its block once to each peer
 //	lull.go      keeps gossip from spending the processor between blocks
 //
+// Each era is a CometBFT chain of its own, with an engine of its own. A [Network] keeps the links
+// up from one to the next, and succession.go passes on what the last one knew.
+//
 // # Assumptions
 //
 // A new version of CometBFT could break any of these with no compile error. Each has a test, in
 // this package or the validator's, that would then fail.
 //
-//  1. With fixed validators, its state follows from the last block and the application's hash:
+//  1. Within an era, its state follows from the last block and the application's hash:
 //     TestDerivedStateIsWhatCometBFTComputes.
 //  2. Proposers take turns in one order, over heights and rounds alike: TestProposersTakeTurnsInOneOrder.
 //  3. It sets aside no more of a block than the ledger allows for: TestEveryLegalBlockFitsCometBFTsCap.
@@ -30,7 +33,7 @@
 //  6. It votes for a proposal as soon as it has one, even in the pause: TestAMinorityCannotSpeedUpTheLedger.
 //  7. It accepts a lower median of the votes' times as a block's date: TestAMinorityCannotSetTheDate.
 //  8. Its gossip sends block parts through Peer.Send, and repeats one that fails: TestGossipSendsPartsThroughTheLateRelay.
-//  9. It hangs up on a peer that announces a commit before block 1: TestACommitBeforeBlock1IsNotPassedOn.
+//  9. It hangs up on a peer that announces a commit before a chain's first block: TestACommitBeforeBlock1IsNotPassedOn.
 //  10. It counts prevotes only when one arrives at that step: TestANodeThatIsGivenItsOwnPrevoteEarlyIsUnstuck.
 //  11. Its log is a run of rotated files with a mark after each block: TestTheLogKeepsJustTheOpenHeight.
 //  12. An accepted connection comes wrapped, with the socket in a field named Conn: TestOnlyValidatorsOfThisChainAreLetIn.
@@ -46,4 +49,6 @@
 //  20. It reads nothing of a block until it has the last part, and keeps the others over a restart: TestNoOrderOfPartsGetsATwinIn.
 //  21. It counts a validator's second precommit once a peer has claimed a quorum for it: TestAValidatorThatPrecommitsTwiceHaltsNothing.
 //  22. It counts a prevote of its own that differs from the one it asked for: TestALiarAndTwoLostDisksSignNoSecondBlockAtTheOpenHeight.
+//  23. It replays a chain's first height from a mark for height 0: TestAnEraThatBeginsLateKeepsItsLockOverARestart.
+//  24. It takes the votes and parts of a fetched block from its queue, at any step: TestAnEraThatBeginsLateTakesItsFirstBlockFromOutside.
 package comet

@@ -17,8 +17,8 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 // diary is an application that notes its calls, and refuses its first proposal.
@@ -76,7 +76,7 @@ func runAlone(t *testing.T, blockTime time.Duration, deadline func(timeout, time
 	ctx, stop := context.WithCancelCause(t.Context())
 	d := &diary{done: make(chan struct{})}
 	e := must(New(ctx, Config{
-		Genesis: g, Key: ed25519.PrivateKey(keys[0]), Listen: must(serve.FreeAddress()), Dir: t.TempDir(), App: d, Log: quiet,
+		Genesis: g, Era: era.First(g), Key: ed25519.PrivateKey(keys[0]), Network: listen(t, g, keys[0]), Dir: t.TempDir(), App: d, Log: quiet,
 		Fail: stop, DiskFailed: func(error) bool { return false },
 	}))
 	must(e.signer.allow(1, noRound))
@@ -114,7 +114,7 @@ func TestACommitBeforeBlock1IsNotPassedOn(t *testing.T) {
 		return must(consensus.MsgFromProto(announced)).(*consensus.NewRoundStepMessage).ValidateHeight(1)
 	}
 	require.Error(t, valid(), "CometBFT bears it now, so the relay need not mend it")
-	(&lateRelay{admits: admitAll, curtain: &curtain{deliver: func(p2p.Envelope) {}}}).Receive(p2p.Envelope{Message: announced})
+	(&lateRelay{opens: 1, admits: admitAll, curtain: &curtain{deliver: func(p2p.Envelope) {}}}).Receive(p2p.Envelope{Message: announced})
 	require.NoError(t, valid())
 }
 

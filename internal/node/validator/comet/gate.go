@@ -55,7 +55,7 @@ type gate struct {
 	deliver    func(p2p.Envelope)
 	arrived    func(height int64, round int32) // is told of each part that goes through
 	validators *signed.Validators
-	founded    time.Time // the date of block 1
+	founded    time.Time // the date of the era's first block
 	state      func() *cstypes.RoundState
 	log        *slog.Logger
 

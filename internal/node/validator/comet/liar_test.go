@@ -35,8 +35,8 @@ type liar struct {
 func newLiar(c *cluster, key ed25519.PrivKey) *liar {
 	l := &liar{cluster: c, key: key}
 	l.BaseReactor = *p2p.NewBaseReactor("Liar", l)
-	l.links = must(openLinks(c.genesis, c.validators.ChainName, key, must(serve.FreeAddress()), map[string]p2p.Reactor{"ALL": l}, quietLog()))
-	must(0, l.links.start())
+	l.links = must(openLinks(membersOf(c.genesis), c.validators.ChainName, key, must(serve.FreeAddress()), l, quietLog()))
+	must(0, l.links.Start())
 	l.leave = sync.OnceFunc(l.links.close)
 	c.t.Cleanup(l.leave)
 	return l
@@ -67,7 +67,7 @@ func (l *liar) connect(to *member) (peer p2p.Peer) {
 		if peer = l.links.Peers().Get(to.id()); peer == nil {
 			_ = l.links.DialPeerWithAddress(must(p2p.NewNetAddressString(p2p.IDAddressString(to.id(), to.address)))) // it tries again
 		}
-		return peer != nil && peer.IsRunning() && to.engine.links.Peers().Has(l.id())
+		return peer != nil && peer.IsRunning() && to.engine.Network.links.Peers().Has(l.id())
 	})
 	return peer
 }

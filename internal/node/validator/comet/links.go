@@ -36,7 +36,7 @@ const (
 func peerID(key genesis.Address) p2p.ID { return p2p.PubKeyToID(ed25519.PubKey(key[:])) }
 
 // links are the authenticated, encrypted connections between validators. A node
-// proves itself with its validator key, and the genesis says which keys are let in.
+// proves itself with its validator key, and only those of the era are let in.
 type links struct {
 	*p2p.Switch
 	transport *p2p.MultiplexTransport
@@ -44,9 +44,7 @@ type links struct {
 }
 
 // openLinks listens at address. Start the switch to take connections.
-func openLinks(g *genesis.Genesis, chainName string, key crypto.PrivKey, address string,
-	reactors map[string]p2p.Reactor, log logger,
-) (*links, error) {
+func openLinks(admits func(p2p.ID) bool, chainName string, key crypto.PrivKey, address string, reactor p2p.Reactor, log logger) (*links, error) {
 	nodeKey := p2p.NodeKey{PrivKey: key}
 	listen, err := p2p.NewNetAddressString(p2p.IDAddressString(nodeKey.ID(), anyHost(address)))
 	if err != nil {
@@ -59,14 +57,12 @@ func openLinks(g *genesis.Genesis, chainName string, key crypto.PrivKey, address
 		Network:         chainName,
 		Moniker:         genesis.Address(key.PubKey().Bytes()).Short(),
 	}
-	for _, reactor := range reactors {
-		for _, channel := range reactor.GetChannels() {
-			info.Channels = append(info.Channels, channel.ID)
-		}
+	for _, channel := range reactor.GetChannels() {
+		info.Channels = append(info.Channels, channel.ID)
 	}
 
 	cfg := config.DefaultP2PConfig()
-	cfg.AllowDuplicateIP, cfg.MaxNumInboundPeers = true, len(g.Validators)
+	cfg.AllowDuplicateIP, cfg.MaxNumInboundPeers = true, genesis.MaxValidators
 	cfg.SendRate, cfg.RecvRate = linkBytesPerSecond, linkBytesPerSecond
 	cfg.MaxPacketMsgPayloadSize, cfg.FlushThrottleTimeout = packetBytes, flushDelay
 	transport := p2p.NewMultiplexTransport(info, nodeKey, p2p.MConnConfig(cfg))
@@ -74,15 +70,13 @@ func openLinks(g *genesis.Genesis, chainName string, key crypto.PrivKey, address
 	lobby := new(budget.Lobby)
 	p2p.MultiplexTransportConnFilters(adopt(lobby))(transport)
 
-	sw := p2p.NewSwitch(cfg, transport, p2p.SwitchPeerFilters(onlyValidators(g, lobby)))
+	sw := p2p.NewSwitch(cfg, transport, p2p.SwitchPeerFilters(onlyValidators(admits, lobby)))
 	sw.SetLogger(log)
 	sw.SetNodeInfo(info)
 	sw.SetNodeKey(&nodeKey)
 	// The switch needs a book when it meets its own key. This one is never started or saved.
 	sw.SetAddrBook(pex.NewAddrBook("", false))
-	for name, reactor := range reactors {
-		sw.AddReactor(name, reactor)
-	}
+	sw.AddReactor("ALL", reactor)
 	if err := transport.Listen(*listen); err != nil {
 		return nil, fmt.Errorf("peer port %s: %w", address, err)
 	}
@@ -110,13 +104,9 @@ func anyHost(address string) string {
 	return address
 }
 
-func onlyValidators(g *genesis.Genesis, lobby *budget.Lobby) p2p.PeerFilterFunc {
-	known := map[p2p.ID]bool{}
-	for _, key := range g.Validators {
-		known[peerID(key)] = true
-	}
+func onlyValidators(admits func(p2p.ID) bool, lobby *budget.Lobby) p2p.PeerFilterFunc {
 	return func(_ p2p.IPeerSet, peer p2p.Peer) error {
-		if !known[peer.ID()] {
+		if !admits(peer.ID()) {
 			return errors.New("not a validator of this chain")
 		}
 		lobby.Leave(peer.RemoteAddr())
@@ -140,24 +130,6 @@ func (l *links) dial(ctx context.Context, id p2p.ID, at string) {
 			_ = l.DialPeerWithAddress(address) // status and metrics show who is missing
 		}
 	}
-}
-
-// start also starts the reactors. Consensus replays its log before Start returns,
-// so a failure to save a block there comes as a panic on this goroutine.
-func (l *links) start() (err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case error:
-			err = cause
-		default:
-			err = fmt.Errorf("%v", cause)
-		}
-		if err != nil {
-			_ = l.transport.Close() // the first error is the one to report
-		}
-	}()
-	return l.Start()
 }
 
 func (l *links) close() {

@@ -15,8 +15,8 @@ func TestIdleStrangersKeepNoValidatorOutAndCutNoLink(t *testing.T) {
 	g, keys := testGenesis(3)
 	var all []*links
 	for _, key := range keys {
-		l := must(openLinks(g, "chain", key, must(serve.FreeAddress()), nil, quietLog()))
-		must(0, l.start())
+		l := must(openLinks(membersOf(g), "chain", key, must(serve.FreeAddress()), idle(), quietLog()))
+		must(0, l.Start())
 		t.Cleanup(l.close)
 		all = append(all, l)
 	}

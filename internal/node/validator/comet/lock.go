@@ -75,7 +75,7 @@ func (e *Engine) released(lock *cmtproto.Vote, round int32) bool {
 }
 
 func (e *Engine) castInstead(vote *types.Vote) {
-	e.Log.Warn("this node is bound to a block that it has lost, and prevotes for no other; if the ledger has stopped, see \"A block that every holder has lost\" in docs/ledger-node.md",
+	e.Log.Warn("this node is bound to a block that it has lost, and prevotes for no other; if the ledger has stopped, `quayside act` lets it go on",
 		"height", vote.Height, "round", vote.Round, "block", vote.BlockID.Hash.String())
 	go func() { _ = e.cast(vote) }() // it only queues the vote, and the queue may be full
 }

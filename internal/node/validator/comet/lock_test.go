@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func (m *member) voteOf(by *member, kind cmtproto.SignedMsgType, round int32) *types.Vote {
@@ -95,14 +94,7 @@ func (m *member) restartOn(dir string) {
 	m.await("its vote", func() bool { return m.liar.connect(m) != nil && m.engine.Standing(m.Progress().Height+1).Voting })
 }
 
-// No rule passes both this and the next test: a reader may hold that block, with the liar's precommit or a lost one.
-func TestTheLedgerGoesOnByItselfAfterABlockThatEveryHolderHasLost(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "LE6", Symptom: "the ledger has halted"}, func(t *testing.T) {
-		w, _, _ := loseEveryCopy(t)
-		require.NotZero(t, w.honest[0].Progress().Height, "the ledger has halted")
-	})
-}
-
+// The ledger must not go on by itself: a reader may hold that block, with the liar's precommit or a lost one.
 func TestValidatorsSayThatTheyAwaitALostBlockAndOneDiskBringsItBack(t *testing.T) {
 	w, own, disks := loseEveryCopy(t)
 	require.Zero(t, w.honest[0].Progress().Height, "a second block was signed")
@@ -115,15 +107,15 @@ func TestValidatorsSayThatTheyAwaitALostBlockAndOneDiskBringsItBack(t *testing.T
 	require.False(t, w.honest[2].engine.Standing(2).LostBlock)
 }
 
-func TestOwnersCanGiveUpALostBlockTogether(t *testing.T) {
+func TestTheNextEraGoesOnAfterABlockThatEveryHolderHasLost(t *testing.T) { // LE6
 	w, own, _ := loseEveryCopy(t)
 	for _, m := range w.honest {
 		m.stop()
-		m.dir = t.TempDir()
 	}
+	w.liar.leave()
+	w.validators = signed.ValidatorsOf(w.genesis, restoredAt(1)(w.genesis))
 	for _, m := range w.honest {
-		m.start(nil)
-		w.liar.connect(m)
+		m.start(func(e *Engine) { e.vouchedAt = 1 })
 	}
 	require.NotEqual(t, own.Hash, w.decided(1).Commit.BlockID.Hash)
 }

@@ -14,13 +14,16 @@ import (
 
 // rejoin sees a node that has started through the heights at which its key may have signed before.
 func (e *Engine) rejoin(ctx context.Context) error {
-	g := &guard{peers: len(e.Genesis.Validators) - 1, quorum: e.Genesis.Quorum(), overdue: e.timing.Overdue}
-	for !e.signer.signsAt(e.App.Progress().Height + 1) {
+	g := &guard{peers: len(e.Era.Validators) - 1, quorum: e.Era.Validators.Quorum(), overdue: e.timing.Overdue}
+	for !e.signer.allowed(e.App.Progress().Height + 1) {
 		if err := e.askGuard(g); err != nil || !clock.Sleep(ctx, WatchInterval) {
 			return err
 		}
 	}
-	e.Log.Info("voting", "height", e.store.Height()+1)
+	if next := e.store.Height() + 1; e.signer.signsAt(next) {
+		e.Log.Info("voting", "height", next)
+	}
+	g.fence = max(g.fence, e.vouchedAt)
 
 	var before *position
 	for e.store.Height() < g.fence && clock.Sleep(ctx, e.timing.Propose) {
@@ -42,6 +45,9 @@ func (e *Engine) askGuard(g *guard) error {
 		return nil
 	}
 	p := e.App.Progress()
+	if e.vouchedAt > 0 {
+		return e.allow(p.Height+1, noRound, 0)
+	}
 	// The tip and the signer are read last, so that they cover every report that was counted.
 	peers := e.rollCall.count(p.Height + 1)
 	tip := e.rollCall.knownTip()
@@ -66,12 +72,31 @@ func (e *Engine) askGuard(g *guard) error {
 			doubt = g.fence
 		}
 	}
+	return e.allow(from, round, doubt)
+}
+
+// allow lets the key sign from a height on, though the node is in doubt up to another.
+func (e *Engine) allow(from int64, round int32, doubt int64) error {
 	e.signer.fence.Store(doubt)
 	votes, err := e.signer.allow(from, round)
 	if err != nil {
 		return err
 	}
 	return e.cast(votes...)
+}
+
+// resume casts the votes that consensus asked for in a pause, once that is over. It runs until ctx ends.
+func (e *Engine) resume(ctx context.Context) error {
+	for clock.Sleep(ctx, untilMultiple(e.timing.beat)) {
+		votes, err := e.signer.resume()
+		if err == nil {
+			err = e.cast(votes...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // cast gives consensus votes of this node's that it did not get by asking.

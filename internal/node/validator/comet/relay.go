@@ -27,6 +27,7 @@ type lateRelay struct {
 	// fetch is how long a peer that is behind is left to fetch a block by itself.
 	// Gossip would bring it the block from every validator at once.
 	fetch   time.Duration
+	opens   int64 // the era's first height
 	store   *blockStore
 	admits  func(p2p.Envelope) bool
 	curtain *curtain
@@ -49,8 +50,8 @@ func (r *lateRelay) Receive(e p2p.Envelope) {
 		return
 	}
 	defer r.lull.stir()
-	// A peer that has fetched block 1 announces a commit before it, and CometBFT would hang up.
-	if step, ok := e.Message.(*cmtcons.NewRoundStep); ok && step.Height == 1 {
+	// A peer that has fetched the era's first block announces a commit before it, and CometBFT would hang up.
+	if step, ok := e.Message.(*cmtcons.NewRoundStep); ok && step.Height == r.opens {
 		step.LastCommitRound = noRound
 	}
 	r.curtain.receive(e)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -40,6 +41,8 @@ type report struct {
 	SignsFrom int64
 	// InDoubt is set from the sender's start until it has passed its fence.
 	InDoubt bool `json:"Blank,omitempty"`
+	// Kept says that the sender has its record of votes, and knows of no gap in it.
+	Kept bool `json:",omitempty"`
 	// Stuck says that the sender is behind and not getting on, so that nobody need wait for it.
 	Stuck bool `json:",omitempty"`
 	// Clock is the sender's uptime, and Echo the last Clock that it got from the
@@ -75,6 +78,8 @@ type rollCall struct {
 	turns      int         // how many validators take them
 	receiving  func() bool // whether a block or its chunks are coming in
 	held       func() bool // see [Config.Held]
+	// stayers were heard at the end of the era before. They count as there until their first reports are due.
+	stayers map[p2p.ID]bool
 
 	mu    sync.Mutex
 	links map[p2p.ID]*link
@@ -155,13 +160,17 @@ func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
 	if !theirs.voting() && !r.isHeld() {
 		ours.Memory = r.remember(to) // first, so that it is never ahead of the commit
 	}
+	ours.Height = r.store.before
 	if b := r.store.last(); b != nil {
 		ours.Height, ours.Commit = b.commit.Height, signed.EncodeCommit(b.commit)
 	}
 	if tip := r.tipCommit(); tip != nil && tip.Height > max(ours.Height, theirs.Height) {
 		ours.Ahead = signed.EncodeCommit(tip)
 	}
-	ours.InDoubt, ours.Stuck = r.signer.inDoubtAt(ours.Height+1), r.stuck()
+	ours.InDoubt, ours.Kept, ours.Stuck = r.signer.inDoubtAt(ours.Height+1), !r.signer.forgot() && !r.isHeld(), r.stuck()
+	if r.signer.pausedAt(ours.Height + 1) {
+		ours.SignsFrom = math.MaxInt64
+	}
 	encoded, _ := json.Marshal(ours) // numbers and bytes always encode
 	return encoded
 }
@@ -232,7 +241,7 @@ func (r *rollCall) remind(theirs report) error {
 
 // remindFrom looks for a forgotten vote in a block that is about to be saved. A block has the late votes for the one before, which a peer's commit lacks.
 func (r *rollCall) remindFrom(block *types.Block, commit *types.Commit) error {
-	if r.signer.signsAt(block.Height) || r.signer.forgot() { // there is nothing to learn, and each reminder costs a sync
+	if r.signer.allowed(block.Height) || r.signer.forgot() { // there is nothing to learn, and each reminder costs a sync
 		return nil
 	}
 	return r.remindOf(r.ownVoteIn(commit), r.ownVoteIn(block.LastCommit))
@@ -249,7 +258,7 @@ func (r *rollCall) remindOf(votes ...[]byte) (err error) {
 
 func (r *rollCall) ownVoteIn(commit *types.Commit) []byte {
 	index, _ := r.validators.Set().GetByAddress(r.signer.key.PubKey().Address())
-	if int(index) >= commit.Size() {
+	if index < 0 || int(index) >= commit.Size() {
 		return nil
 	}
 	return signed.Marshal(commit.GetVote(index).ToProto())
@@ -316,6 +325,23 @@ func (r *rollCall) knownTip() int64 {
 	return r.store.Height()
 }
 
+// expected reports whether a peer that has yet to answer in this era was there in the last, a moment ago. The lock is held.
+func (r *rollCall) expected(peer p2p.ID) bool {
+	l := r.links[peer]
+	return r.stayers[peer] && l != nil && l.last.Echo == 0 && time.Since(r.started) < r.timing.Fresh
+}
+
+// heardPeers returns those whose last report is fresh.
+func (r *rollCall) heardPeers() map[p2p.ID]bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	heard := map[p2p.ID]bool{}
+	for id, l := range r.links {
+		heard[id] = r.fresh(l)
+	}
+	return heard
+}
+
 func (r *rollCall) fresh(l *link) bool { return r.freshWithin(l, r.timing.Fresh) }
 
 func (r *rollCall) freshWithin(l *link, age time.Duration) bool {
@@ -326,6 +352,8 @@ func (r *rollCall) freshWithin(l *link, age time.Duration) bool {
 type attendance struct {
 	heard    int   // whose last report is fresh
 	voting   int   // of those, who vote
+	sound    int   // of those, who vote or have kept their records
+	behind   int   // of those, who lack the block before the height asked for
 	answered int   // who have told their memory on the present connection
 	inDoubt  int   // of those and this node, who may have forgotten something
 	round    int32 // the highest round in those memories, at the height asked for
@@ -338,11 +366,20 @@ func (r *rollCall) count(height int64) attendance {
 	if r.signer.inDoubtAt(height) {
 		a.inDoubt++
 	}
-	for _, l := range r.links {
+	for id, l := range r.links {
+		if r.expected(id) {
+			a.heard++
+		}
 		if r.fresh(l) {
 			a.heard++
 			if l.last.voting() {
 				a.voting++
+			}
+			if l.last.voting() || l.last.Kept {
+				a.sound++
+			}
+			if l.last.Height+1 < height {
+				a.behind++
 			}
 		}
 		// Only a report with an echo shows whether its sender is heard, and so can count as voting.
@@ -378,7 +415,7 @@ func (r *rollCall) away(proposer p2p.ID, height int64, grace time.Duration) bool
 		}
 	}
 	l := r.links[proposer]
-	return heard >= r.quorum &&
+	return heard >= r.quorum && !r.expected(proposer) &&
 		(!hears(l) || l.last.Stuck || l.last.SignsFrom > height || !l.follows && (r.lags(l, height) || time.Now().Before(l.settled)))
 }
 

@@ -26,7 +26,8 @@ import (
 // goes on while the proposal or a vote is still on its way. The game counts blocks, so the delay harms nobody.
 type schedule struct {
 	timing    Timing
-	proposers []p2p.ID // of round 0, from height 1
+	before    int64    // the last height of earlier eras
+	proposers []p2p.ID // of round 0, in the order of their turns
 	away      func(proposer p2p.ID, height int64) bool
 	start     atomic.Pointer[time.Time] // when the open height is due; nil for the first after a start
 	grace     func() time.Duration      // see [Progress]
@@ -37,13 +38,13 @@ type schedule struct {
 func proposersInTurn(v *signed.Validators) []p2p.ID {
 	proposers := make([]p2p.ID, v.Set().Size())
 	for i := range proposers {
-		proposers[i] = p2p.PubKeyToID(validatorsAt(v, int64(i+1)).GetProposer().PubKey)
+		proposers[i] = p2p.PubKeyToID(validatorsAt(v, firstOf(v)+int64(i)).GetProposer().PubKey)
 	}
 	return proposers
 }
 
 func (s *schedule) proposer(height int64, round int32) p2p.ID {
-	return s.proposers[(height-1+int64(round))%int64(len(s.proposers))]
+	return s.proposers[(height-1-s.before+int64(round))%int64(len(s.proposers))]
 }
 
 // skipped counts the rounds from this one on whose proposers are away. Once each validator

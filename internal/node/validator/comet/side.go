@@ -6,7 +6,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	gogotypes "github.com/cosmos/gogoproto/types"
 
-	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/era"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 )
 
 // SideChannel carries the application's own messages over the links between validators.
-// A peer is known by its place in the genesis's list.
+// A peer is known by its place in the era's list.
 type SideChannel interface {
 	// Tell runs for each new link. Send waits for room, and reports whether it found any.
 	// Await returns once there is news and it is time to tell that peer, or false if the link has closed.
@@ -34,9 +34,9 @@ type sideReactor struct {
 	proposer func() p2p.ID
 }
 
-func newSideReactor(g *genesis.Genesis, side SideChannel, gather time.Duration, proposer func() p2p.ID) *sideReactor {
+func newSideReactor(members era.Set, side SideChannel, gather time.Duration, proposer func() p2p.ID) *sideReactor {
 	r := &sideReactor{side: side, places: map[p2p.ID]uint8{}, gather: gather, proposer: proposer}
-	for place, key := range g.Validators {
+	for place, key := range members {
 		r.places[peerID(key)] = uint8(place)
 	}
 	r.BaseReactor = *p2p.NewBaseReactor("Side", r)

@@ -68,7 +68,11 @@ type signer struct {
 	from      atomic.Int64                              // the lowest height at which it signs
 	// fence is the last height of which the disk may have forgotten something.
 	fence atomic.Int64
-	locks locks
+	// paused, which may be nil, is [Config.Paused].
+	paused func(height int64) bool
+	// forgetful is last.Forgot, for those who must not wait for the disk.
+	forgetful atomic.Bool
+	locks     locks
 	// lostBlock is the height at which the key's last prevote was for a lock that consensus does not hold, or 0.
 	lostBlock atomic.Int64
 
@@ -88,6 +92,7 @@ func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, err
 	content, err := signerFormat.ReadBytes(path)
 	if errors.Is(err, os.ErrNotExist) {
 		s.last.Forgot = true
+		s.forgetful.Store(true)
 		return s, nil
 	} else if err != nil {
 		return nil, err
@@ -95,6 +100,7 @@ func openSigner(path string, key crypto.PrivKey, chainName string) (*signer, err
 	if err := json.Unmarshal(content, &s.last); err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", path, disk.ErrDamaged, err)
 	}
+	s.forgetful.Store(s.last.Forgot)
 	return s, nil
 }
 
@@ -111,15 +117,16 @@ func (s *signer) hold() {
 	s.fence.Store(math.MaxInt64)
 }
 
-func (s *signer) signsAt(height int64) bool { return height >= s.from.Load() }
+// allowed reports whether the guard lets the key sign at height.
+func (s *signer) allowed(height int64) bool { return height >= s.from.Load() }
+
+func (s *signer) pausedAt(height int64) bool { return s.paused != nil && s.paused(height) }
+
+func (s *signer) signsAt(height int64) bool { return s.allowed(height) && !s.pausedAt(height) }
 
 func (s *signer) inDoubtAt(height int64) bool { return height <= s.fence.Load() }
 
-func (s *signer) forgot() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.last.Forgot
-}
+func (s *signer) forgot() bool { return s.forgetful.Load() }
 
 func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
 
@@ -195,6 +202,7 @@ func (s *signer) record(last lastSigned) error {
 	}
 	if err == nil {
 		s.last = last
+		s.forgetful.Store(last.Forgot)
 	}
 	return err
 }
@@ -236,10 +244,23 @@ func (s *signer) allow(height int64, peersRound int32) ([]*types.Vote, error) {
 		}
 	}
 	s.mayHaveProposed = position{height, min(peersRound, known+maxUnseenRounds), stepProposal}
-	for _, vote := range s.withheld {
-		if !s.signsAt(vote.Height) {
-			continue
-		}
+	return s.signWithheld(due)
+}
+
+// resume returns the votes that a pause has kept back, if it is over.
+func (s *signer) resume() ([]*types.Vote, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.signWithheld(nil)
+}
+
+// signWithheld returns the votes that are due, and after them the withheld ones that may now be signed.
+func (s *signer) signWithheld(due []cmtproto.Vote) ([]*types.Vote, error) {
+	var withheld []cmtproto.Vote
+	if len(s.withheld) > 0 && s.signsAt(s.withheld[0].Height) {
+		withheld, s.withheld = s.withheld, nil
+	}
+	for _, vote := range withheld {
 		if lock := s.bound(&vote); lock != nil {
 			vote.BlockID = lock.BlockID
 		}

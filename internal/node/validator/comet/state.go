@@ -1,6 +1,8 @@
 package comet
 
 import (
+	"time"
+
 	abci "github.com/cometbft/cometbft/abci/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -10,25 +12,25 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 )
 
-// CometBFT normally keeps a database of its own state. Here validators and
+// CometBFT normally keeps a database of its own state. Here each era is a chain of its own, in which validators and
 // parameters never change and transactions have no results, so that state follows
 // from the last block and the application's hash. Nothing is stored that
 // could disagree with the blocks after a crash.
 
-// stateAfter returns CometBFT's state after the block last, which is nil at genesis.
-func stateAfter(g *genesis.Genesis, v *signed.Validators, last *types.BlockMeta, appHash merkle.Hash) sm.State {
+// stateAfter returns CometBFT's state after the block last, which is nil before the era's first. That one is dated founded.
+func stateAfter(founded time.Time, v *signed.Validators, last *types.BlockMeta, appHash merkle.Hash) sm.State {
 	params := *types.DefaultConsensusParams()
 	params.Block.MaxBytes = int64(v.MaxBlockBytes)
 	params.Evidence.MaxBytes = 0
 	s := sm.State{
 		Version:                          sm.InitStateVersion,
 		ChainID:                          v.ChainName,
-		InitialHeight:                    1,
-		LastBlockTime:                    g.Created.UTC(),
+		InitialHeight:                    firstOf(v),
+		LastBlockTime:                    founded.UTC(),
 		LastValidators:                   types.NewValidatorSet(nil),
-		LastHeightValidatorsChanged:      1,
+		LastHeightValidatorsChanged:      firstOf(v),
 		ConsensusParams:                  params,
-		LastHeightConsensusParamsChanged: 1,
+		LastHeightConsensusParamsChanged: firstOf(v),
 		LastResultsHash:                  sm.TxResultsHash(nil),
 		AppHash:                          appHash[:],
 	}
@@ -37,15 +39,27 @@ func stateAfter(g *genesis.Genesis, v *signed.Validators, last *types.BlockMeta,
 		s.LastValidators = validatorsAt(v, s.LastBlockHeight)
 		s.LastResultsHash = sm.TxResultsHash(emptyResults(last.NumTxs))
 	}
-	s.Validators, s.NextValidators = validatorsAt(v, s.LastBlockHeight+1), validatorsAt(v, s.LastBlockHeight+2)
+	next := max(s.LastBlockHeight+1, s.InitialHeight)
+	s.Validators, s.NextValidators = validatorsAt(v, next), validatorsAt(v, next+1)
 	return s
+}
+
+func firstOf(v *signed.Validators) int64 { return int64(v.Era.First) }
+
+// foundedAt returns the date of an era's first block, given the last block of the era before, if any.
+// CometBFT needs all to know it beforehand. It is about when that block was decided, as in any other header.
+func foundedAt(g *genesis.Genesis, before *signed.Record) time.Time {
+	if before == nil {
+		return g.Created
+	}
+	return before.Block.Time.Add(g.BlockTime())
 }
 
 // validatorsAt returns the set with its proposer for round 0 of height. With equal
 // votes, the turns repeat after every validator has had one.
 func validatorsAt(v *signed.Validators, height int64) *types.ValidatorSet {
 	set := v.Set()
-	for range (height - 1) % int64(set.Size()) {
+	for range (height - firstOf(v)) % int64(set.Size()) {
 		set.IncrementProposerPriority(1)
 	}
 	return set

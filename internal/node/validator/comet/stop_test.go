@@ -9,7 +9,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/core/era"
 )
 
 // unsaving is an application whose disk takes no block.
@@ -25,7 +25,7 @@ func TestAFailedStartLeavesNoLogAtWork(t *testing.T) {
 		ctx, stop := context.WithCancelCause(t.Context())
 		defer stop(nil)
 		e := must(New(ctx, Config{
-			Genesis: g, Key: ed25519.PrivateKey(keys[0]), Listen: must(serve.FreeAddress()), Dir: dir, App: &unsaving{diary{calls: make([]string, 2)}},
+			Genesis: g, Era: era.First(g), Key: ed25519.PrivateKey(keys[0]), Network: listen(t, g, keys[0]), Dir: dir, App: &unsaving{diary{calls: make([]string, 2)}},
 			Log: quiet, Fail: stop, DiskFailed: func(error) bool { return false },
 		}))
 		err := e.Run(ctx, func() {})

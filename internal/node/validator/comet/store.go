@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -17,6 +18,7 @@ const gossipBlocks, gossipBytes = 32, 64 << 20
 // Block is a signed block, encoded as readers are sent it.
 type Block struct {
 	Height int64
+	Time   time.Time
 	Txs    [][]byte
 	// Record is the whole of it, Header a tendermint.types.SignedHeader, and Commit a tendermint.types.Commit.
 	Record, Header, Commit []byte
@@ -24,7 +26,7 @@ type Block struct {
 
 func encode(block *types.Block, parts *types.PartSet, commit *types.Commit) Block {
 	return Block{
-		Height: block.Height, Txs: block.Txs.ToSliceOfBytes(),
+		Height: block.Height, Time: block.Time, Txs: block.Txs.ToSliceOfBytes(),
 		Record: signed.EncodeRecord(commit, parts), Header: signed.EncodeHeader(&block.Header, commit), Commit: signed.EncodeCommit(commit),
 	}
 }
@@ -43,9 +45,10 @@ func Encode(r *signed.Record) (Block, error) {
 type blockStore struct {
 	sm.BlockStore // nil: CometBFT calls nothing but the methods below, with vote extensions off
 
+	before int64 // the height of the last block of earlier eras, none of which it holds
 	save   func(*types.Block, *types.PartSet, *types.Commit) error
 	mu     sync.RWMutex
-	recent []*storedBlock // consecutive, and empty only before block 1
+	recent []*storedBlock // consecutive, and empty only before the era's first block
 }
 
 type storedBlock struct {
@@ -88,7 +91,7 @@ func (s *blockStore) cached(height int64) *storedBlock {
 	return nil
 }
 
-// last returns the newest block, or nil before block 1.
+// last returns the newest block, or nil before the era's first.
 func (s *blockStore) last() *storedBlock {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -111,7 +114,7 @@ func (s *blockStore) Height() int64 {
 	if b := s.last(); b != nil {
 		return b.commit.Height
 	}
-	return 0
+	return s.before
 }
 
 func (s *blockStore) LoadBlockMeta(height int64) *types.BlockMeta {

@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ops/act"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/user/network"
+)
+
+type actCmd struct {
+	File string `arg:"" optional:"" type:"path" help:"The act. The first validator drafts it, and the others sign copies. With no file, nothing is signed."`
+	Home string `xor:"where" type:"existingdir" help:"The folder of this machine's ledger node, which must be stopped."`
+	All  string `xor:"where" type:"existingdir" placeholder:"DIR" help:"Sign for every validator of a stopped devnet. It needs no file."`
+
+	Backup string `placeholder:"TAR" help:"Put this backup in place first; - is standard input. It implies --lossy."`
+	Lossy  bool   `help:"Accept that any blocks after the last one kept are lost."`
+
+	Replace     map[string]string `placeholder:"OLD=NEW" help:"Give a validator's seat and addresses to a new key, which must sign too."`
+	Add         []genesis.Address `placeholder:"HEX" help:"Make this key a validator. It must sign too."`
+	Remove      []genesis.Address `placeholder:"HEX" help:"Remove this validator."`
+	PostingKey  genesis.Address   `placeholder:"HEX" help:"The key that posts from now on. A backup may name one that has since been replaced."`
+	NextAccount uint64            `placeholder:"N" help:"Number new accounts from N, if no disk remembers an earlier restore that went past the default."`
+	Challenger  []string          `placeholder:"ADDRESS" help:"A challenger that the ledger may wait for after a restore, beside those in node.toml."`
+
+	Finish uint64 `placeholder:"BLOCK" help:"Sign no act yet. Have the node help to decide this block when it starts, on your word that its disk is its own."`
+	Yes    bool   `help:"Ask nothing. The flags must then state every loss and every key that changes."`
+}
+
+func (actCmd) Help() string {
+	return "It says what it finds, what the act gives up and what to do next. See \"Restore\" in docs/operating.md.\n\nExamples:\n\n" +
+		"  quayside act act.json --home /var/lib/quayside/ledger0 --backup ledger.tar\n  quayside act --all .quayside"
+}
+
+func (c actCmd) options(out *Output) (act.Options, error) {
+	o := act.Options{
+		Lossy: c.Lossy, Backup: c.Backup, Input: os.Stdin, Add: c.Add, Remove: c.Remove, PostingKey: c.PostingKey, NextAccount: c.NextAccount,
+		Challengers: c.Challenger, Replace: map[genesis.Address]genesis.Address{}, Say: out.Progress,
+	}
+	for old, fresh := range c.Replace {
+		from, err := genesis.ParseAddress(old)
+		to, toErr := genesis.ParseAddress(fresh) // a key that is mistyped cannot sign
+		if err := errors.Join(err, toErr); err != nil {
+			return o, fmt.Errorf("--replace takes two public keys, as OLD=NEW: %w", err)
+		}
+		o.Replace[from] = to
+	}
+	switch {
+	case c.Home == "" && c.All == "":
+		return o, errors.New("give --home, or --all for a devnet")
+	case c.File != "" && (c.All != "" || c.Finish != 0):
+		return o, errors.New("--all and --finish take no file")
+	case c.Finish != 0 && (c.Backup != "" || c.Lossy):
+		return o, errors.New("--finish is for a ledger that has lost nothing")
+	case c.Backup == "-" && c.File != "" && !c.Yes:
+		return o, errors.New("with the backup on standard input, no question can be answered; add --yes")
+	}
+	if answers := bufio.NewScanner(os.Stdin); !c.Yes {
+		o.Ask = func(question string) (string, error) {
+			out.Progress("%s:", question)
+			if !answers.Scan() {
+				return "", errors.New("there was no answer; in a script, add --yes")
+			}
+			return answers.Text(), nil
+		}
+	}
+	return o, nil
+}
+
+func (c actCmd) Run(ctx context.Context, out *Output) error {
+	o, err := c.options(out)
+	if err != nil {
+		return usage(err)
+	}
+	homes := []string{c.Home}
+	if c.All != "" {
+		n, err := network.Load(c.All)
+		if err != nil {
+			return err
+		}
+		homes, o.Handovers = nil, n.Handovers
+		for i := range n.Ledger {
+			homes = append(homes, filepath.Join(c.All, deploy.Ledger.Name(i)))
+		}
+	}
+	if c.Finish != 0 {
+		return c.finish(ctx, out, homes, o)
+	}
+	var signed act.Outcome
+	switch {
+	case c.All != "":
+		signed.Act, err = act.All(ctx, homes, o)
+	case c.File != "":
+		signed, err = act.One(ctx, c.Home, c.File, o)
+	default:
+		err = act.Look(ctx, c.Home, o)
+	}
+	switch unsigned := map[string]any{"signed": false}; {
+	case errors.Is(err, act.ErrRunning) && (c.Backup != "" || c.File == ""):
+		return out.Result(unsigned, "Nothing was signed: %v. Start this node, and it fetches the later blocks from its peers.", err)
+	case err != nil:
+		return err
+	case signed.Act == nil:
+		return out.Result(unsigned, "Nothing was signed. If the other validators have their own disks and keys, just start this node. "+
+			"Otherwise run this again with a file's name, such as act.json, first on the validator that has most blocks.")
+	}
+	return c.report(out, signed)
+}
+
+func (c actCmd) finish(ctx context.Context, out *Output, homes []string, o act.Options) error {
+	for _, home := range homes {
+		if err := act.Finish(ctx, home, c.Finish, o); err != nil {
+			return err
+		}
+	}
+	return out.Result(map[string]any{"finish": c.Finish},
+		"Do the same on any other validators, and start them. Once `quayside status` shows block %d on each, stop them and draft the act.", c.Finish)
+}
+
+func (c actCmd) report(out *Output, signed act.Outcome) error {
+	a := signed.Act
+	next := "Start this node. Any validator that has not signed need only be started, and learns of the act from the others."
+	if signed.Lacks != nil {
+		next = fmt.Sprintf("So far %v.\nStart this node, copy %s to each other validator, and run this command there. The nodes gather the votes themselves.", signed.Lacks, c.File)
+	} else if c.All != "" {
+		next = "Start the nodes."
+	}
+	if a.Kind == era.Restore {
+		next += "\nSequencers and verifiers rebuild by themselves. Tell users to check their payments, and to revoke again any key that they revoked after the cut."
+	}
+	result := map[string]any{"signed": true, "number": a.Number, "kind": a.Kind, "cut": a.Cut.Height, "votes": len(a.Votes), "complete": signed.Lacks == nil}
+	return out.Result(result, "Signed act %d. %s", a.Number, next)
+}

@@ -1,0 +1,133 @@
+package validator_test
+
+import (
+	"math"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+)
+
+// readAfresh replaces the reader with one that knows only the genesis.
+func (w *world) readAfresh() { w.up, w.state = w.Client(), must(ledger.New(w.Genesis)) }
+
+func (w *world) restart(nodes ...int) {
+	for _, i := range nodes {
+		w.Restart(i)
+	}
+}
+
+func TestAnActGoesOnWithoutALostKeyAndWithoutAnAbsentMember(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7)
+	w.StartAll()
+	c := &chunker{id: w.state.ID()}
+	w.land(c.next(1000))
+	accepted := c.next(1000)
+	w.StopAll()
+	w.Rekey(6, newKey(0))
+	// With all stopped at once, a block may be half decided. These signers have the word of every disk that nobody has it.
+	w.Act(era.Resume, func(a *era.Act) { a.Validators[6] = keyfile.Public(newKey(0)) }, 0, 1, 2, 3, 4, 5, 6)
+	w.restart(0, 1, 2, 3)
+	awaitProblem(t, w.Cluster, ledgerclient.AwaitsSigners, 0)
+	w.restart(4, 6)
+	w.land(accepted)
+	w.agree(0, 1, 2, 3, 4, 6)
+	require.Equal(t, w.Genesis.ID(), w.state.SigningID())
+	w.Restart(5)
+	w.agree(5)
+}
+
+func TestASignerNeverVotesInTheOldEraAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.StartAll()
+	w.Act(era.Restore, nil, 0)
+	watch := w.watchKey(0)
+	w.Restart(0)
+	w.advance(10)
+	require.Contains(t, w.status(0).GetProblem(), ledgerclient.AwaitsSigners)
+	w.Stop(0)
+	require.Empty(t, watch.steps)
+}
+
+func TestAValidatorThatReturnsWithDroppedBlocksKeepsThemAsideAndRejoins(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5)
+	w.StartAll()
+	restore := w.copyDisk(0)
+	w.StartAll()
+	w.land((&chunker{id: w.state.ID()}).next(1000))
+	w.advance(20)
+	w.StopAll()
+	restore()
+	for _, i := range []int{1, 2, 3} {
+		w.Wipe(i)
+	}
+	act := w.Act(era.Restore, nil, 0, 1, 2, 3)
+	w.restart(4, 0, 1, 2, 3) // it is up while the signers fetch, with later blocks and a chunk that are dropped
+	w.readAfresh()
+	w.agree(0, 1, 2, 3, 4)
+	number, _ := w.state.LastChunk()
+	require.Zero(t, number)
+	require.Equal(t, act.Cut.Height+1, w.state.Era().First)
+	require.True(t, strings.HasPrefix(must(os.ReadDir(w.Data(4)))[0].Name(), "aside-"))
+	w.land((&chunker{id: w.state.SigningID()}).next(1000))
+}
+
+func TestAHalfDecidedBlockIsFinishedBeforeAnActThatLosesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5)
+	var deaf atomic.Int64
+	deaf.Store(math.MaxInt64)
+	for _, n := range w.Nodes {
+		n.Hooks.Links = func(r *comet.Reactors) { r.Consensus = deafToPrecommits{r.Consensus, &deaf} }
+	}
+	w.watchKey(0)
+	w.StartAll()
+	w.Stop(4)
+	open := w.status(0).GetHeight() + 10
+	deaf.Store(int64(open))
+	awaitProblem(t, w.Cluster, "stalled", 0, 1, 2, 3)
+	w.StopAll()
+	deaf.Store(math.MaxInt64)
+	for i := range 4 {
+		s := w.Open(i)
+		require.NoError(t, s.Finish(open))
+		s.Close()
+	}
+	w.restart(0, 1, 2, 3)
+	require.Equal(t, open, awaitProblem(t, w.Cluster, ledgerclient.AwaitsAct, 0, 1, 2, 3))
+	for i := range 4 {
+		s := w.Open(i)
+		require.NoError(t, s.Lossless(open))
+		s.Close()
+	}
+	w.Nodes[0].Hooks.Signed = nil
+	w.Act(era.Resume, nil, 0, 1, 2, 3)
+	w.restart(0, 1, 2, 3)
+	w.agree(0, 1, 2, 3)
+}
+
+// deafToPrecommits is a reactor that takes no second vote from a height on.
+type deafToPrecommits struct {
+	p2p.Reactor
+	height *atomic.Int64
+}
+
+func (d deafToPrecommits) Receive(e p2p.Envelope) {
+	if m, ok := e.Message.(*cmtcons.Vote); !ok || m.Vote.Type != cmtproto.PrecommitType || m.Vote.Height < d.height.Load() {
+		d.Reactor.Receive(e)
+	}
+}

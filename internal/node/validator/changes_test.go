@@ -1,0 +1,96 @@
+package validator_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/era/eratest"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+)
+
+// decreeChange has the old and the new validators vote for next, and waits for the new era's first block.
+func (w *world) decreeChange(old, next []ed25519.PrivateKey) {
+	w.t.Helper()
+	w.followUntil("the time for a change", func(b ledgerclient.Block, _ *ledger.Effects) bool { return b.Height >= w.state.NextChange() })
+	d := &ledger.Decree{Serial: w.state.Decrees(), Action: ledger.ChangeValidators, Change: w.state.DraftChange(eratest.SetOf(next...))}
+	voted := map[string]bool{}
+	for _, key := range slices.Concat(old, next) {
+		if !voted[string(key)] {
+			d.Votes, voted[string(key)] = append(d.Votes, d.Vote(key, w.state.SigningID())), true
+		}
+	}
+	w.land(w.sign(rich, d))
+	w.advance(1)
+}
+
+func newKey(i int) ed25519.PrivateKey { return validatortest.Key(fmt.Sprint("newcomer ", i)) }
+
+// follows waits until a node that is no validator has the reader's last block, and says that it does not vote.
+func (w *world) follows(i int) {
+	w.t.Helper()
+	w.eventually("a node follows the ledger", func() bool {
+		s := w.status(i)
+		return s.GetHeight() >= w.state.Height() && strings.Contains(s.GetProblem(), ledgerclient.NotAValidator) && !s.Voting
+	})
+}
+
+func TestValidatorsComeAndGoWithNoNewLinkAndNoDoubt(t *testing.T) {
+	t.Parallel()
+	w, keys := newWorld(t, 5, shortWindow), validatortest.Keys(5)
+	w.StartAll()
+	finish := w.post(1, 20_000)
+	w.Stop(4) // so a node in doubt would wait for ever
+	newcomer := w.Join(newKey(0))
+	w.Restart(newcomer)
+	w.advance(3)
+	w.follows(newcomer)
+	before := w.Log(1)
+
+	replaced := append(slices.Clone(keys[:4]), newKey(0))
+	w.decreeChange(keys, replaced)
+	w.agree(0, 1, 2, 3, newcomer)
+	since := strings.TrimPrefix(w.Log(1), before)
+	require.NotContains(t, since, "Stopping peer")
+	require.NotContains(t, since, "needs this node's vote")
+
+	removed := w.watchKey(4)
+	w.Restart(4) // it takes itself for a validator
+	w.follows(4)
+	require.Empty(t, removed.steps)
+
+	w.decreeChange(replaced, replaced[1:]) // every seat moves
+	w.follows(0)
+	w.Stop(1) // so that blocks need the newcomer's votes and receipts
+	w.advance(5)
+	require.Positive(t, finish())
+	w.Restart(1)
+	w.agree(1, 2, 3, newcomer)
+}
+
+func TestAnEmptyDiskPassesErasThatItsPeersHavePruned(t *testing.T) {
+	t.Parallel()
+	w, keys := newWorld(t, 4, shortWindow), validatortest.Keys(4)
+	w.prunes(0, 1, 2, 3)
+	w.StartAll()
+	w.Rekey(3, newKey(0)) // at the same addresses, which no node.toml has to say
+	w.Restart(3)
+	w.decreeChange(keys[:3], append(slices.Clone(keys[:3]), newKey(0)))
+	w.pruneAllSoFar(&chunker{id: w.state.ID()}, 0, 1, 2, 3)
+
+	w.Wipe(0)
+	w.Restart(0)
+	w.agree(0)
+	require.Contains(t, w.Log(0), "moving to a checkpoint")
+	s := w.Open(0)
+	defer s.Close()
+	require.Equal(t, era.Change, s.Newest.Kind)
+	require.Len(t, s.Handovers(), 1)
+}

@@ -1,0 +1,45 @@
+package validator
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+var finishFormat = disk.Format{Name: "ledgerfinish", Version: 1}
+
+// finishing is the owner's order to decide the blocks up to a height, and then to wait for an act. It is also the owner's word that
+// the disk is sound. A block that some have precommitted to may be decided, so no act can leave it out and still lose nothing.
+type finishing struct {
+	Era    merkle.Hash
+	Height uint64
+}
+
+func (f finishing) covers(e era.Era, height uint64) bool {
+	return f.Era == e.ID && 0 < height && height <= f.Height
+}
+
+func (d storage) finishFile() string { return filepath.Join(d.consensus(), "finish") }
+
+// pauseAt says why the key must not sign at a height of an era, if it must not. It takes no lock, since consensus calls it.
+func (n *node) pauseAt(e era.Era, height uint64) string {
+	switch f, p := n.evidence.finding.Load(), n.pending(); {
+	case p != nil && !p.Complete:
+		return fmt.Sprintf("this node has signed act %d, and %s: %v", p.Opens.Number, ledgerclient.AwaitsSigners, p.act().Lacks(p.Signers, p.act().Voters()))
+	case f.stops(height):
+		return f.problem(height - 1)
+	case n.outdated(e):
+		return fmt.Sprintf("era %d has ended, and this node has yet to reach the next", e.Number)
+	case n.finish.covers(e, height):
+		return ""
+	case n.finish.covers(e, height-1):
+		return fmt.Sprintf("this node has finished block %d, and %s", height-1, ledgerclient.AwaitsAct)
+	case e.Kind == era.Restore && height == e.First+1 && n.guarded.Load() != e.Number && n.needsChallenger():
+		return ledgerclient.AfterRestore
+	}
+	return ""
+}

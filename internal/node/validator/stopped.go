@@ -1,0 +1,296 @@
+package validator
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// maxLead is how far past a signer's clock an act's number may be. A larger one would bar every later act.
+const maxLead = 24 * time.Hour
+
+// Why a validator will not say that an act loses nothing.
+var (
+	ErrMayLose      = errors.New("blocks may have been lost")
+	ErrPrecommitted = errors.New("a later block may have been decided")
+)
+
+// ErrStranger means that a key has no vote on an act.
+var ErrStranger = errors.New("is not a validator, and the act does not make it one")
+
+// Stopped is the home of a node that is not running, and cannot start until it is closed. An act is signed in one.
+type Stopped struct {
+	n     *node
+	Close func()
+	// Newest is the newest era that the home knows of. Its validators sign an act.
+	Newest era.Era
+}
+
+// Draft is an act on its way from signer to signer, with what a signer needs to check it.
+type Draft struct {
+	// Acts ends with the act. Any before it opened eras of which it keeps no block.
+	Acts []era.Act `json:"acts"`
+	// Header is that of the last block that it keeps, with its signatures, and Handovers lead to that block's era.
+	Header    []byte         `json:"header,omitempty"`
+	Handovers []era.Handover `json:"handovers,omitempty"`
+}
+
+// Act returns the act itself.
+func (d *Draft) Act() *era.Act { return &d.Acts[len(d.Acts)-1] }
+
+// OpenStopped reads a node's data as a start would.
+func OpenStopped(ctx context.Context, home string, cfg Config, hooks Hooks, log *slog.Logger) (*Stopped, error) {
+	set, err := loadSetup(home, cfg, hooks, log)
+	if err != nil {
+		return nil, err
+	}
+	unlock, err := disk.LockDir(string(set.disk))
+	if err != nil {
+		return nil, fmt.Errorf("stop the node first: %w", err)
+	}
+	n := &node{setup: set, fail: func(error) {}, metrics: newMetrics(prometheus.NewRegistry()), peers: new(peers)}
+	s := &Stopped{n: n, Close: unlock}
+	if err = n.open(ctx); err == nil {
+		err = s.Learn()
+	}
+	if err != nil {
+		unlock()
+		return nil, set.disk.explain(err)
+	}
+	return s, nil
+}
+
+// Genesis returns the chain's.
+func (s *Stopped) Genesis() *genesis.Genesis { return s.n.genesis }
+
+// Key returns the public half of the node's.
+func (s *Stopped) Key() genesis.Address { return s.n.self }
+
+// State returns the ledger's state after the node's last block.
+func (s *Stopped) State() *ledger.State { return s.n.app.state }
+
+// Last returns the height and the date of the node's last block.
+func (s *Stopped) Last() (uint64, time.Time) { return uint64(s.n.store.Height()), s.n.lastDate() }
+
+// Handovers returns those that the home has.
+func (s *Stopped) Handovers() []era.Handover { return s.n.eras.list().Handovers() }
+
+// Learn keeps those of the handovers that are new, up to the first that is false.
+func (s *Stopped) Learn(handovers ...era.Handover) error {
+	if err := s.n.learn(handovers...); diskFailed(err) {
+		return err
+	}
+	s.Newest = s.n.eras.list().Newest()
+	if decreed := s.State().Era(); decreed.Number > s.Newest.Number {
+		s.Newest = decreed
+	}
+	return s.n.weigh(nil)
+}
+
+// Lossless says why this validator cannot vouch that no block followed the one at cut, if it cannot.
+func (s *Stopped) Lossless(cut uint64) error {
+	n, next := s.n, uint64(s.n.store.Height())+1
+	switch f := n.evidence.finding.Load(); {
+	case f.stops(cut):
+		return fmt.Errorf("%w: it has been shown a signed block %d that is not in its chain", ErrMayLose, f.header.Height)
+	case s.Newest.First > cut+1:
+		return fmt.Errorf("%w: era %d began in block %d", ErrMayLose, s.Newest.Number, s.Newest.First)
+	case !s.Newest.Validators.Has(n.self):
+		return nil // a new key has signed no block, and its word adds nothing
+	case n.restored:
+		return fmt.Errorf("%w: its data is from a backup", ErrMayLose)
+	}
+	eras := []era.Era{n.eraAt(next - 1), n.eraAt(next), s.Newest}
+	if p := n.eras.pledged.Load(); p != nil {
+		eras = append(eras, p.Opens)
+	}
+	var kept bool
+	var precommitted uint64
+	for _, e := range eras {
+		record, err := comet.ReadRecord(n.disk.consensus(), e)
+		if err != nil {
+			return err
+		}
+		kept, precommitted = kept || record.Kept, max(precommitted, record.Precommitted)
+	}
+	if !kept {
+		return fmt.Errorf("%w: it has no whole record of its votes, since its disk is new or old", ErrMayLose)
+	} else if precommitted > cut+1 {
+		return fmt.Errorf("%w: it has voted for block %d", ErrMayLose, precommitted)
+	} else if precommitted > cut {
+		return fmt.Errorf("%w: it has cast its second vote for a block %d", ErrPrecommitted, precommitted)
+	}
+	return nil
+}
+
+// Draft returns an act with no votes. It keeps every block of this node's, the newest validators and the posting key.
+func (s *Stopped) Draft(kind era.Kind) (*Draft, error) {
+	last, err := s.n.lastRecord()
+	if err != nil {
+		return nil, err
+	}
+	if s.n.disowns(last) {
+		return nil, errors.New("an earlier act has dropped this node's last block; draft on another validator")
+	}
+	d, list := new(Draft), s.n.eras.list()
+	var nonce, block merkle.Hash
+	if last != nil {
+		d.Header, block = headerOf(last), merkle.Hash(last.Block.Hash())
+	}
+	d.Handovers = list.Handovers()[:len(list.Handovers())-len(list.After(list.At(s.State().Height()).Number))]
+	number := max(uint64(s.n.hooks.Now().UnixMilli()), s.Newest.Number+1)
+	if p := s.n.eras.pledged.Load(); p != nil {
+		number = max(number, p.Opens.Number+1)
+	}
+	_, _ = rand.Read(nonce[:]) // it never fails
+	d.Acts, err = s.State().DraftAct(kind, number, nonce, block, s.knownActs(kind))
+	return d, err
+}
+
+// knownActs includes one that has enough votes. Its first block may be lost, with accounts that were opened after it.
+func (s *Stopped) knownActs(kind era.Kind) []era.Act {
+	acts := s.n.eras.list().Acts()
+	if p := s.n.pending(); p != nil && p.Complete && kind == era.Restore {
+		for _, a := range p.Acts {
+			if len(acts) == 0 || a.Number > acts[len(acts)-1].Number {
+				acts = append(acts, a)
+			}
+		}
+	}
+	return acts
+}
+
+// Checked is a draft that a home has found no fault in, short of what only its owner can judge.
+type Checked struct {
+	*Draft
+	// Signers is the era whose validators sign it.
+	Signers era.Era
+	// Kept is the last block that it keeps, if any.
+	Kept era.Header
+	// Signed says that this home has signed it already.
+	Signed bool
+}
+
+// Check trusts nothing of the drafter's. It does not ask whether an act that claims to lose nothing is right: see [Stopped.Lossless].
+func (s *Stopped) Check(d *Draft) (c Checked, err error) {
+	if len(d.Acts) == 0 || d.Act().Kind != era.Resume && d.Act().Kind != era.Restore {
+		return c, errors.New("it holds no act that restarts a ledger")
+	}
+	if err := s.Learn(d.Handovers...); err != nil {
+		return c, err
+	}
+	a := d.Act()
+	if a.Number <= s.Newest.Number {
+		return c, fmt.Errorf("act %d has been used, or a later one has; remove the file, and draft a new one", a.Number)
+	}
+	from := s.n.eras.list().At(a.Cut.Height)
+	c.Draft = d
+	if c.Signers, err = from.Signers(d.Acts); err == nil {
+		err = a.CheckDraft(c.Signers)
+	}
+	switch {
+	case err != nil:
+		return c, err
+	case c.Signers.Number < s.Newest.Number || c.Signers.Number == s.Newest.Number && c.Signers.ID != s.Newest.ID:
+		return c, fmt.Errorf("the draft knows nothing of era %d; draft on this validator instead", s.Newest.Number)
+	}
+	if c.Signed, err = s.checkNumber(c); err != nil {
+		return c, err
+	}
+	if a.Cut.Height > 0 {
+		if c.Kept, err = from.Header(d.Header); err != nil || c.Kept.Height != a.Cut.Height || c.Kept.Hash != a.Cut.Block {
+			return c, errors.Join(fmt.Errorf("the draft does not prove that the validators signed its block %d", a.Cut.Height), err)
+		}
+	}
+	if !c.Signers.Validators.Has(s.Key()) && !a.Validators.Has(s.Key()) {
+		return c, fmt.Errorf("the key %s %w", s.Key(), ErrStranger)
+	}
+	return c, s.checkCut(c)
+}
+
+func (s *Stopped) checkNumber(c Checked) (signed bool, _ error) {
+	a, p := c.Act(), s.n.eras.pledged.Load()
+	if ahead := time.UnixMilli(int64(a.Number)).Sub(s.n.hooks.Now()); ahead > maxLead {
+		return false, fmt.Errorf("the act's number is a date %v past this machine's clock; check both clocks", ahead.Round(time.Minute))
+	}
+	signed = p != nil && p.Opens.ID == a.Hash()
+	record, err := comet.ReadRecord(s.n.disk.consensus(), a.Opens(c.Signers))
+	switch {
+	case err != nil:
+		return false, err
+	case !signed && a.Voters().Has(s.Key()), signed && record.Exists && s.n.restored:
+		return false, fmt.Errorf("this key signed act %d before its data was replaced, so the act may have been used; remove the file, and draft a new one", a.Number)
+	case !signed && p != nil && a.Number <= p.Opens.Number:
+		return false, fmt.Errorf("this key has signed act %d, and signs no other up to that number; draft on this validator instead", p.Opens.Number)
+	}
+	return signed, nil
+}
+
+// checkCut lets an act drop blocks of this node's only if the validators have signed another in place of one.
+func (s *Stopped) checkCut(c Checked) error {
+	cut, height := c.Act().Cut, s.State().Height()
+	if cut.Height > height {
+		return nil // the ledger's rules check the rest, once this node has fetched up to the cut
+	}
+	if cut.Height > 0 && !s.n.store.pruned(int64(cut.Height)) {
+		own, err := s.n.store.load(int64(cut.Height))
+		if err != nil {
+			return err
+		}
+		if merkle.Hash(own.Block.Hash()) != cut.Block && c.Act().Kind == era.Restore {
+			return nil
+		} else if merkle.Hash(own.Block.Hash()) != cut.Block {
+			return fmt.Errorf("%w: this node has another block %d", ErrMayLose, cut.Height)
+		}
+	}
+	if cut.Height < height {
+		return fmt.Errorf("the act keeps %d blocks, and this node has %d; remove the file, and draft on this validator instead", cut.Height, height)
+	}
+	return s.State().CheckAct(c.Acts)
+}
+
+// Sign adds this key's vote to the draft. Before that it binds the node, which never again signs in an earlier era.
+// After a restore the node waits for the challengers at these addresses, beside those of its configuration.
+func (s *Stopped) Sign(c Checked, challengers []string) error {
+	a := c.Act()
+	p := &pledge{Acts: slices.Clone(c.Acts), Signers: c.Signers, Opens: a.Opens(c.Signers)}
+	votes := append(slices.Clip(a.Votes), a.Vote(s.n.key))
+	if c.Signed {
+		p = s.n.eras.pledged.Load()
+	} else {
+		p.act().Votes = nil // those that do not count are left out
+	}
+	p = p.with(votes)
+	p.Challengers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Challengers, challengers))))
+	if err := writeJSON(pledgeFormat, s.n.disk.pledgeFile(), p); err != nil {
+		return err
+	}
+	s.n.eras.pledged.Store(p)
+	a.Votes = p.act().Votes
+	return errors.Join(disk.RemoveAll(s.n.disk.restoredMark()), disk.RemoveAll(s.n.disk.finishFile()), disk.SyncDir(string(s.n.disk)))
+}
+
+// Finish has the node help to decide the block after its last, whoever is absent, and then wait for an act.
+func (s *Stopped) Finish(height uint64) error {
+	last := s.State().Height()
+	if height != last && height != last+1 {
+		return fmt.Errorf("this node has %d blocks, so it can finish only block %d", last, last+1)
+	}
+	if err := s.Lossless(height); err != nil {
+		return err
+	}
+	return writeJSON(finishFormat, s.n.disk.finishFile(), finishing{s.n.eraAt(height).ID, height})
+}

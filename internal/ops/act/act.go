@@ -1,0 +1,284 @@
+// Package act leads the owners of a stopped ledger through an act, which lets it go on in a new era.
+//
+// The first validator drafts the act from its own last block, and each of the others checks that draft and signs it.
+// None trusts the drafter. Package validator checks what a disk can tell, and the owner must state the rest:
+// that blocks may be lost, and every key that changes. Nodes that have signed find each other's votes when they start.
+package act
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/validator"
+)
+
+// Options is what an owner wants of an act. A drafter puts it in, and a signer requires the draft to match.
+type Options struct {
+	// Lossy accepts that blocks after the last one kept may have existed. A Backup does so too.
+	Lossy bool
+	// Backup is a tar archive to put in place first, or "-" for Input.
+	Backup string
+	Input  io.Reader
+
+	// Replace gives a new key the seat of an old one.
+	Replace     map[genesis.Address]genesis.Address
+	Add, Remove []genesis.Address
+	// PostingKey is the key that posts chunks from then on. If zero, it stays.
+	PostingKey genesis.Address
+	// NextAccount raises the first number that a restored chain gives out.
+	NextAccount uint64
+	// Move, which may be nil, returns the draft's [era.Act.Move].
+	Move func(*ledger.State) ([]byte, error)
+
+	// Challengers are client ports. The second block after a restore waits for one of these, or of those in node.toml.
+	Challengers []string
+	// Handovers may show eras that no disk remembers.
+	Handovers []era.Handover
+
+	// Say, which may be nil, is told what is found. Ask returns the owner's answer; if it is nil, the options alone decide.
+	Say func(format string, args ...any)
+	Ask func(question string) (string, error)
+	// Log may be nil. Hooks is for tests.
+	Log   *slog.Logger
+	Hooks validator.Hooks
+}
+
+func (o Options) say(format string, args ...any) {
+	if o.Say != nil {
+		o.Say(format, args...)
+	}
+}
+
+func (o Options) lossy() bool { return o.Lossy || o.Backup != "" }
+
+// ErrRunning means that the other validators are making blocks.
+var ErrRunning = errors.New("the ledger is making blocks, so it needs no act")
+
+// Outcome is an act, as far as it has been signed.
+type Outcome struct {
+	Act *era.Act
+	// Lacks says whose votes it still needs, and is nil if it has enough.
+	Lacks error
+}
+
+// One signs the act in file for the node in home. If there is no such file, it drafts the act first.
+func One(ctx context.Context, home, file string, o Options) (Outcome, error) {
+	draft, err := readDraft(file)
+	if err != nil {
+		return Outcome{}, err
+	}
+	s, err := open(ctx, home, o)
+	if err != nil {
+		return Outcome{}, err
+	}
+	defer s.close()
+	if err := s.askPeers(ctx, o); err != nil {
+		return Outcome{}, err
+	}
+	if draft == nil {
+		if draft, err = s.draft(o, s.Lossless(s.State().Height())); err != nil {
+			return Outcome{}, err
+		}
+	}
+	checked, err := s.Check(draft)
+	if err == nil && !checked.Signed && draft.Act().Kind == era.Resume {
+		err = s.explain(s.Lossless(draft.Act().Cut.Height))
+	}
+	if err == nil && !checked.Signed {
+		err = s.consent(checked, o)
+	}
+	if err == nil {
+		err = writeDraft(file, draft) // so that a file that cannot be written binds nobody
+	}
+	if err == nil {
+		err = s.Sign(checked, o.Challengers)
+	}
+	if err == nil {
+		err = writeDraft(file, draft)
+	}
+	return outcome(checked), err
+}
+
+func outcome(c validator.Checked) Outcome {
+	if c.Draft == nil {
+		return Outcome{}
+	}
+	return Outcome{Act: c.Act(), Lacks: c.Act().Lacks(c.Signers, c.Act().Voters())}
+}
+
+// All is [One] for an owner who has every validator's home on one machine. It drafts in the home that has most blocks.
+func All(ctx context.Context, homes []string, o Options) (*era.Act, error) {
+	if o.Backup == "-" {
+		return nil, errors.New("a backup for several homes must be a file")
+	}
+	var all []*signer
+	var drafter *signer
+	for _, home := range homes {
+		s, err := open(ctx, home, o)
+		if errors.Is(err, errNoKey) {
+			o.say("%v; it does not sign.", err)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		defer s.close()
+		if all = append(all, s); drafter == nil || s.State().Height() > drafter.State().Height() {
+			drafter = s
+		}
+	}
+	if drafter == nil {
+		return nil, errors.New("no home has a validator's key")
+	}
+	for _, s := range all {
+		if err := drafter.Learn(s.Handovers()...); err != nil {
+			return nil, err
+		}
+	}
+	willing, why := vouching(all, drafter)
+	draft, err := drafter.draft(o, why)
+	if err != nil {
+		return nil, err
+	}
+	if draft.Act().Kind == era.Restore {
+		willing = all
+	}
+	return draft.Act(), signAll(willing, drafter, draft, o)
+}
+
+// vouching returns the homes that can sign an act that loses nothing, and why they are too few, if they are.
+//
+// A reader gets a block only from a node that has saved it. So if every validator's disk is here, is whole,
+// and lacks the next block, then nobody has that block, whoever has voted for it.
+func vouching(all []*signer, drafter *signer) (willing []*signer, why error) {
+	members, cut := drafter.Newest.Validators, drafter.State().Height()
+	var whole, sure era.Set
+	for _, s := range all {
+		err := s.Lossless(cut)
+		if err == nil {
+			sure = append(sure, s.Key())
+		} else if why == nil || errors.Is(why, validator.ErrPrecommitted) {
+			why = fmt.Errorf("%s: %w", s.home, err)
+		}
+		if err == nil || errors.Is(err, validator.ErrPrecommitted) {
+			whole = append(whole, s.Key())
+		}
+	}
+	if len(members.Without(whole)) == 0 {
+		sure = whole
+	}
+	for _, s := range all {
+		if sure.Has(s.Key()) {
+			willing = append(willing, s)
+		}
+	}
+	if len(members.Within(sure)) >= members.Quorum() {
+		return willing, nil
+	}
+	return willing, why
+}
+
+// signAll binds no home until it is known that enough will sign.
+func signAll(willing []*signer, drafter *signer, draft *validator.Draft, o Options) error {
+	own, err := drafter.Check(draft)
+	if err != nil && !errors.Is(err, validator.ErrStranger) {
+		return err
+	}
+	checked := map[*signer]validator.Checked{}
+	var voters era.Set
+	for _, s := range willing {
+		c, err := s.Check(draft)
+		if errors.Is(err, validator.ErrStranger) {
+			o.say("%s: %v; it does not sign.", s.home, err)
+			continue
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", s.home, err)
+		}
+		checked[s], voters = c, append(voters, s.Key())
+	}
+	if err := draft.Act().Lacks(own.Signers, voters); err != nil {
+		return fmt.Errorf("too few homes can sign: %w", err)
+	}
+	if err := drafter.consent(own, o); err != nil {
+		return err
+	}
+	for range 2 { // the second time, each is given all the votes
+		for s, c := range checked {
+			if err := s.Sign(c, o.Challengers); err != nil {
+				return fmt.Errorf("%s: %w", s.home, err)
+			}
+		}
+	}
+	return nil
+}
+
+// Look puts any backup in place, says what the home holds, and signs nothing. It returns [ErrRunning] if no act is needed.
+func Look(ctx context.Context, home string, o Options) error {
+	s, err := open(ctx, home, o)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	return s.askPeers(ctx, o)
+}
+
+// Finish has the node in home help to decide the block at height when it starts, and then wait for an act.
+func Finish(ctx context.Context, home string, height uint64, o Options) error {
+	s, err := open(ctx, home, o)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	return s.Finish(height)
+}
+
+// draft makes an act that loses nothing, unless the owner says otherwise or there is a reason why not.
+func (s *signer) draft(o Options, mayLose error) (*validator.Draft, error) {
+	kind := era.Resume
+	if o.lossy() || o.Ask != nil && errors.Is(mayLose, validator.ErrMayLose) {
+		kind = era.Restore
+	} else if mayLose != nil {
+		return nil, s.explain(mayLose)
+	}
+	d, err := s.Draft(kind)
+	if err != nil {
+		return nil, err
+	}
+	a := d.Act()
+	if a.Validators, err = o.validators(a.Validators); err != nil {
+		return nil, err
+	}
+	if o.PostingKey != (genesis.Address{}) {
+		a.Operator = o.PostingKey
+	}
+	if kind == era.Restore {
+		a.Skip = max(a.Skip, o.NextAccount)
+	}
+	if o.Move != nil {
+		a.Move, err = o.Move(s.State())
+	}
+	return d, err
+}
+
+// explain adds what to do about a reason why an act may lose something.
+func (s *signer) explain(mayLose error) error {
+	switch next := s.State().Height() + 1; {
+	case errors.Is(mayLose, validator.ErrPrecommitted):
+		return fmt.Errorf("%w. To lose nothing, run `quayside act --finish %d --home HOME` on each validator and start them; "+
+			"once they have that block, stop them and draft anew. If they cannot decide it, draft with --lossy", mayLose, next)
+	case errors.Is(mayLose, validator.ErrMayLose):
+		return fmt.Errorf("%w. If more than two thirds of the validators have their own disks, only those need sign. Otherwise draft with --lossy", mayLose)
+	}
+	return mayLose
+}
+
+func date(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }
+
+func isMissing(err error) bool { return errors.Is(err, os.ErrNotExist) }
