@@ -38,6 +38,7 @@ type nodeConfig interface {
 
 func runNode[Config nodeConfig](ctx context.Context, out *Output, flags nodeFlags, run func(context.Context, string, Config, *slog.Logger) error) error {
 	out.neverWait()
+	slog.SetDefault(out.Log()) // libraries' lines get the node's format
 	var config Config
 	if err := network.ReadTOML(filepath.Join(flags.Home, home.ConfigFile), &config); err != nil {
 		return err

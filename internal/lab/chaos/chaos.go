@@ -106,18 +106,19 @@ type run struct {
 	ctx        context.Context // ends the background
 	background sync.WaitGroup
 
-	cluster    *devnet.Cluster
-	links      *links
-	chain      frame.ChainID
-	population *workload.Population
-	client     *client.Client
-	http       *http.Client
-	record     *audit.Recorder
-	flooders   []*flooder
-	crowdNext  []uint64 // the next sequence number of each client of a storm
-	attacks    atomic.Int64
-	forgeries  forgeries
-	upgraded   sync.Map // of nodes
+	cluster     *devnet.Cluster
+	links       *links
+	chain       frame.ChainID
+	population  *workload.Population
+	client      *client.Client
+	http        *http.Client
+	record      *audit.Recorder
+	flooders    []*flooder
+	crowdNext   []uint64 // the next sequence number of each client of a storm
+	attacks     atomic.Int64
+	forgeries   forgeries
+	upgraded    sync.Map // of nodes
+	blockedLogs sync.Map // a node to the full pipe that its next start writes to
 
 	mu          sync.Mutex
 	result      *Result
@@ -240,7 +241,7 @@ func (r *run) start(ctx context.Context) (*devnet.Cluster, error) {
 		Command: func(node *devnet.Node, cmd *exec.Cmd) {
 			cmd.Path = r.binaryFor(node, cmd.Path)
 			r.corrupt(node, cmd)
-			cmd.Stdout = appender(node.LogFile())
+			cmd.Stdout = r.outputOf(node)
 			cmd.Stderr = cmd.Stdout
 			if r.stormClients() > 0 {
 				cmd.Env = append(cmd.Environ(), stormCores)

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"math/rand/v2"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,27 @@ func TestNothingIsLostWhenASecondNodeForgets(t *testing.T) {
 		Seed: 4, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 120, Rounds: 1, Hold: 8 * time.Second,
 		Faults: []string{"forgetful-quorum", "shifting-cut", "restart-beside-dead"},
 		Dir:    t.TempDir(), Binary: devnettest.Binary(t), Progress: t.Logf,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Log(result); result.Err() != nil {
+		t.Error(result.Err())
+	}
+}
+
+func TestNoBlockedLogOrFrozenDiskStopsTheCluster(t *testing.T) {
+	devnettest.Parallel(t)
+	faults := []string{
+		"blocked-log:leader+blocked-log:ledger+blocked-log:verifier",
+		"no-files:leader+no-files:ledger+no-files:verifier",
+	}
+	if os.Geteuid() == 0 {
+		faults = append(faults, "frozen-disk:leader+frozen-disk:ledger+frozen-disk:verifier")
+	}
+	result, err := Run(t.Context(), Config{
+		Seed: 6, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 150, Rounds: 1, Hold: 4 * time.Second,
+		Faults: faults, Dir: t.TempDir(), Binary: devnettest.Binary(t), Progress: t.Logf,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -6,3 +6,6 @@ import "golang.org/x/sys/unix"
 func limitFiles(pid int, size uint64) error {
 	return unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: size}, nil)
 }
+
+// limitOpenFiles lets a running process open nothing more.
+func limitOpenFiles(pid int) error { return unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{}, nil) }

@@ -32,7 +32,7 @@ type fault struct {
 	name   string
 	target target // empty if the fault chooses its own nodes
 	halts  bool   // the cluster need not serve while it lasts
-	heavy  bool   // it takes most of a machine, so it is never drawn, only named
+	heavy  bool   // it takes most of a machine, or root, so it is never drawn, only named
 	strike func(*strike) error
 }
 
@@ -68,9 +68,12 @@ func catalogue() []fault {
 		{name: "empty-disk", strike: (*strike).emptyDisk},
 		{name: "old-disk", strike: (*strike).oldDisk},
 		{name: "damage", strike: (*strike).damage},
+		{name: "blocked-log", strike: needsThisRelease((*strike).blockedLog)},
+		{name: "no-files", strike: needsThisRelease((*strike).noFiles)},
+		{name: "frozen-disk", heavy: true, strike: needsThisRelease((*strike).frozenDisk)},
 	} {
 		for _, t := range []target{aLedger, theLeader, aFollower, aVerifier} {
-			all = append(all, fault{name: kind.name + ":" + string(t), target: t, strike: kind.strike})
+			all = append(all, fault{name: kind.name + ":" + string(t), target: t, heavy: kind.heavy, strike: kind.strike})
 		}
 	}
 	return all

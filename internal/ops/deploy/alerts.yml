@@ -40,6 +40,11 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} is short of disk, and drops its oldest history to make room."
+      - alert: HistoryFailed
+        expr: quayside_verifier_alert{name="history_failed"} == 1
+        labels: {severity: warn}
+        annotations:
+          summary: "The history files of {{ $labels.instance }} have failed. It defends without them."
       - alert: SlowLink
         expr: >-
           quayside_verifier_alert{name="slow_link"} == 1 or increase(quayside_verifier_alerts_raised_total{name="slow_link"}[1m]) > 0
@@ -154,6 +159,12 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} is up and not ready. Its /readyz says why."
+      - alert: MachineTrouble
+        expr: quayside_trouble == 1
+        for: 10s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} has trouble with its {{ $labels.with }}. Run quayside status."
       - alert: DiskFilling
         expr: predict_linear(quayside_disk_free_bytes[1h], 12 * 3600) < 0 or predict_linear(quayside_disk_free_inodes[1h], 12 * 3600) < 0
         for: 15m

@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ const (
 	defaultConnections = 32_768
 	stakerConnections  = 8192
 	peerConnections    = 1024
+	// leastFiles leaves each standing a connection.
+	leastFiles = 16
 	// hostsPerKey is how many shares one key can have: its own, and those of faulty nodes that show its pass.
 	hostsPerKey = 8
 	// maxKeys is twice the stakes that can exist. Past it, the node forgets their hosts.
@@ -33,6 +36,9 @@ func (s *Server) newBudget(cfg Config) (*budget.Budget, error) {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, err
+	}
+	if files.Cur < leastFiles {
+		return nil, fmt.Errorf("%w: the process may open %d, and a node needs %d at the very least", syscall.EMFILE, files.Cur, leastFiles)
 	}
 	sixteenth, bytes := int(min(files.Cur, 1<<30)/16), int64(cmp.Or(cfg.ClientMiB, defaultClientMiB))<<20
 	forStrangers := 12 * sixteenth
