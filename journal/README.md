@@ -65,6 +65,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
 | | [aliases](aliases.md) | How do the rules refuse a second spelling, and how does `pay` ask about one row? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |
+| | [stalls](stalls.md) | What does a node do when a write never returns? |
 | | [operating](operating.md) | How is a cluster founded, and its certificates trusted? |
 | all nodes | [client-budget](client-budget.md) | How is what a stranger can cost a node bounded, without handing it the whole bound? |
 | testing | [audit-design](audit-design.md) | How is a run judged from outside, against each promise? |

@@ -38,6 +38,12 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | --- | --- | --- |
 | [GM60](GM60-a-beaten-liar-profited.md) | a beaten liar was paid from other liars' forfeits | fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | fixed |
+| [ST60](ST60-a-blocked-log-stopped-every-challenger.md) | a log that nobody read stopped every challenger | fixed |
+| [ST61](ST61-history-used-up-the-open-files.md) | a verifier ran out of open files, and could not restart | fixed |
+| [ST62](ST62-a-frozen-disk-stopped-the-exchange.md) | a frozen disk stopped the exchange, and `status` said healthy | fixed |
+| [ST63](ST63-a-full-ledger-node-could-not-prune.md) | a ledger node with a full disk could not prune | fixed |
+| [ST64](ST64-a-restart-raised-the-safety-alert.md) | a restart raised the safety alert | fixed |
+| [ST65](ST65-ci-passed-a-panic.md) | CI passed a panic under the race detector | fixed |
 | [CL1](CL1-sequencer-chose-expiry.md) | a sequencer could keep an order from ever expiring | fixed |
 | [CL2](CL2-false-height-blocks-forcing.md) | one false height from a sequencer kept a Go client from forcing | fixed |
 | [CL10](CL10-an-outage-failed-the-fault-test.md) | the TypeScript fault test came out some cents short | fixed |

@@ -71,23 +71,22 @@ func (e *Engine) spans(from, to position) (spans []span) {
 // visit calls use with the part of each span, in order. The part is good only during the call.
 func (e *Engine) visit(spans []span, use func(span, *part) error) error {
 	type result struct {
-		part   *part
-		err    error
-		loaded bool // from the disk, so it is this call's own
+		part *part
+		err  error
 	}
 	reads := make([]chan result, 0, len(spans))
 	for i, s := range spans {
 		for len(reads) < min(len(spans), i+1+readAhead()) {
 			next, done := spans[len(reads)], make(chan result, 1)
 			reads = append(reads, done)
-			if p := e.scribe.unwritten(partKey{next.batch.Batch, next.part}); p != nil {
-				done <- result{part: p}
-				continue
-			}
 			go func() {
 				defer e.cores.lend(1)()
+				if p := e.scribe.unwritten(partKey{next.batch.Batch, next.part}); p != nil {
+					done <- result{part: p}
+					return
+				}
 				p, err := e.disk.readPart(next.batch, next.part)
-				done <- result{p, err, true}
+				done <- result{p, err}
 			}()
 		}
 		read := <-reads[i]
@@ -97,9 +96,7 @@ func (e *Engine) visit(spans []span, use func(span, *part) error) error {
 		if err := use(s, read.part); err != nil {
 			return err
 		}
-		if read.loaded {
-			read.part.recycle()
-		}
+		read.part.recycle()
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -55,11 +56,17 @@ func (s *scribe) queuePart(ctx context.Context, key partKey, p *part, write func
 	})
 }
 
-// unwritten returns a part that is not on disk yet, or nil. The caller must not change it.
+// unwritten returns a copy of a part that is not on disk yet, or nil. A reader takes the journals of its part, and uses its memory again.
 func (s *scribe) unwritten(key partKey) *part {
-	p, _ := s.parts.Load(key)
-	waiting, _ := p.(*part)
-	return waiting
+	waiting, found := s.parts.Load(key)
+	if !found {
+		return nil
+	}
+	copied := new(part)
+	for _, w := range waiting.(*part).waves {
+		copied.add(&wave{frames: slices.Clone(w.frames), authentic: slices.Clone(w.authentic), journal: slices.Clone(w.journal)})
+	}
+	return copied
 }
 
 // work makes the writes that wait, until one fails or ctx ends.

@@ -3,6 +3,7 @@ package chaos
 import (
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,10 +60,10 @@ func TestNoBlockedLogOrFrozenDiskStopsTheCluster(t *testing.T) {
 		"no-files:leader+no-files:ledger+no-files:verifier",
 	}
 	if os.Geteuid() == 0 {
-		faults = append(faults, "frozen-disk:leader+frozen-disk:ledger+frozen-disk:verifier")
+		faults = slices.Insert(faults, 0, "frozen-disk:leader+frozen-disk:ledger+frozen-disk:verifier")
 	}
 	result, err := Run(t.Context(), Config{
-		Seed: 6, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 150, Rounds: 1, Hold: 4 * time.Second,
+		Seed: 6, Accounts: 2000, Rate: 200, Ledgers: 4, BlockTime: 400 * time.Millisecond, Window: 120, Rounds: 1, Hold: 8 * time.Second,
 		Faults: faults, Dir: t.TempDir(), Binary: devnettest.Binary(t), Progress: t.Logf,
 	})
 	if err != nil {

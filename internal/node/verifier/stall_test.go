@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/lab/liar"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 	"github.com/tidewell/quayside/internal/sys/disk/disktest"
@@ -22,13 +23,21 @@ func TestAChallengerWinsOnAFrozenDisk(t *testing.T) {
 	honest.start()
 	thaw := frozen.Freeze()
 	defer thaw()
-	report := w.attack(liar.WrongHalt, cast.Attack{Batch: 1})
+	for honest.status().SealedBatch == 0 { // a batch for the duel's probe to cross
+		w.trade(1)
+	}
+	report := w.attack(liar.WrongHalt, cast.Attack{Batch: 2})
 	at := w.trade(2)
 	if r := report(); r.Removed != 1 || r.Final != 0 {
 		t.Fatalf("%+v", r)
 	}
 	thaw()
 	requireWhole(t, w.watcher().start(), honest, honest.settle(at))
+	honest.until("its final state has crossed what was written late", func(*status) bool {
+		proof, err := honest.ProveBalance(t.Context(), &api.ProveBalanceRequest{})
+		return err == nil && proof.Batch >= 2
+	})
+	require.NotContains(t, honest.log(), "damaged")
 }
 
 func TestAChallengerStartsAndWinsThoughItsHistoryCannotBeOpened(t *testing.T) {

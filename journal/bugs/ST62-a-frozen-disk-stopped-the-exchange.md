@@ -1,0 +1,10 @@
+# ST62: a frozen disk stopped the exchange, and `status` said healthy
+
+Status: fixed
+
+- **Showed:** `fsfreeze` on the leading sequencer's disk. Nothing was accepted for 120 s.
+- **Cause:** the leader timed only its syncs, and a frozen file system holds the write before them.
+- **Fix:** it times every change to its log. Every role also tries its disk once a second, so `status` names a frozen one that nothing writes to. The same payment then took 4 s.
+- **Test:** `replication.TestLeaderWhoseWritesAreBlockedStandsAside`, `verifier.TestAChallengerWinsOnAFrozenDisk`, and the fault `frozen-disk`.
+
+Second reading: the checker froze both challengers, and they lost on the clock, since a duel waited for its batch's journal to be written. [Stalls](../stalls.md) has that fix, and the wrong root that its first form caused.
