@@ -1,4 +1,4 @@
-import { Reader, type verifier } from "@tidewell/quayside";
+import { Reader, RestoredError, type verifier } from "@tidewell/quayside";
 import { type ComponentChildren, render } from "preact";
 import { useEffect, useErrorBoundary } from "preact/hooks";
 import { Chain, ChainContext, useChain } from "./chain.js";
@@ -156,11 +156,12 @@ function Connected({ chain }: { chain: Chain }) {
   const route = useRoute();
   const status = usePoll((call) => chain.reader.status(call), []);
   const served = status.data?.chainId;
+  const restored = status.error instanceof RestoredError;
   useEffect(() => {
-    if (served && served !== chain.params.chainId) {
-      location.reload(); // a new chain has taken the node's address
+    if (restored || (served && served !== chain.params.chainId)) {
+      location.reload(); // another history, or another chain, has taken the node's address
     }
-  }, [served]);
+  }, [served, restored]);
   return (
     <ChainContext.Provider value={chain}>
       <Header section={route[0] ?? ""} status={status} />

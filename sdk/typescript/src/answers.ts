@@ -1,10 +1,13 @@
-/** What is checked of every answer before it is decoded: its chain and its size. */
+/** What is checked of every answer before it is decoded: its chain, its signing id and its size. */
 import type { DescMessage, DescService } from "@bufbuild/protobuf";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import { concatBytes } from "@noble/hashes/utils.js";
+import { toError } from "./deadline.js";
 import { OtherChainError } from "./errors.js";
+import type { SigningPin } from "./signing.js";
 
 const CHAIN_HEADER = "Quayside-Chain";
+const SIGNING_HEADER = "Quayside-Signing-Id";
 /** The longest honest message, a page of a statement, has about 10 MB. */
 const MAX_BYTES = 32 << 20;
 /** An empty message within another takes two bytes to send, and hundreds to hold. A book has 200,000 at most. */
@@ -20,18 +23,19 @@ export interface Pin {
 }
 
 /**
- * Returns a fetch that fails on an answer from another chain, or on one that is too large.
+ * Returns a fetch that fails on an answer from another chain or history, or on one that is too large.
  * While a long answer arrives, it calls `progress` now and then.
  */
 export function checkedFetch(
   service: DescService,
   pin: Pin,
+  signing: SigningPin,
   fetch: typeof globalThis.fetch | undefined,
   progress: () => void,
 ): typeof globalThis.fetch {
   return async (url, init) => {
     const response = await (fetch ?? globalThis.fetch)(url, init);
-    const wrong = wrongChain(response, pin);
+    const wrong = wrongChain(response, pin) ?? wrongHistory(response, signing);
     if (wrong) {
       void response.body?.cancel().catch(() => undefined);
       throw wrong;
@@ -55,6 +59,19 @@ function wrongChain({ headers, status }: Response, { chainId }: Pin): Error | un
   }
   if (chainId !== undefined && serves !== chainId) {
     return new OtherChainError(`the nodes serve chain ${serves.slice(0, 40)}, not ${chainId}`);
+  }
+  return undefined;
+}
+
+function wrongHistory({ headers, ok }: Response, pin: SigningPin): Error | undefined {
+  const [told, chainId] = [headers.get(SIGNING_HEADER), headers.get(CHAIN_HEADER) ?? ""];
+  try {
+    // A node that cannot answer may be cut off, and so is no guide to the newest id.
+    if (told !== null) {
+      pin[ok ? "take" : "compare"](told, chainId);
+    }
+  } catch (error) {
+    return toError(error);
   }
   return undefined;
 }

@@ -39,9 +39,9 @@ export class Client extends Reader {
     return this.life.run(options, async (signal) => {
       const entry = await this.#entryOf(key.publicKey, options.account, { signal, timeoutMs: Infinity });
       const forbidden = await forbiddenKeys(this.chain.genesisJson);
-      const next = await this.#sequencers.nextSequence(entry.index, signal);
+      const { next, signingId } = await this.#sequencers.nextSequence(entry.index, signal);
       const parts = { reader: this, sequencers: this.#sequencers, clientLife: this.life };
-      return new Signer({ ...parts, key, entry, next, forbidden });
+      return new Signer({ ...parts, key, entry, next, signingId, forbidden });
     });
   }
 

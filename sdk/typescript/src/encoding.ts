@@ -10,6 +10,7 @@ import { MAX_OPERATIONS, type Operation, type Whole } from "./operations.js";
 export type Domain = "T" | "F";
 
 export interface UnsignedTransaction {
+  /** The chain's signing id, as in `reader.chain.signingId`. It is the chain's id until a restore of the ledger loses blocks. */
   chainId: string;
   domain: Domain;
   /** The signer's index in the key table. */

@@ -17,6 +17,24 @@ export class OldRulesError extends InputError {
   override readonly name = "OldRulesError";
 }
 
+/**
+ * The ledger was restored from a backup after this client first heard from it. What the client has read may be undone,
+ * and what it has signed counts no more. It is of no more use: connect another.
+ */
+export class RestoredError extends Error {
+  override readonly name = "RestoredError";
+
+  constructor(
+    readonly signingId: string,
+    before: string,
+  ) {
+    super(
+      `the ledger was restored, and has lost its last blocks: its signing id is now ${signingId}, so what was signed under ` +
+        `${before} and is not posted never will be. Connect anew, and check what is still there before you send anything again`,
+    );
+  }
+}
+
 /** A call's time ran out, or its signal ended it. */
 export class DeadlineError extends Error {
   override readonly name = "DeadlineError";

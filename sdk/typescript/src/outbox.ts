@@ -12,7 +12,7 @@ import {
   type SubmitResponse,
 } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Reader } from "./reader.js";
-import { advisedWaitMs, type Attempt, ATTEMPT_MS, isFinal, otherChain } from "./ring.js";
+import { advisedWaitMs, type Attempt, ATTEMPT_MS, isFinal, otherChain, restored } from "./ring.js";
 import type { Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
 
@@ -49,6 +49,7 @@ interface Flight {
 }
 
 interface Owner {
+  signingId: string;
   /** Signs a transaction that does nothing but use up a number. */
   signNothing(sequence: bigint): Promise<Uint8Array>;
   madeRoom(): void;
@@ -69,7 +70,7 @@ export class Outbox {
   #requestBytes = REQUEST_BYTES;
   #running = false;
   #wake: (() => void) | undefined;
-  readonly #chainId: Uint8Array;
+  readonly #signingId: Uint8Array;
 
   constructor(
     private readonly reader: Reader,
@@ -77,7 +78,7 @@ export class Outbox {
     private readonly life: Life,
     private readonly owner: Owner,
   ) {
-    this.#chainId = hexToBytes(reader.chain.chainId);
+    this.#signingId = hexToBytes(owner.signingId);
     life.onEnd((cause) => this.#abandon(cause));
   }
 
@@ -217,8 +218,8 @@ export class Outbox {
     const certain = batch.filter((flight) => !flight.doubtful);
     certain.forEach((flight) => (flight.left = flight.doubtful = true));
     const began = performance.now();
-    const response = await node.submit({ chainId: this.#chainId, transactions }, call).catch((error: unknown) => {
-      certain.forEach((flight) => (flight.doubtful = !isFinal(error) && !otherChain(error)));
+    const response = await node.submit({ chainId: this.#signingId, transactions }, call).catch((error: unknown) => {
+      certain.forEach((flight) => (flight.doubtful = !isFinal(error) && !otherChain(error) && !restored(error)));
       if (call.signal.aborted) {
         this.#requestBytes = Math.max(size / 4, LEAST_REQUEST_BYTES);
       }

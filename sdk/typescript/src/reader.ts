@@ -16,6 +16,7 @@ import {
 } from "./gen/quayside/v1/verifier_pb.js";
 import type { Whole } from "./operations.js";
 import { type Attempt, isFinal, type Link, Ring } from "./ring.js";
+import { SigningPin } from "./signing.js";
 
 export interface ReaderOptions extends CallOptions {
   /** Addresses such as `host:7400` or `https://host:7400`. */
@@ -72,7 +73,11 @@ const size = (name: string, value = 0) => Number(whole(name, value, 32));
 
 export async function openSession(options: ReaderOptions): Promise<Session> {
   const life = new Life(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
-  const link: Link = { pin: { chainId: options.chainId?.toLowerCase() }, fetch: options.fetch };
+  const link: Link = {
+    pin: { chainId: options.chainId?.toLowerCase() },
+    signing: new SigningPin(),
+    fetch: options.fetch,
+  };
   const verifiers = new Ring("verifier", VerifierService, options.verifiers, link);
   const chain = await life.run(options, (signal) =>
     verifiers.call(signal, async (node, call) => {
@@ -82,6 +87,7 @@ export async function openSession(options: ReaderOptions): Promise<Session> {
     }),
   );
   link.pin.chainId ??= chain.chainId;
+  chain.signingId ||= chain.chainId;
   return { life, link, verifiers, chain };
 }
 

@@ -3,8 +3,9 @@ import { type Client, Code, ConnectError, createClient } from "@connectrpc/conne
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { checkedFetch, type Pin } from "./answers.js";
 import { onDeadline, sleep, toError } from "./deadline.js";
-import { DeadlineError, InputError, isDropped, OtherChainError, RefusalError } from "./errors.js";
+import { DeadlineError, InputError, isDropped, OtherChainError, RefusalError, RestoredError } from "./errors.js";
 import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
+import type { SigningPin } from "./signing.js";
 
 /** How long one node may be silent, in a call or on a feed, before the next is asked. */
 export const ATTEMPT_MS = 5000;
@@ -29,6 +30,12 @@ export function isFinal(error: unknown): boolean {
 export function otherChain(error: unknown): OtherChainError | undefined {
   const cause = error instanceof ConnectError ? error.cause : error;
   return cause instanceof OtherChainError ? cause : undefined;
+}
+
+/** Returns the error with which a call found that the ledger was restored, if it did. */
+export function restored(error: unknown): RestoredError | undefined {
+  const cause = error instanceof ConnectError ? error.cause : error;
+  return cause instanceof RestoredError ? cause : undefined;
 }
 
 /** Returns one to two times the wait that a node asked for, so that clients do not return together. */
@@ -96,6 +103,7 @@ class Patience {
 /** How a client reaches the nodes of its chain. */
 export interface Link {
   pin: Pin;
+  signing: SigningPin;
   fetch?: typeof globalThis.fetch;
 }
 
@@ -178,7 +186,7 @@ export class Ring<Service extends DescService> {
   }
 
   #dial({ baseUrl }: { baseUrl: string }, patience: Patience): Client<Service> {
-    const fetch = checkedFetch(this.service, this.link.pin, this.link.fetch, () => patience.renew());
+    const fetch = checkedFetch(this.service, this.link.pin, this.link.signing, this.link.fetch, () => patience.renew());
     return createClient(this.service, createConnectTransport({ baseUrl, useBinaryFormat: true, fetch }));
   }
 
@@ -192,8 +200,8 @@ export class Ring<Service extends DescService> {
 
   /** Backs off, with jitter so that clients do not return together. It throws if trying again cannot help. */
   async #moveOn(turn: number, error: unknown, failures: Failures, signal: AbortSignal): Promise<void> {
-    if (isFinal(error)) {
-      throw error;
+    if (isFinal(error) || restored(error)) {
+      throw toError(restored(error) ?? error);
     }
     failures.lacking.delete(turn % this.size);
     if (isDropped(error) || otherChain(error)) {

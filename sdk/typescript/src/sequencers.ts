@@ -1,7 +1,9 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { type Life, sleep, toError } from "./deadline.js";
 import { isNotFound } from "./errors.js";
 import { type PostedMark, SequencerService } from "./gen/quayside/v1/sequencer_pb.js";
 import { type Link, Ring } from "./ring.js";
+import { SigningPin } from "./signing.js";
 
 /** How long the stream of marks stays open after its last listener has left. It keeps a Node process alive. */
 const LINGER_MS = 250;
@@ -19,6 +21,7 @@ export class Sequencers {
   readonly ring: Ring<typeof SequencerService>;
   /** The newest mark: every ticket of its log up to its own is posted. */
   mark: PostedMark | undefined;
+  readonly #link: Link;
   readonly #listeners = new Set<() => void>();
   #closeStream: (() => void) | undefined;
   #lingering: ReturnType<typeof setTimeout> | undefined;
@@ -26,25 +29,31 @@ export class Sequencers {
   constructor(
     addresses: readonly string[],
     gateways: readonly string[],
-    link: Link,
+    verifiers: Link,
     private readonly life: Life,
   ) {
+    // They have a pin of their own, so that their word cannot stop a read.
+    const link = (this.#link = { ...verifiers, signing: new SigningPin(verifiers.signing) });
     this.ring =
       gateways.length > 0
         ? new Ring("sequencer", SequencerService, [...shuffled(gateways), ...shuffled(addresses)], link, 0)
         : new Ring("sequencer", SequencerService, addresses, link);
   }
 
-  nextSequence(key: bigint, signal: AbortSignal): Promise<bigint> {
+  /** Returns a key's next number, and the signing id under which it counts. */
+  nextSequence(key: bigint, signal: AbortSignal): Promise<{ next: bigint; signingId: string }> {
     return this.ring.call(signal, async (node, call) => {
-      const { sequences } = await node.nextSequence({ keys: [key] }, call).catch((error: unknown) => {
+      const { sequences, signingId } = await node.nextSequence({ keys: [key] }, call).catch((error: unknown) => {
         // A verifier has seen the key, so a node that has not is only behind.
         throw isNotFound(error) ? new Error(toError(error).message) : error;
       });
       if (sequences[0] === undefined) {
         throw new Error("it gave no sequence number");
       }
-      return sequences[0];
+      return {
+        next: sequences[0],
+        signingId: this.#link.signing.take(bytesToHex(signingId), this.#link.pin.chainId ?? ""),
+      };
     });
   }
 

@@ -36,6 +36,7 @@ interface Parts {
   entry: Key;
   /** The key's next sequence number. */
   next: bigint;
+  signingId: string;
   /** Keys that must own nothing on this chain. */
   forbidden: ReadonlySet<string>;
 }
@@ -65,14 +66,15 @@ export class Signer {
     this.#parts = parts;
     this.#next = parts.next;
     this.#expiry = new Expiry(reader, !parts.key.signAfresh);
-    this.#messages = new Messages(reader.chain.chainId, "T", entry.index);
+    this.#messages = new Messages(parts.signingId, "T", entry.index);
     this.#life = new Life(clientLife.timeoutMs);
     const nothing = encodeOperations([transfer(this.account, { asset: 0, units: 0 })]);
     this.#outbox = new Outbox(reader, sequencers, this.#life, {
+      signingId: parts.signingId,
       signNothing: (sequence) => this.#sign(this.#messages.at(sequence, nothing)),
       madeRoom: () => this.#moveLine(),
       overtaken: async (signal) => {
-        const next = await sequencers.nextSequence(this.key, signal);
+        const { next } = await sequencers.nextSequence(this.key, signal);
         this.#next = next > this.#next ? next : this.#next;
       },
     });

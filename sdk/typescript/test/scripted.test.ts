@@ -33,6 +33,8 @@ interface Script {
   verifier?: Partial<ServiceImpl<typeof verifier.VerifierService>>;
   key?: SigningKey;
   gateways?: string[];
+  /** That of the node at a URL. By default the nodes tell none, like those of earlier releases. */
+  signingId?: (url: string) => string;
 }
 
 const { Receipt_Status: Status, Refusal_Code: Refused } = sequencer;
@@ -54,6 +56,7 @@ async function scripted(t: TestContext, script: Script) {
   const requests: Buffer[][] = [];
   const submittedTo = new Set<string>();
   const entry = { index: 7n, account: 3n, publicKey: key.publicKey };
+  const signedFor: string[] = [];
   const router = createConnectRouter()
     .service(verifier.VerifierService, {
       getChain: () => ({ chainId: vectors.chain, blockTimeMs: 10n }),
@@ -62,8 +65,9 @@ async function scripted(t: TestContext, script: Script) {
       ...script.verifier,
     })
     .service(sequencer.SequencerService, {
-      nextSequence: () => ({ sequences: [0n] }),
-      submit({ transactions }) {
+      nextSequence: (_, { url }) => ({ sequences: [0n], signingId: Buffer.from(script.signingId?.(url) ?? "", "hex") }),
+      submit({ chainId, transactions }) {
+        signedFor.push(Buffer.from(chainId).toString("hex"));
         const copies = transactions.map((tx) => Buffer.from(tx));
         requests.push(copies);
         return { logId: 1n, receipts: copies.map((tx) => script.receipt?.(tx, requests.length) ?? posted) };
@@ -86,13 +90,45 @@ async function scripted(t: TestContext, script: Script) {
     }
     const response = await createFetchHandler(handler)(request);
     response.headers.set("Quayside-Chain", vectors.chain);
+    if (script.signingId) {
+      response.headers.set("Quayside-Signing-Id", script.signingId(request.url));
+    }
     return response;
   };
   const { gateways } = script;
   const client = await Client.connect({ sequencers: ["s0:1", "s1:1"], gateways, verifiers: ["v0:1", "v1:1"], fetch });
   t.after(() => client.close());
-  return { client, signer: await client.signer(script.key ?? key, { account: 3 }), requests, submittedTo };
+  return { client, signer: await client.signer(script.key ?? key, { account: 3 }), requests, submittedTo, signedFor };
 }
+
+const restoredId = (number: number) =>
+  vectors.chain.slice(0, 8) + number.toString(16).padStart(12, "0") + "ab".repeat(10);
+
+test("a running client reports a restore, and signs nothing under the new id", async (t) => {
+  let id = vectors.chain;
+  const { client, signer, signedFor } = await scripted(t, { signingId: () => id });
+  await (await signer.send(pay(1))).posted();
+  id = restoredId(1);
+  await assert.rejects(client.findKeys(key.publicKey), { name: "RestoredError", signingId: id });
+  await assert.rejects(
+    (await signer.send(pay(2))).posted(),
+    (error: Error) => (error.cause as Error).name === "RestoredError",
+  );
+  assert.deepEqual([...new Set(signedFor)], [vectors.chain]);
+});
+
+test("a new client signs under the newest id, whatever a stale or a foreign sequencer tells", async (t) => {
+  const others = new Map([
+    ["g0", vectors.chain],
+    ["g1", restoredId(1)],
+    ["g2", "09".repeat(20)],
+  ]);
+  const signingId = (url: string) => others.get(new URL(url).hostname) ?? restoredId(2);
+  const { signer, signedFor } = await scripted(t, { signingId, gateways: ["g0:1", "g1:1", "g2:1"] });
+  const sent = await signer.send(pay(1));
+  await sent.posted();
+  assert.deepEqual(signedFor, [restoredId(2)]);
+});
 
 test("only a current verifier can say that a key has no account", async (t) => {
   for (const [stale, name] of [
