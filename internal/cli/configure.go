@@ -1,15 +1,20 @@
 package cli
 
 import (
+	"context"
 	"strings"
+	"time"
 
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 type configureCmd struct {
 	Dir         string            `arg:"" type:"existingdir" help:"The folder that init wrote."`
 	Move        map[string]string `mapsep:"," placeholder:"NODE=HOST" help:"Give a node a new HOST or HOST:PORT."`
+	AddLedger   []string          `placeholder:"HOST" help:"Make homes for more ledger nodes. Each only follows until a decree makes it a validator."`
 	AddGateways []string          `placeholder:"HOST" help:"Make homes for more gateways. The sequencers admit them once they are restarted."`
+	Remove      []string          `placeholder:"NODE" help:"Take nodes out of every list. A ledger node must have left the validators by decree."`
 }
 
 func (configureCmd) Help() string {
@@ -17,8 +22,25 @@ func (configureCmd) Help() string {
 		"Example:\n\n  quayside configure cluster --move ledger2=l2b.example"
 }
 
-func (c configureCmd) Run(out *Output) error {
-	nodes, err := deploy.Configure(c.Dir, c.Move, c.AddGateways...)
+// askEras is how long configure waits for ledger nodes, which may all be down.
+const askEras = 2 * time.Second
+
+func (c configureCmd) Run(ctx context.Context, out *Output) error {
+	n, err := network.Load(c.Dir)
+	if err != nil {
+		return err
+	}
+	up, err := dialLedger(n)
+	if err != nil {
+		return err
+	}
+	defer up.Close()
+	asking, cancel := context.WithTimeout(ctx, askEras)
+	defer cancel()
+	up.Statuses(asking)
+	nodes, err := deploy.Configure(c.Dir, n, deploy.Changes{
+		Moves: c.Move, Add: deploy.Hosts{Ledger: c.AddLedger, Gateways: c.AddGateways}, Remove: c.Remove, Eras: up.Eras.List(),
+	})
 	if err != nil {
 		return err
 	}

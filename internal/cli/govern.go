@@ -19,13 +19,22 @@ import (
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
+// dialLedger returns a client that starts from the handovers that the network pins.
+func dialLedger(n *network.Network) (*ledgerclient.Client, error) {
+	up, err := ledgerclient.New(n.Genesis, n.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	return up, up.Eras.Learn(n.Handovers...)
+}
+
 // govern runs use on the ledger, and needs no sequencer.
 func (f clusterFlags) govern(ctx context.Context, use func(context.Context, govern.Ledger) error) error {
 	n, err := f.load()
 	if err != nil {
 		return err
 	}
-	up, err := ledgerclient.New(n.Genesis, n.Ledger)
+	up, err := dialLedger(n)
 	if err != nil {
 		return err
 	}
@@ -33,7 +42,7 @@ func (f clusterFlags) govern(ctx context.Context, use func(context.Context, gove
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
 	verifiers := func(ctx context.Context) []*health.Answer {
-		return health.Take(ctx, &network.Network{Genesis: n.Genesis, Verifiers: n.Verifiers}).Nodes
+		return health.Take(ctx, &network.Network{Genesis: n.Genesis, Names: n.Names, Verifiers: n.Verifiers}).Nodes
 	}
 	return use(ctx, govern.Ledger{Genesis: n.Genesis, Client: up, Verifiers: verifiers})
 }
@@ -82,7 +91,7 @@ type decreeCmd struct {
 	Bar      decreeBarCmd      `cmd:"" help:"Draft a decree that stops a stake from braking, once it owes half a bond."`
 	Reserve  decreeReserveCmd  `cmd:"" help:"Set your own idle money aside, so that a decree can set a smaller bond."`
 	Cancel   decreeCancelCmd   `cmd:"" help:"Draft a decree that cancels the scheduled upgrade or change of the game."`
-	Vote     decreeVoteCmd     `cmd:"" help:"Add one validator's vote to a draft. It needs no network."`
+	Vote     decreeVoteCmd     `cmd:"" help:"Add one validator's vote to a draft. Only a newcomer needs the network."`
 	Send     decreeSendCmd     `cmd:"" help:"Send a decree that more than two thirds have voted for."`
 }
 
@@ -118,7 +127,11 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 			left := time.Duration(order.Height-2*window-state.Height()) * g.BlockTime()
 			deadline = fmt.Sprintf(", and must be sent within %v", left.Round(time.Second))
 		}
-		m, err := govern.Draft(state, order)
+		handovers, err := chain.Handovers(ctx, state)
+		if err != nil {
+			return err
+		}
+		m, err := govern.Draft(state, order, handovers...)
 		if err == nil {
 			err = chain.CheckStakeable(ctx, state, order)
 		}
@@ -132,7 +145,7 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 		if pending, is := state.Amendment(); is && order.Action == govern.Amend {
 			replaces = fmt.Sprintf("\nIt replaces all of the change of the game that is pending for block %d.", pending.Height)
 		}
-		return out.Result(m, "Drafted: %v.%s\nIt needs %d votes%s.", m.Order, replaces, g.Quorum(), deadline)
+		return out.Result(m, "Drafted: %v.%s\nIt needs %s%s.", m.Order, replaces, m.Needs(), deadline)
 	})
 }
 
@@ -188,13 +201,14 @@ func (c decreeCancelCmd) Run(ctx context.Context, out *Output) error {
 type decreeVoteCmd struct {
 	File string `arg:"" type:"path" help:"The draft, which gets the vote."`
 	Home string `required:"" type:"existingdir" help:"A ledger node's folder, with its key and the genesis."`
+	clusterFlags
 }
 
 func (decreeVoteCmd) Help() string {
 	return "Example:\n\n  quayside decree vote upgrade.json --home /var/lib/quayside/ledger0"
 }
 
-func (c decreeVoteCmd) Run(out *Output) error {
+func (c decreeVoteCmd) Run(ctx context.Context, out *Output) error {
 	g, err := home.LoadGenesis(filepath.Join(c.Home, genesis.FileName))
 	if err != nil {
 		return err
@@ -207,13 +221,19 @@ func (c decreeVoteCmd) Run(out *Output) error {
 	if err != nil {
 		return err
 	}
+	if own := genesis.Address(keyfile.Public(key)); m.Admits(own) {
+		err := c.govern(ctx, func(ctx context.Context, chain govern.Ledger) error { return chain.CheckNewcomer(ctx, own) })
+		if err != nil {
+			return fmt.Errorf("a newcomer votes only once its node has all undecided blocks: %w", err)
+		}
+	}
 	if err := m.Vote(g, key); err != nil {
 		return err
 	}
 	if err := m.Write(c.File); err != nil {
 		return err
 	}
-	return out.Result(m, "Voted to %v.\n%s\nVotes in this copy: %d. Needed: %d.", m.Order, m.Validity(), len(m.Votes), g.Quorum())
+	return out.Result(m, "Voted to %v.\n%s\nVotes in this copy: %d. It needs %s.", m.Order, m.Validity(), len(m.Votes), m.Needs())
 }
 
 type decreeSendCmd struct {
@@ -231,6 +251,7 @@ func (c decreeSendCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
+		chain.Tell = out.Progress
 		sent, err := chain.Enact(ctx, m)
 		if err != nil {
 			return err

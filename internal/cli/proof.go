@@ -11,8 +11,8 @@ import (
 
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/network"
 	"github.com/tidewell/quayside/internal/user/outfile"
 	"github.com/tidewell/quayside/internal/user/sheet"
 )
@@ -57,7 +57,7 @@ func (p proofGetCmd) Run(ctx context.Context, out *Output) error {
 
 type proofCheckCmd struct {
 	File    string `arg:"" help:"The proof."`
-	Genesis string `help:"The chain's genesis.json, which names the validators. It is all that you trust. By default, that of --network."`
+	Genesis string `help:"The chain's genesis.json, which names the first validators. It is all that you trust, with any handovers.bin beside it. By default, that of --network."`
 	networkFlag
 }
 
@@ -65,9 +65,9 @@ func (proofCheckCmd) Help() string {
 	return "Example:\n\n  quayside proof check proof.json --genesis genesis.json"
 }
 
-func (p proofCheckCmd) genesis() (*genesis.Genesis, error) {
+func (p proofCheckCmd) trusted() (*client.Network, error) {
 	if p.Genesis != "" {
-		return home.LoadGenesis(p.Genesis)
+		return network.OfGenesis(p.Genesis)
 	}
 	n, err := p.load()
 	if err != nil {
@@ -77,11 +77,11 @@ func (p proofCheckCmd) genesis() (*genesis.Genesis, error) {
 	if p.Network == defaultDevnet && !n.Genesis.Devnet {
 		return nil, usage(fmt.Errorf("%s holds no devnet, and is not trusted unasked; name the genesis.json that you trust with --genesis", defaultDevnet))
 	}
-	return n.Genesis, nil
+	return n, nil
 }
 
 func (p proofCheckCmd) Run(out *Output) error {
-	g, err := p.genesis()
+	n, err := p.trusted()
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (p proofCheckCmd) Run(out *Output) error {
 	if err != nil {
 		return exitError{fmt.Errorf("%s is not a proof that this release can read: %w", p.File, err), exitBadProof}
 	}
-	return showProof(out, proof, g)
+	return showProof(out, proof, n.Genesis, n.Handovers...)
 }
 
 // maxProofBytes is far more than the proof of an account with every asset takes.
@@ -112,8 +112,8 @@ func readProof(file io.Reader) (*client.BalanceProof, error) {
 	return proof, genesis.DecodeFile(text, proof)
 }
 
-func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis) error {
-	proved, err := proof.Check(g)
+func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis, known ...client.Handover) error {
+	proved, err := proof.Check(g, known...)
 	if errors.Is(err, client.ErrBadProof) {
 		return exitError{err, exitBadProof}
 	} else if err != nil {

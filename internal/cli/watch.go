@@ -50,10 +50,11 @@ func (watchCmd) Help() string {
 
 func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	out.neverWait()
-	g, err := c.chain()
+	n, err := c.chain()
 	if err != nil {
 		return err
 	}
+	g := n.Genesis
 	stake, err := c.stake(g, func() uint64 { return c.bondInForce(ctx, g) })
 	if err != nil {
 		return usage(fmt.Errorf("--stake: %w", err))
@@ -85,6 +86,9 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	}
 	defer unlock()
 	if err := c.writeHome(g, stake); err != nil {
+		return err
+	}
+	if err := home.SaveHandovers(c.Dir, g, n.Handovers); err != nil {
 		return err
 	}
 	out.Progress("%s chain %s. Its state is in %s, and its explorer at %s.", kind, g.ID(), c.Dir, serve.URL(c.Listen))
@@ -136,7 +140,7 @@ func (c *watchCmd) bondInForce(ctx context.Context, g *genesis.Genesis) uint64 {
 	return cmp.Or(cursors.Bond, g.Game.MinBond) // a node of an earlier release does not say
 }
 
-func (c *watchCmd) chain() (*genesis.Genesis, error) {
+func (c *watchCmd) chain() (*network.Network, error) {
 	if c.Network != "" {
 		n, err := network.Load(c.Network)
 		if err != nil {
@@ -145,7 +149,7 @@ func (c *watchCmd) chain() (*genesis.Genesis, error) {
 		if len(c.Ledger) == 0 {
 			c.Ledger = n.Ledger
 		}
-		return n.Genesis, nil
+		return n, nil
 	}
 	if c.Genesis == "" || len(c.Ledger) == 0 {
 		return nil, exitError{errors.New("give --genesis and --ledger, or --network"), exitUsage}
@@ -153,7 +157,7 @@ func (c *watchCmd) chain() (*genesis.Genesis, error) {
 	if err := network.TrustCA(filepath.Dir(c.Genesis)); err != nil {
 		return nil, err
 	}
-	return home.LoadGenesis(c.Genesis)
+	return network.OfGenesis(c.Genesis)
 }
 
 // writeHome makes the folder a verifier's home. The key stays where it is, and is linked.

@@ -1,64 +1,60 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
-// Configure writes the addresses and certificates in a cluster's folder afresh,
-// after moving the named nodes to new hosts, and adding gateways on others. It returns the nodes.
-func Configure(dir string, moves map[string]string, newGateways ...string) ([]*Node, error) {
-	n, err := network.Load(dir)
-	if err != nil {
-		return nil, err
-	}
+// retiredPrefix starts the name that a node's home gets when the node is removed.
+const retiredPrefix = "retired-"
+
+// Changes is what [Configure] does to a cluster's nodes.
+type Changes struct {
+	Moves  map[string]string // new hosts, by node
+	Add    Hosts
+	Remove []string // by name; the other nodes keep theirs
+	// Eras is what is known of the chain's validators. Every home and the description then pin it.
+	Eras era.List
+}
+
+// Configure writes the addresses and certificates in the folder of the cluster n afresh, after some changes. It returns the nodes.
+func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 	if _, err := os.Stat(filepath.Join(dir, scrapeFile)); err != nil {
 		return nil, fmt.Errorf("%s is not a folder that init wrote: %w", dir, err)
 	}
-	if err := CheckPorts(append(slices.Collect(maps.Values(moves)), newGateways...)...); err != nil {
+	if err := CheckPorts(slices.Concat(slices.Collect(maps.Values(c.Moves)), c.Add.Ledger, c.Add.Sequencers, c.Add.Verifiers, c.Add.Gateways)...); err != nil {
 		return nil, err
 	}
 	secure := len(n.Ledger) > 0 && strings.HasPrefix(n.Ledger[0], httpsPrefix)
-	var names []string
-	entries := func(role Role, addresses []string) (list []string) {
-		for i, address := range addresses {
-			names = append(names, role.Name(i))
-			if host, moved := moves[role.Name(i)]; moved {
-				address = host
-			}
-			list = append(list, strings.TrimPrefix(address, httpsPrefix))
-		}
-		return list
-	}
-	hosts := Hosts{entries(Ledger, n.Ledger), entries(Sequencer, n.Sequencers), entries(Verifier, n.Verifiers), entries(Gateway, n.Gateways)}
-	hosts.Gateways = append(hosts.Gateways, newGateways...)
-	for name := range moves {
-		if !slices.Contains(names, name) {
-			return nil, fmt.Errorf("there is no node %q; the nodes are %s", name, strings.Join(names, ", "))
-		}
-	}
-	plan := Plan{Genesis: n.Genesis, Services: true}
-	if plan.Nodes, err = hosts.Nodes(secure); err != nil {
+	nodes, added, err := c.nodes(dir, n, secure)
+	if err != nil {
 		return nil, err
 	}
-	for _, node := range plan.Nodes[len(names):] {
-		if err := plan.addHome(filepath.Join(dir, node.Name), node); err != nil {
+	if err := c.retire(dir, n); err != nil {
+		return nil, err
+	}
+	plan := Plan{Genesis: n.Genesis, Nodes: nodes, Services: true}
+	for _, node := range added {
+		if err := plan.addHome(dir, node); err != nil {
 			return nil, err
 		}
 	}
-	for _, node := range plan.Nodes {
-		if node.Role != Verifier {
-			if node.key, err = keyfile.Read(filepath.Join(dir, node.Name, home.KeyFile)); err != nil {
-				return nil, err
-			}
+	for _, node := range nodes {
+		if err := c.open(filepath.Join(dir, node.Name), n.Genesis, node); err != nil {
+			return nil, err
 		}
 	}
 	var ca *authority
@@ -67,15 +63,101 @@ func Configure(dir string, moves map[string]string, newGateways ...string) ([]*N
 			return nil, err
 		}
 	}
+	if err := home.SaveHandovers(dir, n.Genesis, c.Eras.Handovers()); err != nil {
+		return nil, err
+	}
 	_, err = plan.configure(dir, ca)
-	return plan.Nodes, err
+	return nodes, err
 }
 
-// addHome furnishes a new gateway's home. It keeps one that an earlier attempt left.
-func (p Plan) addHome(homeDir string, node *Node) error {
+// nodes returns the cluster's nodes after the changes, and those of them that are new.
+func (c Changes) nodes(dir string, n *network.Network, secure bool) (nodes, added []*Node, _ error) {
+	var hosts Hosts
+	var before, after, fresh []string // names
+	for _, role := range roles {
+		entries := hosts.of(role)
+		for name, address := range Listed(n, role) {
+			before = append(before, name)
+			if host, moved := c.Moves[name]; moved {
+				address = host
+			}
+			if !slices.Contains(c.Remove, name) {
+				*entries, after = append(*entries, strings.TrimPrefix(address, httpsPrefix)), append(after, name)
+			}
+		}
+		for i, entry := range *c.Add.of(role) {
+			name := role.Name(nextNumber(dir, role, before) + i)
+			*entries, after, fresh = append(*entries, entry), append(after, name), append(fresh, name)
+		}
+	}
+	for _, name := range append(slices.Collect(maps.Keys(c.Moves)), c.Remove...) {
+		if !slices.Contains(before, name) {
+			return nil, nil, fmt.Errorf("there is no node %q; the nodes are %s", name, strings.Join(before, ", "))
+		}
+	}
+	nodes, err := hosts.named(secure, after)
+	for _, node := range nodes {
+		if slices.Contains(fresh, node.Name) {
+			added = append(added, node)
+		}
+	}
+	return nodes, added, err
+}
+
+// nextNumber returns one that no node of the role has had, so that no new node finds another's data on its machine.
+func nextNumber(dir string, role Role, names []string) (next int) {
+	entries, _ := os.ReadDir(dir) // it has been read from
+	for _, entry := range entries {
+		if name, retired := strings.CutPrefix(entry.Name(), retiredPrefix); retired {
+			names = append(slices.Clip(names), name)
+		}
+	}
+	for _, name := range names {
+		if number, err := strconv.Atoi(strings.TrimPrefix(name, string(role))); err == nil {
+			next = max(next, number+1)
+		}
+	}
+	return next
+}
+
+// retire renames the homes of the nodes to be removed, unless one is still needed. It passes over those that an earlier attempt has renamed.
+func (c Changes) retire(dir string, n *network.Network) error {
+	for name := range Listed(n, Sequencer) {
+		if slices.Contains(c.Remove, name) {
+			return fmt.Errorf("%s is a sequencer, and their group cannot lose one member; move it to another machine instead", name)
+		}
+	}
+	for name := range Listed(n, Ledger) {
+		key, err := keyfile.Read(filepath.Join(dir, name, home.KeyFile))
+		if err == nil && slices.Contains(c.Remove, name) && c.Eras.Newest().Validators.Has(keyfile.Public(key)) {
+			return fmt.Errorf("%s is still a validator, as far as the ledger nodes that answer can show; first enact `quayside decree validator --remove`", name)
+		}
+	}
+	for _, name := range c.Remove {
+		if err := disk.Rename(filepath.Join(dir, name), filepath.Join(dir, retiredPrefix+name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// open reads the key that other nodes must know a node by, and pins the eras in its home.
+func (c Changes) open(homeDir string, g *genesis.Genesis, node *Node) (err error) {
+	if node.Role != Verifier {
+		node.key, err = keyfile.Read(filepath.Join(homeDir, home.KeyFile))
+	}
+	if err != nil || node.Role == Gateway {
+		return err
+	}
+	return home.SaveHandovers(homeDir, g, c.Eras.Handovers())
+}
+
+// addHome furnishes a new node's home. It keeps the key that an earlier attempt left.
+func (p Plan) addHome(dir string, node *Node) error {
+	homeDir := filepath.Join(dir, node.Name)
 	if _, err := os.Stat(filepath.Join(homeDir, home.KeyFile)); err == nil {
 		return nil
 	}
 	node.key = newKey()
-	return p.furnish(homeDir, node, nil, "")
+	return p.furnish(homeDir, node, nil, filepath.Join(dir, p.Nodes[0].Name, home.OpeningFile))
 }

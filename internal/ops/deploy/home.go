@@ -42,15 +42,16 @@ func (p Plan) configure(dir string, ca *authority) (*network.Network, error) {
 	for _, node := range p.Nodes {
 		var err error
 		home := filepath.Join(dir, node.Name)
+		list(described, node)
 		switch node.Role {
 		case Ledger:
-			described.Ledger, err = append(described.Ledger, node.Client.Address), amend(home, node, p.addressLedger)
+			err = amend(home, node, p.addressLedger)
 		case Sequencer:
-			described.Sequencers, err = append(described.Sequencers, node.Client.Address), amend(home, node, p.addressSequencer)
+			err = amend(home, node, p.addressSequencer)
 		case Gateway:
-			described.Gateways, err = append(described.Gateways, node.Client.Address), amend(home, node, p.addressGateway)
+			err = amend(home, node, p.addressGateway)
 		case Verifier:
-			described.Verifiers, err = append(described.Verifiers, node.Client.Address), amend(home, node, p.addressVerifier)
+			err = amend(home, node, p.addressVerifier)
 		}
 		if err == nil && ca != nil {
 			err = ca.equip(home, node.TLSHost)

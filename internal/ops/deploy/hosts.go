@@ -38,19 +38,26 @@ func CheckPorts(entries ...string) error {
 	return nil
 }
 
+func (h *Hosts) of(role Role) *[]string {
+	return map[Role]*[]string{Ledger: &h.Ledger, Sequencer: &h.Sequencers, Verifier: &h.Verifiers, Gateway: &h.Gateways}[role]
+}
+
 // Nodes returns a node for each entry. With secure, their client ports use TLS.
-func (h Hosts) Nodes(secure bool) ([]*Node, error) {
+func (h Hosts) Nodes(secure bool) ([]*Node, error) { return h.named(secure, nil) }
+
+// named is Nodes with a name for each. With none, they are numbered by their places.
+func (h Hosts) named(secure bool, names []string) ([]*Node, error) {
 	var nodes []*Node
 	taken := make(map[string]string) // by address, the node that listens there
-	for _, group := range []struct {
-		role    Role
-		entries []string
-	}{{Ledger, h.Ledger}, {Sequencer, h.Sequencers}, {Verifier, h.Verifiers}, {Gateway, h.Gateways}} {
-		if len(group.entries) == 0 && group.role != Gateway {
-			return nil, fmt.Errorf("a cluster needs at least one %s node", group.role)
+	for _, role := range roles {
+		if len(*h.of(role)) == 0 && role != Gateway {
+			return nil, fmt.Errorf("a cluster needs at least one %s node", role)
 		}
-		for i, entry := range group.entries {
-			node := &Node{Name: group.role.Name(i), Role: group.role}
+		for i, entry := range *h.of(role) {
+			node := &Node{Name: role.Name(i), Role: role}
+			if names != nil {
+				node.Name = names[len(nodes)]
+			}
 			if err := node.place(entry, secure, taken); err != nil {
 				return nil, fmt.Errorf("%s: %w", node.Name, err)
 			}

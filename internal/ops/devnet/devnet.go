@@ -65,8 +65,9 @@ type Cluster struct {
 	Nodes  []*Node
 	Faucet ed25519.PrivateKey
 
-	ctx   context.Context
-	crash context.CancelCauseFunc
+	options Options
+	ctx     context.Context
+	crash   context.CancelCauseFunc
 }
 
 // Start founds a devnet in o.Dir unless one is there, starts every node and waits
@@ -116,20 +117,25 @@ func Open(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	c.ctx, c.crash = context.WithCancelCause(ctx)
-	add := func(role deploy.Role, addresses []string) {
-		for i, address := range addresses {
-			name := role.Name(i)
-			c.Nodes = append(c.Nodes, &Node{
-				Name: name, Role: role, Address: address, Home: filepath.Join(o.Dir, name),
-				binary: o.Binary, command: o.Command, crashed: c.crash, http: serve.NewClient(),
-			})
+	c.options = o
+	c.Adopt(described)
+	return c, nil
+}
+
+// Adopt takes a newer description of the cluster, and returns the nodes that are new in it, which are not started. Their homes must be in Dir.
+func (c *Cluster) Adopt(described *network.Network) (added []*Node) {
+	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Verifier, deploy.Gateway} {
+		for name, address := range deploy.Listed(described, role) {
+			if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Name == name }) {
+				added = append(added, &Node{
+					Name: name, Role: role, Address: address, Home: filepath.Join(c.Dir, name),
+					binary: c.options.Binary, command: c.options.Command, crashed: c.crash, http: serve.NewClient(),
+				})
+			}
 		}
 	}
-	add(deploy.Ledger, described.Ledger)
-	add(deploy.Sequencer, described.Sequencers)
-	add(deploy.Verifier, described.Verifiers)
-	add(deploy.Gateway, described.Gateways)
-	return c, nil
+	c.Network, c.Nodes = described, append(c.Nodes, added...)
+	return added
 }
 
 func found(o Options) (*network.Network, error) {

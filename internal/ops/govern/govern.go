@@ -1,4 +1,4 @@
-// Package govern changes who may post, and under which rules.
+// Package govern changes who may post, who validates, and under which rules.
 //
 // The operator replaces its own key with [Rotate]. Anything else takes a decree
 // of more than two thirds of the validators. Their keys never meet: a [Motion]
@@ -9,6 +9,7 @@ package govern
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -34,6 +36,8 @@ type Ledger struct {
 	Client  *ledgerclient.Client
 	// Verifiers asks the cluster's verifiers how they are. Only a change of the game needs it.
 	Verifiers func(context.Context) []*health.Answer
+	// Tell, if set, hears of a long wait.
+	Tell func(format string, args ...any)
 }
 
 // Cursors returns where the ledger stands, and keeps trying until ctx ends.
@@ -81,7 +85,11 @@ func (l Ledger) Rotate(ctx context.Context, current ed25519.PrivateKey, next gen
 	}
 	for bytes.Equal(at.Operator, own[:]) { // a sequencer may take the serial, to end a pledge
 		serial := at.Rotations
-		tx := ledger.Sign(current, l.Genesis.ID(), &ledger.Rotate{Serial: serial, Key: next})
+		signingID, err := frame.ReadSigningID(at.SigningId, l.Genesis.ID())
+		if err != nil {
+			return false, err
+		}
+		tx := ledger.Sign(current, signingID, &ledger.Rotate{Serial: serial, Key: next})
 		if at, err = l.include(ctx, tx, func(at *api.LedgerGetCursorsResponse) bool { return at.Rotations > serial }); err != nil {
 			return false, err
 		}
@@ -99,16 +107,21 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if len(decree.Votes) < l.Genesis.Quorum() {
-		return false, fmt.Errorf("the decree has %d votes, and needs %d of the %d validators'", len(decree.Votes), l.Genesis.Quorum(), len(l.Genesis.Validators))
+	if err := m.checkVotes(decree); err != nil {
+		return false, err
 	}
 	at, err := l.current(ctx)
 	if err != nil {
 		return false, err
 	}
 	if sent = at.Decrees <= m.Serial; sent {
-		if err := m.checkNeeded(at); err != nil {
+		if err := cmp.Or(m.checkEra(at), m.checkNeeded(at)); err != nil {
 			return false, err
+		}
+		if m.Action == ChangeValidators {
+			if err := l.awaitChange(ctx); err != nil {
+				return false, err
+			}
 		}
 		var before *ledger.State
 		if m.Action == Amend || m.leavesNoMark() {
@@ -122,7 +135,7 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 			}
 		}
 		_, carrier, _ := ed25519.GenerateKey(nil) // any key may carry a decree, and the system's generator never fails
-		at, err = l.include(ctx, ledger.Sign(carrier, l.Genesis.ID(), decree), func(at *api.LedgerGetCursorsResponse) bool { return at.Decrees > m.Serial })
+		at, err = l.include(ctx, ledger.Sign(carrier, m.era.SigningID, decree), func(at *api.LedgerGetCursorsResponse) bool { return at.Decrees > m.Serial })
 		if err != nil {
 			return false, err
 		}
@@ -182,6 +195,8 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 	switch o.Action {
 	case SetOperator:
 		return bytes.Equal(at.Operator, o.Operator[:]), nil
+	case ChangeValidators:
+		return o.showsChange(at), nil
 	case Upgrade:
 		return at.UpgradeHeight == o.Height && bytes.Equal(at.UpgradeImage, o.Image[:]) || at.UpgradeHeight == 0 && bytes.Equal(at.Image, o.Image[:]), nil
 	case Cancel:

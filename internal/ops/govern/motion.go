@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/era"
@@ -25,18 +24,20 @@ type Action string
 
 // The actions.
 const (
-	SetOperator     Action = "operator"
-	Upgrade         Action = "upgrade"
-	Cancel          Action = "cancel"
-	Amend           Action = "amend"
-	CancelAmendment Action = "cancel-amendment"
-	Forgive         Action = "forgive"
-	Bar             Action = "bar"
+	SetOperator      Action = "operator"
+	Upgrade          Action = "upgrade"
+	Cancel           Action = "cancel"
+	Amend            Action = "amend"
+	CancelAmendment  Action = "cancel-amendment"
+	Forgive          Action = "forgive"
+	Bar              Action = "bar"
+	ChangeValidators Action = "validator"
 )
 
 var actions = map[Action]ledger.Action{
 	SetOperator: ledger.SetOperator, Upgrade: ledger.ScheduleUpgrade, Cancel: ledger.CancelUpgrade,
 	Amend: ledger.ScheduleAmendment, CancelAmendment: ledger.CancelAmendment, Forgive: ledger.ForgiveDebt, Bar: ledger.BarStake,
+	ChangeValidators: ledger.ChangeValidators,
 }
 
 var errSameKey = errors.New("that is the posting key already, so nothing would change; make another with `quayside key new`")
@@ -53,6 +54,8 @@ type Order struct {
 	Terms    genesis.Terms   `json:"terms,omitzero"`
 	Return   genesis.Reserve `json:"return,omitzero"`
 	Stake    game.StakeID    `json:"stake,omitzero"`
+	Add      genesis.Address `json:"add,omitzero"`
+	Remove   genesis.Address `json:"remove,omitzero"`
 }
 
 func (o Order) String() string {
@@ -72,6 +75,8 @@ func (o Order) String() string {
 		return fmt.Sprintf("forgive what stake %d owes for braking, and lift any bar on it", o.Stake)
 	case Bar:
 		return fmt.Sprintf("bar stake %d from braking, after two windows", o.Stake)
+	case ChangeValidators:
+		return o.describeChange()
 	case CancelAmendment:
 		return "cancel the scheduled change of the game"
 	default:
@@ -97,6 +102,9 @@ func (o Order) Validity() string {
 	return fmt.Sprintf("The vote is for decree number %d, and holds through block %d.", o.Serial, o.Until)
 }
 
+// Admits reports whether the order makes key a validator.
+func (o Order) Admits(key genesis.Address) bool { return o.Action == ChangeValidators && o.Add == key }
+
 // Pauses reports whether the order stops data at its Height.
 func (o Order) Pauses() bool { return o.Action == Upgrade || o.Action == Amend }
 
@@ -105,12 +113,35 @@ type Motion struct {
 	Version int `json:"version"`
 	Order
 	Votes map[genesis.Address][]byte `json:"votes"`
+	// Handovers prove who votes, and under which signing id, to a voter that has only the genesis.
+	Handovers [][]byte `json:"handovers,omitempty"`
 	// Dropped describes each vote that [Read] left out.
 	Dropped []string `json:"-"`
+
+	era era.Era // that the handovers lead to
 }
 
-// Draft returns a motion with no votes, for a ledger in that state.
-func Draft(state *ledger.State, o Order) (*Motion, error) {
+// follow sets the motion's era.
+func (m *Motion) follow(g *genesis.Genesis) error {
+	if id := g.ID().String(); m.Chain != id {
+		return fmt.Errorf("the decree is for chain %.40q, and this is %s", m.Chain, id)
+	}
+	eras := era.NewList(g)
+	for _, encoded := range m.Handovers {
+		h, err := era.DecodeHandover(encoded)
+		if err == nil {
+			eras, err = eras.Extend(h)
+		}
+		if err != nil {
+			return fmt.Errorf("the decree's handovers: %w", err)
+		}
+	}
+	m.era = eras.Newest()
+	return nil
+}
+
+// Draft returns a motion with no votes, for a ledger in that state. The handovers must lead to its era.
+func Draft(state *ledger.State, o Order, handovers ...era.Handover) (*Motion, error) {
 	o.Chain, o.Serial = state.ID().String(), state.Decrees()
 	if day := state.Genesis().Setup().DayBlocks; !state.FirstReleases() {
 		o.Until = (state.Height()/uint64(day) + 2) * uint64(day) // the end of the next day, so that drafts of one day agree
@@ -147,8 +178,22 @@ func Draft(state *ledger.State, o Order) (*Motion, error) {
 		}
 	}
 	m := &Motion{Version: motionVersion, Order: o, Votes: map[genesis.Address][]byte{}}
-	_, err := m.decree(state.Genesis())
-	return m, err
+	for _, h := range handovers {
+		m.Handovers = append(m.Handovers, h.Encode())
+	}
+	if err := m.follow(state.Genesis()); err != nil {
+		return nil, err
+	} else if m.era.ID != state.Era().ID {
+		return nil, errors.New("the validators have changed meanwhile; draft it again")
+	}
+	decree, err := m.decree(state.Genesis())
+	if err != nil || o.Action != ChangeValidators {
+		return m, err
+	}
+	if err := state.CheckChange(decree.Change); err != nil && !errors.Is(err, ledger.ErrGap) { // the votes can be gathered while it is too soon
+		return nil, err
+	}
+	return m, nil
 }
 
 // Read returns the motion in one or more copies of a file, with all their votes that count.
@@ -169,16 +214,20 @@ func Read(g *genesis.Genesis, paths ...string) (*Motion, error) {
 			return nil, fmt.Errorf("%s is not a decree: %w", path, err)
 		case m.Version != motionVersion || actions[m.Action] == 0:
 			return nil, fmt.Errorf("%s is not a decree: it has no version or no known action", path)
-		case i > 0 && m.Order != all.Order:
+		}
+		if err := m.follow(g); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if i > 0 && (m.Order != all.Order || m.era.ID != all.era.ID) {
 			return nil, fmt.Errorf("%s and %s are different decrees", paths[0], path)
 		}
-		all.Order = m.Order
+		all.Order, all.Handovers, all.era = m.Order, m.Handovers, m.era
 		decree, err := m.decree(g)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		for _, vote := range decree.Votes {
-			if decree.Counts(vote, era.First(g)) {
+			if decree.Counts(vote, m.era) {
 				all.Votes[vote.Validator] = vote.Signature[:]
 			} else {
 				all.Dropped = append(all.Dropped, fmt.Sprintf("%s has a vote in the name of %s that is no validator's for this decree", path, vote.Validator.Short()))
@@ -204,21 +253,18 @@ func (m *Motion) Vote(g *genesis.Genesis, validator ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	if own := genesis.Address(keyfile.Public(validator)); !slices.Contains(g.Validators, own) {
+	if own := genesis.Address(keyfile.Public(validator)); !m.era.Validators.Has(own) && !m.Admits(own) {
 		return fmt.Errorf("%s is not a validator's key; vote in a ledger node's home", own)
 	}
 	if m.Action == Upgrade && ledger.BuiltIn()[m.Image] == nil {
 		return fmt.Errorf("this release lacks image %s; install the one that has it, and then vote", m.Image)
 	}
-	vote := decree.Vote(validator, g.ID())
+	vote := decree.Vote(validator, m.era.SigningID)
 	m.Votes[vote.Validator] = vote.Signature[:]
 	return nil
 }
 
 func (m *Motion) decree(g *genesis.Genesis) (*ledger.Decree, error) {
-	if id := g.ID().String(); m.Chain != id {
-		return nil, fmt.Errorf("the decree is for chain %.40q, and this is %s", m.Chain, id)
-	}
 	if m.Action == SetOperator {
 		if !m.Operator.Usable() {
 			return nil, fmt.Errorf("%s is not a usable public key", m.Operator)
@@ -228,6 +274,12 @@ func (m *Motion) decree(g *genesis.Genesis) (*ledger.Decree, error) {
 	}
 	d := &ledger.Decree{Serial: m.Serial, Until: m.Until, Action: actions[m.Action], Operator: m.Operator, Upgrade: ledger.Upgrade{Image: m.Image, Height: m.Height}}
 	d.Amendment, d.Stake = m.Amendment(), m.Stake
+	if m.Action == ChangeValidators {
+		var err error
+		if d.Change, err = m.change(g, m.era); err != nil {
+			return nil, err
+		}
+	}
 	for validator, signature := range m.Votes {
 		vote := ledger.Vote{Validator: validator}
 		copy(vote.Signature[:], signature) // one of the wrong length does not verify

@@ -67,17 +67,13 @@ func Take(ctx context.Context, n *network.Network) Survey {
 	defer client.CloseIdleConnections()
 	s, chain := Survey{Genesis: n.Genesis}, n.Genesis.ID().String()
 	var calls sync.WaitGroup
-	ask := func(role deploy.Role, addresses []string) {
-		for i, address := range addresses {
-			a := &Answer{Name: role.Name(i), Address: address, Role: role}
+	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Gateway, deploy.Verifier} {
+		for name, address := range deploy.Listed(n, role) {
+			a := &Answer{Name: name, Address: address, Role: role}
 			s.Nodes = append(s.Nodes, a)
 			calls.Go(func() { a.Err = a.fill(ctx, client, chain) })
 		}
 	}
-	ask(deploy.Ledger, n.Ledger)
-	ask(deploy.Sequencer, n.Sequencers)
-	ask(deploy.Gateway, n.Gateways)
-	ask(deploy.Verifier, n.Verifiers)
 	calls.Wait()
 	return s
 }

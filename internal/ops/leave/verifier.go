@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/verifier"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 	"github.com/tidewell/quayside/internal/user/network"
 )
@@ -37,7 +38,7 @@ func (r *run) withVerifier(ctx context.Context, work func(context.Context) error
 	if err != nil {
 		return err
 	}
-	if r.client, err = client.New(&client.Network{Genesis: g, Ledger: r.Network.Ledger, Verifiers: []string{address}, Roots: r.Network.Roots}); err != nil {
+	if r.client, err = client.New(&client.Network{Genesis: g, Handovers: r.Network.Handovers, Ledger: r.Network.Ledger, Verifiers: []string{address}, Roots: r.Network.Roots}); err != nil {
 		return err
 	}
 	defer r.client.Close()
@@ -69,7 +70,8 @@ func (r *run) makeHome() error {
 	if err := disk.MkdirAll(r.Dir); err != nil {
 		return err
 	}
-	return errors.Join(disk.ReplaceBytes(mark, 0o644, []byte(chain)), network.SaveGenesis(r.Dir, r.Network.Genesis))
+	return errors.Join(disk.ReplaceBytes(mark, 0o644, []byte(chain)), network.SaveGenesis(r.Dir, r.Network.Genesis),
+		home.SaveHandovers(r.Dir, r.Network.Genesis, r.Network.Handovers))
 }
 
 func (r *run) runVerifier(ctx context.Context, address string) error {

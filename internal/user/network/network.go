@@ -28,11 +28,12 @@ const CAFile = "ca.pem"
 
 // Network is all that a client needs to know of a cluster.
 type Network struct {
-	Genesis    *genesis.Genesis `toml:"-"`
-	Ledger     []string         `toml:"ledger" comment:"Client addresses of the nodes. genesis.json must lie beside this file."`
-	Sequencers []string         `toml:"sequencers"`
-	Verifiers  []string         `toml:"verifiers"`
-	Gateways   []string         `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
+	Genesis    *genesis.Genesis  `toml:"-"`
+	Ledger     []string          `toml:"ledger" comment:"Client addresses of the nodes. genesis.json must lie beside this file."`
+	Sequencers []string          `toml:"sequencers"`
+	Verifiers  []string          `toml:"verifiers"`
+	Gateways   []string          `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
+	Names      map[string]string `toml:"names,omitempty" comment:"By address, the nodes whose names are not their places in the lists."`
 	// Handovers are the changes of validators that are known from the start. Later ones are learnt from the nodes.
 	Handovers []era.Handover `toml:"-"`
 	// Roots are the certificate authorities that this chain's nodes may use. If nil, they are the system's.
@@ -49,20 +50,24 @@ func Load(path string) (*Network, error) {
 		path = filepath.Join(path, FileName)
 	}
 	var n Network
-	err := ReadTOML(path, &n)
-	if err == nil {
-		n.Genesis, err = home.LoadGenesis(filepath.Join(filepath.Dir(path), genesis.FileName))
+	if err := ReadTOML(path, &n); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		n.Handovers, err = home.LoadHandovers(filepath.Dir(path), n.Genesis)
-	}
-	if err == nil {
-		err = n.Trust(filepath.Dir(path))
-	}
+	chain, err := OfGenesis(filepath.Join(filepath.Dir(path), genesis.FileName))
 	if err != nil {
 		return nil, err
 	}
-	return &n, nil
+	n.Genesis, n.Handovers = chain.Genesis, chain.Handovers
+	return &n, n.Trust(filepath.Dir(path))
+}
+
+// OfGenesis returns a network with no nodes: the genesis at path, and any handovers that lie beside it.
+func OfGenesis(path string) (n *Network, err error) {
+	n = new(Network)
+	if n.Genesis, err = home.LoadGenesis(path); err == nil {
+		n.Handovers, err = home.LoadHandovers(filepath.Dir(path), n.Genesis)
+	}
+	return n, err
 }
 
 // Trust sets Roots by dir's [CAFile], if it has one, and also calls [TrustCA].
