@@ -75,7 +75,7 @@ func (r *Replica) install(cells *state.Store, note []byte) {
 
 // Run checks a block's signatures and runs its frames. It appends what happened to recorder, which may be nil.
 func (r *Replica) Run(b *Block, recorder *exchange.Recorder) {
-	authentic := replay.AuthenticateOn(r.Cores, b.State.ID(), r.cells, b.Effects.Frames)
+	authentic := replay.AuthenticateOn(r.Cores, b.Effects.SigningID, r.cells, b.Effects.Frames)
 	r.rules.Cores = r.Cores
 	r.rules.Run(b.Effects.Frames, authentic, recorder)
 }

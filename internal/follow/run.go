@@ -53,7 +53,7 @@ type Machine interface {
 
 // Data gives signed blocks with their frames, as a [ledgerclient.Client] does.
 type Data interface {
-	// Follow ends only with fn's error, the context's or [ledgerclient.ErrPruned].
+	// Follow ends only with fn's error, the context's, [ledgerclient.ErrPruned], or one that says that the ledger has gone back.
 	Follow(ctx context.Context, from uint64, fn func(ledgerclient.Block) error) error
 	// Pruning says who still has a block.
 	Pruning(ctx context.Context, next uint64) ledgerclient.Pruning
@@ -192,7 +192,7 @@ var errStreamEnded = errors.New("the core wants something other than the next bl
 
 // stream runs blocks for as long as the core asks for the next, so that they can be fetched ahead.
 func (s *shell) stream(ctx context.Context, from uint64) (next Action, _ error) {
-	var failed error
+	var failed, halted error
 	streaming, stop := context.WithCancel(ctx)
 	progress := newPace(from, s.core.ledger.Terms)
 	var shortcut *Start
@@ -213,6 +213,10 @@ func (s *shell) stream(ctx context.Context, from uint64) (next Action, _ error) 
 			}
 			next = s.core.Step(Done{})
 		}
+		if halt, ok := next.(Halt); ok {
+			halted = halt.Err
+			return halted // the block's source may know better
+		}
 		if next != (Fetch{Height: signed.Height + 1}) {
 			return errStreamEnded
 		}
@@ -225,6 +229,8 @@ func (s *shell) stream(ctx context.Context, from uint64) (next Action, _ error) 
 		return nil, failed
 	case errors.Is(err, errStreamEnded):
 		return next, nil
+	case errors.Is(err, ErrRestored), errors.Is(err, halted):
+		return nil, err
 	case shortcut != nil && shortcut.Ledger.Height() >= progress.next:
 		return s.adoptSnapshot(ctx, *shortcut)
 	case shortcut != nil: // the blocks got there first

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -80,7 +81,13 @@ func (v *verifier) download(ctx context.Context, after uint64) (Start, error) {
 	http := serve.NewClient()
 	defer http.CloseIdleConnections()
 
-	client := apiconnect.NewVerifierServiceClient(v.up.Identified(http), serve.URL(v.address), connect.WithReadMaxBytes(2*SnapshotPieceBytes))
+	// A source that has missed a restore would offer a state of the lost history.
+	newest := v.up.Eras.List().Newest()
+	pin := &call.SigningPin{Chain: newest.Chain}
+	if _, err := pin.Take(newest.SigningID[:]); err != nil {
+		return Start{}, err
+	}
+	client := apiconnect.NewVerifierServiceClient(pin.Hold(v.up.Identified(http)), serve.URL(v.address), connect.WithReadMaxBytes(2*SnapshotPieceBytes))
 	stream, err := client.DownloadSnapshot(ctx, &api.DownloadSnapshotRequest{})
 	if err != nil {
 		return Start{}, err

@@ -45,6 +45,9 @@ type Block struct {
 	signers *era.Era // nil in a node's own block
 }
 
+// Place returns that of a block that a client has fetched.
+func (b Block) Place() Place { return Place{b.Height, b.signers.ID} }
+
 // SignedHeader returns the block's header with its commit, as a tendermint.types.SignedHeader.
 func (b Block) SignedHeader() []byte {
 	return signed.EncodeHeader(&b.Record.Block.Header, b.Record.Commit)

@@ -1,14 +1,18 @@
 package ledgerclient
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
 var (
@@ -52,3 +56,34 @@ func (c *Client) Validators() era.Set { return c.Eras.List().Newest().Validators
 
 // faulty returns how many validators may lie without harm.
 func (c *Client) faulty() int { return c.Validators().Faulty() }
+
+// Show gives every node a signed header, if there is one, and learns of any newer era that a node has.
+// A validator that has lost that block stops. It waits for a silent node until ctx ends.
+func (c *Client) Show(ctx context.Context, header []byte) {
+	request := &api.LedgerShowHeaderRequest{SignedHeader: header}
+	for _, h := range c.Eras.List().Handovers() {
+		request.Handovers = append(request.Handovers, h.Encode())
+	}
+	var calls sync.WaitGroup
+	for _, n := range c.nodes {
+		calls.Go(func() { // a node that is down is shown it the next time
+			if header != nil {
+				_, _ = n.api.ShowHeader(ctx, request)
+			}
+			_, _ = c.status(ctx, n)
+		})
+	}
+	calls.Wait()
+}
+
+// SigningID returns the id that the next block's signatures must cover, as the nodes agree on it. It keeps trying until ctx ends.
+func (c *Client) SigningID(ctx context.Context) (frame.ChainID, error) {
+	for {
+		at, err := c.Cursors(ctx)
+		if err == nil {
+			return frame.ReadSigningID(at.SigningId, c.chain)
+		} else if errors.Is(err, call.ErrOtherChain) || ctx.Err() != nil {
+			return frame.ChainID{}, err
+		}
+	}
+}

@@ -52,12 +52,12 @@ func (c *Client) Follow(ctx context.Context, from uint64, fn func(Block) error) 
 				return last.lost()
 			case b == nil:
 				return nil
-			case !b.place().In(eras): // it was fetched before a handover was known
+			case !b.Place().In(eras): // it was fetched before a handover was known
 				return ErrRetired
 			}
 			err := fn(*b)
 			if err == nil {
-				last, next = new(b.place()), next+1
+				last, next = new(b.Place()), next+1
 			}
 			return err
 		})
@@ -92,8 +92,6 @@ func (c *Client) stream(ctx context.Context, from uint64, take func(era.List, *B
 	}
 	return cmp.Or(err, ctx.Err())
 }
-
-func (b Block) place() Place { return Place{b.Height, b.signers.ID} }
 
 type fetched struct {
 	block Block
@@ -132,7 +130,7 @@ func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
 	for timeout := c.blockTimeout; ; {
 		block, err := c.tryBlock(ctx, height, timeout)
 		if err == nil {
-			c.tip.raise(block.place())
+			c.tip.raise(block.Place())
 			c.landed(block)
 			return block, nil
 		}

@@ -13,14 +13,22 @@ import (
 // authenticator checks blocks' signatures ahead of their execution. Of the blocks that
 // have some to check, the one that is needed first gets the cores.
 type authenticator struct {
-	chain frame.ChainID
 	cores *cores
 	begun chan struct{} // is sent to when a block no longer waits
 
-	mu      sync.Mutex
-	keys    keyTable
-	turns   uint64
-	waiting []*Block // started, and not yet finished
+	mu        sync.Mutex
+	signingID frame.ChainID // of the next block to start
+	keys      keyTable
+	turns     uint64
+	waiting   []*Block // started, and not yet finished
+}
+
+// SignUnder gives the signing id of the blocks that are prepared from now on. At first it is the chain's id.
+func (e *Engine) SignUnder(signingID frame.ChainID) {
+	a := e.head.authenticator
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.signingID = signingID
 }
 
 // hasRoom is true until two blocks wait, and they have a full run for every core and some to spare.
@@ -39,7 +47,7 @@ func (a *authenticator) start(b *Block) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.turns++
-	b.turn, a.waiting = a.turns, append(a.waiting, b)
+	b.turn, b.signingID, a.waiting = a.turns, a.signingID, append(a.waiting, b)
 	a.pass(b, math.MaxUint64)
 }
 
@@ -81,7 +89,7 @@ func (a *authenticator) pass(b *Block, young uint64) {
 			a.cores.await(b.turn)
 			running.Go(func() {
 				defer a.cores.release()
-				b.check(run, checking{a.chain, keys.count, young, keys.read, func() { a.cores.offer(b.turn) }})
+				b.check(run, checking{b.signingID, keys.count, young, keys.read, func() { a.cores.offer(b.turn) }})
 			})
 		}
 		running.Wait()

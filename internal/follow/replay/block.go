@@ -39,7 +39,8 @@ type Block struct {
 
 	unfinished atomic.Int32 // see [Engine.finishWith]
 
-	turn uint64 // its place among the blocks that have been started
+	turn      uint64 // its place among the blocks that have been started
+	signingID frame.ChainID
 	// The authenticator's lock guards these.
 	keys    uint64        // how many were known to its latest pass
 	checked chan struct{} // closed when that pass has ended

@@ -15,7 +15,7 @@ type executor struct {
 }
 
 func newExecutor(chain frame.ChainID, cores *cores, store *state.Store) *executor {
-	checks := &authenticator{chain: chain, cores: cores, begun: make(chan struct{}, 1)}
+	checks := &authenticator{signingID: chain, cores: cores, begun: make(chan struct{}, 1)}
 	x := &executor{authenticator: checks, rules: execute.NewLaned(store), store: store}
 	x.learnKeys()
 	return x

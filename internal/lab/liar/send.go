@@ -72,7 +72,9 @@ func (o *outbox) landed(raw []byte) bool {
 	return o.illegal[merkle.Leaf(raw)]
 }
 
-func (a *attacker) sign(body ledger.Body) []byte { return ledger.Sign(a.Key, a.ledger.ID(), body) }
+func (a *attacker) sign(body ledger.Body) []byte {
+	return ledger.Sign(a.Key, a.ledger.SigningID(), body)
+}
 
 // send does not wait: only a block is success, and the next one shows that.
 func (a *attacker) send(ctx context.Context, refused func(*ledgerclient.RefusedError), txs ...[]byte) {
@@ -151,7 +153,7 @@ func (a *attacker) compute(ctx context.Context, p game.Params, turn cast.Turn, a
 		a.Log.Debug("a liar has no move", "duel", turn.ID, "depth", turn.Depth, "cause", err)
 		return
 	}
-	signed := ledger.Sign(a.Key, a.Genesis.ID(), &ledger.Play{Tx: move})
+	signed := a.sign(&ledger.Play{Tx: move})
 	ans.signed.Store(&signed)
 	if turn.Now && ctx.Err() == nil {
 		a.send(ctx, nil, signed)
@@ -221,7 +223,7 @@ func (a *attacker) plant(ctx context.Context) {
 	switch {
 	case forge:
 		stranger := ed25519.NewKeyFromSeed(a.key[:]) // the victim may be the liar's own account
-		inbox.Forced = [][]byte{frame.Sign(stranger, a.ledger.ID(), frame.DomainForced, key.Index, key.NextForced, []frame.Op{stolenCent})}
+		inbox.Forced = [][]byte{frame.Sign(stranger, a.ledger.SigningID(), frame.DomainForced, key.Index, key.NextForced, []frame.Op{stolenCent})}
 	case now < max(a.busyAt, a.startedAt)+idleBatches*limits.BatchBlocks:
 		return
 	case a.Lie == WrongFill && a.gang == nil:

@@ -77,6 +77,7 @@ func (w *world) beginBatch(number uint64) {
 // apply replays a block, and returns the batch that it sealed, or nil.
 func (w *world) apply(effects *ledger.Effects) (sealed *batch, err error) {
 	w.recorder.Reset()
+	w.engine.SignUnder(effects.SigningID)
 	if err := w.engine.Apply(w.engine.Prepare(effects.Height, effects.Frames), &w.recorder, nil); err != nil {
 		return nil, err
 	}
@@ -86,6 +87,7 @@ func (w *world) apply(effects *ledger.Effects) (sealed *batch, err error) {
 	}
 	if effects.Sealed != nil {
 		sealed = w.open
+		w.trace.Sealed(sealed.number, effects.Sealed.Chain)
 		if _, err := w.engine.Seal(sealed.number); err != nil {
 			return nil, err
 		}

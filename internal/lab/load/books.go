@@ -137,7 +137,7 @@ func (b *books) authentic(forced []byte) bool {
 	if err != nil || tx.Key >= b.view.KeyCount() {
 		return false
 	}
-	return sig.Verify(b.view.PublicKey(tx.Key)[:], frame.AppendMessage(nil, b.chain, frame.DomainForced, tx.Body), tx.Signature[:])
+	return sig.Verify(b.view.PublicKey(tx.Key)[:], frame.AppendMessage(nil, b.signingID, frame.DomainForced, tx.Body), tx.Signature[:])
 }
 
 func (b *books) measure(block ledgerclient.Block, e *ledger.Effects) {
@@ -176,7 +176,7 @@ func (b *books) deposit() []byte {
 	for range depositsPerBlock {
 		inbox.Deposits = append(inbox.Deposits, ledger.Deposit{Account: random.Uint64N(uint64(b.Population.Size())), Amount: 1 + random.Uint64N(50_000)})
 	}
-	return ledger.Sign(b.Depositor, b.chain, inbox)
+	return ledger.Sign(b.Depositor, b.signingID, inbox)
 }
 
 // check adds the ledger's figures to r, and checks the money and a sample of balances.

@@ -123,12 +123,12 @@ func CheckSchedule(rate float64, duration time.Duration, opsPerTx int) error {
 // run is what the parts of one load share.
 type run struct {
 	Config
-	takers []string // the sequencers, and then the gateways
-	chain  frame.ChainID
-	ledger *ledgerclient.Client
-	start  time.Time
-	events chan Event
-	fail   context.CancelCauseFunc // ends the run, when going on could measure nothing
+	takers    []string // the sequencers, and then the gateways
+	signingID frame.ChainID
+	ledger    *ledgerclient.Client
+	start     time.Time
+	events    chan Event
+	fail      context.CancelCauseFunc // ends the run, when going on could measure nothing
 
 	hangUps atomic.Int64 // at the end of a Lifetime
 }
@@ -156,13 +156,16 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
-	r := &run{Config: config, chain: config.Genesis.ID(), events: make(chan Event, maxQueuedEvents)}
+	r := &run{Config: config, events: make(chan Event, maxQueuedEvents)}
 	r.takers = slices.Concat(r.Sequencers, r.Gateways)
 	var err error
 	if r.ledger, err = ledgerclient.New(r.Genesis, r.Ledger); err != nil {
 		return nil, err
 	}
 	defer r.ledger.Close()
+	if r.signingID, err = r.ledger.SigningID(ctx); err != nil {
+		return nil, err
+	}
 
 	var parts sync.WaitGroup
 	defer parts.Wait()

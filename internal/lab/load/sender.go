@@ -80,7 +80,7 @@ func (r *run) newSenders(t *tally) ([]*sender, error) {
 		s := &sender{run: r, tally: t, turn: r.Shard*r.Connections + n, single: r.Single}
 		s.order = gatewayOrder(len(r.Gateways), s.turn)
 		traffic := workload.Config{
-			Chain: r.chain, Mix: r.Mix, Skew: r.Skew, OpsPerTx: r.OpsPerTx, Reserved: r.Reserved, Edition: r.Genesis.Setup().Edition,
+			Chain: r.signingID, Mix: r.Mix, Skew: r.Skew, OpsPerTx: r.OpsPerTx, Reserved: r.Reserved, Edition: r.Genesis.Setup().Edition,
 			Part: workload.Others, Shard: n*r.Shards + r.Shard, Shards: r.Connections * r.Shards,
 		}
 		s.schedule = schedule{next: int64(n), stride: int64(r.Connections), total: ordinary.total, perSecond: ordinary.perSecond}
@@ -92,7 +92,7 @@ func (r *run) newSenders(t *tally) ([]*sender, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.tape = tape{chain: r.chain, generator: generator, sender: uint32(n), sparse: s.single}
+		s.tape = tape{chain: r.signingID, generator: generator, sender: uint32(n), sparse: s.single}
 		if s.single {
 			s.http = &call.Line{Timeout: answerTimeout}
 		} else {
@@ -247,7 +247,7 @@ func (s *sender) singly(ctx context.Context) error {
 		sent := Sent{At: s.now(), Node: s.node, Requests: []Request{r}}
 		s.emit(ctx, sent)
 		s.out, s.txsOut = append(s.out, sent), 1
-		response, err := s.client.Submit(ctx, &api.SubmitRequest{ChainId: s.chain[:], Transactions: [][]byte{r.Bytes}})
+		response, err := s.client.Submit(ctx, &api.SubmitRequest{ChainId: s.signingID[:], Transactions: [][]byte{r.Bytes}})
 		if err != nil {
 			return err
 		}
@@ -313,7 +313,7 @@ func (s *sender) submit(ctx context.Context, requests chan<- *api.SubmitRequest)
 		if len(batch) == 0 {
 			return
 		}
-		request := &api.SubmitRequest{ChainId: s.chain[:], Transactions: make([][]byte, len(batch))}
+		request := &api.SubmitRequest{ChainId: s.signingID[:], Transactions: make([][]byte, len(batch))}
 		for i := range batch {
 			request.Transactions[i] = batch[i].Bytes
 		}

@@ -62,8 +62,8 @@ func (v *verifiers) ready(ctx context.Context) (from uint64, err error) {
 			switch {
 			case err != nil:
 				return err
-			case status.GetChainId() != v.chain.String():
-				v.fail(fmt.Errorf("verifier %s is on chain %s, and the genesis is of %s", v.Verifiers[node], status.GetChainId(), v.chain))
+			case status.GetChainId() != v.Genesis.ID().String():
+				v.fail(fmt.Errorf("verifier %s is on chain %s, and the genesis is of %s", v.Verifiers[node], status.GetChainId(), v.Genesis.ID()))
 			case status.GetNotReady() != "" || status.GetFreshness().GetStale():
 				return errors.New(status.GetNotReady() + status.GetFreshness().GetReason())
 			}

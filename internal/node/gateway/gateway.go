@@ -44,13 +44,16 @@ import (
 const redialAfter = 100 * time.Millisecond
 
 type node struct {
-	cfg      Config
-	chain    frame.ChainID
-	network  *peer.Network
-	router   *relay.Router
-	gate     *intake.Gate
-	desk     *front.Desk
-	stopping context.Context // ends when the node takes nothing new
+	cfg   Config
+	chain frame.ChainID
+	// signingID is fixed for a node's life, which ends with a [restored] when a sequencer tells of a later one.
+	signingID frame.ChainID
+	stop      func(error)
+	network   *peer.Network
+	router    *relay.Router
+	gate      *intake.Gate
+	desk      *front.Desk
+	stopping  context.Context // ends when the node takes nothing new
 
 	telling  sync.Mutex // held while outlook is replaced
 	outlook  atomic.Pointer[outlook]
@@ -60,13 +63,28 @@ type node struct {
 
 // Run runs a gateway until ctx ends, answers what it has begun, and returns nil.
 func Run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) error {
+	for last := (*restored)(nil); ; {
+		err := run(ctx, homeDir, cfg, log, last)
+		if !errors.As(err, &last) {
+			return err
+		}
+		log.Info("starting again under the sequencers' signing id", "signing_id", last.signingID.String())
+	}
+}
+
+type restored struct{ signingID frame.ChainID }
+
+func (*restored) Error() string { return "the ledger was restored" }
+
+func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, since *restored) error {
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	cfg.MaxConnections, cfg.ClientMiB = cmp.Or(cfg.MaxConnections, defaultConnections), cmp.Or(cfg.ClientMiB, defaultClientMiB)
-	n, blockTime, err := open(homeDir, cfg)
+	n, blockTime, err := open(homeDir, cfg, since)
 	if err != nil {
 		return err
 	}
+	n.stop = stop
 	var leave context.CancelFunc
 	n.stopping, leave = context.WithCancel(running)
 	defer context.AfterFunc(ctx, leave)()
@@ -74,12 +92,13 @@ func Run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) erro
 	server := serve.New(n.chain, n.ready)
 	server.Paced, server.Drain, server.Linger = true, front.DrainTime, front.LingerTime
 	n.desk = front.New(front.Options{
-		Chain: n.chain, BlockTime: blockTime, Gate: n.gate, Node: n, Stopping: n.stopping,
+		SigningID: n.signingID, BlockTime: blockTime, Gate: n.gate, Node: n, Stopping: n.stopping,
 		Ready: n.ready, Metrics: n.registerMetrics(server.Metrics),
 	})
 	feeds := serve.NewClient()
 	defer feeds.CloseIdleConnections()
-	server.Service(apiconnect.NewSequencerServiceHandler(service{n.desk, n, feeds}, serve.HandlerOptions(job.MaxBytes)))
+	path, handler := apiconnect.NewSequencerServiceHandler(service{n.desk, n, feeds}, serve.HandlerOptions(job.MaxBytes))
+	server.Service(path, serve.NameSigningID(handler, n.knownSigningID))
 	log.Info("gateway started", "name", cfg.Name, "listen", cfg.Listen, "chain", n.chain.String())
 
 	var parts sync.WaitGroup
@@ -103,7 +122,7 @@ func Run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) erro
 	return context.Cause(running)
 }
 
-func open(homeDir string, cfg Config) (n *node, blockTime time.Duration, err error) {
+func open(homeDir string, cfg Config, since *restored) (n *node, blockTime time.Duration, err error) {
 	g, genesisErr := home.LoadGenesis(filepath.Join(homeDir, genesis.FileName))
 	key, keyErr := keyfile.Read(filepath.Join(homeDir, home.KeyFile))
 	if err := errors.Join(genesisErr, keyErr); err != nil {
@@ -112,16 +131,27 @@ func open(homeDir string, cfg Config) (n *node, blockTime time.Duration, err err
 	if err := cfg.validate(); err != nil {
 		return nil, 0, fmt.Errorf("gateway configuration: %w", err)
 	}
-	n = &node{cfg: cfg, chain: g.ID(), router: relay.NewRouter()}
+	n = &node{cfg: cfg, chain: g.ID(), signingID: g.ID(), router: relay.NewRouter()}
+	if since != nil {
+		n.signingID = since.signingID
+	}
 	n.outlook.Store(newOutlook())
-	n.gate = intake.New(n, n.chain)
+	n.gate = intake.New(n, n.signingID)
 	n.gate.Pace(g.BlockTime())
 	var members []peer.Member
 	for _, s := range cfg.Sequencers {
 		members = append(members, peer.Member{Name: s.Name, Address: s.Address, Key: s.Key})
 	}
 	n.network, err = peer.New(cfg.Name, key, members, n.chain.String())
+	if err == nil {
+		n.network.SigningID = n.signingID.String()
+	}
 	return n, g.BlockTime(), err
+}
+
+// knownSigningID returns false until a sequencer has told the same id.
+func (n *node) knownSigningID() (frame.ChainID, bool) {
+	return n.signingID, len(n.outlook.Load().heard) > 0
 }
 
 // listenTo keeps a link for news to one sequencer, until ctx ends.
@@ -137,6 +167,14 @@ func (n *node) listenTo(ctx context.Context, name string) {
 }
 
 func (n *node) hear(name string, asked news.Ask, r *news.Report) {
+	switch told, err := frame.ReadSigningID(r.SigningID, n.chain); {
+	case err == nil && told.Follows(n.signingID, n.chain):
+		n.stop(&restored{told})
+		return
+	case err != nil || told != n.signingID:
+		n.failures.Store(name, errors.New("it has not yet seen the ledger's restore"))
+		return
+	}
 	n.telling.Lock()
 	defer n.telling.Unlock()
 	last := n.outlook.Load()

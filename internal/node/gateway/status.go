@@ -69,6 +69,9 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 		UnpostedBytes: o.lead.Unposted.Bytes, UnpostedChunks: o.lead.Unposted.Chunks, Pressure: s.node.gate.Pressure(),
 		LedgerHeight: o.height, Keys: uint64(len(o.keys)), RulesEdition: o.edition,
 	}
+	if id, known := s.node.knownSigningID(); known {
+		status.SigningId = id[:]
+	}
 	status.Problems, status.Ready = s.node.problems()
 	if s.node.router.Hopeless() { // its leader may have closed because the ledger has lost those blocks
 		status.Posted = new(api.PostedMark)

@@ -37,7 +37,7 @@ func (e epochs) End(ctx context.Context, epoch uint64) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, endTimeout)
 	defer cancel()
-	_ = e.ledger.Submit(ctx, ledger.Sign(key, e.chain, &ledger.Rotate{Serial: epoch, Key: head.Operator})) // only a block is an answer
+	_ = e.ledger.Submit(ctx, ledger.Sign(key, e.signingID, &ledger.Rotate{Serial: epoch, Key: head.Operator})) // only a block is an answer
 }
 
 // findHorizon finds a height that the ledger had not passed when this process began.

@@ -67,7 +67,7 @@ func (n *node) report(ask news.Ask) *news.Report {
 func (n *node) reportNow(ask news.Ask) *news.Report {
 	self := admission{n}
 	log, sure := self.Log()
-	r := &news.Report{Pressure: self.Pressure(), Block: self.Block(), Slowed: self.Slowed(), Tickets: log.Tickets}
+	r := &news.Report{SigningID: n.signingID[:], Pressure: self.Pressure(), Block: self.Block(), Slowed: self.Slowed(), Tickets: log.Tickets}
 	r.Problems, r.Ready = n.problems()
 	r.Unposted.Bytes, r.Unposted.Chunks = uint64(log.Size.Bytes), uint64(len(log.Chunks))
 	if raft := n.member.Raft(); raft != nil {

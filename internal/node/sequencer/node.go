@@ -56,9 +56,12 @@ type node struct {
 	cfg     Config
 	genesis *genesis.Genesis
 	chain   frame.ChainID
-	log     *slog.Logger
+	// signingID is fixed for a node's life, which a restore ends.
+	signingID frame.ChainID
+	log       *slog.Logger
 
 	ledger  *ledgerclient.Client
+	lookout *follow.Lookout
 	network *peer.Network
 	member  *replication.Member
 	replica *backlog.Replica
@@ -88,7 +91,7 @@ type service struct {
 func Run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) error {
 	for {
 		err := run(ctx, homeDir, cfg, log)
-		if !errors.Is(err, replication.ErrStrayLog) {
+		if !errors.Is(err, replication.ErrStrayLog) && !errors.Is(err, follow.ErrRestored) {
 			return err
 		}
 		log.Warn("starting again with an empty log", "cause", err.Error())
@@ -108,11 +111,16 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 		return fmt.Errorf("peer port: %w", err)
 	}
 	defer listener.Close()
-	n, err := open(homeDir, cfg, log, stop)
+	n, err := open(ctx, homeDir, cfg, log, stop)
 	if err != nil {
 		return err
 	}
 	defer n.ledger.Close()
+	defer func() {
+		if errors.Is(err, follow.ErrRestored) {
+			err = cmp.Or(n.lookout.SetAside(), err)
+		}
+	}()
 	defer func() {
 		if closeErr := n.member.Close(); closeErr != nil && errors.Is(err, replication.ErrStrayLog) {
 			err = closeErr // the log is still there
@@ -127,10 +135,10 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	if !cfg.abrupt {
 		server.Drain, server.Linger = front.DrainTime, front.LingerTime
 	}
-	n.desk = front.New(front.Options{Chain: n.chain, BlockTime: n.genesis.BlockTime(), Gate: n.gate, Node: admission{n},
+	n.desk = front.New(front.Options{SigningID: n.signingID, BlockTime: n.genesis.BlockTime(), Gate: n.gate, Node: admission{n},
 		Stopping: n.stopping, Ready: n.ready, Metrics: n.registerMetrics(server.Metrics)})
 	path, handler := apiconnect.NewSequencerServiceHandler(service{n, n.desk}, serve.HandlerOptions(job.MaxBytes))
-	server.Service(path, handler)
+	server.Service(path, serve.NameSigningID(handler, func() (frame.ChainID, bool) { return n.signingID, true }))
 	log.Info("sequencer started", "name", cfg.Name, "listen", cfg.Listen, "chain", n.chain.String())
 
 	var parts sync.WaitGroup
@@ -147,6 +155,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	})
 	parts.Go(func() { stop(n.member.Run(running, n.roleChanged.Notify)) })
 	parts.Go(func() { stop(n.view.Run(running)) })
+	parts.Go(func() { stop(n.lookout.Run(running)) })
 	parts.Go(func() { n.network.Serve(running, listener) })
 	parts.Go(func() { n.router.Run(running, n.network, relay.Protocol, n.member.Leader) })
 	parts.Go(func() { n.standby.Run(running, n.replica) })
@@ -161,7 +170,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	return context.Cause(running)
 }
 
-func open(homeDir string, cfg Config, log *slog.Logger, stop func(error)) (*node, error) {
+func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, stop func(error)) (*node, error) {
 	g, err := home.LoadGenesis(filepath.Join(homeDir, genesis.FileName))
 	if err != nil {
 		return nil, err
@@ -176,9 +185,6 @@ func open(homeDir string, cfg Config, log *slog.Logger, stop func(error)) (*node
 	n := &node{cfg: cfg, genesis: g, chain: g.ID(), log: log,
 		replica: backlog.NewReplica(stop), router: relay.NewRouter()}
 	data := filepath.Join(homeDir, home.DataDir)
-	if err := claim(data, n.chain); err != nil {
-		return nil, err
-	}
 	members := make([]peer.Member, len(cfg.Peers))
 	for i, p := range cfg.Peers {
 		members[i] = peer.Member{Name: p.Name, Address: p.Address, Key: p.Key}
@@ -189,6 +195,11 @@ func open(homeDir string, cfg Config, log *slog.Logger, stop func(error)) (*node
 	if n.ledger, err = ledgerclient.New(g, cfg.Ledger); err != nil {
 		return nil, err
 	}
+	if err := n.openData(ctx, homeDir); err != nil {
+		n.ledger.Close()
+		return nil, err
+	}
+	n.network.SigningID = n.signingID.String()
 	n.member, err = replication.Open(replication.Options{Dir: filepath.Join(data, "raft"), Network: n.network, Machine: n.replica,
 		KeptEntries: cmp.Or(cfg.keptEntries, replication.DefaultKeptEntries), LeastTimeout: cfg.leastTimeout,
 		Fitness: n.fitness, Epochs: epochs{n}, Unposted: n.unposted, Stop: stop, Log: log})
@@ -196,29 +207,38 @@ func open(homeDir string, cfg Config, log *slog.Logger, stop func(error)) (*node
 		n.ledger.Close()
 		return nil, err
 	}
-	n.view = posted.New(posted.Options{Genesis: g, Ledger: n.ledger, Sources: follow.Verifiers(g, n.ledger, cfg.Snapshot), Replica: n.replica,
+	n.view = posted.New(posted.Options{Genesis: g, Ledger: n.lookout, Sources: follow.Verifiers(g, n.ledger, cfg.Snapshot), Replica: n.replica,
 		Path: filepath.Join(data, "posted.checkpoint"), Saves: cmp.Or(cfg.saves, posted.DefaultSaves(g)), Stop: stop, Log: log})
-	n.preview = preview.New(n.chain, n.view, n.replica)
-	n.poster = &poster.Poster{Genesis: g, Chain: n.chain, Ledger: n.ledger, Replica: n.replica, View: n.view,
+	n.preview = preview.New(n.signingID, n.view, n.replica)
+	n.poster = &poster.Poster{Genesis: g, Chain: n.signingID, Ledger: n.ledger, Replica: n.replica, View: n.view,
 		KeyFiles: []string{filepath.Join(homeDir, OperatorKeyFile), filepath.Join(homeDir, NextOperatorKeyFile)},
 		Leading:  func() bool { return n.member.Leader() == cfg.Name },
 		Share:    poster.ShareOf(cfg.Name, members, func() string { return n.member.Leader() })}
-	n.gate = intake.New(admission{n}, n.chain)
+	n.gate = intake.New(admission{n}, n.signingID)
 	n.gate.Pace(g.BlockTime())
 	n.network.Handle(relay.Protocol, n.serveRelay)
 	n.admitGateways()
 	return n, nil
 }
 
-// claim makes data the folder of this chain, unless it is another's.
-func claim(data string, chain frame.ChainID) error {
+// openData makes the data folder this chain's, unless it is another's, and learns which of the chain's histories it is of.
+func (n *node) openData(ctx context.Context, homeDir string) error {
+	data := filepath.Join(homeDir, home.DataDir)
 	path := filepath.Join(data, "chain")
 	stored, err := dataFormat.ReadBytes(path)
 	switch {
-	case errors.Is(err, os.ErrNotExist), errors.Is(err, disk.ErrDamaged):
-		return dataFormat.WriteBytes(path, chain[:])
-	case err == nil && !bytes.Equal(stored, chain[:]):
-		return fmt.Errorf("%s holds the data of chain %x, but %s describes chain %s", data, stored, genesis.FileName, chain)
+	case err == nil && !bytes.Equal(stored, n.chain[:]):
+		return fmt.Errorf("%s holds the data of chain %x, but %s describes chain %s", data, stored, genesis.FileName, n.chain)
+	case err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, disk.ErrDamaged):
+		return err
 	}
-	return err
+	n.lookout, err = follow.OpenLookout(ctx, n.genesis, n.ledger, follow.LookoutConfig{Home: homeDir, Signs: true, Log: n.log})
+	if err != nil {
+		return err
+	}
+	n.signingID = n.lookout.SigningID()
+	if _, err := dataFormat.ReadBytes(path); err == nil {
+		return nil
+	}
+	return dataFormat.WriteBytes(path, n.chain[:])
 }

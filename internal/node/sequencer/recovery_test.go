@@ -99,9 +99,10 @@ func TestASecondSequencerIsKeptOffTheDisk(t *testing.T) {
 
 func TestAnotherChainsDataIsRefused(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	require.NoError(t, claim(dir, frame.ChainID{1}))
-	require.ErrorContains(t, claim(dir, frame.ChainID{2}), "holds the data of chain")
+	dir, other := t.TempDir(), frame.ChainID{1}
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "data"), 0o755))
+	require.NoError(t, dataFormat.WriteBytes(filepath.Join(dir, "data", "chain"), other[:]))
+	require.ErrorContains(t, (&node{chain: frame.ChainID{2}}).openData(t.Context(), dir), "holds the data of chain")
 }
 
 func TestDamageToAnyFileIsMended(t *testing.T) {

@@ -40,7 +40,7 @@ func TestALogFromBeforeTheLedgersRestoreTakesNothingAndSaysWhy(t *testing.T) {
 	check(os.RemoveAll(filepath.Join(c.data(2), "posted.checkpoint"))) // or it would stop when the ledger gets there
 	c.start(0, 1, 2)
 	for i := range c.members {
-		c.awaitProblem(i, "stop every sequencer, rename data/ on each")
+		c.awaitProblem(i, "they must declare that with `quayside act`")
 		require.False(t, c.status(i).Ready)
 	}
 	for _, receipt := range c.record.submit(c.members[0], false, lost, c.pay(2, 0)).Receipts {
@@ -73,7 +73,7 @@ func TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks(t *testing.T) {
 	defer server.Close()
 
 	for i := range sequencers {
-		c.awaitProblem(i, "stop every sequencer, rename data/ on each")
+		c.awaitProblem(i, "they must declare that with `quayside act`")
 	}
 	for i, m := range sequencers {
 		require.False(t, c.status(i).Ready)

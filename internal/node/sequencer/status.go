@@ -36,6 +36,8 @@ func (n *node) problems() (problems []string, ready bool) {
 		note("a write to the disk has taken %v so far", stall.Round(time.Second))
 	}
 	switch ran, tip := n.view.Ran(), n.ledger.Tip(); {
+	case n.lookout.Trouble() != "":
+		note("%s", n.lookout.Trouble())
 	case n.view.Lost() != nil:
 		note("%v", n.view.Lost())
 	case n.view.Stuck() != nil:
@@ -66,6 +68,9 @@ func (n *node) problems() (problems []string, ready bool) {
 	if head := n.view.Head(); head != nil && head.Slowed != ledger.NotSlowed && n.gate.Pressure() > 0 {
 		note("%v", head.Slowed)
 	}
+	if alert := n.lookout.Alert(); alert != "" {
+		note("%s", alert)
+	}
 	closed := n.closed()
 	return problems, doubt == "" && connected && n.view.Lost() == nil && (closed == job.NoRefusal || closed == job.Overloaded)
 }
@@ -88,7 +93,7 @@ func (n *node) ready() error {
 func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.SequencerStatus, error) {
 	log := s.replica.Log()
 	status := &api.SequencerStatus{
-		ChainId: s.chain[:], Name: s.cfg.Name, Role: "joining", Leader: s.member.Leader(),
+		ChainId: s.chain[:], SigningId: s.signingID[:], Name: s.cfg.Name, Role: "joining", Leader: s.member.Leader(),
 		AcceptedTicket: log.Tickets, Posted: front.PostedMark(log, log.Posted()),
 		UnpostedBytes: uint64(log.Size.Bytes), UnpostedChunks: uint64(len(log.Chunks)), Pressure: s.gate.Pressure(),
 	}

@@ -18,6 +18,7 @@ type defender struct {
 	*challenger.Challenger
 	node   *node
 	trace  *trace.Trace
+	traced uint64 // the last batch whose signing id trace has
 	memory memoryCheck
 }
 
@@ -40,6 +41,10 @@ func (d *defender) answer(ctx context.Context, work challenger.Work, due time.Ti
 func (d *defender) act(ctx context.Context, base *ledger.State, effects *ledger.Effects) challenger.Status {
 	if final := base.Final().Batch; final != d.node.ledger.get().final.Batch {
 		d.trace.Forget(final)
+	}
+	for d.traced = max(d.traced, base.Final().Batch); d.traced < base.Sealed(); d.traced++ {
+		batch, _ := base.Batch(d.traced + 1)
+		d.trace.Sealed(batch.Number, batch.Chain)
 	}
 	status := d.Observe(ctx, base, effects, d.node.head.get().truth.Root)
 	status.Shortage = d.memory.review(d.node, status.Duels)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -39,9 +40,10 @@ type facts struct {
 	excess      uint64
 	slowed      ledger.Slowdown
 	inboxPlaced uint64
-	image       merkle.Hash  // of the guest in force
-	params      game.Params  // in force
-	fees        genesis.Fees // in force
+	signingID   frame.ChainID // of the next block
+	image       merkle.Hash   // of the guest in force
+	params      game.Params   // in force
+	fees        genesis.Fees  // in force
 	openingFee  uint64
 	overtime    *disputelog.Overtime // nil unless the next batch is undecided after its window
 }
@@ -51,7 +53,7 @@ func factsOf(base *ledger.State) facts {
 		Position: history.Position{Height: base.Height(), Transactions: base.Posted()},
 		sealed:   base.Sealed(), final: base.Final(), paid: base.Paid(), escrows: base.Escrows(),
 		duels: base.Game().Counts().Duels, inboxPlaced: base.InboxPlaced(),
-		excess: base.Excess(), slowed: base.Slowed(), image: base.Image(),
+		excess: base.Excess(), slowed: base.Slowed(), image: base.Image(), signingID: base.SigningID(),
 		fees: base.Fees(), openingFee: base.OpeningFee(),
 		params: base.Game().Params(), overtime: disputelog.OvertimeOf(base.Game()),
 	}
@@ -103,7 +105,7 @@ type follower struct {
 func (n *node) follow(ctx context.Context, opened func()) error {
 	f := &follower{node: n, opened: opened}
 	err := follow.Run(ctx, follow.Config{
-		Genesis: n.genesis, Data: n.up, Sources: follow.Verifiers(n.genesis, n.up, n.cfg.Snapshot), Machine: f,
+		Genesis: n.genesis, Data: n.lookout, Sources: follow.Verifiers(n.genesis, n.up, n.cfg.Snapshot), Machine: f,
 		Saves: follow.Saves{AtSeals: true, Blocks: quietBlocks}, Log: n.log, Applying: &n.applying,
 		SourcePatience: n.sourcePatience,
 	})
@@ -196,6 +198,9 @@ func newBlock(followed *follow.Block) *block {
 	}
 	b := &block{facts: after, received: time.Now(), seals: effects.Sealed != nil}
 	b.Block = history.Block{Summary: summary, Batch: after.sealed + 1, Frames: effects.Frames}
+	if effects.SigningID != followed.State.ID() {
+		b.SigningID = new(effects.SigningID)
+	}
 	if b.seals {
 		b.Batch, summary.SealedBatch = after.sealed, after.sealed
 	}

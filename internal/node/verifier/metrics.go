@@ -73,6 +73,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
 	gauge("ready", "1 if the node is current and answers reads.", oneIf(g.ready() == nil))
+	gauge("lost_histories", "Folders of data that the node set aside when a restore lost blocks.", float64(g.lookout.SetAsideCount()))
 	if g.head.get() == nil {
 		return
 	}

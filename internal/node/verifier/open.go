@@ -130,6 +130,7 @@ func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
 	f.engine = engine
 	recorded := f.history.View()
 	f.contact.raiseFloor(recorded.End().Height)
+	f.lookout.Reached(max(recorded.End().Height, base.Height()), base.SigningID())
 	f.engine.Finalize(base.Final().Batch)
 
 	f.recorded.set(&recorded)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow/replay"
@@ -39,7 +40,7 @@ func (n *node) pay(ctx context.Context) error {
 			return err
 		}
 		if len(payouts) > 0 {
-			n.offer(ctx, payouts)
+			n.offer(ctx, view.signingID, payouts)
 		}
 	}
 }
@@ -57,10 +58,10 @@ func unpaid(at replay.Checkpoint, store *state.Store, paid uint64) (payouts []*l
 	return payouts
 }
 
-func (n *node) offer(ctx context.Context, payouts []*ledger.Payout) {
+func (n *node) offer(ctx context.Context, signingID frame.ChainID, payouts []*ledger.Payout) {
 	txs := make([][]byte, len(payouts))
 	for i, payout := range payouts {
-		txs[i] = ledger.Sign(n.key, n.id, payout)
+		txs[i] = ledger.Sign(n.key, signingID, payout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, submitPatience)
 	defer cancel()

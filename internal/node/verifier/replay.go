@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -42,6 +43,7 @@ func (n *node) replay(ctx context.Context) error {
 			}
 			n.engine.SkipSurveysThrough(n.ledger.get().final.Batch)
 			n.engine.Yield(n.stateReads.Swap(0) >= busyReads)
+			n.engine.SignUnder(*cmp.Or(b.SigningID, &n.id))
 			b.prepared = n.engine.Prepare(b.Height, b.Frames)
 			return send(ctx, prepared, b)
 		})

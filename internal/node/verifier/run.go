@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -37,6 +38,7 @@ type node struct {
 	id      frame.ChainID
 	key     ed25519.PrivateKey // nil for a watcher
 	up      *ledgerclient.Client
+	lookout *follow.Lookout // from the start of its run
 	contact *contact
 	metrics *metrics
 	// stop ends the node, which then returns the first cause given.
@@ -119,6 +121,9 @@ func runNodes(ctx context.Context, next func() (*node, error)) error {
 	defer unlock()
 	for {
 		err := n.run(ctx)
+		if errors.Is(err, follow.ErrRestored) {
+			err = cmp.Or(n.lookout.SetAside(), errReopen)
+		}
 		again, ok := errors.AsType[*rebuild](err)
 		if !ok && isDamage(err) && n.engine != nil {
 			n.log.Warn("a file is damaged; going back to the last final state", "error", err)
@@ -171,8 +176,11 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 	}, nil
 }
 
-func (n *node) run(parent context.Context) error {
+func (n *node) run(parent context.Context) (err error) {
 	defer n.up.Close()
+	if n.lookout, err = follow.OpenLookout(parent, n.genesis, n.up, follow.LookoutConfig{Home: filepath.Dir(n.data), Log: n.log}); err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancelCause(parent)
 	n.stop = stop
 	var tasks sync.WaitGroup
@@ -181,6 +189,7 @@ func (n *node) run(parent context.Context) error {
 	}
 	start(n.serve)
 	start(n.contact.keep)
+	start(n.lookout.Run)
 	if n.key != nil && n.cfg.MayBack == nil {
 		start(n.brake)
 	}
@@ -228,7 +237,7 @@ func (n *node) advise(err error) error {
 		return fmt.Errorf("the disk is full: %w; free some space or lower history_mib, and start again; nothing is lost", err)
 	case errors.Is(err, ledgerclient.ErrStateMismatch):
 		return fmt.Errorf("%w; either this node's release differs from the validators', or the ledger is not the one that it followed. "+
-			"Keep %s, which may be the only copy of its history. To follow the ledger afresh, give that folder another name", err, n.data)
+			"Keep %s, which may be the only copy of its history. %s", err, n.data, follow.DeclareLoss)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/node/keyindex"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
@@ -54,11 +55,16 @@ func (n *node) serve(ctx context.Context) error {
 	server.Metrics.MustRegister(append(n.metrics.all, gauges{n})...)
 	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes),
 		connect.WithConditionalHandlerOptions(roomForReferences))
-	server.Service(path, n.callsAfterMoves(handler))
+	server.Service(path, n.callsAfterMoves(serve.NameSigningID(handler, n.knownSigningID)))
 	if n.cfg.Explorer != nil {
 		server.Mux.Handle("/", n.cfg.Explorer)
 	}
 	return server.Run(ctx, n.cfg.Config)
+}
+
+// knownSigningID returns false until the node has heard from the ledger, since a new node could not tell of a restore before.
+func (n *node) knownSigningID() (frame.ChainID, bool) {
+	return n.lookout.SigningID(), n.contact.called.Load()
 }
 
 func refuse(code connect.Code, format string, args ...any) error {

@@ -46,6 +46,8 @@ func (n *node) ready() error {
 	h := n.head.get()
 	if h == nil {
 		return errors.New("it is loading its state")
+	} else if trouble := n.lookout.Trouble(); trouble != "" {
+		return errors.New(trouble)
 	} else if reason := n.contact.notReached(h.Height); reason != "" {
 		return errors.New(reason)
 	} else if fresh := n.contact.freshness(h.Height); fresh.Stale {
@@ -93,7 +95,7 @@ type alert struct{ name, text string }
 
 var alertNames = []string{
 	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_cover", "low_clock", "slow_link", "low_memory",
-	"short_history", "low_disk", "braking", "barred", "unsurveyed", "no_spare_bond", "history_failed",
+	"short_history", "low_disk", "braking", "barred", "unsurveyed", "no_spare_bond", "history_failed", "rolled_back", "lost_history",
 }
 
 // isStarting reports whether the node has only just started, and is catching up. Its position then says nothing of the chain's
@@ -112,6 +114,9 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 	}
 	params, fresh := a.view.params, n.contact.freshness(a.head.Height)
 	add(a.head.diverged(), "diverged", "%s", divergence(a.head))
+	trouble, aside := n.lookout.Trouble(), n.lookout.Alert()
+	add(trouble != "", "rolled_back", "%s", trouble)
+	add(aside != "", "lost_history", "%s", aside)
 	if n.isStarting(a.head) {
 		return alerts
 	}

@@ -95,7 +95,7 @@ func (n *node) crash() {
 }
 
 func (n *node) start() (err error) {
-	l := &life{scheduler: challenger.NewScheduler(n.key, n.state.ID(), 0), story: truth, working: map[challenger.Turn]*challenger.Work{}}
+	l := &life{scheduler: challenger.NewScheduler(n.key, 0), story: truth, working: map[challenger.Turn]*challenger.Work{}}
 	if n.Damaged && !n.crashed {
 		l.story = cast.Divergence{Story: truth, Steps: n.genesis.Game.Steps(), At: n.rand.Uint64N(toy.Real)}
 	}

@@ -50,7 +50,7 @@ type Node interface {
 
 // Options is what a desk is made of.
 type Options struct {
-	Chain     frame.ChainID
+	SigningID frame.ChainID
 	BlockTime time.Duration
 	Gate      *intake.Gate
 	Node      Node
@@ -64,7 +64,7 @@ type Desk struct {
 	// Feeds are the seats for provisional feeds, which each kind of node serves in its own way.
 	Feeds *budget.Seats
 
-	chain       frame.ChainID
+	signingID   frame.ChainID
 	blockTime   time.Duration
 	gate        *intake.Gate
 	node        Node
@@ -77,7 +77,7 @@ type Desk struct {
 // New returns a desk, and registers its metrics.
 func New(o Options) *Desk {
 	d := &Desk{
-		chain: o.Chain, blockTime: o.BlockTime, gate: o.Gate, node: o.Node, stopping: o.Stopping,
+		signingID: o.SigningID, blockTime: o.BlockTime, gate: o.Gate, node: o.Node, stopping: o.Stopping,
 		streams: budget.NewSeats(maxStreams, "streams"), Feeds: budget.NewSeats(maxFeeds, "feeds"),
 	}
 	d.metrics = newMetrics(d, o.Ready, o.Metrics)

@@ -33,9 +33,9 @@ type submission struct {
 }
 
 func (d *Desk) admit(address string, request *api.SubmitRequest) (submission, error) {
-	if !bytes.Equal(request.ChainId, d.chain[:]) {
+	if !bytes.Equal(request.ChainId, d.signingID[:]) {
 		return submission{}, connect.NewError(connect.CodeFailedPrecondition,
-			fmt.Errorf("the request is for chain %.20x, but this is chain %s; sign for this one, or use that chain's sequencers", request.ChainId, d.chain))
+			fmt.Errorf("the request is signed for %.20x, but this chain's signing id is %s: it is for another chain, or from before a restore of this one", request.ChainId, d.signingID))
 	}
 	if count := len(request.Transactions); count == 0 || count > job.MaxTxs {
 		return submission{}, connect.NewError(connect.CodeInvalidArgument,
@@ -183,7 +183,7 @@ func (d *Desk) NextSequence(ctx context.Context, request *api.NextSequenceReques
 	if !done(ctx, asked, time.Now().Add(job.AnswerWithin)) {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(refusals[job.NoLeader].Message))
 	}
-	response := &api.NextSequenceResponse{Sequences: make([]uint64, len(request.Keys))}
+	response := &api.NextSequenceResponse{SigningId: d.signingID[:], Sequences: make([]uint64, len(request.Keys))}
 	response.LedgerHeight, response.RulesEdition = d.node.Head()
 	for i, answer := range asked.Answers {
 		switch answer.Verdict {

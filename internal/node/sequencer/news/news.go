@@ -17,7 +17,7 @@ import (
 )
 
 // Protocol is the peer protocol of these links.
-const Protocol peer.Protocol = "news"
+const Protocol = peer.News
 
 const (
 	// Every is the longest that a sequencer holds a report back. It bounds how late a gateway learns of a new leader.
@@ -37,6 +37,8 @@ type Ask struct {
 
 // Report is one sequencer's view.
 type Report struct {
+	SigningID []byte // none from an earlier release
+
 	Term     uint64
 	Leading  bool // it leads in Term, and takes jobs
 	Ready    bool

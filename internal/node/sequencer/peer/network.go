@@ -7,7 +7,8 @@
 // A guest, such as a gateway, is no member: it dials and is never dialled, and only for some protocols.
 //
 // One port carries several protocols, chosen by ALPN. Their names include a
-// version and the chain's id, so nodes of different chains never talk.
+// version and the chain's id, so nodes of different chains never talk. After a restore
+// that loses blocks they include the signing id instead, so neither do nodes of different histories.
 package peer
 
 import (
@@ -42,8 +43,14 @@ type Member struct {
 // Protocol names one use of the port.
 type Protocol string
 
+// News is the one protocol that crosses a restore, since gateways learn of that by it.
+const News Protocol = "news"
+
 // Network is one node's links to the other members.
 type Network struct {
+	// SigningID is the chain's id unless it is changed, which must be before any other use.
+	SigningID string
+
 	self     string
 	members  []Member
 	chain    string
@@ -62,7 +69,7 @@ func New(self string, key ed25519.PrivateKey, members []Member, chain string) (*
 		return nil, fmt.Errorf("make a certificate for the node key: %w", err)
 	}
 	return &Network{
-		self: self, members: members, chain: chain,
+		SigningID: chain, self: self, members: members, chain: chain,
 		identity: tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key},
 		handlers: map[string]func(context.Context, net.Conn){},
 		guests:   map[[32]byte]bool{}, forGuests: map[string]bool{},
@@ -99,7 +106,11 @@ func (n *Network) HandleGuests(protocol Protocol, handler func(context.Context, 
 }
 
 func (n *Network) wireName(protocol Protocol) string {
-	return fmt.Sprintf("quayside/1/%s/%s", n.chain, protocol)
+	id := n.SigningID
+	if protocol == News {
+		id = n.chain
+	}
+	return fmt.Sprintf("quayside/1/%s/%s", id, protocol)
 }
 
 // tlsConfig admits only guests, and members for whom allowed is true.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -20,7 +21,7 @@ const (
 func (v *View) Lost() error {
 	if v.Orphaned() {
 		return fmt.Errorf("the ledger nodes that answer lack block %d, which this node has seen: start any that is down, with its own disk. "+
-			"If all were restored from a backup, stop every sequencer, rename data/ on each, and only then start them", v.Head().Height)
+			"%s", v.Head().Height, follow.DeclareLoss)
 	}
 	if why := v.lost.Load(); why != nil {
 		return *why
@@ -56,7 +57,7 @@ func (v *View) lookForHead(ctx context.Context, head *Head) {
 		}
 	}
 	switch {
-	case lack >= v.Genesis.Quorum(), lack > 0 && have+past == 0: // no liar's word outweighs a quorum's
+	case lack >= head.quorum, lack > 0 && have+past == 0: // no liar's word outweighs a quorum's
 	case have > 0:
 		head = nil
 	default:
@@ -80,8 +81,7 @@ func (v *View) watchForLoss(ctx context.Context) {
 		switch posted := v.Replica.Log().Head.Number; {
 		case v.Ran() == nil:
 			if fresh, proven := v.provenHeight(ctx); proven && head.Height > fresh {
-				v.lost.Store(new(fmt.Errorf("this node's checkpoint is of block %d, which the ledger no longer has: "+
-					"if that was restored from a backup, rename this node's data/ and restart it", head.Height)))
+				v.lost.Store(new(fmt.Errorf("this node's checkpoint is of block %d, which the ledger no longer has. %s", head.Height, follow.DeclareLoss)))
 			}
 		case !v.Synced() || head.Chunk.Number >= posted:
 			chunk = 0
@@ -91,8 +91,7 @@ func (v *View) watchForLoss(ctx context.Context) {
 				chunk, height = posted, fresh
 			}
 		case head.Height >= height:
-			v.lost.Store(new(fmt.Errorf("the sequencers' log has posted chunk %d, which the ledger no longer has: "+
-				"if that was restored from a backup, stop every sequencer, rename data/ on each, and only then start them", chunk)))
+			v.lost.Store(new(fmt.Errorf("the sequencers' log has posted chunk %d, which the ledger no longer has. %s", chunk, follow.DeclareLoss)))
 		}
 	}
 }

@@ -82,7 +82,7 @@ func TestACheckpointOfBlocksThatTheLedgerHasLostIsNotUsed(t *testing.T) {
 	up.blocks <- ledgerclient.Block{Height: saved + 1}
 	err = <-stopped
 	require.ErrorIs(t, err, ledgerclient.ErrStateMismatch)
-	require.ErrorContains(t, err, "rename data/")
+	require.ErrorContains(t, err, "quayside act")
 }
 
 // answering is a ledger whose nodes have these heights, or are down at 0.
@@ -103,7 +103,7 @@ func (l *answering) Statuses(context.Context) (nodes []ledgerclient.NodeStatus) 
 }
 
 func TestAHeadIsOrphanedWhileTheLedgerNodesThatAnswerLackIt(t *testing.T) {
-	up, head := new(answering), &Head{Height: 9}
+	up, head := new(answering), &Head{Height: 9, quorum: 4}
 	v := New(Options{Genesis: validatortest.Genesis(validatortest.Keys(5)), Ledger: up})
 	v.head.Store(head)
 	v.ran.Store(head)

@@ -78,6 +78,7 @@ type Head struct {
 	Slowed      ledger.Slowdown    // why the next block takes only the floor, if it does
 	Room        backlog.Room       // in the next block
 
+	quorum int                // of the validators
 	hash   merkle.Hash        // of the ledger's state
 	placed []ledger.InboxItem // the last ones, through InboxPlaced
 }
@@ -134,7 +135,6 @@ type View struct {
 	// Keys searches the state that [View.Read] passes on.
 	Keys keyindex.Index
 
-	chain     frame.ChainID
 	head, ran atomic.Pointer[Head]
 	recent    atomic.Pointer[[]Block]
 	synced    atomic.Bool
@@ -160,7 +160,7 @@ type View struct {
 
 // New returns a view that has nothing yet.
 func New(options Options) *View {
-	v := &View{Options: options, chain: options.Genesis.ID()}
+	v := &View{Options: options}
 	v.recent.Store(new([]Block))
 	return v
 }
@@ -233,7 +233,7 @@ func (v *View) Run(ctx context.Context) error {
 	})
 	if errors.Is(err, ledgerclient.ErrStateMismatch) {
 		return fmt.Errorf("%w; either this node's release differs from the validators', or the ledger is not the one that it followed. "+
-			"If that was restored from a backup, rename data/ and start again", err)
+			"%s", err, follow.DeclareLoss)
 	}
 	return err
 }
@@ -319,7 +319,8 @@ func nextHead(before *Head, block *follow.Block) *Head {
 
 func headOf(s *ledger.State, taken []Taken) *Head {
 	head := &Head{Height: s.Height(), Seen: time.Now(), Taken: taken, Operator: s.Operator(), Rotations: s.Rotations(),
-		Paid: s.Paid(), InboxPlaced: s.InboxPlaced(), Inbox: s.InboxWaiting(), Limits: s.Limits(), Slowed: s.Slowed(), Room: roomOf(s), hash: s.Hash()}
+		Paid: s.Paid(), InboxPlaced: s.InboxPlaced(), Inbox: s.InboxWaiting(), Limits: s.Limits(), Slowed: s.Slowed(), Room: roomOf(s), hash: s.Hash(),
+		quorum: s.Validators().Quorum()}
 	head.Chunk.Number, head.Chunk.Hash = s.LastChunk()
 	pause, scheduled := s.PausesAt()
 	head.Backlogged = s.Backlogged()
@@ -382,7 +383,7 @@ func (v *View) authenticate(effects *ledger.Effects, doubted bool) []bool {
 			others = append(others, placed)
 		}
 	}
-	verdicts := replay.Authenticate(v.chain, v.runner.Store, others)
+	verdicts := replay.Authenticate(effects.SigningID, v.runner.Store, others)
 	for i := range authentic {
 		if !authentic[i] {
 			authentic[i], verdicts = verdicts[0], verdicts[1:]

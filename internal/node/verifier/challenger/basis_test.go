@@ -38,7 +38,7 @@ type history struct {
 func sealDeposit(t *testing.T, g *genesis.Genesis, amount uint64) *history {
 	state, err := ledger.New(g)
 	require.NoError(t, err)
-	h := &history{State: state, t: t, challenger: NewScheduler(honestKey, g.ID(), 0)}
+	h := &history{State: state, t: t, challenger: NewScheduler(honestKey, 0)}
 	h.block(ledger.Sign(richKey, g.ID(), &ledger.Inbox{Deposits: []ledger.Deposit{{Amount: amount}}}))
 	for h.Sealed() == 0 {
 		h.block()

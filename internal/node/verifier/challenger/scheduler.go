@@ -53,8 +53,9 @@ type Landed struct {
 type Scheduler struct {
 	key   ed25519.PrivateKey
 	owner game.Key
-	chain frame.ChainID
 	limit uint64
+
+	signingID frame.ChainID // after the last block
 
 	due          []*move // the most urgent first
 	moves        map[Turn]*move
@@ -82,15 +83,16 @@ type move struct {
 }
 
 // NewScheduler returns the scheduler of a key that locks at most limit in one stake. A limit of 0 is none.
-func NewScheduler(key ed25519.PrivateKey, chain frame.ChainID, limit uint64) *Scheduler {
+func NewScheduler(key ed25519.PrivateKey, limit uint64) *Scheduler {
 	return &Scheduler{
-		key: key, owner: game.Key(key.Public().(ed25519.PublicKey)), chain: chain, limit: limit,
+		key: key, owner: game.Key(key.Public().(ed25519.PublicKey)), limit: limit,
 		moves: map[Turn]*move{}, fuse: fuse{made: map[game.DuelID]int{}},
 	}
 }
 
 // Observe takes the next block. Call [Scheduler.Flush] after it.
 func (s *Scheduler) Observe(b Block) Actions {
+	s.signingID = b.State.SigningID()
 	actions := Actions{Landed: s.notice(b)}
 	// While old blocks stream past, most of what they call for has been overtaken.
 	// But a node that stays behind must still play, once for each new block.
@@ -204,7 +206,9 @@ func (s *Scheduler) Sent(blocks uint64) {
 	s.sendBlocks, s.slowestSend = blocks, max(s.slowestSend, blocks)
 }
 
-func (s *Scheduler) sign(tx game.Tx) []byte { return ledger.Sign(s.key, s.chain, &ledger.Play{Tx: tx}) }
+func (s *Scheduler) sign(tx game.Tx) []byte {
+	return ledger.Sign(s.key, s.signingID, &ledger.Play{Tx: tx})
+}
 
 // Pressure says why the node's other work should give way, if it should.
 type Pressure struct {

@@ -62,7 +62,7 @@ type Challenger struct {
 func New(cfg Config) *Challenger {
 	return &Challenger{
 		cfg: cfg, complaint: rate.Sometimes{Interval: complaintInterval},
-		scheduler: NewScheduler(cfg.Key, cfg.Genesis.ID(), cfg.Limit), working: map[Turn]context.CancelFunc{},
+		scheduler: NewScheduler(cfg.Key, cfg.Limit), working: map[Turn]context.CancelFunc{},
 	}
 }
 

@@ -15,7 +15,7 @@ func TestEachSlowLinkIsNamedAndCatchingUpIsNot(t *testing.T) {
 	g := validatortest.Genesis(validatortest.Keys(4))
 	state, err := ledger.New(g)
 	require.NoError(t, err)
-	s := NewScheduler(validatortest.Key("rich"), g.ID(), 0)
+	s := NewScheduler(validatortest.Key("rich"), 0)
 	// follow applies some blocks while the ledger is at tip.
 	follow := func(blocks int, tip uint64) string {
 		for range blocks {

@@ -117,7 +117,7 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 	anyOrigin := cors.New(cors.Options{
 		AllowedMethods: connectcors.AllowedMethods(),
 		AllowedHeaders: connectcors.AllowedHeaders(),
-		ExposedHeaders: append(connectcors.ExposedHeaders(), call.ChainHeader),
+		ExposedHeaders: append(connectcors.ExposedHeaders(), call.ChainHeader, call.SigningHeader),
 		MaxAge:         int(time.Hour.Seconds()),
 	})
 	var running handlers

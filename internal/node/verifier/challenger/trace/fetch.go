@@ -206,7 +206,7 @@ func (t *Trace) load(batch uint64, requests []*request) error {
 	}
 	extra := t.source.WitnessRoom()
 	for i, index := range indexes {
-		run, err := t.newRun(index, &witnesses[i])
+		run, err := t.newRun(batch, index, &witnesses[i])
 		if err != nil {
 			return err
 		}
@@ -237,9 +237,9 @@ func (t *Trace) loadRoots(batch uint64, requests []*request) error {
 	return err
 }
 
-func (t *Trace) newRun(index uint32, w *replay.Witness) (*machine.Run, error) {
+func (t *Trace) newRun(batch uint64, index uint32, w *replay.Witness) (*machine.Run, error) {
 	return machine.NewRun(machine.Frame{
-		Batch: machine.Batch{Chain: t.chain, Frames: w.Frames, Count: w.Count},
+		Batch: machine.Batch{Chain: t.signingID(batch), Frames: w.Frames, Count: w.Count},
 		Index: index, Placed: w.Frame, Path: w.Path, State: w.State,
 	})
 }

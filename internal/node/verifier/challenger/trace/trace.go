@@ -17,8 +17,10 @@
 package trace
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +51,8 @@ type Trace struct {
 
 	mu   sync.Mutex
 	runs *runCache
+	// restored has the signing id of each batch whose id is not the chain's.
+	restored map[uint64]frame.ChainID
 	// Requests wait for a pass, and are then ready for a core. Their callers block, which bounds them.
 	waiting, ready []*request
 	busy           int // requests that have not finished
@@ -61,7 +65,7 @@ type Trace struct {
 
 // New returns the trace of the batches that source holds.
 func New(source Source, chain frame.ChainID) *Trace {
-	t := &Trace{source: source, chain: chain, runs: newRunCache(maxCachedBytes), freeCores: max(1, parallel.Cores()*3/4)}
+	t := &Trace{source: source, chain: chain, restored: map[uint64]frame.ChainID{}, runs: newRunCache(maxCachedBytes), freeCores: max(1, parallel.Cores()*3/4)}
 	t.dispatched.L = &t.mu
 	return t
 }
@@ -71,6 +75,22 @@ func (t *Trace) Forget(batch uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.runs.forget(batch)
+	maps.DeleteFunc(t.restored, func(number uint64, _ frame.ChainID) bool { return number <= batch })
+}
+
+// Sealed gives the signing id of a batch's frames. It must come before any question about a batch from after a restore.
+func (t *Trace) Sealed(batch uint64, signingID frame.ChainID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if signingID != t.chain {
+		t.restored[batch] = signingID
+	}
+}
+
+func (t *Trace) signingID(batch uint64) frame.ChainID {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return cmp.Or(t.restored[batch], t.chain)
 }
 
 // A Job is the trace as one move sees it. It is for one goroutine.

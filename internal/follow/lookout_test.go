@@ -1,0 +1,211 @@
+package follow_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/home"
+)
+
+// keeper is a node that keeps one file, beside a ledger of six blocks.
+type keeper struct {
+	t      *testing.T
+	ledger *storytest.Node
+	config follow.LookoutConfig
+}
+
+func newKeeper(t *testing.T, signs bool) *keeper {
+	k := &keeper{t: t, ledger: storytest.New(t, validatortest.Genesis(storytest.Keys[:4]))}
+	k.config = follow.LookoutConfig{Home: t.TempDir(), Signs: signs, Log: slog.New(slog.DiscardHandler)}
+	k.ledger.Grow(6)
+	require.NoError(t, os.Mkdir(k.path(), 0o755))
+	return k
+}
+
+func (k *keeper) path(names ...string) string {
+	return filepath.Join(k.config.Home, home.DataDir, filepath.Join(names...))
+}
+
+func (k *keeper) open() *follow.Lookout {
+	up, err := ledgerclient.New(k.ledger.Genesis, []string{k.ledger.Address})
+	require.NoError(k.t, err)
+	k.t.Cleanup(up.Close)
+	l, err := follow.OpenLookout(k.t.Context(), k.ledger.Genesis, up, k.config)
+	require.NoError(k.t, err)
+	return l
+}
+
+var errFarEnough = errors.New("far enough")
+
+// live follows from a height until step fails, or the lookout ends the node.
+func (k *keeper) live(l *follow.Lookout, from uint64, step func(height uint64) error) error {
+	ctx, stop := context.WithCancelCause(k.t.Context())
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		stop(l.Run(ctx))
+	}()
+	stop(l.Follow(ctx, from, func(b ledgerclient.Block) error { return step(b.Height) }))
+	<-ended
+	return context.Cause(ctx)
+}
+
+func until(last uint64) func(uint64) error {
+	return func(height uint64) error {
+		if height == last {
+			return errFarEnough
+		}
+		return nil
+	}
+}
+
+// readSix lives once, and leaves a file.
+func (k *keeper) readSix() {
+	require.ErrorIs(k.t, k.live(k.open(), 1, until(6)), errFarEnough)
+	require.NoError(k.t, os.WriteFile(k.path("state"), []byte("of six blocks"), 0o644))
+}
+
+func (k *keeper) act(kind era.Kind, cut uint64) {
+	k.ledger.Act(kind, cut, storytest.Keys[:4]...)
+	k.ledger.Grow(3)
+}
+
+func (k *keeper) wantShown(height uint64) {
+	require.Eventually(k.t, func() bool {
+		for _, encoded := range k.ledger.Shown() {
+			if shown, err := era.First(k.ledger.Genesis).Header(encoded); err == nil && shown.Height == height {
+				return true
+			}
+		}
+		return false
+	}, time.Minute, 5*time.Millisecond)
+}
+
+func TestOnlyDataThatARestoreHasVoidedIsSetAside(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind        era.Kind
+		cut         uint64
+		signs, lost bool
+	}{
+		"past the cut":                    {kind: era.Restore, cut: 5, lost: true},
+		"at the cut":                      {kind: era.Restore, cut: 6},
+		"at the cut, with signatures":     {kind: era.Restore, cut: 6, signs: true, lost: true},
+		"no loss, though with signatures": {kind: era.Resume, cut: 6, signs: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newKeeper(t, c.signs)
+			k.readSix()
+			k.act(c.kind, c.cut)
+			l := k.open()
+			err := k.live(l, 7, until(8))
+			if c.lost {
+				require.ErrorIs(t, err, follow.ErrRestored)
+				require.Equal(t, k.ledger.Era.Chain, l.SigningID(), "it never names the new id beside the old data")
+				require.NoError(t, l.SetAside())
+				l = k.open()
+				err = k.live(l, 1, until(8))
+				require.NoFileExists(t, k.path("state"))
+				require.FileExists(t, k.path("lost-1", "state"))
+				require.Contains(t, l.Alert(), k.path("lost-1"))
+			} else {
+				require.FileExists(t, k.path("state"))
+				require.Empty(t, l.Alert())
+			}
+			require.ErrorIs(t, err, errFarEnough)
+			require.Equal(t, k.ledger.Era.SigningID, l.SigningID())
+			require.ErrorIs(t, k.live(k.open(), 8, until(8)), errFarEnough, "and it goes on after a restart")
+		})
+	}
+}
+
+func TestARunningNodeNoticesARestore(t *testing.T) {
+	k := newKeeper(t, false)
+	require.ErrorIs(t, k.live(k.open(), 1, func(height uint64) error {
+		if height == 6 {
+			k.act(era.Restore, 2)
+		}
+		return nil
+	}), follow.ErrRestored)
+}
+
+func TestAStartFinishesASettingAsideThatACrashCutShort(t *testing.T) {
+	k := newKeeper(t, false)
+	k.readSix()
+	k.act(era.Restore, 3)
+	require.ErrorIs(t, k.live(k.open(), 7, until(0)), follow.ErrRestored)
+	require.NoError(t, os.MkdirAll(k.path("lost-1", "state"), 0o755))
+
+	require.Equal(t, k.ledger.Era.SigningID, k.open().SigningID())
+	require.NoFileExists(t, k.path("state"))
+	require.DirExists(t, k.path("lost-1", "state"))
+	require.FileExists(t, k.path("lost-1", "state.2"))
+}
+
+func TestDataWithNoSavedHeaderIsJudgedByItsHeight(t *testing.T) {
+	for reached, want := range map[uint64]error{4: errFarEnough, 5: follow.ErrRestored} {
+		k := newKeeper(t, false)
+		require.NoError(t, os.WriteFile(k.path("last-header"), []byte("damaged"), 0o644))
+		k.act(era.Restore, 4)
+		l := k.open()
+		l.Reached(reached, k.ledger.Era.Chain)
+		require.ErrorIs(t, k.live(l, 3, until(6)), want)
+	}
+}
+
+func TestANewNodeAfterARestoreRaisesNoAlert(t *testing.T) {
+	for _, signs := range []bool{false, true} {
+		k := newKeeper(t, signs)
+		k.act(era.Restore, 4)
+		l := k.open()
+		require.ErrorIs(t, k.live(l, 1, until(7)), errFarEnough)
+		require.Equal(t, k.ledger.Era.SigningID, l.SigningID())
+		require.Empty(t, l.Alert())
+	}
+}
+
+func TestALedgerThatWentBackUndeclaredIsShownItsHeaderAndNotFollowed(t *testing.T) {
+	for name, goBack := range map[string]func(*keeper){
+		"shorter":              func(k *keeper) { k.ledger.RollBack(3) },
+		"longer again":         func(k *keeper) { k.ledger.RollBack(3); k.ledger.Grow(9) },
+		"by an act of no loss": func(k *keeper) { k.act(era.Resume, 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			k := newKeeper(t, false)
+			k.readSix()
+			goBack(k)
+			k.ledger.Shown()
+			ended, l := make(chan error), k.open()
+			go func() { ended <- k.live(l, 7, until(7)) }()
+			k.wantShown(6)
+			k.wantShown(6) // and again, for a validator that starts late
+			if name != "shorter" {
+				require.Contains(t, l.Trouble(), "no longer has block 6")
+			}
+			k.act(era.Restore, max(3, k.ledger.Era.First))
+			require.ErrorIs(t, <-ended, follow.ErrRestored)
+		})
+	}
+}
+
+func TestANewNodeStartsFromTheHandoversThatItsHomePins(t *testing.T) {
+	k := newKeeper(t, false)
+	k.ledger.ReplaceAll()
+	require.NoError(t, home.SaveHandovers(k.config.Home, k.ledger.Genesis, k.ledger.Handovers))
+	require.Equal(t, k.ledger.Era.Validators, k.open().Validators())
+
+	require.NoError(t, os.Remove(filepath.Join(k.config.Home, home.HandoversFile)))
+	require.Equal(t, k.ledger.Era.Validators, k.open().Validators(), "it has saved them")
+}

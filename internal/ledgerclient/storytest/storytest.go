@@ -1,0 +1,195 @@
+// Package storytest stands in for a ledger node whose validators do what no honest ones would, or do it at a test's word.
+package storytest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	cmted "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/era/eratest"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// Node is a ledger node whose blocks a test signs, with any keys and in any era.
+type Node struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	Genesis *genesis.Genesis
+	Address string
+
+	mu        sync.Mutex
+	Era       era.Era
+	keys      []ed25519.PrivateKey // of era
+	opening   []era.Act            // of era, until it has a block
+	blocks    []*signed.Record
+	Handovers []era.Handover
+	shown     [][]byte
+}
+
+// Keys are those of every story. The first four found it.
+var Keys = eratest.Keys(12)
+
+// New starts a node with no block, for a chain whose validators are the first four [Keys].
+func New(t *testing.T, g *genesis.Genesis) *Node {
+	s := &Node{Genesis: g, Era: era.First(g), keys: Keys[:4]}
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewLedgerServiceHandler(s))
+	mux.HandleFunc("GET /v1/blocks/{height}", s.serveBlock)
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	s.Address = server.URL
+	return s
+}
+
+func (s *Node) record(height uint64) *signed.Record {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if height > uint64(len(s.blocks)) {
+		return nil
+	}
+	return s.blocks[height-1]
+}
+
+func (s *Node) serveBlock(w http.ResponseWriter, r *http.Request) {
+	height, _ := strconv.ParseUint(r.PathValue("height"), 10, 64)
+	for ; r.Context().Err() == nil; clock.Sleep(r.Context(), time.Millisecond) {
+		if record := s.record(height); record != nil {
+			encoded := signed.EncodeRecord(record.Commit, record.Parts())
+			w.Header().Set("Content-Length", fmt.Sprint(len(encoded)))
+			_, _ = w.Write(encoded)
+			return
+		}
+	}
+}
+
+// GetStatus implements the API. The node must have a block.
+func (s *Node) GetStatus(context.Context, *api.LedgerGetStatusRequest) (*api.LedgerGetStatusResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.blocks[len(s.blocks)-1]
+	return &api.LedgerGetStatusResponse{ChainId: s.Era.Chain[:], Height: uint64(len(s.blocks)), Commit: signed.EncodeCommit(last.Commit), Era: s.Era.Number}, nil
+}
+
+// GetOutline implements the API.
+func (s *Node) GetOutline(_ context.Context, r *api.LedgerGetOutlineRequest) (*api.LedgerGetOutlineResponse, error) {
+	record := s.record(r.Height)
+	return &api.LedgerGetOutlineResponse{
+		SignedHeader: signed.EncodeHeader(&record.Block.Header, record.Commit), Hashes: [][]byte{record.Block.Txs[0].Hash()}, InboxItems: []uint32{2},
+	}, nil
+}
+
+// ListHandovers gives one at a time, as if each filled a page.
+func (s *Node) ListHandovers(_ context.Context, r *api.LedgerListHandoversRequest) (*api.LedgerListHandoversResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range s.Handovers {
+		if h.Acts[len(h.Acts)-1].Number > r.After {
+			return &api.LedgerListHandoversResponse{Handovers: [][]byte{h.Encode()}}, nil
+		}
+	}
+	return new(api.LedgerListHandoversResponse), nil
+}
+
+// Grow adds blocks, each of which holds one transaction: its era's name.
+func (s *Node) Grow(count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for range count {
+		height := uint64(len(s.blocks)) + 1
+		block := types.MakeBlock(int64(height), []types.Tx{[]byte(s.Era.Name())}, &types.Commit{}, nil)
+		block.Header = *eratest.Header(s.Era, height, merkle.Hash{}, block.Txs...)
+		block.Time = time.Now().UTC() // so that no two blocks are alike
+		if !block.LastBlockID.IsZero() {
+			block.LastBlockID = s.blocks[height-2].Commit.BlockID
+		}
+		block.LastCommitHash, block.EvidenceHash = block.LastCommit.Hash(), block.Evidence.Hash()
+		parts := must(block.MakePartSet(types.BlockPartSizeBytes))
+		commit := &types.Commit{Height: block.Height, BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}}
+		for _, member := range signed.ValidatorsOf(s.Genesis, s.Era).Set().Validators {
+			key := s.keys[s.Era.Validators.Index(genesis.Address(member.PubKey.Bytes()))]
+			vote := &types.Vote{Type: cmtproto.PrecommitType, Height: block.Height, BlockID: commit.BlockID, Timestamp: block.Time, ValidatorAddress: member.Address}
+			vote.Signature = must(cmted.PrivKey(key).Sign(types.VoteSignBytes(s.Era.Name(), vote.ToProto())))
+			commit.Signatures = append(commit.Signatures, vote.CommitSig())
+		}
+		s.blocks = append(s.blocks, must(signed.DecodeRecord(signed.EncodeRecord(commit, parts))))
+		if s.opening != nil {
+			s.Handovers, s.opening = append(s.Handovers, era.Handover{Acts: s.opening, Header: signed.EncodeHeader(&block.Header, commit)}), nil
+		}
+	}
+}
+
+// Act opens an era after the block at cut, and makes no block of it.
+func (s *Node) Act(kind era.Kind, cut uint64, keys ...ed25519.PrivateKey) era.Act {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	act := era.Act{Kind: kind, Chain: s.Era.Chain, Number: s.Era.Number + 1, Parent: s.Era.ID, Validators: eratest.SetOf(keys...)}
+	if kind != era.Change {
+		act.Cut.Height, act.Operator = cut, s.Genesis.Operator
+	}
+	voters := s.keys
+	for _, key := range keys {
+		if !s.Era.Validators.Has(eratest.SetOf(key)[0]) {
+			voters = append(voters[:len(voters):len(voters)], key)
+		}
+	}
+	act = eratest.Voted(act, voters...)
+	s.Era, s.keys, s.opening, s.blocks = act.Opens(s.Era), keys, []era.Act{act}, s.blocks[:cut]
+	s.Era.First = cut + 1
+	return act
+}
+
+// ReplaceAll replaces the four validators one by one, with two blocks in each era.
+func (s *Node) ReplaceAll() {
+	for i := range 4 {
+		s.Act(era.Change, uint64(len(s.blocks)), Keys[i+1:i+5]...)
+		s.Grow(2)
+	}
+}
+
+// RollBack drops the blocks after cut, and declares nothing.
+func (s *Node) RollBack(cut uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.blocks = s.blocks[:cut]
+}
+
+// ShowHeader implements the API.
+func (s *Node) ShowHeader(_ context.Context, r *api.LedgerShowHeaderRequest) (*api.LedgerShowHeaderResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shown = append(s.shown, r.SignedHeader)
+	return new(api.LedgerShowHeaderResponse), nil
+}
+
+// Shown returns the signed headers that readers have shown since the last call.
+func (s *Node) Shown() (headers [][]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	headers, s.shown = s.shown, nil
+	return headers
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
