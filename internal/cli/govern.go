@@ -81,18 +81,19 @@ func (c rotateCmd) Run(ctx context.Context, out *Output) error {
 }
 
 type decreeCmd struct {
-	Operator decreeOperatorCmd `cmd:"" help:"Draft a decree that replaces a lost or stolen posting key."`
-	Upgrade  decreeUpgradeCmd  `cmd:"" help:"Draft a decree that schedules this release's rules."`
-	Game     decreeGameCmd     `cmd:"" help:"Draft a decree that moves the chain to the open game, or changes its bond or clock."`
-	Caps     decreeCapsCmd     `cmd:"" help:"Draft a decree that sets a block's caps, and the floor that a brake holds it to."`
-	Room     decreeRoomCmd     `cmd:"" help:"Draft a decree that raises the room for keys, orders or withdrawals, or changes fees."`
-	Debts    decreeDebtsCmd    `cmd:"" help:"List the stakes that owe for braking."`
-	Forgive  decreeForgiveCmd  `cmd:"" help:"Draft a decree that clears what a stake owes for braking."`
-	Bar      decreeBarCmd      `cmd:"" help:"Draft a decree that stops a stake from braking, once it owes half a bond."`
-	Reserve  decreeReserveCmd  `cmd:"" help:"Set your own idle money aside, so that a decree can set a smaller bond."`
-	Cancel   decreeCancelCmd   `cmd:"" help:"Draft a decree that cancels the scheduled upgrade or change of the game."`
-	Vote     decreeVoteCmd     `cmd:"" help:"Add one validator's vote to a draft. Only a newcomer needs the network."`
-	Send     decreeSendCmd     `cmd:"" help:"Send a decree that more than two thirds have voted for."`
+	Operator  decreeOperatorCmd  `cmd:"" help:"Draft a decree that replaces a lost or stolen posting key."`
+	Validator decreeValidatorCmd `cmd:"" help:"Draft a decree that adds, removes or replaces one validator."`
+	Upgrade   decreeUpgradeCmd   `cmd:"" help:"Draft a decree that schedules this release's rules."`
+	Game      decreeGameCmd      `cmd:"" help:"Draft a decree that moves the chain to the open game, or changes its bond or clock."`
+	Caps      decreeCapsCmd      `cmd:"" help:"Draft a decree that sets a block's caps, and the floor that a brake holds it to."`
+	Room      decreeRoomCmd      `cmd:"" help:"Draft a decree that raises the room for keys, orders or withdrawals, or changes fees."`
+	Debts     decreeDebtsCmd     `cmd:"" help:"List the stakes that owe for braking."`
+	Forgive   decreeForgiveCmd   `cmd:"" help:"Draft a decree that clears what a stake owes for braking."`
+	Bar       decreeBarCmd       `cmd:"" help:"Draft a decree that stops a stake from braking, once it owes half a bond."`
+	Reserve   decreeReserveCmd   `cmd:"" help:"Set your own idle money aside, so that a decree can set a smaller bond."`
+	Cancel    decreeCancelCmd    `cmd:"" help:"Draft a decree that cancels the scheduled upgrade or change of the game."`
+	Vote      decreeVoteCmd      `cmd:"" help:"Add one validator's vote to a draft. Only a newcomer needs the network."`
+	Send      decreeSendCmd      `cmd:"" help:"Send a decree that more than two thirds have voted for."`
 }
 
 func (decreeCmd) Help() string {
