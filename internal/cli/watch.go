@@ -88,7 +88,7 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	if err := c.writeHome(g, stake); err != nil {
 		return err
 	}
-	if err := home.SaveHandovers(c.Dir, g, n.Handovers); err != nil {
+	if err := n.SaveHandovers(c.Dir); err != nil {
 		return err
 	}
 	out.Progress("%s chain %s. Its state is in %s, and its explorer at %s.", kind, g.ID(), c.Dir, serve.URL(c.Listen))

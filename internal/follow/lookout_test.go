@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 // keeper is a node that keeps one file, beside a ledger of six blocks.
@@ -203,7 +204,7 @@ func TestALedgerThatWentBackUndeclaredIsShownItsHeaderAndNotFollowed(t *testing.
 func TestANewNodeStartsFromTheHandoversThatItsHomePins(t *testing.T) {
 	k := newKeeper(t, false)
 	k.ledger.ReplaceAll()
-	require.NoError(t, home.SaveHandovers(k.config.Home, k.ledger.Genesis, k.ledger.Handovers))
+	require.NoError(t, (&network.Network{Genesis: k.ledger.Genesis, Handovers: k.ledger.Handovers}).SaveHandovers(k.config.Home))
 	require.Equal(t, k.ledger.Era.Validators, k.open().Validators())
 
 	require.NoError(t, os.Remove(filepath.Join(k.config.Home, home.HandoversFile)))

@@ -233,12 +233,14 @@ func unused(path string) string {
 // SetAsideCount returns how many folders of lost histories lie in the data folder.
 func (l *Lookout) SetAsideCount() int { return len(*l.aside.Load()) }
 
+// KeptAside ends the alert of a node that works, but has a folder of a lost history.
+const KeptAside = "That may be the only record of what was lost: move it elsewhere to end this alert"
+
 // Alert tells of those folders, or returns "".
 func (l *Lookout) Alert() string {
 	aside := *l.aside.Load()
 	if len(aside) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the ledger was restored and lost blocks, so this node set its data aside in %s. "+
-		"That may be the only record of what was lost: move it elsewhere to end this alert", strings.Join(aside, " and "))
+	return fmt.Sprintf("the ledger was restored and lost blocks, so this node set its data aside in %s. %s", strings.Join(aside, " and "), KeptAside)
 }

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/tidewell/quayside/internal/core/era"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -53,7 +52,7 @@ func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 		}
 	}
 	for _, node := range nodes {
-		if err := c.open(filepath.Join(dir, node.Name), n.Genesis, node); err != nil {
+		if err := c.open(filepath.Join(dir, node.Name), node); err != nil {
 			return nil, err
 		}
 	}
@@ -63,7 +62,7 @@ func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 			return nil, err
 		}
 	}
-	if err := home.SaveHandovers(dir, n.Genesis, c.Eras.Handovers()); err != nil {
+	if err := home.SaveHandovers(dir, c.Eras); err != nil {
 		return nil, err
 	}
 	_, err = plan.configure(dir, ca)
@@ -142,14 +141,14 @@ func (c Changes) retire(dir string, n *network.Network) error {
 }
 
 // open reads the key that other nodes must know a node by, and pins the eras in its home.
-func (c Changes) open(homeDir string, g *genesis.Genesis, node *Node) (err error) {
+func (c Changes) open(homeDir string, node *Node) (err error) {
 	if node.Role != Verifier {
 		node.key, err = keyfile.Read(filepath.Join(homeDir, home.KeyFile))
 	}
 	if err != nil || node.Role == Gateway {
 		return err
 	}
-	return home.SaveHandovers(homeDir, g, c.Eras.Handovers())
+	return home.SaveHandovers(homeDir, c.Eras)
 }
 
 // addHome furnishes a new node's home. It keeps the key that an earlier attempt left.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/sequencer/poster"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
@@ -121,7 +122,7 @@ func (s Survey) Diagnose() Report {
 
 // degrades reports whether a warning is more than advice, which no wait would end.
 func degrades(warning string) bool {
-	return !strings.Contains(warning, challenger.NoSpareBond) && !strings.HasSuffix(warning, lastingGap)
+	return !strings.Contains(warning, challenger.NoSpareBond) && !strings.HasSuffix(warning, lastingGap) && !strings.HasSuffix(warning, follow.KeptAside)
 }
 
 const lastingGap = "no node that is up offers them; keep every backup and old disk"

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
@@ -121,6 +122,7 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		{"only watchers", verifier0, 10, func(a *Answer) { a.Verifier.Challenger = nil }, Stuck, "ready with a stake"},
 		{"no funds", verifier0, 10, func(a *Answer) { a.Verifier.Challenger.Staked, a.Verifier.Alerts = 0, []string{"cannot back"} }, Stuck, "ready with a stake"},
 		{"one bond each", verifier0, 10, func(a *Answer) { a.Verifier.Alerts = []string{challenger.NoSpareBond} }, Healthy, "no second bond"},
+		{"data set aside", verifier0, 10, func(a *Answer) { a.Verifier.Alerts = []string{follow.KeptAside} }, Healthy, "what was lost"},
 		{"and another alert", verifier0, 10, func(a *Answer) { a.Verifier.Alerts = []string{challenger.NoSpareBond, "low disk"} }, Degraded, "low disk"},
 		{"one verifier short of safety", verifier0, 9, lowOnSafety, Degraded, "verifier0: could be final"},
 		{"all of them", verifier0, 10, lowOnSafety, Stuck, "could soon be final"},

@@ -17,7 +17,6 @@ import (
 	"github.com/tidewell/quayside/internal/node/verifier"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
-	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 	"github.com/tidewell/quayside/internal/user/network"
 )
@@ -71,7 +70,7 @@ func (r *run) makeHome() error {
 		return err
 	}
 	return errors.Join(disk.ReplaceBytes(mark, 0o644, []byte(chain)), network.SaveGenesis(r.Dir, r.Network.Genesis),
-		home.SaveHandovers(r.Dir, r.Network.Genesis, r.Network.Handovers))
+		r.Network.SaveHandovers(r.Dir))
 }
 
 func (r *run) runVerifier(ctx context.Context, address string) error {

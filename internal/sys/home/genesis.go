@@ -50,16 +50,10 @@ func LoadHandovers(dir string, g *genesis.Genesis) ([]era.Handover, error) {
 	return eras.Handovers(), nil
 }
 
-// SaveHandovers writes dir's [HandoversFile], unless there are none.
-func SaveHandovers(dir string, g *genesis.Genesis, handovers []era.Handover) (err error) {
-	if len(handovers) == 0 {
+// SaveHandovers writes dir's [HandoversFile], unless the chain has had none.
+func SaveHandovers(dir string, eras era.List) error {
+	if len(eras.Handovers()) == 0 {
 		return nil
-	}
-	eras := era.NewList(g)
-	for _, h := range handovers {
-		if eras, err = eras.Extend(h); err != nil {
-			return err
-		}
 	}
 	return disk.ReplaceBytes(filepath.Join(dir, HandoversFile), 0o644, eras.Encode())
 }

@@ -94,6 +94,17 @@ func (n *Network) Save(dir string) error {
 	return WriteTOML(filepath.Join(dir, FileName), n)
 }
 
+// SaveHandovers pins the network's handovers in dir.
+func (n *Network) SaveHandovers(dir string) (err error) {
+	eras := era.NewList(n.Genesis)
+	for _, h := range n.Handovers {
+		if eras, err = eras.Extend(h); err != nil {
+			return err
+		}
+	}
+	return home.SaveHandovers(dir, eras)
+}
+
 // SaveGenesis writes g into dir.
 func SaveGenesis(dir string, g *genesis.Genesis) error {
 	text, err := g.Marshal()
