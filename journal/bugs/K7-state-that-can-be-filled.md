@@ -13,9 +13,17 @@ over 50 billion units at the default room and fee.
 
 **Cost.** A new guest image, and up to a sixteenth more keys. Past a full table `add_key` can cost more than the fee in genesis.
 
-**What is left.** Deposits that share a ledger transaction open accounts for a tenth of `open_account`'s fee, so about 21 million units shut newcomers out
-(`exchange.TestADepositOpensAnAccountForNoLessThanItsFee`). Balances of further assets are free (`exchange.TestBalancesOfFurtherAssetsHaveAPrice`).
-Ledger accounts have no cap (`ledger.TestTheSupplyCannotBuyMoreAccountsThanACheckpointHolds`, which measures 50 and extrapolates). No genesis is refused for its worst state.
+**In edition 2.** The ledger burns `open_account`'s fee for each deposit to a key, and leaves it out of the bid, which is what the failed attempt below lacked. Filling the default table now costs 230 million units, not 21 million.
+A decree can raise the rooms and change the fees, so a full table is no longer final. It is refused if the worst state passes the memory that it states. `reference_room` stays fixed, since a larger ring moved every reference's cell.
+Tests: `ledger.TestADepositOpensAnAccountForNoLessThanItsFee`, `TestTheOpeningFeeBuysNoPlaceInABlock`, `TestUnsafeFeesAndRoomsAreRefused`, and `jobs.TestADecreeLetsNewcomersIntoAFullKeyTable` on real nodes.
+
+Balances of further assets still have no price, for the reason under "Rejected". The worst state counts every asset in every account, so they cannot pass the stated memory.
+Their test asked for a price, and was replaced by one that asks for that bound: `exchange.TestBalancesOfFurtherAssetsAreWithinTheWorstState`. A genesis is not refused for its worst state; `init` prints it.
+The memory is 232 bytes a cell, from the 15 GB that docs/replay.md gave for 65 million. It was not measured again.
+
+**What is left.** Ledger accounts have no cap (`ledger.TestTheSupplyCannotBuyMoreAccountsThanANodeHolds`, which measures 50 and extrapolates).
+
+**What edition 1 left.** Deposits that share a ledger transaction open accounts for a tenth of `open_account`'s fee, so about 21 million units shut newcomers out.
 
 **Failed attempt.** An `inbox_item` fee equal to `open_account`'s closed the discount. But the ledger ranks by fee, so bulk senders then outbid a lone forced exit at the usual fee
 (`ledger.TestHeavyInboxTransactionsKeepNoUserOut`). That is worse than a table which fills for a tenth of the price, and it was undone. Charging only deposits that name a key would rank them above exits in the same way.

@@ -1,6 +1,6 @@
 # OP32: after a whole restore, a lost decree gave a stolen posting key back
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A tester of recent fixes lost three decrees in a restore. The second had named a posting key that was later stolen. After the guide's one decree against that key,
 the thief sent the second again, and stopped all posting until a further decree. 2 runs of 2. No root or money was at risk.
@@ -11,7 +11,9 @@ the thief sent the second again, and stopped all posting until a further decree.
 The height is there because the guide has lost decrees enacted again, and drafts of one day are equal. The carrier's signature is not, since a thief could search for one that gives a lost serial.
 On real processes, the tester's case stopped the posting before the fix, and was refused after it. 1 run each.
 
-**What is left.** Until the first new decree, the lost ones can be sent again. No rule can prevent that: the restored state is the one in which the first of them was valid. The new decree then replaces the key for good.
+**Second fix.** A restore is now [an act](../eras.md), which changes the id that votes sign, under any rules. The hashed serial stays, since old blocks replay by it. The rest of this entry is about the first fix.
+
+**What was left.** Until the first new decree, the lost ones could be sent again. We thought that no rule could prevent that, since the restored state is the one in which the first of them was valid.
 
 Under the first releases' rules, b792e2f must be able to follow, and it counts decrees in ones. Its votes sign only the chain, the serial and the order, so there is nothing else for a restore to change.
 A pool could refuse decrees that its own validator has not voted for since the restore, but one faulty proposer would place them all the same.
@@ -20,7 +22,7 @@ A decree for the key in force is refused, so the guide now says to replace the k
 
 **Wrong guess.** This fix was first passed over, since a thief can send the earlier decrees again too. That holds only until the first new one.
 
-**Test.** `ledger.TestOneNewDecreeVoidsThoseOfLostBlocks`. `ledger.TestUnderTheFirstReleasesRulesOneNewDecreeVoidsThoseOfLostBlocks` is expected to fail.
+**Test.** `ledger.TestOneNewDecreeVoidsThoseOfLostBlocks`. For the second fix, `TestNothingSignedInLostBlocksCountsAfterARestore` and `TestNoLostDecreeCountsAfterARestoreUnderTheFirstReleasesRules`.
 
 **Cost.** A change of the ledger's rules, for decrees that no release has taken. Serials are no longer a count, so a decree cannot be drafted before the last has landed. `quayside decree` never did that.
 
