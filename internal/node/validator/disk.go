@@ -95,20 +95,6 @@ func (d storage) restore(g *genesis.Genesis, machines ledger.Machines) (c ledger
 	return c, 1, d.save(c.State.ID(), savedState{oldest: 1, encoded: c.Encode()})
 }
 
-// keepFrom returns the lowest block that pruning must leave, given a checkpoint of state.
-//
-// Every undecided batch, and so every dispute, is after the block that sealed the
-// last final batch. A verifier's snapshot is of a final batch, and carries the
-// withdrawals that are unpaid. keep is the margin for snapshots that are older,
-// and is never less than the window in force, which a decree may have lengthened since the node started.
-func keepFrom(state *ledger.State, keep uint64) int64 {
-	sealed, margin := state.Final().SealedAt, max(keep, minKeepWindows*state.Game().Params().Window)
-	if keep != 0 && sealed > margin {
-		return int64(sealed - margin)
-	}
-	return 1
-}
-
 // saveCheckpoints writes what the application hands over, off the consensus goroutine.
 func (n *node) saveCheckpoints(ctx context.Context) error {
 	for {
@@ -118,31 +104,13 @@ func (n *node) saveCheckpoints(ctx context.Context) error {
 			if err := n.disk.save(n.id, saved); err != nil {
 				return err
 			}
-			if err := n.prune(saved.oldest); err != nil {
+			if err := n.disk.prune(n.store, saved.oldest); err != nil {
 				return err
 			}
 		case <-ctx.Done():
 			return nil
 		}
 	}
-}
-
-// prune removes chunks before their blocks, which alone say how far to go.
-func (n *node) prune(oldest int64) error {
-	if n.store.keepsAll {
-		return nil
-	}
-	n.store.keepFrom(oldest)
-	if n.app.state.Limits().References() {
-		through, err := n.store.lastChunkBelow(oldest)
-		if err == nil && through > 0 {
-			err = n.chunks.Prune(through)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return n.store.prune()
 }
 
 // diskFailed reports whether err comes from a file, and not from a peer or a client.

@@ -56,6 +56,8 @@ func RunWithHooks(ctx context.Context, home string, cfg Config, hooks Hooks, log
 			var aside string
 			aside, err = s.disk.setAside()
 			log.Warn("an act has dropped blocks that this node had; fetching the ledger anew", "kept_in", aside)
+		} else if disk.Full(err) && s.makeRoom() {
+			err = nil
 		}
 		if err != nil {
 			return s.disk.explain(err)

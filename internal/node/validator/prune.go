@@ -1,0 +1,52 @@
+package validator
+
+import (
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/data"
+)
+
+// keepFrom returns the lowest block that pruning must leave, given a checkpoint of state.
+//
+// Every undecided batch, and so every dispute, is after the block that sealed the
+// last final batch. A verifier's snapshot is of a final batch, and carries the
+// withdrawals that are unpaid. keep is the margin for snapshots that are older,
+// and is never less than the window in force, which a decree may have lengthened since the node started.
+func keepFrom(state *ledger.State, keep uint64) int64 {
+	sealed, margin := state.Final().SealedAt, max(keep, minKeepWindows*state.Game().Params().Window)
+	if keep != 0 && sealed > margin {
+		return int64(sealed - margin)
+	}
+	return 1
+}
+
+// prune removes chunks before their blocks, which alone say how far to go.
+func (d storage) prune(store *blockStore, oldest int64) error {
+	if store.keepsAll {
+		return nil
+	}
+	store.keepFrom(oldest)
+	through, err := store.lastChunkBelow(oldest)
+	if err == nil && through > 0 {
+		err = data.NewFiles(d.chunks()).Prune(through)
+	}
+	if err != nil {
+		return err
+	}
+	return store.prune()
+}
+
+// makeRoom prunes a full disk as far as its last checkpoint allows, and reports whether that is further than before.
+// It writes only afterwards, since a node that has stopped for room cannot save the checkpoint that pruning usually follows.
+func (s *setup) makeRoom() bool {
+	checkpoint, kept, err := s.disk.restore(s.genesis, s.hooks.Machines)
+	if err != nil {
+		return false
+	}
+	oldest := keepFrom(checkpoint.State, s.cfg.KeepBlocks)
+	if oldest <= kept {
+		return false
+	}
+	s.log.Warn("the disk is full; pruning before anything else", "from_block", kept, "to_block", oldest)
+	return s.disk.prune(newBlockStore(s.disk.blocks(), kept, false), oldest) == nil &&
+		s.disk.save(s.id, savedState{oldest, checkpoint.Encode()}) == nil
+}
