@@ -20,11 +20,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md) | a ledger that restarts while one node catches up waits for a challenger | open |
-| [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
 | [OP31](OP31-lost-backings-counted-after-a-restore.md) | after a whole restore, a verifier's lost backing made a false root final | partly fixed |
-| [OP32](OP32-a-lost-decree-counts-again.md) | after a whole restore, a lost decree gave a stolen posting key back | partly fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | open |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
@@ -36,6 +34,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | fixed |
+| [OP32](OP32-a-lost-decree-counts-again.md) | after a whole restore, a lost decree gave a stolen posting key back | fixed |
+| [LG60](LG60-stale-quotes-after-a-pause.md) | stale quotes traded after a decree's pause, ahead of their cancels | fixed |
 | [GM60](GM60-a-beaten-liar-profited.md) | a beaten liar was paid from other liars' forfeits | fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | fixed |
 | [ST60](ST60-a-blocked-log-stopped-every-challenger.md) | a log that nobody read stopped every challenger | fixed |
