@@ -36,11 +36,10 @@ type hostileFlags struct {
 	ForgedEvery int  `group:"A hostile operator" default:"1" help:"Forge one frame in this many of those that only fill the block."`
 	FreshKeys   bool `group:"A hostile operator" help:"Have each forged frame name a key from the block before."`
 	Padding     bool `group:"A hostile operator" help:"Fill the block's bytes with operations that no work pays for."`
-	OneThread   bool `group:"A hostile operator" help:"Keep its frames from being run on several cores."`
 }
 
 func (f hostileFlags) config(attack hostile.Attack) hostile.Config {
-	return hostile.Config{Attack: attack, ForgedEvery: f.ForgedEvery, FreshKeys: f.FreshKeys, Padding: f.Padding, OneThread: f.OneThread}
+	return hostile.Config{Attack: attack, ForgedEvery: f.ForgedEvery, FreshKeys: f.FreshKeys, Padding: f.Padding}
 }
 
 func setParameters(g *genesis.Genesis, values map[string]uint64) error {

@@ -26,6 +26,10 @@ func emulate(t *testing.T, h *exchange.Host, placed frame.Placed) (steps, work i
 	var touched []state.Index
 	h.State.Watch(func(i state.Index) { touched = append(touched, i) })
 	h.Recorder = &exchange.Recorder{NoEvents: true}
+	reader := frame.NewReader(placed.Kind, placed.Bytes)
+	for tx := (frame.Entry{}); reader.Next(&tx); {
+		exchange.SignerKey(h, placed.First, tx.Key, new([32]byte))
+	}
 	h.Apply(placed, true)
 	h.State.Watch(nil)
 
@@ -55,7 +59,7 @@ func TestWorkBoundsInstructions(t *testing.T) { // faults X3 and V7
 			for _, placed := range heavy.Prepare {
 				h.Apply(placed, true)
 			}
-			// The header is not signed, so the same frame can be run with no work.
+			// The header is not signed, so the same frame can be run with no work. It is then skipped, after its signatures are checked.
 			header, _ := frame.ReadHeader(heavy.Frame.Bytes)
 			header.Work = 0
 			idle := frame.Placed{Bytes: append(header.Append(nil), heavy.Frame.Bytes[frame.HeaderSize:]...)}

@@ -49,9 +49,10 @@ func TestAForcedTransactionCannotVoidAnAcceptedOne(t *testing.T) {
 func TestAFrameGetsNoMoreWorkThanItDeclares(t *testing.T) {
 	x := open(t)
 	x.expect(exchange.OK, 1, sell(1, 5, 1), sell(2, 5, 1))
-	outcomes := x.apply(sequenced(exchange.OrderWork+2*exchange.TransferWork,
+	outcomes := x.apply(sequenced(exchange.OrderWork+3*exchange.TransferWork,
 		x.next(2, buy(1, 5, 2), pay(0, usd, 1)), x.next(3, pay(0, usd, 1)), x.next(0, pay(1, usd, 1))))
-	require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OK, exchange.OK, exchange.OutOfWork}, outcomes)
+	require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OK, exchange.OK, exchange.OK}, outcomes)
+	require.Empty(t, x.events(exchange.Filled))
 	key, _ := x.Key(0)
 	require.EqualValues(t, 1, key.NextSequence)
 }

@@ -74,13 +74,10 @@ func SignerKey(h *Host, first bool, index uint64, public *[32]byte) bool {
 }
 
 // WorkToDeclare returns what a frame must declare for a transaction to get the same outcomes again.
-// A frame keeps work back even for operations that turn out not to run.
+// That is never under its fixed work, even if it turns out not to run.
 func WorkToDeclare(r *Recorder, tx *frame.Entry, result *TxResult) uint32 {
-	switch {
-	case result.Status != Executed:
-		return FixedWork(tx)
-	case slices.Contains(r.OutcomesOf(result), OutOfWork):
+	if slices.Contains(r.OutcomesOf(result), OutOfWork) {
 		return frame.TxWork
 	}
-	return result.Work
+	return max(result.Work, FixedWork(tx))
 }

@@ -51,11 +51,63 @@ func TestNoTradeStarvesAnOperationOfFixedWork(t *testing.T) {
 	require.NotZero(t, starved[exchange.CutShort]*starved[exchange.More])
 }
 
-func TestAFrameKeepsNoWorkBackForWhatHasExpired(t *testing.T) {
-	x := open(t)
+func TestAFrameOfEdition1KeepsNoWorkBackForWhatHasExpired(t *testing.T) {
+	x := openOld(t)
+	x.upgrade(0)
 	x.height = 9
 	x.expect(exchange.OK, 1, sell(1, 5, 1))
 	late := append(frame.AppendExpiringBody(nil, 3, 0, 8, []frame.Op{pay(0, usd, 1)}), make([]byte, frame.SignatureSize)...)
 	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.Expired},
 		x.apply(sequenced(exchange.OrderWork+exchange.FillWork, x.next(2, buy(1, 5, 1)), late)))
+}
+
+func declared(work uint32, extras []uint32, txs ...[]byte) frame.Placed {
+	return frame.Placed{Bytes: frame.AppendDeclared(nil, sequenced(0, txs...).Bytes, work, extras)}
+}
+
+func TestNoSweepTakesTheWorkThatAFrameKeepsForAnother(t *testing.T) {
+	const fixed, fill = 3 * exchange.OrderWork, exchange.FillWork
+	trade := func(work uint32, extras ...uint32) (fills []int) {
+		x := open(t)
+		x.expect(exchange.OK, 0, many(100, func(i uint32) frame.Op { return sell(i, 10, 1) })...)
+		take := func(key, lots uint64) []byte { return x.next(key, with(frame.ImmediateOrCancel, buy(1, 10, lots))) }
+		x.apply(declared(work, extras, take(1, 90), take(2, 2), take(3, 5)))
+		for _, tx := range x.log.Txs {
+			fills = append(fills, int(tx.Work-exchange.OrderWork)/fill)
+		}
+		return fills
+	}
+	require.Equal(t, []int{7, 0, 0}, trade(fixed+7*fill), "with no extras the first takes all")
+	require.Equal(t, []int{2, 2, 3}, trade(fixed+7*fill, 0, 2*fill, 3*fill))
+	require.Equal(t, []int{0, 2, 5}, trade(fixed+7*fill, 0, 6*fill, fill), "what one leaves goes to the next")
+	require.Empty(t, trade(fixed+7*fill-1, 0, 6*fill, fill), "a frame cannot keep more than it declares")
+}
+
+func TestAFrameThatDeclaresLessThanItsFixedWorkIsMalformed(t *testing.T) {
+	x := open(t)
+	x.height = 9
+	payment := pay(0, usd, 1)
+	txs := [][]byte{x.next(1, payment), expiring(2, 0, 8, payment), unsigned(3, 7, payment)}
+	require.Empty(t, x.apply(sequenced(3*exchange.TransferWork-1, txs...)))
+	require.Equal(t, exchange.Malformed, x.log.Frames[0].Verdict)
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.Expired}, x.apply(sequenced(3*exchange.TransferWork, txs...)))
+}
+
+// Or an operator would get both the bytes and the fills for the price of one.
+func TestTheFixedWorkOfADecoyPaysForNoFill(t *testing.T) {
+	padding := many(10, func(uint32) frame.Op { return pay(0, usd, 1) })
+	for _, decoy := range [][]byte{expiring(3, 0, 8, padding...), unsigned(3, 7, padding...)} {
+		x := open(t)
+		x.height = 9
+		x.expect(exchange.OK, 1, sell(1, 5, 1))
+		outcomes := x.apply(sequenced(10*exchange.TransferWork+exchange.OrderWork, decoy, x.next(2, buy(1, 5, 1))))
+		require.Equal(t, exchange.CutShort, outcomes[len(outcomes)-1])
+	}
+}
+
+func TestEdition1CannotReadExtras(t *testing.T) {
+	x := openOld(t)
+	x.upgrade(0)
+	x.apply(declared(100, []uint32{8}, x.next(1, buy(1, 5, 1))))
+	require.Equal(t, exchange.Malformed, x.log.Frames[0].Verdict)
 }

@@ -23,9 +23,8 @@ func TestAFrameThatNamesAYoungKeyPaysForAllItsSignatures(t *testing.T) {
 	}
 	require.Equal(t, paid, both(old, 4, true), "edition 0 asks nothing")
 
-	require.Empty(t, both(x, price-1, true))
+	require.Empty(t, both(x, price+7, true))
 	require.Equal(t, exchange.NotAuthentic, x.log.Frames[0].Verdict)
-	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OutOfWork}, both(x, price+7, false))
 	require.Equal(t, paid, both(x, price+8, false))
 	require.Equal(t, paid[:1], x.apply(sequenced(4, x.next(2, pay(3, usd, 1)))), "other frames pay nothing")
 	require.Equal(t, paid[:1], x.apply(frame.Placed{Kind: frame.Forced, Bytes: unsigned(young, 0, pay(3, usd, 1))}))

@@ -185,6 +185,7 @@ func FuzzDecode(f *testing.F) { // fault V4
 	for _, v := range slices.Concat(buildVectors().Transactions, buildVectors().Edition1, buildVectors().Edition2) {
 		f.Add([]byte(v.Transaction))
 		f.Add(frame.AppendFrame(nil, [][]byte{v.Transaction, v.Transaction}, new([32]byte), 1))
+		f.Add(frame.AppendDeclared(nil, frame.AppendFrame(nil, [][]byte{v.Transaction}, new([32]byte), 0), 1, []uint32{200}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, err := frame.ParseTx(data)
@@ -195,7 +196,8 @@ func FuzzDecode(f *testing.F) { // fault V4
 		}
 		if txs, ok = reencode(frame.Sequenced, data); ok {
 			_, work := frame.Cost(frame.Sequenced, data)
-			require.Equal(t, data, frame.AppendFrame(nil, txs, frame.S(data), work))
+			extras, _, _ := readExtras(data)
+			require.Equal(t, data, frame.AppendDeclared(nil, frame.AppendFrame(nil, txs, frame.S(data), 0), work, extras))
 		}
 	})
 }

@@ -8,6 +8,7 @@ type Entry struct {
 	LastBlock  uint64 // the last in which it may take effect, or 0 for any
 	Ops        int    // how many operations it has
 	Start, End int    // the body is data[Start:End], and R follows it
+	Extra      uint32 // see [Reader.ReadExtras]
 	Counts
 	opsAt int
 }
@@ -48,32 +49,38 @@ func S(data []byte) *[ScalarSize]byte { return (*[ScalarSize]byte)(data[len(data
 type Reader struct {
 	cursor cursor
 	left   int
+	extras int // how many the frame may have
 }
 
 // NewReader returns a reader of data, which may be any bytes. A deposit holds
 // no transactions, and reads as malformed.
 func NewReader(kind Kind, data []byte) Reader {
-	var start, count int
+	var start, count, extras int
 	if kind == Forced {
 		count = 1
 	} else if h, ok := ReadHeader(data); ok && kind == Sequenced && h.InBounds() && h.Size() == len(data) {
-		start, count = HeaderSize, int(h.Signatures)
+		start, count, extras = HeaderSize, int(h.Signatures), int(h.Signatures)
 	}
 	if count == 0 || len(data) < start+ScalarSize || len(data) > MaxFrameSize {
 		return Reader{cursor: cursor{flaw: flawShort}}
 	}
-	return Reader{cursor: cursor{data: data[:len(data)-ScalarSize], at: start}, left: count}
+	return Reader{cursor: cursor{data: data[:len(data)-ScalarSize], at: start}, left: count, extras: extras}
 }
 
 // Next decodes the next transaction into tx. It returns false at the end of
-// the frame or at a flaw; [Reader.Done] tells which.
+// the frame or at a flaw; [Reader.Done] tells which. It must yield every transaction that
+// a retired guest's reader does, since witnesses hold the keys of those.
 func (r *Reader) Next(tx *Entry) bool {
 	if r.left == 0 || r.cursor.flaw != flawNone {
 		return false
 	}
 	r.left--
 	r.cursor.body(tx)
-	return r.cursor.skip(PointSize) && r.cursor.flaw == flawNone
+	whole := r.cursor.skip(PointSize) && r.cursor.flaw == flawNone
+	if whole && r.left == 0 && r.cursor.at < len(r.cursor.data) {
+		r.cursor.extras(r.extras)
+	}
+	return whole
 }
 
 // Done reports whether the whole frame has been read and was well formed.

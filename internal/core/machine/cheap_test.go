@@ -60,16 +60,9 @@ func TestHeaviestStarvedCancelAllsFitTheStepLimit(t *testing.T) {
 					x.forced(0, []frame.Op{op})
 				}
 			}
-			data := oneKeyFrame(0, txs)
-			x.reopen()
-			run := func(work uint32) (replayed, *exchange.Recorder) {
-				x.frames = []frame.Placed{{First: true, Height: 1, Bytes: withWork(data, work)}}
-				frames, did := x.replay(t)
-				return frames[0], did
-			}
-			full, did := run(uint32(len(txs))*frame.MaxOps + spare)
+			x.height = 1
+			full, idle, did := x.weighWith(t, txs, 0, uint32(len(txs))*frame.MaxOps+spare)
 			require.Equal(t, []exchange.Outcome{exchange.More}, slices.Compact(did.Outcomes))
-			idle, _ := run(0)
 			requireFits(t, full, idle)
 		})
 	}

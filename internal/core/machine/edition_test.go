@@ -300,6 +300,6 @@ func TestHeaviestNewAccountsFitTheStepLimit(t *testing.T) {
 	x.put(termsCell, 32, 1)
 	x.longestPath(openerRegion, nameOf(key[:]), 1, 0)
 	full, idle, did := x.weigh(t, heavyFrames["new accounts"](x), 0)
-	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OutOfWork}, slices.Compact(did.Outcomes))
+	require.Equal(t, []exchange.Outcome{exchange.OK}, slices.Compact(did.Outcomes))
 	requireFits(t, full, idle)
 }

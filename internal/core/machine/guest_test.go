@@ -374,7 +374,7 @@ func TestSignatureEdgeCasesGetOneVerdict(t *testing.T) { // fault E1
 	x := newExchange(keys)
 	for i, signer := range signers {
 		x.add(signer.frame(t, frame.Forced, uint64(i)), signer.valid)
-		x.add(signer.frame(t, frame.Sequenced, uint64(i)), signer.valid)
+		x.add(frame.Placed{Bytes: withWork(signer.frame(t, frame.Sequenced, uint64(i)).Bytes, exchange.TransferWork)}, signer.valid)
 	}
 	frames, _ := x.replay(t)
 	for i, f := range frames {

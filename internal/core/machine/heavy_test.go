@@ -244,19 +244,47 @@ func heavy(t testing.TB, edition uint32, name string) (full, idle replayed) {
 	return full, idle
 }
 
-// weigh also returns what the frame did when it had the work. Paid is the ledger's payout cursor.
+// weigh runs as many of txs as a frame can declare the work for, and also returns what they did. Paid is the ledger's payout cursor.
 func (x *venue) weigh(t testing.TB, txs [][]frame.Op, paid uint64) (full, idle replayed, did *exchange.Recorder) {
+	if exchange.NewView(x.host.State).Edition() >= 2 {
+		txs = affordable(txs)
+	}
+	return x.weighWith(t, txs, paid, frame.MaxFrameWork)
+}
+
+// weighWith runs a frame that declares some work, and from the same state one in which each operation is read and refused.
+// Before edition 2 that declares no work, and from then on its keys are revoked.
+func (x *venue) weighWith(t testing.TB, txs [][]frame.Op, paid uint64, work uint32) (full, idle replayed, did *exchange.Recorder) {
 	data := oneKeyFrame(0, txs)
-	x.reopen()
 	run := func(work uint32) (replayed, *exchange.Recorder) {
+		x.reopen()
 		x.frames = []frame.Placed{{First: true, Paid: paid, Height: x.height, Bytes: withWork(data, work)}}
 		frames, recorder := x.replay(t)
 		require.Equal(t, exchange.Applied, frames[0].verdict)
 		return frames[0], recorder
 	}
-	full, did = run(frame.MaxFrameWork)
-	idle, _ = run(0)
+	full, did = run(work)
+	if exchange.NewView(x.host.State).Edition() < 2 {
+		work = 0
+	} else {
+		const rights, revoked = 56, 1 << 8
+		for key := range uint64(len(txs)) {
+			x.put(state.At(1, key), rights, revoked)
+		}
+	}
+	idle, _ = run(work)
 	return full, idle, did
+}
+
+func affordable(txs [][]frame.Op) [][]frame.Op {
+	var work uint32
+	for n, ops := range txs {
+		tx := must(frame.ParseBody(frame.AppendBody(nil, 0, 0, ops)))
+		if work += exchange.FixedWork(&tx.Entry); work > frame.MaxFrameWork {
+			return txs[:n]
+		}
+	}
+	return txs
 }
 
 func requireFits(t *testing.T, full, idle replayed) {

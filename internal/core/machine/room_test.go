@@ -84,7 +84,7 @@ func TestHeaviestWithdrawalsWhileTheOutboxDrainsFitTheStepLimit(t *testing.T) { 
 	txs := heavyFrames["withdrawals"](x)
 	x.forced(0, slices.Repeat(txs[0][:1], waiting))
 	full, idle, did := x.weigh(t, txs, waiting)
-	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OutOfWork}, slices.Compact(did.Outcomes), "each clears two paid cells, and so finds room")
+	require.Equal(t, []exchange.Outcome{exchange.OK}, slices.Compact(did.Outcomes), "each clears two paid cells, and so finds room")
 	requireFits(t, full, idle)
 }
 
@@ -104,6 +104,6 @@ func TestHeaviestTransfersToNewWalletsFitTheStepLimit(t *testing.T) { // faults 
 	full, idle, did := x.weigh(t, fill(frame.MaxOps, func(n int) frame.Op {
 		return frame.Op{Kind: frame.Transfer, Asset: 7, Account: uint64(senders + n), Amount: 1}
 	}), 0)
-	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OutOfWork}, slices.Compact(did.Outcomes))
+	require.Equal(t, []exchange.Outcome{exchange.OK}, slices.Compact(did.Outcomes))
 	requireFits(t, full, idle)
 }

@@ -213,10 +213,15 @@ func (c *hostileChain) postAsASequencer() {
 	preview := pick(c.hostile, execute.New, execute.New, execute.NewUnrecorded)(c.store.Copy())
 	preview.Cores = execute.MaxCores
 	preview.Try(txs, c.height, c.paid, &foreseen)
+	var extras []uint32
 	for i := range foreseen.Txs {
-		work += exchange.WorkToDeclare(&foreseen, &txs[i].Entry, &foreseen.Txs[i])
+		own := exchange.WorkToDeclare(&foreseen, &txs[i].Entry, &foreseen.Txs[i])
+		work, extras = work+own, append(extras, own-exchange.FixedWork(&txs[i].Entry))
 	}
 	p := frame.Placed{Bytes: frame.AppendFrame(nil, signed, &s, min(work, frame.MaxFrameWork))}
+	if c.Edition() >= frame.ExtrasEdition && c.oneIn(2) {
+		p.Bytes = withExtras(p.Bytes, extras)
+	}
 	if work <= frame.MaxFrameWork && c.authentic(p) {
 		verdict, outcomes := c.post(p)
 		require.Equal(c.t, exchange.Applied, verdict)
@@ -231,6 +236,9 @@ func (c *hostileChain) upgrade(to *machine.Image) {
 		c.moved, frames = len(before), exchange.MoveFrames(c.setup.Room.Orders)
 	}
 	item := frame.UpgradeItem{Image: to.Hash(), DayBlocks: c.setup.DayBlocks, ReferenceRoom: c.setup.ReferenceRoom}
+	if to == machine.Guest() {
+		item.Changes = c.changes()
+	}
 	for n := range frames {
 		if n == 0 || c.oneIn(8) {
 			c.beginBlock()
@@ -240,6 +248,16 @@ func (c *hostileChain) upgrade(to *machine.Image) {
 	}
 	require.False(c.t, c.SharesBooks())
 	require.Equal(c.t, before, c.orders())
+}
+
+// changes returns what the ledger could tell edition 2.
+func (c *hostileChain) changes() frame.Changes {
+	maybe := func(value uint64) uint64 { return pick(c.hostile, 0, value) }
+	return frame.Changes{
+		NextNumber:     maybe(c.KeyCount() + pick[uint64](c.hostile, 0, 1, 3, 140_000)),
+		OpenAccountFee: maybe(c.rng.Uint64N(50)), AddKeyFee: maybe(c.rng.Uint64N(50)), WithdrawalFee: maybe(c.rng.Uint64N(50)), CrowdFee: maybe(c.rng.Uint64N(50)),
+		Keys: maybe(c.rng.Uint64N(300)), Orders: maybe(c.rng.Uint64N(500)), Outbox: maybe(c.rng.Uint64N(100)),
+	}
 }
 
 func (c *hostileChain) orders() map[exchange.Order]bool {

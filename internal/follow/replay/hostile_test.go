@@ -35,7 +35,7 @@ var edges = []uint64{
 	1 << 36, 1 << 40, 1 << 62, 1<<63 - 1, 1 << 63, math.MaxUint64 - 1, math.MaxUint64,
 }
 
-// hostile makes frames for a state that its caller moves. Its accounts are few and some are poor, so that marks go wrong.
+// hostile makes frames for a state that its caller moves. Its accounts are few and some are poor.
 type hostile struct {
 	exchange.View
 	store  *state.Store
@@ -259,12 +259,28 @@ func (g *hostile) frame() (p frame.Placed) {
 			work = frame.MaxFrameWork
 		}
 		p.Bytes = frame.AppendFrame(nil, txs, &s, work)
+		if g.oneIn(20) || g.Edition() >= frame.ExtrasEdition && g.oneIn(2) {
+			extras := make([]uint32, len(txs))
+			for i := range extras {
+				extras[i] = pick(g, 0, 0, 8, g.rng.Uint32N(1+min(frame.TxWork, work%frame.MaxFrameWork/uint32(len(txs)))))
+			}
+			p.Bytes = withExtras(p.Bytes, extras)
+		}
 	}
 	if g.oneIn(12) {
 		p.Bytes = g.garble(p)
 	}
 	g.old = append(g.old, p)
 	return p
+}
+
+// withExtras leaves them out of a frame that may have no room for them.
+func withExtras(data []byte, extras []uint32) []byte {
+	if len(data)+len(extras)*frame.MaxExtraSize > frame.MaxFrameSize {
+		return data
+	}
+	_, work := frame.Cost(frame.Sequenced, data)
+	return frame.AppendDeclared(nil, data, work, extras)
 }
 
 // garble flips a bit, but keeps what the ledger checks of a header.

@@ -184,6 +184,7 @@ func (c *DrillConfig) run(ctx context.Context, cluster *devnet.Cluster, populati
 		return nil, fmt.Errorf("the verifier at %s: %w", cluster.Verifiers[0], err)
 	}
 	c.Hostile.Chain, c.Hostile.Population, c.Hostile.Seed, c.Hostile.Resting = g.ID(), population, c.Seed, int(g.Room.Orders)
+	c.Hostile.Edition = g.Setup().Edition
 	operator := &drillOperator{key: c.Operator}
 	if operator.Operator, err = hostile.New(c.Hostile); err != nil {
 		return nil, err

@@ -51,6 +51,7 @@ func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
 func (d *postedData) addAttack(ctx context.Context, cfg ReplayConfig) error {
 	attack := cfg.Hostile
 	attack.Chain, attack.Population, attack.Seed, attack.Resting = d.chain, d.population, cfg.Seed, int(cfg.Block.Work*3/4)
+	attack.Edition = cfg.Edition
 	operator, err := hostile.New(attack)
 	if err != nil {
 		return err

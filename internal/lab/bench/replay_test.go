@@ -33,7 +33,7 @@ func TestReplayAttacksDoTheirWork(t *testing.T) {
 		hostile.Transfers, hostile.Keys, hostile.Withdrawals, hostile.References, hostile.Aliases,
 		hostile.Sweeps, hostile.Cancels, hostile.Singles, hostile.Queues, hostile.Takers,
 	} {
-		result := run(6000, hostile.Config{Attack: attack, ForgedEvery: 1, FreshKeys: attack == hostile.Cancels, OneThread: attack == hostile.Queues})
+		result := run(6000, hostile.Config{Attack: attack, ForgedEvery: 1, FreshKeys: attack == hostile.Cancels})
 		if result.OKShare < 0.99 || result.Txs != attackBlocks*300 {
 			t.Errorf("%s: Replay = %+v", attack, result)
 		}

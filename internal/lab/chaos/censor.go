@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -20,7 +21,7 @@ const (
 	blocksAhead  = 3
 	censorsChunk = 8192 // transactions, which fit a ledger transaction's bytes
 	censorsFrame = 128  // transactions
-	transferWork = 2
+	transferWork = exchange.TransferWork
 )
 
 // censor is an operator who posts valid chunks, and never an inbox marker. While

@@ -15,16 +15,12 @@ const (
 	sweepLots   = (frame.TxWork - exchange.OrderWork) / exchange.FillWork
 	// nearFrom is the best of the near prices, which then fork at four digits.
 	nearFrom = 1<<12 - exchange.NearTicks/2
-	// spoilEvery is how many transactions come for each order that fails for funds.
-	// That makes a verifier that runs markets ahead of accounts go back.
-	spoilEvery = 1000
 )
 
 // books are filled to their room and then emptied, over and over, a market at random each time.
 type books struct {
 	markets  []market
 	emptying bool
-	txs      int
 }
 
 type market struct {
@@ -70,10 +66,6 @@ func (o *Operator) hasWork(m market) bool {
 
 func (o *Operator) bookTx() (signer uint64, ops []frame.Op, work uint32) {
 	b := &o.books
-	b.txs++
-	if b.txs%spoilEvery == 0 || o.buys() && b.emptying && b.txs%(spoilEvery/20) == 0 {
-		return o.anyone(), []frame.Op{{Kind: frame.PlaceOrder, Side: frame.Buy, OrderID: 3, Price: 1 << 30, Lots: 1 << 20}}, exchange.OrderWork
-	}
 	number := o.rng.IntN(len(b.markets))
 	if !o.hasWork(b.markets[number]) {
 		if !slices.ContainsFunc(b.markets, o.hasWork) {

@@ -54,9 +54,9 @@ type Config struct {
 	FreshKeys bool
 	// Padding has the fillers spend their bytes on operations that no work pays for, and not on signatures.
 	Padding bool
-	// OneThread gives each frame that works an operation that keeps a verifier from spreading it over its cores.
-	OneThread bool
-	Seed      uint64
+	// Edition is that of the chain's rules. From 2 they skip the fillers, which declare no work, once their signatures are checked.
+	Edition uint32
+	Seed    uint64
 }
 
 // Frame is a sequenced frame, and whether its signatures are false.
@@ -217,15 +217,10 @@ func (o *Operator) openAccount() frame.Op {
 
 func (o *Operator) addHeavy(signer uint64, ops []frame.Op, work uint32) {
 	body := o.body(signer, ops, true)
-	begins := len(o.drafts) == 0 || !o.drafts[len(o.drafts)-1].holds(body, work)
-	if begins {
+	if len(o.drafts) == 0 || !o.drafts[len(o.drafts)-1].holds(body, work) {
 		o.begin(false)
 	}
 	o.add(signer, body, work)
-	if begins && o.OneThread && o.left.Signatures > 0 {
-		revoke := []frame.Op{{Kind: frame.RevokeKey, Key: signer}}
-		o.add(signer, o.body(signer, revoke, true), exchange.BaseWork)
-	}
 }
 
 func (d *draft) holds(body []byte, work uint32) bool {
@@ -290,6 +285,6 @@ func (o *Operator) addFiller(forged, young bool, count int, ops []frame.Op, work
 	}
 	for range count {
 		o.idle = (o.idle + scatter) % uint64(o.Population.Size())
-		o.add(o.idle, o.body(o.idle, ops, !forged), workEach)
+		o.add(o.idle, o.body(o.idle, ops, !forged && o.Edition < 2), workEach)
 	}
 }

@@ -111,25 +111,17 @@ func awkwardAsk(n uint32) frame.Op {
 	}
 }
 
-// fullFrame takes as many of ops as fit, then pads with the shortest operation there is.
+// fullFrame takes as many of ops as a frame has the bytes and the work for.
 func (s *Script) fullFrame(account uint64, opsPerTx int, ops []frame.Op) frame.Placed {
 	var txs [][]byte
-	size := frame.Overhead
-	add := func(ops []frame.Op) bool {
-		size += len(frame.AppendBody(nil, account, s.sequences[account], ops)) + frame.PointSize
-		if size > frame.MaxFrameSize || len(txs) == frame.MaxSignatures {
-			return false
-		}
-		txs = append(txs, s.Tx(account, ops...))
-		return true
-	}
+	size, work := frame.Overhead, uint32(0)
 	for chunk := range slices.Chunk(ops, opsPerTx) {
-		if !add(chunk) {
-			return s.Frame(frame.MaxFrameWork, txs...)
+		tx := must(frame.ParseBody(frame.AppendBody(nil, account, s.sequences[account], chunk)))
+		size, work = size+len(tx.Body)+frame.PointSize, work+exchange.FixedWork(&tx.Entry)
+		if size > frame.MaxFrameSize || work > frame.MaxFrameWork || len(txs) == frame.MaxSignatures {
+			break
 		}
-	}
-	for padding := slices.Repeat([]frame.Op{{Kind: frame.CancelAll}}, frame.MaxOps); add(padding); {
-		continue
+		txs = append(txs, s.Tx(account, chunk...))
 	}
 	return s.Frame(frame.MaxFrameWork, txs...)
 }

@@ -52,7 +52,11 @@ func (f *Frame) Decode(p *frame.Placed, authentic bool) {
 	}
 	f.Entries = f.Entries[:len(f.Entries)-1]
 	f.Edition, f.WellFormed = reader.Edition(), reader.Done()
-	if !f.WellFormed || !authentic {
+	if !f.WellFormed {
+		return
+	}
+	reader.ReadExtras(f.Entries)
+	if !authentic {
 		return
 	}
 	_, f.Work = frame.Cost(p.Kind, p.Bytes)

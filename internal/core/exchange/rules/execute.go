@@ -80,65 +80,13 @@ func Execute(h *Host, scratch *Scratch, p *frame.Placed, authentic bool) {
 	h.recordFrame(verdict)
 }
 
-func (x *exchange) signedFrame(scratch *Scratch, kind frame.Kind, data []byte, authentic bool) Verdict {
-	entries, work, verdict := x.checkFrame(scratch, kind, data, authentic)
-	if verdict == Applied {
-		x.runFrame(scratch, entries, kind == frame.Forced, data, work)
-	}
-	return verdict
-}
-
-// checkFrame changes nothing. For a frame that is to be applied, it returns the transactions and the work left for them.
-func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, authentic bool) ([]frame.Entry, uint32, Verdict) {
-	entries, edition, wellFormed := scratch.transactions(kind, data)
-	if !wellFormed || edition > Edition {
-		return nil, 0, Malformed
-	}
-	if !authentic {
-		return nil, 0, NotAuthentic
-	}
-	x.host.prefetch(scratch)
-	var newest uint64
-	for i := range entries {
-		if !x.hasKey(entries[i].Key) {
-			return nil, 0, NotAuthentic
-		}
-		newest = max(newest, entries[i].Key)
-	}
-	signatures, work := frame.Cost(kind, data)
-	if kind == frame.Sequenced && x.isYoung(newest) {
-		if !PaysForYoungKeys(data) {
-			return nil, 0, NotAuthentic
-		}
-		work -= signatures * YoungKeyWork
-	}
-	return entries, work, Applied
-}
-
-func (x *exchange) runFrame(scratch *Scratch, entries []frame.Entry, forced bool, data []byte, work uint32) {
-	var later uint32
-	for i := range entries {
-		later += x.reserved(&entries[i])
-	}
-	for i := range entries {
-		tx := &entries[i]
-		own := x.reserved(tx)
-		later -= own
-		x.host.BeginTx(i)
-		ops := scratch.operations(i, data)
-		status, used := x.transaction(tx, forced, &ops, x.share(work, own, later))
-		x.host.recordTx(tx, x.account, status, used)
-		work -= used
-	}
-}
-
 // transaction runs one well-signed transaction, and returns the work that it used.
-func (x *exchange) transaction(tx *frame.Entry, forced bool, ops *opReader, g grant) (Status, uint32) {
+func (x *exchange) transaction(tx *frame.Entry, forced bool, ops *opReader, spare uint32) (Status, uint32) {
 	status := x.signIn(tx, forced)
 	if status != Executed {
 		return status, 0
 	}
-	x.work.start(tx, g)
+	x.work.start(tx, spare)
 	if x.expired(tx) {
 		for range tx.Ops {
 			x.host.recordOutcome(Expired)
@@ -148,7 +96,6 @@ func (x *exchange) transaction(tx *frame.Entry, forced bool, ops *opReader, g gr
 	var op frame.Op
 	for ops.Next(&op) {
 		x.host.recordOutcome(x.operation(&op))
-		x.passUnpaid(ops)
 	}
 	return Executed, x.work.used
 }

@@ -62,7 +62,7 @@ func (x *exchange) try(s *Scratch, i int, tx *frame.Tx) {
 	x.account = NoAccount
 	if x.canTry(tx) {
 		ops := s.operations(i, nil)
-		status, work = x.transaction(&tx.Entry, false, &ops, whole(frame.TxWork))
+		status, work = x.transaction(&tx.Entry, false, &ops, unlimited)
 	}
 	x.host.recordTx(&tx.Entry, x.account, status, work)
 	x.host.recordFrame(Applied)

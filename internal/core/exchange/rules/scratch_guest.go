@@ -12,8 +12,6 @@ type Scratch struct {
 
 type opReader = frame.OpReader
 
-func (*exchange) passUnpaid(*opReader) {}
-
 // transactions returns those of a signed frame, and the first edition that can read them all.
 func (s *Scratch) transactions(kind frame.Kind, data []byte) (entries []frame.Entry, edition uint32, wellFormed bool) {
 	reader := frame.NewReader(kind, data)
@@ -21,7 +19,11 @@ func (s *Scratch) transactions(kind frame.Kind, data []byte) (entries []frame.En
 	for count < len(s.entries) && reader.Next(&s.entries[count]) {
 		count++
 	}
-	return s.entries[:count], reader.Edition(), reader.Done()
+	if !reader.Done() {
+		return nil, 0, false
+	}
+	reader.ReadExtras(s.entries[:count])
+	return s.entries[:count], reader.Edition(), true
 }
 
 func (s *Scratch) operations(tx int, data []byte) opReader { return s.entries[tx].OpReader(data) }

@@ -42,14 +42,3 @@ func (r *opReader) Next(op *frame.Op) bool {
 	r.next++
 	return true
 }
-
-// passUnpaid is a shortcut over the next operations that are sure to be out of work. A block can hold 20 million.
-// The meter need not hear of the cancels among them, since what it sets aside no longer matters once none can be paid for.
-func (x *exchange) passUnpaid(r *opReader) {
-	if x.work.exhausted {
-		left := x.work.allowance - x.work.used
-		paid := r.frame.Until(r.next, r.end, left >= CancelWork, left >= BaseWork)
-		x.host.Recorder.EndUnpaid(int(paid - r.next))
-		r.next = paid
-	}
-}

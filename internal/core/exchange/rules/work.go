@@ -1,10 +1,6 @@
 package rules
 
-import (
-	"math"
-
-	"github.com/tidewell/quayside/internal/core/frame"
-)
+import "github.com/tidewell/quayside/internal/core/frame"
 
 // What each step costs in work. A step is paid for before it starts, and costs
 // the same whatever its outcome and however deep the trees are. So a frame that
@@ -69,43 +65,18 @@ func FixedWork(tx *frame.Entry) uint32 {
 			transfers*TransferWork+orders*OrderWork+cancels*CancelWork+references*ReferenceWork+keys*KeyWork+slight*BaseWork)
 }
 
-// reserved returns what a frame keeps back for a transaction until its turn.
-func (x *exchange) reserved(tx *frame.Entry) uint32 {
-	if x.expired(tx) {
-		return 0
-	}
-	return FixedWork(tx)
-}
-
-// grant is what a transaction may use.
-type grant struct {
-	allowance uint32
-	spare     uint32 // the part that fills and removals may take
-}
-
-func whole(allowance uint32) grant { return grant{allowance, math.MaxUint32} }
-
-// share returns a transaction's grant from the work that its frame has left. Fills and removals get
-// only what is beyond the fixed work of this transaction and the later ones, so they starve none of that.
-func (x *exchange) share(left, own, later uint32) grant {
-	if left >= later+frame.TxWork {
-		return whole(min(left, frame.TxWork))
-	}
-	return grant{min(left, frame.TxWork), left - min(left, own+later)}
-}
-
 // meter counts one transaction's work. It sets aside what the
 // cancels still to come will cost, so nothing before them can starve them.
 type meter struct {
-	grant
+	spare      uint32 // what fills and removals may still take
 	used       uint32
 	setAside   uint32
 	cancelAlls uint16 // still to come
 	exhausted  bool   // a step was refused, so all later ones are too, but for cancels
 }
 
-func (m *meter) start(tx *frame.Entry, g grant) {
-	m.grant, m.used, m.exhausted = g, 0, false
+func (m *meter) start(tx *frame.Entry, spare uint32) {
+	m.spare, m.used, m.exhausted = spare, 0, false
 	m.setAside, m.cancelAlls = uint32(tx.Cancels)*CancelWork+uint32(tx.CancelAlls)*BaseWork, tx.CancelAlls
 }
 
@@ -151,7 +122,7 @@ func (m *meter) draw(work uint32) bool {
 func (m *meter) step(work uint32) bool { return !m.exhausted && m.take(work, m.setAside) }
 
 func (m *meter) take(work, leaving uint32) bool {
-	if m.used+work+leaving > m.allowance {
+	if m.used+work+leaving > frame.TxWork {
 		m.exhausted = true
 		return false
 	}

@@ -8,10 +8,10 @@ import "github.com/tidewell/quayside/internal/core/frame"
 // signatures in work, and a block takes no longer for having them.
 
 // YoungKeyWork is what a sequenced frame that names a young key pays for each of its
-// signatures, before anything else. If it declares less than that in all, it is skipped.
+// signatures, beyond what it keeps for its transactions. If it declares less, it is skipped.
 const YoungKeyWork = 12
 
-// PaysForYoungKeys reports whether a sequenced frame declares the work to name a young key.
+// PaysForYoungKeys reports whether a sequenced frame declares at least that. One that does not is skipped if it names a young key.
 func PaysForYoungKeys(data []byte) bool {
 	signatures, work := frame.Cost(frame.Sequenced, data)
 	return work >= signatures*YoungKeyWork

@@ -68,6 +68,7 @@ type Tx struct {
 	R             [32]byte
 	ops           []op
 	lastBlock     uint64
+	extra         uint64 // the work that its frame keeps for it, beyond the fixed
 	salted        bool
 }
 
@@ -205,6 +206,14 @@ func DecodeSequenced(data []byte) Frame {
 	r.bad = r.bad || int(binary.LittleEndian.Uint16(header)) != len(r.rest) || f.Count > maxFrameSigners || f.work > maxFrameWork
 	for i := 0; i < f.Count && !r.bad; i++ {
 		f.Txs = append(f.Txs, r.tx())
+	}
+	if len(r.rest) > len(f.S) {
+		var most uint64
+		for i := range f.Txs {
+			f.Txs[i].extra = r.varint()
+			most = max(most, f.Txs[i].extra)
+		}
+		r.bad = r.bad || most == 0 || most > txWork
 	}
 	return r.finish(f)
 }

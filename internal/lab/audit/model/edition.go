@@ -58,6 +58,7 @@ func (x *Exchange) Upgrade(data []byte) {
 		}
 	default:
 		x.terms.Edition, x.tradesFrom = 2, max(x.tradesFrom, binary.LittleEndian.Uint64(data[32:]))
+		x.change(data[upgradeBytes:])
 	}
 }
 
@@ -75,8 +76,13 @@ func needsEdition2(o op) bool {
 	return o.kind >= replace || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0
 }
 
-// Affords reports whether a frame declares the work that its young keys cost. If not, it is skipped.
-func (x *Exchange) Affords(f Frame, forced bool) bool { return f.work >= x.youngKeyWork(f, forced) }
+// Affords reports whether a frame declares the work that its young keys cost, and from edition 2 all that it must keep. If not, it is skipped.
+func (x *Exchange) Affords(f Frame, forced bool) bool {
+	if x.terms.Edition >= 2 {
+		return f.work >= x.youngKeyWork(f, forced)+x.keptWork(f.Txs)
+	}
+	return f.work >= x.youngKeyWork(f, forced) && !slices.ContainsFunc(f.Txs, func(tx Tx) bool { return tx.extra != 0 })
+}
 
 func (x *Exchange) youngKeyWork(f Frame, forced bool) uint64 {
 	if forced || x.terms.Edition == 0 || !slices.ContainsFunc(f.Txs, func(tx Tx) bool { return tx.Key >= x.oldKeys }) {

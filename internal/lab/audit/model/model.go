@@ -50,6 +50,7 @@ type Balance struct {
 
 // Account is an account's money and open orders.
 type Account struct {
+	skipped  bool
 	Balances []Balance // in no order, and some may be empty
 	Orders   map[OrderName]*Order
 
@@ -58,6 +59,7 @@ type Account struct {
 
 // Key is an entry of the key table.
 type Key struct {
+	skipped            bool
 	Public             [32]byte
 	Account            uint64
 	TradeOnly, Revoked bool
@@ -160,7 +162,7 @@ func (x *Exchange) BeginBlock(height, paid uint64) {
 
 // Signer returns the public key that may sign under this number in this block, or nil.
 func (x *Exchange) Signer(key uint64) *[32]byte {
-	if key >= x.usableKeys {
+	if key >= x.usableKeys || x.Keys[key].skipped {
 		return nil
 	}
 	return &x.Keys[key].Public
@@ -188,7 +190,7 @@ func (x *Exchange) Credit(d Deposit) string {
 	case carry == 0 && d.Account == newAccount && x.roomForKey() && x.terms.UsableKey(&d.Key):
 		x.used.newKeys++
 		x.Fund(x.openLater(d.Key), d.Asset, d.Amount)
-	case carry == 0 && d.Account < x.usableAccounts:
+	case carry == 0 && d.Account < x.usableAccounts && x.HasAccount(d.Account):
 		x.Fund(d.Account, d.Asset, d.Amount)
 	default:
 		x.clearPaid()
@@ -200,13 +202,15 @@ func (x *Exchange) Credit(d Deposit) string {
 
 // Run runs an authentic frame, and passes each transaction's result to yield.
 func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
-	left, kept := f.work-x.youngKeyWork(f, forced), uint64(0)
-	for i := range f.Txs {
-		kept += x.fixedWork(&f.Txs[i])
-	}
+	left, kept := f.work-x.youngKeyWork(f, forced), x.keptWork(f.Txs)
 	for i := range f.Txs {
 		tx := &f.Txs[i]
-		kept -= x.fixedWork(tx)
+		kept -= x.keptWork(f.Txs[i : i+1])
+		budget, burned := x.budgetOf(tx, left, kept), uint64(0)
+		if x.terms.Edition >= 2 {
+			burned = x.fixedWork(tx)
+		}
+		left -= burned
 		if !x.useNumber(tx, forced) {
 			yield(tx, Result{})
 			continue
@@ -215,13 +219,13 @@ func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
 			yield(tx, Result{Applied: true, Outcomes: slices.Repeat([]string{outcomeExpired}, len(tx.ops))})
 			continue
 		}
-		x.work, x.trades, x.used.mayPassOutbox = x.budgetOf(tx, left, kept), nil, forced
+		x.work, x.trades, x.used.mayPassOutbox = budget, nil, forced
 		outcomes := make([]string, len(tx.ops))
 		for n := range tx.ops {
 			x.work.later = tx.ops[n+1:]
 			outcomes[n] = x.run(tx.Key, &tx.ops[n])
 		}
-		left -= x.work.used
+		left -= max(x.work.used, burned) - burned
 		yield(tx, Result{Applied: true, Outcomes: outcomes, Trades: x.trades})
 	}
 }
@@ -297,7 +301,7 @@ func (x *Exchange) move(from, to uint64, asset uint8, amount uint64) bool {
 
 func (x *Exchange) transfer(from uint64, o *op) string {
 	switch {
-	case o.target >= x.usableAccounts:
+	case o.target >= x.usableAccounts || !x.HasAccount(o.target):
 		return "no_such_account"
 	case o.amount == 0:
 		return "zero_amount"
@@ -358,7 +362,7 @@ func (x *Exchange) register(payer uint64, o *op) string {
 
 func (x *Exchange) revoke(signer, target uint64) string {
 	switch {
-	case target >= x.usableKeys || x.Keys[target].Account != x.Keys[signer].Account || x.Keys[target].Revoked:
+	case x.Signer(target) == nil || x.Keys[target].Account != x.Keys[signer].Account || x.Keys[target].Revoked:
 		return "no_such_key"
 	case target == signer:
 		return "own_key"

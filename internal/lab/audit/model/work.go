@@ -34,10 +34,18 @@ func (x *Exchange) expired(tx *Tx) bool { return tx.lastBlock != 0 && tx.lastBlo
 
 // fixedWork returns what a transaction costs before any meeting or removal.
 func (x *Exchange) fixedWork(tx *Tx) (work uint64) {
-	for i := 0; i < len(tx.ops) && !x.expired(tx); i++ {
+	for i := 0; i < len(tx.ops) && (x.terms.Edition >= 2 || !x.expired(tx)); i++ {
 		work += x.priceOf(&tx.ops[i])
 	}
 	return min(work, txWork)
+}
+
+// keptWork returns what a frame keeps back for some of its transactions.
+func (x *Exchange) keptWork(txs []Tx) (work uint64) {
+	for i := range txs {
+		work += x.fixedWork(&txs[i]) + txs[i].extra
+	}
+	return work
 }
 
 // budgetOf is for a transaction whose frame has left units, and must keep kept of them for its later transactions.

@@ -51,6 +51,8 @@ type builder struct {
 	flights chan<- flight
 	margins margins
 	work    []uint32 // of each transaction of a batch
+	extras  []uint32 // of each in a frame
+	frame   []byte   // the last that was written
 	entry   backlog.Entry
 	tickets uint64 // the last one framed
 	inbox   uint64 // the last marker
@@ -132,7 +134,7 @@ func (b *builder) measure(next batch) {
 			b.send(nil)
 		}
 		if cap(b.entry)-len(b.entry) <= f.size { // grown once, so that no frame is copied twice
-			b.entry = slices.Grow(b.entry, min(d.size-f.at, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
+			b.entry = slices.Grow(b.entry, min(d.size-f.at+len(d.txs)*frame.MaxExtraSize, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
 		}
 		var surcharge uint32
 		if f.newestKey >= next.oldKeys {
@@ -142,33 +144,36 @@ func (b *builder) measure(next batch) {
 		for i := f.first; i < f.end; i++ {
 			margin := marginOf(&d.parsed[i].Entry, b.work[i])
 			if work+b.work[i]+surcharge+wanted+margin > frame.MaxFrameWork || traded && d.txs[i].Key != d.txs[i-1].Key {
-				b.write(appendFrame(nil, d.txs[first:i]), work, wanted)
+				b.write(appendFrame(nil, d.txs[first:i]), d.parsed[first:i], b.work[first:i], work, wanted)
 				first, work, wanted, traded = i, 0, maxMargin, false
 			}
 			work, wanted = work+b.work[i]+surcharge, wanted+margin
 			traded = traded || apart && d.parsed[i].Orders+d.parsed[i].CancelAlls > 0
 		}
-		if first == f.first {
-			b.write(d.data(f), work, wanted)
-		} else {
-			b.write(appendFrame(nil, d.txs[first:f.end]), work, wanted)
+		data := d.data(f)
+		if first != f.first {
+			data = appendFrame(nil, d.txs[first:f.end])
 		}
+		b.write(data, d.parsed[first:f.end], b.work[first:f.end], work, wanted)
 	}
 }
 
-// write declares the work of the next frame that has been run, with up to the margin wanted, and adds it to the entry.
-func (b *builder) write(data []byte, work, wanted uint32) {
+// write adds the next frame that has been run to the entry. It declares the work that was seen, in all and of each transaction, and up to the margin wanted.
+func (b *builder) write(data []byte, txs []frame.Tx, each []uint32, work, wanted uint32) {
 	now := time.Now()
-	header, _ := frame.ReadHeader(data)
-	header.Work = work + b.margins.grant(work, wanted, b.room.Block.Work, now)
-	header.Append(data[:0])
-	size := backlog.SizeOf(data)
+	room := b.margins.room(work, wanted, b.room.Block.Work, now)
+	b.extras = b.extras[:0]
+	if len(txs) > 1 && b.pen.ReadsExtras() {
+		b.extras = appendExtras(b.extras, txs, each, room)
+	}
+	b.frame = frame.AppendDeclared(b.frame[:0], data, work+granted(wanted, room), b.extras)
+	size := backlog.SizeOf(b.frame)
 	if b.size.Frames > 0 && b.size.Plus(size).Per(b.room.Chunk) > 1 {
 		b.cut(now)
 	}
-	b.entry.Frame(data)
-	b.pen.Frame(backlog.Step{Frame: b.entry[len(b.entry)-len(data):], Ticket: b.tickets + 1}, int(header.Signatures))
-	b.open, b.size, b.tickets = true, b.size.Plus(size), b.tickets+uint64(header.Signatures)
+	b.entry.Frame(b.frame)
+	b.pen.Frame(backlog.Step{Frame: b.entry[len(b.entry)-len(b.frame):], Ticket: b.tickets + 1}, len(txs))
+	b.open, b.size, b.tickets = true, b.size.Plus(size), b.tickets+uint64(len(txs))
 }
 
 func (b *builder) cut(now time.Time) {

@@ -11,7 +11,9 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 )
 
-// A frame's work for fills is one pool, and in edition 0 all its work is. So a trade that needs
+// This file is for chains that have yet to upgrade to edition 2, whose frames keep work for each transaction.
+//
+// In edition 1 a frame's work for fills is one pool. So a trade that needs
 // more than the preview foresaw takes it from those behind it.
 // A user can mislead the preview with a transaction whose outcome depends on which block takes it: one that
 // names an account or a key that is still unposted, or whose last block is near, or an order just before
@@ -29,6 +31,7 @@ const (
 type doubts struct {
 	blockTime time.Duration
 
+	needed         bool   // the rules keep no work for each transaction
 	accounts, keys uint64 // posted
 	// makers has a ticket for each operation or inbox item that may have added to those since.
 	makers     []uint64
@@ -47,7 +50,7 @@ type doubts struct {
 func (d *doubts) look(ran uint64, posted exchange.View) {
 	made, _ := slices.BinarySearch(d.makers, ran+1)
 	d.makers, d.accounts, d.keys = d.makers[made:], posted.AccountCount(), posted.KeyCount()
-	d.tradesFrom = posted.TradesFrom()
+	d.needed, d.tradesFrom = posted.Edition() < frame.ExtrasEdition, posted.TradesFrom()
 }
 
 // pace is given the ledger's height, and what waits for how much room.
@@ -61,7 +64,6 @@ func (d *doubts) pace(height uint64, unposted, block backlog.Size, now time.Time
 type traits struct {
 	doubtful, trades bool
 	makes            int
-	work             uint32 // before any fill
 }
 
 func isTrade(op *frame.Op) bool { return op.Kind == frame.PlaceOrder || op.Kind == frame.CancelAll }
@@ -71,9 +73,11 @@ func (d *doubts) unposted(index, posted uint64) bool {
 }
 
 func (d *doubts) traitsOf(lastBlock uint64, ops frame.OpReader) traits {
+	if !d.needed {
+		return traits{}
+	}
 	t := traits{doubtful: lastBlock > d.head && lastBlock <= d.near}
 	for op := (frame.Op{}); ops.Next(&op); {
-		t.work = min(t.work+exchange.WorkOf(&op), frame.TxWork)
 		switch op.Kind {
 		case frame.Transfer:
 			t.doubtful = t.doubtful || d.unposted(op.Account, d.accounts)
@@ -107,7 +111,7 @@ func (d *doubts) refuses(t traits) bool { return t.doubtful && d.trades*d.apart 
 // mark notes the inbox's items, which go before ticket and cannot be refused.
 func (d *doubts) mark(items []ledger.InboxItem, ticket uint64) {
 	for _, item := range items {
-		if item.Number <= d.inbox {
+		if !d.needed || item.Number <= d.inbox {
 			continue
 		}
 		d.inbox = item.Number

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,10 +10,10 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // order has one request decided.
@@ -51,9 +52,10 @@ func (r *rig) inOneBlock(t *testing.T, empty int, accept func(height uint64)) {
 
 const doubtAccounts = 10
 
-func doubtRig(t *testing.T, blockFrames int) (r *rig, sign func(key, sequence, lastBlock uint64, ops ...frame.Op) []byte) {
+func doubtRig(t *testing.T, edition, blockFrames int) (r *rig, sign func(key, sequence, lastBlock uint64, ops ...frame.Op) []byte) {
 	g, population := roomyGenesis(), workload.NewPopulation(1, doubtAccounts)
 	g.BlockMillis, g.Limits.BlockFrames, g.Limits.InboxItems = 100, blockFrames, 8
+	g.Image = machine.Editions()[edition].Hash()
 	return startRig(t, g, population, false), func(key, sequence, lastBlock uint64, ops ...frame.Op) []byte {
 		return frame.SignExpiring(population.PrivateKey(key), g.ID(), frame.DomainSequenced, key, sequence, lastBlock, ops)
 	}
@@ -66,9 +68,9 @@ const spoiled = "another user's order had no effect"
 // mislead has the preview take a user's money for gone, and so its buy for unfunded. The payment is to an account
 // that has just been opened or, if it has a life in blocks, expires. In the block, the buy sweeps the user's own orders.
 // Another user's transfers follow it, and an order, of which mislead reports whether it rests.
-func mislead(t *testing.T, life uint64) (rests bool) {
+func mislead(t *testing.T, edition int, life uint64) (rests bool) {
 	const user, victim, payee, orders = 1, 2, 3, 200
-	r, sign := doubtRig(t, 1<<14)
+	r, sign := doubtRig(t, edition, 1<<14)
 	market := workload.Markets()[0]
 	balance := func(account uint64, asset uint8) (b exchange.Balance) {
 		r.leader.view.Read(func(posted exchange.View) { b = posted.Balance(account, asset) })
@@ -105,28 +107,30 @@ func mislead(t *testing.T, life uint64) (rests bool) {
 func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
 	t.Parallel()
 	for trick, life := range map[string]uint64{"a payee in the block that opens it": 0, "a payment that expires": 1} {
-		t.Run(trick, func(t *testing.T) {
-			t.Parallel()
-			require.True(t, mislead(t, life), spoiled)
-		})
+		for _, edition := range []int{1, exchange.Edition} {
+			t.Run(fmt.Sprint(trick, ", in edition ", edition), func(t *testing.T) {
+				t.Parallel()
+				require.True(t, mislead(t, edition, life), spoiled)
+			})
+		}
 	}
 }
 
 func TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer(t *testing.T) {
 	t.Parallel()
-	mislead(t, 10)
+	mislead(t, 1, 10)
 }
 
 func TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "SQ3", Symptom: spoiled}, func(t *testing.T) { require.True(t, mislead(t, 10), spoiled) })
+	require.True(t, mislead(t, exchange.Edition, 10), spoiled)
 }
 
 // The preview takes the maker's order for cancelled, and so each buy for unfilled.
 func TestEveryOrderCanMeetOneThatAStallLeftInTheBook(t *testing.T) {
 	t.Parallel()
 	const maker, taker, orders, life = 1, 2, 200, 10
-	r, sign := doubtRig(t, 1<<14)
+	r, sign := doubtRig(t, exchange.Edition, 1<<14)
 	market := workload.Markets()[0]
 	var before, after uint64
 	r.leader.view.Read(func(posted exchange.View) { before = posted.Balance(taker, market.Base).Available })
@@ -142,7 +146,7 @@ func TestEveryOrderCanMeetOneThatAStallLeftInTheBook(t *testing.T) {
 // A user must not be able to have the blocks of a busy chain filled with small frames.
 func TestWhatIsInDoubtWaitsWhileTradesAreTooManyToKeepApart(t *testing.T) {
 	t.Parallel()
-	r, sign := doubtRig(t, 1<<9)
+	r, sign := doubtRig(t, 1, 1<<9)
 	to := func(account uint64) frame.Op { return frame.Op{Kind: frame.Transfer, Account: account, Amount: 1} }
 	var trades [][]byte
 	for sequence := range uint64(2000) {

@@ -69,7 +69,7 @@ func (d *drafter) add(tx *job.Tx) {
 }
 
 func (f *draft) takes(size, most int) bool {
-	return f.end-f.first < most && f.size+size <= frame.MaxFrameSize
+	return f.end-f.first < most && f.size+size+(f.end-f.first+1)*frame.MaxExtraSize <= frame.MaxFrameSize
 }
 
 // endFrame has the next transaction begin a frame.

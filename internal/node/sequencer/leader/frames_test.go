@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,4 +69,14 @@ func TestFramesDeclareWhatYoungKeysAndHeavyOperationsCost(t *testing.T) {
 	require.Less(t, r.post(t, txs...)[0].Work, uint32(count*exchange.YoungKeyWork), "the key is old by now")
 	require.Equal(t, before+count*opsEach+count, balance())
 	require.Equal(t, uint64(1), r.leader.preview.Rebuilds())
+}
+
+// A frame may wait in the log through an upgrade's pause, and edition 2 skips one that declares less than its fixed work.
+func TestAFrameOfEdition1DeclaresTheFixedWorkOfWhatHasExpired(t *testing.T) {
+	t.Parallel()
+	r, sign := doubtRig(t, 1, 1<<14)
+	pay := frame.Op{Kind: frame.Transfer, Account: 2, Amount: 1}
+	r.post(t, sign(1, 0, 0, pay))
+	headers := r.post(t, sign(1, 1, 1, slices.Repeat([]frame.Op{pay}, frame.MaxOps)...))
+	require.GreaterOrEqual(t, headers[0].Work, uint32(frame.MaxOps*exchange.TransferWork))
 }

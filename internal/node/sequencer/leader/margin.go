@@ -20,7 +20,7 @@ const (
 
 // marginOf returns what a transaction that was seen to use work lacks for each of its orders to meet another, or to rest anywhere.
 func marginOf(tx *frame.Entry, work uint32) uint32 {
-	return max(work, min(frame.TxWork, exchange.FixedWork(tx)+uint32(tx.Orders)*exchange.FillWork)) - work
+	return max(work, min(frame.TxWork, exchange.FixedWork(tx)+uint32(tx.Orders+tx.Replacements)*exchange.FillWork)) - work
 }
 
 type margins struct {
@@ -30,11 +30,25 @@ type margins struct {
 	at     time.Time
 }
 
-// grant returns the margin for a frame that uses work, while a block takes blockWork.
-func (m *margins) grant(work, wanted uint32, blockWork uint64, now time.Time) uint32 {
+// room returns the share of its margin that a frame which uses work can have, while a block takes blockWork.
+func (m *margins) room(work, wanted uint32, blockWork uint64, now time.Time) float64 {
 	m.recent = m.recent*math.Exp(-float64(now.Sub(m.at))/float64(m.blockTime)) + float64(work)
 	m.at = now
 	room := min(1, max(0, (tightShare-m.recent/float64(blockWork))/(tightShare-roomyShare)))
 	m.recent += room * float64(wanted-maxMargin)
+	return room
+}
+
+func granted(wanted uint32, room float64) uint32 {
 	return minMargin + uint32(room*float64(wanted-minMargin))
+}
+
+// appendExtras appends what no other transaction of a frame may take from each: the work that it was
+// seen to need, and its share of the margin. Together they leave the frame at least minMargin for anybody.
+func appendExtras(extras []uint32, txs []frame.Tx, work []uint32, room float64) []uint32 {
+	for i := range txs {
+		tx := &txs[i].Entry
+		extras = append(extras, work[i]-exchange.FixedWork(tx)+uint32(room*float64(marginOf(tx, work[i]))))
+	}
+	return extras
 }

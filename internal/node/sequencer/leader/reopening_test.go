@@ -15,7 +15,7 @@ import (
 func TestAnOrderIsInDoubtJustBeforeTradeReopens(t *testing.T) {
 	order, err := frame.ParseBody(frame.AppendBody(nil, 1, 0, []frame.Op{{Kind: frame.PlaceOrder, Price: 1, Lots: 1}}))
 	require.NoError(t, err)
-	d := doubts{blockTime: time.Second, tradesFrom: 100}
+	d := doubts{needed: true, blockTime: time.Second, tradesFrom: 100}
 	for height, want := range map[uint64]bool{96: false, 97: true, 98: true, 99: false, 100: false} {
 		d.pace(height, backlog.Size{}, backlog.Size{Bytes: 1, Load: ledger.Load{Frames: 1, Signatures: 1, Work: 1}}, time.Now())
 		require.Equal(t, want, d.traitsOf(0, order.OpReader()).doubtful, "after block %d", height)

@@ -47,7 +47,13 @@ func (pen *Pen) End() { pen.p.mu.Unlock() }
 // Agrees reports whether the preview is known to be true to the blocks through height.
 func (pen *Pen) Agrees(height uint64) bool { return !pen.p.run.stale && pen.p.run.height >= height }
 
-// Try runs the next transactions, and appends the work to declare for each. Hurry asks for more than one core.
+// ReadsExtras reports whether the rules will keep work for each transaction of the next frame.
+func (pen *Pen) ReadsExtras() bool {
+	return exchange.NewView(pen.p.run.Store).Edition() >= frame.ExtrasEdition
+}
+
+// Try runs the next transactions, and appends the work to declare for each, which is at least its fixed work.
+// Hurry asks for more than one core.
 func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
 	r := pen.p.run
 	pen.ticket += uint64(len(txs))
@@ -58,7 +64,7 @@ func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
 	for i := range pen.tried {
 		switch result := &pen.tried[i]; {
 		case result.Status != exchange.Executed: // the preview lacks a key or a number that the ledger has
-			work = append(work, min(frame.TxWork, uint32(txs[i].Ops)*exchange.KeyWork))
+			work = append(work, max(exchange.FixedWork(&txs[i].Entry), min(frame.TxWork, uint32(txs[i].Ops)*exchange.KeyWork)))
 		case r.stale: // it is known to be wrong about something
 			work = append(work, min(frame.TxWork, exchange.WorkToDeclare(&r.Record, &txs[i].Entry, result)+exchange.FillWork))
 		default:

@@ -1,0 +1,73 @@
+package rules
+
+import (
+	"math"
+
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// A frame declares its work, and the ledger counts that against a block's cap. Of it, the rules keep each
+// transaction its fixed work, and the extra that the frame names for it. The rest is spare, for whoever
+// first needs more. So no transaction can use up another's work, whatever the sequencer failed to foresee.
+//
+// Fixed work is spent even by a transaction that does not run, since a verifier has to read it all the same.
+
+func (x *exchange) signedFrame(scratch *Scratch, kind frame.Kind, data []byte, authentic bool) Verdict {
+	entries, spare, verdict := x.checkFrame(scratch, kind, data, authentic)
+	if verdict != Applied {
+		return verdict
+	}
+	for i := range entries {
+		tx := &entries[i]
+		fixed := FixedWork(tx)
+		spare += tx.Extra
+		x.host.BeginTx(i)
+		ops := scratch.operations(i, data)
+		status, used := x.transaction(tx, kind == frame.Forced, &ops, drawable(fixed, spare))
+		x.host.recordTx(tx, x.account, status, used)
+		spare -= max(used, fixed) - fixed
+	}
+	return Applied
+}
+
+// unlimited leaves a transaction's own allowance as its only limit.
+const unlimited = math.MaxUint32
+
+// drawable returns what a transaction's fills and removals may take.
+func drawable(fixed, spare uint32) uint32 {
+	if fixed+spare >= frame.TxWork {
+		return unlimited
+	}
+	return spare
+}
+
+// checkFrame changes nothing. For a frame that is to be applied, it returns the transactions and the work that is kept for none of them.
+func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, authentic bool) ([]frame.Entry, uint32, Verdict) {
+	entries, edition, wellFormed := scratch.transactions(kind, data)
+	if !wellFormed || edition > Edition {
+		return nil, 0, Malformed
+	}
+	var kept uint32
+	var newest uint64
+	for i := range entries {
+		kept, newest = kept+FixedWork(&entries[i])+entries[i].Extra, max(newest, entries[i].Key)
+	}
+	signatures, work := frame.Cost(kind, data)
+	if work < kept {
+		return nil, 0, Malformed
+	}
+	if kind == frame.Sequenced && x.isYoung(newest) {
+		kept += signatures * YoungKeyWork
+	}
+	if !authentic || work < kept {
+		return nil, 0, NotAuthentic
+	}
+	x.host.prefetch(scratch)
+	for i := range entries {
+		if !x.hasKey(entries[i].Key) {
+			return nil, 0, NotAuthentic
+		}
+	}
+	return entries, work - kept, Applied
+}

@@ -1,0 +1,73 @@
+package model
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// An upgrade's frame has upgradeBytes, and from edition 2 may go on with changes of changeBytes each.
+const upgradeBytes, changeBytes = 48, 9
+
+// The tags of changes.
+const (
+	nextNumber = iota + 1
+	openAccountFee
+	addKeyFee
+	withdrawalFee
+	crowdFee
+	keyRoom
+	orderRoom
+	outboxRoom
+)
+
+const maxRoom = 1 << 30
+
+// HasAccount reports whether an account exists.
+func (x *Exchange) HasAccount(number uint64) bool {
+	return number < uint64(len(x.Accounts)) && !x.Accounts[number].skipped
+}
+
+// HasKey reports whether a key exists.
+func (x *Exchange) HasKey(index uint64) bool {
+	return index < uint64(len(x.Keys)) && !x.Keys[index].skipped
+}
+
+func (x *Exchange) change(changes []byte) {
+	room := &x.terms.Room
+	for change := range slices.Chunk(changes, changeBytes) {
+		switch value := binary.LittleEndian.Uint64(change[1:]); change[0] {
+		case nextNumber:
+			x.skipTo(value)
+		case openAccountFee:
+			x.terms.OpenAccountFee = value
+		case addKeyFee:
+			x.terms.AddKeyFee = value
+		case withdrawalFee:
+			x.terms.WithdrawalFee = value
+		case crowdFee:
+			room.CrowdFee = min(value, math.MaxUint32)
+		case keyRoom:
+			opening := uint64(len(x.Keys)) - x.used.skippedKeys - x.used.newKeys
+			room.NewKeys = max(room.NewKeys, value-min(value, opening))
+		case orderRoom:
+			room.Orders = max(room.Orders, min(value, maxRoom))
+		case outboxRoom:
+			room.Outbox = max(room.Outbox, min(value, maxRoom))
+		}
+	}
+	for i := range x.used.markets {
+		m := &x.used.markets[i]
+		m.limit = max(m.limit, min(room.Orders/uint64(len(x.books)), maxShare))
+	}
+}
+
+func (x *Exchange) skipTo(next uint64) {
+	for uint64(len(x.Accounts)) < next {
+		x.Accounts = append(x.Accounts, Account{skipped: true})
+	}
+	for uint64(len(x.Keys)) < next {
+		x.Keys = append(x.Keys, Key{skipped: true})
+		x.used.skippedKeys++
+	}
+}
