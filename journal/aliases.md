@@ -2,7 +2,7 @@
 
 **Problem.** The rules compared references exactly, and the commands made up for that by reading statements. That left a race that no command could close
 ([CL20](bugs/CL20-a-hashed-reference-in-capitals.md)), and questions about every payment whose text could not be read ([PA63](bugs/PA63-new-invoices-were-refused.md)).
-Three flags answered for whole files, and eight earlier bugs were a flag that covered more than its user had been shown.
+Three flags answered for whole files, and several earlier bugs were a flag that covered more than its user had been shown.
 
 ## The rule
 
