@@ -38,3 +38,12 @@ So `pay` hashes each form that a row could have become or come from, and compare
 **A paid row that has gone** is a doubt for any equal row, even `April` for `March`. Asking only where a spreadsheet could have done it would spare those who save each month over the last, but it is a guess, and a wrong one pays twice.
 
 **Edition 0** no longer trades, so its sending in turn and its one paying key are gone. For 90 days its payments are still looked for in the statement. That time used to start again at every upgrade; it now counts only from the end of edition 0.
+
+**Measured** once each, on three cores that also ran the cluster, with 2 s blocks: 200,000 rows like `INV-2027-01-000123`, which have two aliases, to two payees at 200 amounts.
+
+| | release 0.2.0 | with aliases |
+| --- | --- | --- |
+| the first month | 9.2 s | 18.6 s |
+| a second month of the same amounts | refused, after 7.5 s | 19.8 s |
+
+Each such row is 48 units of work, and was 16.

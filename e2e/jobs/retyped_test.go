@@ -128,7 +128,7 @@ func TestTwoKeysThatSendTwoSpellingsAtOncePayOnce(t *testing.T) {
 	}
 	w.run(t, 0, "transfer --to 21 1 USD --reference inv/02"+second)
 	close(link.open)
-	require.Error(t, run.Wait())
+	require.EqualError(t, run.Wait(), "exit status 4")
 	require.Contains(t, output.String(), `under "inv/02"`)
 	require.Contains(t, w.read(t, "march.results.csv"), "INV-2,failed,similar_reference")
 	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 100, 22: 100})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidewell/quayside/client"
 )
@@ -112,6 +113,10 @@ func (p *past) suspectEqual(due []*Row) {
 		alike.add(e.Payment, looks{aliases: e.aliases}, e)
 		if e.text() != "" {
 			alike.add(e.Payment, looksOf(e.text(), e.Account), e)
+			// Release 0.2.0 put a run's name before a row's contents. That name may now be the row's reference.
+			if name, _, named := strings.Cut(e.text(), fmt.Sprintf(":%d:", e.Account)); named {
+				alike.add(e.Payment, looksOf(name, e.Account), e)
+			}
 			continue
 		}
 		unread[e.Payment] = append(unread[e.Payment], e)

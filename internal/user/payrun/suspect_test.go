@@ -79,6 +79,11 @@ func TestARetypedReferenceIsADoubtHoweverLittleTheChainShows(t *testing.T) {
 	require.Equal(t, "1", doubts(rowUnder(t, "1/2/2027"), pastOf(aliasesOnly, "1-2")))
 }
 
+func TestARunsOldNameIsComparedWithAReference(t *testing.T) {
+	require.Equal(t, "1", doubts(rowUnder(t, "2027-02"), pastOf(lineOnly, "2027-2:20:1.00USD")))
+	require.Equal(t, "-", doubts(rowUnder(t, "2027-03"), pastOf(lineOnly, "2027-2:20:1.00USD")))
+}
+
 func TestTheNextInASeriesIsNoDoubt(t *testing.T) {
 	for name, nth := range map[string]func(int) string{
 		"plain":  func(n int) string { return fmt.Sprint(1000 + n) },
