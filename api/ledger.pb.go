@@ -585,7 +585,9 @@ type LedgerStake struct {
 	// What it owes for braking. `amount` is less by that.
 	Debt uint64 `protobuf:"varint,7,opt,name=debt,proto3" json:"debt,omitempty"`
 	// If a decree has barred it from braking: the block from which it has.
-	BarredFrom    uint64 `protobuf:"varint,8,opt,name=barred_from,json=barredFrom,proto3" json:"barred_from,omitempty"`
+	BarredFrom uint64 `protobuf:"varint,8,opt,name=barred_from,json=barredFrom,proto3" json:"barred_from,omitempty"`
+	// Its owner's name for it. `quayside leave` uses those from 2^31 on.
+	Tag           uint32 `protobuf:"varint,9,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +674,13 @@ func (x *LedgerStake) GetDebt() uint64 {
 func (x *LedgerStake) GetBarredFrom() uint64 {
 	if x != nil {
 		return x.BarredFrom
+	}
+	return 0
+}
+
+func (x *LedgerStake) GetTag() uint32 {
+	if x != nil {
+		return x.Tag
 	}
 	return 0
 }
@@ -1762,7 +1771,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bbalances\x18\x02 \x03(\x04R\bbalances\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x120\n" +
-	"\x06stakes\x18\x04 \x03(\v2\x18.quayside.v1.LedgerStakeR\x06stakes\"\xf9\x01\n" +
+	"\x06stakes\x18\x04 \x03(\v2\x18.quayside.v1.LedgerStakeR\x06stakes\"\x8b\x02\n" +
 	"\vLedgerStake\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x10\n" +
@@ -1774,7 +1783,8 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x11releasable_height\x18\x06 \x01(\x04R\x10releasableHeight\x12\x12\n" +
 	"\x04debt\x18\a \x01(\x04R\x04debt\x12\x1f\n" +
 	"\vbarred_from\x18\b \x01(\x04R\n" +
-	"barredFrom\"\x19\n" +
+	"barredFrom\x12\x10\n" +
+	"\x03tag\x18\t \x01(\rR\x03tag\"\x19\n" +
 	"\x17LedgerGetCursorsRequest\"\xb7\a\n" +
 	"\x18LedgerGetCursorsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +

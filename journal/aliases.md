@@ -15,7 +15,7 @@ Three flags answered for whole files, and several earlier bugs were a flag that 
 - **One index for the chain,** and not one for each account. Its root is in the ring's head, so a payment stores no annex. A name includes the payer.
 - **An alias has no day.** It is old when its payment's reference is forgotten. With its own clock it could refuse a transfer for a payment that no read lists.
 - **Its ring is twice the references', with the same prices.** A common ring would have let three aliases shorten or crowd out references. No decree changes either size, since a cell's place is its number modulo the room.
-  At worst that is 2 GiB more at the default room, which costs tens of billions of units in fees to reach.
+  At the default room that raises the worst state from about 17 GB to 25, which costs tens of billions of units in fees to reach.
 - **No new read.** A reference's cell points at its aliases, so `ListReferences`, which `pay` read anyway, gives them. A takeover then hides nothing from `pay`.
 - **Work:** 16 for each. On paths of 64 nodes, which nobody can find, an alias takes 12,708 instructions of the 16,000 that this allows (`TestHeaviestAliasesFitTheStepLimit`).
 

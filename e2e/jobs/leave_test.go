@@ -54,7 +54,7 @@ func TestLeaving(t *testing.T) {
 			}
 			require.Len(t, page, 3)
 			alone, helped, balance := page[0], page[1], page[2]
-			spent := map[int]uint64{0: 50, 1: 20}[edition] // under edition 0 the friend also deposits the withdrawal's fee
+			spent := map[int]uint64{0: 50, 1: 20, 2: 20}[edition] // under edition 0 the friend also deposits the withdrawal's fee
 
 			w.run(t, 10, alone, "without "+w.FormatAmount(usd, spent)+" on the ledger", "--from FILE", client.AddressOf(keyOf(carrier)).Checksummed())
 			bond := w.Genesis().Game.MinBond
@@ -129,7 +129,7 @@ func TestLeavingNamesMoneyThatCameWhileItWaited(t *testing.T) {
 	require.Contains(t, result.String(), "1,250.50 USD is left")
 }
 
-func TestLeavingFromAnotherFolderNamesTheBondThatIsStillLocked(t *testing.T) {
+func TestLeavingFromAnotherFolderTakesItsBondBack(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
 	for _, node := range w.cluster.Nodes {
@@ -139,5 +139,14 @@ func TestLeavingFromAnotherFolderNamesTheBondThatIsStillLocked(t *testing.T) {
 	}
 	const leave = "leave --key 4.key --from .quayside/faucet.key"
 	w.interrupt(t, 4, leave, "Its root is backed")
-	w.run(t, 0, leave+" --dir elsewhere", "still has "+w.FormatAmount(usd, w.Genesis().Game.MinBond)+" locked", "quayside stake release")
+	w.run(t, 0, leave+" --dir elsewhere", "The bond of "+w.FormatAmount(usd, w.Genesis().Game.MinBond)+" is back")
+	require.NotContains(t, w.run(t, 0, "stake show --key .quayside/faucet.key"), "locked")
+}
+
+func TestLeavingNamesAChallengersStakeAndLeavesItLocked(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	challenger := filepath.Join(w.cluster.Of(deploy.Verifier)[0].Home, "node.key")
+	w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+w.run(t, 0, "key show "+challenger))
+	require.NotContains(t, w.run(t, 0, "leave --key 4.key --from "+challenger, "still has", "quayside stake release"), "The bond of")
 }

@@ -10,3 +10,8 @@ Status: fixed
 - **Test:** `jobs.TestLeavingFromAnotherFolderNamesTheBondThatIsStillLocked`.
 - **Cost:** one more read of the ledger.
 - **Second reading:** in the first case it named the amount and `stake release`, as `stake show` does. From the same folder the bond came back.
+
+## Second fix
+
+`leave` now locks under tags from 2^31 on, which no challenger uses, and the ledger's API shows a stake's tag. So the chain does show who locked it, any run releases it, and the file is gone.
+A bond that release 0.2.0 locked has an ordinary tag, and is only named. `jobs.TestLeavingFromAnotherFolderTakesItsBondBack` replaces the test above, and `TestLeavingNamesAChallengersStakeAndLeavesItLocked` holds the other side.

@@ -10,6 +10,7 @@ import (
 // Owed is money that a stake holds for an address, until the address signs a release.
 type Owed struct {
 	Stake  game.StakeID
+	Tag    uint32
 	Amount uint64
 	Out    bool
 	Free   bool // the next block can take the release
@@ -47,7 +48,7 @@ func (s *State) OwedTo(owner Address) []Owed {
 		if stake.Forfeited {
 			continue
 		}
-		owed := Owed{Stake: stake.ID, Amount: stake.Amount - s.game.Params().Fine(stake), Out: stake.Out != game.NotOut, FreeAt: s.height + 1}
+		owed := Owed{Stake: stake.ID, Tag: stake.Tag, Amount: stake.Amount - s.game.Params().Fine(stake), Out: stake.Out != game.NotOut, FreeAt: s.height + 1}
 		owed.Debt, owed.BarredFrom = stake.Debt, stake.BarredFrom
 		owed.Free = s.game.Check(s.Env(), stake.Owner, &game.Release{Stake: stake.ID}) == nil
 		for _, backing := range s.game.BackingsOf(stake.ID) {

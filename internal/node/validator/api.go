@@ -105,7 +105,7 @@ func (s *service) GetAccount(ctx context.Context, r *api.LedgerGetAccountRequest
 	}
 	for _, owed := range state.OwedTo(owner) {
 		response.Stakes = append(response.Stakes, &api.LedgerStake{
-			Number: uint64(owed.Stake), Amount: owed.Amount, Out: owed.Out,
+			Number: uint64(owed.Stake), Tag: owed.Tag, Amount: owed.Amount, Out: owed.Out,
 			Releasable: owed.Free, WaitsForBatch: owed.Batch, ReleasableHeight: owed.FreeAt, Debt: owed.Debt, BarredFrom: owed.BarredFrom,
 		})
 	}

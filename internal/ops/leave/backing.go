@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/core/dispute/player"
 )
 
 const (
@@ -17,8 +16,6 @@ const (
 	backerPatience = 30
 	// surveyed is how many undecided batches are looked at. All of these can be backed at once.
 	surveyed = 32
-	// lentMark starts the name of a file that says that a run has locked a key's money.
-	lentMark = "bond-of-"
 )
 
 // inboxOpen reports whether no backlog, upgrade or amendment keeps items out of the inbox.
@@ -167,7 +164,7 @@ func (r *run) lend(ctx context.Context, attacked bool) error {
 		return fmt.Errorf("%s. So %w\n  have anyone who has a bond run: quayside watch --network DIR --key FILE", news, err)
 	}
 	r.Tell("%s. Locking a bond of %s to back them. Keep this command running until it is back: nothing else defends it.", news, r.money(cursors.Bond))
-	return r.Moving(func() error { return disk.ReplaceBytes(r.lentFile(), 0o644, nil) })
+	return r.Moving(func() error { return nil }) // the verifier locks it
 }
 
 // checkBacker ends a wait for a backing that can no longer come, as when the bond's money has been spent meanwhile.
@@ -183,25 +180,17 @@ func (r *run) checkBacker(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) lentFile() string {
-	return filepath.Join(r.Dir, lentMark+client.AddressOf(r.Payer).String())
-}
-
-// tellOfStakes names what the payer has locked. It is not released, since the chain does
-// not show whether a run in another folder locked it, or a challenger that still needs it.
+// tellOfStakes names what the payer still has locked. A challenger may need it, so it is not released.
 func (r *run) tellOfStakes(ctx context.Context) error {
 	account, err := r.client.LedgerAccount(ctx, client.AddressOf(r.Payer))
 	for _, stake := range account.GetStakes() {
-		r.Tell("The paying key still has %s locked as a stake, by another program or a run with another --dir. `quayside stake release` gives it back.", r.money(stake.Amount))
+		r.Tell("The paying key still has %s locked as a stake, which another program locked or is using. `quayside stake release` gives it back.", r.money(stake.Amount))
 	}
 	return err
 }
 
-// takeBondBack releases the payer's stakes, if a run locked one.
+// takeBondBack releases the bonds that the payer has lent, to this run or to any other.
 func (r *run) takeBondBack(ctx context.Context) error {
-	if _, err := os.Stat(r.lentFile()); errors.Is(err, os.ErrNotExist) {
-		return r.tellOfStakes(ctx)
-	}
 	r.backThrough.Store(0)
 	first, err := r.cursors(ctx)
 	if err != nil {
@@ -209,12 +198,12 @@ func (r *run) takeBondBack(ctx context.Context) error {
 	}
 	err = r.each(ctx, func() (bool, error) {
 		account, err := r.client.LedgerAccount(ctx, client.AddressOf(r.Payer))
-		if err != nil || len(account.Stakes) == 0 {
+		lent := slices.IndexFunc(account.GetStakes(), func(stake *api.LedgerStake) bool { return stake.Tag >= player.FirstLentTag })
+		if lent < 0 {
 			return true, err
 		}
-		switch stake := account.Stakes[0]; {
-		case stake.WaitsForBatch > first.SealedBatch:
-			r.Tell("Another program is staking with the paying key, so its bond stays locked; see `quayside stake show`.")
+		switch stake := account.Stakes[lent]; {
+		case stake.WaitsForBatch > first.SealedBatch: // another program has gone on backing with it
 			return true, nil
 		case stake.Releasable:
 			err = r.client.ReleaseStake(ctx, r.Payer, stake)
@@ -230,5 +219,5 @@ func (r *run) takeBondBack(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return disk.Remove(r.lentFile())
+	return r.tellOfStakes(ctx)
 }

@@ -52,10 +52,22 @@ func Current(s *game.State, key game.Key) (game.Stake, bool) {
 	return game.Stake{}, false
 }
 
+// FirstLentTag starts the tags of bonds that are locked only until some batches are final. So the chain itself
+// shows which of a key's stakes can be taken back with no harm to a challenger.
+const FirstLentTag = 1 << 31
+
 // NextTag returns the tag under which the key locks its next stake.
-func NextTag(s *game.State, key game.Key) (tag uint32) {
+func NextTag(s *game.State, key game.Key) uint32 { return nextTag(s, key, 0) }
+
+// NextLentTag is [NextTag] for a bond that is only lent.
+func NextLentTag(s *game.State, key game.Key) uint32 { return nextTag(s, key, FirstLentTag) }
+
+func nextTag(s *game.State, key game.Key, first uint32) uint32 {
+	tag := first
 	for _, own := range s.StakesOf(key) {
-		tag = max(tag, own.Tag+1)
+		if own.Tag&FirstLentTag == first {
+			tag = max(tag, own.Tag+1)
+		}
 	}
 	return tag
 }

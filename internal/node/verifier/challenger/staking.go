@@ -65,7 +65,11 @@ func (s *Scheduler) backing(b Block) *game.Back {
 	if g.Crowded() && outpaced(b) {
 		return nil
 	}
-	return player.AtTip(g, cmp.Or(player.Raise(g, s.owner, funds, b.backable), backing), b.backable, b.Tip)
+	backing = cmp.Or(player.Raise(g, s.owner, funds, b.backable), backing)
+	if backing != nil && b.MayBack != nil && backing.Tag == player.NextTag(g, s.owner) {
+		backing.Tag = player.NextLentTag(g, s.owner)
+	}
+	return player.AtTip(g, backing, b.backable, b.Tip)
 }
 
 // releases returns the stakes to take back. While the key could lock a new stake, they wait until it has. A new
