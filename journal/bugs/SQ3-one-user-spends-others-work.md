@@ -1,6 +1,6 @@
 # SQ3: one user voided other people's accepted transfers
 
-Status: partly fixed
+Status: fixed in edition 2
 
 **How it showed.** A user paid an account in the block that opened it. The preview took the money for gone, and the user's later buys for unfunded.
 In the block they swept the user's own orders, with the work that the frame had declared for others, whose transfers answered `out_of_work`.
@@ -28,8 +28,8 @@ and the TypeScript fault test, which again allows only `ok` and `expired`.
 **Its cost.** Edition 1's rules and guest image changed. A frame must declare 4,096 units for a transaction that passes its own limit, and the fixed work of one with a wrong number.
 The orders' margin fills more of a block that has room, and shrinks with the rest of the margin under load.
 
-**What is left.** After such a fault, a sweep that was not foreseen can still use up the fills of the orders behind it in its frame. They answer `cut_short`, or `out_of_work` if they could not pay to rest.
-`TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder` shows it, as a known bug. Keeping a fill back for every order would triple the least that an order costs, and still not cover one that meets two.
+**What that left.** After such a fault, a sweep that was not foreseen can still use up the fills of the orders behind it in its frame. They answer `cut_short`, or `out_of_work` if they could not pay to rest.
+`TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder` showed it. Keeping a fill back for every order would triple the least that an order costs, and still not cover one that meets two.
 Edition 0 is released, so there any operation can still be starved, as can those of a frame that was accepted under it and is posted after the upgrade.
 
 **Rejected.** Refusing all that is in doubt would end short expiries. Keeping apart only the user's own account fails, since a cancel that expires leaves orders for anybody to sweep.
@@ -37,3 +37,9 @@ A new leader could doubt all that it inherits, but each election on a busy chain
 
 Second reading: the second fix let a false root become final, which is [RU20](RU20-starved-cancel-alls-passed-the-step-limit.md). On real processes, in four stalls, an unforeseen sweep starved none of 480 transfers, withdrawals, cancels and new keys behind it. None of the 80 orders there could rest.
 Verifiers on one thread and on four agreed, and a watcher replayed a chain of b792e2f with 600 starved operations to the same outcomes and roots. The changed tests are as strict.
+
+**Third fix.** In edition 2 a frame names each transaction's extra work, and the rules keep it for that transaction. [Editions](../editions.md#work-for-each-transaction) has the formats that lost.
+Whatever misleads the preview, a transaction now gets at least the work that it was seen to need, and its share of the margin. It can still need more than that, if the book is not as foreseen.
+
+**Its tests.** `TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder` passes with no wrapper. It and both cases of `TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer` failed with the leader's half alone.
+`exchange.TestNoSweepTakesTheWorkThatAFrameKeepsForAnother` has the rule.

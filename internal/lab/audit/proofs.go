@@ -27,7 +27,7 @@ func (j *judge) faultInProof(request *api.ProveBalanceRequest, got *api.ProveBal
 	root := j.game.batches[got.GetBatch()].root
 	if got.GetRoot() != root.String() {
 		return fmt.Sprintf("the root %.8s, where a clean replay has %s", got.GetRoot(), root.Short())
-	} else if request.GetAccount() >= uint64(len(j.exchange.Accounts)) {
+	} else if !j.exchange.HasAccount(request.GetAccount()) {
 		return noSuchAccount
 	}
 	var cells []exchange.ProvedCell

@@ -90,7 +90,7 @@ func (j *judge) balances(account uint64) (balances []*api.Balance) {
 }
 
 func (j *judge) key(index uint64) *api.Key {
-	if index >= uint64(len(j.exchange.Keys)) {
+	if !j.exchange.HasKey(index) {
 		return nil
 	}
 	k := j.exchange.Keys[index]
@@ -101,7 +101,7 @@ func (j *judge) key(index uint64) *api.Key {
 }
 
 func (j *judge) faultInAccount(account uint64, got *api.GetAccountResponse) string {
-	if account >= uint64(len(j.exchange.Accounts)) {
+	if !j.exchange.HasAccount(account) {
 		return noSuchAccount
 	}
 	if open := len(j.exchange.Accounts[account].Orders); got.GetOpenOrders() != uint64(open) {
@@ -117,7 +117,7 @@ func (j *judge) faultInAccount(account uint64, got *api.GetAccountResponse) stri
 }
 
 func (j *judge) faultInOrders(request *api.ListOrdersRequest, got *api.ListOrdersResponse) string {
-	if request.GetAccount() >= uint64(len(j.exchange.Accounts)) {
+	if !j.exchange.HasAccount(request.GetAccount()) {
 		return noSuchAccount
 	}
 	open := maps.Clone(j.exchange.Accounts[request.GetAccount()].Orders)
@@ -151,7 +151,7 @@ func (j *judge) faultInLevels(market uint32, sell bool, got []*api.Level, more b
 }
 
 func (j *judge) faultInStatement(account uint64, got *api.GetStatementResponse) string {
-	if account >= uint64(len(j.exchange.Accounts)) {
+	if !j.exchange.HasAccount(account) {
 		return noSuchAccount
 	}
 	running := map[uint32]uint64{}

@@ -218,7 +218,7 @@ func (n *node) Signers(txs []job.Tx, signers []intake.Signer) {
 	}
 	for i := range txs {
 		switch {
-		case txs[i].Key >= uint64(len(o.keys)):
+		case txs[i].Key >= uint64(len(o.keys)) || o.keys[txs[i].Key] == [keySize]byte{}: // or it was skipped
 			signers[i].Refusal = unlessBehind(job.UnknownKey)
 		case txs[i].Edition > o.edition:
 			signers[i].Refusal = unlessBehind(job.OldRules)
