@@ -7,10 +7,14 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/pass"
 )
 
 const (
@@ -54,10 +58,12 @@ type sender struct {
 	waiting  []*flight // not accepted, in sequence order
 	accepted []*flight // not posted, oldest acceptance first
 	patience time.Duration
-	maxBytes int // of a request
+	maxBytes int           // of a request
+	shown    func() string // the key's pass
 }
 
 func (s *sender) run() {
+	s.shown = sync.OnceValue(func() string { return pass.Sign(s.private, s.signingID, pass.Sequencers) })
 	for s.life.Err() == nil {
 		mark, changed := s.client.postedMark()
 		s.pass(mark)
@@ -125,6 +131,8 @@ func (s *sender) submit(node sequencer) error {
 	batch := s.waiting[:len(request.Transactions)]
 	ctx, cancel := context.WithTimeout(s.life, s.patience)
 	defer cancel()
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set(pass.Header, s.shown())
 	began := time.Now()
 	response, err := node.Submit(ctx, request)
 	s.adapt(size, time.Since(began), err == nil)

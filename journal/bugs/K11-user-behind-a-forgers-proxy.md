@@ -1,6 +1,6 @@
 # K11: an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** With short blocks and busy cores, `chaos --faults overload` served 75 to 90% of capacity. It failed a CI run at 89.8%.
 
@@ -24,8 +24,11 @@ Their allowance began at one block for each second or so, which is under the fai
 `TestAWrongKeyBehindAProxySlowsNoOtherUser` in `intake` shows it. On real processes, a user on the connection of a flood under one wrong key was served 1 time of 5 before, and 57 of 57 after.
 A connection can now spoil nine batches of the new connections' lane in 10 s, as nine connections always could.
 
-**What is left.** A forger who names over 8 keys, or the user's own, still slows those on its connection. A connection and a claimed key are all that a node knows before it has checked a signature, and the forger chooses the key.
-`TestAUserBehindTheProxyOfAForgerOfManyKeysIsServedAsOthersAre` shows it, as a known bug.
+**What was left.** A forger who named over 8 keys, or the user's own, still slowed those on its connection. A connection and a claimed key are all that a node knows before it has checked a signature, and the forger chooses the key.
+`TestAUserBehindTheProxyOfAForgerOfManyKeysIsServedAsOthersAre` showed it.
 
 Second reading: on real processes, a user who shared a connection with 60 bad signatures under one key was accepted 60 times of 60, and so was that key's next good one. That load was too light to fail before the fix.
 The changed tests ask as much as before, of a forger who names nine keys.
+
+**Third fix.** [SQ5's passes](SQ5-wrong-signatures-on-new-connections.md). A request that would go to the slow lane is judged by its key's own record, if it shows that key's pass. The test now shows one.
+`TestAForgerWithAPassIsBlamedOnEveryConnection` and `TestOnlyTheFirstKeysOwnPassCounts` hold the other side.

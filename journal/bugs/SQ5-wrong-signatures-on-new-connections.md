@@ -1,6 +1,6 @@
 # SQ5: wrong signatures on new connections shut out every new client
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Twenty requests a second of 4,096 wrong signatures, each on a new connection, filled the lane of new connections. `Status` showed nothing.
 
@@ -17,9 +17,17 @@ It serves addresses in turn, and one that holds less than the average feels only
 `TestReplaysOnNewConnectionsLeaveRoomForANewUser` floods it from one address and from 100. On real processes, beside 40 senders of replays from another address, a user on new connections was served 5 times of 85 before, and 74 of 74 after.
 The lane may now hold 32 MiB, and what other addresses have in it is not all foreseen as backlog.
 
-**What is left.** A new connection from the stranger's own address is still refused, as is any once thousands of addresses hold a request each.
-Before a signature is checked, nothing else tells senders apart. `TestReplaysFromANewUsersOwnAddressLeaveItRoom` shows it, as a known bug.
+**What was left.** A new connection from the stranger's own address was still refused, as was any once thousands of addresses hold a request each.
+Before a signature is checked, nothing else tells senders apart. `TestReplaysFromANewUsersOwnAddressLeaveItRoom` showed it.
 
 Second reading: found SE12. Sorting out spent numbers would not close what is left, since a key's owner can as well sign numbers that never come due.
 
 Second reading of the second fix: on real processes, beside 24 senders of replays from another address, a user on new connections was accepted 108 times in 6 s, and 31 times before the fix. Neither build refused it. No pressure was left afterwards. The changed tests are as strict.
+
+**Third fix.** The client tells itself apart. A request may carry a pass from the key of its first transaction, and the Go and TypeScript clients send one. When the lane of new connections is a quarter full,
+such a request goes to a lane of its own, which is shared out by key. A key costs a fee, and a connection does not. The test now shows a pass, and also floods from 65,536 addresses.
+
+- A pass is checked only when it would help, and once for a key. A wrong one costs a signature check, at most once a request.
+- It names no host, since a proxy may change that. So its thief can get the key blamed, and the user is then as badly off as with none.
+- Sharing by account was not chosen. It needs another lookup, and an account costs about what a key does.
+- A request with no pass is treated as before: nothing else can tell it from the stranger's.

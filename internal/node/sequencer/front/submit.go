@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/node/sequencer/intake"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/net/pass"
 )
 
 const (
@@ -32,7 +33,7 @@ type submission struct {
 	waitForPosted bool
 }
 
-func (d *Desk) admit(address string, request *api.SubmitRequest) (submission, error) {
+func (d *Desk) admit(address, shown string, request *api.SubmitRequest) (submission, error) {
 	if !bytes.Equal(request.ChainId, d.signingID[:]) {
 		return submission{}, connect.NewError(connect.CodeFailedPrecondition,
 			fmt.Errorf("the request is signed for %.20x, but this chain's signing id is %s: it is for another chain, or from before a restore of this one", request.ChainId, d.signingID))
@@ -43,7 +44,7 @@ func (d *Desk) admit(address string, request *api.SubmitRequest) (submission, er
 	}
 	d.submissions.Add(1)
 	began := time.Now()
-	return submission{d.gate.Admit(address, request.Transactions), began, request.WaitForPosted}, nil
+	return submission{d.gate.Admit(address, shown, request.Transactions), began, request.WaitForPosted}, nil
 }
 
 // done waits for a request's answers, but not past the time by which its sender is owed one.
@@ -100,7 +101,7 @@ func (d *Desk) awaitPosted(ctx context.Context, sub submission) {
 // Submit implements the service.
 func (d *Desk) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	call, _ := connect.CallInfoForHandlerContext(ctx)
-	sub, err := d.admit(call.Peer().Addr, request)
+	sub, err := d.admit(call.Peer().Addr, call.RequestHeader().Get(pass.Header), request)
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +149,7 @@ func (d *Desk) receiveRequests(ctx context.Context, stream *submitStream, admitt
 		if err := room.Acquire(ctx, streamWeight(len(request.Transactions))); err != nil {
 			return err
 		}
-		sub, err := d.admit(stream.Peer().Addr, request)
+		sub, err := d.admit(stream.Peer().Addr, stream.RequestHeader().Get(pass.Header), request)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@
 // in three lanes, each with its own queue and cores: those that have proved
 // honest, those that are new, and those that have just sent a bad signature.
 // Anybody can fill the lane of new ones, so that is shared out by client address.
+// A fourth lane takes those who would suffer for a neighbour, and who show a pass.
 package intake
 
 import (
@@ -36,6 +37,7 @@ const (
 	// of a block, if that is more. Pressure then begins at a seventh of a block, whatever the caps.
 	capacityBytes = 64
 	newBytes      = 16 << 20
+	namedBytes    = 4 << 20
 	suspectBytes  = 2 << 20
 	// What a transaction and a request weigh, beyond their own bytes.
 	txWeight      = 160
@@ -77,7 +79,7 @@ type Request struct {
 	signers         []Signer
 	source          *source
 	lane            *lane
-	host            string // its place in the lane's queue, which only the new connections' has several of
+	host            string // its place in the lane's queue, in a lane that is shared out
 	weight          int64
 	load            int64 // of the transactions that entered the lane
 	checked, forged int   // signatures
@@ -85,25 +87,27 @@ type Request struct {
 
 // Gate admits requests.
 type Gate struct {
-	node                   Node
-	sources                sources
-	shares                 *shares
-	proven, fresh, suspect *lane
-	leader                 leaderNews
-	advice, reconnections  advice
-	queue                  *queue
-	checked                atomic.Uint64
-	asked                  atomic.Int64 // the weight of the unanswered questions
+	node                          Node
+	chain                         frame.ChainID
+	sources, holders              sources // by remote address, and by the key of a pass
+	shares                        *shares
+	proven, named, fresh, suspect *lane
+	leader                        leaderNews
+	advice, reconnections         advice
+	queue                         *queue
+	checked                       atomic.Uint64
+	asked                         atomic.Int64 // the weight of the unanswered questions
 }
 
 // New returns the gate of a chain.
 func New(node Node, chain frame.ChainID) *Gate {
-	g := &Gate{node: node, shares: newShares(node.Block), queue: newQueue()}
+	g := &Gate{node: node, chain: chain, shares: newShares(node.Block), queue: newQueue()}
 	prefix, cores := frame.AppendMessage(nil, chain, frame.DomainSequenced, nil), runtime.GOMAXPROCS(0)
 	g.advice.spacing = time.Second / time.Duration(refusalsPerCore*cores)
 	g.reconnections.spacing = time.Second / time.Duration(reconnectionsPerCore*cores)
 	g.proven = newLane(g, prefix, min(provenBytes, coreBytes*int64(max(2, cores))), cores)
 	g.fresh = newLane(g, prefix, newBytes, max(1, cores/4))
+	g.named = newLane(g, prefix, namedBytes, max(1, cores/4))
 	g.suspect = newLane(g, prefix, suspectBytes, 1)
 	return g
 }
@@ -117,7 +121,7 @@ func (g *Gate) Pace(blockTime time.Duration) {
 func (g *Gate) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for _, l := range []*lane{g.proven, g.fresh, g.suspect} {
+	for _, l := range []*lane{g.proven, g.named, g.fresh, g.suspect} {
 		for range l.workers {
 			workers.Go(func() { l.work(ctx) })
 		}
@@ -129,7 +133,7 @@ func (g *Gate) Run(ctx context.Context) {
 // Pressure is how close the node is to refusing everyone, from 0 to 1.
 func (g *Gate) Pressure() float64 { return min(1, max(0, g.pressure(g.proven, 1, time.Now()))) }
 
-// pressure is for a sender against which that part of the new connections' lane counts.
+// pressure is for a sender in a lane, against which that part of the lane's crowd counts.
 func (g *Gate) pressure(l *lane, part float64, now time.Time) float64 {
 	limit := l.limit
 	if l == g.proven {
@@ -137,14 +141,22 @@ func (g *Gate) pressure(l *lane, part float64, now time.Time) float64 {
 	}
 	limit *= g.leader.room(now, g.queue.silence(now))
 	full := max(float64(l.held.Load())/float64(limit), l.queued())
-	if l == g.fresh { // light senders may use as much room again
+	if l.shared() { // light senders may use as much room again
 		full = max(part*full, full-1)
 	}
-	load := g.proven.load.Load() + int64(part*float64(g.fresh.load.Load()))
+	load := g.proven.load.Load() + int64(part*float64(g.crowdOf(l).load.Load()))
 	if l == g.suspect { // little of theirs will reach the backlog, so it holds back nobody else
 		load += l.load.Load()
 	}
 	return max(g.node.Pressure()+g.shares.pressureOf(load), 2*full-1, g.queue.pressure(g.proven.unchecked.Load()/usualWeight, now))
+}
+
+// crowdOf returns the shared lane in which a sender's neighbours wait.
+func (g *Gate) crowdOf(l *lane) *lane {
+	if l.shared() {
+		return l
+	}
+	return g.fresh
 }
 
 // probe asks the leader a question whenever the queue looks long, until ctx ends. The answer shows how much of
@@ -161,7 +173,7 @@ func (g *Gate) probe(ctx context.Context) {
 
 // Unchecked returns how full the fullest queue for signature checks is, leaving out the suspects'. Pressure begins at a half.
 func (g *Gate) Unchecked() float64 {
-	return max(g.proven.queued(), g.fresh.queued())
+	return max(g.proven.queued(), g.named.queued(), g.fresh.queued())
 }
 
 // LeaderIsSlow reports whether there is pressure because the leader is offered more than it can order.
@@ -180,12 +192,12 @@ func (g *Gate) Reconnection(opened, arrived time.Time) (answerAt time.Time, retr
 // Checked returns how many signatures the gate has checked.
 func (g *Gate) Checked() uint64 { return g.checked.Load() }
 
-// Admit starts a request that came over the connection from address. It does
+// Admit starts a request that came over the connection from address, with a pass or "". It does
 // not block, and keeps the order of one connection's requests as far as it can.
-func (g *Gate) Admit(address string, transactions [][]byte) *Request {
+func (g *Gate) Admit(address, pass string, transactions [][]byte) *Request {
 	r := &Request{
 		Answers: make([]job.Answer, len(transactions)), Done: make(chan struct{}),
-		source: g.sources.of(address),
+		source: g.connection(address),
 	}
 	now := time.Now()
 	refusal := cmp.Or(g.node.Closed(), g.leader.refusal(now))
@@ -194,15 +206,16 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 		return r.refuse(refusal)
 	}
 	r.parse(transactions, g.node.Block())
-	switch {
-	case r.source.suspect(r.job.Txs):
-		r.lane = g.suspect
-	case r.source.proven():
-		r.lane = g.proven
-	default:
-		r.lane, r.host = g.fresh, r.source.host
+	r.lane = g.laneOf(r.source, r.job.Txs, g.fresh)
+	if g.needsPass(r.lane) {
+		if holder := g.holderOf(pass, r.job.Txs); holder != nil {
+			r.source, r.lane = holder, g.laneOf(holder, r.job.Txs, g.named)
+		}
 	}
-	full, pressure := r.lane.refusal(), g.pressure(r.lane, g.fresh.hosts.part(r.source.host), now)
+	if r.lane.shared() {
+		r.host = r.source.host
+	}
+	full, pressure := r.lane.refusal(), g.pressure(r.lane, g.crowdOf(r.lane).hosts.part(r.source.host), now)
 	r.apportion(g.shares.ration(r.source, pressure, totalLoad(r.job.Txs)), full)
 	r.signers = make([]Signer, len(r.job.Txs))
 	g.node.Signers(r.job.Txs, r.signers)
@@ -216,6 +229,17 @@ func (g *Gate) Admit(address string, transactions [][]byte) *Request {
 		r.finish()
 	}
 	return r
+}
+
+// laneOf returns the lane that a sender's record has earned, or unproven.
+func (g *Gate) laneOf(s *source, txs []job.Tx, unproven *lane) *lane {
+	switch {
+	case s.suspect(txs):
+		return g.suspect
+	case s.proven():
+		return g.proven
+	}
+	return unproven
 }
 
 // parse keeps the transactions that are well formed.

@@ -51,6 +51,9 @@ func newLane(gate *Gate, prefix []byte, limit int64, workers int) *lane {
 // queued returns how full its queue is.
 func (l *lane) queued() float64 { return float64(l.unchecked.Load()) / float64(l.limit) }
 
+// shared reports whether the lane is for senders that are not proven, and so is shared out among them.
+func (l *lane) shared() bool { return l == l.gate.fresh || l == l.gate.named }
+
 // refusal is the answer to what the lane has no room or time for.
 func (l *lane) refusal() job.Verdict {
 	if l == l.gate.suspect {
@@ -143,7 +146,7 @@ func (l *lane) check(checker *sig.Checker, batch []*Request) {
 		}
 	}
 	round := job.MaxTxs
-	if l == l.gate.fresh {
+	if l.shared() {
 		round = firstRound
 	}
 	for l.checkRound(checker, batch, round) {

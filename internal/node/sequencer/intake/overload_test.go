@@ -33,19 +33,19 @@ func TestWhileTheLedgerIsAwayFewSignaturesAreChecked(t *testing.T) {
 			j.Done(true)
 		})
 		for range 50 {
-			require.Equal(t, 1, count(g.Admit("a", signed(1, 1)), job.NoLedger))
+			require.Equal(t, 1, count(g.Admit("a", "", signed(1, 1)), job.NoLedger))
 		}
 		require.EqualValues(t, 1, g.Checked())
 		verdict = job.Accepted
 		time.Sleep(echoTime)
-		require.Equal(t, 1, count(g.Admit("a", signed(1, 1)), job.Accepted))
+		require.Equal(t, 1, count(g.Admit("a", "", signed(1, 1)), job.Accepted))
 	})
 }
 
 func TestARequestThatHasWaitedTooLongIsRefusedUnchecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(&node{capacity: 420_000}, frame.ChainID{})
-		late := g.Admit("a", signed(1, 5))
+		late := g.Admit("a", "", signed(1, 5))
 		time.Sleep(job.CheckWithin + time.Millisecond)
 		go g.fresh.work(t.Context())
 		require.Equal(t, 5, count(late, job.Overloaded))
@@ -60,7 +60,7 @@ func TestAnElectionRefusesNothing(t *testing.T) {
 		g.fresh.limit = 100 * (requestWeight + txWeight + int64(len(signed(0, 1)[0])))
 		var requests []*Request
 		for key := range uint64(150) { // half as much again as the lane holds
-			requests = append(requests, g.Admit(string(rune(key)), signed(key, 1)))
+			requests = append(requests, g.Admit(string(rune(key)), "", signed(key, 1)))
 			time.Sleep(10 * time.Millisecond)
 		}
 		synctest.Wait()

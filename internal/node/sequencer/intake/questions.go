@@ -17,7 +17,7 @@ const (
 // Ask starts a request for the next sequence numbers of keys, which came over the connection from address.
 func (g *Gate) Ask(address string, keys []uint64) *Request {
 	r := &Request{Answers: make([]job.Answer, len(keys)), Done: make(chan struct{})}
-	source, room := g.sources.of(address), int64(questionBytes)
+	source, room := g.connection(address), int64(questionBytes)
 	if len(keys) <= fewKeys {
 		room *= 2
 	}

@@ -111,7 +111,7 @@ func TestTheGateRefusesOnlyWhatWouldWaitTooLongForTheLeader(t *testing.T) {
 			g.queue.join(3*assumedPace, time.Now())
 			go g.probe(t.Context())
 			time.Sleep(2 * probeEvery)
-			if refused := count(g.Admit("a", signed(2, 1)), job.Overloaded) == 1; refused == leaderAnswers || g.LeaderIsSlow() != refused {
+			if refused := count(g.Admit("a", "", signed(2, 1)), job.Overloaded) == 1; refused == leaderAnswers || g.LeaderIsSlow() != refused {
 				t.Errorf("the leader answers: %v, and the pressure is %v", leaderAnswers, g.Pressure())
 			}
 		})

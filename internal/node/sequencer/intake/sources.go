@@ -22,9 +22,10 @@ const (
 	maxSources = 1 << 16
 )
 
-// source is the record of one connection.
+// source is the record of one connection, or of the key of a pass.
 type source struct {
 	host  string
+	pass  string       // the first that proved the key
 	salt  uint64       // tells its use of a key from others'
 	asked atomic.Int64 // the weight of its unanswered questions
 	good  atomic.Int64
@@ -59,25 +60,41 @@ func (s *source) blame(key uint64) {
 	s.bad = append(s.bad[max(0, len(s.bad)-suspectKeys):], forgery{key, time.Now()})
 }
 
-// sources remembers the connections that were used lately, by remote address.
+func newSource(host, pass string) *source {
+	return &source{host: host, pass: pass, salt: rand.Uint64()}
+}
+
+// connection returns the record of the connection from an address.
+func (g *Gate) connection(address string) *source {
+	return g.sources.of(address, func() *source { return newSource(budget.ClientAt(address), "") })
+}
+
+// sources remembers those that were used lately.
 type sources struct {
 	mu          sync.Mutex
 	recent, old map[string]*source
 }
 
-func (t *sources) of(address string) *source {
+// of returns the source with a name. If there is none, create makes it, or returns nil.
+func (t *sources) of(name string, create func() *source) *source {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := t.recent[address]
+	s := t.recent[name]
 	if s != nil {
 		return s
 	}
-	if s = t.old[address]; s == nil {
-		s = &source{host: budget.ClientAt(address), salt: rand.Uint64()}
+	if s = t.old[name]; s == nil {
+		s = create()
+	}
+	if s == nil {
+		return nil
 	}
 	if t.recent == nil || len(t.recent) == maxSources {
 		t.old, t.recent = t.recent, map[string]*source{}
 	}
-	t.recent[address] = s
+	t.recent[name] = s
 	return s
 }
+
+// find returns the source with a name, or nil.
+func (t *sources) find(name string) *source { return t.of(name, func() *source { return nil }) }

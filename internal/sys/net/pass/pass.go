@@ -16,6 +16,10 @@ import (
 // Header carries a pass: the public key and the signature, in unpadded URL-safe base64.
 const Header = "Quayside-Pass"
 
+// Sequencers stands for the host in a pass for sequencers and gateways. They are all one operator's, and a proxy
+// before them may change the host. No host has this name, so such a pass is of no use at a ledger node.
+const Sequencers = "the sequencers"
+
 func message(chain frame.ChainID, host string) []byte {
 	return slices.Concat([]byte("quayside pass 1\x00"), chain[:], []byte(host))
 }

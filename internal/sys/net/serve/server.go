@@ -27,6 +27,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/pass"
 	"github.com/tidewell/quayside/internal/sys/net/tcp"
 )
 
@@ -116,7 +117,7 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 	protocols.SetUnencryptedHTTP2(true)
 	anyOrigin := cors.New(cors.Options{
 		AllowedMethods: connectcors.AllowedMethods(),
-		AllowedHeaders: connectcors.AllowedHeaders(),
+		AllowedHeaders: append(connectcors.AllowedHeaders(), pass.Header),
 		ExposedHeaders: append(connectcors.ExposedHeaders(), call.ChainHeader, call.SigningHeader),
 		MaxAge:         int(time.Hour.Seconds()),
 	})
