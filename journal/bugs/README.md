@@ -17,7 +17,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM2](GM2-crowd-outlasts-the-window.md) | with over 211 stakes, a verifier must stay past the window | open |
 | [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
-| [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md) | a ledger that restarts while one node catches up waits for a challenger | open |
 | [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
@@ -26,7 +25,11 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | open |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
+<<<<<<< ours
 | [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
+=======
+| [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
+>>>>>>> theirs
 | [V2](V2-alarm-switched-off.md) | a thief could switch the `diverged` alarm off | partly fixed |
 
 ## Fixed
@@ -154,6 +157,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K4](K4-twins-both-told-paid.md) | two programs were told that they had paid, and the payment ran once | fixed |
 | [K5](K5-final-state-held-for-ever.md) | a liar could hold up a verifier's final state, proofs and payouts for ever | fixed |
 | [K10](K10-a-hole-after-a-halt.md) | validators lacked whole chunks after a halt | fixed |
+| [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | fixed |
 | [K12](K12-authority-trusted-for-another-chain.md) | one chain's certificate authority was trusted for another | fixed |
 | [K13](K13-alerts-on-a-healthy-cluster.md) | a healthy cluster raised alerts | fixed |
 | [L1](L1-stake-locked.md) | a stake could not be seen or released | fixed |
@@ -252,6 +256,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ1](SQ1-lost-answer-after-a-snapshot.md) | one lost answer after a snapshot wedged a follower | fixed |
 | [SQ2](SQ2-disk-from-before-a-wipe.md) | one sequencer's disk from before a wipe overwrote the others' log | fixed |
 | [SQ4](SQ4-replays-use-up-a-share.md) | a stranger with no key had a chosen user refused under overload | fixed |
+| [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | fixed |
 | [SQ6](SQ6-ledger-payment-refused-and-made.md) | a ledger payment was called "not taken", and was made later | fixed |
 | [SQ7](SQ7-work-is-not-counted.md) | one key's free work made the leader refuse everybody | fixed |
 | [SQ8](SQ8-feed-without-the-ledger.md) | a node that was cut off from the ledger never withdrew a provisional outcome | fixed |
