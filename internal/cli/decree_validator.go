@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"path/filepath"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/ops/govern"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 type decreeValidatorCmd struct {
@@ -24,4 +29,23 @@ func (c decreeValidatorCmd) Run(ctx context.Context, out *Output) error {
 		return usage(errors.New("give --add, --remove or both"))
 	}
 	return c.draft(ctx, out, govern.Order{Action: govern.ChangeValidators, Add: c.Add, Remove: c.Remove}, nil)
+}
+
+// checkNewcomer compares the node in the home with the peers that it lists.
+func (c decreeVoteCmd) checkNewcomer(ctx context.Context, key genesis.Address) error {
+	var config validator.Config
+	n, err := network.OfGenesis(filepath.Join(c.Home, genesis.FileName))
+	if err := errors.Join(err, network.TrustCA(c.Home), network.ReadTOML(filepath.Join(c.Home, home.ConfigFile), &config)); err != nil {
+		return err
+	}
+	n.Ledger = []string{cmp.Or(c.Own, config.OnThisMachine())}
+	for _, peer := range config.Peers {
+		n.Ledger = append(n.Ledger, peer.API)
+	}
+	up, err := dialLedger(n)
+	if err != nil {
+		return err
+	}
+	defer up.Close()
+	return govern.Ledger{Genesis: n.Genesis, Client: up}.CheckNewcomer(ctx, key)
 }

@@ -92,7 +92,7 @@ type decreeCmd struct {
 	Bar       decreeBarCmd       `cmd:"" help:"Draft a decree that stops a stake from braking, once it owes half a bond."`
 	Reserve   decreeReserveCmd   `cmd:"" help:"Set your own idle money aside, so that a decree can set a smaller bond."`
 	Cancel    decreeCancelCmd    `cmd:"" help:"Draft a decree that cancels the scheduled upgrade or change of the game."`
-	Vote      decreeVoteCmd      `cmd:"" help:"Add one validator's vote to a draft. Only a newcomer needs the network."`
+	Vote      decreeVoteCmd      `cmd:"" help:"Add one validator's vote to a draft. It needs no network, but a newcomer's node must be in step."`
 	Send      decreeSendCmd      `cmd:"" help:"Send a decree that more than two thirds have voted for."`
 }
 
@@ -202,7 +202,7 @@ func (c decreeCancelCmd) Run(ctx context.Context, out *Output) error {
 type decreeVoteCmd struct {
 	File string `arg:"" type:"path" help:"The draft, which gets the vote."`
 	Home string `required:"" type:"existingdir" help:"A ledger node's folder, with its key and the genesis."`
-	clusterFlags
+	Own  string `placeholder:"ADDRESS" help:"For a newcomer: its node's client port. By default, the one in its node.toml, on this machine."`
 }
 
 func (decreeVoteCmd) Help() string {
@@ -223,8 +223,7 @@ func (c decreeVoteCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	if own := genesis.Address(keyfile.Public(key)); m.Admits(own) {
-		err := c.govern(ctx, func(ctx context.Context, chain govern.Ledger) error { return chain.CheckNewcomer(ctx, own) })
-		if err != nil {
+		if err := c.checkNewcomer(ctx, own); err != nil {
 			return fmt.Errorf("a newcomer votes only once its node has all undecided blocks: %w", err)
 		}
 	}

@@ -97,7 +97,7 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	defer teller.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	teller.Go(func() { tellVerdicts(ctx, out, c.Listen, g.BlockTime()) })
+	teller.Go(func() { tellVerdicts(ctx, out, c.Listen, g) })
 	return verifierCmd{nodeFlags{Home: c.Dir}}.Run(ctx, out)
 }
 

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -35,26 +39,28 @@ type teller struct {
 	reminded time.Time
 }
 
-func tellVerdicts(ctx context.Context, out *Output, address string, blockTime time.Duration) {
-	t := teller{
-		out: out, node: apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(address)),
-		told: map[uint64]map[string]rootNews{}, waiting: true, reminded: time.Now(),
-	}
-	for tick := time.Tick(blockTime); ; {
-		select {
-		case <-tick:
-			t.look(ctx)
-		case <-ctx.Done():
-			return
+func tellVerdicts(ctx context.Context, out *Output, address string, g *genesis.Genesis) {
+	http := serve.NewClient()
+	for ctx.Err() == nil { // a restore takes the batches' numbers back, so each history has a teller of its own
+		history := &call.SigningPin{Chain: g.ID()}
+		t := teller{
+			out: out, node: apiconnect.NewVerifierServiceClient(history.Hold(http), serve.URL(address)),
+			told: map[uint64]map[string]rootNews{}, waiting: true, reminded: time.Now(),
+		}
+		for clock.Sleep(ctx, g.BlockTime()) {
+			if err := t.look(ctx); errors.Is(err, call.ErrRestored) {
+				out.Progress("The ledger was restored from a backup. Any verdict on a batch that it lost no longer holds.")
+				break
+			}
 		}
 	}
 }
 
-// look ignores a failed read: the node logs its own troubles, and the next look makes up for it.
-func (t *teller) look(ctx context.Context) {
+// look returns a failed read, which needs no word: the node logs its own troubles, and the next look makes up for it.
+func (t *teller) look(ctx context.Context) error {
 	status, err := t.node.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
 	if err != nil {
-		return
+		return err
 	}
 	switch {
 	case status.NotReady == "" && t.waiting:
@@ -68,15 +74,13 @@ func (t *teller) look(ctx context.Context) {
 		t.waiting, t.reminded = true, time.Now()
 	}
 	if t.next == 0 {
-		return
+		return nil
 	}
 	list, err := t.node.ListBatches(ctx, &api.ListBatchesRequest{From: t.next, Limit: watchBatches})
-	if err != nil {
-		return
-	}
-	for _, batch := range list.Batches {
+	for _, batch := range list.GetBatches() {
 		t.tell(batch, status.SafetyBlocks)
 	}
+	return err
 }
 
 func (t *teller) tell(batch *api.Batch, safety int64) {

@@ -8,6 +8,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A root that {{ $labels.instance }} did not compute is final."
+      - alert: RolledBack
+        expr: quayside_verifier_alert{name="rolled_back"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The ledger has lost a block that {{ $labels.instance }} has seen, and nobody has declared that."
+      - alert: HistoryLost
+        expr: quayside_verifier_lost_histories > 0 or quayside_sequencer_lost_histories > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "The ledger was restored, and {{ $labels.instance }} has set the data of the lost blocks aside."
       - alert: InvalidRoot
         # A duel can begin and end between two scrapes, so its alerts also go by a counter.
         expr: quayside_verifier_alert{name="invalid_root"} == 1 or increase(quayside_verifier_alerts_raised_total{name="invalid_root"}[1m]) > 0

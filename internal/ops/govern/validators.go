@@ -133,25 +133,24 @@ func (l Ledger) awaitChange(ctx context.Context) error {
 // newcomerLag is how many blocks a newcomer may be behind when it votes.
 const newcomerLag = 2
 
-// CheckNewcomer returns nil if the node with that key has every block that is not yet decided. Otherwise changes in a row
-// could leave those blocks with nobody, since the validators who signed for their data would all have gone.
+// CheckNewcomer returns nil if the client's first node has that key, and every block that is not yet decided. Otherwise changes
+// in a row could leave those blocks with nobody, since the validators who signed for their data would all have gone.
 func (l Ledger) CheckNewcomer(ctx context.Context, key genesis.Address) error {
 	final, err := l.Client.FinalRoot(ctx)
 	if err != nil {
 		return err
 	}
-	tip := l.Client.Client.Tip(ctx)
-	err = fmt.Errorf("no ledger node in the network's list answers with the key %s: start the newcomer, and use the network.toml that lists it", key.Short())
-	for _, node := range l.Client.Statuses(ctx) {
-		switch s := node.Status; {
-		case !bytes.Equal(s.GetValidator(), key[:]):
-		case s.Height+newcomerLag < max(tip, final.Height):
-			return fmt.Errorf("the newcomer is at block %d of %d; vote once it has caught up", s.Height, max(tip, final.Height))
-		case s.OldestHeight > final.SealedAt+1:
-			return fmt.Errorf("the newcomer lacks the undecided blocks from %d to %d; vote once it has fetched them", final.SealedAt+1, s.OldestHeight-1)
-		default:
-			err = nil
-		}
+	tip := max(l.Client.Client.Tip(ctx), final.Height)
+	own := l.Client.Statuses(ctx)[0]
+	switch s := own.Status; {
+	case own.Err != nil:
+		return fmt.Errorf("its node does not answer at %s; start it, or name its address with --own: %w", own.Address, own.Err)
+	case !bytes.Equal(s.Validator, key[:]):
+		return fmt.Errorf("the node at %s has another key; name the newcomer's address with --own", own.Address)
+	case s.Height+newcomerLag < tip:
+		return fmt.Errorf("it is at block %d of %d; vote once it has caught up", s.Height, tip)
+	case s.OldestHeight > final.SealedAt+1:
+		return fmt.Errorf("it lacks the blocks from %d to %d; vote once it has fetched them", final.SealedAt+1, s.OldestHeight-1)
 	}
-	return err
+	return nil
 }

@@ -122,6 +122,34 @@ func TestTheLedgerAgreesAtEveryEdge(t *testing.T) { // faults G3, G10
 	}
 }
 
+func TestEachBatchIsTracedUnderItsOwnSigningID(t *testing.T) {
+	restored := testChain.Restored(1, merkle.Hash{})
+	r := newRollup(t, 100, 1, 1, 5)
+	generator, err := workload.NewPopulation(1, 100).NewGenerator(workload.Config{Chain: restored, Mix: workload.Exchange})
+	require.NoError(t, err)
+	placed, results := frame.Placed{First: true, Bytes: generator.Frame(50)}, new(exchange.Recorder)
+	r.SignUnder(restored)
+	require.NoError(t, r.Apply(r.Prepare(2, []frame.Placed{placed}), results, nil))
+	require.Equal(t, exchange.Applied, results.Frames[0].Verdict)
+	_, err = r.Seal(2)
+	require.NoError(t, err)
+	r.batches[2] = machine.Batch{Chain: restored, Frames: merkle.Root([]merkle.Hash{placed.Leaf()}), Count: 1}
+
+	trace := New(r, testChain)
+	for number, batch := range r.batches {
+		trace.Sealed(number, batch.Chain)
+	}
+	for number := range r.batches {
+		run, err := trace.Run(number, 0)
+		require.NoError(t, err)
+		end, err := run.Result()
+		require.NoError(t, err)
+		root, _ := r.Root(number)
+		require.Equal(t, root, end.Root)
+		require.NoError(t, r.step(trace, number, machine.Position(0, machine.FrameSteps-1)))
+	}
+}
+
 // After a start on an empty disk, that would be most of the work.
 func TestMovesInsideAFrameNeedNoSurvey(t *testing.T) {
 	r := newRollup(t, 100, 2, 3, 5, held)
