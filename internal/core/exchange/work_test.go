@@ -2,6 +2,7 @@ package exchange_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -110,4 +111,22 @@ func TestEdition1CannotReadExtras(t *testing.T) {
 	x.upgrade(0)
 	x.apply(declared(100, []uint32{8}, x.next(1, buy(1, 5, 1))))
 	require.Equal(t, exchange.Malformed, x.log.Frames[0].Verdict)
+}
+
+// If they differed, a transaction could use more than its frame had kept for it.
+func TestEveryOperationThatDecodesCostsItsFixedWork(t *testing.T) {
+	kinds := map[frame.OpKind]bool{}
+	for tag := range byte(0x80) {
+		for size := range 200 {
+			for filler := byte(1); filler <= 3; filler++ {
+				tx, err := frame.ParseBody(append([]byte{0, 0, tag}, slices.Repeat([]byte{filler}, size)...))
+				if err == nil {
+					op := tx.AppendOps(nil)[0]
+					require.Equal(t, exchange.WorkOf(&op), exchange.FixedWork(&tx.Entry), "%x", tx.Body)
+					kinds[op.Kind] = true
+				}
+			}
+		}
+	}
+	require.GreaterOrEqual(t, len(kinds), 11)
 }

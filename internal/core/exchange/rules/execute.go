@@ -139,33 +139,3 @@ func (x *exchange) useDate(key *keyCell, date uint64) Status {
 	key.dated = uint32(date)
 	return Executed
 }
-
-func (x *exchange) operation(op *frame.Op) Outcome {
-	trades := op.Places() || op.Kind == frame.Cancel || op.Kind == frame.CancelAll || op.Kind == frame.Sweep
-	switch {
-	case !x.work.operation(op):
-		return OutOfWork
-	case x.revoked:
-		return KeyRevoked
-	case x.tradeOnly && !trades:
-		return NotAllowed
-	}
-	switch op.Kind {
-	case frame.Transfer:
-		return x.transfer(op)
-	case frame.PlaceOrder, frame.Replace, frame.Cancel, frame.CancelAll:
-		return x.trade(op)
-	case frame.Withdraw:
-		return x.withdraw(op)
-	case frame.OpenAccount:
-		return x.openAccount(&op.PublicKey)
-	case frame.AddKey:
-		return x.addKey(op)
-	case frame.Grant:
-		return x.grant(op)
-	case frame.Sweep:
-		return x.sweep(op.Key)
-	default:
-		return x.revokeKey(op.Key)
-	}
-}

@@ -29,42 +29,6 @@ const (
 	UnitInstructions = 1000
 )
 
-// WorkOf returns what an operation costs, before any fill or, for a cancel-all, any order.
-func WorkOf(op *frame.Op) uint32 {
-	switch op.Kind {
-	case frame.Transfer:
-		if op.HasReference() {
-			return ReferenceWork + AliasWork*uint32(op.Aliases.Count)
-		}
-		return TransferWork
-	case frame.PlaceOrder:
-		return OrderWork
-	case frame.Cancel:
-		return CancelWork
-	case frame.Withdraw:
-		return WithdrawWork
-	case frame.OpenAccount, frame.AddKey:
-		return KeyWork
-	case frame.Replace, frame.Sweep:
-		return ReplaceWork
-	case frame.Grant:
-		return GrantWork
-	default:
-		return BaseWork
-	}
-}
-
-// FixedWork returns the sum of [WorkOf] over a transaction's operations, or its whole allowance if that is less.
-func FixedWork(tx *frame.Entry) uint32 {
-	orders, cancels, references := uint32(tx.Orders), uint32(tx.Cancels), uint32(tx.References)
-	keys, slight := uint32(tx.PublicKeys), uint32(tx.CancelAlls+tx.Revocations)
-	replacements, grants := uint32(tx.Replacements), uint32(tx.Grants)
-	transfers := uint32(tx.Ops) - replacements - grants - orders - cancels - references - keys - slight
-	return min(frame.TxWork,
-		replacements*ReplaceWork+grants*GrantWork+uint32(tx.Aliases)*AliasWork+
-			transfers*TransferWork+orders*OrderWork+cancels*CancelWork+references*ReferenceWork+keys*KeyWork+slight*BaseWork)
-}
-
 // meter counts one transaction's work. It sets aside what the
 // cancels still to come will cost, so nothing before them can starve them.
 type meter struct {
@@ -81,8 +45,7 @@ func (m *meter) start(tx *frame.Entry, spare uint32) {
 }
 
 // operation pays for the start of an operation, and reports whether it could.
-func (m *meter) operation(op *frame.Op) bool {
-	work := WorkOf(op)
+func (m *meter) operation(op *frame.Op, work uint32) bool {
 	switch {
 	case op.Kind != frame.Cancel && op.Kind != frame.CancelAll:
 		return m.step(work)
