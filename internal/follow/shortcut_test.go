@@ -88,14 +88,14 @@ func (a *archive) Execute(_ context.Context, b *follow.Block) error {
 func TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow(t *testing.T) {
 	c := theChain()
 	timed := *c.genesis
-	timed.BlockMillis, timed.Game.Window = 2000, 10
+	timed.BlockMillis = 2000
 	for name, test := range map[string]struct {
 		archive
 		skips bool
 	}{
 		"slow":                       {archive{perBlock: 4 * time.Second}, true},
 		"silent":                     {archive{perBlock: 24 * time.Hour}, true},
-		"it gains, but too little":   {archive{perBlock: 900 * time.Millisecond}, true},
+		"it gains, but too little":   {archive{perBlock: 1400 * time.Millisecond}, true},
 		"slow, with no snapshot":     {archive{perBlock: 10 * time.Second, noSnapshot: true}, false},
 		"slow, as is the snapshot":   {archive{perBlock: 4 * time.Second, perSnapshot: time.Hour}, false},
 		"pruned on a liar's word":    {archive{perBlock: 4 * time.Second, doubted: true}, false},

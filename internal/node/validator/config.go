@@ -20,7 +20,7 @@ type Config struct {
 	// Pruning stops the disk growing by 6.4 GB an hour at 40,000 a second. It is off because only old
 	// blocks let anyone check the chain from genesis, or refill a history. Turn it on for a node whose
 	// disk would fill, and leave two unpruned. See journal/an-hour.md and journal/one-follower.md.
-	KeepBlocks uint64   `toml:"keep_blocks,omitempty" comment:"Turns pruning on: keep this many blocks from before the last final batch. 0 keeps all."`
+	KeepBlocks uint64   `toml:"keep_blocks,omitempty" comment:"Turns pruning on: keep this many blocks from before the last final batch, and at least a window. 0 keeps all."`
 	Verifiers  []string `toml:"verifiers,omitempty" comment:"Client ports of challengers. After a restore or a long stop, the ledger waits until one has replayed."`
 	Peers      []Peer   `toml:"peers" comment:"The other validators, and any that are about to join."`
 }
@@ -55,17 +55,9 @@ type Hooks struct {
 	Now func() time.Time
 }
 
-// minKeepWindows is the least history, in challenge windows, that pruning leaves
-// before the last final batch. A verifier that has been down for longer than
-// one window has lost its promise anyway, and can start again from a snapshot.
-const minKeepWindows = 1
-
-func (c Config) validate(g *genesis.Genesis) error {
+func (c Config) validate() error {
 	if _, _, err := net.SplitHostPort(c.PeerListen); err != nil {
 		return fmt.Errorf("peer_listen must be host:port: %w", err)
-	}
-	if least := minKeepWindows * g.Game.Window; c.KeepBlocks != 0 && c.KeepBlocks < least {
-		return fmt.Errorf("keep_blocks is %d; use at least %d, or 0 to keep every block", c.KeepBlocks, least)
 	}
 	for _, peer := range c.Peers {
 		if _, _, err := net.SplitHostPort(peer.Address); err != nil {

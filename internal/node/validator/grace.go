@@ -17,6 +17,6 @@ const thinLink = 50_000_000 / 8
 func graceFor(s *ledger.State) time.Duration {
 	p, duels := s.Game().Params(), s.Game().Counts().Duels
 	load := min(duels*game.ProofLoad, p.Tables.Moves)
-	bytes := load * p.LoadSize(0) * (len(s.Genesis().Validators) - 1)
+	bytes := load * p.LoadSize(0) * (len(s.Validators()) - 1)
 	return time.Duration(float64(bytes) / thinLink * float64(time.Second))
 }

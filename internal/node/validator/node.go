@@ -105,7 +105,7 @@ func loadSetup(homeDir string, cfg Config, hooks Hooks, log *slog.Logger) (*setu
 	if s.genesisText, err = g.Marshal(); err != nil {
 		return nil, err
 	}
-	if err := cfg.validate(g); err != nil {
+	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
 	return s, s.checkOpening()

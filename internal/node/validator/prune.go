@@ -10,9 +10,10 @@ import (
 // Every undecided batch, and so every dispute, is after the block that sealed the
 // last final batch. A verifier's snapshot is of a final batch, and carries the
 // withdrawals that are unpaid. keep is the margin for snapshots that are older,
-// and is never less than the window in force, which a decree may have lengthened since the node started.
+// and is never less than the window in force, which a decree can change. A verifier that has
+// been down for longer has lost its promise anyway, and can start again from a snapshot.
 func keepFrom(state *ledger.State, keep uint64) int64 {
-	sealed, margin := state.Final().SealedAt, max(keep, minKeepWindows*state.Game().Params().Window)
+	sealed, margin := state.Final().SealedAt, max(keep, state.Game().Params().Window)
 	if keep != 0 && sealed > margin {
 		return int64(sealed - margin)
 	}

@@ -438,7 +438,6 @@ func TestANodeRefusesWhatItCannotRun(t *testing.T) {
 	for want, spoil := range map[string]func(*world){
 		"lacks the chain's guest image": func(w *world) { w.Nodes[0].Hooks.Machines = ledger.Machines{} },
 		"has no api address":            func(w *world) { w.Nodes[0].Config.Peers[0].API = "" },
-		"keep_blocks is 5":              func(w *world) { w.Nodes[0].Config.KeepBlocks = 5 },
 		"does not have the hash":        func(w *world) { check(os.WriteFile(filepath.Join(w.Nodes[0].Home, "opening.bin"), nil, 0o600)) },
 		"in use by another node": func(w *world) {
 			w.Restart(1)
