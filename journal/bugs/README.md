@@ -25,11 +25,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | open |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
-<<<<<<< ours
-| [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
-=======
-| [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
->>>>>>> theirs
 | [V2](V2-alarm-switched-off.md) | a thief could switch the `diverged` alarm off | partly fixed |
 
 ## Fixed
