@@ -23,6 +23,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
@@ -99,6 +100,7 @@ type Client struct {
 	// ledgerRead is the last block that the ledger has answered from. Only reads of the ledger wait for it, as a verifier may be behind.
 	ledgerRead atomic.Uint64
 	posted     postedWatch
+	slowRead   atomic.Pointer[time.Time] // see [Client.Briefly]
 
 	ledgerTurns turns[Address] // one ledger transaction of an address at a time, since each takes the next number
 	forcedTurns turns[uint64]

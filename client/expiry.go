@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -21,24 +22,24 @@ const byDefault = 0
 // newsPerLife is how often in an order's life the ledger's height must be learnt anew.
 const newsPerLife = 8
 
-// ErrOldRules means that the chain's rules have no references, expiry or spare keys until they are upgraded. Nothing was sent.
-var ErrOldRules = errors.New("this chain's rules have no references or expiry until they are upgraded")
+// ErrOldRules means that the transaction needs a later edition of the rules than the chain has. Nothing was sent.
+var ErrOldRules = errors.New("this chain's rules are too old for that until they are upgraded")
 
 // standing is what a verifier said of the chain. Expiry guards against the
 // sequencers, so they have no say in it.
 type standing struct {
-	height   uint64 // a block that the ledger had reached
-	newRules bool
-	learnt   time.Time
+	height  uint64 // a block that the ledger had reached
+	edition uint32
+	learnt  time.Time
 }
 
 // Rules says what the rules in force can do. An upgrade only adds to that.
-type Rules struct{ References, Expiry bool }
+type Rules struct{ References, Expiry, Grants bool }
 
 // Rules returns what the chain's rules can do now.
 func (c *Client) Rules(ctx context.Context) (Rules, error) {
 	found, err := c.References(ctx, 0, nil)
-	return Rules{References: found.GetRulesEdition() > 0, Expiry: found.GetRulesEdition() > 0}, err
+	return Rules{References: found.GetRulesEdition() > 0, Expiry: found.GetRulesEdition() > 0, Grants: found.GetRulesEdition() >= grantsEdition}, err
 }
 
 // References returns those of up to 1,024 references that an account has paid under. It needs no history.
@@ -54,20 +55,29 @@ func (c *Client) orderBlocks() uint64 { return cmp.Or(c.OrderBlocks, c.genesis.L
 
 // expires reports whether a transaction gets the default expiry.
 func (c *Client) expires(ops []Op, asked uint64) bool {
-	return asked == byDefault && c.orderBlocks() != Forever && slices.ContainsFunc(ops, func(op Op) bool { return op.Kind == frame.PlaceOrder })
+	return asked == byDefault && c.orderBlocks() != Forever && slices.ContainsFunc(ops, func(op Op) bool { return op.Places() })
 }
 
-func needsNewRules(ops []Op, asked uint64) bool {
-	return asked != byDefault && asked != Forever || slices.ContainsFunc(ops, func(op Op) bool { return !op.Reference.IsZero() || op.MaxFee != 0 })
+// news is what each edition of the rules adds to a transaction.
+var news = [...]string{1: "references, expiry and spare keys", 2: "replacements, grants and aliases"}
+
+// editionFor returns the first edition of the rules that can read a transaction, which has been checked.
+func editionFor(ops []Op, asked uint64) uint32 {
+	if asked == Forever {
+		asked = 0
+	}
+	var small [128]byte
+	tx, _ := frame.ParseBody(frame.AppendExpiringBody(small[:0], 0, 0, asked, ops))
+	return tx.Edition
 }
 
 // lastBlock returns what to sign: 0 for none. An order lives from a height that the ledger
 // has reached, so by default it is dead before a later [Client.ForceCancel] returns.
 func (c *Client) lastBlock(at *standing, ops []Op, asked uint64) (uint64, error) {
-	switch {
-	case !at.newRules && needsNewRules(ops, asked):
-		return 0, ErrOldRules
-	case at.newRules && c.expires(ops, asked):
+	switch needed := editionFor(ops, asked); {
+	case at.edition < needed:
+		return 0, fmt.Errorf("%w: %s need edition %d, and it has edition %d", ErrOldRules, news[needed], needed, at.edition)
+	case at.edition > 0 && c.expires(ops, asked):
 		from := max(at.height, c.height.Load())
 		return from + min(c.orderBlocks(), Forever-from), nil
 	case asked == Forever:
@@ -81,27 +91,18 @@ func (c *Client) standing(ctx context.Context) (*standing, error) {
 	if err != nil {
 		return nil, notTaken(err)
 	}
-	return &standing{height: found.GetPosition().GetHeight(), newRules: found.RulesEdition > 0, learnt: time.Now()}, nil
+	return &standing{height: found.GetPosition().GetHeight(), edition: found.RulesEdition, learnt: time.Now()}, nil
 }
 
-// standingFor returns a standing that is new enough to sign these transactions by.
-func (s *Signer) standingFor(ctx context.Context, txs [][]Op, asked uint64) (*standing, error) {
-	c, at := s.client, s.standing.Load()
+// suffices reports whether a standing is new enough to sign these transactions by.
+func (c *Client) suffices(at *standing, txs [][]Op, asked uint64) bool {
 	aged := time.Since(at.learnt) > time.Duration(min(c.orderBlocks(), c.genesis.Limits.InboxBlocks))*c.genesis.BlockTime()/newsPerLife
-	if !slices.ContainsFunc(txs, func(ops []Op) bool { return aged && c.expires(ops, asked) || !at.newRules && needsNewRules(ops, asked) }) {
-		return at, nil
-	}
-	at, err := c.standing(ctx)
-	if err != nil {
-		return nil, err
-	}
-	s.standing.Store(at)
-	return at, nil
+	return !slices.ContainsFunc(txs, func(ops []Op) bool { return aged && c.expires(ops, asked) || at.edition < editionFor(ops, asked) })
 }
 
 // forcedLastBlock is lastBlock for a transaction that first waits in the inbox.
 func (c *Client) forcedLastBlock(ctx context.Context, ops []Op) (uint64, error) {
-	if !c.expires(ops, byDefault) && !needsNewRules(ops, byDefault) {
+	if !c.expires(ops, byDefault) && editionFor(ops, byDefault) == 0 {
 		return 0, nil
 	}
 	at, err := c.standing(ctx)

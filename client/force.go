@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger/wallet"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/sig"
 )
 
@@ -21,7 +23,7 @@ type Waiting struct {
 
 // Force sends a transaction through the ledger's inbox, which needs no sequencer.
 // The ledger posts it within 30 blocks. Payer's ledger address pays the fee.
-// It runs after any that [Client.Forcing] lists. To cancel orders, use [Client.ForceCancel].
+// It runs after any that [Client.Forcing] lists. To cancel orders or revoke a key, use [Client.ForceCancel].
 func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, ops ...Op) (*Sent, error) {
 	if err := c.checkOps(ops); err != nil {
 		return nil, err
@@ -31,14 +33,10 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 		return nil, err
 	}
 	defer done()
-	current, waiting, err := c.forcing(ctx, entry.Index)
+	number, err := c.forcedNumber(ctx, key, entry, reduces(ops))
 	if err != nil {
-		return nil, notTaken(err)
-	}
-	if err := checkEntry(current, key); err != nil {
 		return nil, err
 	}
-	sequence := current.NextForcedSequence + uint64(len(waiting))
 	lastBlock, err := c.forcedLastBlock(ctx, ops)
 	if err != nil {
 		return nil, err
@@ -47,9 +45,17 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	if err != nil {
 		return nil, notTaken(err)
 	}
-	tx := signTx(key, signingID, frame.DomainForced, entry.Index, sequence, lastBlock, ops)
-	sent := c.newForced(signingID, tx, entry.Index, sequence)
+	var tx []byte
+	var sent *Sent
+	sign := func() {
+		if sequence := number(); sent == nil || sent.Sequence != sequence {
+			tx = signTx(key, signingID, frame.DomainForced, entry.Index, sequence, lastBlock, ops)
+			sent = c.newForced(signingID, tx, entry.Index, sequence)
+		}
+	}
+	sign()
 	carrier, err := c.include(ctx, payer, ledgerCall{kind: wallet.KindInbox, forces: true, body: func(sequence uint64) ledgerBody {
+		sign()
 		return &wallet.Inbox{Sequence: sequence, Tip: c.Tip, Forced: [][]byte{tx}}
 	}})
 	if carrier != nil && errors.Is(err, ErrNotTaken) { // that is its carrier's fate, and whoever saw it can carry it again
@@ -61,15 +67,60 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	return sent, nil
 }
 
+// forcedNumber returns what gives a forced transaction its sequence number. An urgent one that no verifier numbers at once
+// is dated, which takes only the ledger. A date is read anew for each carrier, so one payer's rise. Older rules need a sequencer's word.
+func (c *Client) forcedNumber(ctx context.Context, key ed25519.PrivateKey, entry *api.Key, urgent bool) (number func() uint64, _ error) {
+	if err := checkEntry(entry, key); err != nil {
+		return nil, err
+	}
+	var current *api.Key
+	var waiting []Waiting
+	byVerifier := func(ctx context.Context) (err error) {
+		current, waiting, err = c.forcing(ctx, entry.Index, c.verifiedKey)
+		return err
+	}
+	var err error
+	if !urgent {
+		err = byVerifier(ctx)
+	} else if c.Briefly(ctx, byVerifier) != nil {
+		var edition uint32
+		edition, err = c.ledgerEdition(ctx)
+		if err == nil && edition >= grantsEdition {
+			return func() uint64 { return frame.Dated + max(c.height.Load(), c.ledgerRead.Load()) + 1 }, nil
+		} else if err == nil {
+			current, waiting, err = c.forcing(ctx, entry.Index, func(ctx context.Context, index uint64) (*api.Key, error) {
+				return c.findEither(ctx, AddressOf(key), c.height.Load(), func(k *api.Key) bool { return k.Index == index })
+			})
+		}
+	}
+	if err != nil {
+		return nil, notTaken(err)
+	}
+	return func() uint64 { return current.NextForcedSequence + uint64(len(waiting)) }, checkEntry(current, key)
+}
+
+// ledgerEdition returns the edition of the rules in force, as the ledger's nodes agree on it.
+func (c *Client) ledgerEdition(ctx context.Context) (uint32, error) {
+	now, err := readLedger(ctx, c, c.ledger.Cursors)
+	var image [sha256.Size]byte
+	copy(image[:], now.GetImage())
+	return retired.Edition(image), err
+}
+
+func (c *Client) verifiedKey(ctx context.Context, index uint64) (*api.Key, error) {
+	current, err := read(ctx, c, verifier.GetKey, &api.GetKeyRequest{Index: index, AtLeast: c.atLeastSeen()})
+	return current.GetKey(), err
+}
+
 // Forcing returns a key's forced transactions that wait in the inbox, whichever
 // program sent them, in the order in which they will run.
 func (c *Client) Forcing(ctx context.Context, entry *api.Key) ([]Waiting, error) {
-	_, waiting, err := c.forcing(ctx, entry.Index)
+	_, waiting, err := c.forcing(ctx, entry.Index, c.verifiedKey)
 	return waiting, err
 }
 
 // forcing reads the inbox before the key, so that nothing slips between the two.
-func (c *Client) forcing(ctx context.Context, index uint64) (entry *api.Key, waiting []Waiting, _ error) {
+func (c *Client) forcing(ctx context.Context, index uint64, readKey func(context.Context, uint64) (*api.Key, error)) (entry *api.Key, waiting []Waiting, _ error) {
 	c.saw(c.ledger.Tip(ctx))
 	inbox, err := readLedger(ctx, c, func(ctx context.Context) (*api.LedgerListForcedResponse, error) { return c.ledger.Forced(ctx, index) })
 	if err != nil {
@@ -80,11 +131,10 @@ func (c *Client) forcing(ctx context.Context, index uint64) (entry *api.Key, wai
 	if err != nil {
 		return nil, nil, err
 	}
-	current, err := read(ctx, c, verifier.GetKey, &api.GetKeyRequest{Index: index, AtLeast: c.atLeastSeen()})
+	entry, err = readKey(ctx, index)
 	if err != nil {
 		return nil, nil, err
 	}
-	entry = current.GetKey()
 	public, err := ParseAddress(entry.GetPublicKey())
 	if err != nil {
 		return nil, nil, err

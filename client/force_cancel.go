@@ -1,10 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/tidewell/quayside/api"
@@ -12,62 +12,91 @@ import (
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
-// Cancelled is the result of [Client.ForceCancel].
-type Cancelled struct {
-	Transaction *api.Transaction // the last that was forced
-	AsOf        uint64           // the block in which none of the orders was left, and no earlier one that expires could come
-}
-
-// ForceCancel forces a [Cancel] or a [CancelAll], and sees it through. Sequencers can place a forced
-// transaction early, and an order that they hold behind it. So it waits until every order that was
+// ForceCancel forces a [Cancel], a [CancelAll] or a [RevokeKey], and sees it through. Sequencers can place a forced
+// cancel early, and an order that they hold behind it. So it waits until every order that was
 // signed before it with the default life has expired, and forces the cancel again if one rests.
-// It does so twice, since a forced order lives twice as long as any other. Under the old rules none expires, so one can still land later.
+// It does so twice, since a forced order lives twice as long as any other. Under edition 0 none expires, so one can still land later.
 //
+// Only that needs verifiers: see [ErrUnconfirmed]. Of entry it needs the Index and the PublicKey.
 // An outcome other than "ok" is an [*OutcomeError]. It passes each transaction that it waits for to progress, if not nil.
-func (c *Client) ForceCancel(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, cancel Op, progress func(*Sent)) (Cancelled, error) {
-	if cancel.Kind != frame.Cancel && cancel.Kind != frame.CancelAll {
-		return Cancelled{}, fmt.Errorf("ForceCancel takes a cancel or a cancel_all, not a %s", cancel.Kind)
+func (c *Client) ForceCancel(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, cancel Op, progress func(*Sent)) (done Cancelled, _ error) {
+	edition, err := c.ledgerEdition(ctx)
+	if err != nil {
+		return done, notTaken(err)
 	}
-	var tx *api.Transaction
+	ops, more, err := steps(cancel, edition)
+	if err != nil {
+		return done, err
+	}
 	var lastBlocks []uint64 // of any earlier order, and of any earlier forced one
 	for {
-		sent, err := c.forceOrJoin(ctx, payer, key, entry, cancel)
-		var posted *api.Transaction
+		sent, err := c.forceOrJoin(ctx, payer, key, entry, ops)
 		if err == nil {
-			if lastBlocks == nil {
+			if lastBlocks == nil && isCancel(cancel) {
 				now, life := c.height.Load(), c.genesis.Limits.InboxBlocks
 				lastBlocks = []uint64{now + life, now + 2*life}
 			}
 			if progress != nil {
 				progress(sent)
 			}
-			posted, err = sent.Outcome(ctx)
+			err = c.confirmForced(ctx, sent, &done)
 		}
 		switch {
 		case errors.Is(err, ErrOvertaken):
 			continue
-		case err != nil && tx != nil:
+		case err != nil && done.Transaction != nil:
 			return Cancelled{}, ordersMayRemain(err)
 		case err != nil:
 			return Cancelled{}, err
 		}
-		tx = posted
-		failed := Failure(tx)
+		failed := Failure(done.Transaction)
 		if Unfinished(failed) {
+			ops = more
 			continue
 		}
 		// An order that is not there may be yet to come.
-		if failed != nil && tx.Operations[0].Outcome != "no_such_order" {
-			return Cancelled{Transaction: tx, AsOf: tx.Height}, failed
+		if failed != nil && done.Transaction.Operations[0].Outcome != "no_such_order" {
+			return done, failed
 		}
-		asOf, rests, err := c.outlast(ctx, entry.Index, cancel, tx.Height, lastBlocks)
+		var rests bool
+		done.AsOf, rests, err = c.outlast(ctx, entry.Index, cancel, done.AsOf, lastBlocks)
 		if err != nil {
 			return Cancelled{}, ordersMayRemain(err)
 		}
 		if !rests {
-			return Cancelled{Transaction: tx, AsOf: asOf}, failed
+			return done, failed
 		}
 	}
+}
+
+// confirmForced waits for a forced transaction's outcome. With no verifier, the ledger still shows when it has left the inbox.
+func (c *Client) confirmForced(ctx context.Context, sent *Sent, done *Cancelled) error {
+	outcome := func(ctx context.Context) error {
+		tx, err := sent.Outcome(ctx)
+		if err == nil {
+			done.add(tx)
+		}
+		return err
+	}
+	err := c.confirming(ctx, sent, outcome)
+	for errors.Is(err, ErrUnconfirmed) {
+		inbox, failed := readLedger(ctx, c, func(ctx context.Context) (*api.LedgerListForcedResponse, error) {
+			return c.ledger.Forced(ctx, sent.Key)
+		})
+		if failed != nil {
+			return sent.unknown(failed)
+		}
+		if !slices.ContainsFunc(inbox.Transactions, sent.isTagged) {
+			break
+		}
+		err = c.confirming(ctx, sent, outcome)
+	}
+	return err
+}
+
+// isTagged reports whether a transaction's signature starts as this one's does.
+func (s *Sent) isTagged(tx []byte) bool {
+	return len(tx) > frame.SignatureSize && bytes.HasPrefix(tx[len(tx)-frame.SignatureSize:], s.tag[:])
 }
 
 // outlast looks for an order that cancel covers, after each last block that the ledger had not passed when it was posted.
@@ -81,7 +110,7 @@ func (c *Client) outlast(ctx context.Context, key uint64, cancel Op, posted uint
 		if err != nil {
 			return 0, false, err
 		}
-		if list.More || slices.ContainsFunc(list.Orders, func(order *api.Order) bool { return removes(cancel, order) }) {
+		if list.More || slices.ContainsFunc(list.Orders, func(order *api.Order) bool { return removes(cancel, uint8(order.Market), order.Id) }) {
 			return 0, true, nil
 		}
 		asOf = list.GetPosition().GetHeight()
@@ -90,15 +119,16 @@ func (c *Client) outlast(ctx context.Context, key uint64, cancel Op, posted uint
 }
 
 // forceOrJoin does not pay again for a cancel that already waits in the inbox.
-func (c *Client) forceOrJoin(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, cancel Op) (*Sent, error) {
-	waiting, err := c.Forcing(ctx, entry)
-	if err != nil {
-		return nil, notTaken(err)
-	}
-	if sent := repeated(waiting, cancel); sent != nil {
+func (c *Client) forceOrJoin(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, ops []Op) (*Sent, error) {
+	var waiting []Waiting
+	_ = c.Briefly(ctx, func(ctx context.Context) (err error) { // without the list it only pays again
+		waiting, err = c.Forcing(ctx, entry)
+		return err
+	})
+	if sent := repeated(waiting, ops[0]); sent != nil {
 		return sent, nil
 	}
-	return c.Force(ctx, payer, key, entry, cancel)
+	return c.Force(ctx, payer, key, entry, ops...)
 }
 
 // repeated returns the last waiting transaction if cancel equals it. Never a cancel-all, since another key's order may wait behind that.
@@ -123,15 +153,4 @@ func (c *Client) ordersAfter(ctx context.Context, key, block uint64) (*api.ListO
 			return nil, context.Cause(ctx)
 		}
 	}
-}
-
-func removes(cancel Op, order *api.Order) bool {
-	if cancel.Kind == frame.CancelAll {
-		return cancel.Market == AllMarkets || order.Market == uint32(cancel.Market)
-	}
-	return order.Market == uint32(cancel.Market) && order.Id == cancel.OrderID
-}
-
-func ordersMayRemain(err error) error {
-	return fmt.Errorf("%w: some orders may remain: %s", ErrUnknown, err.Error())
 }

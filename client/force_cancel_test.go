@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tidewell/quayside/api"
 )
 
 func TestAForcedCancelIsSentAgainIfAnOrderWaitsBehindTheFirst(t *testing.T) {
@@ -19,11 +17,10 @@ func TestAForcedCancelIsSentAgainIfAnOrderWaitsBehindTheFirst(t *testing.T) {
 }
 
 func TestAForcedCancelIsRepeatedOnlyForTheOrdersThatItCovers(t *testing.T) {
-	order := &api.Order{Market: 2, Id: 7}
 	for cancel, covers := range map[Op]bool{
 		CancelAll(AllMarkets): true, CancelAll(2): true, Cancel(2, 7): true,
 		CancelAll(1): false, Cancel(1, 7): false, Cancel(2, 8): false,
 	} {
-		require.Equal(t, covers, removes(cancel, order), "%+v", cancel)
+		require.Equal(t, covers, removes(cancel, 2, 7), "%+v", cancel)
 	}
 }

@@ -64,6 +64,15 @@ func Place(o Order) Op {
 	return Op{Kind: frame.PlaceOrder, Market: o.Market, OrderID: o.ID, Side: o.Side, Price: o.Price, Lots: o.Lots, TimeInForce: o.TimeInForce}
 }
 
+// Replace changes a resting order, and places nothing if that has been filled or cancelled. Its Lots include
+// those that have traded, so a fill that you have not heard of makes it smaller. It keeps
+// its place in the queue if only its size falls. It cannot change sides, or be [ImmediateOrCancel].
+func Replace(o Order) Op {
+	op := Place(o)
+	op.Kind = frame.Replace
+	return op
+}
+
 // Cancel cancels one order.
 func Cancel(market uint8, id uint32) Op { return Op{Kind: frame.Cancel, Market: market, OrderID: id} }
 
@@ -80,7 +89,7 @@ func Withdraw(to Address, asset uint8, amount uint64) Op {
 func OpenAccount(public Address) Op { return Op{Kind: frame.OpenAccount, PublicKey: public} }
 
 // AddKey lets another key sign for the account, or only place and cancel its orders.
-// A thief with even the latter can trade the account's funds away.
+// A trading key places orders only under a [Grant], once the chain has edition 2 of the rules.
 func AddKey(public Address, tradeOnly bool) Op {
 	return Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: tradeOnly}
 }
@@ -93,7 +102,33 @@ func AddKeyFor(public Address, tradeOnly bool, maxFee uint64) Op {
 	return op
 }
 
-// RevokeKey ends the rights of the account's key at this index of the key table.
+// AddUnlimitedKey adds a trading key that needs no [Grant]. Its thief can trade all of the account's funds away.
+func AddUnlimitedKey(public Address) Op {
+	op := AddKey(public, true)
+	op.NoLimit = true
+	return op
+}
+
+// Limit is what a trading key may lose in one market.
+type Limit struct {
+	Market  uint8
+	Price   uint64 // in ticks; each trade is a loss or a gain against it
+	MaxLoss uint64 // in the quote asset's smallest unit
+	MaxLots uint64 // that it may buy more than it sells, or sell more than it buys
+	MaxFees uint64 // for crowd fees, if the quote is not asset 0; otherwise they count as a loss
+}
+
+// Grant limits the account's trading key at this index of the key table, and lets it trade in
+// a market. The count starts anew, and the key's orders there end: see [RevokeKey].
+func Grant(index uint64, l Limit) Op {
+	return Op{Kind: frame.Grant, Key: index, Market: l.Market, Price: l.Price, Lots: l.MaxLots, Amount: l.MaxLoss, MaxFee: l.MaxFees}
+}
+
+// Sweep goes on removing the ended orders that a [RevokeKey] or a [Grant] of this key had no work for.
+func Sweep(index uint64) Op { return Op{Kind: frame.Sweep, Key: index} }
+
+// RevokeKey ends the rights and the orders of the account's key at this index of the key table. If its outcome is "more",
+// it is revoked and none of them can trade, but some still hold funds. [Signer.Cancel] sees to those, and to older rules.
 func RevokeKey(index uint64) Op { return Op{Kind: frame.RevokeKey, Key: index} }
 
 // checkOps refuses what is not a transaction, or would put money where anyone or no one can take it.

@@ -40,11 +40,14 @@ type Signer struct {
 	room      *semaphore.Weighted // one unit for each transaction in flight
 	queued    chan struct{}
 
-	standing atomic.Pointer[standing]
+	standing    atomic.Pointer[standing]
+	toldEdition uint32 // by a sequencer, which is enough for a cancel
+	onlyCancels bool
 
 	mu    sync.Mutex
 	next  uint64    // the next sequence number
 	fresh []*flight // signed, and not yet seen by the sending loop
+	line  []*waiter
 }
 
 // Signer returns a signer for the account that key opened: see [Client.OwnKey].
@@ -61,12 +64,12 @@ func (c *Client) SignerFor(ctx context.Context, key ed25519.PrivateKey, entry *a
 	if err := checkEntry(entry, key); err != nil {
 		return nil, err
 	}
-	next, signingID, err := c.nextSequences(ctx, []uint64{entry.Index})
+	told, err := c.nextSequences(ctx, []uint64{entry.Index})
 	if err != nil {
 		return nil, err
 	}
 	s := &Signer{
-		Account: entry.Account, Key: entry.Index, client: c, private: key, signingID: signingID, next: next[0],
+		Account: entry.Account, Key: entry.Index, client: c, private: key, signingID: told.signingID, next: told.sequences[0], toldEdition: told.edition,
 		room: semaphore.NewWeighted(maxInFlight), queued: make(chan struct{}, 1),
 	}
 	s.standing.Store(new(standing))
@@ -87,16 +90,18 @@ const maxKeysAsked = 4096
 
 // NextSequences returns the number that each key must use next, counting all that the sequencers have accepted.
 func (c *Client) NextSequences(ctx context.Context, keys ...uint64) ([]uint64, error) {
-	next, _, err := c.nextSequences(ctx, keys)
-	return next, err
+	told, err := c.nextSequences(ctx, keys)
+	return told.sequences, err
 }
 
-// nextSequences also returns the signing id under which the numbers count.
-func (c *Client) nextSequences(ctx context.Context, keys []uint64) (next []uint64, signingID frame.ChainID, _ error) {
-	type numbered struct {
-		sequences []uint64
-		signingID frame.ChainID
-	}
+// numbered is some keys' next numbers, with the signing id and the rules under which they count.
+type numbered struct {
+	sequences []uint64
+	signingID frame.ChainID
+	edition   uint32
+}
+
+func (c *Client) nextSequences(ctx context.Context, keys []uint64) (all numbered, _ error) {
 	for some := range slices.Chunk(keys, maxKeysAsked) {
 		told, err := ask(ctx, &c.sequencers, func(ctx context.Context, node sequencer) (*numbered, bool, error) {
 			response, err := node.NextSequence(ctx, &api.NextSequenceRequest{Keys: some})
@@ -109,14 +114,14 @@ func (c *Client) nextSequences(ctx context.Context, keys []uint64) (next []uint6
 				return nil, false, fmt.Errorf("%d answers for %d keys", len(response.Sequences), len(some))
 			}
 			id, err := c.sequencersPin.Take(response.SigningId)
-			return &numbered{response.Sequences, id}, false, err
+			return &numbered{response.Sequences, id, response.RulesEdition}, false, err
 		})
 		if err != nil {
-			return nil, signingID, err
+			return numbered{}, err
 		}
-		next, signingID = append(next, told.sequences...), told.signingID
+		all = numbered{append(all.sequences, told.sequences...), told.signingID, told.edition}
 	}
-	return next, signingID, nil
+	return all, nil
 }
 
 // Next returns the sequence number that the next transaction will have.
@@ -134,7 +139,10 @@ func (s *Signer) IDAt(sequence uint64, ops ...Op) string {
 
 // Send signs 1 to [MaxOps] operations as one transaction and queues it. It blocks
 // while 131,072 are in flight, and now and then to learn the ledger's height from a verifier, for an
-// order's expiry: see [Client.OrderBlocks]. If it returns an error, nothing was sent.
+// order's expiry: see [Client.OrderBlocks]. If it returns an error, the transaction was not sent.
+//
+// A cancel waits for no verifier. If an order that it covers has waited [ReadPatience] for one, that order fails
+// and the cancel goes. The cancels that start such a waiting transaction go ahead by themselves.
 //
 // If ctx ends while every attempt has been refused, as under overload, the signer offers
 // an empty transaction under the same number. Its fate is [ErrUnknown] until one of the two
@@ -167,31 +175,50 @@ func (s *Signer) SendRecorded(ctx context.Context, txs [][]Op, record func([]*Se
 	return s.send(ctx, txs, byDefault, record)
 }
 
-func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func([]*Sent) error) (sent []*Sent, err error) {
+func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func([]*Sent) error) ([]*Sent, error) {
 	if len(txs) > MaxRecorded {
 		return nil, fmt.Errorf("%d transactions at once, and the limit is %d", len(txs), MaxRecorded)
 	}
 	for _, ops := range txs {
 		if err := s.client.checkOps(ops); err != nil {
 			return nil, err
+		} else if s.onlyCancels && !reduces(ops) {
+			return nil, errOnlyCancels
 		}
 	}
-	if err := s.room.Acquire(ctx, int64(len(txs))); err != nil {
-		return nil, notTaken(context.Cause(ctx))
+	at := s.standing.Load()
+	if len(txs) == 1 && reduces(txs[0]) {
+		at = &standing{edition: max(at.edition, s.toldEdition)}
+	}
+	if s.client.suffices(at, txs, asked) {
+		s.overtake(txs, nil)
+		return s.queue(ctx, ctx, txs, asked, at, record)
+	}
+	w := s.join(ctx, txs)
+	defer s.leave(w)
+	at, err := s.awaitNews(w)
+	if err != nil {
+		return nil, err
+	}
+	return s.queue(ctx, w.ended, txs, asked, at, record)
+}
+
+// queue signs transactions and hands them to the sending loop, unless their turn has ended. They are wanted while ctx lasts.
+func (s *Signer) queue(ctx, turn context.Context, txs [][]Op, asked uint64, at *standing, record func([]*Sent) error) (sent []*Sent, err error) {
+	if err := s.room.Acquire(turn, int64(len(txs))); err != nil {
+		return nil, notTaken(context.Cause(turn))
 	}
 	defer func() {
 		if err != nil {
 			s.room.Release(int64(len(txs)))
 		}
 	}()
-	at, err := s.standingFor(ctx, txs, asked)
-	if err != nil {
-		return nil, err
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.life.Err() != nil {
 		return nil, notTaken(context.Cause(s.life))
+	} else if errors.Is(context.Cause(turn), errCancelledFirst) {
+		return nil, notTaken(errCancelledFirst)
 	}
 	fresh := s.fresh
 	for i, ops := range txs {

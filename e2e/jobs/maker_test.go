@@ -41,7 +41,7 @@ func lift(market uint8, lots uint64) client.Op {
 
 func (w *world) marketMaker(t *testing.T) {
 	public := w.run(t, 0, "key new trader.key")
-	w.run(t, 0, "key add --key 1.key "+public, "--account 1")
+	w.run(t, 0, "key add --no-limit --key 1.key "+public, "--account 1")
 	w.run(t, 5, "withdraw --key trader.key --account 1 1 USD", "can only trade")
 	since := w.now(t)
 	key := must(client.ReadKey(filepath.Join(w.dir, "trader.key")))(t)

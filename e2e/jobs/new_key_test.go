@@ -24,7 +24,7 @@ import (
 func TestTheMarketMakerWaitsForAKeyThatWasJustAdded(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
-	w.run(t, 0, "key add --key 1.key "+w.run(t, 0, "key new trader.key"))
+	w.run(t, 0, "key add --no-limit --key 1.key "+w.run(t, 0, "key new trader.key"))
 	const procedure = apiconnect.VerifierServiceFindKeysProcedure
 	verifier := apiconnect.NewVerifierServiceClient(call.NewClient(), call.URL(w.cluster.Verifiers[0]))
 	var asked atomic.Int32
@@ -44,7 +44,7 @@ func TestAKeyThatWasAddedAgainWorksThoughAVerifierLags(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
 	public := w.run(t, 0, "key new bot.key")
-	w.changeKeys(t, "key add --key 1.key "+public)
+	w.changeKeys(t, "key add --no-limit --key 1.key "+public)
 	const keys, key = apiconnect.VerifierServiceFindKeysProcedure, apiconnect.VerifierServiceGetKeyProcedure
 	v, bot := apiconnect.NewVerifierServiceClient(call.NewClient(), call.URL(w.cluster.Verifiers[0])), must(client.ReadKey(filepath.Join(w.dir, "bot.key")))(t)
 	old := must(w.KeyIn(w.ctx, client.AddressOf(bot), 1))(t)

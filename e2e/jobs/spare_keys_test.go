@@ -19,7 +19,7 @@ func TestASpareKeyCostsNoMoreThanItsUserAgreedTo(t *testing.T) {
 		o.Verifiers, o.Genesis.Room.NewKeys = 1, 1
 		o.Genesis.Assets[usd].Supply = 2 * table * riches
 	})
-	usual, add := w.Genesis().Fees.AddKey, "key add --key 2.key "+client.AddressOf(keyOf(-1)).Checksummed()
+	usual, add := w.Genesis().Fees.AddKey, "key add --no-limit --key 2.key "+client.AddressOf(keyOf(-1)).Checksummed()
 	w.run(t, 0, add)
 
 	filler := must(w.Signer(w.ctx, keyOf(maker)))(t)

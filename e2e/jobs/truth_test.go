@@ -46,21 +46,21 @@ func (w *world) changeKeys(t *testing.T, line string, wants ...string) {
 func (w *world) keyAddedAgain(t *testing.T) {
 	bot, heir := w.run(t, 0, "key new bot.key"), w.run(t, 0, "key new heir.key")
 	w.changeKeys(t, "key add --key 1.key --full-rights "+bot)
-	w.changeKeys(t, "key add --key 1.key "+heir)
+	w.changeKeys(t, "key add --no-limit --key 1.key "+heir)
 	for line, cause := range map[string]string{
-		bot: "already has full rights", w.run(t, 0, "key show 1.key"): "already has full rights",
+		"--no-limit " + bot: "already has full rights", "--no-limit " + w.run(t, 0, "key show 1.key"): "already has full rights",
 		"--full-rights " + heir: "already has the right to trade",
 	} {
 		w.run(t, 2, "key add --key 1.key "+line, cause)
 	}
 	w.changeKeys(t, "key revoke --key 1.key "+bot)
-	w.changeKeys(t, "key add --key 1.key "+bot, "and no other")
+	w.changeKeys(t, "key add --no-limit --key 1.key "+bot, "and no other")
 	w.run(t, 5, "transfer --key bot.key --account 1 --to 10 1 USD", "not_allowed")
 }
 
 func (w *world) depositsForOtherKeys(t *testing.T) {
 	const deposit = "deposit --from .quayside/faucet.key 7 USD --key "
-	w.changeKeys(t, "key add --key 2.key "+w.run(t, 0, "key new trader.key"))
+	w.changeKeys(t, "key add --no-limit --key 2.key "+w.run(t, 0, "key new trader.key"))
 	w.run(t, 2, deposit+"trader.key", "--account 2", "--open")
 
 	w.changeKeys(t, "key add --key 4.key --full-rights "+w.run(t, 0, "key new successor.key"))

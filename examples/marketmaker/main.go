@@ -1,6 +1,7 @@
 // Marketmaker quotes both sides of every market around -price, and then around
-// its own last fill there, from a key that can only trade. It prints its fills,
-// first provisional and then posted, and cancels everything when it stops.
+// its own last fill there, from a key that can only trade. It moves its quotes
+// with replace, so one that has just been filled is not offered again unawares. It prints
+// its fills, first provisional and then posted, and cancels everything when it stops.
 //
 //	marketmaker -key trader.key -account 1 -for 10s
 package main
@@ -12,8 +13,10 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"maps"
 	"os"
 	"os/signal"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -47,7 +50,8 @@ func decimalFlag(name string, value uint64, usage string) *uint64 {
 type maker struct {
 	*client.Client
 	signer *client.Signer
-	last   []atomic.Uint64 // the price of its last fill in each market
+	last   []atomic.Uint64                                       // the price of its last fill in each market
+	open   atomic.Pointer[map[client.OrderName]client.OpenOrder] // as posted
 }
 
 func main() {
@@ -80,16 +84,13 @@ func run() error {
 	if m.signer, err = findSigner(ctx, c, key); err != nil {
 		return err
 	}
-	now, err := c.Position(ctx)
-	if err != nil {
-		return err
-	}
+	m.open.Store(new(map[client.OrderName]client.OpenOrder))
 
 	time.AfterFunc(*duration, stop)
 	group, trading := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.quote(trading) })
 	group.Go(func() error { return m.watchProvisional(trading) })
-	group.Go(func() error { return m.watchPosted(trading, now.Transactions) })
+	group.Go(func() error { return m.watchPosted(trading) })
 	if err = group.Wait(); ctx.Err() != nil {
 		err = nil
 	}
@@ -139,14 +140,16 @@ func (m *maker) quote(ctx context.Context) error {
 		for market := range m.last {
 			m.last[market].CompareAndSwap(0, *start)
 			middle := m.last[market].Load()
-			var quotes []client.Order
+			var ops []client.Op
 			for away := uint64(1); away <= min(*levels, middle-1); away++ {
-				quotes = append(quotes,
-					client.Order{Side: client.Buy, Price: middle - away, Lots: 1, TimeInForce: client.PostOnly},
-					client.Order{Side: client.Sell, Price: middle + away, Lots: 1, TimeInForce: client.PostOnly})
+				ops = append(ops,
+					m.offer(client.Order{Market: uint8(market), ID: uint32(2*away - 1), Side: client.Buy, Price: middle - away}),
+					m.offer(client.Order{Market: uint8(market), ID: uint32(2 * away), Side: client.Sell, Price: middle + away}))
 			}
-			if _, err := m.signer.ReplaceQuotes(ctx, uint8(market), quotes...); err != nil {
-				return err
+			for some := range slices.Chunk(ops, client.MaxOps) {
+				if _, err := m.signer.Send(ctx, some...); err != nil {
+					return err
+				}
 			}
 		}
 		select {
@@ -155,6 +158,17 @@ func (m *maker) quote(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// offer moves a quote of one lot, or places it if it is not open. What the maker knows may be a block old, which
+// is safe: a replacement of an order that has gone does nothing, and so does a second order with the same id.
+func (m *maker) offer(quote client.Order) client.Op {
+	old, isOpen := (*m.open.Load())[client.OrderName{Market: quote.Market, ID: quote.ID}]
+	quote.Lots, quote.TimeInForce = old.Filled+1, client.PostOnly
+	if isOpen {
+		return client.Replace(quote)
+	}
+	return client.Place(quote)
 }
 
 // watchProvisional moves the quotes on the first news of a fill, which may yet be withdrawn.
@@ -176,14 +190,17 @@ func (m *maker) watchProvisional(ctx context.Context) error {
 	return nil
 }
 
-// watchPosted is the feed to keep books by: it has each fill once, whichever nodes fail.
-func (m *maker) watchPosted(ctx context.Context, from uint64) error {
-	for update, err := range m.WatchTrades(ctx, from, client.Filter{Account: account}) {
+// watchPosted is the feed to keep books by: it has each change of an order once, whichever nodes fail.
+func (m *maker) watchPosted(ctx context.Context) error {
+	for open, err := range m.FollowOrders(ctx, *account) {
 		if err != nil {
 			return err
 		}
-		for _, trade := range update.Trades {
-			m.print("posted", trade.Market, trade.Lots, trade.Price)
+		m.open.Store(new(maps.Clone(open.Orders)))
+		for _, event := range open.Events {
+			if event.Kind == "filled" {
+				m.print("posted", event.Market, event.Lots, event.Price)
+			}
 		}
 	}
 	return nil

@@ -111,12 +111,16 @@ func (f accountFlags) account(ctx context.Context, c *client.Client) (uint64, er
 
 // findEntry looks up a key's entry in an account, or else in the one that it opened.
 func findEntry(ctx context.Context, c *client.Client, public client.Address, account *uint64) (*api.Key, error) {
-	return lookUp(ctx, c, whereKeyWorks(public), func() (*api.Key, error) {
+	entry, err := lookUp(ctx, c, whereKeyWorks(public), func() (*api.Key, error) {
 		if account != nil {
 			return c.KeyIn(ctx, public, *account)
 		}
 		return c.OwnKey(ctx, public)
 	})
+	if err == nil {
+		noteNumber(c, entry, account)
+	}
+	return entry, err
 }
 
 // findAccount looks up an account.

@@ -16,7 +16,8 @@ type keyCmd struct {
 	New    keyNewCmd    `cmd:"" help:"Make a key, in a file that only you can read."`
 	Show   keyShowCmd   `cmd:"" help:"Print a key's public half, which is also its ledger address."`
 	Add    keyAddCmd    `cmd:"" help:"Let another key sign for your account, or only trade for it."`
-	Revoke keyRevokeCmd `cmd:"" help:"End another key's rights to your account."`
+	Limit  keyLimitCmd  `cmd:"" help:"Set what a trading key may lose, anew."`
+	Revoke keyRevokeCmd `cmd:"" help:"End another key's rights to your account, and its orders."`
 	List   keyListCmd   `cmd:"" help:"List an account's keys."`
 }
 
@@ -56,6 +57,10 @@ func printKey(out *Output, key ed25519.PrivateKey) error {
 type keyAddCmd struct {
 	signerFlags
 	PublicKey string `arg:"" help:"The other key, as from 'quayside key show'."`
+	limitFlags
+	// It spares the owner choosing a limit, and is the only way on rules older than edition 2. It is off because its thief could trade
+	// away everything. Use it for an account that holds only what the program may lose. See journal/grants.md.
+	NoLimit bool `help:"Let it trade with no limit, so that a thief could lose all that the account holds."`
 	// It makes a key that can replace a lost one; that was not measured. It is off because its thief could
 	// withdraw everything. Use it for an owner's spare key, and not a program's. See journal/bugs/M17-trading-key-called-safe.md.
 	FullRights bool `help:"Let it also transfer, withdraw and change keys. By default it can only place and cancel orders."`
@@ -65,9 +70,8 @@ type keyAddCmd struct {
 }
 
 func (keyAddCmd) Help() string {
-	return "A key that can only trade is not safe from theft: a thief can trade the account's funds to itself at any price. " +
-		"To bound that, give the program an account of its own.\n\n" +
-		"Example:\n\n  quayside key add --key owner.key $(quayside key new trader.key)"
+	return "A key that can only trade is not safe from theft by that alone, since a thief can trade with itself. So say what it may lose.\n\n" +
+		"Example:\n\n  quayside key add --key owner.key $(quayside key new trader.key) " + limitExample
 }
 
 func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
@@ -79,6 +83,10 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
+		limits, err := k.wanted(c)
+		if err != nil {
+			return usage(err)
+		}
 		account, err := accountFlags{Key: k.Key, Account: k.Account}.account(ctx, c)
 		if err == nil {
 			err = k.checkRights(ctx, c, public, account)
@@ -86,19 +94,75 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		maxFee, err := k.agreeFee(ctx, out, c)
-		if err != nil {
-			return err
-		}
-		tx, err := k.do(ctx, out, c, client.AddKeyFor(public, !k.FullRights, maxFee))
-		if err == nil {
-			err = k.checkRights(ctx, c, public, account) // another command may have added it meanwhile
+		var done client.Cancelled
+		if limits == nil {
+			done.Transaction, err = k.add(ctx, out, c, public, account)
+		} else {
+			done, err = k.addLimited(ctx, out, c, public, account, limits)
 		}
 		if err != nil {
 			return err
 		}
-		return out.Result(tx, "Key %s has %s. Use it with --account %d.", public.Short(), rights(!k.FullRights), tx.Account)
+		heading := fmt.Sprintf("Key %s has %s. Use it with --account %d.%s",
+			public.Short(), rights(&api.Key{TradeOnly: !k.FullRights, Limited: limits != nil}), account, describeLimits(c, limits))
+		return out.Result(done.Transaction, "%s", withEvents(c, heading, done.Events))
 	})
+}
+
+// wanted returns the key's limits, or nil if the user has chosen none.
+func (k keyAddCmd) wanted(c *client.Client) ([]client.Limit, error) {
+	switch limited := k.given(); {
+	case k.FullRights && k.NoLimit, limited && (k.FullRights || k.NoLimit):
+		return nil, errors.New("give only one of a limit, --no-limit and --full-rights")
+	case limited:
+		return k.limits(c)
+	case !k.FullRights && !k.NoLimit:
+		return nil, errors.New("say what the key may lose, as in " + limitExample + ". With --no-limit, its thief could lose all that the account holds")
+	}
+	return nil, nil
+}
+
+func (k keyAddCmd) add(ctx context.Context, out *Output, c *client.Client, public client.Address, account uint64) (*api.Transaction, error) {
+	maxFee, err := k.agreeFee(ctx, out, c)
+	if err != nil {
+		return nil, err
+	}
+	rules, err := c.Rules(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	}
+	op := client.AddKeyFor(public, !k.FullRights, maxFee)
+	op.NoLimit = k.NoLimit && rules.Grants
+	tx, err := k.do(ctx, out, c, op)
+	if err != nil {
+		return nil, err
+	}
+	noteNumber(c, &api.Key{Index: tx.Operations[0].GetNewKey(), PublicKey: public.String(), Account: account}, &account)
+	return tx, k.checkRights(ctx, c, public, account) // another command may have added it meanwhile
+}
+
+// addLimited takes two transactions, between which the key can place no order. Run again, it adds no second entry.
+func (k keyAddCmd) addLimited(ctx context.Context, out *Output, c *client.Client, public client.Address, account uint64, limits []client.Limit) (none client.Cancelled, _ error) {
+	if err := checkLimits(ctx, out, c, limits); err != nil {
+		return none, err
+	}
+	entries, err := workingEntries(ctx, c, public, account)
+	if err == nil && len(entries) > 0 { // they may just have been revoked
+		if err = catchUp(ctx, c, whereKeyWorks(public)); err == nil {
+			entries, err = workingEntries(ctx, c, public, account)
+		}
+	}
+	if err == nil && len(entries) == 0 {
+		if _, err = k.add(ctx, out, c, public, account); err == nil {
+			entries, err = workingEntries(ctx, c, public, account)
+		}
+	}
+	if err != nil {
+		return none, err
+	} else if len(entries) == 0 {
+		return none, fmt.Errorf("key %s was revoked as soon as it was added", public.Short())
+	}
+	return k.setLimits(ctx, out, c, entries, limits)
 }
 
 // agreeFee refuses a spare key that costs more than the usual fee, unless the user has agreed to that.
@@ -130,7 +194,7 @@ func (k keyAddCmd) agreeFee(ctx context.Context, out *Output, c *client.Client) 
 // checkRights refuses a key that works in the account with other rights. A second entry would not end those.
 func (k keyAddCmd) checkRights(ctx context.Context, c *client.Client, public client.Address, account uint64) error {
 	differs := func(key *api.Key) bool {
-		return key.Account == account && !key.Revoked && key.TradeOnly == k.FullRights
+		return key.Account == account && !key.Revoked && (key.TradeOnly == k.FullRights || key.Limited && k.NoLimit)
 	}
 	other, err := c.FindKey(ctx, public, differs)
 	if other != nil { // it may just have been revoked
@@ -143,51 +207,34 @@ func (k keyAddCmd) checkRights(ctx context.Context, c *client.Client, public cli
 		return err
 	}
 	return usage(fmt.Errorf("in account %d, key %s already has %s; to change that, end it with `quayside key revoke`, and then add it",
-		account, public.Short(), rights(other.TradeOnly)))
+		account, public.Short(), rights(other)))
 }
 
-func rights(tradeOnly bool) string {
-	if tradeOnly {
-		return "the right to trade, and no other"
+func rights(key *api.Key) string {
+	switch {
+	case key.Limited:
+		return "the right to trade within its limits, and no other"
+	case key.TradeOnly:
+		return "the right to trade with no limit, and no other"
 	}
 	return "full rights"
 }
 
-type keyRevokeCmd struct {
-	signerFlags
-	PublicKey string `arg:"" help:"The other key, as from 'quayside key list'."`
-}
-
-func (keyRevokeCmd) Help() string {
-	return "Its orders stay open.\n\nExample:\n\n  quayside key revoke --key owner.key $(quayside key show trader.key)"
-}
-
-func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
-	public, err := parseAddress(k.PublicKey)
-	if err != nil {
-		return err
+// describeKey returns a key's lines in a list.
+func describeKey(ctx context.Context, c *client.Client, key *api.Key) ([]string, error) {
+	line := fmt.Sprintf("  key %d  %s  ", key.Index, checksummed(key.PublicKey))
+	if key.Revoked {
+		return []string{line + "revoked"}, nil
 	}
-	return k.with(ctx, func(ctx context.Context, c *client.Client) error {
-		account, err := accountFlags{Key: k.Key, Account: k.Account}.account(ctx, c)
-		if err != nil {
-			return err
-		}
-		// A key can be added twice, and is not revoked while any entry works.
-		entry, err := findEntry(ctx, c, public, &account)
-		for err == nil {
-			tx, failed := k.do(ctx, out, c, client.RevokeKey(entry.Index))
-			if failed != nil && (tx == nil || tx.Operations[0].Outcome != "no_such_key") { // a lagging verifier may have given an old entry
-				return failed
-			}
-			tried := entry.Index
-			if entry, err = c.KeyIn(ctx, public, account); errors.Is(err, client.ErrNoAccount) {
-				return out.Result(tx, "Key %s is revoked, in block %d.", public.Short(), tx.Height)
-			} else if err == nil && failed != nil && entry.Index == tried {
-				return failed
-			}
-		}
-		return err
-	})
+	lines := []string{line + rights(key)}
+	if !key.Limited {
+		return lines, nil
+	}
+	found, err := c.Key(ctx, key.Index)
+	for _, g := range found.GetGrants() {
+		lines = append(lines, "    "+describeGrant(c, g))
+	}
+	return lines, err
 }
 
 type keyListCmd struct{ accountFlags }
@@ -207,11 +254,11 @@ func (k keyListCmd) Run(ctx context.Context, out *Output) error {
 		warnIfStale(out, account.Freshness)
 		lines := []string{fmt.Sprintf("Account %d's keys, as of block %d:", number, account.Position.Height)}
 		for _, key := range account.Keys {
-			state := rights(key.TradeOnly)
-			if key.Revoked {
-				state = "revoked"
+			described, err := describeKey(ctx, c, key)
+			if err != nil {
+				return err
 			}
-			lines = append(lines, fmt.Sprintf("  %s  %s", checksummed(key.PublicKey), state))
+			lines = append(lines, described...)
 		}
 		return out.Result(account, "%s", orNothing(lines))
 	})

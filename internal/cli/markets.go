@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -109,18 +110,26 @@ func (t tradesCmd) Run(unhurried context.Context, out *Output) error {
 }
 
 func followTrades(ctx context.Context, out *Output, c *client.Client, market uint8, next uint64) error {
-	for update, err := range c.WatchTrades(ctx, next, client.Filter{Market: new(uint32(market))}) {
+	return followFeed(ctx, out, c.WatchTrades(ctx, next, client.Filter{Market: new(uint32(market))}), next,
+		func(update *api.WatchTradesResponse) []string { return describeTrades(c, update.Trades) })
+}
+
+// followFeed prints the messages that have anything in them, from a feed that starts at transaction next.
+func followFeed[Message interface{ GetNext() uint64 }](ctx context.Context, out *Output, feed iter.Seq2[Message, error], next uint64, describe func(Message) []string) error {
+	for update, err := range feed {
 		if ctx.Err() != nil {
 			out.Progress("Go on from here with --from %d.", next)
 			break
 		}
-		if err == nil && len(update.Trades) > 0 {
-			err = out.Result(update, "%s", strings.Join(describeTrades(c, update.Trades), "\n"))
+		if err == nil {
+			if lines := describe(update); len(lines) > 0 {
+				err = out.Result(update, "%s", strings.Join(lines, "\n"))
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("%w; the feed stopped before transaction %d", err, next)
 		}
-		next = update.Next
+		next = update.GetNext()
 	}
 	return nil
 }

@@ -1,15 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"strings"
-	"time"
-
-	"github.com/alecthomas/kong"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
@@ -17,9 +12,11 @@ import (
 
 type orderCmd struct {
 	Place     orderPlaceCmd     `cmd:"" help:"Place a limit order."`
+	Replace   orderReplaceCmd   `cmd:"" help:"Change an order's price or size."`
 	Cancel    orderCancelCmd    `cmd:"" help:"Cancel an order."`
 	CancelAll orderCancelAllCmd `cmd:"" help:"Cancel all of an account's orders."`
 	List      orderListCmd      `cmd:"" help:"List an account's open orders."`
+	Watch     orderWatchCmd     `cmd:"" help:"Follow every change of an account's orders."`
 }
 
 type orderPlaceCmd struct {
@@ -61,20 +58,7 @@ func (o orderPlaceCmd) Run(ctx context.Context, out *Output) error {
 		}
 		ops := []client.Op{client.Place(order)}
 		tx, err := o.doIf(ctx, out, c, func(key *heldKey) error { return o.takeWaitingID(ctx, c, key, &ops[0]) }, ops...)
-		if err != nil {
-			return err
-		}
-		lines, left := []string{fmt.Sprintf("Order %d is posted in block %d.", ops[0].OrderID, tx.Height)}, order.Lots
-		for _, trade := range tx.Operations[0].Trades {
-			left -= trade.Lots
-			lines = append(lines, fmt.Sprintf("  traded %s at %s", c.FormatLots(order.Market, trade.Lots), c.FormatPrice(order.Market, trade.Price)))
-		}
-		if tx.Operations[0].Outcome == "cut_short" {
-			lines = append(lines, fmt.Sprintf("  %s is dropped, since one order can meet only so many others", c.FormatLots(order.Market, left)))
-		} else if left > 0 && order.TimeInForce != client.ImmediateOrCancel {
-			lines = append(lines, fmt.Sprintf("  %s rests at %s", c.FormatLots(order.Market, left), c.FormatPrice(order.Market, order.Price)))
-		}
-		return out.Result(tx, "%s", strings.Join(lines, "\n"))
+		return reportOrder(out, c, tx, err, "Order %d is posted in block %d.")
 	})
 }
 
@@ -97,115 +81,72 @@ func (o orderPlaceCmd) takeWaitingID(ctx context.Context, c *client.Client, key 
 	return nil
 }
 
-// forcedCancelTimeout covers the life of an earlier forced order, and then a last cancel's wait in the inbox: 90 blocks.
-const forcedCancelTimeout = 4 * time.Minute
-
-type cancelFlags struct{ signerFlags }
-
-// AfterApply is called by the parser.
-func (f *cancelFlags) AfterApply(command *kong.Context) error {
-	if f.Force && !slices.ContainsFunc(command.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == "timeout" }) {
-		f.Timeout = forcedCancelTimeout
-	}
-	return nil
-}
-
-type orderCancelCmd struct {
-	cancelFlags
+type orderReplaceCmd struct {
+	signerFlags
 	Market string `arg:"" help:"The market's name."`
 	ID     uint32 `arg:"" help:"The order's number."`
+	Side   string `arg:"" enum:"buy,sell" help:"buy or sell, as before."`
+	Size   string `arg:"" help:"Its new size, with whatever has traded already."`
+	Price  string `required:"" help:"Its new price, or the same."`
+	Type   string `enum:"gtc,post-only" default:"gtc" help:"Good till cancelled (gtc), or post-only."`
 }
 
-func (orderCancelCmd) Help() string {
-	return "Example:\n\n  quayside order cancel --key carrier.key LAX-USD 7"
+func (orderReplaceCmd) Help() string {
+	return "Nothing is placed if the order has been filled or cancelled. It keeps its place in the queue if only its size falls.\n\n" +
+		"Example:\n\n  quayside order replace --key carrier.key LAX-USD 7 sell 40 --price 25.40"
 }
 
-func (o orderCancelCmd) Run(ctx context.Context, out *Output) error {
+func (o orderReplaceCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
-		market, err := c.Market(o.Market)
+		order, err := orderPlaceCmd{Side: o.Side, Size: o.Size, Market: o.Market, Price: o.Price, ID: &o.ID, Type: o.Type}.order(c)
 		if err != nil {
 			return usage(err)
 		}
-		var done client.Cancelled
-		if cancel := client.Cancel(market, o.ID); o.Force {
-			done, err = o.forceCancel(ctx, out, c, cancel)
-		} else {
-			done.Transaction, err = o.do(ctx, out, c, cancel)
-		}
+		tx, err := o.do(ctx, out, c, client.Replace(order))
+		return reportOrder(out, c, tx, err, "Order %d is replaced, in block %d.")
+	})
+}
+
+// reportOrder tells what an order did. One that failed may still have cancelled others of its account.
+func reportOrder(out *Output, c *client.Client, tx *api.Transaction, failed error, heading string) error {
+	events := ownEvents(tx)
+	if failed != nil {
+		return fmt.Errorf("%w%s", failed, withEvents(c, "", events))
+	}
+	text := withEvents(c, fmt.Sprintf(heading, tx.Operations[0].OrderId, tx.Height), events)
+	if tx.Operations[0].Outcome == "cut_short" {
+		text += ", since one order can meet only so many others"
+	}
+	return out.Result(tx, "%s", text)
+}
+
+type orderWatchCmd struct {
+	accountFlags
+	From *uint64 `help:"Start from the transaction with this number. By default, from now."`
+}
+
+func (orderWatchCmd) Help() string {
+	return "It runs until Ctrl-C. With --json, it prints one object a line.\n\nExample:\n\n  quayside order watch --key carrier.key"
+}
+
+func (o orderWatchCmd) Run(unhurried context.Context, out *Output) error {
+	return o.with(unhurried, func(ctx context.Context, c *client.Client) error {
+		account, err := o.account(ctx, c)
 		if err != nil {
 			return err
 		}
-		return out.Result(done.Transaction, "Order %d is cancelled, in block %d.", o.ID, done.Transaction.Height)
-	})
-}
-
-func (f signerFlags) forceCancel(ctx context.Context, out *Output, c *client.Client, cancel client.Op) (done client.Cancelled, _ error) {
-	if err := f.offer(c); err != nil {
-		return done, err
-	}
-	key, err := f.hold(ctx, out, c)
-	if err != nil {
-		return done, err
-	}
-	defer key.release()
-	wait := c.Genesis().Limits.InboxBlocks
-	err = out.moving(func() (err error) {
-		done, err = c.ForceCancel(ctx, key.private, key.private, key.entry, cancel, func(sent *client.Sent) {
-			key.release() // the wait is long, and a later cancel that loses its number is signed again
-			out.Progress("The ledger has %s, and will post it within %d blocks, or about %v. This waits twice as long, to cancel any order that lands behind it meanwhile.", sent.ID, wait, blocksTime(c, wait))
-		})
-		if done.Transaction != nil {
-			return failure(ctx, c, done.Transaction)
+		now, err := findAccount(ctx, c, account)
+		if err != nil {
+			return err
 		}
-		return err
-	})
-	return done, err
-}
-
-type orderCancelAllCmd struct {
-	cancelFlags
-	Market string `arg:"" optional:"" help:"Only in this market."`
-}
-
-func (orderCancelAllCmd) Help() string {
-	return "Example:\n\n  quayside order cancel-all --key carrier.key"
-}
-
-func (o orderCancelAllCmd) Run(ctx context.Context, out *Output) error {
-	return o.with(ctx, func(ctx context.Context, c *client.Client) (err error) {
-		market := uint8(client.AllMarkets)
-		if o.Market != "" {
-			if market, err = c.Market(o.Market); err != nil {
-				return usage(err)
+		next := *cmp.Or(o.From, &now.Position.Transactions)
+		return followFeed(unhurried, out, c.WatchOrders(unhurried, next, account), next, func(update *api.WatchOrdersResponse) (lines []string) {
+			for _, e := range update.Events {
+				lines = append(lines, fmt.Sprintf("  block %d, %s, %s", e.Height, c.Genesis().Markets[e.Market].Name, describeEvent(c, e)))
 			}
-		}
-		done, err := o.cancel(ctx, out, c, market)
-		if err != nil {
-			return err
-		}
-		return out.Result(done.Transaction, "All are cancelled, as of block %d.", done.AsOf)
+			return lines
+		})
 	})
-}
-
-func (o orderCancelAllCmd) cancel(ctx context.Context, out *Output, c *client.Client, market uint8) (client.Cancelled, error) {
-	if o.Force {
-		return o.forceCancel(ctx, out, c, client.CancelAll(market))
-	}
-	key, err := o.hold(ctx, out, c)
-	if err != nil {
-		return client.Cancelled{}, err
-	}
-	defer key.release()
-	for {
-		signer, err := key.signer(ctx, out, c)
-		if err != nil {
-			return client.Cancelled{}, err
-		}
-		tx, err := signer.CancelEverything(ctx, market)
-		if !errors.Is(err, client.ErrUnknown) || catchUp(ctx, c, whetherPosted) != nil || !key.renew(ctx, c) {
-			return client.Cancelled{Transaction: tx, AsOf: tx.GetHeight()}, err
-		}
-	}
 }
 
 type orderListCmd struct{ accountFlags }
@@ -225,7 +166,11 @@ func (o orderListCmd) Run(ctx context.Context, out *Output) error {
 		warnIfStale(out, list.Freshness)
 		lines := []string{fmt.Sprintf("Account %d's open orders, as of block %d:", account, list.Position.Height)}
 		for _, order := range list.Orders {
-			lines = append(lines, fmt.Sprintf("  order %d: %s", order.Id, describeOrder(c, order.Market, order.Side, order.Lots, order.Price)))
+			line := fmt.Sprintf("  order %d: %s", order.Id, describeOrder(c, order.Market, order.Side, order.Lots, order.Price))
+			if order.Filled > 0 {
+				line += fmt.Sprintf(", after %s has traded", c.FormatLots(uint8(order.Market), order.Filled))
+			}
+			lines = append(lines, line)
 		}
 		if list.More {
 			lines = append(lines, "  (there are more, which are left out)")

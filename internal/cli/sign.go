@@ -226,10 +226,13 @@ var remedies = map[string]string{
 	"no_such_order":      "it has been filled or cancelled, or was never placed",
 	"duplicate_order":    "an open order has that --id",
 	"would_cross":        "a post-only order may not trade at once",
-	"unfilled":           "nothing was on offer at that price",
+	"unfilled":           "no other account had anything on offer at that price",
 	"not_allowed":        "this key can only trade",
 	"reopening":          "after an upgrade, no order may trade until everyone has had time to cancel",
 	"bad_address":        "nobody can own that address",
+	"no_grant":           "this key has no limit for that market, so it may not trade there; its owner can give it one with `quayside key limit`",
+	"over_budget":        "the order could lose more than is left of this key's limit; see `quayside key list`",
+	"over_position":      "the order could take this key past the position that it may hold; see `quayside key list`",
 	"own_key":            "a key cannot revoke itself",
 }
 

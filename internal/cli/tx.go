@@ -56,6 +56,11 @@ func (t txCmd) Run(ctx context.Context, out *Output) error {
 			for _, trade := range describeTrades(c, op.Trades) {
 				lines = append(lines, "  "+trade)
 			}
+			for _, e := range op.OrderEvents {
+				if e.Kind != "filled" {
+					lines = append(lines, fmt.Sprintf("    account %d's %s", e.Account, describeEvent(c, e)))
+				}
+			}
 		}
 		return out.Result(found, "%s", strings.Join(lines, "\n"))
 	})
@@ -83,6 +88,14 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 		return fmt.Sprintf("withdrawal of %s to %s", amount, checksummed(op.PublicKey))
 	case op.Kind == "place_order" && known:
 		return fmt.Sprintf("order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), op.TimeInForce)
+	case op.Kind == "replace" && known:
+		return fmt.Sprintf("replace order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), op.TimeInForce)
+	case op.Kind == "grant" && known:
+		m, market := g.Markets[op.Market], uint8(op.Market)
+		return fmt.Sprintf("let key %d lose %s in %s, against a price of %s, with a position of up to %s",
+			op.Key, c.FormatAmount(m.Quote, op.Amount), m.Name, c.FormatPrice(market, op.Price), c.FormatLots(market, op.Lots))
+	case op.Kind == "sweep":
+		return fmt.Sprintf("sweep ended orders, for key %d", op.Key)
 	case op.Kind == "cancel" && known:
 		return fmt.Sprintf("cancel order %d in %s", op.OrderId, g.Markets[op.Market].Name)
 	case op.Kind == "cancel_all" && known:

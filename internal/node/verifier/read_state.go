@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/node/keyindex"
+	"github.com/tidewell/quayside/internal/node/orderevents"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
@@ -144,7 +145,7 @@ func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 		}
 		for _, o := range orders[:min(limit, len(orders))] {
 			out.Orders = append(out.Orders, &api.Order{
-				Id: o.ID, Market: uint32(o.Market), Side: history.Side(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.PlacedLots - o.Lots,
+				Id: o.ID, Market: uint32(o.Market), Side: orderevents.Side(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.PlacedLots - o.Lots,
 			})
 		}
 		out.More = len(orders) > limit

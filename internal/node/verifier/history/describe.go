@@ -7,10 +7,8 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/orderevents"
 )
-
-// Side returns a side of a book as the API names it.
-func Side(s frame.Side) api.OrderSide { return api.OrderSide(s + 1) }
 
 func route(k frame.Kind) api.Route { return api.Route(k + 1) }
 
@@ -34,6 +32,9 @@ func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
 	}
 	for j, outcome := range tx.outcomes[:min(len(tx.outcomes), len(out.Operations))] {
 		out.Operations[j].Outcome = exchange.Outcome(outcome).String()
+	}
+	for _, e := range p.orderEvents(i) {
+		out.Operations[e.Operation].OrderEvents = append(out.Operations[e.Operation].OrderEvents, e)
 	}
 	events := p.eventsOf(tx)
 	for j := range events {
@@ -71,12 +72,14 @@ func describeDeposit(d *frame.DepositItem) *api.Operation {
 func describeOp(op *frame.Op) *api.Operation {
 	out := &api.Operation{
 		Kind: op.Kind.String(), Asset: uint32(op.Asset), Amount: max(op.Amount, op.MaxFee), To: op.Account,
-		Market: uint32(op.Market), Price: op.Price, Lots: op.Lots, OrderId: op.OrderID, TradeOnly: op.TradeOnly, Key: op.Key,
+		Market: uint32(op.Market), Price: op.Price, Lots: op.Lots, OrderId: op.OrderID, TradeOnly: op.TradeOnly, NoLimit: op.NoLimit, Key: op.Key,
 		Reference: op.Reference.String(), Aliases: slices.Clone(op.Aliases.Names[:op.Aliases.Count]), After: op.Aliases.After,
 	}
 	switch op.Kind {
-	case frame.PlaceOrder:
-		out.Side, out.TimeInForce = Side(op.Side), op.TimeInForce.String()
+	case frame.Grant:
+		out.Amount, out.MaxFees = op.Amount, op.MaxFee
+	case frame.PlaceOrder, frame.Replace:
+		out.Side, out.TimeInForce = orderevents.Side(op.Side), op.TimeInForce.String()
 	case frame.Withdraw, frame.OpenAccount, frame.AddKey:
 		out.PublicKey = hex.EncodeToString(op.PublicKey[:])
 	}
@@ -87,7 +90,7 @@ func describeOp(op *frame.Op) *api.Operation {
 func (p *page) trade(v *event) *api.Trade {
 	return &api.Trade{
 		Transaction: p.number(v), Height: p.height, Market: uint32(v.Market), Price: v.Price, Lots: v.Amount,
-		TakerSide: Side(v.Side.Opposite()), Taker: v.Other, TakerOrder: v.OtherOrderID, Maker: v.Account, MakerOrder: v.OrderID,
+		TakerSide: orderevents.Side(v.Side.Opposite()), Taker: v.Other, TakerOrder: v.OtherOrderID, Maker: v.Account, MakerOrder: v.OrderID,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/node/orderevents"
 	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
 )
 
@@ -135,7 +136,7 @@ func (v View) Book(from uint64, market uint8) (*api.WatchBookResponse, error) {
 			}
 			change := changed[level{e.Side, e.Price}]
 			if change == nil {
-				change = &api.LevelChange{Side: Side(e.Side), Price: e.Price}
+				change = &api.LevelChange{Side: orderevents.Side(e.Side), Price: e.Price}
 				changed[level{e.Side, e.Price}], out.Changes = change, append(out.Changes, change)
 			}
 			change.Lots = e.After

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+// An order needs news from a verifier now and then, for its expiry. A cancel needs none, and must not wait for
+// that order. Nor may the order come after it, and rest. So an order that a cancel overtakes is never sent.
+
+var errCancelledFirst = errors.New("it was cancelled while it waited for a verifier")
+
+// waiter is a call to Send that waits for a verifier.
+type waiter struct {
+	txs     [][]Op
+	overdue time.Time
+	ended   context.Context // once it is queued, or never will be
+	end     context.CancelCauseFunc
+}
+
+func (s *Signer) join(ctx context.Context, txs [][]Op) *waiter {
+	w := &waiter{txs: txs, overdue: time.Now().Add(ReadPatience)}
+	w.ended, w.end = context.WithCancelCause(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.line = append(s.line, w)
+	return w
+}
+
+func (s *Signer) leave(w *waiter) {
+	w.end(nil)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.line = slices.DeleteFunc(s.line, func(other *waiter) bool { return other == w })
+}
+
+// awaitNews asks a verifier where the chain is. If that takes long, the cancels among the waiter's operations go ahead by themselves.
+func (s *Signer) awaitNews(w *waiter) (*standing, error) {
+	var at *standing
+	var err error
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		at, err = s.client.standing(w.ended)
+	}()
+	select {
+	case <-answered:
+	case <-time.After(time.Until(w.overdue)):
+		for _, ops := range w.txs {
+			if cancels := leadingCancels(ops); len(cancels) > 0 {
+				s.overtake([][]Op{cancels}, w)
+				_, _ = s.queue(s.life, w.ended, [][]Op{cancels}, Forever, new(standing), nil) // if this fails, so does the waiter
+			}
+		}
+		<-answered
+	}
+	if err == nil {
+		s.standing.Store(at)
+	}
+	return at, err
+}
+
+func leadingCancels(ops []Op) []Op {
+	if end := slices.IndexFunc(ops, func(op Op) bool { return !isCancel(op) }); end >= 0 {
+		return ops[:end]
+	}
+	return ops
+}
+
+// overtake clears the way for some transactions' cancels. Each waiter whose order they
+// cover, apart from one, has until it is overdue to be queued first, and is otherwise dropped.
+func (s *Signer) overtake(txs [][]Op, apart *waiter) {
+	s.mu.Lock()
+	line := slices.Clone(s.line)
+	s.mu.Unlock()
+	for _, w := range line {
+		if w != apart && covers(slices.Concat(txs...), slices.Concat(w.txs...)) {
+			clock.Sleep(w.ended, time.Until(w.overdue))
+			w.end(errCancelledFirst)
+		}
+	}
+}
+
+// covers reports whether a cancel among some operations would remove an order that others place.
+func covers(cancels, orders []Op) bool {
+	return slices.ContainsFunc(orders, func(order Op) bool {
+		return order.Places() && slices.ContainsFunc(cancels, func(cancel Op) bool { return removes(cancel, order.Market, order.OrderID) })
+	})
+}
+
+func removes(cancel Op, market uint8, id uint32) bool {
+	if cancel.Kind == frame.CancelAll {
+		return cancel.Market == AllMarkets || cancel.Market == market
+	}
+	return cancel.Kind == frame.Cancel && cancel.Market == market && cancel.OrderID == id
+}

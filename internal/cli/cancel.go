@@ -1,0 +1,317 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/gofrs/flock"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// forcedCancelTimeout covers the life of an earlier forced order, and then a last cancel's wait in the inbox: 90 blocks.
+const forcedCancelTimeout = 4 * time.Minute
+
+// cancelFlags are for the commands that only lower risk. Those need a sequencer, or with Force the ledger, and nothing else.
+type cancelFlags struct {
+	signerFlags
+	KeyNumber *uint64 `help:"Your key's number, as from 'quayside key list'. It is needed only if no verifier or sequencer answers, and no command has used the key on this machine."`
+}
+
+// AfterApply is called by the parser.
+func (f *cancelFlags) AfterApply(command *kong.Context) error {
+	if f.Force && !slices.ContainsFunc(command.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == "timeout" }) {
+		f.Timeout = forcedCancelTimeout
+	}
+	return nil
+}
+
+// take is [keyFlags.hold] for a cancel. The command that has the key may be waiting for a verifier, so this one soon goes on without the lock.
+func (f cancelFlags) take(ctx context.Context, out *Output, c *client.Client) (*heldKey, error) {
+	if err := f.offer(c); err != nil {
+		return nil, err
+	}
+	brief, cancel := context.WithTimeout(ctx, client.ReadPatience/2)
+	defer cancel()
+	key, err := holdKey(brief, out, f.Key)
+	if errors.Is(err, client.ErrNotTaken) {
+		key = &heldKey{lock: flock.New(f.Key)}
+		key.private, err = client.ReadKey(f.Key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	public := client.AddressOf(key.private)
+	if f.KeyNumber != nil {
+		key.entry, err = numberedEntry(ctx, c, public, *f.KeyNumber, f.Account)
+	} else {
+		key.entry, err = f.findToCancel(ctx, c, public, f.Account)
+	}
+	if err != nil {
+		key.release()
+		return nil, err
+	}
+	if f.Force { // no sequencer will refuse a forced transaction of a revoked entry, so look again
+		_ = c.Briefly(ctx, func(ctx context.Context) error {
+			_, err := c.Forcing(ctx, key.entry) // later reads include the ledger's newest block
+			key.renew(ctx, c)
+			return err
+		})
+	}
+	return key, nil
+}
+
+// numberedEntry checks a number that the user has typed, if a verifier answers.
+func numberedEntry(ctx context.Context, c *client.Client, public client.Address, number uint64, account *uint64) (*api.Key, error) {
+	entry := &api.Key{Index: number, PublicKey: public.String()}
+	if account != nil {
+		entry.Account = *account
+	}
+	_ = c.Briefly(ctx, func(ctx context.Context) error {
+		found, err := c.Key(ctx, number)
+		if err == nil {
+			entry = found.Key
+		}
+		return err
+	})
+	if entry.PublicKey != public.String() {
+		return nil, usage(fmt.Errorf("key number %d is %s, and not the one in the key file", number, checksummed(entry.PublicKey)))
+	}
+	return entry, nil
+}
+
+// findToCancel is findEntry with no need of a verifier. A forced cancel guards against the sequencers, so it prefers a noted number to their word.
+func (f cancelFlags) findToCancel(ctx context.Context, c *client.Client, public client.Address, account *uint64) (entry *api.Key, err error) {
+	if noted := notedEntry(c, public, account); noted != nil && f.Force {
+		err = c.Briefly(ctx, func(ctx context.Context) (err error) {
+			entry, err = c.FindKey(ctx, public, client.Signs(account))
+			return err
+		})
+		if err != nil {
+			return noted, nil
+		}
+	} else {
+		entry, err = c.FindKeyToCancel(ctx, public, client.Signs(account))
+	}
+	switch {
+	case err != nil && f.Force:
+		return nil, fmt.Errorf("%w: nobody can say what number key %s has; give the number, if you know it: %w", client.ErrNotTaken, public.Short(), err)
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	case entry == nil:
+		return findEntry(ctx, c, public, account) // which says why not
+	}
+	return entry, nil
+}
+
+// seeThrough sends a cancel or a revocation until nothing is left of it.
+func (f cancelFlags) seeThrough(ctx context.Context, out *Output, c *client.Client, key *heldKey, op client.Op) (done client.Cancelled, _ error) {
+	err := out.moving(func() (err error) {
+		if f.Force {
+			done, err = forceCancel(ctx, out, c, key, op)
+		} else {
+			done, err = sequenceCancel(ctx, out, c, key, op)
+		}
+		if _, failed := errors.AsType[*client.OutcomeError](err); failed {
+			return failure(ctx, c, done.Transaction)
+		}
+		return err
+	})
+	return done, err
+}
+
+func forceCancel(ctx context.Context, out *Output, c *client.Client, key *heldKey, op client.Op) (client.Cancelled, error) {
+	wait, then := c.Genesis().Limits.InboxBlocks, " This waits twice as long, to cancel any order that lands behind it meanwhile."
+	if op.Kind == frame.RevokeKey {
+		then = ""
+	}
+	return c.ForceCancel(ctx, key.private, key.private, key.entry, op, func(sent *client.Sent) {
+		key.release() // the wait is long, and a later cancel that loses its number is signed again
+		out.Progress("The ledger has %s, and will post it within %d blocks, or about %v.%s", sent.ID, wait, blocksTime(c, wait), then)
+	})
+}
+
+func sequenceCancel(ctx context.Context, out *Output, c *client.Client, key *heldKey, op client.Op) (client.Cancelled, error) {
+	for {
+		signer, err := key.signer(ctx, out, c)
+		if err != nil {
+			return client.Cancelled{}, err
+		}
+		key.release() // a transaction that loses its number is signed again
+		done, err := signer.Cancel(ctx, op)
+		signer.Close()
+		refused, _ := errors.AsType[*client.RefusalError](err)
+		if refused == nil || refused.Refusal.GetCode() != api.Refusal_REVOKED_KEY {
+			return done, err
+		}
+		// The key may have been added again, and a verifier that lags gave its old entry.
+		newer, _ := c.FindKeyToCancel(ctx, client.AddressOf(key.private), func(entry *api.Key) bool {
+			return client.Signs(&key.entry.Account)(entry) && entry.Index > key.entry.Index
+		})
+		if newer == nil {
+			return done, err
+		}
+		key.entry = newer
+	}
+}
+
+// cancel runs a whole command that cancels orders. Say gives the first line of its result.
+func (f cancelFlags) cancel(ctx context.Context, out *Output, c *client.Client, op client.Op, say func(client.Cancelled) string) error {
+	key, err := f.take(ctx, out, c)
+	if err != nil {
+		return err
+	}
+	defer key.release()
+	done, err := f.seeThrough(ctx, out, c, key, op)
+	if err != nil {
+		return f.unconfirmed(out, err)
+	}
+	return out.Result(done.Transaction, "%s", withEvents(c, say(done), done.Events))
+}
+
+// unconfirmed reports a cancel that is posted, and that no verifier can confirm, as a success. It returns any other error.
+func (f cancelFlags) unconfirmed(out *Output, err error) error {
+	if !errors.Is(err, client.ErrUnconfirmed) {
+		return err
+	}
+	text := "The sequencers say that it is posted."
+	if f.Force {
+		text = "The ledger has posted it. One forced transaction removes at most 1,023 orders."
+	}
+	return out.Result(map[string]bool{"posted": true, "confirmed": false},
+		"%s No verifier answers, so its outcome is not confirmed: check with `quayside order list` once one does.", text)
+}
+
+type orderCancelCmd struct {
+	cancelFlags
+	Market string `arg:"" help:"The market's name."`
+	ID     uint32 `arg:"" help:"The order's number."`
+}
+
+func (orderCancelCmd) Help() string {
+	return "Example:\n\n  quayside order cancel --key carrier.key LAX-USD 7"
+}
+
+func (o orderCancelCmd) Run(ctx context.Context, out *Output) error {
+	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
+		market, err := c.Market(o.Market)
+		if err != nil {
+			return usage(err)
+		}
+		return o.cancel(ctx, out, c, client.Cancel(market, o.ID), func(done client.Cancelled) string {
+			return fmt.Sprintf("Order %d is cancelled, in block %d.", o.ID, done.Transaction.Height)
+		})
+	})
+}
+
+type orderCancelAllCmd struct {
+	cancelFlags
+	Market string `arg:"" optional:"" help:"Only in this market."`
+}
+
+func (orderCancelAllCmd) Help() string {
+	return "Example:\n\n  quayside order cancel-all --key carrier.key"
+}
+
+func (o orderCancelAllCmd) Run(ctx context.Context, out *Output) error {
+	return o.with(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		market := uint8(client.AllMarkets)
+		if o.Market != "" {
+			if market, err = c.Market(o.Market); err != nil {
+				return usage(err)
+			}
+		}
+		return o.cancel(ctx, out, c, client.CancelAll(market), func(done client.Cancelled) string {
+			return fmt.Sprintf("All are cancelled, as of block %d.", done.AsOf)
+		})
+	})
+}
+
+type keyRevokeCmd struct {
+	cancelFlags
+	PublicKey string `arg:"" help:"The other key, or its number, as from 'quayside key list'."`
+}
+
+func (keyRevokeCmd) Help() string {
+	return "Its orders end with it. On a chain with rules older than edition 2, all of the account's orders are cancelled.\n\n" +
+		"Example:\n\n  quayside key revoke --key owner.key $(quayside key show trader.key)"
+}
+
+func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
+	var public client.Address
+	number, err := strconv.ParseUint(k.PublicKey, 10, 31)
+	byNumber := err == nil && len(k.PublicKey) < len(public)
+	if !byNumber {
+		if public, err = parseAddress(k.PublicKey); err != nil {
+			return err
+		} else if k.KeyNumber != nil && k.Account == nil {
+			return usage(errors.New("with --key-number, give the other key by its number too, or name the --account"))
+		}
+	}
+	return k.with(ctx, func(ctx context.Context, c *client.Client) error {
+		key, err := k.take(ctx, out, c)
+		if err != nil {
+			return err
+		}
+		defer key.release()
+		var done client.Cancelled
+		name := strings.TrimSpace(k.PublicKey)
+		if byNumber {
+			done, err = k.revoke(ctx, out, c, key, number)
+		} else {
+			name = public.Short()
+			done, err = k.revokeEach(ctx, out, c, key, public)
+		}
+		if err != nil {
+			return k.unconfirmed(out, err)
+		}
+		return out.Result(done.Transaction, "%s", withEvents(c, fmt.Sprintf("Key %s is revoked, in block %d.", name, done.Transaction.Height), done.Events))
+	})
+}
+
+func (k keyRevokeCmd) revoke(ctx context.Context, out *Output, c *client.Client, key *heldKey, number uint64) (client.Cancelled, error) {
+	if number == key.entry.Index { // under older rules, the failure would still cancel every order
+		return client.Cancelled{}, exitError{errors.New("own_key: a key cannot revoke itself"), exitOutcome}
+	}
+	return k.seeThrough(ctx, out, c, key, client.RevokeKey(number))
+}
+
+// revokeEach revokes a public key's entries. It can be added twice, and is not revoked while any of them works.
+func (k keyRevokeCmd) revokeEach(ctx context.Context, out *Output, c *client.Client, key *heldKey, public client.Address) (all client.Cancelled, _ error) {
+	account := key.entry.Account
+	entry, err := k.findToCancel(ctx, c, public, &account)
+	if err != nil {
+		return all, err
+	}
+	for {
+		done, failed := k.revoke(ctx, out, c, key, entry.Index)
+		outcome, _ := errors.AsType[*client.OutcomeError](failed)
+		blind := errors.Is(failed, client.ErrUnconfirmed)
+		if failed != nil && !blind && (outcome == nil || outcome.Outcome != "no_such_key") { // a lagging verifier may have given an old entry
+			return all, failed
+		}
+		all.Transaction, all.Events = done.Transaction, append(all.Events, done.Events...)
+		tried := entry.Index
+		later := func(next *api.Key) bool { return client.Signs(&account)(next) && next.Index > tried }
+		if blind {
+			brief, cancel := context.WithTimeout(ctx, 2*client.ReadPatience)
+			entry, _ = c.FindKeyToCancel(brief, public, later) // with only the ledger, nobody can say
+			cancel()
+		} else if entry, err = c.FindKey(ctx, public, later); err != nil {
+			return all, err
+		}
+		if entry == nil && outcome != nil {
+			return all, nil // somebody else has revoked it
+		} else if entry == nil {
+			return all, failed
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+const (
+	// positionPerLoss makes a move of 10% in the price cost at most as much again as the loss that was allowed.
+	positionPerLoss = 10
+	// grantsAtOnce leave half of a transaction's work for the orders that they end.
+	grantsAtOnce = 64
+
+	limitExample = `--max-loss "500 USD" --at LAX-USD=25.00`
+)
+
+// limitFlags say what a trading key may lose.
+type limitFlags struct {
+	MaxLoss      string   `placeholder:"AMOUNT" help:"The most that the key may lose, such as \"500 USD\". The markets get equal shares."`
+	At           []string `sep:"none" placeholder:"MARKET=PRICE" help:"A market that it may trade in, and the fair price that losses are measured against. Give it once for each market."`
+	MaxPosition  string   `placeholder:"AMOUNT" help:"The most that it may buy beyond what it sells, or the reverse, valued at those prices. By default, ten times the loss."`
+	MaxCrowdFees string   `placeholder:"AMOUNT" help:"The most that it may pay in crowd fees, in markets that are not priced in the fee's asset. Elsewhere they count as a loss."`
+}
+
+func (f limitFlags) given() bool {
+	return f.MaxLoss != "" || len(f.At) > 0 || f.MaxPosition != "" || f.MaxCrowdFees != ""
+}
+
+// amountOf reads a flag's amount of one asset, or returns otherwise if the flag was not given.
+func amountOf(c *client.Client, flag, text string, asset uint8, otherwise uint64) (uint64, error) {
+	if text == "" {
+		return otherwise, nil
+	}
+	named, units, err := c.ParseAmount(text)
+	if err == nil && named != asset {
+		err = fmt.Errorf("it must be in %s", c.Genesis().Assets[asset].Symbol)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", flag, err)
+	}
+	return units, nil
+}
+
+// limits shares the flags' amounts among their markets.
+func (f limitFlags) limits(c *client.Client) (limits []client.Limit, _ error) {
+	if f.MaxLoss == "" || len(f.At) == 0 {
+		return nil, errors.New("a limit needs an amount and each market's price, as in " + limitExample)
+	}
+	quote, loss, err := c.ParseAmount(f.MaxLoss)
+	if err != nil {
+		return nil, fmt.Errorf("--max-loss: %w", err)
+	}
+	position, err := amountOf(c, "--max-position", f.MaxPosition, quote, min(loss, math.MaxUint64/2/positionPerLoss)*positionPerLoss)
+	if err != nil {
+		return nil, err
+	}
+	fees, err := amountOf(c, "--max-crowd-fees", f.MaxCrowdFees, genesis.BondAsset, 0)
+	if err != nil {
+		return nil, err
+	}
+	shares := uint64(len(f.At))
+	for _, at := range f.At {
+		limit, err := parseAt(c, at, quote)
+		if err != nil {
+			return nil, fmt.Errorf("--at %s: %w", at, err)
+		}
+		if slices.ContainsFunc(limits, func(l client.Limit) bool { return l.Market == limit.Market }) {
+			return nil, fmt.Errorf("--at %s: that market is named twice", at)
+		}
+		limit.MaxLoss, limit.MaxFees = loss/shares, fees/shares
+		limit.MaxLots = min(position, math.MaxUint64/2) / shares / c.Genesis().Markets[limit.Market].Tick / limit.Price
+		if limit.MaxLots == 0 {
+			return nil, fmt.Errorf("--at %s: a position of %s is less than one lot; raise --max-position", at, c.FormatAmount(quote, position/shares))
+		}
+		limits = append(limits, limit)
+	}
+	return limits, nil
+}
+
+func parseAt(c *client.Client, text string, quote uint8) (limit client.Limit, err error) {
+	name, price, found := strings.Cut(text, "=")
+	if !found {
+		return limit, errors.New("give a market and its price, as in LAX-USD=25.00")
+	}
+	if limit.Market, err = c.Market(name); err != nil {
+		return limit, err
+	}
+	if g := c.Genesis(); g.Markets[limit.Market].Quote != quote {
+		return limit, fmt.Errorf("that market is priced in %s, and the loss is in %s", g.Assets[g.Markets[limit.Market].Quote].Symbol, g.Assets[quote].Symbol)
+	}
+	limit.Price, err = c.ParsePrice(limit.Market, price)
+	if err == nil && (limit.Price == 0 || limit.Price > math.MaxUint32) {
+		err = fmt.Errorf("the price must be from %s to %s", c.FormatPrice(limit.Market, 1), c.FormatPrice(limit.Market, math.MaxUint32))
+	}
+	return limit, err
+}
+
+// checkLimits refuses a chain that cannot keep them, and warns of a price that the book shows to hide more than the loss allowed.
+func checkLimits(ctx context.Context, out *Output, c *client.Client, limits []client.Limit) error {
+	rules, err := c.Rules(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+	} else if !rules.Grants {
+		return fmt.Errorf("%w: limits need edition 2. Until then, give the program an account of its own, or add its key with --no-limit", client.ErrOldRules)
+	}
+	for _, l := range limits {
+		book, err := c.Book(ctx, l.Market, 1)
+		if err != nil {
+			return fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+		}
+		fair := l.Price
+		for _, bid := range book.Bids {
+			fair = max(fair, bid.Price)
+		}
+		for _, ask := range book.Asks {
+			fair = min(fair, ask.Price)
+		}
+		m := c.Genesis().Markets[l.Market]
+		if high, hidden := bits.Mul64(max(fair, l.Price)-min(fair, l.Price), l.MaxLots*m.Tick); high != 0 || hidden > l.MaxLoss {
+			out.Progress("Warning: %s is quoted at %s, far from %s. If the book is right, the key can lose over twice its limit: run `quayside key limit` with that price.",
+				m.Name, c.FormatPrice(l.Market, fair), c.FormatPrice(l.Market, l.Price))
+		}
+	}
+	return nil
+}
+
+// workingEntries returns those of a public key in an account, oldest first.
+func workingEntries(ctx context.Context, c *client.Client, public client.Address, account uint64) (entries []*api.Key, _ error) {
+	_, err := c.FindKey(ctx, public, func(entry *api.Key) bool {
+		if client.Signs(&account)(entry) {
+			entries = append(entries, entry)
+		}
+		return false
+	})
+	return entries, err
+}
+
+// setLimits makes them all that a trading key may lose of their asset. So it closes the key's
+// other markets in that asset, and revokes any second entry, which would have limits of its own.
+func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Client, entries []*api.Key, limits []client.Limit) (done client.Cancelled, _ error) {
+	index, markets := entries[0].Index, c.Genesis().Markets
+	current, err := c.Key(ctx, index)
+	if err != nil {
+		return done, err
+	}
+	var ops []client.Op
+	for _, entry := range entries[1:] {
+		ops = append(ops, client.RevokeKey(entry.Index))
+	}
+	for _, g := range current.Grants {
+		named := slices.ContainsFunc(limits, func(l client.Limit) bool { return uint32(l.Market) == g.Market })
+		if !named && markets[g.Market].Quote == markets[limits[0].Market].Quote {
+			ops = append(ops, client.Grant(index, client.Limit{Market: uint8(g.Market), Price: g.Price}))
+		}
+	}
+	for _, l := range limits {
+		ops = append(ops, client.Grant(index, l))
+	}
+	for len(ops) > 0 {
+		some := ops[:min(len(ops), grantsAtOnce)]
+		tx, err := f.do(ctx, out, c, some...)
+		if err != nil && !client.Unfinished(err) {
+			return done, err
+		}
+		done.Transaction, ops = tx, ops[len(some):]
+		for i, op := range tx.Operations {
+			done.Events = append(done.Events, op.OrderEvents...)
+			if op.Outcome == "more" {
+				ops = append(ops, client.Sweep(some[i].Key))
+			} else if op.Outcome != "ok" { // sent again, it runs or fails by itself
+				ops = slices.Insert(ops, 0, some[i])
+			}
+		}
+	}
+	return done, nil
+}
+
+func describeLimits(c *client.Client, limits []client.Limit) (text string) {
+	for _, l := range limits {
+		m := c.Genesis().Markets[l.Market]
+		text += fmt.Sprintf("\n  in %s it may lose %s against a price of %s, with a position of up to %s. Each 1%% that the fair price moves adds at most %s.",
+			m.Name, c.FormatAmount(m.Quote, l.MaxLoss), c.FormatPrice(l.Market, l.Price), c.FormatLots(l.Market, l.MaxLots),
+			c.FormatAmount(m.Quote, (l.MaxLots*l.Price*m.Tick+99)/100))
+	}
+	return text
+}
+
+func describeGrant(c *client.Client, g *api.Grant) string {
+	market := uint8(g.Market)
+	m := c.Genesis().Markets[market]
+	return fmt.Sprintf("%s, against %s: has lost %s of %s, and its orders could lose %s; may buy %s and sell %s", m.Name, c.FormatPrice(market, g.Price),
+		c.FormatAmount(m.Quote, g.Lost), c.FormatAmount(m.Quote, g.MaxLoss), c.FormatAmount(m.Quote, g.Reserved), c.FormatLots(market, g.MayBuy), c.FormatLots(market, g.MaySell))
+}
+
+type keyLimitCmd struct {
+	signerFlags
+	PublicKey string `arg:"" help:"The trading key, as from 'quayside key list'."`
+	limitFlags
+}
+
+func (keyLimitCmd) Help() string {
+	return "This takes the place of the key's earlier limits in the same asset. Its count of losses starts anew, and its open orders there end.\n\n" +
+		"Example:\n\n  quayside key limit --key owner.key $(quayside key show trader.key) " + limitExample
+}
+
+func (k keyLimitCmd) Run(ctx context.Context, out *Output) error {
+	public, err := parseAddress(k.PublicKey)
+	if err != nil {
+		return err
+	}
+	return k.with(ctx, func(ctx context.Context, c *client.Client) error {
+		limits, err := k.limits(c)
+		if err != nil {
+			return usage(err)
+		}
+		account, err := accountFlags{Key: k.Key, Account: k.Account}.account(ctx, c)
+		if err != nil {
+			return err
+		}
+		if err := checkLimits(ctx, out, c, limits); err != nil {
+			return err
+		}
+		if err := catchUp(ctx, c, whereKeyWorks(public)); err != nil { // an entry that it missed would stay as it is
+			return err
+		}
+		entries, err := workingEntries(ctx, c, public, account)
+		switch {
+		case err != nil:
+			return err
+		case len(entries) == 0:
+			return fmt.Errorf("%w numbered %d has key %s, or the key was revoked", client.ErrNoAccount, account, public.Short())
+		case slices.ContainsFunc(entries, func(entry *api.Key) bool { return !entry.TradeOnly }):
+			return usage(fmt.Errorf("key %s has full rights, which no limit can bound; end them with `quayside key revoke`, and then add it", public.Short()))
+		}
+		done, err := k.setLimits(ctx, out, c, entries, limits)
+		if err != nil {
+			return err
+		}
+		heading := fmt.Sprintf("Key %s is limited, from block %d:%s", public.Short(), done.Transaction.Height, describeLimits(c, limits))
+		return out.Result(done.Transaction, "%s", withEvents(c, heading, done.Events))
+	})
+}
