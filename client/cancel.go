@@ -230,6 +230,10 @@ func Unfinished(err error) bool {
 	return ok && (failed.Outcome == "more" || failed.Outcome == "out_of_work")
 }
 
+// ordersMayRemain is for an error after something was sent, which must not match [ErrNotTaken].
 func ordersMayRemain(err error) error {
+	if refused, ok := errors.AsType[*RefusalError](err); ok {
+		return fmt.Errorf("%w: some orders may remain: %w", ErrUnknown, refused)
+	}
 	return fmt.Errorf("%w: some orders may remain: %s", ErrUnknown, err.Error())
 }

@@ -49,10 +49,16 @@ func wantRefusal(t *testing.T, err error, refused, name string) {
 	}
 }
 
+var bid = client.Order{Market: laxUSD, ID: 1, Side: client.Buy, Price: 1, Lots: 1}
+
 func tell(t *testing.T, e *exchange, story cases.Story) {
 	payer, payee := e.join(story.Name, usd, 100_00), e.join("the payee of "+story.Name, lax, 1)
 	ctx, cancel := context.WithTimeout(e.ctx, time.Minute)
 	defer cancel()
+	if story.Resting {
+		_, err := payer.Do(ctx, client.Place(bid))
+		require.NoError(t, err)
+	}
 	nodes := *e.cluster.Network
 	for kinds, role := range map[*[]string]*[]string{&story.Sequencers: &nodes.Sequencers, &story.Verifiers: &nodes.Verifiers} {
 		var addresses []string
@@ -75,6 +81,11 @@ func tell(t *testing.T, e *exchange, story cases.Story) {
 	_, err = payee.Do(ctx, client.Transfer(payee.Account, lax, 1)) // so that reads have seen it all
 	require.NoError(t, err)
 	e.wantBalance(payee.Account, usd, story.Paid)
+	if story.Resting {
+		open, err := e.Orders(ctx, payer.Account)
+		require.NoError(t, err)
+		require.Empty(t, open.Orders)
+	}
 }
 
 type actor struct {
@@ -95,10 +106,23 @@ func (a *actor) do(step cases.Step) error {
 		tx, err := a.send(client.Pay(a.payee, asset, units, step.Reference))
 		a.lastID = tx.GetId()
 		return err
-	case "order":
-		tx, err := a.send(client.Place(client.Order{Market: laxUSD, ID: 1, Side: client.Buy, Price: 1, Lots: 1}))
+	case "order", "replace":
+		op := client.Place(bid)
+		if step.Do == "replace" {
+			op = client.Replace(bid)
+			op.Price++
+		}
+		tx, err := a.send(op)
 		require.NotZero(a.t, tx.GetLastBlock(), err)
 		return err
+	case "cancel_all":
+		canceller, err := a.Canceller(a.ctx, keyOf(a.name), nil)
+		require.NoError(a.t, err)
+		defer canceller.Close()
+		if _, err := canceller.CancelEverything(a.ctx, client.AllMarkets); !errors.Is(err, client.ErrUnconfirmed) {
+			return err
+		}
+		return nil
 	case "statement":
 		return errors.Join(a.statement(a.payer, step.References), a.statement(a.payee, step.References))
 	case "find":

@@ -87,6 +87,9 @@ func (w *world) tell(t *testing.T, story cases.Story, payer int) {
 	key := filepath.Join(dir, "payer.key")
 	check(t, keyfile.Write(key, keyOf(payer)))
 	must(w.signer(t, payer).Do(w.ctx, client.Transfer(0, usd, riches-100_00)))(t)
+	if story.Resting {
+		w.restMany(t, w.signer(t, payer), 1, 1, 1)
+	}
 	nodes := *w.cluster.Network
 	standIns := func(kinds, own []string) (addresses []string) {
 		for _, kind := range kinds {
@@ -116,6 +119,12 @@ func (w *world) tell(t *testing.T, story cases.Story, payer int) {
 			if got = ask("order", "place", "--key", key, "buy", "1", "LAX-USD", "--price", "0.01"); got.ExitCode == 0 {
 				require.NotContains(t, []string{"", "0"}, got.LastBlock)
 			}
+		case "replace":
+			if got = ask("order", "replace", "--key", key, "LAX-USD", "1", "buy", "1", "--price", "0.02"); got.ExitCode == 0 {
+				require.NotContains(t, []string{"", "0"}, got.LastBlock)
+			}
+		case "cancel_all":
+			got = ask("order", "cancel-all", "--key", key)
 		case "statement":
 			for _, account := range []int{payer, payee} {
 				if got = ask("statement", "--account", fmt.Sprint(account), "--out", "story.csv"); got.ExitCode == 0 {
@@ -131,6 +140,9 @@ func (w *world) tell(t *testing.T, story cases.Story, payer int) {
 	}
 	w.sync(t)
 	w.wantBalance(t, payee, riches+story.Paid)
+	if story.Resting {
+		require.Empty(t, w.openIDs(t, uint64(payer)))
+	}
 }
 
 func referencesIn(t *testing.T, statement string) (references []string) {

@@ -38,12 +38,15 @@ type Story struct {
 	Sequencers, Verifiers []string
 	Steps                 []Step
 	Paid                  uint64 // cents that the payee has gained at the end
+	Resting               bool   // the payer starts with the order of an "order" step, and must end with none
 }
 
 // Step is one call, with the word for how it must end.
 //
 //	transfer   pays the payee Amount, under Reference if there is one
 //	order      buys one lot at one tick in market 0; if it is "ok", it must have a last block
+//	replace    moves that order to two ticks, likewise
+//	cancel_all cancels the payer's orders, in the way that needs no verifier, and waits until that is posted
 //	statement  reads the payer's and the payee's; the references on each must be References
 //	find       looks up the transaction with ID, or else the last transfer's
 //

@@ -31,6 +31,7 @@ var otherChain = strings.Repeat("07", len(frame.ChainID{}))
 // StandIn serves a faulty node on loopback, in front of a devnet's real one, until ctx ends. It returns its address.
 //
 //	honest        passes everything on
+//	down          answers nothing
 //	other_chain   is another chain's, on which nothing exists
 //	turns         is honest for two calls, and then another chain's
 //	unnamed       says that nothing exists, and names no chain
@@ -62,7 +63,7 @@ func StandIn(ctx context.Context, kind, chain, node string) (string, error) {
 		verifier:  apiconnect.NewVerifierServiceClient(client, target.String()),
 	}
 	handler, known := map[string]http.Handler{
-		"honest": s.honest, "other_chain": stray(), "turns": s.turns(), "unnamed": http.HandlerFunc(notFound),
+		"honest": s.honest, "down": http.HandlerFunc(down), "other_chain": stray(), "turns": s.turns(), "unnamed": http.HandlerFunc(notFound),
 		"huge": stamped(chain, http.HandlerFunc(huge)), "short": s.short(), "loses_answer": s.submits(s.loseFirst), "late": s.submits(s.late),
 		"late_ahead": s.misstates(func(r *api.NextSequenceResponse) { r.LedgerHeight += 1_000_000 }),
 		"late_old":   s.misstates(func(r *api.NextSequenceResponse) { r.RulesEdition = 0 }),
@@ -104,6 +105,8 @@ func stamped(chain string, next http.Handler) http.Handler {
 func notFound(w http.ResponseWriter, r *http.Request) {
 	_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeNotFound, errors.New("there is no such thing")))
 }
+
+func down(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
 
 func huge(w http.ResponseWriter, _ *http.Request) {
 	const unknownField = 9999

@@ -1,14 +1,16 @@
+import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import type { CallOptions } from "./deadline.js";
 import { forbiddenKeys } from "./devkeys.js";
 import { whole } from "./encoding.js";
 import { NoAccountError } from "./errors.js";
 import type { ProvisionalUpdate } from "./gen/quayside/v1/sequencer_pb.js";
-import type { Key } from "./gen/quayside/v1/verifier_pb.js";
+import { type Freshness, GetChainResponseSchema, type Key } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
 import type { Whole } from "./operations.js";
-import { openSession, Reader, type ReaderOptions, type Session } from "./reader.js";
+import { openSession, Reader, type ReaderOptions, type Session, startSession } from "./reader.js";
 import { Sequencers } from "./sequencers.js";
 import { Signer } from "./signer.js";
 
@@ -37,12 +39,39 @@ export class Client extends Reader {
    */
   signer(key: SigningKey, options: CallOptions & { account?: Whole } = {}): Promise<Signer> {
     return this.life.run(options, async (signal) => {
-      const entry = await this.#entryOf(key.publicKey, options.account, { signal, timeoutMs: Infinity });
-      const forbidden = await forbiddenKeys(this.chain.genesisJson);
-      const { next, signingId } = await this.#sequencers.nextSequence(entry.index, signal);
-      const parts = { reader: this, sequencers: this.#sequencers, clientLife: this.life };
-      return new Signer({ ...parts, key, entry, next, signingId, forbidden });
+      const find = (from: bigint) => this.findKeys(key.publicKey, { signal, timeoutMs: Infinity, from });
+      const entry = await entryOf(key.publicKey, options.account, find);
+      return this.#signerFor(key, entry, signal, { forbidden: await forbiddenKeys(this.chain.genesisJson) });
     });
+  }
+
+  /**
+   * Returns a signer that needs no verifier, and sends only cancels and revocations. Wait for their `posted`, since
+   * only a verifier has an `outcome`. Its `account` is a sequencer's word, so never send money there.
+   */
+  static canceller(key: SigningKey, options: ClientOptions & { account?: Whole }): Promise<Signer> {
+    const session = startSession(options);
+    return session.life.run(options, async (signal) => {
+      const nodes = new Sequencers(options.sequencers, options.gateways ?? [], session.link, session.life);
+      const { chainId, rulesEdition } = await nodes.ring.call(signal, (node, call) => node.status({}, call));
+      const chain = create(GetChainResponseSchema, { chainId: bytesToHex(chainId), rulesEdition });
+      session.link.pin.chainId ??= chain.chainId;
+      const client = new Client({ ...session, chain }, options);
+      const find = (from: bigint) => nodes.findSigner(key.publicKey, from, signal);
+      const entry = await entryOf(key.publicKey, options.account, find);
+      return client.#signerFor(key, entry, signal, { forbidden: new Set(), onlyCancels: true });
+    });
+  }
+
+  async #signerFor(
+    key: SigningKey,
+    entry: Key,
+    signal: AbortSignal,
+    bounds: { forbidden: ReadonlySet<string>; onlyCancels?: boolean },
+  ): Promise<Signer> {
+    const { next, signingId } = await this.#sequencers.nextSequence(entry.index, signal);
+    const parts = { reader: this, sequencers: this.#sequencers, clientLife: this.life };
+    return new Signer({ ...parts, ...bounds, key, entry, next, signingId });
   }
 
   /**
@@ -58,29 +87,30 @@ export class Client extends Reader {
       this.#sequencers.ring.follow(signal, (node, call) => node.watchProvisional({ accounts, markets }, call)),
     );
   }
+}
 
-  async #entryOf(publicKey: string, account: Whole | undefined, options: CallOptions): Promise<Key> {
-    parseAddress(publicKey, "publicKey");
-    const wanted = (key: Key) =>
-      account === undefined ? key.openedAccount : key.account === whole("account", account);
-    for (let from = 0n, more = true; more;) {
-      const page = await this.findKeys(publicKey, { ...options, from });
-      for (const key of page.keys) {
-        if (!key.revoked && wanted(key)) {
-          return key;
-        }
-        from = key.index + 1n;
+type FindKeys = (from: bigint) => Promise<{ keys: Key[]; more: boolean; freshness?: Freshness }>;
+
+async function entryOf(publicKey: string, account: Whole | undefined, find: FindKeys): Promise<Key> {
+  parseAddress(publicKey, "publicKey");
+  const wanted = (key: Key) => (account === undefined ? key.openedAccount : key.account === whole("account", account));
+  for (let from = 0n, more = true; more;) {
+    const page = await find(from);
+    for (const key of page.keys) {
+      if (!key.revoked && wanted(key)) {
+        return key;
       }
-      more = page.more;
-      if (!more && page.freshness?.stale) {
-        const why = `those that answer are out of date: ${page.freshness.reason}`;
-        throw new ConnectError(`no verifier can tell where key ${publicKey} works, since ${why}`, Code.Unavailable);
-      }
+      from = key.index + 1n;
     }
-    throw new NoAccountError(
-      account === undefined
-        ? `no account was opened with key ${publicKey}; open one, or name the account that the key was added to`
-        : `account ${account} does not have key ${publicKey}, or has revoked it`,
-    );
+    more = page.more;
+    if (!more && page.freshness?.stale) {
+      const why = `those that answer are out of date: ${page.freshness.reason}`;
+      throw new ConnectError(`no verifier can tell where key ${publicKey} works, since ${why}`, Code.Unavailable);
+    }
   }
+  throw new NoAccountError(
+    account === undefined
+      ? `no account was opened with key ${publicKey}; open one, or name the account that the key was added to`
+      : `account ${account} does not have key ${publicKey}, or has revoked it`,
+  );
 }

@@ -49,6 +49,11 @@ const TIME_IN_FORCE_FLAGS = new Map([
   ["ioc", 0x20],
   ["post_only", 0x40],
 ]);
+const RESTING_FLAGS = new Map([...TIME_IN_FORCE_FLAGS].filter(([name]) => name !== "ioc"));
+const NO_LIMIT_FLAGS = new Map([
+  [false, 0],
+  [true, 0x40],
+]);
 const TRADE_ONLY_FLAGS = new Map([
   [false, 0],
   [true, 0x10],
@@ -129,11 +134,12 @@ function encodeOperation(op: Operation, follows: number): number[] {
       ];
     }
     case "place_order":
+    case "replace":
       return [
         follows |
-          2 |
+          (kind === "replace" ? 11 : 2) |
           flag("side", SIDE_FLAGS, op.side) |
-          flag("timeInForce", TIME_IN_FORCE_FLAGS, op.timeInForce ?? "gtc"),
+          flag("timeInForce", kind === "replace" ? RESTING_FLAGS : TIME_IN_FORCE_FLAGS, op.timeInForce ?? "gtc"),
         byte("market", op.market),
         ...varint("orderId", op.orderId, 32),
         ...varint("price", op.price),
@@ -154,14 +160,30 @@ function encodeOperation(op: Operation, follows: number): number[] {
       return [follows | 6, ...parseOwner(op.publicKey, "publicKey")];
     case "add_key": {
       const maxFee = whole("maxFee", op.maxFee ?? 0);
+      const noLimit = flag("noLimit", NO_LIMIT_FLAGS, op.noLimit ?? false);
+      if (noLimit && !op.tradeOnly) {
+        throw new InputError("noLimit is only for a trading key");
+      }
       return [
-        follows | 7 | flag("tradeOnly", TRADE_ONLY_FLAGS, op.tradeOnly) | (maxFee ? MAX_FEE : 0),
+        follows | 7 | flag("tradeOnly", TRADE_ONLY_FLAGS, op.tradeOnly) | noLimit | (maxFee ? MAX_FEE : 0),
         ...parseOwner(op.publicKey, "publicKey"),
         ...(maxFee ? varint("maxFee", maxFee) : []),
       ];
     }
     case "revoke_key":
       return [follows | 8, ...varint("key", op.key)];
+    case "grant":
+      return [
+        follows | 12,
+        byte("market", op.market),
+        ...varint("key", op.key),
+        ...varint("price", op.price),
+        ...varint("maxLots", op.maxLots),
+        ...varint("maxLoss", op.maxLoss),
+        ...varint("maxFees", op.maxFees ?? 0),
+      ];
+    case "sweep":
+      return [follows | 13, ...varint("key", op.key)];
     default:
       throw new InputError(`there is no operation of kind ${JSON.stringify(kind)}`);
   }

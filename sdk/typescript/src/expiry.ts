@@ -1,3 +1,4 @@
+import { onlyReduces } from "./cancels.js";
 import { whole } from "./encoding.js";
 import { InputError, OldRulesError } from "./errors.js";
 import type { Operation, Whole } from "./operations.js";
@@ -8,11 +9,22 @@ type Asked = Whole | "never" | undefined;
 /** The share of an order's life that may have passed since the ledger's height was learnt. */
 const STALEST = 1 / 8;
 
-const hasOrder = (operations: readonly Operation[]) => operations.some(({ kind }) => kind === "place_order");
+const hasOrder = (operations: readonly Operation[]) =>
+  operations.some(({ kind }) => kind === "place_order" || kind === "replace");
 
-function needsNewRules(operations: readonly Operation[], asked: Asked): boolean {
-  const isNew = (op: Operation) => Boolean(op.kind === "transfer" ? op.reference : op.kind === "add_key" && op.maxFee);
-  return (asked ?? "never") !== "never" || operations.some(isNew);
+/** What each edition of the rules adds to a transaction. */
+const NEWS = ["", "references, expiry and spare keys", "replacements and grants"];
+
+function editionOf(op: Operation): number {
+  if (["replace", "grant", "sweep"].includes(op.kind) || (op.kind === "add_key" && op.noLimit)) {
+    return 2;
+  }
+  return (op.kind === "transfer" ? op.reference : op.kind === "add_key" && op.maxFee) ? 1 : 0;
+}
+
+/** Returns the first edition of the rules that can read a transaction. */
+function editionFor(operations: readonly Operation[], asked: Asked): number {
+  return Math.max((asked ?? "never") === "never" ? 0 : 1, ...operations.map(editionOf));
 }
 
 /**
@@ -22,7 +34,7 @@ function needsNewRules(operations: readonly Operation[], asked: Asked): boolean 
  */
 export class Expiry {
   readonly #orderBlocks: number;
-  #standing = { newRules: false, learnt: -Infinity };
+  #standing = { edition: 0, learnt: -Infinity };
 
   /** @param repeats Whether the key gives one message the same signature every time. */
   constructor(
@@ -35,31 +47,41 @@ export class Expiry {
 
   async refresh(signal: AbortSignal): Promise<void> {
     const { rulesEdition } = await this.reader.references(0, [], { signal, timeoutMs: Infinity });
-    this.#standing = { newRules: rulesEdition > 0, learnt: performance.now() };
+    this.#standing = { edition: rulesEdition, learnt: performance.now() };
   }
 
   /** Whether the standing is too old to sign these operations by. */
   needsNews(operations: readonly Operation[], asked: Asked): boolean {
-    if (!this.#standing.newRules && needsNewRules(operations, asked)) {
+    if (this.#edition(operations) < editionFor(operations, asked)) {
       return true;
     }
+    if (onlyReduces(operations)) {
+      return false; // a twin of it does no harm, so it needs no salt
+    }
     const lifeMs = this.#orderBlocks * Number(this.reader.chain.blockTimeMs);
-    const ages = (asked === undefined && hasOrder(operations)) || (this.repeats && !this.#standing.newRules);
+    const ages = (asked === undefined && hasOrder(operations)) || (this.repeats && this.#standing.edition === 0);
     return ages && performance.now() - this.#standing.learnt > STALEST * lifeMs;
   }
 
   /** Whether transactions get a salt: the key needs one, and the rules can read it. */
   get salts(): boolean {
-    return this.repeats && this.#standing.newRules;
+    return this.repeats && this.#standing.edition > 0;
+  }
+
+  /** For a cancel, what was known on connecting is enough. */
+  #edition(operations: readonly Operation[]): number {
+    return Math.max(this.#standing.edition, onlyReduces(operations) ? this.reader.chain.rulesEdition : 0);
   }
 
   /** Returns 0 for none. */
   lastBlock(operations: readonly Operation[], asked: Asked): bigint {
-    const { newRules } = this.#standing;
-    if (!newRules && needsNewRules(operations, asked)) {
-      throw new OldRulesError("this chain's rules have no references or expiry until they are upgraded");
+    const [edition, needed] = [this.#edition(operations), editionFor(operations, asked)];
+    if (edition < needed) {
+      throw new OldRulesError(
+        `${NEWS[needed]} need edition ${needed} of the rules, and this chain has edition ${edition}`,
+      );
     }
-    if (asked === undefined && newRules && hasOrder(operations)) {
+    if (asked === undefined && edition > 0 && hasOrder(operations)) {
       return this.reader.verifiedHeight + BigInt(this.#orderBlocks);
     }
     if (asked === undefined || asked === "never") {

@@ -27,6 +27,7 @@ export * as sequencer from "./gen/quayside/v1/sequencer_pb.js";
 export * as verifier from "./gen/quayside/v1/verifier_pb.js";
 export { generatePem, importKey, type SigningKey } from "./keys.js";
 export * from "./operations.js";
+export { type OpenOrder, OpenOrders } from "./orders.js";
 export { Reader, type FeedOptions, type ReaderOptions } from "./reader.js";
 export type { Sent } from "./sent.js";
 export type { SendOptions, Signer } from "./signer.js";

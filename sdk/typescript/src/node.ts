@@ -13,6 +13,8 @@ import { Client } from "./client.js";
 import { type CallOptions, toError } from "./deadline.js";
 import { InputError, OtherChainError } from "./errors.js";
 import { generatePem, importKey, type SigningKey } from "./keys.js";
+import type { Whole } from "./operations.js";
+import type { Signer } from "./signer.js";
 
 /** Windows has no permission bits, and cannot sync a folder. */
 const POSIX = process.platform !== "win32";
@@ -74,8 +76,7 @@ async function fetchTrusting(caFile: string): Promise<typeof fetch | undefined> 
   return trusting as unknown as typeof fetch; // the same interface, declared twice
 }
 
-/** Connects to the cluster that a network.toml, or its folder, describes, and checks it against the genesis there. */
-export async function openNetwork(path: string, options: CallOptions = {}): Promise<Client> {
+async function readNetwork(path: string) {
   const file = (await stat(path)).isDirectory() ? join(path, "network.toml") : path;
   const nodes = await parseFile(file, (text) => {
     const table = parse(text);
@@ -85,12 +86,26 @@ export async function openNetwork(path: string, options: CallOptions = {}): Prom
       verifiers: addresses(table, "verifiers"),
     };
   });
+  return { file, nodes: { ...nodes, fetch: await fetchTrusting(join(dirname(file), "ca.pem")) } };
+}
+
+/** Returns a `Client.canceller` for the cluster that a network.toml, or its folder, describes. It needs no verifier. */
+export async function openCanceller(
+  path: string,
+  key: SigningKey,
+  options: CallOptions & { account?: Whole; chainId?: string } = {},
+): Promise<Signer> {
+  return Client.canceller(key, { ...options, ...(await readNetwork(path)).nodes });
+}
+
+/** Connects to the cluster that a network.toml, or its folder, describes, and checks it against the genesis there. */
+export async function openNetwork(path: string, options: CallOptions = {}): Promise<Client> {
+  const { file, nodes } = await readNetwork(path);
   const genesisFile = join(dirname(file), "genesis.json");
   const genesis = await parseFile<unknown>(genesisFile, JSON.parse);
   return Client.connect({
     ...options,
     ...nodes,
-    fetch: await fetchTrusting(join(dirname(file), "ca.pem")),
     checkChain({ chainId, genesisJson }) {
       if (!isDeepStrictEqual(genesis, JSON.parse(genesisJson))) {
         throw new OtherChainError(`the verifiers in ${file} serve chain ${chainId}, which is not ${genesisFile}'s`);

@@ -21,16 +21,35 @@ export interface Order {
   timeInForce?: TimeInForce;
 }
 
+/** An order's new terms. It cannot change sides, and `lots` includes those that have traded. */
+export type Replacement = Order & { timeInForce?: "gtc" | "post_only" };
+
+/** What a trading key may lose in one market. */
+export interface Limit {
+  market: number;
+  /** In ticks. Each trade is a loss or a gain against it. */
+  price: Whole;
+  /** In the quote asset's smallest unit. */
+  maxLoss: Whole;
+  /** The lots that it may buy more than it sells, or sell more than it buys. */
+  maxLots: Whole;
+  /** For crowd fees, if the quote is not asset 0. Otherwise they count as a loss. */
+  maxFees?: Whole;
+}
+
 /** One operation of a transaction. Public keys and ledger addresses are in hex. */
 export type Operation =
   | { kind: "transfer"; account: Whole; asset: number; amount: Whole; reference?: string }
   | ({ kind: "place_order" } & Order)
+  | ({ kind: "replace" } & Replacement)
   | { kind: "cancel"; market: number; orderId: number }
   | { kind: "cancel_all"; market: number }
   | { kind: "withdraw"; address: string; asset: number; amount: Whole }
   | { kind: "open_account"; publicKey: string }
-  | { kind: "add_key"; publicKey: string; tradeOnly: boolean; maxFee?: Whole }
-  | { kind: "revoke_key"; key: Whole };
+  | { kind: "add_key"; publicKey: string; tradeOnly: boolean; noLimit?: boolean; maxFee?: Whole }
+  | ({ kind: "grant"; key: Whole } & Limit)
+  | { kind: "revoke_key"; key: Whole }
+  | { kind: "sweep"; key: Whole };
 
 export const MAX_OPERATIONS = 256;
 export const ALL_MARKETS = 255;
@@ -53,6 +72,14 @@ export function transfer(
 /** Places a limit order. */
 export function placeOrder(order: Order): Operation {
   return { ...order, kind: "place_order" };
+}
+
+/**
+ * Changes a resting order, and places nothing if that has been filled or cancelled. A fill that you have not heard of
+ * makes it smaller. It keeps its place in the queue if only its size falls.
+ */
+export function replaceOrder(order: Replacement): Operation {
+  return { ...order, kind: "replace" };
 }
 
 /** Cancels one order. */
@@ -78,12 +105,34 @@ export function openAccount(publicKey: string): Operation {
 /**
  * Lets another key sign for the account, or only place and cancel its orders. Once a full key table has raised the fee,
  * the outcome is `state_full` unless `maxFee`, in units of asset 0, covers it: see `Reader.keyFee`.
+ *
+ * From edition 2 of the rules a trading key places orders only under a {@link grant}, unless it has `noLimit`.
  */
-export function addKey(publicKey: string, { tradeOnly, maxFee }: { tradeOnly: boolean; maxFee?: Whole }): Operation {
-  return { kind: "add_key", publicKey, tradeOnly, ...(maxFee === undefined ? {} : { maxFee }) };
+export function addKey(
+  publicKey: string,
+  rights: { tradeOnly: boolean; noLimit?: boolean; maxFee?: Whole },
+): Operation {
+  return { ...rights, kind: "add_key", publicKey };
 }
 
-/** Ends the rights of the account's key at this index of the key table. */
+/**
+ * Limits the account's trading key at this index of the key table, and lets it trade in a market. The count starts
+ * anew, and the key's orders there end: see {@link revokeKey}.
+ */
+export function grant(key: Whole, limit: Limit): Operation {
+  return { ...limit, kind: "grant", key };
+}
+
+/**
+ * Ends the rights and the orders of the account's key at this index of the key table. If the outcome is `more`, it is
+ * revoked and none of them can trade, but some still hold funds: send {@link sweep}. Before edition 2 of the rules its
+ * orders stay, so follow it with `Signer.cancelEverything`.
+ */
 export function revokeKey(key: Whole): Operation {
   return { kind: "revoke_key", key };
+}
+
+/** Goes on removing the ended orders that a revocation or a grant of this key had no work for. */
+export function sweep(key: Whole): Operation {
+  return { kind: "sweep", key };
 }

@@ -71,14 +71,19 @@ const max = (a: bigint, b: bigint) => (a > b ? a : b);
 const optional = (name: string, value?: Whole) => (value === undefined ? undefined : whole(name, value));
 const size = (name: string, value = 0) => Number(whole(name, value, 32));
 
-export async function openSession(options: ReaderOptions): Promise<Session> {
+/** Returns all of a session that needs no answer. */
+export function startSession(options: ReaderOptions): Omit<Session, "chain"> {
   const life = new Life(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
   const link: Link = {
     pin: { chainId: options.chainId?.toLowerCase() },
     signing: new SigningPin(),
     fetch: options.fetch,
   };
-  const verifiers = new Ring("verifier", VerifierService, options.verifiers, link);
+  return { life, link, verifiers: new Ring("verifier", VerifierService, options.verifiers, link) };
+}
+
+export async function openSession(options: ReaderOptions): Promise<Session> {
+  const { life, link, verifiers } = startSession(options);
   const chain = await life.run(options, (signal) =>
     verifiers.call(signal, async (node, call) => {
       const told = await node.getChain({}, call);
@@ -286,6 +291,12 @@ export class Reader {
   watchTrades(options: FeedOptions & { market?: string | number; account?: Whole } = {}) {
     const request = { market: this.#marketId(options.market), account: optional("account", options.account) };
     return this.#feed(options, (node, from, call) => node.watchTrades({ ...request, from }, call));
+  }
+
+  /** Follows every change of an account's orders, with no gap or repeat. `OpenOrders` applies them. */
+  watchOrders(account: Whole, options: FeedOptions = {}) {
+    const request = { account: whole("account", account) };
+    return this.#feed(options, (node, from, call) => node.watchOrders({ ...request, from }, call));
   }
 
   /** Yields a market's whole book: now, after each change, and at least once a second. */

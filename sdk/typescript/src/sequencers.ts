@@ -57,6 +57,11 @@ export class Sequencers {
     });
   }
 
+  /** Returns a page of a public key's entries, by a sequencer's word. */
+  findSigner(publicKey: string, fromIndex: bigint, signal: AbortSignal) {
+    return this.ring.call(signal, (node, call) => node.findSigner({ publicKey, fromIndex }, call));
+  }
+
   /** Calls listener at each mark, until the result is called. */
   onMark(listener: () => void): () => void {
     clearTimeout(this.#lingering);

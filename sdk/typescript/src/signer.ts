@@ -1,11 +1,12 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { covers, leadingCancels, onlyReduces, READ_PATIENCE_MS } from "./cancels.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
 import { encodeOperations, idOf, Messages, salted, withSignature } from "./encoding.js";
 import { Expiry } from "./expiry.js";
 import { ClosedError, InputError, NotTakenError, OutcomeError } from "./errors.js";
 import type { Key, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
-import { type Operation, transfer, type Whole } from "./operations.js";
+import { ALL_MARKETS, cancelAll, type Operation, transfer, type Whole } from "./operations.js";
 import { Outbox } from "./outbox.js";
 import type { Reader } from "./reader.js";
 import { type Sent, Tracker } from "./sent.js";
@@ -19,6 +20,9 @@ const MAX_SIGNING = 256;
 const MAX_IN_LINE = 1 << 17;
 
 const SIGNATURE_TAG_BYTES = 4;
+const MAX_OPEN_ORDERS = 65_535n;
+/** The orders that one transaction's work covers. */
+const ORDERS_PER_CANCEL_ALL = 1023n;
 
 export interface SendOptions extends CallOptions {
   /**
@@ -39,6 +43,17 @@ interface Parts {
   signingId: string;
   /** Keys that must own nothing on this chain. */
   forbidden: ReadonlySet<string>;
+  /** Its entry is only a sequencer's word. */
+  onlyCancels?: boolean;
+}
+
+/** A call to `send` that waits for its turn. */
+interface Waiter {
+  operations: readonly Operation[];
+  /** It waits only because others do. */
+  ready: boolean;
+  /** Is called once, with nothing when its turn has come, or else with why it never will. */
+  leave: (cause?: Error) => void;
 }
 
 /** Sends one key's transactions, in the order of the calls to `send`. Use a key from one signer at a time. */
@@ -51,12 +66,14 @@ export class Signer {
   readonly #messages: Messages;
   readonly #outbox: Outbox;
   readonly #expiry: Expiry;
-  /** Oldest first. Each is called once, with nothing when its turn has come, or else with why it never will. */
-  readonly #line = new Set<(cause?: Error) => void>();
+  /** Oldest first. */
+  readonly #line = new Set<Waiter>();
   #next: bigint;
   #signing = 0;
   /** Set while the line waits for news of the chain. It gives that up. */
   #stopAsking: (() => void) | undefined;
+  /** That news is late, so cancels no longer wait in line. */
+  #overdue = false;
 
   /** Use `Client.signer`. */
   constructor(parts: Parts) {
@@ -79,13 +96,16 @@ export class Signer {
       },
     });
     this.#life.onEnd(clientLife.onEnd((cause) => this.#life.end(cause)));
-    this.#life.onEnd((cause) => this.#line.forEach((leave) => leave(cause)));
+    this.#life.onEnd((cause) => this.#line.forEach(({ leave }) => leave(cause)));
   }
 
   /**
    * Numbers 1 to 256 operations as one transaction, and queues it. It waits while the queue is full, and now and
    * then for a verifier, to learn an order's expiry.
-   * If it fails, nothing was sent.
+   * If it fails, the transaction was not sent.
+   *
+   * A cancel waits behind such an order for a second at most. Then it goes ahead, and the waiting orders that it covers
+   * fail. The cancels that start a waiting transaction go ahead too, by themselves.
    *
    * If the options' time ends while every attempt has been refused, as under overload, the signer offers an empty
    * transaction under the same number. Its fate is unknown until one of the two is posted. Otherwise the signer
@@ -95,6 +115,9 @@ export class Signer {
     const list = "kind" in operations ? [operations] : operations;
     const encoded = encodeOperations(list);
     list.forEach((op) => this.#checkOwner(op));
+    if (this.#parts.onlyCancels && !onlyReduces(list)) {
+      throw new InputError("a canceller sends only cancels and revocations");
+    }
     const admit = () => this.#admit(encoded, this.#expiry.lastBlock(list, options.lastBlock), unwanted);
     const { signal, timeoutMs = this.#life.timeoutMs } = options;
     const due = performance.now() + timeoutMs;
@@ -104,7 +127,8 @@ export class Signer {
     if (cause) {
       throw new NotTakenError(cause);
     }
-    if (!this.#stopAsking && this.#expiry.needsNews(list, options.lastBlock)) {
+    const ready = !this.#expiry.needsNews(list, options.lastBlock);
+    if (!this.#stopAsking && !ready) {
       void this.#askForNews();
     }
     if (this.#line.size === 0 && this.#hasRoom()) {
@@ -116,7 +140,7 @@ export class Signer {
     return new Promise((resolve, reject) => {
       const leave = (cause?: Error) => {
         stop();
-        this.#line.delete(leave);
+        this.#line.delete(waiter);
         if (cause) {
           reject(new NotTakenError(cause));
         } else {
@@ -126,8 +150,12 @@ export class Signer {
           this.#stopAsking?.();
         }
       };
+      const waiter = { operations: list, ready, leave };
       const stop = onDeadline(timeoutMs, signal, leave);
-      this.#line.add(leave);
+      this.#line.add(waiter);
+      if (this.#overdue) {
+        this.#overtake(waiter);
+      }
     });
   }
 
@@ -146,6 +174,32 @@ export class Signer {
     return posted;
   }
 
+  /**
+   * Cancels all of the account's orders in a market, or in all, however many there are, and waits until that is posted.
+   * If no verifier gives their number at once, it sends enough for any account.
+   */
+  cancelEverything(market = ALL_MARKETS, options?: CallOptions): Promise<void> {
+    return this.#parts.clientLife.run(options, async (signal) => {
+      const call = { signal, timeoutMs: Infinity };
+      const brief = (times: number) => ({ signal, timeoutMs: times * READ_PATIENCE_MS });
+      for (;;) {
+        let last = await this.send(cancelAll(market), call);
+        const account = await this.#parts.reader.account(this.account, brief(1)).catch(() => undefined);
+        for (let more = (account?.openOrders ?? MAX_OPEN_ORDERS) / ORDERS_PER_CANCEL_ALL; more > 0n; more--) {
+          last = await this.send(cancelAll(market), call);
+        }
+        await last.posted(call);
+        const posted = account && (await last.outcome(brief(5)).catch(() => undefined));
+        const outcome = posted?.operations[0]?.outcome ?? "more";
+        if (!account || outcome === "ok") {
+          return;
+        } else if (posted && outcome !== "more" && outcome !== "out_of_work") {
+          throw new OutcomeError(posted, 0, outcome);
+        }
+      }
+    });
+  }
+
   /** Stops sending. What was accepted is still posted. */
   close(): void {
     this.#life.end(new ClosedError("the signer is closed"));
@@ -161,8 +215,14 @@ export class Signer {
   /** Holds up the line until a verifier has said where the chain is. */
   async #askForNews(): Promise<void> {
     const { signal, release } = this.#life.begin({ timeoutMs: Infinity });
+    const patience = setTimeout(() => {
+      this.#overdue = true;
+      this.#line.forEach((waiter) => this.#overtake(waiter));
+    }, READ_PATIENCE_MS);
     const stop = () => {
+      clearTimeout(patience);
       this.#stopAsking = undefined;
+      this.#overdue = false;
       release();
     };
     this.#stopAsking = stop;
@@ -172,9 +232,30 @@ export class Signer {
     }
     stop();
     if (news instanceof Error) {
-      this.#line.forEach((leave) => leave(news));
+      this.#line.forEach(({ leave, ready, operations }) => leave(ready && onlyReduces(operations) ? undefined : news));
     } else {
       this.#moveLine();
+    }
+  }
+
+  /** Sends a waiter's cancels past the line. The orders before it that they cover would come after them, and so fail. */
+  #overtake(waiter: Waiter): void {
+    const whole = waiter.ready && onlyReduces(waiter.operations);
+    const cancels = whole ? waiter.operations : leadingCancels(waiter.operations);
+    if (cancels.length === 0) {
+      return;
+    }
+    for (const earlier of this.#line) {
+      if (earlier === waiter) {
+        break;
+      } else if (covers(cancels, earlier.operations)) {
+        earlier.leave(new Error("it was cancelled while it waited for a verifier"));
+      }
+    }
+    if (whole) {
+      waiter.leave();
+    } else {
+      this.#admit(encodeOperations(cancels), 0n, () => undefined);
     }
   }
 
@@ -183,7 +264,7 @@ export class Signer {
   }
 
   #moveLine(): void {
-    for (const leave of this.#line) {
+    for (const { leave } of this.#line) {
       if (!this.#hasRoom()) {
         return;
       }

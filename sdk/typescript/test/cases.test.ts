@@ -8,7 +8,7 @@ import { createInterface } from "node:readline";
 import { after, test, type TestContext } from "node:test";
 import { stringify } from "smol-toml";
 import * as quayside from "../src/index.js";
-import { openNetwork, readKeyFile } from "../src/node.js";
+import { openCanceller, openNetwork, readKeyFile } from "../src/node.js";
 import { type Step, type Story, table } from "./cases.js";
 import { Devnet, eventually, repository, run } from "./devnet.js";
 
@@ -79,6 +79,10 @@ function wordFor(error: unknown): string {
 async function tell(t: TestContext, story: Story): Promise<void> {
   const [payer, payee] = await Promise.all([newAccount(), newAccount()]);
   await bank.execute(quayside.transfer(payer.account, amount("100 USD")));
+  const bid = { market: 0, orderId: 1, side: "buy", price: 1, lots: 1 } as const;
+  if (story.resting) {
+    await (await honest.signer(payer.key)).execute(quayside.placeOrder(bid));
+  }
   const folder = await mkdtemp(join(devnet.folder, "story-"));
   await copyFile(join(devnet.network, "genesis.json"), join(folder, "genesis.json"));
   const sequencers = await standIns(t, story.sequencers, devnet.addresses.sequencers);
@@ -89,13 +93,17 @@ async function tell(t: TestContext, story: Story): Promise<void> {
   t.after(() => client?.close());
   let lastId = "";
   async function take(step: Step): Promise<string> {
+    if (step.do === "cancel_all") {
+      await (await openCanceller(folder, payer.key, { timeoutMs: 60_000 })).cancelEverything();
+      return "ok";
+    }
     client ??= await openNetwork(folder, { timeoutMs: 60_000 });
     client.saw({ height: honest.height });
     if (step.do === "transfer") {
       const payment = quayside.transfer(payee.account, amount(step.amount ?? ""), { reference: step.reference });
       lastId = (await (await client.signer(payer.key)).execute(payment)).id;
-    } else if (step.do === "order") {
-      const order = quayside.placeOrder({ market: 0, orderId: 1, side: "buy", price: 1, lots: 1 });
+    } else if (step.do === "order" || step.do === "replace") {
+      const order = step.do === "order" ? quayside.placeOrder(bid) : quayside.replaceOrder({ ...bid, price: 2 });
       assert.notEqual((await (await client.signer(payer.key)).execute(order)).lastBlock, 0n);
     } else if (step.do === "find") {
       await client.transaction(step.id ?? lastId);
@@ -115,6 +123,9 @@ async function tell(t: TestContext, story: Story): Promise<void> {
   }
   await bank.execute(quayside.cancelAll()); // so that reads have seen it all
   assert.equal((await honest.account(payee.account)).balances[0]?.available ?? 0n, BigInt(story.paid ?? 0));
+  if (story.resting) {
+    assert.deepEqual((await honest.orders(payer.account)).orders, []);
+  }
 }
 
 test("stories", { concurrency: 4 }, async (t) => {

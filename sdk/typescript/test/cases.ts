@@ -1,7 +1,7 @@
 import { readFileSync } from "node:fs";
 
 export interface Step {
-  do: "transfer" | "order" | "statement" | "find";
+  do: "transfer" | "order" | "replace" | "cancel_all" | "statement" | "find";
   amount?: string;
   reference?: string;
   references?: string[];
@@ -15,6 +15,7 @@ export interface Story {
   verifiers?: string[];
   steps: Step[];
   paid?: number;
+  resting?: boolean;
 }
 
 interface Table {

@@ -50,6 +50,9 @@ test("every operation works on the real rules, and outcomes and errors come back
   await assert.rejects(client.signer(quoter), { name: "NoAccountError" });
   const quoting = await client.signer(quoter, { account: signer.account });
   const bid = { market: 1, side: "buy", price: 100, lots: 2 } as const;
+  await assert.rejects(quoting.execute(placeOrder({ ...bid, orderId: 1 })), { outcome: "no_grant" });
+  const limited = await signer.execute(quayside.grant(quoting.key, { market: 1, price: 100, maxLoss: 0, maxLots: 4 }));
+  const events = client.watchOrders(signer.account, { from: limited.number });
   await quoting.execute([
     placeOrder({ ...bid, orderId: 1 }),
     placeOrder({ ...bid, orderId: 2 }),
@@ -59,6 +62,22 @@ test("every operation works on the real rules, and outcomes and errors come back
     (await client.orders(signer.account)).orders.map(({ id }) => id),
     [2],
   );
+  const dearer = quayside.replaceOrder({ ...bid, orderId: 2, price: 101 });
+  await assert.rejects(quoting.execute(dearer), { outcome: "over_budget" });
+  const moved = await quoting.execute([
+    quayside.replaceOrder({ ...bid, orderId: 2, price: 99, lots: 4 }),
+    quayside.replaceOrder({ ...bid, orderId: 2, price: 99, lots: 3 }),
+  ]);
+  const open = new quayside.OpenOrders(signer.account);
+  for await (const update of events) {
+    open.apply(update.events);
+    if (update.next > moved.number) {
+      break;
+    }
+  }
+  assert.deepEqual(open.list(), [
+    { market: 1, id: 2, side: quayside.verifier.OrderSide.BUY, price: 99n, lots: 3n, filled: 0n },
+  ]);
   const both = [cancelAll(), withdraw(quoter.publicKey, amount("1 USD"))];
   await assert.rejects(quoting.execute(both), { name: "OutcomeError", operation: 1, outcome: "not_allowed" });
 

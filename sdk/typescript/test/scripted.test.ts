@@ -7,6 +7,8 @@ import { Code, ConnectError, createConnectRouter, type ServiceImpl } from "@conn
 import { createFetchHandler } from "@connectrpc/connect/protocol";
 import {
   addKey,
+  cancel,
+  cancelAll,
   Client,
   generatePem,
   importKey,
@@ -449,6 +451,29 @@ test("on old rules an order has no last block, and a reference is refused with n
   await assert.rejects(paying, { name: "OldRulesError" });
   await (await ordering).posted();
   assert.deepEqual(requests.flat().map(body), ["07000200010203"]);
+});
+
+test("a cancel goes past an order that waits for a verifier, and an order that it covers is not sent", async (t) => {
+  const { signer, requests } = await scripted(t, {
+    verifier: { findReferences: () => Promise.reject(new ConnectError("down", Code.Unavailable)) },
+  });
+  const order = (market: number) => placeOrder({ market, orderId: 1, side: "buy", price: 1, lots: 1 });
+  const covered = endOf(signer.send(order(0)));
+  const requote = endOf(signer.send([cancelAll(1), order(1)]));
+  await (await signer.send(cancelAll(0))).posted();
+  assert.equal(await covered, "NotTakenError");
+  await (await signer.send(cancel(2, 9))).posted();
+  assert.deepEqual(requests.flat().map(body), ["07000401", "07010400", "0702030209"]);
+  signer.close();
+  assert.equal(await requote, "NotTakenError");
+});
+
+test("a cancel stays behind an order for which a verifier answers", async (t) => {
+  const { signer, requests } = await scripted(t, {});
+  const order = signer.send(placeOrder({ market: 0, orderId: 1, side: "buy", price: 1, lots: 1 }));
+  await (await signer.send(cancelAll(0))).posted();
+  await (await order).posted();
+  assert.deepEqual(requests.flat().map(body), ["07000200010101", "07010400"]);
 });
 
 test("a development key can own nothing on a real chain", async (t) => {

@@ -14,7 +14,7 @@ const key = await importKey(vectorPem);
 test("every vector is reproduced", async () => {
   assert.equal(key.publicKey, vectors.publicKey);
   assert.ok(vectors.transactions.length >= 10);
-  for (const vector of [...vectors.transactions, ...vectors.edition1]) {
+  for (const vector of [...vectors.transactions, ...vectors.edition1, ...vectors.edition2]) {
     const { id, bytes } = await signTransaction(key, { ...vector, chainId: vectors.chain, operations: vector.ops });
     assert.deepEqual([id, Buffer.from(bytes).toString("hex")], [vector.id, vector.transaction], vector.name);
   }
@@ -38,6 +38,9 @@ test("an operation that could be misread is refused with the cause", async () =>
     [[{ ...order, timeInForce: "fok" }], /timeInForce must be/],
     [[{ kind: "add_key", publicKey: key.publicKey }], /tradeOnly must be/],
     [[{ kind: "withdraw", address: "abcd", asset: 0, amount: 1 }], /address must be 64 hex digits/],
+    [[{ ...order, kind: "replace", timeInForce: "ioc" }], /timeInForce must be gtc or post_only/],
+    [[{ kind: "add_key", publicKey: key.publicKey, tradeOnly: false, noLimit: true }], /only for a trading key/],
+    [[{ kind: "grant", key: 1, market: 0, price: 1, maxLots: 1 }], /maxLoss must be/],
     [[{ kind: "mint" }], /no operation of kind "mint"/],
   ];
   for (const [operations, message] of cases) {

@@ -6,6 +6,7 @@ interface File {
   seed: string;
   publicKey: string;
   edition1: File["transactions"];
+  edition2: File["transactions"];
   transactions: (Omit<UnsignedTransaction, "chainId" | "operations"> & {
     name: string;
     ops: UnsignedTransaction["operations"];
@@ -14,7 +15,19 @@ interface File {
   })[];
 }
 
-const WIDE = ["key", "sequence", "lastBlock", "account", "amount", "price", "lots", "maxFee"];
+const WIDE = [
+  "key",
+  "sequence",
+  "lastBlock",
+  "account",
+  "amount",
+  "price",
+  "lots",
+  "maxFee",
+  "maxLots",
+  "maxLoss",
+  "maxFees",
+];
 const PKCS8_HEAD = "302e020100300506032b657004220420";
 
 /** The signing vectors that the Go code is checked against too. */

@@ -82,11 +82,12 @@ export function Account({ account }: { account: bigint }) {
   );
 }
 
-function Rights({ of: { revoked, tradeOnly } }: { of: verifier.Key }) {
+function Rights({ of: { revoked, tradeOnly, limited } }: { of: verifier.Key }) {
+  const trading = limited ? "trading, within limits" : "trading, no limit";
   return revoked ? (
     <Badge tone="bad">revoked</Badge>
   ) : (
-    <Badge tone={tradeOnly ? "plain" : "info"}>{tradeOnly ? "trading only" : "full"}</Badge>
+    <Badge tone={tradeOnly ? "plain" : "info"}>{tradeOnly ? trading : "full"}</Badge>
   );
 }
 

@@ -2,7 +2,7 @@ import { isNotFound, type Reader, verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
 import { counted, number, spaced } from "../format.js";
 import { Card, Facts, Hash, Table, Title } from "../parts/layout.js";
-import { hasAccount, OperationText, TransactionText } from "../parts/operation.js";
+import { hasAccount, OperationText, OrderChanges, TransactionText } from "../parts/operation.js";
 import { Loaded, Notice, Nothing } from "../parts/states.js";
 import { AccountLink, BatchLink, Outcome, StateBadge, TransactionLink } from "../parts/terms.js";
 import { BlockTime } from "../parts/time.js";
@@ -181,7 +181,7 @@ function Record({
       )}
       {tx.operations.some(({ outcome }) => unfinished.includes(outcome)) && (
         <Notice tone="warn" title="It ran out of work:">
-          what it had traded or cancelled by then stands.
+          what it had traded, cancelled, revoked or granted by then stands.
         </Notice>
       )}
       <ol class={failed ? "steps failed" : "steps"}>
@@ -242,6 +242,7 @@ function Effects({ op }: { op: verifier.Operation }) {
           traded {chain.deal(trade)} with <AccountLink to={trade.maker} />
         </li>
       ))}
+      <OrderChanges op={op} />
       {op.newAccount !== undefined && (
         <li>
           opened <AccountLink to={op.newAccount} />

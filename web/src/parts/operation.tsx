@@ -23,6 +23,13 @@ export function OperationText({ op }: { op: verifier.Operation }) {
           {op.timeInForce !== "gtc" && `, ${spaced(op.timeInForce)}`}
         </>
       );
+    case "replace":
+      return (
+        <>
+          replace order {op.orderId}: <Side side={op.side} /> {chain.deal(op)}, counting its fills
+          {op.timeInForce !== "gtc" && `, ${spaced(op.timeInForce)}`}
+        </>
+      );
     case "cancel":
       return (
         <>
@@ -49,13 +56,47 @@ export function OperationText({ op }: { op: verifier.Operation }) {
       return (
         <>
           add {op.tradeOnly && "trading "}key <Hash of={op.publicKey} />
+          {op.noLimit && ", with no limit"}
         </>
       );
+    case "grant": {
+      const quote = chain.params.markets[op.market]?.quote;
+      const loss = quote === undefined ? counted(op.amount, "unit") : chain.amount(quote, op.amount);
+      return (
+        <>
+          let key {op.key} lose {loss}, on a position of up to {chain.deal(op)}
+        </>
+      );
+    }
+    case "sweep":
+      return <>remove ended orders, for key {op.key}</>;
     case "revoke_key":
       return <>revoke key {op.key}</>;
     default:
       return <>{spaced(op.kind)}</>;
   }
+}
+
+const causes: Record<string, string> = {
+  self_trade: "an order of the same account met it",
+  revoked: "its key was revoked",
+  new_grant: "its key has a new limit",
+};
+
+/** What became of orders in ways that the operation's own words and its trades do not show. */
+export function OrderChanges({ op }: { op: verifier.Operation }) {
+  const chain = useChain();
+  const unasked = op.orderEvents.filter(({ kind, reason }) => kind === "dropped" || reason in causes);
+  return (
+    <>
+      {unasked.map((event) => (
+        <li>
+          {event.kind} order {event.orderId} of <AccountLink to={event.account} />: {chain.deal(event)}
+          {event.reason && `, since ${causes[event.reason]}`}
+        </li>
+      ))}
+    </>
+  );
 }
 
 /** Whether the record names an account. A skipped transaction's does not, nor an upgrade's mark or a refund. */
