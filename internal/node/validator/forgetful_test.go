@@ -38,7 +38,7 @@ func loseBlocksBesideLiars(t *testing.T, validators, emptied, absent int, old bo
 		w.Restart(i)
 	}
 	for i := range validators {
-		w.eventually("a node votes", func() bool { return w.status(i).GetVoting() })
+		w.votesInNoDoubt(i)
 	}
 	if old {
 		w.eventually("the first node has signed", w.hasSigned(0))
@@ -72,6 +72,21 @@ func loseBlocksBesideLiars(t *testing.T, validators, emptied, absent int, old bo
 	require.Equal(t, first.Record.Commit.BlockID, must(w.Client(0).Block(t.Context(), 1)).Record.Commit.BlockID)
 }
 
+// votesInNoDoubt is for a ledger that makes no block. On a busy machine a node may vote before it has heard everyone. It is then started again.
+func (w *world) votesInNoDoubt(i int) {
+	w.eventually("a node votes, in no doubt", func() bool {
+		if !w.status(i).GetVoting() {
+			return false
+		}
+		log := w.Log(i)
+		inDoubt := strings.LastIndex(log, "in_doubt=true") > strings.LastIndex(log, "in_doubt=false")
+		if inDoubt {
+			w.Restart(i)
+		}
+		return !inDoubt
+	})
+}
+
 func TestALiarAndTwoLostDisksOfFiveDoNotSignAgainWhatAnAbsentValidatorHolds(t *testing.T) {
 	t.Parallel()
 	loseBlocksBesideLiars(t, 5, 2, 1, false)
@@ -85,8 +100,7 @@ func TestTwoLiarsAndALostDiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold(t 
 // The node that starts sees just what it would if its disk were sound and the two absent validators were the faulty ones.
 func TestTwoLiarsAndARecentCopyOfADiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold(t *testing.T) {
 	t.Parallel()
-	// On a busy machine a node may vote before it has heard everyone. It then stays in doubt, and the ledger waits.
-	knownbug.Expect(t, knownbug.Bug{ID: "DK11", Symptom: "block 1 was signed again", Race: true}, func(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "DK11", Symptom: "block 1 was signed again"}, func(t *testing.T) {
 		loseBlocksBesideLiars(t, 7, 1, 2, true)
 	})
 }

@@ -9,23 +9,50 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
-// checkpointPatience bounds the first try at a checkpoint, so that a peer that hangs cannot keep the others from being asked again.
-const checkpointPatience = time.Minute
+const (
+	// checkpointPatience bounds the first try at a checkpoint, so that a peer that hangs cannot keep the others from being asked again.
+	checkpointPatience = time.Minute
+	// longChase is how long a node may expect to take over the blocks that it lacks, before it looks for a checkpoint.
+	longChase = 10 * time.Second
+)
 
 // leapError ends a run of the node, so that the next starts from a peer's checkpoint.
-type leapError struct{ to savedState }
+type leapError struct {
+	to savedState
+	// forgets is the era in which the node's record of votes can no longer pass for whole, if any.
+	forgets *era.Era
+}
 
 func (*leapError) Error() string { return "starting again from a peer's checkpoint" }
 
-// follow passes the peers' blocks to use, until that fails. If peers have pruned the
-// next block, and none gives it in good time, it returns a later checkpoint instead.
-func (n *node) follow(ctx context.Context, from uint64, use func(context.Context, ledgerclient.Block) error) (to *ledgerclient.Checkpoint, err error) {
+// land writes what the next run starts from. Blocks that a node chooses to pass over
+// could have shown it votes that its disk has lost, so it must assume that they would.
+func (l *leapError) land(s *setup) error {
+	if l.forgets != nil {
+		if err := comet.MarkForgetful(s.disk.consensus(), *l.forgets); err != nil {
+			return err
+		}
+	}
+	return s.disk.save(s.id, l.to)
+}
+
+// shortcut is a peer's checkpoint, and the first of the blocks before it that the node must hold to vote.
+type shortcut struct {
+	ledgerclient.Checkpoint
+	from   uint64
+	chosen bool // no peer has pruned the blocks that it passes over
+}
+
+// follow passes the peers' blocks to use, until that fails. If peers have pruned the next block and
+// none gives it in good time, or if the node is far behind, it returns a later checkpoint instead.
+func (n *node) follow(ctx context.Context, from uint64, use func(context.Context, ledgerclient.Block) error) (to *shortcut, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	var next atomic.Uint64
 	next.Store(from)
@@ -60,48 +87,82 @@ func (n *node) leapIfPruned(ctx context.Context) {
 	}
 }
 
-// awaitShortcut looks for a checkpoint whenever blocks come at under twice the ledger's pace. One peer's word
-// that it has pruned is enough, since it may have the only disk, and a checkpoint is checked in any case.
-func (n *node) awaitShortcut(ctx context.Context, next *atomic.Uint64) *ledgerclient.Checkpoint {
+// awaitShortcut looks for a checkpoint if the node is in a long chase, or if blocks come at under twice the ledger's pace. One
+// peer's word that it has pruned is then enough, since it may have the only disk, and a checkpoint is checked in any case.
+func (n *node) awaitShortcut(ctx context.Context, next *atomic.Uint64) *shortcut {
 	patience, enough := checkpointPatience, uint64(2*n.timing.Overdue/n.timing.Block)
-	for before := next.Load(); clock.Sleep(ctx, n.timing.Overdue); before = next.Load() {
-		if next.Load()-before >= enough {
-			continue
-		}
-		pruning := n.peers.Pruning(ctx, next.Load())
-		if !pruning.ByAny {
-			continue
-		}
+	fetch := func(after uint64) (ledgerclient.Checkpoint, error) {
 		try, cancel := context.WithTimeout(ctx, patience)
-		checkpoint, err := n.peers.Checkpoint(try, n.hooks.Machines, max(pruning.Through, next.Load()))
-		cancel()
-		if err == nil {
-			return &checkpoint
-		} else if errors.Is(err, context.DeadlineExceeded) {
+		defer cancel()
+		checkpoint, err := n.peers.Checkpoint(try, n.hooks.Machines, after)
+		if errors.Is(err, context.DeadlineExceeded) {
 			patience *= 2
 		}
-		if ctx.Err() == nil {
-			n.log.Warn("peers have pruned the next block, and none gave a checkpoint; trying again", "cause", err)
+		return checkpoint, err
+	}
+	var askedAt uint64 // the tip when a checkpoint was last of no use
+	for {
+		before, tipBefore := next.Load(), uint64(n.tip())
+		if !clock.Sleep(ctx, n.timing.Overdue) {
+			return nil
+		}
+		at, tip := next.Load(), uint64(n.tip())
+		if at-before < enough {
+			if pruning := n.peers.Pruning(ctx, at); pruning.ByAny {
+				checkpoint, err := fetch(max(pruning.Through, at))
+				if err == nil {
+					return &shortcut{Checkpoint: checkpoint, from: checkpoint.Oldest()}
+				} else if ctx.Err() == nil {
+					n.log.Warn("peers have pruned the next block, and none gave a checkpoint; trying again", "cause", err)
+				}
+				continue
+			}
+		}
+		// A ledger that stands still may need this node's vote, which a disk that counts as old can withhold.
+		if tip > tipBefore && tip > askedAt+checkpointBlocks && n.inLongChase(int64(tip-at), int64(at-before)-int64(tip-tipBefore)) {
+			checkpoint, err := fetch(0)
+			if err == nil && n.heldFrom(checkpoint) > next.Load()+checkpointBlocks {
+				return &shortcut{Checkpoint: checkpoint, from: n.heldFrom(checkpoint), chosen: true}
+			}
+			askedAt = tip
 		}
 	}
-	return nil
+}
+
+// inLongChase judges a node that lacks so many blocks, and has gained so many on the ledger in the last interval.
+func (n *node) inLongChase(lacks, gained int64) bool {
+	return lacks > checkpointBlocks && float64(lacks)*n.timing.Overdue.Seconds() > float64(gained)*longChase.Seconds()
+}
+
+// heldFrom returns the first block that a node must have before it votes from a checkpoint. Those since the last final batch
+// may be an idle ledger's whole life. If they hold nothing undecided, a node that fills its gap can fetch them later.
+func (n *node) heldFrom(c ledgerclient.Checkpoint) uint64 {
+	if s, open := c.State, 2*c.State.Limits().BatchBlocks; n.store.keepsAll && s.Sealed() == s.Final().Batch && s.Height() > open {
+		return max(s.Height()-open, c.Oldest())
+	}
+	return c.Oldest()
 }
 
 // prepareLeap fetches the blocks before a checkpoint that undecided batches still need, and the one after it, which
 // proves it to the next node that asks. Until the checkpoint is saved they are stray files, so a crash loses only time.
-func (n *node) prepareLeap(ctx context.Context, to *ledgerclient.Checkpoint) (err error) {
+func (n *node) prepareLeap(ctx context.Context, to *shortcut) (err error) {
+	leap := new(leapError)
 	for to != nil {
-		checkpoint := *to
-		oldest, height := checkpoint.Oldest(), checkpoint.State.Height()
-		n.log.Info("peers have pruned the next block; moving to a checkpoint", "checkpoint", height, "oldest", oldest)
-		to, err = n.follow(ctx, oldest, func(_ context.Context, b ledgerclient.Block) error {
+		height := to.State.Height()
+		leap.to = savedState{oldest: int64(to.from), encoded: to.Encode()}
+		cause := "peers have pruned the next block"
+		if to.chosen || leap.forgets != nil {
+			cause, leap.forgets = "far behind", new(to.State.Era())
+		}
+		n.log.Info(cause+"; moving to a checkpoint", "checkpoint", height, "oldest", to.from)
+		to, err = n.follow(ctx, to.from, func(_ context.Context, b ledgerclient.Block) error {
 			if err := n.keep(b); err != nil || b.Height <= height {
 				return err
 			}
 			return errEnough
 		})
 		if errors.Is(err, errEnough) {
-			return cmp.Or(n.learnFromClient(), error(&leapError{savedState{oldest: int64(oldest), encoded: checkpoint.Encode()}}))
+			return cmp.Or(n.learnFromClient(), error(leap))
 		}
 	}
 	return err
@@ -142,6 +203,11 @@ func (n *node) fillGap(ctx context.Context) error {
 		return nil
 	}
 	for height := n.store.oldestHeight() - 1; height > 0 && ctx.Err() == nil; height-- {
+		for n.tip() > n.store.Height()+1 { // its vote comes first
+			if !clock.Sleep(ctx, n.timing.Block) {
+				return nil
+			}
+		}
 		if !n.holds(height) {
 			b, err := n.awaitOld(ctx, uint64(height))
 			if err != nil {

@@ -51,7 +51,7 @@ func RunWithHooks(ctx context.Context, home string, cfg Config, hooks Hooks, log
 	for ctx.Err() == nil {
 		err := (&node{setup: s}).run(ctx)
 		if leap, ok := errors.AsType[*leapError](err); ok {
-			err = s.disk.save(s.id, leap.to)
+			err = leap.land(s)
 		} else if errors.Is(err, errDisowned) {
 			var aside string
 			aside, err = s.disk.setAside()

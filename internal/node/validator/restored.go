@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/net/call"
@@ -37,13 +38,19 @@ func exists(path string) bool {
 
 // openMarks runs before consensus makes its folder. A disk that began empty has that before its first block, and so is never marked.
 func (n *node) openMarks() error {
-	if n.store.Height() > 0 && !exists(n.disk.consensus()) {
+	next := uint64(n.store.Height()) + 1
+	record, err := comet.ReadRecord(n.disk.consensus(), n.eraAt(next))
+	if err != nil {
+		return err
+	}
+	// A backup that was put in by hand, beside the node's own record, lacks blocks that the key has voted after.
+	if next > 1 && (!exists(n.disk.consensus()) || record.Kept && record.Signed > next && n.pending() == nil) {
 		if err := disk.MkdirAll(n.disk.restoredMark()); err != nil {
 			return err
 		}
 	}
 	n.restored = exists(n.disk.restoredMark())
-	_, err := readJSON(finishFormat, n.disk.finishFile(), &n.finish)
+	_, err = readJSON(finishFormat, n.disk.finishFile(), &n.finish)
 	return err
 }
 

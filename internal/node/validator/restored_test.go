@@ -2,6 +2,7 @@ package validator_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
@@ -142,6 +144,29 @@ func TestARestoredLedgerMakesOneBlockAfterAnActAndTheNextAfterAChallenger(t *tes
 	defer cancel()
 	_, err := up.Block(ctx, tip+1)
 	require.NoError(t, err)
+}
+
+func TestBackupsThatWerePutInBesideTheRecordsOfVotesAskForAnAct(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.StartAll()
+	w.StopAll()
+	backup := t.TempDir()
+	check(os.CopyFS(backup, os.DirFS(filepath.Join(w.Data(0), "blocks"))))
+	w.StartAll()
+	for i := range w.Nodes {
+		signed := w.status(i).GetHeight() + 5
+		w.eventually("a node has voted for later blocks", func() bool {
+			return must(comet.ReadRecord(filepath.Join(w.Data(i), "consensus"), era.First(w.Genesis))).Signed > signed
+		})
+	}
+	w.StopAll()
+	for i := range w.Nodes {
+		check(errors.Join(os.RemoveAll(filepath.Join(w.Data(i), "blocks")), os.Remove(filepath.Join(w.Data(i), "checkpoint"))))
+		check(os.CopyFS(filepath.Join(w.Data(i), "blocks"), os.DirFS(backup)))
+	}
+	restartAll(w.Cluster)
+	awaitProblem(t, w.Cluster, ledgerclient.FromBackup)
 }
 
 func TestOnlyAWholeRestoreWaitsForAChallenger(t *testing.T) {

@@ -1,33 +1,65 @@
 package validator_test
 
 import (
-	"strings"
-	"syscall"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/sys/knownbug"
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
 )
 
-func TestAnEmptyDiskRejoinsInTimeThoughItIsShortOfProcessorTime(t *testing.T) { // NODE-1
+// slowUpTo is the log of a node that takes a second over each block up to a height.
+type slowUpTo struct {
+	consensus.WAL
+	height int64
+}
+
+func (s slowUpTo) WriteSync(message consensus.WALMessage) error {
+	if end, ok := message.(consensus.EndHeightMessage); ok && end.Height <= s.height {
+		time.Sleep(time.Second)
+	}
+	return s.WAL.WriteSync(message)
+}
+
+// To run the blocks that it lacks would take the node over three minutes, and NODE-1 allows 45 s.
+func TestANodeFarBehindVotesFromACheckpointAndFillsTheGapLater(t *testing.T) { // PC10
 	t.Parallel()
-	const symptom, promised = "it did not vote within 45 s", 45 * time.Second
-	// How long the node runs in each turn is up to the scheduler, so a busy machine may give it enough.
-	knownbug.Expect(t, knownbug.Bug{ID: "PC10", Symptom: symptom, Race: true}, func(t *testing.T) {
-		w := newWorld(t, 4)
-		w.StartAll()
-		w.advance(20)
-		w.Wipe(0)
-		earlier := len(w.Log(0))
-		voted := func() bool { return strings.Contains(w.Log(0)[earlier:], "msg=voting") }
-		node := w.spawn(0, 0)
-		for began := time.Now(); time.Since(began) < promised && !voted(); time.Sleep(time.Millisecond) {
-			check(node.Signal(syscall.SIGSTOP))
-			time.Sleep(250 * time.Millisecond)
-			check(node.Signal(syscall.SIGCONT))
-		}
-		require.True(t, voted(), symptom)
-	})
+	for name, traffic := range map[string]func(*world, *chunker){
+		"of an idle ledger": func(*world, *chunker) {},
+		"with an undecided batch": func(w *world, c *chunker) {
+			w.makeFinal(w.sealBatch(c))
+			w.sealBatch(c)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 4, shortWindow)
+			w.StartAll()
+			w.eventually("the node has signed", w.hasSigned(0))
+			w.Stop(0)
+			w.advance(200)
+			slow := int64(w.state.Height())
+			traffic(w, &chunker{id: w.state.ID()})
+			w.asBlocksPass(1, "the peers have a later checkpoint", func() bool {
+				return min(w.checkpointHeight(1), w.checkpointHeight(2), w.checkpointHeight(3)) > w.state.Height()+20
+			})
+			w.Nodes[0].Hooks.WAL = func(wal consensus.WAL) consensus.WAL { return slowUpTo{wal, slow} }
+			kept := func() bool {
+				return must(comet.ReadRecord(filepath.Join(w.Data(0), "consensus"), era.First(w.Genesis))).Kept
+			}
+			var runs []bool // whether its disk passed for sound at each start
+			w.Nodes[0].Hooks.Links = func(*comet.Reactors) { runs = append(runs, kept()) }
+			w.Restart(0)
+			w.eventually("the node has taken a checkpoint", func() bool { return w.status(0).GetHeight() > uint64(slow) })
+			require.Contains(t, w.Log(0), "far behind; moving to a checkpoint")
+			w.agree(0)
+			w.eventually("the gap is filled", func() bool { return w.status(0).GetOldestHeight() == 1 })
+			w.Stop(0)
+			require.Equal(t, []bool{true, false}, runs[:2])
+		})
+	}
 }

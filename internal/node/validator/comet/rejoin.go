@@ -67,7 +67,7 @@ func (e *Engine) askGuard(g *guard) error {
 		}
 		from, round, doubt = g.fence+1, noRound, g.fence
 	case needed:
-		e.Log.Info("the ledger needs this node's vote", "height", from, "peers_answered", peers.answered, "peers_voting", peers.voting)
+		e.Log.Info("the ledger needs this node's vote", "height", from, "peers_answered", peers.answered, "peers_voting", peers.voting, "in_doubt", !g.heardAll)
 		if !g.heardAll {
 			doubt = g.fence
 		}

@@ -28,8 +28,8 @@ func eraDir(dir string, e era.Era) string {
 type Record struct {
 	// Exists says that there is one, and Kept that it has no known gap.
 	Exists, Kept bool
-	// Precommitted is the last height at which the key cast a second vote for a block, or 0.
-	Precommitted uint64
+	// Signed is the last height at which the key signed, and Precommitted that of its last second vote for a block. Each may be 0.
+	Signed, Precommitted uint64
 }
 
 // ReadRecord reads the record of a node whose [Config.Dir] is dir.
@@ -38,7 +38,17 @@ func ReadRecord(dir string, e era.Era) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	return Record{Exists: s.exists(), Kept: !s.forgot(), Precommitted: uint64(s.lock().Height)}, nil
+	return Record{Exists: s.exists(), Kept: !s.forgot(), Signed: uint64(s.last.Position.Height), Precommitted: uint64(s.lock().Height)}, nil
+}
+
+// MarkForgetful has a stopped node count its record of votes in an era as one with a gap.
+func MarkForgetful(dir string, e era.Era) error {
+	s, err := openSigner(filepath.Join(eraDir(dir, e), signedName), nil, "")
+	if err != nil || s.forgot() {
+		return err
+	}
+	s.last.Forgot = true
+	return s.record(s.last)
 }
 
 func (s *signer) exists() bool {
