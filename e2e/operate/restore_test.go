@@ -163,10 +163,10 @@ func TestALedgerThatWaitsForALostKeyGoesOnAndLosesNothing(t *testing.T) {
 	s.finishOpenBlock()
 
 	s.afterAct("Go on without a lost key", "lost="+s.Genesis.Validators[4].String())
-	traffic.flows()
-	traffic.finish()
 	s.node("ledger0").Stop() // so that the new key is needed
-	s.pay().finish()
+	traffic.flows()
+	s.start(s.node("ledger0"))
+	traffic.finish()
 }
 
 // finishOpenBlock has the four validators that are left decide one block more, since some may have voted for it.
