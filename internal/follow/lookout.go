@@ -40,7 +40,8 @@ type Lookout struct {
 	memory
 	// seen is memory's header, decoded.
 	seen     era.Header
-	advanced time.Time // when that came
+	seenIn   frame.ChainID // the signing id of its era
+	advanced time.Time     // when that came
 	// placed is set once reached covers all of the node's data.
 	placed   bool
 	disowned bool
@@ -79,6 +80,8 @@ func (l *Lookout) settle() error {
 	eras := l.Eras.List()
 	newest := eras.Newest()
 	switch {
+	case l.disowned && l.header != nil && newest.SigningID.Follows(l.seenIn, newest.Chain): // the restore has kept other blocks in place of the node's
+		return ErrRestored
 	case !newest.SigningID.Follows(l.signingID, newest.Chain):
 	case l.Signs || eras.At(l.reached).SigningID.Follows(l.signingID, newest.Chain):
 		return ErrRestored
@@ -116,12 +119,12 @@ func (l *Lookout) Follow(ctx context.Context, from uint64, fn func(ledgerclient.
 	if !errors.Is(err, errDisowned) && !errors.Is(err, ledgerclient.ErrRolledBack) {
 		return err
 	}
-	if err := l.Check(); err != nil {
-		return err
-	}
 	l.mu.Lock()
 	l.disowned = true
 	l.mu.Unlock()
+	if err := l.Check(); err != nil {
+		return err
+	}
 	l.Log.Error(l.Trouble())
 	<-ctx.Done()
 	return ctx.Err()
@@ -167,7 +170,7 @@ func (l *Lookout) note(b ledgerclient.Block) {
 	defer l.mu.Unlock()
 	l.advanced = time.Now()
 	if b.Height > l.seen.Height {
-		l.header, l.seen.Height = b.SignedHeader(), b.Height
+		l.header, l.seen.Height, l.seenIn = b.SignedHeader(), b.Height, l.Eras.List().At(b.Height).SigningID
 		copy(l.seen.Hash[:], b.Record.Commit.BlockID.Hash)
 	}
 }

@@ -201,6 +201,25 @@ func TestALedgerThatWentBackUndeclaredIsShownItsHeaderAndNotFollowed(t *testing.
 	}
 }
 
+// The ledger made other blocks before it was stopped, and the act keeps those.
+func TestDataOfAForkBelowTheCutIsSetAside(t *testing.T) {
+	k := newKeeper(t, false)
+	k.readSix()
+	k.ledger.RollBack(3)
+	k.ledger.Grow(9)
+	k.act(era.Restore, 12)
+	for range 2 { // the second time it knows of the act from the start
+		ended := make(chan error)
+		go func() { ended <- k.live(k.open(), 7, until(7)) }()
+		select {
+		case err := <-ended:
+			require.ErrorIs(t, err, follow.ErrRestored)
+		case <-time.After(time.Minute):
+			t.Fatal("it waits for an act that has come")
+		}
+	}
+}
+
 func TestANewNodeStartsFromTheHandoversThatItsHomePins(t *testing.T) {
 	k := newKeeper(t, false)
 	k.ledger.ReplaceAll()
