@@ -61,4 +61,6 @@ A sequencer of 0.2.0 declares nothing for an expired transaction. If such a fram
 - **The first reader of extras could have lost a duel.** It returned false for a frame's last transaction if the bytes after it were bad. The retired guests yield that transaction, and load its key, before they look further.
   A witness is made with the present reader, so it lacked that cell. `TestNativeAndEmulatedAgree` found it at once. The frozen rules are not all that must stay: the present reader must yield all that an old one does.
 - **The cost of a unit seemed to rise to 1,098.** The tests' idle frame declared no work, which edition 2 skips, so reading each operation had moved from the overhead to the units. The idle frame now has revoked keys, and the ceiling stays 1,000.
+- **An order that joins a queue under a grant took 1,275 instructions for a unit.** Grants had been weighed only with orders that open a price, which pay three times the work. It searched the grants twice, and once makes 1,116.
+  A cheaper way for the guest to read a fork, while no edit is pending, makes 974. No frame could have been void, which takes 1,450. The largest witness is still that of references; grants add 14% to a sweep's.
 - **The hostile operator's fillers are now skipped,** and so use up no sequence number. It had counted them, which would have turned every later attack into gaps.

@@ -10,7 +10,7 @@ import (
 
 // The packages below this one document these names. Other packages import this one alone.
 
-// From package events.
+// Outcome and these others are from package events.
 type (
 	Outcome     = events.Outcome
 	Status      = events.Status
@@ -95,7 +95,7 @@ const (
 	NoAccount          = events.NoAccount
 )
 
-// From package opening.
+// Setup and these others are from package opening.
 type (
 	Setup          = opening.Setup
 	Market         = opening.Market
@@ -124,7 +124,7 @@ var (
 	ErrOpening   = opening.ErrFile
 )
 
-// From package rules.
+// Account and these others are from package rules.
 type (
 	Account       = rules.Account
 	Balance       = rules.Balance

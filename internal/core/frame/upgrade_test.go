@@ -25,8 +25,8 @@ func FuzzAnUpgradeHasOneSpelling(f *testing.F) {
 }
 
 func TestChangesKeepTheirTags(t *testing.T) {
-	item := frame.UpgradeItem{DayBlocks: 1, ReferenceRoom: 1}
-	item.Changes = frame.Changes{NextNumber: 1, OpenAccountFee: 2, AddKeyFee: 3, WithdrawalFee: 4, CrowdFee: 5, Keys: 6, Orders: 7, Outbox: 8}
+	changes := frame.Changes{NextNumber: 1, OpenAccountFee: 2, AddKeyFee: 3, WithdrawalFee: 4, CrowdFee: 5, Keys: 6, Orders: 7, Outbox: 8}
+	item := frame.UpgradeItem{DayBlocks: 1, ReferenceRoom: 1, Changes: changes}
 	data := item.Append(nil)
 	for change := range slices.Chunk(data[48:], 9) {
 		require.Equal(t, change[0], change[1])

@@ -68,22 +68,36 @@ func TestHeaviestStarvedCancelAllsFitTheStepLimit(t *testing.T) {
 	}
 }
 
-// Resting at a price that has a queue costs the least work, and may still search both tries to the bottom.
+// Resting at a price that has a queue costs the least work, and may still search three tries to the bottom.
 func TestHeaviestOrdersThatJoinAQueueFitTheStepLimit(t *testing.T) {
 	const price = 0xeeeeeeee
-	x, txs := squeezed(crowded, func(x *venue) [][]frame.Op {
-		var ops []frame.Op
-		for digit := range 8 { // they are all worse, so the price is the best
-			ops = append(ops, buy(uint32(digit), price-1<<(4*digit)))
-		}
-		x.forced(makersFrom-1, append(ops, buy(8, price)))
-		txs := fill(1, always(buy(0, price)))
-		for account := range uint64(len(txs)) {
-			x.bury(account)
-		}
-		return txs
-	})
-	full, idle, _ := x.weigh(t, txs, 0)
-	require.EqualValues(t, len(txs)*exchange.OrderWork, full.work)
-	requireFits(t, full, idle)
+	withKeys := func(used uint32) exchange.Room {
+		room := crowded(used)
+		room.NewKeys = frame.MaxSignatures
+		return room
+	}
+	for _, granted := range []bool{false, true} {
+		t.Run(fmt.Sprint("under grants: ", granted), func(t *testing.T) {
+			x, txs := squeezed(withKeys, func(x *venue) [][]frame.Op {
+				var ops []frame.Op
+				for digit := range 8 { // they are all worse, so the price is the best
+					ops = append(ops, buy(uint32(digit), price-1<<(4*digit)))
+				}
+				x.forced(makersFrom-1, append(ops, buy(8, price)))
+				txs := fill(1, always(buy(0, price)))
+				for account := range uint64(len(txs)) {
+					x.bury(account)
+				}
+				if granted {
+					x.deepGrants(first(uint64(len(txs)))...)
+					x.host.NewBlock()
+				}
+				return txs
+			})
+			full, idle, did := x.weigh(t, txs, 0)
+			require.Equal(t, []exchange.Outcome{exchange.OK}, slices.Compact(did.Outcomes))
+			require.EqualValues(t, len(txs)*exchange.OrderWork, full.work)
+			requireFits(t, full, idle)
+		})
+	}
 }

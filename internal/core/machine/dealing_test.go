@@ -73,7 +73,7 @@ const (
 )
 
 func grantOf(key uint64) frame.Op {
-	return frame.Op{Kind: frame.Grant, Market: deepMarket, Key: key, Price: 1 << 30, Lots: everyLot, Amount: 1 << 62}
+	return frame.Op{Kind: frame.Grant, Market: deepMarket, Key: key, Price: 1 << 30, Lots: everyLot, Amount: 1 << 62, MaxFee: 1 << 20}
 }
 
 // limit makes an account's first key a trading key with a grant.
@@ -130,6 +130,15 @@ var heavyDealing = map[string]func(*venue) [][]frame.Op{
 			x.forced(uint64(account), ops)
 		}
 		return fill(1, always(frame.Op{Kind: frame.Cancel}))
+	},
+	"cancel-alls under grants": func(x *venue) [][]frame.Op {
+		x.deepGrants(first(fullTxs)...)
+		x.ownOrders(fullTxs, frame.TxWork/exchange.CancelWork)
+		return slices.Repeat([][]frame.Op{{{Kind: frame.CancelAll, Market: deepMarket}}}, fullTxs)
+	},
+	"cancels of scattered orders under grants": func(x *venue) [][]frame.Op {
+		x.deepGrants(first(10)...)
+		return heavyFrames["cancels"](x)
 	},
 	"replacements under grants": func(x *venue) [][]frame.Op {
 		txs := x.deepBids()

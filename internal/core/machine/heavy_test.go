@@ -290,8 +290,8 @@ func affordable(txs [][]frame.Op) [][]frame.Op {
 func requireFits(t *testing.T, full, idle replayed) {
 	t.Helper()
 	perUnit := (full.end.Steps - idle.end.Steps) / full.work
-	t.Logf("%s: %d instructions: %d of overhead, and %d units of %d; %d cells",
-		t.Name(), full.end.Steps, idle.end.Steps, full.work, perUnit, full.run.frame.State.Len())
+	t.Logf("%s: %d instructions: %d of overhead, and %d units of %d; %d cells in %d kB",
+		t.Name(), full.end.Steps, idle.end.Steps, full.work, perUnit, full.run.frame.State.Len(), full.run.frame.State.Bytes()/1000)
 	require.LessOrEqual(t, perUnit, uint32(exchange.UnitInstructions))
 	require.LessOrEqual(t, idle.end.Steps, uint32(maxOverhead))
 	agree(t, full.run, full.end.Steps-1)

@@ -120,8 +120,8 @@ type accountCell struct {
 	wallet     ref    // a table of walletCells, by asset / 4, for all other assets
 	newestKey  uint32 // 1 + its index, so an account's cell is never empty
 	openOrders uint16
-	assets     [2]uint8 // which assets balances[1:] hold; 0 if not yet taken
-	balances   [3]balance
+	assets     [2]uint8   // which assets balances[1:] hold; 0 if not yet taken
+	Balances   [3]balance // reached as a walletCell
 }
 
 // annex is what edition 1 adds to an account. Most accounts never write theirs.

@@ -10,11 +10,21 @@ import (
 
 // Base holds the cells of the step in progress.
 type Base struct {
-	copies copies
+	glanced [8]uint64
+	copies  copies
 }
 
 // Get returns a cell to read, until the next Commit.
 func (h *Base) Get(index uint64) *[64]byte { return h.copies.get(h, index) }
+
+// CanGlance reports whether the step has edited nothing yet.
+func (h *Base) CanGlance() bool { return h.copies.edited == 0 }
+
+// Glance is a cheaper Get, for a cell that is read before the next Glance.
+func (h *Base) Glance(index uint64) *[64]byte {
+	hostcall.LoadCell(index, asCell(&h.glanced))
+	return asCell(&h.glanced)
+}
 
 // Edit returns a cell to change, until the next Commit.
 func (h *Base) Edit(index uint64) *[64]byte { return h.copies.edit(h, index) }

@@ -52,6 +52,12 @@ func (h *Base) Get(index uint64) *[64]byte {
 	return (*cell)(h.writer.Get(state.Index(index)))
 }
 
+// CanGlance is false, since only the guest has a cheaper way than Get.
+func (*Base) CanGlance() bool { return false }
+
+// Glance is Get.
+func (h *Base) Glance(index uint64) *[64]byte { return h.Get(index) }
+
 // Edit returns a cell to change, until the next Commit.
 func (h *Base) Edit(index uint64) *[64]byte {
 	if h.writer == nil {

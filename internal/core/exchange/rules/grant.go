@@ -114,7 +114,11 @@ func (m *market) charge(c *change) {
 		edit[grantCell](m.host, m.at(m.takerGrant)).trade(m, c.side.Opposite(), c.price, c.lots)
 		m.host.Commit()
 	}
-	if at := m.grantOf(c.by); at != 0 {
+	at := m.takerGrant // resting is too cheap to pay for a second search
+	if c.kind != Rested {
+		at = m.grantOf(c.by)
+	}
+	if at != 0 {
 		edit[grantCell](m.host, m.at(at)).follow(m, c)
 	}
 	m.host.Commit()

@@ -73,7 +73,7 @@ type counters struct {
 type params struct {
 	assets, markets uint64
 	fees            opening.Fees
-	version         uint32       // of the books' layout
+	Version         uint32       // of the books' layout
 	edition         uint32       // see [Edition]
 	room            opening.Room // with NewKeys counted from key 0
 }

@@ -1,5 +1,7 @@
 package rules
 
+import "unsafe"
+
 // One structure sorts a side's prices and finds an account's orders: a trie of 16
 // ways, on the hex digits of a key, that skips the digits on which its keys agree.
 // These are the prices 0x120, 0x125 and 0x340:
@@ -85,14 +87,24 @@ func (p *path) slot(depth int) slot {
 
 func (m *market) linkAt(s slot) link     { return get[fork](m.host, m.at(s.cell))[s.entry&15] }
 func (m *market) setLink(s slot, l link) { edit[fork](m.host, m.at(s.cell))[s.entry&15] = l }
-func (m *market) keyOf(leaf link) uint64 { return *get[uint64](m.host, m.at(ref(leaf))) }
+
+func (m *market) keyOf(leaf link) uint64 {
+	if m.host.CanGlance() {
+		return *(*uint64)(unsafe.Pointer(m.host.Glance(m.at(ref(leaf)))))
+	}
+	return *get[uint64](m.host, m.at(ref(leaf)))
+}
 
 // find fills in the path to a key, and reports whether the key is at its end.
 func (m *market) find(p *path, root slot, key uint64) bool {
 	l, depth := m.linkAt(root), 0
 	for ; l.isFork(); depth++ {
 		p.links[depth] = l
-		l = get[fork](m.host, m.at(l.ref()))[l.digit(key)]
+		if m.host.CanGlance() { // an order's three searches must fit its work
+			l = (*fork)(unsafe.Pointer(m.host.Glance(m.at(l.ref()))))[l.digit(key)]
+		} else {
+			l = get[fork](m.host, m.at(l.ref()))[l.digit(key)]
+		}
 	}
 	p.key, p.root, p.depth, p.links[depth] = key, root, depth, l
 	return l != 0 && m.keyOf(l) == key
