@@ -26,11 +26,9 @@ func (c *Client) Fees(ctx context.Context) (Fees, error) {
 	// An earlier release states only some, and its chain has the genesis's.
 	founding := c.genesis.Fees
 	return Fees{
-		Fees: genesis.Fees{
-			Ledger: cmp.Or(chain.GetLedgerFee(), founding.Ledger), InboxItem: cmp.Or(chain.GetInboxItemFee(), founding.InboxItem),
-			OpenAccount: cmp.Or(chain.GetOpenAccountFee(), founding.OpenAccount), AddKey: cmp.Or(chain.GetUsualAddKeyFee(), founding.AddKey),
-			Withdrawal: cmp.Or(chain.GetWithdrawalFee(), founding.Withdrawal),
-		},
-		Crowd: cmp.Or(chain.GetCrowdFee(), uint64(c.genesis.Room.CrowdFee)), DepositToKey: chain.GetDepositToKeyFee(),
+		Ledger: cmp.Or(chain.GetLedgerFee(), founding.Ledger), InboxItem: cmp.Or(chain.GetInboxItemFee(), founding.InboxItem),
+		OpenAccount: cmp.Or(chain.GetOpenAccountFee(), founding.OpenAccount), AddKey: cmp.Or(chain.GetUsualAddKeyFee(), founding.AddKey),
+		Withdrawal: cmp.Or(chain.GetWithdrawalFee(), founding.Withdrawal),
+		Crowd:      cmp.Or(chain.GetCrowdFee(), uint64(c.genesis.Room.CrowdFee)), DepositToKey: chain.GetDepositToKeyFee(),
 	}, err
 }

@@ -42,4 +42,5 @@ func TestADecreeLetsNewcomersIntoAFullKeyTable(t *testing.T) {
 	require.EqualValues(t, 10+10+700, cost)
 	w.run(t, 0, "withdraw --key 3.key 1 USD")
 	w.wantBalance(t, 3, riches-100-30)
+	require.Zero(t, must(w.References(w.ctx, 3, nil))(t).UpgradedHeight, "a pause is not the end of edition 0, after which pay is strict")
 }

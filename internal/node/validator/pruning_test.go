@@ -25,7 +25,7 @@ import (
 // prunes turns pruning on for these nodes.
 func (w *world) prunes(nodes ...int) {
 	for _, i := range nodes {
-		w.Nodes[i].Config.KeepBlocks = w.Genesis.Game.Window
+		w.Nodes[i].Config.KeepBlocks = 1 // which keeps the window in force
 	}
 }
 
@@ -40,6 +40,7 @@ func (w *world) pruneAllSoFar(c *chunker, nodes ...int) ledgerclient.Block {
 	w.makeFinal(w.sealBatch(c))
 	for _, i := range nodes {
 		w.asBlocksPass(i, "a node has pruned", func() bool { return w.status(i).GetOldestHeight() > block.Height })
+		require.LessOrEqual(w.t, w.status(i).GetOldestHeight()+w.state.Terms().Game.Window, w.state.Final().SealedAt)
 	}
 	return block
 }
