@@ -38,10 +38,10 @@ func TestALiarsStatedLengthIsNotAllocatedHoweverItIsListed(t *testing.T) {
 			return
 		}
 		w.Header().Set("Content-Length", strconv.Itoa(1<<60))
-		_, _ = w.Write([]byte{0})
+		_, _ = w.Write(make([]byte, 2*ledger.HeadSize))
 	}
 	liar, alias := mockNode(t, lie), mockNode(t, lie)
-	for second, want := range map[string]string{liar: "must be from 0 to 1073741824", alias: "cut short"} {
+	for second, want := range map[string]string{liar: "must be from 0 to 16777216", alias: "cut short"} {
 		up := must(ledgerclient.New(c.Genesis, []string{liar, second}))
 		_, err := up.Checkpoint(ctx, ledger.BuiltIn(), 0)
 		require.ErrorContains(t, err, want)
