@@ -162,6 +162,9 @@ func ReadKey(path string) (ed25519.PrivateKey, error) { return keyfile.Read(path
 // shows it, a typing error is refused. Plain hex has no checksum.
 func ParseAddress(text string) (Address, error) { return genesis.ParseAddress(text) }
 
+// ParseChecksummed reads an address that a person may have typed. It must have its checksum.
+func ParseChecksummed(text string) (Address, error) { return genesis.ParseChecksummed(text) }
+
 // AddressOf returns a key's public half.
 func AddressOf(key ed25519.PrivateKey) Address { return keyfile.Public(key) }
 

@@ -22,7 +22,7 @@ func TestAliasesFollowAReferenceAndNeedEdition2(t *testing.T) {
 	require.Equal(t, ops, tx.AppendOps(nil))
 	require.Equal(t, frame.Counts{References: 2, Aliases: 2}, tx.Counts)
 	require.EqualValues(t, 2, tx.Edition)
-	for size := range len(body) {
+	for size := range body {
 		_, err := frame.ParseBody(body[:size])
 		require.ErrorIs(t, err, frame.ErrMalformed)
 	}

@@ -2,6 +2,8 @@ package frame_test
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"flag"
@@ -33,10 +35,33 @@ type vectors struct {
 	PublicKey    hexBytes      `json:"publicKey"`
 	Transactions []txVector    `json:"transactions"`
 	// Edition1 has what only that edition and later ones can read.
-	Edition1 []txVector `json:"edition1"`
-	Edition2 []txVector `json:"edition2"`
+	Edition1 []txVector    `json:"edition1"`
+	Edition2 []txVector    `json:"edition2"`
+	Aliases  []aliasVector `json:"aliases"`
 	// Frame holds the first three transactions, and declares 100 units of work.
 	Frame hexBytes `json:"frame"`
+}
+
+// aliasVector has the spellings that a client must make of a reference, and their hashes.
+type aliasVector struct {
+	Reference string   `json:"reference"`
+	Spellings []string `json:"spellings"`
+	Aliases   []string `json:"aliases"`
+}
+
+func aliasesOf(spellings ...string) (a frame.Aliases) {
+	for i, spelling := range spellings {
+		sum := sha256.Sum256([]byte(spelling))
+		a.Names[i], a.Count = binary.LittleEndian.Uint64(sum[:]), uint8(i+1)
+	}
+	return a
+}
+
+func listAliases(a frame.Aliases) (list []string) {
+	for _, alias := range a.Names[:a.Count] {
+		list = append(list, strconv.FormatUint(alias, 10))
+	}
+	return list
 }
 
 type txVector struct {
@@ -80,6 +105,9 @@ func describe(op frame.Op) map[string]any {
 	}
 	if !op.Reference.IsZero() {
 		fields["reference"] = op.Reference.String()
+	}
+	if op.Aliases.Count > 0 {
+		fields["aliases"], fields["after"] = listAliases(op.Aliases), decimal(op.Aliases.After)
 	}
 	if op.Kind == frame.AddKey && op.MaxFee != 0 {
 		fields["maxFee"] = decimal(op.MaxFee)
@@ -160,6 +188,17 @@ func buildVectors() vectors {
 			frame.Op{Kind: frame.Grant, Market: 3, Key: 300, Price: 1250, Lots: 400, Amount: most, MaxFee: 20}, frame.Op{Kind: frame.Sweep, Key: 300}),
 		sign("a trading key with no limit", sequenced, 7, 6, 0, frame.Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: true, NoLimit: true}),
 		sign("a forced cancel with a dated number", frame.DomainForced, 7, frame.Dated+500, 560, frame.Op{Kind: frame.CancelAll, Market: frame.AllMarkets}),
+	}
+
+	aliased := transfer
+	aliased.Reference, aliased.Aliases = frame.NewReference("Inv 2027/07"), aliasesOf("INV2027-7", "INV202707")
+	aliased.Aliases.After = 300
+	v.Edition2 = append(v.Edition2, sign("a reference with aliases", sequenced, 7, 2, 0, aliased))
+	for _, texts := range [][]string{
+		{"INV-1001", "INV1001"}, {"Inv 2027/07", "INV2027-7", "INV202707"}, {"01,002.50", "1-2-50", "0100250", "10025"}, {"00123", "123", "00123"},
+		{"Straße ẞ ０７", "STRASSESS7", "STRASSESS07"}, {"İzmir, März", "IZMIRMARZ"}, {"οδός ٠٧", "ΟΔΟΣ٠٧"}, {"三月 1-0-2", "三月1--2", "三月102"}, {"--", ""},
+	} {
+		v.Aliases = append(v.Aliases, aliasVector{texts[0], texts[1:], listAliases(aliasesOf(texts[1:]...))})
 	}
 
 	var txs [][]byte

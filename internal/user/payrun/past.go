@@ -112,7 +112,8 @@ func (r reading) read(ctx context.Context) (*past, error) {
 			return p, nil
 		} else if err != nil {
 			return nil, err
-		} else if page.From >= latest.From {
+		}
+		if page.From >= latest.From {
 			break
 		}
 		take(page)

@@ -30,6 +30,17 @@ export function parseAddress(text: string, name = "address"): string {
   return text.toLowerCase();
 }
 
+/** Reads an address that a person may have typed. It must have its checksum, as {@link formatAddress} writes it. */
+export function parseChecksummed(text: string, name = "address"): string {
+  const address = parseAddress(text, name);
+  if (text !== formatAddress(address)) {
+    throw new InputError(
+      `${name} has no checksum, so a typing error in it would go unnoticed; give it with its capitals`,
+    );
+  }
+  return address;
+}
+
 /** Reads a key that is to own money, and refuses one for which no one, or anyone, can sign. */
 export function parseOwner(text: string, name: string): Uint8Array {
   const key = hexToBytes(parseAddress(text, name));

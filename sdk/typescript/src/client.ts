@@ -9,8 +9,9 @@ import { NoAccountError } from "./errors.js";
 import type { ProvisionalUpdate } from "./gen/quayside/v1/sequencer_pb.js";
 import { type Freshness, GetChainResponseSchema, type Key } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
+import { checkCall, checkFeed } from "./names.js";
 import type { Whole } from "./operations.js";
-import { openSession, Reader, type ReaderOptions, type Session, startSession } from "./reader.js";
+import { CLUSTER_OPTIONS, openSession, Reader, type ReaderOptions, type Session, startSession } from "./reader.js";
 import { Sequencers } from "./sequencers.js";
 import { Signer } from "./signer.js";
 
@@ -30,6 +31,7 @@ export class Client extends Reader {
   }
 
   static override async connect(options: ClientOptions): Promise<Client> {
+    checkCall(options, ...CLUSTER_OPTIONS);
     return new Client(await openSession(options), options);
   }
 
@@ -37,7 +39,8 @@ export class Client extends Reader {
    * Returns a signer for the oldest account that was opened with this key. For an account to which the key was
    * added, name the account: anyone can add your public key to their own, and money sent there would be theirs.
    */
-  signer(key: SigningKey, options: CallOptions & { account?: Whole } = {}): Promise<Signer> {
+  async signer(key: SigningKey, options: CallOptions & { account?: Whole } = {}): Promise<Signer> {
+    checkCall(options, "account");
     return this.life.run(options, async (signal) => {
       const find = (from: bigint) => this.findKeys(key.publicKey, { signal, timeoutMs: Infinity, from });
       const entry = await entryOf(key.publicKey, options.account, find);
@@ -49,7 +52,8 @@ export class Client extends Reader {
    * Returns a signer that needs no verifier, and sends only cancels and revocations. Wait for their `posted`, since
    * only a verifier has an `outcome`. Its `account` is a sequencer's word, so never send money there.
    */
-  static canceller(key: SigningKey, options: ClientOptions & { account?: Whole }): Promise<Signer> {
+  static async canceller(key: SigningKey, options: ClientOptions & { account?: Whole }): Promise<Signer> {
+    checkCall(options, ...CLUSTER_OPTIONS, "account");
     const session = startSession(options);
     return session.life.run(options, async (signal) => {
       const nodes = new Sequencers(options.sequencers, options.gateways ?? [], session.link, session.life);
@@ -81,6 +85,7 @@ export class Client extends Reader {
   watchProvisional(
     options: { accounts?: readonly Whole[]; markets?: readonly (string | number)[]; signal?: AbortSignal } = {},
   ): AsyncGenerator<ProvisionalUpdate, void> {
+    checkFeed(options, "accounts", "markets");
     const accounts = options.accounts?.map((account) => whole("account", account));
     const markets = options.markets?.map((market) => this.catalog.market(market).id);
     return this.until(options.signal, (signal) =>

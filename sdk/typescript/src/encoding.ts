@@ -4,6 +4,7 @@ import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/
 import { parseOwner } from "./address.js";
 import { InputError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
+import { checkNames } from "./names.js";
 import { MAX_OPERATIONS, type Operation, type Whole } from "./operations.js";
 
 /** `T` for the sequencer, `F` for a transaction forced through the ledger's inbox. */
@@ -34,6 +35,8 @@ const SALT_BYTES = 8;
 const MAX_FEE = 0x20;
 const TEXT_REFERENCE = 0x10;
 const DIGEST_REFERENCE = 0x20;
+const WITH_ALIASES = 0x40;
+const MAX_ALIASES = 3;
 const DIGEST_BYTES = 16;
 const DIGEST_PREFIX = "sha256:";
 /** A short text in printable ASCII goes as it is, and so does a digest. */
@@ -98,6 +101,18 @@ function encodeReference(text = ""): { flags: number; bytes: number[] } {
     : { flags: TEXT_REFERENCE, bytes: [shown.length, ...utf8ToBytes(shown)] };
 }
 
+function encodeAliases({ reference, aliases, after }: Operation & { kind: "transfer" }): number[] {
+  if (aliases === undefined && after === undefined) {
+    return [];
+  }
+  if (!reference || !aliases?.length || aliases.length > MAX_ALIASES) {
+    throw new InputError(`aliases and after need a reference, and 1 to ${MAX_ALIASES} aliases`);
+  }
+  const names = new DataView(new ArrayBuffer(8 * aliases.length));
+  aliases.forEach((alias, i) => names.setBigUint64(8 * i, whole("an alias", alias), true));
+  return [aliases.length, ...new Uint8Array(names.buffer), ...varint("after", after ?? 0)];
+}
+
 function byte(name: string, value: number): number {
   return Number(whole(name, value, 8));
 }
@@ -120,17 +135,33 @@ function flag<T>(name: string, flags: Map<T, number>, value: T): number {
   return bits;
 }
 
+const ORDER_FIELDS = ["kind", "market", "orderId", "side", "price", "lots", "timeInForce"];
+/** The operations with a field that may be left out, where a misspelling would go unnoticed. */
+const FIELDS: Partial<Record<Operation["kind"], string[]>> = {
+  transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after"],
+  place_order: ORDER_FIELDS,
+  replace: ORDER_FIELDS,
+  add_key: ["kind", "publicKey", "tradeOnly", "noLimit", "maxFee"],
+  grant: ["kind", "key", "market", "price", "maxLoss", "maxLots", "maxFees"],
+};
+
 function encodeOperation(op: Operation, follows: number): number[] {
   const { kind } = op;
+  const fields = FIELDS[kind];
+  if (fields) {
+    checkNames(`the ${kind}`, op, fields);
+  }
   switch (kind) {
     case "transfer": {
       const { flags, bytes } = encodeReference(op.reference);
+      const aliases = encodeAliases(op);
       return [
-        follows | 1 | flags,
+        follows | 1 | flags | (aliases.length > 0 ? WITH_ALIASES : 0),
         byte("asset", op.asset),
         ...varint("account", op.account),
         ...varint("amount", op.amount),
         ...bytes,
+        ...aliases,
       ];
     }
     case "place_order":
@@ -226,6 +257,7 @@ export function withSignature(message: Uint8Array, signature: Uint8Array): Uint8
 
 /** Signs one transaction, with no network. A {@link Signer} does this for you, and keeps the sequence numbers. */
 export async function signTransaction(key: SigningKey, tx: UnsignedTransaction): Promise<SignedTransaction> {
+  checkNames("the transaction", tx, ["chainId", "domain", "key", "sequence", "lastBlock", "operations"]);
   const message = new Messages(tx.chainId, tx.domain, tx.key).at(
     tx.sequence,
     encodeOperations(tx.operations),

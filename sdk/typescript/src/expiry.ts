@@ -13,10 +13,14 @@ const hasOrder = (operations: readonly Operation[]) =>
   operations.some(({ kind }) => kind === "place_order" || kind === "replace");
 
 /** What each edition of the rules adds to a transaction. */
-const NEWS = ["", "references, expiry and spare keys", "replacements and grants"];
+const NEWS = ["", "references, expiry and spare keys", "replacements, grants and aliases"];
 
 function editionOf(op: Operation): number {
-  if (["replace", "grant", "sweep"].includes(op.kind) || (op.kind === "add_key" && op.noLimit)) {
+  if (
+    ["replace", "grant", "sweep"].includes(op.kind) ||
+    (op.kind === "add_key" && op.noLimit) ||
+    (op.kind === "transfer" && op.aliases)
+  ) {
     return 2;
   }
   return (op.kind === "transfer" ? op.reference : op.kind === "add_key" && op.maxFee) ? 1 : 0;

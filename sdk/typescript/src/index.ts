@@ -10,7 +10,8 @@
  *
  * @module
  */
-export { formatAddress, parseAddress } from "./address.js";
+export { formatAddress, parseAddress, parseChecksummed } from "./address.js";
+export { aliasesOf } from "./aliases.js";
 export type { Book } from "./book.js";
 export { Catalog, type Amount } from "./catalog.js";
 export { Client, type ClientOptions } from "./client.js";

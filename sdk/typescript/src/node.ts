@@ -13,6 +13,7 @@ import { Client } from "./client.js";
 import { type CallOptions, toError } from "./deadline.js";
 import { InputError, OtherChainError } from "./errors.js";
 import { generatePem, importKey, type SigningKey } from "./keys.js";
+import { checkNames } from "./names.js";
 import type { Whole } from "./operations.js";
 import type { Signer } from "./signer.js";
 
@@ -80,6 +81,7 @@ async function readNetwork(path: string) {
   const file = (await stat(path)).isDirectory() ? join(path, "network.toml") : path;
   const nodes = await parseFile(file, (text) => {
     const table = parse(text);
+    checkNames("its settings", table, ["ledger", "sequencers", "verifiers", "gateways", "names"]);
     return {
       sequencers: addresses(table, "sequencers"),
       gateways: addresses(table, "gateways"),

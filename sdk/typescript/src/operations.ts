@@ -1,5 +1,7 @@
+import { aliasesOf } from "./aliases.js";
 import type { Amount } from "./catalog.js";
 import { InputError } from "./errors.js";
+import { checkNames } from "./names.js";
 
 /** A whole number. A `number` must be a safe integer, so that it cannot have been rounded. */
 export type Whole = bigint | number;
@@ -39,7 +41,15 @@ export interface Limit {
 
 /** One operation of a transaction. Public keys and ledger addresses are in hex. */
 export type Operation =
-  | { kind: "transfer"; account: Whole; asset: number; amount: Whole; reference?: string }
+  | {
+      kind: "transfer";
+      account: Whole;
+      asset: number;
+      amount: Whole;
+      reference?: string;
+      aliases?: readonly Whole[];
+      after?: Whole;
+    }
   | ({ kind: "place_order" } & Order)
   | ({ kind: "replace" } & Replacement)
   | { kind: "cancel"; market: number; orderId: number }
@@ -58,15 +68,31 @@ export const ALL_MARKETS = 255;
  * Pays an account. Under a reference, such as an invoice's number, the chain makes the payment once, whichever key
  * or program sends it again. References are public, and both parties' statements show them: see `referenceOf`.
  */
-export function transfer(
-  account: Whole,
-  { asset, units }: Amount,
-  { reference }: { reference?: string } = {},
-): Operation {
+export function transfer(account: Whole, { asset, units }: Amount, options: { reference?: string } = {}): Operation {
+  checkNames("the options", options, ["reference"]);
+  const { reference } = options;
   if (reference === "") {
     throw new InputError("a reference must not be empty");
   }
   return { kind: "transfer", account, asset, amount: units, ...(reference === undefined ? {} : { reference }) };
+}
+
+/**
+ * A {@link transfer} that the chain also refuses, as `similar_reference`, if the same payee has been paid the same amount
+ * under another spelling of the reference. Leave `after` out, unless you know that the payment is none of the chain's
+ * first so many with a reference. It needs edition 2 of the rules, and 64 such payments always fit a transaction.
+ */
+export function transferUnlessSimilar(
+  account: Whole,
+  amount: Amount,
+  options: { reference: string; after?: Whole },
+): Operation {
+  checkNames("the options", options, ["reference", "after"]);
+  const { reference, after = 0 } = options;
+  if (typeof reference !== "string") {
+    throw new InputError("aliases need a reference");
+  }
+  return { ...transfer(account, amount, { reference }), aliases: aliasesOf(reference), after } as Operation;
 }
 
 /** Places a limit order. */

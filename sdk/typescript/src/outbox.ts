@@ -50,6 +50,7 @@ interface Flight {
 
 interface Owner {
   signingId: string;
+  headers: Headers;
   /** Signs a transaction that does nothing but use up a number. */
   signNothing(sequence: bigint): Promise<Uint8Array>;
   madeRoom(): void;
@@ -218,7 +219,8 @@ export class Outbox {
     const certain = batch.filter((flight) => !flight.doubtful);
     certain.forEach((flight) => (flight.left = flight.doubtful = true));
     const began = performance.now();
-    const response = await node.submit({ chainId: this.#signingId, transactions }, call).catch((error: unknown) => {
+    const shown = { ...call, headers: this.owner.headers };
+    const response = await node.submit({ chainId: this.#signingId, transactions }, shown).catch((error: unknown) => {
       certain.forEach((flight) => (flight.doubtful = !isFinal(error) && !otherChain(error) && !restored(error)));
       if (call.signal.aborted) {
         this.#requestBytes = Math.max(size / 4, LEAST_REQUEST_BYTES);

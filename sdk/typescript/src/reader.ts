@@ -14,6 +14,7 @@ import {
   type Position,
   VerifierService,
 } from "./gen/quayside/v1/verifier_pb.js";
+import { checkCall, checkFeed, checkNames } from "./names.js";
 import type { Whole } from "./operations.js";
 import { type Attempt, isFinal, type Link, Ring } from "./ring.js";
 import { SigningPin } from "./signing.js";
@@ -62,6 +63,9 @@ export interface Session {
   verifiers: Ring<typeof VerifierService>;
   chain: GetChainResponse;
 }
+
+/** A reader passes over the sequencers and gateways, so that it can share a client's options. */
+export const CLUSTER_OPTIONS = ["verifiers", "sequencers", "gateways", "chainId", "checkChain", "fetch"];
 
 const DEFAULT_TIMEOUT_MS = 120_000;
 /** The most orders, or levels on a side, that a verifier lists. */
@@ -118,6 +122,7 @@ export class Reader {
   }
 
   static async connect(options: ReaderOptions): Promise<Reader> {
+    checkCall(options, ...CLUSTER_OPTIONS);
     return new Reader(await openSession(options));
   }
 
@@ -143,12 +148,14 @@ export class Reader {
   }
 
   /** One verifier's health and progress. It describes that node, so it can go back when another answers. */
-  status(options?: CallOptions) {
+  async status(options?: CallOptions) {
+    checkCall(options);
     return this.#ask(options, this.#seen, (node, _, call) => node.getVerifierStatus({}, call));
   }
 
   /** What `addKey` costs now, in units of asset 0. Once the key table is full, it doubles with each lot of spare keys. */
   async keyFee(options?: CallOptions): Promise<bigint> {
+    checkCall(options);
     const { addKeyFee } = await this.#read(options, async (node, atLeast, call) => ({
       ...(await node.getKey({ atLeast }, call)), // getChain does not say how fresh it is
       addKeyFee: (await node.getChain({}, call)).addKeyFee,
@@ -158,6 +165,7 @@ export class Reader {
 
   /** An account's balances and newest keys. If `moreKeys` is set, give the first key's index as `keysBefore` for older ones. */
   async account(account: Whole, options?: CallOptions & { keysBefore?: Whole }) {
+    checkCall(options, "keysBefore");
     const before = options?.keysBefore === undefined ? {} : { keysBefore: whole("keysBefore", options.keysBefore) };
     const request = { account: whole("account", account), ...before };
     return this.#read(options, (node, atLeast, call) => node.getAccount({ ...request, atLeast }, call));
@@ -165,18 +173,21 @@ export class Reader {
 
   /** One entry of the key table. */
   async key(index: Whole, options?: CallOptions) {
+    checkCall(options);
     const request = { index: whole("key", index) };
     return this.#read(options, (node, atLeast, call) => node.getKey({ ...request, atLeast }, call));
   }
 
   /** A page of the key table's entries that hold a public key. Anyone can add your key to their own account. */
   async findKeys(publicKey: string, options: CallOptions & { from?: Whole } = {}) {
+    checkCall(options, "from");
     const request = { publicKey: parseAddress(publicKey, "publicKey"), fromIndex: optional("from", options.from) };
     return this.#read(options, (node, atLeast, call) => node.findKeys({ ...request, atLeast }, call));
   }
 
   /** An account's open orders: by default, all of them. */
   async orders(account: Whole, options: CallOptions & { market?: string | number; limit?: number } = {}) {
+    checkCall(options, "market", "limit");
     const limit = size("limit", options.limit ?? LONGEST_LIST);
     const request = { account: whole("account", account), market: this.#marketId(options.market), limit };
     return this.#read(options, (node, atLeast, call) => node.listOrders({ ...request, atLeast }, call));
@@ -184,18 +195,24 @@ export class Reader {
 
   /** A market's best price levels: by default, 50 on each side. */
   async book(market: string | number, options: CallOptions & { depth?: number } = {}) {
+    checkCall(options, "depth");
     const request = { market: this.#marketId(market), depth: size("depth", options.depth) };
     return this.#read(options, (node, atLeast, call) => node.getBook({ ...request, atLeast }, call));
   }
 
   /** A market's latest trades, oldest first. `partial` is set if no verifier keeps all of them. */
   async trades(market: string | number, options: CallOptions & { limit?: number } = {}) {
+    checkCall(options, "limit");
     const request = { market: this.#marketId(market), limit: size("limit", options.limit), partial: true };
     return this.#read(options, (node, atLeast, call) => node.listTrades({ ...request, atLeast }, call));
   }
 
   /** A posted transaction: by its id, by its number, or by the sequence number that it used up. */
   async transaction(which: string | Whole | { key: Whole; sequence: Whole; forced?: boolean }, options?: CallOptions) {
+    checkCall(options);
+    if (typeof which === "object") {
+      checkNames("the transaction's place", which, ["key", "sequence", "forced"]);
+    }
     const by =
       typeof which === "string"
         ? ({ case: "id", value: which.toLowerCase() } as const)
@@ -213,6 +230,7 @@ export class Reader {
    * it fails when `from` is given. Otherwise it starts as early as any can, and sets `partial`: say so to its reader.
    */
   async statement(account: Whole, options: CallOptions & { from?: Whole; limit?: number; latest?: boolean } = {}) {
+    checkCall(options, "from", "limit", "latest");
     const { from, limit, latest } = options;
     const request = {
       account: whole("account", account),
@@ -226,18 +244,24 @@ export class Reader {
 
   /** Which of up to 1,024 references an account has paid under. It comes from the state, and needs no history. */
   async references(account: Whole, references: readonly string[], options?: CallOptions) {
+    checkCall(options);
     const request = { account: whole("account", account), references: references.map(referenceOf) };
     return this.#read(options, (node, atLeast, call) => node.findReferences({ ...request, atLeast }, call));
   }
 
   /** A withdrawal's state, by the number in its operation's outcome. */
   async withdrawal(number: Whole, options?: CallOptions) {
+    checkCall(options);
     const request = { number: whole("withdrawal", number), partial: true };
     return this.#read(options, (node, atLeast, call) => node.getWithdrawal({ ...request, atLeast }, call));
   }
 
   /** Waits until the ledger has paid a withdrawal. That takes a whole window, so by default it has no time limit. */
-  waitUntilPaid(number: Whole, options: CallOptions & { progress?: (state: GetWithdrawalResponse) => void } = {}) {
+  async waitUntilPaid(
+    number: Whole,
+    options: CallOptions & { progress?: (state: GetWithdrawalResponse) => void } = {},
+  ) {
+    checkCall(options, "progress");
     return this.life.run({ ...options, timeoutMs: options.timeoutMs ?? Infinity }, async (signal) => {
       for (;;) {
         const state = await this.withdrawal(number, { signal, timeoutMs: Infinity });
@@ -253,17 +277,20 @@ export class Reader {
 
   /** Ledger blocks, with their use of slots: by default, the latest. */
   async blocks(options: CallOptions & { from?: Whole; limit?: number } = {}) {
+    checkCall(options, "from", "limit");
     const request = { from: optional("from", options.from), limit: size("limit", options.limit) };
     return this.#read(options, (node, atLeast, call) => node.listBlocks({ ...request, atLeast }, call));
   }
 
   /** Each asset's escrow, deposits and payouts. */
-  escrow(options?: CallOptions) {
+  async escrow(options?: CallOptions) {
+    checkCall(options);
     return this.#read(options, (node, atLeast, call) => node.getEscrow({ atLeast }, call));
   }
 
   /** Batches with their roots: by default, the latest. */
   async batches(options: CallOptions & { from?: Whole; limit?: number; disputed?: boolean } = {}) {
+    checkCall(options, "from", "limit", "disputed");
     const { from, limit, disputed } = options;
     const request = { from: optional("from", from), limit: size("limit", limit), disputed, partial: true };
     return this.#readGame(options, (node, atLeast, call) => node.listBatches({ ...request, atLeast }, call));
@@ -271,6 +298,7 @@ export class Reader {
 
   /** A batch's rivals and their duels, or only one stake's. */
   async dispute(batch: Whole, options: CallOptions & { limit?: number; stake?: Whole } = {}) {
+    checkCall(options, "limit", "stake");
     const { limit, stake } = options;
     const request = { batch: whole("batch", batch), limit: size("limit", limit), stake: optional("stake", stake) };
     return this.#readGame(options, (node, atLeast, call) => node.getDispute({ ...request, atLeast }, call));
@@ -278,30 +306,35 @@ export class Reader {
 
   /** Follows posted transactions, all or one account's, with no gap or repeat. */
   watchTransactions(options: FeedOptions & { account?: Whole } = {}) {
+    checkFeed(options, "from", "account");
     const account = optional("account", options.account);
     return this.#feed(options, (node, from, call) => node.watchTransactions({ from, account }, call));
   }
 
   /** Follows every posted transaction's outcomes, in columns. */
   watchOutcomes(options: FeedOptions & { ids?: boolean } = {}) {
+    checkFeed(options, "from", "ids");
     return this.#feed(options, (node, from, call) => node.watchOutcomes({ from, ids: options.ids }, call));
   }
 
   /** Follows posted trades, with no gap or repeat. */
   watchTrades(options: FeedOptions & { market?: string | number; account?: Whole } = {}) {
+    checkFeed(options, "from", "market", "account");
     const request = { market: this.#marketId(options.market), account: optional("account", options.account) };
     return this.#feed(options, (node, from, call) => node.watchTrades({ ...request, from }, call));
   }
 
   /** Follows every change of an account's orders, with no gap or repeat. `OpenOrders` applies them. */
   watchOrders(account: Whole, options: FeedOptions = {}) {
+    checkFeed(options, "from");
     const request = { account: whole("account", account) };
     return this.#feed(options, (node, from, call) => node.watchOrders({ ...request, from }, call));
   }
 
   /** Yields a market's whole book: now, after each change, and at least once a second. */
-  watchBook(name: string | number, { signal }: Pick<FeedOptions, "signal"> = {}): AsyncGenerator<Book, void> {
-    return this.until(signal, (ending) => this.#followBook(name, ending));
+  watchBook(name: string | number, options: Pick<FeedOptions, "signal"> = {}): AsyncGenerator<Book, void> {
+    checkFeed(options);
+    return this.until(options.signal, (ending) => this.#followBook(name, ending));
   }
 
   async *#followBook(name: string | number, signal: AbortSignal): AsyncGenerator<Book, void> {

@@ -2,6 +2,7 @@ import { type CallOptions, type Life, onDeadline, sleep, toError } from "./deadl
 import { isNotFound, NotTakenError, RefusalError, TwinError, UnknownFateError } from "./errors.js";
 import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Transaction } from "./gen/quayside/v1/verifier_pb.js";
+import { checkCall } from "./names.js";
 import type { Reader } from "./reader.js";
 
 /** A signed transaction on its way. Each wait fails with a `NotTakenError`, a `TwinError` or an `UnknownFateError`. */
@@ -73,15 +74,18 @@ export class Tracker implements Sent {
     this.#waiters?.forEach((check) => check());
   }
 
-  accepted(options?: CallOptions): Promise<void> {
+  async accepted(options?: CallOptions): Promise<void> {
+    checkCall(options);
     return this.#wait(() => this.#accepted, options);
   }
 
-  posted(options?: CallOptions): Promise<void> {
+  async posted(options?: CallOptions): Promise<void> {
+    checkCall(options);
     return this.#wait(() => false, options);
   }
 
   async outcome(options: CallOptions = {}): Promise<Transaction> {
+    checkCall(options);
     return this.#lookUp(await this.#until(() => false, options));
   }
 

@@ -6,8 +6,10 @@ import { Expiry } from "./expiry.js";
 import { ClosedError, InputError, NotTakenError, OutcomeError } from "./errors.js";
 import type { Key, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
+import { checkCall } from "./names.js";
 import { ALL_MARKETS, cancelAll, type Operation, transfer, type Whole } from "./operations.js";
 import { Outbox } from "./outbox.js";
+import { passHeaders } from "./pass.js";
 import type { Reader } from "./reader.js";
 import { type Sent, Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
@@ -88,6 +90,7 @@ export class Signer {
     const nothing = encodeOperations([transfer(this.account, { asset: 0, units: 0 })]);
     this.#outbox = new Outbox(reader, sequencers, this.#life, {
       signingId: parts.signingId,
+      headers: passHeaders(parts.key, parts.signingId),
       signNothing: (sequence) => this.#sign(this.#messages.at(sequence, nothing)),
       madeRoom: () => this.#moveLine(),
       overtaken: async (signal) => {
@@ -112,6 +115,7 @@ export class Signer {
    * resends the same bytes until it knows, or is closed.
    */
   async send(operations: Operation | readonly Operation[], options: SendOptions = {}): Promise<Sent> {
+    checkCall(options, "lastBlock");
     const list = "kind" in operations ? [operations] : operations;
     const encoded = encodeOperations(list);
     list.forEach((op) => this.#checkOwner(op));
@@ -161,6 +165,7 @@ export class Signer {
 
   /** Sends a transaction and waits until it is posted. It fails with an `OutcomeError` unless all of it was `ok`. */
   async execute(operations: Operation | readonly Operation[], options?: SendOptions): Promise<Transaction> {
+    checkCall(options, "lastBlock");
     // Sending and waiting share the one deadline.
     const posted = await this.#parts.clientLife.run(options, async (signal) => {
       const call = { signal, timeoutMs: Infinity };
@@ -178,7 +183,8 @@ export class Signer {
    * Cancels all of the account's orders in a market, or in all, however many there are, and waits until that is posted.
    * If no verifier gives their number at once, it sends enough for any account.
    */
-  cancelEverything(market = ALL_MARKETS, options?: CallOptions): Promise<void> {
+  async cancelEverything(market = ALL_MARKETS, options?: CallOptions): Promise<void> {
+    checkCall(options);
     return this.#parts.clientLife.run(options, async (signal) => {
       const call = { signal, timeoutMs: Infinity };
       const brief = (times: number) => ({ signal, timeoutMs: times * READ_PATIENCE_MS });

@@ -124,7 +124,8 @@ test("so it is with a key that always gives the same signature", async () => {
 });
 
 test("the wrong chain is refused, and files from Go and from Windows work", async () => {
-  await assert.rejects(quayside.Client.connect({ ...devnet.addresses, chainId: vectors.chain }), /serve chain/);
+  const nodes = { sequencers: devnet.addresses.sequencers, verifiers: devnet.addresses.verifiers };
+  await assert.rejects(quayside.Client.connect({ ...nodes, chainId: vectors.chain }), /serve chain/);
   const folder = join(devnet.folder, "windows");
   await mkdir(folder);
   const save = async (name: string, edit = (text: string) => text) => {
@@ -319,11 +320,12 @@ test("in Chromium, from another origin, it signs the vectors, pays and follows a
     };
     const signed = [];
     for (const vector of vectors.transactions) {
-      const tx = { ...vector, chainId: vectors.chain, operations: vector.ops };
+      const { domain, sequence, ops: operations } = vector;
+      const tx = { chainId: vectors.chain, domain, key: vector.key, sequence, operations };
       const { bytes } = await q.signTransaction(await q.importKey(vectorPem), tx);
       signed.push([...bytes].map((byte) => byte.toString(16).padStart(2, "0")).join(""));
     }
-    const client = await q.Client.connect(addresses);
+    const client = await q.Client.connect({ sequencers: addresses.sequencers, verifiers: addresses.verifiers });
     const signer = await client.signer(await q.importKey(pem));
     const from = (await client.escrow()).position?.transactions;
     for (let i = 0; i < 600; i++) {

@@ -1,5 +1,6 @@
 /** Answers that a real cluster seldom gives, from scripted nodes behind a stand-in for fetch. */
 import assert from "node:assert/strict";
+import { createPublicKey, verify } from "node:crypto";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { MessageInitShape } from "@bufbuild/protobuf";
@@ -59,6 +60,7 @@ async function scripted(t: TestContext, script: Script) {
   const submittedTo = new Set<string>();
   const entry = { index: 7n, account: 3n, publicKey: key.publicKey };
   const signedFor: string[] = [];
+  const passes: string[] = [];
   const router = createConnectRouter()
     .service(verifier.VerifierService, {
       getChain: () => ({ chainId: vectors.chain, blockTimeMs: 10n }),
@@ -68,7 +70,8 @@ async function scripted(t: TestContext, script: Script) {
     })
     .service(sequencer.SequencerService, {
       nextSequence: (_, { url }) => ({ sequences: [0n], signingId: Buffer.from(script.signingId?.(url) ?? "", "hex") }),
-      submit({ chainId, transactions }) {
+      submit({ chainId, transactions }, { requestHeader }) {
+        passes.push(requestHeader.get("Quayside-Pass") ?? "");
         signedFor.push(Buffer.from(chainId).toString("hex"));
         const copies = transactions.map((tx) => Buffer.from(tx));
         requests.push(copies);
@@ -100,8 +103,45 @@ async function scripted(t: TestContext, script: Script) {
   const { gateways } = script;
   const client = await Client.connect({ sequencers: ["s0:1", "s1:1"], gateways, verifiers: ["v0:1", "v1:1"], fetch });
   t.after(() => client.close());
-  return { client, signer: await client.signer(script.key ?? key, { account: 3 }), requests, submittedTo, signedFor };
+  return {
+    client,
+    signer: await client.signer(script.key ?? key, { account: 3 }),
+    requests,
+    submittedTo,
+    signedFor,
+    passes,
+  };
 }
+
+test("a misspelt option is refused, and nothing is sent", async (t) => {
+  const { client, signer, requests } = await scripted(t, {});
+  const wrong = (name: string) => ({ [name]: 1 }) as never;
+  const refusal = { name: "InputError", message: /is unknown in the options/ };
+  await assert.rejects(signer.send(pay(1), wrong("last_block")), refusal);
+  await assert.rejects(signer.execute(pay(1), wrong("timeout")), refusal);
+  await assert.rejects(client.signer(key, wrong("accountId")), refusal);
+  await assert.rejects(client.orders(1, wrong("symbol")), refusal);
+  await assert.rejects(client.status(wrong("timeout")), refusal);
+  await assert.rejects(Client.connect({ sequencers: [], verifiers: [], ...(wrong("chainID") as object) }), refusal);
+  assert.throws(() => client.watchTrades(wrong("accounts")), refusal);
+  assert.throws(() => client.watchProvisional(wrong("account")), refusal);
+  assert.throws(() => transfer(1, { asset: 0, units: 1n }, wrong("ref")), refusal);
+  assert.throws(() => transfer(1, { asset: 0, units: 1n }, "INV-7" as never), /must be an object/);
+  assert.equal(requests.length, 0);
+});
+
+test("a signer shows its key's pass", async (t) => {
+  const { signer, passes } = await scripted(t, {});
+  await (await signer.send(pay(1))).posted();
+  const pass = Buffer.from(passes[0] ?? "", "base64url");
+  const message = Buffer.concat([
+    Buffer.from("quayside pass 1\0"),
+    Buffer.from(vectors.chain, "hex"),
+    Buffer.from("the sequencers"),
+  ]);
+  assert.equal(pass.subarray(0, 32).toString("hex"), key.publicKey);
+  assert.ok(verify(null, message, createPublicKey(vectorPem), pass.subarray(32)));
+});
 
 const restoredId = (number: number) =>
   vectors.chain.slice(0, 8) + number.toString(16).padStart(12, "0") + "ab".repeat(10);

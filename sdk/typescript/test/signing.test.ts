@@ -5,7 +5,18 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { inspect } from "node:util";
-import { cancelAll, generatePem, importKey, InputError, type Operation, signTransaction } from "../src/index.js";
+import {
+  aliasesOf,
+  cancelAll,
+  formatAddress,
+  parseChecksummed,
+  transferUnlessSimilar,
+  generatePem,
+  importKey,
+  InputError,
+  type Operation,
+  signTransaction,
+} from "../src/index.js";
 import { createKeyFile, readKeyFile } from "../src/node.js";
 import { vectorPem, vectors, vectorSecret } from "./vectors.js";
 
@@ -15,9 +26,24 @@ test("every vector is reproduced", async () => {
   assert.equal(key.publicKey, vectors.publicKey);
   assert.ok(vectors.transactions.length >= 10);
   for (const vector of [...vectors.transactions, ...vectors.edition1, ...vectors.edition2]) {
-    const { id, bytes } = await signTransaction(key, { ...vector, chainId: vectors.chain, operations: vector.ops });
+    const { domain, sequence, lastBlock, ops: operations } = vector;
+    const tx = { chainId: vectors.chain, domain, key: vector.key, sequence, lastBlock, operations };
+    const { id, bytes } = await signTransaction(key, tx);
     assert.deepEqual([id, Buffer.from(bytes).toString("hex")], [vector.id, vector.transaction], vector.name);
   }
+});
+
+test("aliases are made as the Go client makes them", () => {
+  for (const { reference, aliases } of vectors.aliases) {
+    assert.deepEqual(aliasesOf(reference), aliases, reference);
+  }
+  const payment = transferUnlessSimilar(300, { asset: 0, units: 1250n }, { reference: "Inv 2027/07", after: 300n });
+  assert.deepEqual({ ...payment, account: 300n }, vectors.edition2.at(-1)?.ops[0]);
+});
+
+test("an address that a person typed needs its checksum", () => {
+  assert.equal(parseChecksummed(formatAddress(key.publicKey)), key.publicKey);
+  assert.throws(() => parseChecksummed(key.publicKey), /has no checksum/);
 });
 
 test("an operation that could be misread is refused with the cause", async () => {
@@ -41,6 +67,10 @@ test("an operation that could be misread is refused with the cause", async () =>
     [[{ ...order, kind: "replace", timeInForce: "ioc" }], /timeInForce must be gtc or post_only/],
     [[{ kind: "add_key", publicKey: key.publicKey, tradeOnly: false, noLimit: true }], /only for a trading key/],
     [[{ kind: "grant", key: 1, market: 0, price: 1, maxLots: 1 }], /maxLoss must be/],
+    [[{ ...pay, ref: "INV-7" }], /"ref" is unknown in the transfer/],
+    [[{ ...pay, aliases: [1] }], /need a reference/],
+    [[{ ...pay, reference: "a", aliases: [1, 2, 3, 4] }], /1 to 3 aliases/],
+    [[{ ...order, time_in_force: "ioc" }], /"time_in_force" is unknown/],
     [[{ kind: "mint" }], /no operation of kind "mint"/],
   ];
   for (const [operations, message] of cases) {

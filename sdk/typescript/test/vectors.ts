@@ -7,6 +7,7 @@ interface File {
   publicKey: string;
   edition1: File["transactions"];
   edition2: File["transactions"];
+  aliases: { reference: string; aliases: bigint[] }[];
   transactions: (Omit<UnsignedTransaction, "chainId" | "operations"> & {
     name: string;
     ops: UnsignedTransaction["operations"];
@@ -27,13 +28,19 @@ const WIDE = [
   "maxLots",
   "maxLoss",
   "maxFees",
+  "after",
 ];
 const PKCS8_HEAD = "302e020100300506032b657004220420";
 
 /** The signing vectors that the Go code is checked against too. */
 export const vectors = JSON.parse(
   readFileSync(new URL("../../../internal/core/frame/testdata/signing.json", import.meta.url), "utf8"),
-  (name, value: unknown) => (WIDE.includes(name) ? BigInt(value as string) : value),
+  (name, value: unknown) => {
+    if (name === "aliases" && typeof (value as unknown[])[0] === "string") {
+      return (value as string[]).map(BigInt);
+    }
+    return WIDE.includes(name) ? BigInt(value as string) : value;
+  },
 ) as File;
 
 export const vectorSecret = Buffer.from(PKCS8_HEAD + vectors.seed, "hex").toString("base64");

@@ -23,7 +23,7 @@ var subjects = []protoreflect.Name{"account", "market", "index", "number", "batc
 func decodeJSON(data []byte, m proto.Message) error {
 	err := protojson.Unmarshal(data, m)
 	if err != nil {
-		return fmt.Errorf("%.200s; %s", err, listFields(m.ProtoReflect().Descriptor()))
+		return fmt.Errorf("%.200s; %s", err.Error(), listFields(m.ProtoReflect().Descriptor()))
 	}
 	return checkSubjects(data, m.ProtoReflect())
 }
