@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -16,7 +17,7 @@ import (
 type decreeValidatorCmd struct {
 	draftFlags
 	Add    genesis.Address `placeholder:"KEY" help:"The newcomer's public key, as quayside key show prints it. Its node must be running, and votes too."`
-	Remove genesis.Address `placeholder:"KEY" help:"The public key of the validator that leaves. With --add, it is replaced in one step."`
+	Remove string          `placeholder:"KEY" help:"The public key of the validator that leaves. With --add, it is replaced in one step."`
 }
 
 func (decreeValidatorCmd) Help() string {
@@ -25,10 +26,16 @@ func (decreeValidatorCmd) Help() string {
 }
 
 func (c decreeValidatorCmd) Run(ctx context.Context, out *Output) error {
-	if c.Add == (genesis.Address{}) && c.Remove == (genesis.Address{}) {
+	order := govern.Order{Action: govern.ChangeValidators, Add: c.Add}
+	if c.Remove != "" {
+		var err error
+		if order.Remove, err = genesis.ParseAddress(c.Remove); err != nil { // it needs no checksum, since it must be a validator's
+			return usage(fmt.Errorf("--remove: %w", err))
+		}
+	} else if c.Add == (genesis.Address{}) {
 		return usage(errors.New("give --add, --remove or both"))
 	}
-	return c.draft(ctx, out, govern.Order{Action: govern.ChangeValidators, Add: c.Add, Remove: c.Remove}, nil)
+	return c.draft(ctx, out, order, nil)
 }
 
 // checkNewcomer compares the node in the home with the peers that it lists.
