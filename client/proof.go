@@ -135,6 +135,9 @@ func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 		return nil, fmt.Errorf("%w: its handovers: %w", ErrBadProof, err)
 	}
 	root, err := light.CheckFinalRoot(eras, p.FinalRoot, header)
+	if len(known) > 0 && (errors.Is(err, era.ErrLost) || errors.Is(err, era.ErrUnknownEra)) {
+		return nil, fmt.Errorf("%w: a restore has lost its block, or its signers were not the validators then: %w", ErrBadProof, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
 	}

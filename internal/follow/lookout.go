@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ type Lookout struct {
 	seen     era.Header
 	seenIn   frame.ChainID // the signing id of its era
 	advanced time.Time     // when that came
-	// placed is set once reached covers all of the node's data.
+	// placed is set once the node has opened its data.
 	placed   bool
 	disowned bool
 
@@ -57,72 +58,64 @@ type LookoutConfig struct {
 	Log   *slog.Logger
 }
 
-// SigningID returns the signing id of the history that the node's data belongs to.
-func (l *Lookout) SigningID() frame.ChainID {
+// SigningID returns the signing id of the history that the node's data belongs to. Current is false
+// while a later one is known, since the data may yet prove to be of a history that was lost.
+func (l *Lookout) SigningID() (id frame.ChainID, current bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	_ = l.settle() // data that is lost keeps its id
-	return l.signingID
+	return l.signingID, !l.behindRestore(l.Eras.List())
+}
+
+func (l *Lookout) behindRestore(eras era.List) bool {
+	return eras.Newest().SigningID.Follows(l.signingID, eras.Newest().Chain)
 }
 
 // Reached tells the lookout of data that it may not have seen come: the node has blocks up to height, and a state under that signing id.
 func (l *Lookout) Reached(height uint64, signingID frame.ChainID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.reached = max(l.reached, height)
+	l.reach(height, signingID)
+}
+
+// reach needs the lock. Only a state under a new signing id shows that the data leads there, since
+// a cut may lie above the node's height, on a branch that the ledger made after going back.
+func (l *Lookout) reach(height uint64, signingID frame.ChainID) {
+	l.reached, l.placed = max(l.reached, height), true
 	if signingID.Follows(l.signingID, l.Eras.List().Newest().Chain) {
 		l.signingID = signingID
 	}
 }
 
-// settle moves the data on to the newest signing id, or returns [ErrRestored]. It needs the lock.
-func (l *Lookout) settle() error {
+// check returns [ErrRestored] if the eras that are known now have left the node's data behind.
+func (l *Lookout) check() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	eras := l.Eras.List()
-	newest := eras.Newest()
-	switch {
-	case l.disowned && l.header != nil && newest.SigningID.Follows(l.seenIn, newest.Chain): // the restore has kept other blocks in place of the node's
+	pastCut := eras.At(l.reached).SigningID.Follows(l.signingID, eras.Newest().Chain)
+	if l.behindRestore(eras) && (l.Signs || l.disowned || pastCut) {
 		return ErrRestored
-	case !newest.SigningID.Follows(l.signingID, newest.Chain):
-	case l.Signs || eras.At(l.reached).SigningID.Follows(l.signingID, newest.Chain):
-		return ErrRestored
-	case l.placed:
-		l.signingID = newest.SigningID
 	}
 	return nil
 }
 
-// Check returns [ErrRestored] if the eras that are known now have left the node's data behind.
-func (l *Lookout) Check() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.settle()
-}
-
 // Follow implements [Data]. It passes on no block of another history than the node's. It waits instead, until an act ends the node.
 func (l *Lookout) Follow(ctx context.Context, from uint64, fn func(ledgerclient.Block) error) error {
-	err := l.begin(from)
+	l.Reached(from-1, frame.ChainID{})
+	err := l.check()
 	if err == nil {
-		err = l.Client.Follow(ctx, from, func(b ledgerclient.Block) error {
-			if err := l.admit(b); err != nil {
-				return err
-			}
-			err := fn(b)
-			if !errors.Is(err, ledgerclient.ErrRetired) && !errors.Is(err, ledgerclient.ErrStateMismatch) {
-				l.note(b)
-			}
-			return err
-		})
+		err = l.Client.Follow(ctx, from, func(b ledgerclient.Block) error { return l.pass(b, fn) })
 	}
-	if errors.Is(err, ledgerclient.ErrStateMismatch) && l.lacksSeen(ctx) {
-		err = errDisowned
-	}
-	if !errors.Is(err, errDisowned) && !errors.Is(err, ledgerclient.ErrRolledBack) {
+	_, current := l.SigningID()
+	switch {
+	case errors.Is(err, errDisowned), errors.Is(err, ledgerclient.ErrRolledBack):
+	case errors.Is(err, ledgerclient.ErrStateMismatch) && (!current || l.lacksSeen(ctx)):
+	default:
 		return err
 	}
 	l.mu.Lock()
 	l.disowned = true
 	l.mu.Unlock()
-	if err := l.Check(); err != nil {
+	if err := cmp.Or(ctx.Err(), l.check()); err != nil {
 		return err
 	}
 	l.Log.Error(l.Trouble())
@@ -130,32 +123,33 @@ func (l *Lookout) Follow(ctx context.Context, from uint64, fn func(ledgerclient.
 	return ctx.Err()
 }
 
-func (l *Lookout) begin(from uint64) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.reached, l.placed = max(l.reached, from-1), true
-	return l.settle()
-}
-
-// admit counts a block as reached before the node has it, so that no act can slip between the two.
-func (l *Lookout) admit(b ledgerclient.Block) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if err := l.settle(); err != nil {
+// pass gives fn a block that agrees with the header, and notes it unless the node's state refuses it.
+func (l *Lookout) pass(b ledgerclient.Block, fn func(ledgerclient.Block) error) error {
+	if err := l.check(); err != nil {
 		return err
-	}
-	if !b.Place().In(l.Eras.List()) { // an act has come since it was checked
-		return ledgerclient.ErrRetired
 	}
 	if l.contradicts(b) {
 		return errDisowned
 	}
-	l.reached = max(l.reached, b.Height)
-	return nil
+	err := fn(b)
+	if errors.Is(err, ledgerclient.ErrRetired) || errors.Is(err, ledgerclient.ErrStateMismatch) {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.advanced = time.Now()
+	l.reach(b.Height, b.Era().SigningID)
+	if b.Height > l.seen.Height {
+		l.header, l.seen.Height = b.SignedHeader(), b.Height
+		copy(l.seen.Hash[:], b.Record.Commit.BlockID.Hash)
+	}
+	return err
 }
 
-// contradicts needs the lock. An era's first block names no block before it.
+// contradicts reports whether a block is, or follows, a rival of the header's. An era's first block names no block before it.
 func (l *Lookout) contradicts(b ledgerclient.Block) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	named := b.Record.Commit.BlockID.Hash
 	if b.Height == l.seen.Height+1 {
 		named = b.Record.Block.LastBlockID.Hash
@@ -163,16 +157,6 @@ func (l *Lookout) contradicts(b ledgerclient.Block) bool {
 		return false
 	}
 	return l.header != nil && len(named) > 0 && string(named) != string(l.seen.Hash[:])
-}
-
-func (l *Lookout) note(b ledgerclient.Block) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.advanced = time.Now()
-	if b.Height > l.seen.Height {
-		l.header, l.seen.Height, l.seenIn = b.SignedHeader(), b.Height, l.Eras.List().At(b.Height).SigningID
-		copy(l.seen.Hash[:], b.Record.Commit.BlockID.Hash)
-	}
 }
 
 // lacksSeen tells a ledger that has gone back from one whose rules differ from this release's. If it is now shorter, that takes until ctx ends.
@@ -184,8 +168,6 @@ func (l *Lookout) lacksSeen(ctx context.Context) bool {
 		return false
 	}
 	b, err := l.Block(ctx, height)
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	return ctx.Err() != nil || err == nil && l.contradicts(b)
 }
 
@@ -212,7 +194,7 @@ func (l *Lookout) Run(ctx context.Context) error {
 	chores.Go(func() { l.keepShown(ctx) })
 	for {
 		changed := l.Eras.Changed()
-		if err := l.Check(); err != nil {
+		if err := l.check(); err != nil {
 			return err
 		}
 		select {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
@@ -46,6 +47,14 @@ func (k *keeper) open() *follow.Lookout {
 	l, err := follow.OpenLookout(k.t.Context(), k.ledger.Genesis, up, k.config)
 	require.NoError(k.t, err)
 	return l
+}
+
+// signingIDOf returns the id if it is current.
+func signingIDOf(l *follow.Lookout) frame.ChainID {
+	if id, current := l.SigningID(); current {
+		return id
+	}
+	return frame.ChainID{}
 }
 
 var errFarEnough = errors.New("far enough")
@@ -113,7 +122,7 @@ func TestOnlyDataThatARestoreHasVoidedIsSetAside(t *testing.T) {
 			err := k.live(l, 7, until(8))
 			if c.lost {
 				require.ErrorIs(t, err, follow.ErrRestored)
-				require.Equal(t, k.ledger.Era.Chain, l.SigningID(), "it never names the new id beside the old data")
+				require.Zero(t, signingIDOf(l), "it never names the new id beside the old data")
 				require.NoError(t, l.SetAside())
 				l = k.open()
 				err = k.live(l, 1, until(8))
@@ -125,7 +134,7 @@ func TestOnlyDataThatARestoreHasVoidedIsSetAside(t *testing.T) {
 				require.Empty(t, l.Alert())
 			}
 			require.ErrorIs(t, err, errFarEnough)
-			require.Equal(t, k.ledger.Era.SigningID, l.SigningID())
+			require.Equal(t, k.ledger.Era.SigningID, signingIDOf(l))
 			require.ErrorIs(t, k.live(k.open(), 8, until(8)), errFarEnough, "and it goes on after a restart")
 		})
 	}
@@ -148,7 +157,7 @@ func TestAStartFinishesASettingAsideThatACrashCutShort(t *testing.T) {
 	require.ErrorIs(t, k.live(k.open(), 7, until(0)), follow.ErrRestored)
 	require.NoError(t, os.MkdirAll(k.path("lost-1", "state"), 0o755))
 
-	require.Equal(t, k.ledger.Era.SigningID, k.open().SigningID())
+	require.Equal(t, k.ledger.Era.SigningID, signingIDOf(k.open()))
 	require.NoFileExists(t, k.path("state"))
 	require.DirExists(t, k.path("lost-1", "state"))
 	require.FileExists(t, k.path("lost-1", "state.2"))
@@ -171,7 +180,7 @@ func TestANewNodeAfterARestoreRaisesNoAlert(t *testing.T) {
 		k.act(era.Restore, 4)
 		l := k.open()
 		require.ErrorIs(t, k.live(l, 1, until(7)), errFarEnough)
-		require.Equal(t, k.ledger.Era.SigningID, l.SigningID())
+		require.Equal(t, k.ledger.Era.SigningID, signingIDOf(l))
 		require.Empty(t, l.Alert())
 	}
 }
@@ -195,7 +204,7 @@ func TestALedgerThatWentBackUndeclaredIsShownItsHeaderAndNotFollowed(t *testing.
 			if name != "shorter" {
 				require.Contains(t, l.Trouble(), "no longer has block 6")
 			}
-			k.act(era.Restore, max(3, k.ledger.Era.First))
+			k.act(era.Restore, map[string]uint64{"shorter": 3, "longer again": 12, "by an act of no loss": 7}[name])
 			require.ErrorIs(t, <-ended, follow.ErrRestored)
 		})
 	}
@@ -228,4 +237,15 @@ func TestANewNodeStartsFromTheHandoversThatItsHomePins(t *testing.T) {
 
 	require.NoError(t, os.Remove(filepath.Join(k.config.Home, home.HandoversFile)))
 	require.Equal(t, k.ledger.Era.Validators, k.open().Validators(), "it has saved them")
+}
+
+func TestANodeBelowTheCutOfAnotherBranchIsLostToo(t *testing.T) {
+	k := newKeeper(t, false)
+	k.readSix()
+	k.ledger.RollBack(3)
+	k.ledger.Grow(9)
+	k.act(era.Restore, 12)
+	l := k.open()
+	require.ErrorIs(t, k.live(l, 5, until(13)), follow.ErrRestored)
+	require.Zero(t, signingIDOf(l))
 }

@@ -92,7 +92,7 @@ func OpenLookout(ctx context.Context, g *genesis.Genesis, up *ledgerclient.Clien
 		l.signingID = up.Eras.List().Newest().SigningID
 		return l, l.save()
 	}
-	if l.Check() != nil {
+	if l.check() != nil {
 		return l, l.SetAside()
 	}
 	return l, nil

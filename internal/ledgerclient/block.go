@@ -45,8 +45,10 @@ type Block struct {
 	signers *era.Era // nil in a node's own block
 }
 
-// Place returns that of a block that a client has fetched.
-func (b Block) Place() Place { return Place{b.Height, b.signers.ID} }
+// Era returns the era that signed a block which a client has fetched.
+func (b Block) Era() era.Era { return *b.signers }
+
+func (b Block) place() blockPlace { return blockPlace{b.Height, b.signers.ID} }
 
 // SignedHeader returns the block's header with its commit, as a tendermint.types.SignedHeader.
 func (b Block) SignedHeader() []byte {

@@ -22,16 +22,16 @@ var (
 	ErrRetired = errors.New("the block's signers have retired")
 )
 
-// Place is a block's height and its era's id, which together name it among all the histories of a chain.
-type Place struct {
+// blockPlace is a block's height and its era's id, which together name it among all the histories of a chain.
+type blockPlace struct {
 	Height uint64
 	Era    merkle.Hash
 }
 
-// In reports whether the block belongs to the history that these eras make.
-func (p Place) In(eras era.List) bool { return eras.At(p.Height).ID == p.Era }
+// in reports whether the block belongs to the history that these eras make.
+func (p blockPlace) in(eras era.List) bool { return eras.At(p.Height).ID == p.Era }
 
-func (p Place) lost() error { return fmt.Errorf("%w: block %d", ErrRolledBack, p.Height) }
+func (p blockPlace) lost() error { return fmt.Errorf("%w: block %d", ErrRolledBack, p.Height) }
 
 // signers keeps each era's validators in the form that checks blocks.
 type signers struct {

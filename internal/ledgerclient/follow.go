@@ -44,20 +44,20 @@ func (c *Client) Follow(ctx context.Context, from uint64, fn func(Block) error) 
 	watcher.Go(func() { c.watchTip(ctx) })
 
 	next := max(from, 1)
-	var last *Place
+	var last *blockPlace
 	for {
 		err := c.stream(ctx, next, func(eras era.List, b *Block) error {
 			switch {
-			case last != nil && !last.In(eras):
+			case last != nil && !last.in(eras):
 				return last.lost()
 			case b == nil:
 				return nil
-			case !b.Place().In(eras): // it was fetched before a handover was known
+			case !b.place().in(eras): // it was fetched before a handover was known
 				return ErrRetired
 			}
 			err := fn(*b)
 			if err == nil {
-				last, next = new(b.Place()), next+1
+				last, next = new(b.place()), next+1
 			}
 			return err
 		})
@@ -130,7 +130,7 @@ func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
 	for timeout := c.blockTimeout; ; {
 		block, err := c.tryBlock(ctx, height, timeout)
 		if err == nil {
-			c.tip.raise(block.Place())
+			c.tip.raise(block.place())
 			c.landed(block)
 			return block, nil
 		}

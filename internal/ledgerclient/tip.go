@@ -48,24 +48,24 @@ func (t *tipTracker) read() (Tip, <-chan struct{}) {
 	return t.tip, t.rose.Next()
 }
 
-func (t *tipTracker) raise(to Place) {
+func (t *tipTracker) raise(to blockPlace) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	eras := t.eras.List()
 	t.review(eras)
-	if to.Height > t.tip.Height && to.In(eras) {
+	if to.Height > t.tip.Height && to.in(eras) {
 		t.set(to)
 	}
 }
 
 // review replaces a tip that is lost with the first block of the newest era.
 func (t *tipTracker) review(eras era.List) {
-	if t.tip.Height > 0 && !(Place{t.tip.Height, t.era}).In(eras) {
-		t.set(Place{eras.Newest().First, eras.Newest().ID})
+	if t.tip.Height > 0 && !(blockPlace{t.tip.Height, t.era}).in(eras) {
+		t.set(blockPlace{eras.Newest().First, eras.Newest().ID})
 	}
 }
 
-func (t *tipTracker) set(to Place) {
+func (t *tipTracker) set(to blockPlace) {
 	t.tip, t.era = Tip{Height: to.Height, Advanced: time.Now()}, to.Era
 	t.rose.Notify()
 }
@@ -133,7 +133,7 @@ func (c *Client) status(ctx context.Context, n *node) (*api.LedgerGetStatusRespo
 		if err != nil {
 			return nil, err
 		}
-		c.tip.raise(Place{height, eras.At(height).ID})
+		c.tip.raise(blockPlace{height, eras.At(height).ID})
 	}
 	return status, nil
 }

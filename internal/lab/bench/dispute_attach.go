@@ -79,7 +79,7 @@ func fund(ctx context.Context, cluster *devnet.Cluster, funds []genesis.Balance)
 		}
 		var txs [][]byte
 		for _, to := range funds[next:min(next+fillAhead, uint64(len(funds)))] {
-			txs = append(txs, ledger.Sign(cluster.Faucet, state.ID(), &ledger.Send{Sequence: next + uint64(len(txs)), To: to.Address, Amount: to.Amount}))
+			txs = append(txs, ledger.Sign(cluster.Faucet, state.SigningID(), &ledger.Send{Sequence: next + uint64(len(txs)), To: to.Address, Amount: to.Amount}))
 		}
 		if err := up.Submit(ctx, txs[0]); err != nil && !offered {
 			return err

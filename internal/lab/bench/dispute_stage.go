@@ -139,7 +139,7 @@ func (s *stagehand) fill(v *ledgerView) {
 			s.filled[i] = next
 		}
 		for ; s.filled[i] < next+fillAhead; s.filled[i]++ {
-			txs = append(txs, ledger.Sign(key, v.ID(), &ledger.Send{Sequence: s.filled[i], To: keyfile.Public(s.cluster.Faucet), Amount: 1}))
+			txs = append(txs, ledger.Sign(key, v.SigningID(), &ledger.Send{Sequence: s.filled[i], To: keyfile.Public(s.cluster.Faucet), Amount: 1}))
 		}
 	}
 	s.submit(txs)
@@ -166,7 +166,7 @@ func (s *stagehand) settled(r *referee, v *ledgerView) bool {
 	for _, release := range player.Retire(g, game.Key(keyfile.Public(s.honest))) {
 		stake, _ := g.Stake(release.Stake)
 		s.result.HonestReturned = stake.Amount // the referee sees that it reaches the balance
-		txs = append(txs, ledger.Sign(s.honest, v.ID(), &ledger.Play{Tx: release}))
+		txs = append(txs, ledger.Sign(s.honest, v.SigningID(), &ledger.Play{Tx: release}))
 	}
 	s.submit(txs)
 	if g.Counts().Stakes > 0 {

@@ -236,7 +236,7 @@ func (n *node) openData(ctx context.Context, homeDir string) error {
 	if err != nil {
 		return err
 	}
-	n.signingID = n.lookout.SigningID()
+	n.signingID, _ = n.lookout.SigningID() // if it is not current, the lookout ends this life
 	if _, err := dataFormat.ReadBytes(path); err == nil {
 		return nil
 	}

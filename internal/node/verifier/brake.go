@@ -57,7 +57,7 @@ func (b *brakeman) look(ctx context.Context) {
 	brake.Tag = tag
 	ctx, cancel := b.patience(ctx)
 	defer cancel()
-	if err := b.up.Submit(ctx, ledger.Sign(b.key, b.id, &ledger.Play{Tx: brake})); err != nil {
+	if err := b.up.Submit(ctx, ledger.Sign(b.key, b.up.Eras.List().Newest().SigningID, &ledger.Play{Tx: brake})); err != nil {
 		b.log.Debug("the ledger did not take a brake", "through", brake.Through, "error", err)
 	}
 }

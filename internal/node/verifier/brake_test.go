@@ -40,7 +40,7 @@ func (w *world) flood(what string, happened func(*api.LedgerGetCursorsResponse) 
 	w.until(what, func() bool {
 		first := &ledger.Chunk{Number: w.chunks + 1, Prev: w.lastChunk, Frames: [][]byte{w.traffic.Frame(200), w.traffic.Frame(200)}}
 		w.chunks, w.lastChunk = first.Number, first.Hash()
-		check(w.t, w.up.Submit(w.t.Context(), ledger.Sign(validatortest.Key("operator"), w.g.ID(), first)))
+		check(w.t, w.up.Submit(w.t.Context(), ledger.Sign(validatortest.Key("operator"), w.signingID, first)))
 		at = w.post(w.traffic.Frame(200), w.traffic.Frame(200))
 		return happened(w.cursors())
 	})

@@ -43,7 +43,7 @@ func (s *service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 	})
 	view := s.ledger.get()
 	out.LedgerFee, out.InboxItemFee, out.DepositToKeyFee = view.fees.Ledger, view.fees.InboxItem, view.openingFee
-	out.SigningId = s.lookout.SigningID().String()
+	out.SigningId = s.up.Eras.List().Newest().SigningID.String()
 	params := view.params
 	out.ImageHash = view.image.String()
 	out.GameEdition, out.WindowBlocks, out.ClockBlocks = disputelog.Edition(params), params.Window, params.Clock

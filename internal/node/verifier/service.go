@@ -64,7 +64,8 @@ func (n *node) serve(ctx context.Context) error {
 
 // knownSigningID returns false until the node has heard from the ledger, since a new node could not tell of a restore before.
 func (n *node) knownSigningID() (frame.ChainID, bool) {
-	return n.lookout.SigningID(), n.contact.called.Load()
+	id, current := n.lookout.SigningID()
+	return id, current && n.contact.called.Load()
 }
 
 func refuse(code connect.Code, format string, args ...any) error {
@@ -93,6 +94,8 @@ func awaitPosition[T any](ctx context.Context, n *node, stage *latest[T], at fun
 	// The head is published last at a start, and the floor is raised before that.
 	if n.head.get() == nil {
 		return nil, refuse(connect.CodeUnavailable, "this node is loading its state; retry, or ask another verifier")
+	} else if trouble := n.lookout.Trouble(); trouble != "" {
+		return nil, refuse(connect.CodeUnavailable, "%s", trouble)
 	} else if value := stage.get(); good(value) {
 		return value, nil
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -49,6 +50,7 @@ type world struct {
 	traffic *workload.Generator
 	script  *workload.Script
 
+	signingID frame.ChainID
 	chunks    uint64
 	lastChunk merkle.Hash
 }
@@ -104,7 +106,7 @@ func newWorld(t testing.TB, s setup) *world {
 	}
 	ledger := validatortest.Start(t, g, keys, opening.Bytes())
 	return &world{
-		t: t, g: g, ledger: ledger, up: ledger.Client(), people: people, script: &workload.Script{Population: people, Chain: g.ID()},
+		t: t, g: g, signingID: g.ID(), ledger: ledger, up: ledger.Client(), people: people, script: &workload.Script{Population: people, Chain: g.ID()},
 		traffic: must(people.NewGenerator(workload.Config{Chain: g.ID(), Mix: workload.Exchange, Reserved: reserved})),
 	}
 }
@@ -131,7 +133,7 @@ func (w *world) until(what string, happened func() bool) {
 func (w *world) post(frames ...[]byte) *api.Position {
 	w.t.Helper()
 	chunk := &ledger.Chunk{Number: w.chunks + 1, Prev: w.lastChunk, Inbox: 1 << 60, Frames: frames}
-	signed := ledger.Sign(validatortest.Key("operator"), w.g.ID(), chunk)
+	signed := ledger.Sign(validatortest.Key("operator"), w.signingID, chunk)
 	w.chunks, w.lastChunk = chunk.Number, chunk.Hash()
 	return w.land(signed)
 }

@@ -77,6 +77,11 @@ func (v *View) watchForLoss(ctx context.Context) {
 		if head == nil {
 			continue
 		}
+		if lookout, ok := v.Ledger.(*follow.Lookout); ok && lookout.Trouble() != "" { // it has met a block of another history
+			v.orphan.Store(head)
+			v.Advanced.Notify()
+			continue
+		}
 		v.lookForHead(ctx, head)
 		switch posted := v.Replica.Log().Head.Number; {
 		case v.Ran() == nil:

@@ -1,0 +1,80 @@
+package verifier
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/lab/liar"
+	"github.com/tidewell/quayside/internal/lab/liar/cast"
+	"github.com/tidewell/quayside/internal/lab/workload"
+)
+
+// restore has the ledger go on from its last block under a new signing id.
+func (w *world) restore() {
+	opened := w.ledger.Act(era.Restore, nil).Opens(era.First(w.g))
+	w.ledger.StartAll()
+	w.signingID = must(w.up.Block(w.t.Context(), opened.First)).Era().SigningID
+	w.traffic = must(w.people.NewGenerator(workload.Config{Chain: w.signingID, Mix: workload.Exchange, Reserved: reserved}))
+}
+
+func TestAChallengerDefendsBatchesFromBothSidesOfARestore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: openGame(150, 4)})
+	honest := w.challenger().start()
+	honest.reach(w.trade(1))
+	w.restore()
+	after := w.trade(1)
+	honest.until("it has checked both", func(s *status) bool { return s.CheckedBatch >= 2 && s.Position.GetHeight() > after.Height })
+	report := w.attack(liar.Scattered, cast.Attack{Count: 2, Batch: 1, Batches: 2, Spread: true})()
+	require.Equal(t, 2, report.Removed)
+	honest.settle(after)
+	for batch := uint64(1); batch <= 2; batch++ {
+		dispute := honest.dispute(batch)
+		require.Equal(t, dispute.Batch.TrueRoot, dispute.Batch.FinalRoot)
+		require.Positive(t, dispute.StepProofs)
+	}
+	require.False(t, hasAlert(honest.status(), follow.KeptAside), "it had no block past the cut")
+}
+
+func TestAVerifierBrakesAfterARestore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: lowFloor})
+	w.restore()
+	honest := w.challenger()
+	replay := honest.gateAt("replay")
+	honest.start()
+	replay.shut(t)
+	w.flood("the ledger is braked", isBraked)
+}
+
+func TestAVerifierThatMeetsAnotherHistoryAnswersNothingUntilAnAct(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	image := filepath.Join(t.TempDir(), "data")
+	w.ledger.Stop(0)
+	check(t, os.CopyFS(image, os.DirFS(w.ledger.Data(0))))
+	w.ledger.Restart(0)
+	p := w.watcher().start()
+	lost := p.reach(w.trade(2))
+	p.stop()
+	seen := w.tip()
+
+	w.ledger.Stop(0)
+	check(t, os.RemoveAll(w.ledger.Data(0)))
+	check(t, os.CopyFS(w.ledger.Data(0), os.DirFS(image)))
+	w.ledger.Restart(0)
+	must(w.ledger.Client().Block(t.Context(), seen+5))
+	p.launch().until("it says so", func(s *status) bool { return hasAlert(s, "the ledger has gone back") })
+	requireCode(t, "unavailable", second(p.GetTransaction(t.Context(), byNumber(0))))
+
+	w.restore()
+	s := p.until("it has rebuilt", func(s *status) bool { return s.NotReady == "" && hasAlert(s, follow.KeptAside) })
+	require.Less(t, s.Position.Transactions, lost.Transactions)
+	require.Equal(t, w.signingID.String(), must(p.GetChain(t.Context(), new(api.GetChainRequest))).SigningId)
+}
