@@ -27,16 +27,13 @@ var pageCommand = regexp.MustCompile(`(?m)^quayside (.*?)\s*(#.*)?$`)
 // TestLeaving gives the commands of docs/leaving.md in order, with nothing left of the cluster but its ledger.
 func TestLeaving(t *testing.T) {
 	t.Parallel()
-	for edition := range machine.Editions() {
+	for edition := 1; edition < len(machine.Editions()); edition++ { // package released leaves under edition 0
 		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
 			t.Parallel()
 			w := smallChain(t, edition)
 			w.run(t, 0, "order place --key 4.key sell 40 LAX-USD --price 25")
-			if edition == 0 {
-				w.run(t, 5, "withdraw --key 4.key 460 LAX", "a fee of 0.10 USD")
-			}
 			for _, node := range w.cluster.Nodes {
-				if node.Role == deploy.Verifier && edition > 0 {
+				if node.Role == deploy.Verifier {
 					node.Pause() // its port still takes connections
 					defer node.Resume()
 				} else if node.Role != deploy.Ledger {
@@ -54,7 +51,7 @@ func TestLeaving(t *testing.T) {
 			}
 			require.Len(t, page, 3)
 			alone, helped, balance := page[0], page[1], page[2]
-			spent := map[int]uint64{0: 50, 1: 20, 2: 20}[edition] // under edition 0 the friend also deposits the withdrawal's fee
+			const spent = 20
 
 			w.run(t, 10, alone, "without "+w.FormatAmount(usd, spent)+" on the ledger", "--from FILE", client.AddressOf(keyOf(carrier)).Checksummed())
 			bond := w.Genesis().Game.MinBond

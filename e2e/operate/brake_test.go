@@ -18,11 +18,10 @@ import (
 	"github.com/tidewell/quayside/internal/ops/health"
 )
 
-func TestAnOlderChainGetsTheDefaultCapsByDecreeAndIsBraked(t *testing.T) {
+func TestAChainWithNoFloorGetsTheDefaultCapsByDecreeAndIsBraked(t *testing.T) {
 	devnettest.Parallel(t)
 	g := load.Genesis(blockTime)
-	g.UseRankedGame() // for the first releases' limits
-	g.UseOpenGame()
+	g.Limits.Floor, g.Limits.BlockSignatures, g.Limits.BlockWork = genesis.Floor{}, 420_000, 2_800_000
 	g.Game = g.Game.Shortened(80, game.Ledger{Slots: g.Limits.GameLane.Slots, Validators: 5, BatchBlocks: g.Limits.BatchBlocks})
 	s := &site{t: t, dir: t.TempDir(), binary: devnettest.Binary(t)}
 	s.Cluster = devnettest.Start(t, patience, devnet.Options{

@@ -75,12 +75,18 @@ func (c *cluster) check(err error) {
 
 func (c *cluster) start(roles ...deploy.Role) {
 	c.t.Helper()
+	c.launch(roles...)
+	c.check(c.WaitReady(c.ctx))
+}
+
+// launch does not wait until the nodes are ready.
+func (c *cluster) launch(roles ...deploy.Role) {
+	c.t.Helper()
 	for _, role := range roles {
 		for _, node := range c.Of(role) {
 			c.check(node.Start())
 		}
 	}
-	c.check(c.WaitReady(c.ctx))
 }
 
 // kill cuts the power of whole roles at once.
@@ -154,7 +160,7 @@ func (c *cluster) fetch(method, url, body string) (status int, answer []byte) {
 // blockID returns a block's hash, having checked its signatures, or the HTTP status in its place.
 func (c *cluster) blockID(node *devnet.Node, height uint64) string {
 	c.t.Helper()
-	status, data := c.fetch(http.MethodGet, fmt.Sprintf("%s/v1/blocks/%d", serve.URL(node.Address), height), "")
+	status, data := c.fetch(http.MethodGet, fmt.Sprintf("%s/v1/blocks/%d?data=none", serve.URL(node.Address), height), "")
 	if status != http.StatusOK {
 		return http.StatusText(status)
 	}
@@ -178,7 +184,7 @@ func (c *cluster) read(method, request string) (answer any) {
 // passing names the fields that are not compared, alone or after their method.
 // A field that a later release adds goes here too.
 var passing = []string{
-	"position", "freshness", "lagBlocks", "replayMs", "blocksToFinal",
+	"position", "freshness", "lagBlocks", "replayMs", "blocksToFinal", "filled", "orderEvents",
 	"GetTransaction.state", "GetStatement.next", "ListBatches.finalBatch",
 }
 

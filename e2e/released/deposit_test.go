@@ -17,7 +17,7 @@ func TestADepositOfAnEarlierReleaseIsNotDenied(t *testing.T) {
 	dir := t.TempDir()
 	unpack(t, "testdata/b792e2f"+archiveSuffix, dir)
 	c := open(t, dir, devnettest.Binary(t))
-	c.start(deploy.Verifier, deploy.Ledger)
+	c.launch(deploy.Verifier, deploy.Ledger)
 	for request, code := range map[string]string{`{"deposit": 1}`: "out_of_range", `{"deposit": 1000000}`: "not_found"} {
 		_, answer := c.fetch(http.MethodPost, serve.URL(c.Verifiers[0])+"/quayside.v1.VerifierService/GetTransaction", request)
 		require.Contains(t, string(answer), code, request)

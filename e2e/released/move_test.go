@@ -2,6 +2,9 @@ package released
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,40 +18,47 @@ import (
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
-	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 // The move takes several frames with orders in them and several blocks, and a liar disputes its first frame.
 func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 	t.Parallel()
 	const turns, price = 16, 100
-	g, binary := devnet.Sample(devnettest.BlockTime), devnettest.Binary(t)
-	g.Image, g.Room.Orders = machine.Editions()[0].Hash(), 1<<24
-	c := &cluster{Cluster: devnettest.Start(t, patience, devnet.Options{Genesis: g, Binary: binary, Ledgers: 4}), t: t, http: serve.NewClient()}
-	c.ctx = c.Context()
-	var err error
-	c.client, err = client.New(c.Network)
-	c.check(err)
-	defer c.client.Close()
-	c.decreeUpgrade(c.Dir, binary)
+	g, dir := devnet.Sample(devnettest.BlockTime), filepath.Join(t.TempDir(), "cluster")
+	g.UseRankedGame()
+	g.Image, g.Room.Orders, g.Game.Window, g.Limits.InboxBlocks = machine.Editions()[0].Hash(), 1<<24, 150, 4
+	_, err := devnet.Open(t.Context(), devnet.Options{Dir: dir, Genesis: g, Ledgers: 4, Verifiers: 1})
+	require.NoError(t, err)
+	c := open(t, dir, devnettest.Binary(t))
+	c.giveEmptyVoteRecords()
+	c.run("act", "--all", dir, "--yes", "--treasury", devnet.FaucetFile, "--reserve", "1,000,000")
+	c.launch(deploy.Ledger, deploy.Sequencer, deploy.Verifier)
 
-	// Two makers take turns at one price, with falling ids.
+	// In the notice, one user leaves, and two makers take turns at one price, with falling ids.
 	names := []string{"first", "second"}
-	makers, taker := []*client.Signer{c.join(names[0], lax), c.join(names[1], lax)}, c.join("taker", usd)
+	for name, asset := range map[string]uint8{"first": lax, "second": lax, "taker": usd, "leaver": lax} {
+		c.deposit(name, asset)
+	}
+	c.check(keyfile.Write(filepath.Join(dir, "leaver.key"), keyOf("leaver")))
+	left := make(chan string, 1)
+	go func() {
+		output, err := c.try("leave", "--key", "leaver.key", "--from", devnet.FaucetFile)
+		left <- fmt.Sprint(output, err)
+	}()
 	id := uint32(turns * frame.MaxOps)
 	for turn := range turns {
 		var asks []client.Op
 		for range frame.MaxOps {
 			asks, id = append(asks, order(id, client.Sell, price, 1)), id-1
 		}
-		c.do(makers[turn%2], asks...)
+		c.force(names[turn%2], asks...)
 	}
-	last := c.do(taker, order(1, client.Buy, price, 10), order(2, client.Buy, price-1, 3))
+	last := c.force("taker", order(1, client.Buy, price, 10), order(2, client.Buy, price-1, 3))
 	before := c.books(names)
-	require.Zero(t, c.sequencerStatus().RulesEdition)
-	c.check(c.client.LedgerSend(c.ctx, c.Faucet, addressOf("liar"), usd, 2*g.Game.MinBond))
+	require.Zero(t, c.references(0, "any").RulesEdition)
 
-	c.until("the new rules are in force", func(context.Context) bool { return c.sequencerStatus().RulesEdition == 1 })
 	c.until("the books have moved", func(context.Context) bool { return c.references(0, "any").RulesEdition == 1 })
 	c.kill(deploy.Sequencer, deploy.Verifier)
 	c.start(deploy.Sequencer, deploy.Verifier)
@@ -65,8 +75,10 @@ func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 	require.Zero(t, dispute.Duels[0].Step.Frame)
 	require.Greater(t, dispute.Duels[0].Step.Step, uint32(10_000), "an upgrade that moves nothing is over by then")
 	require.Equal(t, before, c.books(names))
+	require.Regexp(t, `(?s)Depositing .* for the withdrawal fee.*nothing is left`, <-left)
 
 	var traded *api.Transaction
+	taker := c.signer("taker")
 	c.until("orders trade again", func(context.Context) bool {
 		traded, err = taker.Do(c.ctx, order(3, client.Buy, price, frame.MaxOps))
 		return err == nil
@@ -77,6 +89,15 @@ func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 	}
 	c.do(taker, client.Op{Kind: frame.CancelAll, Market: frame.AllMarkets})
 	require.Empty(t, c.books([]string{"taker"})[0])
+}
+
+// giveEmptyVoteRecords lets validators that have never run vouch that no block was lost.
+func (c *cluster) giveEmptyVoteRecords() {
+	for _, node := range c.Of(deploy.Ledger) {
+		dir := filepath.Join(node.Home, "data", "consensus")
+		c.check(os.MkdirAll(dir, 0o755))
+		c.check(disk.Format{Name: "ledgersigned", Version: 1}.WriteBytes(filepath.Join(dir, "signed"), []byte("{}")))
+	}
 }
 
 // books returns some accounts' orders, and then the market's levels.
@@ -102,7 +123,7 @@ func (c *cluster) books(names []string) (lists [][]string) {
 // lieAbout has a liar back a wrong step of a batch's first frame, if none declares more work.
 func (c *cluster) lieAbout(batch uint64) {
 	_, err := liar.Run(c.ctx, liar.Config{
-		Genesis: c.Genesis, Ledgers: c.Ledger, Key: keyOf("liar"), Dir: c.t.TempDir(), Lie: liar.InHeaviest, Attack: cast.Attack{Batch: batch},
+		Genesis: c.Genesis, Ledgers: c.Ledger, Key: c.Faucet, Dir: c.t.TempDir(), Lie: liar.InHeaviest, Attack: cast.Attack{Batch: batch},
 	})
 	c.check(err)
 }

@@ -10,46 +10,13 @@ package released
 import (
 	"context"
 	"maps"
-	"path/filepath"
 	"reflect"
 	"slices"
-	"testing"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/ops/deploy"
-	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
-
-func TestTheDataOfEachReleaseOpensWhole(t *testing.T) {
-	t.Parallel()
-	archives, _ := filepath.Glob("testdata/*" + archiveSuffix)
-	if len(archives) == 0 {
-		t.Fatal("testdata has no archive")
-	}
-	binary := devnettest.Binary(t)
-	for _, archive := range archives {
-		t.Run(filepath.Base(archive), func(t *testing.T) {
-			dir := t.TempDir()
-			was := unpack(t, archive, dir)
-			c := open(t, dir, binary)
-			c.wantBlocks(was)
-			c.start(deploy.Verifier, deploy.Ledger)
-			c.wantAnswers(was)
-			c.wantProofs(was)
-			c.start(deploy.Sequencer)
-			c.wantUnposted(was)
-			c.wantFinality(was)
-			c.wantDuelWon(was)
-
-			// What this build has added to the old files must open too.
-			c.kill(deploy.Ledger, deploy.Sequencer, deploy.Verifier)
-			c.start(deploy.Verifier, deploy.Ledger, deploy.Sequencer)
-			c.do(c.signer("payer"), client.Transfer(0, usd, 1))
-			c.wantAnswers(was)
-		})
-	}
-}
 
 // wantBlocks starts each ledger node alone, so that it has only its own disk.
 func (c *cluster) wantBlocks(was *memory) {
@@ -108,10 +75,14 @@ func (c *cluster) wantFinality(was *memory) {
 	if number := tx.Operations[0].Withdrawal.GetNumber(); number != was.Withdrawals {
 		c.t.Errorf("the next withdrawal is number %d, want %d", number, was.Withdrawals)
 	}
-	c.check(c.client.WaitPaid(c.ctx, was.Withdrawals, nil))
+	c.wantPaidThrough(was.Withdrawals)
+}
+
+func (c *cluster) wantPaidThrough(number uint64) {
+	c.check(c.client.WaitPaid(c.ctx, number, nil))
 	paid, err := c.client.LedgerAccount(c.ctx, addressOf("payee"))
 	c.check(err)
-	if want := withdrawn * (was.Withdrawals + 1); paid.Balances[usd] != want {
+	if want := withdrawn * (number + 1); paid.Balances[usd] != want {
 		c.t.Errorf("the payee has %d on the ledger, want %d", paid.Balances[usd], want)
 	}
 }

@@ -1,6 +1,7 @@
 package released
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -22,10 +24,14 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/replication"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
-var release = flag.String("release", "", "a released quayside command, whose archive TestWriteAnArchive is to make")
+var (
+	release     = flag.String("release", "", "a released quayside command, whose archive TestWriteAnArchive is to make")
+	releaseName = flag.String("name", "", "that archive's name; by default, the release's version")
+)
 
 // TestWriteAnArchive is run once for each release:
 //
@@ -42,15 +48,16 @@ func TestWriteAnArchive(t *testing.T) {
 		}
 		return string(output)
 	}
-	run("init " + dir + " --devnet --no-tls --no-charters --block-time " + devnettest.BlockTime.String() +
-		" --ledger 127.0.0.1:10,127.0.0.1:12 --sequencers 127.0.0.1:20,127.0.0.1:22,127.0.0.1:24 --verifiers 127.0.0.1:30")
+	run("init " + dir + " --devnet --no-tls --block-time " + devnettest.BlockTime.String() +
+		" --ledger 127.0.0.1:7100,127.0.0.1:7102 --sequencers 127.0.0.1:7200,127.0.0.1:7202,127.0.0.1:7204 --verifiers 127.0.0.1:7400")
 	c, was := open(t, dir, *release), &memory{Blocks: map[uint64]string{}}
 	c.configure(deploy.Ledger, "keep_blocks = 300")
-	c.configure(deploy.Verifier, "history_mib = 8") // small segments, so that some are sealed
+	c.configure(deploy.Verifier, "history_mib = 4") // small segments, so that some are sealed
 	c.start(deploy.Ledger, deploy.Sequencer, deploy.Verifier)
 	lying, stopLying := context.WithCancel(c.ctx)
 	defer stopLying()
 	lost := c.liveTheEarlyDays(lying)
+	c.payTheClerksFiles(*release)
 	c.liveTheLastDay(was)
 	c.cutThePower(was)
 	stopLying()
@@ -66,7 +73,7 @@ func TestWriteAnArchive(t *testing.T) {
 	for _, node := range c.Nodes {
 		c.check(os.Remove(node.LogFile()))
 	}
-	c.check(pack(dir, filepath.Join("testdata", strings.Fields(run("version"))[1]+archiveSuffix), was))
+	c.check(pack(dir, filepath.Join("testdata", cmp.Or(*releaseName, strings.Fields(run("version"))[1])+archiveSuffix), was))
 }
 
 func (c *cluster) configure(role deploy.Role, setting string) {
@@ -78,9 +85,13 @@ func (c *cluster) configure(role deploy.Role, setting string) {
 	}
 }
 
-func (c *cluster) join(name string, asset uint8) *client.Signer {
+func (c *cluster) deposit(name string, asset uint8) {
 	_, err := c.client.DepositTo(c.ctx, c.Faucet, addressOf(name), asset, 1_000_000)
 	c.check(err)
+}
+
+func (c *cluster) join(name string, asset uint8) *client.Signer {
+	c.deposit(name, asset)
 	return c.signer(name)
 }
 
@@ -110,8 +121,8 @@ func (c *cluster) liveTheEarlyDays(lying context.Context) (ended <-chan struct{}
 		c.check(err)
 		c.check(sent.Accepted(c.ctx))
 	}
+	<-lost // or the next liar might still find the first fills fresh
 	ended = c.lie(lying, liar.WrongFill, cast.Slow)
-	<-lost
 	c.do(payer, client.Withdraw(addressOf("payee"), usd, withdrawn))
 	c.check(c.client.WaitPaid(c.ctx, 1, nil))
 	c.until("the ledger has pruned", func(context.Context) bool {
@@ -151,9 +162,10 @@ func (c *cluster) liveTheLastDay(was *memory) {
 		c.start(deploy.Sequencer)
 	}
 	c.until("each sequencer has a snapshot of its log", func(context.Context) bool {
-		found, _ := filepath.Glob(filepath.Join(c.Dir, "sequencer*/data/raft/snapshots/*[0-9]/state.bin"))
+		found, _ := filepath.Glob(filepath.Join(c.Dir, "sequencer*/data/raft/snapshot*"))
 		return len(found) == len(c.Sequencers)
 	})
+	c.do(c.trader(), order(tradersOrder, client.Buy, 80, 4))
 	late := c.signer("late")
 	last := c.do(late, order(1, client.Buy, 101, 10), order(2, client.Buy, 95, 3), client.Withdraw(addressOf("payee"), usd, withdrawn))
 	was.Withdrawals, was.DuelBatch = last.Operations[2].Withdrawal.GetNumber()+1, last.Batch
@@ -190,6 +202,29 @@ func (c *cluster) liveTheLastDay(was *memory) {
 	}
 }
 
+// payTheClerksFiles has the release's own command pay one file to its end, and kills it in the middle of another.
+func (c *cluster) payTheClerksFiles(binary string) {
+	c.join("clerk", usd).Close()
+	c.check(os.Mkdir(filepath.Join(c.Dir, clerksFolder), 0o755))
+	c.check(keyfile.Write(filepath.Join(c.Dir, clerksFolder, "clerk.key"), keyOf("clerk")))
+	for name, rows := range clerksFiles {
+		c.check(os.WriteFile(filepath.Join(c.Dir, clerksFolder, name), []byte(rows), 0o644))
+	}
+	if output, err := c.pay(binary, "paid.csv").CombinedOutput(); err != nil {
+		c.t.Fatalf("pay: %v\n%s", err, output)
+	}
+	interrupted := c.pay(binary, "interrupted.csv")
+	accepted := c.sequencerStatus().AcceptedTicket
+	c.check(interrupted.Start())
+	for c.sequencerStatus().AcceptedTicket == accepted {
+		runtime.Gosched() // a block's time would let it finish
+	}
+	c.check(interrupted.Process.Kill())
+	if interrupted.Wait() == nil {
+		c.t.Fatal("pay finished before it was killed")
+	}
+}
+
 func (c *cluster) transaction(number uint64) *api.Transaction {
 	found, err := c.client.TransactionNumbered(c.ctx, number)
 	c.check(err)
@@ -210,7 +245,9 @@ func (c *cluster) cutThePower(was *memory) {
 		}
 		duel := dispute.Duels[0]
 		asked, was.DuelRoot, was.DuelMoves = dispute.Position.Height, dispute.Batch.TrueRoot, len(duel.Moves)+1
-		return len(duel.Moves) >= 2 && duel.ToMove == duel.Lower
+		return len(duel.Moves) >= 2 && slices.ContainsFunc(dispute.Rivals, func(r *api.Rival) bool {
+			return r.Stake == duel.ToMove && r.Root != was.DuelRoot
+		})
 	})
 	c.kill(deploy.Verifier)
 	up, err := ledgerclient.New(c.Genesis, c.Ledger)
@@ -218,7 +255,7 @@ func (c *cluster) cutThePower(was *memory) {
 	defer up.Close()
 	last := asked
 	err = up.Follow(c.ctx, asked+1, func(b ledgerclient.Block) error {
-		if last = b.Height; slices.ContainsFunc(b.Txs, func(tx []byte) bool { return ledger.Kind(tx[0]) == ledger.KindPlay }) {
+		if last = b.Height; slices.ContainsFunc(ledger.Unbundle(b.Txs), ledger.IsMove) {
 			return errMoved
 		}
 		return nil

@@ -10,8 +10,11 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/node/verifier"
 	"github.com/tidewell/quayside/internal/ops/act"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
@@ -29,6 +32,11 @@ type actCmd struct {
 	PostingKey  genesis.Address   `placeholder:"HEX" help:"The key that posts from now on. A backup may name one that has since been replaced."`
 	NextAccount uint64            `placeholder:"N" help:"Number new accounts from N, if no disk remembers an earlier restore that went past the default."`
 	Challenger  []string          `placeholder:"ADDRESS" help:"A challenger that the ledger may wait for after a restore, beside those in node.toml."`
+
+	Verifier []genesis.Address `group:"A chain from before 0.2.0" placeholder:"HEX" help:"The ledger address of a challenger that you trust. With --all, those of the folder's verifiers."`
+	Treasury string            `group:"A chain from before 0.2.0" type:"path" placeholder:"KEY" help:"The drafter's key file that gives each of them two bonds."`
+	Reserve  string            `group:"A chain from before 0.2.0" placeholder:"NUMBER" help:"Set this much of that key's first asset aside, so that the bond need not cover it."`
+	Orders   *uint64           `group:"A chain from before 0.2.0" placeholder:"N" help:"At most this many orders rest. It is asked for only if room.orders is over 2^26."`
 
 	Finish uint64 `placeholder:"BLOCK" help:"Sign no act yet. Have the node help to decide this block when it starts, on your word that its disk is its own."`
 	Yes    bool   `help:"Ask nothing. The flags must then state every loss and every key that changes."`
@@ -79,6 +87,9 @@ func (c actCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return usage(err)
 	}
+	if o.Move, err = c.move(); err != nil {
+		return err
+	}
 	homes := []string{c.Home}
 	if c.All != "" {
 		n, err := network.Load(c.All)
@@ -112,6 +123,29 @@ func (c actCmd) Run(ctx context.Context, out *Output) error {
 			"Otherwise run this again with a file's name, such as act.json, first on the validator that has most blocks.")
 	}
 	return c.report(out, signed)
+}
+
+func (c actCmd) move() (m act.Move, err error) {
+	m.Reserve, m.Orders = c.Reserve, c.Orders
+	if c.Treasury != "" {
+		if m.Treasury, err = keyfile.Read(c.Treasury); err != nil {
+			return m, err
+		}
+	}
+	for _, address := range c.Verifier {
+		m.Verifiers = append(m.Verifiers, act.Verifier{Address: address})
+	}
+	for i := 0; c.All != "" && len(c.Verifier) == 0; i++ {
+		dir := filepath.Join(c.All, deploy.Verifier.Name(i))
+		var config verifier.Config
+		if network.ReadTOML(filepath.Join(dir, home.ConfigFile), &config) != nil {
+			break
+		}
+		if key, err := keyfile.Read(filepath.Join(dir, home.KeyFile)); err == nil { // or else it only watches
+			m.Verifiers = append(m.Verifiers, act.Verifier{Address: keyfile.Public(key), Limit: config.Stake})
+		}
+	}
+	return m, nil
 }
 
 func (c actCmd) finish(ctx context.Context, out *Output, homes []string, o act.Options) error {

@@ -59,6 +59,9 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	if g := plan.Genesis; g.Game.Ranked() || !g.Limits.References() {
+		return usage(errors.New("a chain needs game.tables and limits.chunk_bytes: without them, validators make no block"))
+	}
 	var n *network.Network
 	err = deploy.InNewFolder(c.Dir, 0o700, func() (err error) {
 		if n, err = c.found(ctx, plan); err != nil {

@@ -16,6 +16,8 @@ const (
 	AwaitsSigners = "waits for the other signers"
 	// AwaitsAct is said by a node that has been told to make no more blocks in its era.
 	AwaitsAct = "waits for `quayside act`"
+	// AwaitsMove is said on a chain that has the ranked game, whole chunks or edition 0.
+	AwaitsMove = "this chain has rules from before 0.2.0, and makes no block until it is moved"
 	// NotAValidator is said by a newcomer, and by a node that has been removed.
 	NotAValidator = "this node's key is not a validator"
 )

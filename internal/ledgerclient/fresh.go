@@ -34,18 +34,20 @@ func (c *Client) FreshHeight(ctx context.Context) (Fresh, error) {
 }
 
 // InStep reports whether the node answered, votes, and knows of no block that it lacks.
+// On a chain that must be moved nobody votes, and its data is served all the same.
 func (n NodeStatus) InStep() bool {
-	return n.Err == nil && n.Status.Voting && n.Status.Condition != api.LedgerCondition_LEDGER_CONDITION_BEHIND
+	return n.Err == nil && (n.Status.Voting || n.Status.Problem == AwaitsMove) && n.Status.Condition != api.LedgerCondition_LEDGER_CONDITION_BEHIND
 }
 
 // freshHeight takes the highest signed block that anyone has shown.
 func freshHeight(set era.Set, statuses []NodeStatus, tip uint64) (Fresh, error) {
-	keys, inStep := map[string]bool{}, 0
+	keys, inStep, goesOn := map[string]bool{}, 0, false
 	for _, node := range statuses {
 		if !node.InStep() {
 			continue
 		}
 		inStep++
+		goesOn = goesOn || node.Status.Problem != AwaitsMove
 		if slices.ContainsFunc(set, func(key genesis.Address) bool { return bytes.Equal(key[:], node.Status.Validator) }) {
 			keys[string(node.Status.Validator)] = true
 		}
@@ -54,6 +56,8 @@ func freshHeight(set era.Set, statuses []NodeStatus, tip uint64) (Fresh, error) 
 	needed := validators - set.Quorum() + set.Faulty() + 1
 	switch {
 	case len(keys) == validators: // whoever served the last block is among them
+		return Fresh{Height: tip, Proven: true}, nil
+	case len(keys) >= needed && !goesOn: // a reader would wait for the next block until the move
 		return Fresh{Height: tip, Proven: true}, nil
 	case len(keys) >= needed || inStep == len(statuses):
 		return Fresh{Height: tip + 1, Proven: len(keys) >= needed}, nil

@@ -20,12 +20,17 @@ func TestFreshHeightCountsKeysThatRemember(t *testing.T) {
 	up := func(i int) NodeStatus { return node(i, true, api.LedgerCondition_LEDGER_CONDITION_CURRENT) }
 	behind, wiped := node(3, true, api.LedgerCondition_LEDGER_CONDITION_BEHIND), node(4, false, api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM)
 	down := NodeStatus{Err: ErrUnreachable}
+	unmoved := func(i int) NodeStatus {
+		return NodeStatus{Status: &api.LedgerGetStatusResponse{Validator: g.Validators[i][:], Problem: AwaitsMove}}
+	}
 	for name, c := range map[string]struct {
 		statuses []NodeStatus
 		want     Fresh
 	}{
 		"all":                      {[]NodeStatus{up(0), up(1), up(2), up(3), up(4)}, Fresh{7, true}},
 		"three":                    {[]NodeStatus{up(0), up(1), up(2), down, down}, Fresh{8, true}},
+		"three that await a move":  {[]NodeStatus{unmoved(0), unmoved(1), unmoved(2), down, down}, Fresh{7, true}},
+		"one says it awaits one":   {[]NodeStatus{unmoved(0), up(1), up(2), down, down}, Fresh{8, true}},
 		"two":                      {[]NodeStatus{up(0), up(1), down, down, down}, Fresh{}},
 		"two, and two that forgot": {[]NodeStatus{up(0), up(1), down, behind, wiped}, Fresh{}},
 		"one by four addresses":    {[]NodeStatus{up(0), up(0), up(0), up(0), down}, Fresh{}},

@@ -83,15 +83,19 @@ func (s *State) planMove(a *era.Act) (Move, []*Tx, error) {
 	if err != nil {
 		return m, nil, err
 	}
-	from, to := s.Terms(), m.Terms
+	return m, payments, s.CheckMovedTerms(m.Terms, inUse, len(a.Validators))
+}
+
+// CheckMovedTerms says why a move could not bring these terms, with that much money in use and that many validators.
+func (s *State) CheckMovedTerms(to genesis.Terms, inUse uint64, validators int) error {
+	from := s.Terms()
 	if to.Game.Ranked() || !to.Limits.References() || !to.Limits.HasFloor() || to.Game.Window != from.Game.Window || to.ChangesExchange() {
-		return m, nil, fmt.Errorf("%w: a move brings the open game, chunk references and a floor, and keeps the window, fees and rooms", ErrTerms)
+		return fmt.Errorf("%w: a move brings the open game, chunk references and a floor, and keeps the window, fees and rooms", ErrTerms)
 	}
-	err = cmp.Or(s.genesis.CheckTerms(from, to, inUse, len(a.Validators)), checkChunkLimit(from.Limits, to.Limits))
-	if err != nil {
-		return m, nil, fmt.Errorf("%w: %w", ErrTerms, err)
+	if err := cmp.Or(s.genesis.CheckTerms(from, to, inUse, validators), checkChunkLimit(from.Limits, to.Limits)); err != nil {
+		return fmt.Errorf("%w: %w", ErrTerms, err)
 	}
-	return m, payments, nil
+	return nil
 }
 
 // planPayments checks a move's payments, and returns them with the money that is in use after them.

@@ -53,7 +53,10 @@ func (s *State) reopen(p *plan, e *Effects) {
 func (s *State) ownFrameWaits() bool { return s.inbox.lastOwn > s.inbox.placed }
 
 // Moving reports whether the next block cannot place all of the ledger's own frames, and so takes no chunk.
-func (s *State) Moving() bool { return s.AwaitsSkip() || s.ownFramesOverflow() }
+// It is also true while sequencers may only post what they have: before a move, and in its notice.
+func (s *State) Moving() bool {
+	return s.AwaitsSkip() || s.ownFramesOverflow() || s.MustMove() || s.inNotice()
+}
 
 func (s *State) ownFramesOverflow() bool {
 	if !s.ownFrameWaits() {

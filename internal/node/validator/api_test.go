@@ -3,16 +3,12 @@ package validator_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
-	"github.com/cometbft/cometbft/consensus"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
@@ -22,7 +18,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
@@ -101,61 +96,6 @@ func TestBadRequestsAreNamed(t *testing.T) {
 	}
 }
 
-// smallBlocks makes the byte cap quick to fill.
-func smallBlocks(g *genesis.Genesis) {
-	g.Game.Tables.Moves, g.Game.Tables.Seats, g.Game.Tables.Backings = 400, 20, 40
-	g.Limits.GameLane.Bytes, g.Limits.Floor = 2<<20, genesis.Floor{}
-	l := &g.Limits
-	l.BlockBytes, l.DataLane.Bytes, l.OrdinaryLane.Bytes = 3<<20, l.TxBytes, l.TxBytes
-}
-
-// unwritten is a log of consensus that encodes each message, and keeps none.
-type unwritten struct{ consensus.WAL }
-
-func (unwritten) Write(message consensus.WALMessage) error {
-	return consensus.NewWALEncoder(io.Discard).Encode(&consensus.TimedWALMessage{Time: time.Now(), Msg: message})
-}
-
-func (u unwritten) WriteSync(message consensus.WALMessage) error { return u.Write(message) }
-
-func (unwritten) FlushAndSync() error { return nil }
-
-func TestABlockAtTheByteCapPassesInRoundZero(t *testing.T) { // fault C3
-	t.Parallel()
-	// Each case is a validator's first proposal, since it shrinks its blocks after one that was slow.
-	for excess, want := range map[int][]int{-1: {8}, 0: {8}, 1: {7, 1}} {
-		t.Run(fmt.Sprintf("%+d bytes", excess), func(t *testing.T) {
-			// Size alone must decide, so a round has the usual time, and no sync waits for the machine's disk.
-			w := newWorld(t, 1, wholeChunks, smallBlocks, func(g *genesis.Genesis) { g.BlockMillis = 2000 })
-			disktest.Mount(t, w.Data(0))
-			w.Nodes[0].Hooks.WAL = func(wal consensus.WAL) consensus.WAL { return unwritten{wal} }
-			w.StartAll()
-			c, limits := chunker{id: w.state.ID()}, w.Genesis.Limits
-			var txs [][]byte
-			for range 7 {
-				txs = append(txs, c.next(limits.BlockBytes/8))
-			}
-			txs = append(txs, c.next(limits.BlockBytes/8+excess))
-			slices.Reverse(txs) // none can be proposed until all are there
-			check(w.up.Submit(t.Context(), txs...))
-			var counts []int
-			w.followUntil("the chunks", func(b ledgerclient.Block, _ *ledger.Effects) bool {
-				if len(b.Txs) > 0 {
-					counts = append(counts, len(b.Txs))
-					if round := b.Record.Commit.Round; round != 0 {
-						t.Errorf("the block took until round %d", round)
-					}
-				}
-				last, _ := w.state.LastChunk()
-				return last == c.number
-			})
-			if !slices.Equal(counts, want) {
-				t.Errorf("blocks held %v chunks, want %v", counts, want)
-			}
-		})
-	}
-}
-
 // sealBatch posts a chunk, and waits for its batch.
 func (w *world) sealBatch(c *chunker) uint64 {
 	w.t.Helper()
@@ -216,7 +156,7 @@ func TestACensorDelaysAMoveByOnlyItsOwnBlocks(t *testing.T) {
 }
 
 func TestSevenValidatorsCarryLargeBlocks(t *testing.T) { // fault C2; BenchmarkLedger times it
-	w := newWorld(t, 7, wholeChunks, func(g *genesis.Genesis) { g.BlockMillis = 1000 })
+	w := newWorld(t, 7, func(g *genesis.Genesis) { g.BlockMillis = 1000 })
 	nodes := w.spawnAll() // in one process, the race detector would need tens of seconds for each such block
 	finish := w.post(9, 500_000)
 	w.advance(6)

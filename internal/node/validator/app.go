@@ -56,12 +56,13 @@ type progress struct {
 	// priorFinal is the final root before the block, which the block's header
 	// proves. It is nil until a block has been applied since the start.
 	priorFinal *ledger.FinalProof
+	mustMove   bool // see [ledger.State.MustMove]
 }
 
 func (a *app) begin(c ledgerclient.Checkpoint) {
 	a.state, a.pool, a.room = c.State, ledger.NewPool(c.State), newDataRoom(c.State.Genesis(), a.timing)
 	a.checkpoints = make(chan savedState, 1)
-	a.progress.Store(&progress{Progress: comet.Progress{Height: int64(c.State.Height()), Hash: c.State.Hash(), At: time.Now(), NextStart: c.NextStart}})
+	a.progress.Store(&progress{mustMove: c.State.MustMove(), Progress: comet.Progress{Height: int64(c.State.Height()), Hash: c.State.Hash(), At: time.Now(), NextStart: c.NextStart}})
 }
 
 // apply runs the next block, which is already on disk with the chunks that it names.
@@ -77,7 +78,7 @@ func (a *app) apply(txs [][]byte, headerTime time.Time, named ...*ledger.Data) (
 	for lane, count := range a.pool.Len() {
 		a.metrics.waiting.WithLabelValues(ledger.Lane(lane).String()).Set(float64(count))
 	}
-	now := &progress{priorFinal: &priorFinal, Progress: comet.Progress{
+	now := &progress{priorFinal: &priorFinal, mustMove: a.state.MustMove(), Progress: comet.Progress{
 		Height: before.Height + 1, Hash: a.state.Hash(), At: time.Now(), NextStart: a.timing.NextStart(before.NextStart, headerTime),
 		Grace: graceFor(a.state),
 	}}

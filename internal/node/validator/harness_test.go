@@ -52,9 +52,6 @@ func newWorld(t testing.TB, validators int, changes ...func(*genesis.Genesis)) *
 	return w
 }
 
-// wholeChunks makes a chain as the first releases founded them, whose blocks carry their data.
-func wholeChunks(g *genesis.Genesis) { g.Limits.ChunkBytes = 0 }
-
 func must[T any](value T, err error) T {
 	check(err)
 	return value

@@ -38,6 +38,8 @@ func (n *node) pauseAt(e era.Era, height uint64) string {
 		return ""
 	case n.finish.covers(e, height-1):
 		return fmt.Sprintf("this node has finished block %d, and %s", height-1, ledgerclient.AwaitsAct)
+	case e.Number == 0 && n.app.progress.Load().mustMove:
+		return ledgerclient.AwaitsMove
 	case e.Kind == era.Restore && height == e.First+1 && n.guarded.Load() != e.Number && n.needsChallenger():
 		return ledgerclient.AfterRestore
 	}

@@ -222,7 +222,7 @@ func BenchmarkLedger(b *testing.B) {
 	} {
 		name := fmt.Sprintf("nodes=%d/dead=%d/ms=%d/KB=%d/readers=%d", c.nodes, c.dead, c.millis, c.chunks*c.chunkBytes/1000, c.readers)
 		b.Run(name, func(b *testing.B) {
-			w := newWorld(b, c.nodes, wholeChunks, func(g *genesis.Genesis) { g.BlockMillis = c.millis })
+			w := newWorld(b, c.nodes, func(g *genesis.Genesis) { g.BlockMillis = c.millis })
 			nodes := w.spawnAll()
 			for _, p := range nodes[c.nodes-c.dead:] {
 				p.kill()

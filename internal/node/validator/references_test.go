@@ -264,37 +264,6 @@ func TestADamagedChunkIsNeverServed(t *testing.T) {
 	}
 }
 
-func TestARunningChainMovesToReferencesAndStillReplays(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, wholeChunks, shortWindow)
-	w.StartAll()
-	c := chunker{id: w.state.ID()}
-	early := w.split((&chunker{id: c.id}).next(1000))
-	require.Equal(t, "malformed", must(w.up.Upload(t.Context(), 0, early.Label, early.data)).Code)
-	w.land(w.back(0, w.sealBatch(&c), merkle.Hash{2}))
-
-	terms := w.state.Terms()
-	terms.Limits.ChunkBytes = 4 << 20
-	decree := &ledger.Decree{Action: ledger.ScheduleAmendment}
-	decree.Amendment = ledger.Amendment{Height: w.state.Height() + 3*w.Genesis.Game.Window, Terms: terms}
-	for _, key := range validatortest.Keys(3) {
-		decree.Votes = append(decree.Votes, decree.Vote(key, c.id))
-	}
-	w.land(w.sign(rich, decree))
-	w.followUntil("the switch", func(ledgerclient.Block, *ledger.Effects) bool { return w.state.Limits().References() })
-	w.agree(0, 1, 2, 3)
-	large := must(w.state.Decode(c.next(500_000))).Body.(*ledger.Chunk)
-	large = &ledger.Chunk{Number: large.Number, Prev: large.Prev, Frames: slices.Repeat(large.Frames, 8)}
-	w.upload(chunk{large.Data().Sign(operator, c.id), large.Data()}, 0)
-	block := w.awaitChunk(2)
-
-	w.Wipe(1)
-	w.Restart(1)
-	w.Restart(2)
-	w.agree(1, 2)
-	w.serves(block, 1, 2)
-}
-
 func TestBadUploadsAreNamedAndKeepNothingOut(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1)

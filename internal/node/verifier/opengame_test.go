@@ -134,44 +134,6 @@ func TestOvertimeIsExplained(t *testing.T) {
 	require.Nil(t, withdrawal().Overtime)
 }
 
-func TestAChallengerCarriesOnThroughTheMove(t *testing.T) {
-	t.Parallel()
-	const window = 60
-	w := newWorld(t, setup{genesis: func(g *genesis.Genesis) { g.UseRankedGame(); g.Game.Window = window }})
-	honest, limited := w.challenger().start(), w.watcher()
-	limited.config.Key, limited.config.Stake = validatortest.Key("operator"), w.g.Game.MinBond
-	limited.start()
-	moved := *w.g
-	moved.Balances = slices.Clone(moved.Balances)
-	moved.UseOpenGame()
-	moved.Game.MinBond = validatortest.Bond
-	openGame(window, 1)(&moved)
-	decree := &ledger.Decree{Action: ledger.ScheduleAmendment, Amendment: ledger.Amendment{Height: w.tip() + 2*window + 20, Terms: moved.Terms()}}
-	decree.Votes = []ledger.Vote{decree.Vote(validatortest.Keys(1)[0], w.g.ID())}
-	w.land(ledger.Sign(validatortest.Key("rich"), w.g.ID(), decree))
-	limited.until("it is warned", func(s *status) bool { return hasAlert(s, "will not be able to back the true roots after block") })
-	require.True(t, honest.status().Exposed)
-
-	report := w.attack(liar.WrongHalt, cast.Attack{Batch: 1})
-	w.trade(1)
-	report()
-	honest.until("the chain has moved", func(s *status) bool { return !s.Exposed })
-	batch := honest.status().SealedBatch + 1
-	report = w.attack(liar.WrongHalt, cast.Attack{Batch: batch, Stake: moved.Game.MinBond})
-	at := w.trade(1)
-	report()
-	honest.stop()
-	honest.start().settle(at)
-
-	before, after := honest.dispute(1), honest.dispute(batch)
-	requireWon(t, before, 1)
-	requireWon(t, after, 1)
-	require.Equal(t, []uint32{1, 2}, []uint32{before.GameEdition, after.GameEdition})
-	require.Equal(t, moved.Game.MinBond, must(honest.GetChain(t.Context(), &api.GetChainRequest{})).MinimumBond)
-	// Its old stake has come back, and it has won half of a ranked one.
-	require.Equal(t, honestFunds-moved.Game.MinBond+w.g.Game.MinBond/2, w.balance("honest"))
-}
-
 // thinUplink returns a proxy that carries all its callers' bytes to a node at that many a second, and answers at once.
 func (w *world) thinUplink(to string, bytesPerSecond int) string {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))

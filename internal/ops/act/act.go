@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/validator"
 )
 
@@ -35,8 +34,7 @@ type Options struct {
 	PostingKey genesis.Address
 	// NextAccount raises the first number that a restored chain gives out.
 	NextAccount uint64
-	// Move, which may be nil, returns the draft's [era.Act.Move].
-	Move func(*ledger.State) ([]byte, error)
+	Move        Move
 
 	// Challengers are client ports. The second block after a restore waits for one of these, or of those in node.toml.
 	Challengers []string
@@ -261,9 +259,7 @@ func (s *signer) draft(o Options, mayLose error) (*validator.Draft, error) {
 	if kind == era.Restore {
 		a.Skip = max(a.Skip, o.NextAccount)
 	}
-	if o.Move != nil {
-		a.Move, err = o.Move(s.State())
-	}
+	a.Move, err = o.Move.draft(s.State())
 	return d, err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/validator"
 )
 
@@ -86,6 +87,15 @@ func (s *signer) demands(c validator.Checked, o Options) (demands []demand, _ er
 	} else if o.PostingKey != a.Operator && s.State().Operator() != a.Operator {
 		key(a.Operator, "the posting key", "--posting-key")
 	}
+	if len(a.Move) > 0 {
+		move, err := ledger.DecodeMove(a.Move)
+		if err == nil {
+			err = o.Move.check(s.State(), move)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	if a.Kind != era.Restore {
 		return demands, nil
 	}
@@ -106,7 +116,7 @@ func (s *signer) describe(c validator.Checked, o Options) {
 	}
 	o.say("\nAct %d keeps %s.", a.Number, kept)
 	if a.Kind == era.Resume {
-		o.say("  It loses nothing. What users have signed stays good, and disputes go on.")
+		o.say("  It loses nothing. What users have signed stays good.")
 	} else {
 		o.say("  It gives up any later blocks, with their trades, payments, deposits, payouts, new accounts, revocations and decrees.")
 		o.say("  Nothing that was signed before it counts again. New accounts are numbered from %d.", a.Skip)
@@ -119,8 +129,8 @@ func (s *signer) describe(c validator.Checked, o Options) {
 		o.say("  %s… becomes a validator, and must sign too.", k.Short())
 	}
 	o.say("  It has %d validators. The posting key is %s….", len(a.Validators), a.Operator.Short())
-	if len(a.Move) > 0 {
-		o.say("  It moves the chain off the rules of the first releases.")
+	if move, err := ledger.DecodeMove(a.Move); err == nil {
+		describeMove(s.State(), move, o)
 	}
 	o.say("")
 }

@@ -122,8 +122,8 @@ func TestOneBadCopyDoesNotVoidAQuorum(t *testing.T) {
 }
 
 func TestALateCancelIsNotCalledEnacted(t *testing.T) {
-	c := start(t, 0)
-	upgrade := govern.Order{Action: govern.Upgrade, Image: machine.Editions()[1].Hash()}
+	c := start(t, 1)
+	upgrade := govern.Order{Action: govern.Upgrade, Image: machine.Editions()[2].Hash()}
 	distant := upgrade
 	distant.Height = 1 << 30
 	c.enact(c.voted(distant))

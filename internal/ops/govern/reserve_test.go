@@ -17,7 +17,6 @@ import (
 func startWithReserve(t *testing.T) (chain, govern.Order) {
 	o := govern.Order{Action: govern.Amend, Return: genesis.Reserve{Address: address("rich"), Amount: 1000}}
 	c := start(t, 1, func(g *genesis.Genesis) {
-		g.Limits.ChunkBytes = 0 // so that a chunk is one transaction
 		state, err := ledger.New(g)
 		require.NoError(t, err)
 		o.Terms, err = govern.OpenTerms(state, o.Return.Amount, func(*genesis.Terms) error { return nil })

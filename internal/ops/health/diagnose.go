@@ -270,6 +270,8 @@ func (s Survey) halted() string {
 	case len(signed) > 0:
 		return fmt.Sprintf(what+"%s signed an act that lacks votes. Run `quayside act` with the same file on %s, and start them.",
 			strings.Join(signed, ", "), strings.Join(silent, ", "))
+	case len(saying(ledgerclient.AwaitsMove)) > 0:
+		return what + "it has rules from before 0.2.0. Stop every node, and move it with `quayside act`: see \"Move an old chain\" in docs/operating.md."
 	case len(rolledBack) > 0:
 		return fmt.Sprintf(what+"it has been rolled back: %s saw a signed block that no validator that is up has. If any validator has a later disk, start it on that. "+
 			"Otherwise stop them all, and run `quayside act --lossy` on each.", strings.Join(rolledBack, ", "))
