@@ -26,14 +26,14 @@ func (s *State) ownFrame() []byte {
 
 // queueOwn adds a frame of the ledger's to the inbox, and has it placed as soon as there is room.
 func (s *State) queueOwn(due uint64, data []byte, e *Effects) {
-	e.Inbox = append(e.Inbox, s.inbox.add(max(due, s.inbox.lastDue()), frame.Upgrade, data))
+	e.Inbox = append(e.Inbox, s.inbox.add(due, frame.Upgrade, data))
 	s.inbox.marked = s.inbox.added()
 }
 
 // queueReopening lets cancels go first. Edition 0 knows no such thing.
 func (s *State) queueReopening(e *Effects) {
 	if s.Edition() > 0 {
-		s.queueOwn(s.height+1, s.ownFrame(), e)
+		s.queueOwn(max(s.height+1, s.inbox.lastDue()), s.ownFrame(), e)
 	}
 }
 
