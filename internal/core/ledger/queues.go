@@ -32,7 +32,7 @@ func chunkOf(tx *Tx) *Chunk { return tx.Body.(*Chunk) }
 
 func (q *chunkQueue) add(tx *Tx) error {
 	c := chunkOf(tx)
-	if err := q.s.Cursor().Admits(Label{Summary: Summary{Number: c.Number, Prev: c.Prev}, Signer: tx.Signer}); err != nil {
+	if err := q.s.Cursor().Admits(Label{Number: c.Number, Prev: c.Prev, Signer: tx.Signer}); err != nil {
 		return err
 	}
 	at, found := slices.BinarySearchFunc(q.waiting, c.Number, func(tx *Tx, n uint64) int { return cmp.Compare(chunkOf(tx).Number, n) })
