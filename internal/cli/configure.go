@@ -6,15 +6,19 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
 type configureCmd struct {
-	Dir         string            `arg:"" type:"existingdir" help:"The folder that init wrote."`
-	Move        map[string]string `mapsep:"," placeholder:"NODE=HOST" help:"Give a node a new HOST or HOST:PORT."`
-	AddLedger   []string          `placeholder:"HOST" help:"Make homes for more ledger nodes. Each only follows until a decree makes it a validator."`
-	AddGateways []string          `placeholder:"HOST" help:"Make homes for more gateways. The sequencers admit them once they are restarted."`
-	Remove      []string          `placeholder:"NODE" help:"Take nodes out of every list. A ledger node must have left the validators by decree."`
+	Dir             string            `arg:"" type:"existingdir" help:"The folder that init wrote."`
+	Move            map[string]string `mapsep:"," placeholder:"NODE=HOST" help:"Give a node a new HOST or HOST:PORT."`
+	AddLedger       []string          `placeholder:"HOST" help:"Make homes for more ledger nodes. Each only follows until a decree makes it a validator."`
+	AddGateways     []string          `placeholder:"HOST" help:"Make homes for more gateways. The sequencers admit them once they are restarted."`
+	AddVerifiers    []string          `placeholder:"HOST" help:"Make homes for more verifiers. Each challenges once its key has been sent a bond."`
+	CloseSequencers bool              `xor:"group" help:"Have the sequencers accept nothing more once they are restarted, and post the rest."`
+	Sequencers      []string          `xor:"group" placeholder:"HOST" help:"Replace the closed sequencers with a new group, of any size."`
+	Remove          []string          `placeholder:"NODE" help:"Take nodes out of every list. A ledger node must have left the validators by decree."`
 }
 
 func (configureCmd) Help() string {
@@ -30,6 +34,11 @@ func (c configureCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	if len(c.Sequencers) > 0 {
+		if err := health.Take(ctx, n).Drained(); err != nil {
+			return err
+		}
+	}
 	up, err := dialLedger(n)
 	if err != nil {
 		return err
@@ -39,7 +48,8 @@ func (c configureCmd) Run(ctx context.Context, out *Output) error {
 	defer cancel()
 	up.Statuses(asking)
 	nodes, err := deploy.Configure(c.Dir, n, deploy.Changes{
-		Moves: c.Move, Add: deploy.Hosts{Ledger: c.AddLedger, Gateways: c.AddGateways}, Remove: c.Remove, Eras: up.Eras.List(),
+		Moves: c.Move, Remove: c.Remove, CloseSequencers: c.CloseSequencers, Eras: up.Eras.List(),
+		Add: deploy.Hosts{Ledger: c.AddLedger, Sequencers: c.Sequencers, Verifiers: c.AddVerifiers, Gateways: c.AddGateways},
 	})
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ func (n *node) closed() job.Verdict {
 	switch {
 	case !n.view.Synced():
 		return job.CatchingUp
-	case n.view.Head().Pausing:
+	case n.view.Head().Pausing || n.cfg.Closed:
 		return job.Paused
 	case n.ledgerSilent() || n.poster.Waited() > n.patience() || n.keys.Lacks(n.poster):
 		return job.NoLedger

@@ -32,6 +32,9 @@ type Config struct {
 	// There are none by default, since the sequencers carry 40,000 a second alone, and each gateway is one
 	// more machine to trust. Add them if clients' connections use up the sequencers' cores. See journal/gateways.md.
 	GatewayKeys []genesis.Address `toml:"gateway_keys,omitempty" comment:"The public halves of the gateways' node.key. Their word on signatures is trusted."`
+	// Closed gains no speed, and is off since it stops trade. `quayside configure` sets it on a group
+	// that is to be replaced, so that nothing accepted is lost with its log. See journal/changing-nodes.md.
+	Closed bool `toml:"closed,omitempty" comment:"Accept nothing more, and post the rest."`
 
 	// Tests lower these, to force snapshots and checkpoints.
 	keptEntries  uint64

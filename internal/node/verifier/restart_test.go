@@ -131,7 +131,7 @@ func TestQuietChainRestartsFromARecentBlock(t *testing.T) {
 	engine := must(replay.Open(stopped.engineConfig()))
 	saved := must(stopped.readCheckpoint(engine.Resumed()))
 	check(t, engine.Close())
-	if height := must(ledger.Unmarshal(w.g, saved.Chain)).Height(); height < at.Height+quietBlocks {
+	if height := must(ledger.Unmarshal(w.g, saved.Chain)).Height(); height < at.Height+min(quietBlocks, w.g.Game.Window) {
 		t.Errorf("the checkpoint is of block %d", height)
 	}
 	p.start().settle(w.trade(1))

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/node/sequencer"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -25,6 +27,8 @@ type Changes struct {
 	Moves  map[string]string // new hosts, by node
 	Add    Hosts
 	Remove []string // by name; the other nodes keep theirs
+	// CloseSequencers makes them accept nothing more. Add.Sequencers then replaces them all, since their group is fixed for the life of its log.
+	CloseSequencers bool
 	// Eras is what is known of the chain's validators. Every home and the description then pin it.
 	Eras era.List
 }
@@ -38,6 +42,10 @@ func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 		return nil, err
 	}
 	secure := len(n.Ledger) > 0 && strings.HasPrefix(n.Ledger[0], httpsPrefix)
+	operator, err := c.replaceSequencers(dir, n)
+	if err != nil {
+		return nil, err
+	}
 	nodes, added, err := c.nodes(dir, n, secure)
 	if err != nil {
 		return nil, err
@@ -47,7 +55,7 @@ func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 	}
 	plan := Plan{Genesis: n.Genesis, Nodes: nodes, Services: true}
 	for _, node := range added {
-		if err := plan.addHome(dir, node); err != nil {
+		if err := plan.addHome(dir, node, operator); err != nil {
 			return nil, err
 		}
 	}
@@ -67,6 +75,23 @@ func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 	}
 	_, err = plan.configure(dir, ca)
 	return nodes, err
+}
+
+// replaceSequencers adds the old group to the removals if there is a new one, and returns the posting key for that.
+func (c *Changes) replaceSequencers(dir string, n *network.Network) (operator ed25519.PrivateKey, err error) {
+	for name := range Listed(n, Sequencer) {
+		if slices.Contains(c.Remove, name) {
+			return nil, fmt.Errorf("%s is a sequencer, and their group cannot lose one member; move it, or replace them all with --sequencers", name)
+		} else if len(c.Add.Sequencers) == 0 {
+			continue
+		}
+		c.Remove = append(slices.Clip(c.Remove), name)
+		operator, err = keyfile.Read(filepath.Join(dir, name, sequencer.OperatorKeyFile))
+		if errors.Is(err, os.ErrNotExist) { // an earlier attempt has retired it
+			operator, err = keyfile.Read(filepath.Join(dir, retiredPrefix+name, sequencer.OperatorKeyFile))
+		}
+	}
+	return operator, err
 }
 
 // nodes returns the cluster's nodes after the changes, and those of them that are new.
@@ -121,11 +146,6 @@ func nextNumber(dir string, role Role, names []string) (next int) {
 
 // retire renames the homes of the nodes to be removed, unless one is still needed. It passes over those that an earlier attempt has renamed.
 func (c Changes) retire(dir string, n *network.Network) error {
-	for name := range Listed(n, Sequencer) {
-		if slices.Contains(c.Remove, name) {
-			return fmt.Errorf("%s is a sequencer, and their group cannot lose one member; move it to another machine instead", name)
-		}
-	}
 	for name := range Listed(n, Ledger) {
 		key, err := keyfile.Read(filepath.Join(dir, name, home.KeyFile))
 		if err == nil && slices.Contains(c.Remove, name) && c.Eras.Newest().Validators.Has(keyfile.Public(key)) {
@@ -142,8 +162,14 @@ func (c Changes) retire(dir string, n *network.Network) error {
 
 // open reads the key that other nodes must know a node by, and pins the eras in its home.
 func (c Changes) open(homeDir string, node *Node) (err error) {
+	if _, err := os.Stat(homeDir); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s lists %s, which has no home: take it out, and add it with a flag of configure", network.FileName, node.Name)
+	}
 	if node.Role != Verifier {
 		node.key, err = keyfile.Read(filepath.Join(homeDir, home.KeyFile))
+	}
+	if err == nil && node.Role == Sequencer && c.CloseSequencers {
+		err = amend(homeDir, node, func(_ *Node, config *sequencer.Config) { config.Closed = true })
 	}
 	if err != nil || node.Role == Gateway {
 		return err
@@ -152,11 +178,11 @@ func (c Changes) open(homeDir string, node *Node) (err error) {
 }
 
 // addHome furnishes a new node's home. It keeps the key that an earlier attempt left.
-func (p Plan) addHome(dir string, node *Node) error {
+func (p Plan) addHome(dir string, node *Node, operator ed25519.PrivateKey) error {
 	homeDir := filepath.Join(dir, node.Name)
 	if _, err := os.Stat(filepath.Join(homeDir, home.KeyFile)); err == nil {
 		return nil
 	}
 	node.key = newKey()
-	return p.furnish(homeDir, node, nil, filepath.Join(dir, p.Nodes[0].Name, home.OpeningFile))
+	return p.furnish(homeDir, node, operator, filepath.Join(dir, p.Nodes[0].Name, home.OpeningFile))
 }

@@ -213,7 +213,7 @@ func (c *Cluster) Of(role deploy.Role) []*Node {
 
 // Operator returns the key with which the sequencers post.
 func (c *Cluster) Operator() (ed25519.PrivateKey, error) {
-	return keyfile.Read(filepath.Join(c.Dir, deploy.Sequencer.Name(0), sequencer.OperatorKeyFile))
+	return keyfile.Read(filepath.Join(c.Of(deploy.Sequencer)[0].Home, sequencer.OperatorKeyFile))
 }
 
 // WaitReady waits until every running node is ready.

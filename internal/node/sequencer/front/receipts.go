@@ -32,7 +32,7 @@ var refusals = [job.Verdicts]*api.Refusal{
 	job.Stopping: {Code: api.Refusal_UNAVAILABLE, RetryAfterMs: leastRetryMs,
 		Message: "this node is stopping; try another node"},
 	job.Paused: {Code: api.Refusal_PAUSED, RetryAfterMs: 2000,
-		Message: "the ledger takes no data for now, because of an upgrade, an amendment or too many undecided batches; retry later"},
+		Message: "no data is taken for now, because of an upgrade, an amendment, too many undecided batches or a change of sequencers; retry later"},
 	job.OldRules: {Code: api.Refusal_OLD_RULES,
 		Message: "this chain runs edition 0 of the rules, which has no references and no last blocks; sign it without them"},
 }
