@@ -40,7 +40,7 @@ func (n *node) handToHistory(ctx context.Context, b *block, allowance *rate.Limi
 	b.historyBytes = min(b.historyBytes, n.historyRoomBytes)
 	for len(n.toRecord) == cap(n.toRecord) || !n.historyRoom.TryAcquire(b.historyBytes) {
 		allowance.SetBurst(n.historyStretch())
-		if n.atRisk() && !allowance.Allow() {
+		if n.historyHangs(b) || n.atRisk() && !allowance.Allow() {
 			n.shed(b)
 			return nil
 		}
@@ -62,6 +62,16 @@ func (n *node) shed(b *block) {
 	}
 }
 
+// historyHangs reports whether one block has taken history half a window. With no root to check nothing is at risk, but none would be backed either.
+func (n *node) historyHangs(b *block) bool {
+	began := n.recording.Load()
+	return began != nil && time.Since(*began) > n.halfWindow(b)
+}
+
+func (n *node) halfWindow(b *block) time.Duration {
+	return time.Duration(b.params.Window/2) * n.genesis.BlockTime()
+}
+
 // atRisk reports whether a root that the node has not checked or beaten is in
 // the second half of its window, or a move waits for replay, or the game is no
 // longer being followed promptly while it has a duel.
@@ -74,6 +84,8 @@ func (n *node) atRisk() bool {
 // record is the third stage.
 func (n *node) record(ctx context.Context) error {
 	return each(ctx, n.toRecord, func(b *block) error {
+		n.recording.Store(new(time.Now()))
+		defer n.recording.Store(nil)
 		n.pause("record", b.Height)
 		n.append(b)
 		n.historyRoom.Release(b.historyBytes)

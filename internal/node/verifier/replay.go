@@ -69,7 +69,7 @@ func (n *node) replay(ctx context.Context) error {
 			if err := n.handToHistory(ctx, b, allowance); err != nil || checkpoint == nil {
 				return err
 			}
-			checkpoint.height, checkpoint.historyDue = b.Height, time.Now().Add(time.Duration(b.params.Window/2)*n.genesis.BlockTime())
+			checkpoint.height, checkpoint.historyDue = b.Height, time.Now().Add(n.halfWindow(b))
 			return send(ctx, n.toSave, checkpoint)
 		})
 	})

@@ -53,6 +53,7 @@ type node struct {
 	unsynced, synced *latest[uint64]
 
 	publishing sync.Mutex                     // orders what is published as recorded
+	recording  atomic.Pointer[time.Time]      // when history began the block that it is on
 	refilled   atomic.Pointer[refillProgress] // nil unless a refill has begun
 
 	// base is the first stage's ledger state, which it changes while it holds applying.

@@ -76,6 +76,8 @@ func TestCheckpointsGoOnWhileHistoryHangs(t *testing.T) {
 	}
 	p.start()
 	defer frozen.Freeze()()
+	froze := w.tip()
+	w.until("history's queue is full", func() bool { return w.tip() > froze+5 })
 	w.trade(1)
 	w.until("the batch is saved", func() bool { return len(saved) > 0 })
 }
