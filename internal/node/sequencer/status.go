@@ -54,6 +54,9 @@ func (n *node) problems() (problems []string, ready bool) {
 	case n.poster.Waited() > n.patience():
 		note("the ledger makes blocks, but has not taken chunk %d for %v", ran.Chunk.Number+1, n.poster.Waited().Round(time.Second))
 	}
+	if n.cfg.Closed {
+		note("%s", n.closing())
+	}
 	if err := n.poster.Problem(); err != nil {
 		note("cannot post: %v", err)
 	}
