@@ -1,10 +1,11 @@
-# M17: a trading key was called safe from theft
+# M17: a stolen trading key could lose all that its account held
 
-Status: partly fixed
+Status: fixed
 
-- **How it showed.** Its thief sold 5,000,000 credits to itself at 0.01.
-- **Cause.** A key that may trade can trade at any price, and in crowded books can burn fees with no trade.
-- **Fix.** The docs and `--help` say so, and give a separate account as the bound. That bound counts fees too. The rules are unchanged: they know no fair price, so a bound on one key would need a budget that its owner signs.
-- **Test.** `cli.TestATradingKeyIsNotCalledSafe`. With the fix undone, the run finds no warning. `exchange.TestAStolenTradingKeyCannotEmptyItsAccount` shows both losses, and is expected to fail.
-- **Cost.** A stolen trading key can still lose all that its account holds.
-- **Other options, failed attempts and later readings:** [edition-1](../edition-1.md), [failed-before](../failed-before.md).
+- **How it showed.** The docs called such a key safe, and its thief sold 5,000,000 credits to itself at 0.01.
+- **Cause.** A key that may trade could trade at any price, and in crowded books could burn fees with no trade. The rules know no fair price.
+- **Fix.** At first the docs and `--help` only said so. Edition 2 has [grants](../grants.md): the owner signs a price, a loss and a position for each market, and a new trading key places no order without one. `key add` asks for them.
+- **Test.** `exchange.TestAStolenTradingKeyCannotEmptyItsAccount` was the expected failure, by trades and by crowd fees. `TestAStolenKeyLosesNoMoreThanItsGrant`, `TestGrantsAtTwoPricesCannotBePumped`,
+  `TestCrowdFeesCountAgainstAGrant`, and `jobs.TestAMakerKnowsItsOrdersAndBoundsItsKeys` on real processes.
+- **Cost.** Owners must name prices, and renew them. A key from before edition 2, or one added with `--no-limit`, has no limit until it gets a grant.
+- **Other options, failed attempts and later readings:** [grants](../grants.md), [edition-1](../edition-1.md), [failed-before](../failed-before.md).

@@ -67,6 +67,7 @@ type coldBook struct {
 	stopwatch
 	random    *rand.Rand
 	sequences []uint32
+	maker     func(n int) int // the key that places the orders
 }
 
 // send has count accounts each send one operation, which may use that much work.
@@ -89,7 +90,7 @@ func maker(n int) int { return 7 * n }
 func taker(n int) int { return 7*n + 1 }
 
 func (c *coldBook) asks(b *testing.B, id uint32, least, high uint64) {
-	c.send(b, coldMakers, exchange.OrderWork+exchange.FillWork, maker, func() frame.Op {
+	c.send(b, coldMakers, exchange.OrderWork+exchange.FillWork, c.maker, func() frame.Op {
 		r := c.random
 		return sell(id, least+(1+r.Uint64N(high))<<16+r.Uint64N(3)<<12+r.Uint64N(4)<<8+r.Uint64N(4)<<4+r.Uint64N(3), 1)
 	})
@@ -117,11 +118,11 @@ func (c *coldBook) fills(lots int) func(*testing.B) {
 }
 
 func openCold(b *testing.B, edition uint32) *coldBook {
-	setup := exchange.Setup{Edition: edition, Assets: coldQuote + 1, Room: exchange.Room{Orders: coldRoom, Outbox: 1}}
+	setup := exchange.Setup{Edition: edition, Assets: coldQuote + 1, Room: exchange.Room{NewKeys: coldMakers, Orders: coldRoom, Outbox: 1}}
 	setup.Markets = []exchange.Market{{Base: coldBase, Quote: coldQuote, Lot: 1, Tick: 1}}
 	held := []exchange.Holding{{Asset: 1, Amount: 1}, {Asset: 2, Amount: 1}, {Asset: coldBase, Amount: funds}, {Asset: coldQuote, Amount: 4 * funds}}
 	x := openWith(b, setup, slices.Repeat([][]exchange.Holding{held}, coldAccounts)...)
-	c := &coldBook{random: rand.New(rand.NewPCG(1, 1)), sequences: make([]uint32, coldAccounts)}
+	c := &coldBook{random: rand.New(rand.NewPCG(1, 1)), sequences: make([]uint32, coldAccounts+coldMakers), maker: maker}
 	c.executor = execute.NewLaned(x.host.State)
 	return c
 }
@@ -151,6 +152,43 @@ func BenchmarkColdBook(b *testing.B) {
 			c.measure(b, "sweeps", c.fills(500))
 		})
 	}
+}
+
+// BenchmarkColdGrants is [BenchmarkColdBook] for makers that each trade under a grant. Give it -benchtime 2x.
+func BenchmarkColdGrants(b *testing.B) {
+	c := openCold(b, exchange.Edition)
+	owners, n := make([]int, 0, coldMakers), 0
+	c.send(b, coldMakers, 2*exchange.KeyWork, func(n int) int { owners = append(owners, maker(n)); return maker(n) }, func() frame.Op { return addKey(true) })
+	for range 2 { // so that the keys are usable, and then not young
+		c.run(b, []frame.Placed{{First: true}}, false)
+	}
+	grants := func(b *testing.B) {
+		c.send(b, coldMakers, exchange.GrantWork+9*exchange.FillWork, func(i int) int { n = i; return owners[i] },
+			func() frame.Op { return grant(uint64(coldAccounts+n), 1, 1<<40, 0) })
+	}
+	grants(b)
+	c.maker = func(n int) int { return coldAccounts + n }
+	c.chains(b)
+	c.measure(b, "cancels", func(b *testing.B) {
+		c.cancels(b)
+		c.farAsks(b, 0)
+	})
+	c.measure(b, "cancel-alls", func(b *testing.B) {
+		c.send(b, coldMakers, exchange.BaseWork+9*exchange.CancelWork, maker, func() frame.Op { return cancelAll(0) })
+		c.chains(b)
+	})
+	c.measure(b, "new-grants", func(b *testing.B) {
+		grants(b)
+		took, ops, work := c.took, c.ops, c.work // the orders are measured above
+		c.chains(b)
+		c.took, c.ops, c.work = took, ops, work
+	})
+	c.measure(b, "replacements", func(b *testing.B) {
+		c.send(b, coldMakers, exchange.ReplaceWork, c.maker, func() frame.Op { return replacing(sell(0, 1<<31+c.random.Uint64N(1<<31), 1)) })
+	})
+	c.cancels(b)
+	c.measure(b, "fills", c.fills(1))
+	c.measure(b, "sweeps", c.fills(500))
 }
 
 // BenchmarkMove moves a cold book to edition 1. Give it -benchtime 1x.

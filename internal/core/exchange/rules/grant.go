@@ -42,16 +42,9 @@ func (m *market) findGrant(key uint64) ref {
 	return ref(p.end())
 }
 
-// grantOf returns the grant that an order was placed under, or 0 if it had none or that has been replaced.
-func (m *market) grantOf(by placer) ref {
-	if by.serial == 0 {
-		return 0
-	}
-	at := m.findGrant(uint64(by.key - 1))
-	if at == 0 || get[grantCell](m.host, m.at(at)).serial != by.serial {
-		return 0
-	}
-	return at
+// isUnderGrant reports whether an order was placed under a grant that is still in force.
+func (m *market) isUnderGrant(by placer) bool {
+	return by.grant != 0 && get[grantCell](m.host, m.at(by.grant)).serial == by.serial
 }
 
 // against returns what a trade loses and gains, of which one is 0. Neither can overflow: an order's value was checked, and so was the room's.
@@ -110,16 +103,13 @@ func (g *grantCell) payFee(m *market) {
 
 // charge enters a change in the grants of the resting order and of the incoming one.
 func (m *market) charge(c *change) {
-	if c.kind == Filled && m.takerGrant != 0 {
-		edit[grantCell](m.host, m.at(m.takerGrant)).trade(m, c.side.Opposite(), c.price, c.lots)
-		m.host.Commit()
+	if c.kind == Filled && m.placer.grant != 0 {
+		edit[grantCell](m.host, m.at(m.placer.grant)).trade(m, c.side.Opposite(), c.price, c.lots)
 	}
-	at := m.takerGrant // resting is too cheap to pay for a second search
-	if c.kind != Rested {
-		at = m.grantOf(c.by)
-	}
-	if at != 0 {
-		edit[grantCell](m.host, m.at(at)).follow(m, c)
+	if c.by.grant != 0 {
+		if g := edit[grantCell](m.host, m.at(c.by.grant)); g.serial == c.by.serial {
+			g.follow(m, c)
+		}
 	}
 	m.host.Commit()
 }
@@ -143,18 +133,18 @@ func (g *grantCell) follow(m *market, c *change) {
 
 // permit makes an order the market's incoming one, and says whether the signer may place so many lots. Any order that it replaces counts as gone.
 func (x *exchange) permit(m *market, op *frame.Op, lots uint64, replaced *restingCell) Outcome {
-	m.taker, m.takerID, m.takerGrant = x.account, op.OrderID, 0
-	m.placer.key, m.placer.serial = uint32(x.signer)+1, 0
+	m.taker, m.takerID = x.account, op.OrderID
+	m.placer.key, m.placer.grant, m.placer.serial = uint32(x.signer)+1, 0, 0
 	if !x.limited {
 		return OK
 	}
-	m.takerGrant = m.findGrant(x.signer)
+	m.placer.grant = m.findGrant(x.signer)
 	m.host.Commit()
-	if m.takerGrant == 0 {
+	if m.placer.grant == 0 {
 		return NoGrant
 	}
 	var g grantCell
-	m.host.Load(m.at(m.takerGrant), raw(&g))
+	m.host.Load(m.at(m.placer.grant), raw(&g))
 	m.placer.serial = g.serial
 	if replaced != nil && replaced.by == m.placer {
 		g.release(m, replaced.side, replaced.price, replaced.lots)

@@ -52,7 +52,7 @@ type restingCell struct {
 	side         frame.Side
 	Pad          [3]byte
 	by           placer
-	Unused       [12]byte
+	Unused       [8]byte
 }
 
 // queueCell is the orders at one price, and a leaf in its side's trie.
@@ -96,7 +96,6 @@ type market struct {
 
 	taker, takerID uint32 // the incoming order
 	placer         placer
-	takerGrant     ref    // or 0
 	fee            uint64 // what it pays if it rests
 	count          int
 	changes        [maxChanges]change
@@ -104,7 +103,7 @@ type market struct {
 
 func (m *market) open(h *Host, number uint8) {
 	h.Load(marketsStart+uint64(number), raw(&m.marketCell))
-	m.host, m.first, m.number, m.changed, m.count, m.takerGrant = h, marketBase(number), number, false, 0, 0
+	m.host, m.first, m.number, m.changed, m.count, m.placer.grant = h, marketBase(number), number, false, 0, 0
 }
 
 func (m *market) close() {

@@ -163,6 +163,7 @@ func (h *Host) advance(s *search) {
 	case toCancel, toAll:
 		order, base := as[restingCell](s.at), marketBase(s.market)
 		h.fetch(order.queue.in(base))
+		h.fetchGrant(s.market, order)
 		h.fetch(order.older.in(base))
 		h.fetch(order.newer.in(base))
 		h.scoutPrice(s.market, order.side, order.price, toLeaf)
@@ -174,6 +175,7 @@ func (h *Host) advance(s *search) {
 		h.scoutOrder(s.market, order.account, order.id, toLeaf)
 		h.scoutStakes(s.market, order.account)
 		h.fetch(sweepIndex(order.account))
+		h.fetchGrant(s.market, order)
 	case toPurse:
 		if owner := as[accountCell](s.at); owner.keepsInWallet(uint8(s.key>>8)) || owner.keepsInWallet(uint8(s.key)) {
 			h.search(owner.wallet.in(walletRegion), toWallet, 0, s.key)
@@ -184,6 +186,18 @@ func (h *Host) advance(s *search) {
 	case toPresence:
 		h.advanceAtOwner(s, uint32(as[accountCell](s.at).orders))
 	}
+}
+
+func (h *Host) fetchGrant(market uint8, order *restingCell) {
+	if order.by.grant != 0 {
+		h.fetch(order.by.grant.in(marketBase(market)))
+	}
+}
+
+// scoutGrant starts the search for a key's grant.
+func (h *Host) scoutGrant(market uint8, key uint64) {
+	root := grantsRoot()
+	h.follow(as[fork](h.Peek(root.cell.in(marketBase(market))))[root.entry], toLeaf, market, key)
 }
 
 // advanceAtFork is for a search that spreads out, or whose key has no link to follow.
@@ -247,7 +261,8 @@ func (h *Host) scoutRange(s *Scratch, first, end uint32) {
 		for ahead.tx+1 < len(s.Entries) && s.FirstOps[ahead.tx+1] <= n {
 			ahead.tx++
 		}
-		account := as[keyCell](h.Peek(keyRegion | s.Entries[ahead.tx].Key%MaxKeys)).account
+		key := as[keyCell](h.Peek(keyRegion | s.Entries[ahead.tx].Key%MaxKeys))
+		account := key.account
 		s.OpAt(n, &op)
 		// Operations past the declared work must cost no more here than they do later.
 		if WorkOf(&op) > ahead.work {
@@ -262,6 +277,9 @@ func (h *Host) scoutRange(s *Scratch, first, end uint32) {
 		case frame.PlaceOrder, frame.Replace, frame.Cancel:
 			h.scoutStakes(op.Market, account)
 			h.scoutBook(op.Market, account, &op)
+			if key.flags&limitedKey != 0 && op.Places() {
+				h.scoutGrant(op.Market, s.Entries[ahead.tx].Key)
+			}
 		case frame.CancelAll:
 			h.search(accountRegion|uint64(account), toPresence, op.Market, uint64(account))
 		default:

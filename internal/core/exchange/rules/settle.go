@@ -27,7 +27,7 @@ func (x *exchange) settle(m *market) {
 	for i := range m.count {
 		c := &m.changes[i]
 		x.host.recordChange(m, c)
-		if c.by.serial != 0 || m.takerGrant != 0 {
+		if c.by.grant != 0 || m.placer.grant != 0 {
 			m.charge(c)
 		}
 		asset, amount := m.stake(c.side, c.price, c.lots)

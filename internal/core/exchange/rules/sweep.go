@@ -14,7 +14,8 @@ import (
 // placer is who placed an order.
 type placer struct {
 	key    uint32 // 1 + its index, or 0 for an order from before edition 2
-	serial uint32 // of the key's grant, or 0 for none
+	grant  ref    // the key's in this market, or 0. It is freed only after all of the key's orders.
+	serial uint32 // that the grant had then
 }
 
 // sweepState is empty unless the account's sweep is under way.
@@ -64,7 +65,7 @@ func (m *market) ended(order *restingCell) Reason {
 	switch key := get[keyCell](m.host, keyRegion|uint64(order.by.key-1)); {
 	case key.revoked:
 		return ByRevocation
-	case key.flags&limitedKey != 0 && m.grantOf(order.by) == 0:
+	case key.flags&limitedKey != 0 && !m.isUnderGrant(order.by):
 		return ByNewGrant
 	}
 	return NoReason
