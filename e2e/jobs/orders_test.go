@@ -1,20 +1,26 @@
 package jobs
 
 import (
+	"bufio"
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 // restMany rests so many bids of one lot, with ids from first on.
@@ -52,6 +58,7 @@ func TestAMakerKnowsItsOrdersAndBoundsItsKeys(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
 	t.Run("an order that meets its owner's says so", w.selfTrade)
+	t.Run("a sequencer's false word on a key", w.falseSigner)
 	t.Run("replace", w.replaceByCommand)
 	t.Run("a key's limit", w.limitedKey)
 	t.Run("every feed gives the open orders", w.feedsOfOrders)
@@ -65,6 +72,32 @@ func (w *world) selfTrade(t *testing.T) {
 	w.run(t, 0, "order place --key 1.key sell 1 LAX-USD --price 1 --id 3", "order 770022", "order 3: 1 LAX rests at 1.00 USD")
 	w.run(t, 0, fmt.Sprint("tx ", w.now(t)-2), "account 1's order 770022", "same account met it")
 	w.run(t, 0, "order cancel-all --key 1.key", "order 3: to sell 1 LAX")
+
+	watch := w.command("order watch --account 1 --from 0")
+	lines := bufio.NewReader(must(watch.StdoutPipe())(t))
+	check(t, watch.Start())
+	defer func() { _, _ = watch.Process.Kill(), watch.Wait() }()
+	require.Contains(t, must(lines.ReadString('\n'))(t), "LAX-USD, order 770011: 500 LAX rests at 1.00 USD")
+}
+
+// The verifiers cannot find the key, and the sequencer names an entry that a stranger has made for it.
+func (w *world) falseSigner(t *testing.T) {
+	public := client.AddressOf(keyOf(house))
+	planted := must(w.signer(t, 0).Do(w.ctx, client.AddKey(public, true)))(t).Operations[0].GetNewKey()
+	const keys, signer = apiconnect.VerifierServiceFindKeysProcedure, apiconnect.SequencerServiceFindSignerProcedure
+	slow := w.lagging(t, func(n *client.Network) *[]string { return &n.Verifiers }, map[string]http.Handler{
+		keys: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }),
+	})
+	lying := w.lagging(t, func(n *client.Network) *[]string { return &n.Sequencers }, map[string]http.Handler{
+		signer: connect.NewUnaryHandlerSimple(signer, func(context.Context, *api.FindSignerRequest) (*api.FindSignerResponse, error) {
+			return &api.FindSignerResponse{Keys: []*api.Key{{Index: planted, PublicKey: public.String(), Account: house, OpenedAccount: true}}}, nil
+		}),
+	})
+	dir := strings.Fields(lying)[1]
+	both := must(network.Load(dir))(t)
+	both.Verifiers = must(network.Load(strings.Fields(slow)[1]))(t).Verifiers
+	check(t, both.Save(dir))
+	w.run(t, 4, "order cancel-all --key 3.key"+lying, "it ran in account 0")
 }
 
 func (w *world) replaceByCommand(t *testing.T) {
@@ -210,7 +243,7 @@ func TestCancelsAndRevocationsNeedNoVerifier(t *testing.T) {
 	for edition := 1; edition < len(machine.Editions()); edition++ {
 		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
 			t.Parallel()
-			w := smallChain(t, edition)
+			w := chainWith(t, edition, 10, func(o *devnet.Options) { o.Gateways = 1 })
 			bot := w.run(t, 0, "key new bot.key")
 			w.run(t, 0, "key add --no-limit --key 3.key "+bot)
 			w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(taker)).Checksummed())

@@ -122,10 +122,25 @@ func (f cancelFlags) seeThrough(ctx context.Context, out *Output, c *client.Clie
 		}
 		if _, failed := errors.AsType[*client.OutcomeError](err); failed {
 			return failure(ctx, c, done.Transaction)
+		} else if err != nil {
+			return err
 		}
-		return err
+		return f.checkSigner(ctx, c, key.entry.Index)
 	})
 	return done, err
+}
+
+// checkSigner has a verifier confirm a key's number, which may have been a sequencer's word. Anyone
+// can add a public key to their own account, and a cancel there would be "ok" too.
+func (f cancelFlags) checkSigner(ctx context.Context, c *client.Client, index uint64) error {
+	found, err := c.Key(ctx, index)
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrUnknown, err)
+	}
+	if f.Account != nil && found.Key.Account != *f.Account || f.Account == nil && f.KeyNumber == nil && !found.Key.OpenedAccount {
+		return fmt.Errorf("%w: it ran in account %d, since a wrong number was given for the key; give the command again", client.ErrUnknown, found.Key.Account)
+	}
+	return nil
 }
 
 func forceCancel(ctx context.Context, out *Output, c *client.Client, key *heldKey, op client.Op) (client.Cancelled, error) {
@@ -291,7 +306,7 @@ func (k keyRevokeCmd) revokeEach(ctx context.Context, out *Output, c *client.Cli
 	if err != nil {
 		return all, err
 	}
-	for {
+	for tried := map[uint64]bool{}; ; {
 		done, failed := k.revoke(ctx, out, c, key, entry.Index)
 		outcome, _ := errors.AsType[*client.OutcomeError](failed)
 		blind := errors.Is(failed, client.ErrUnconfirmed)
@@ -299,13 +314,13 @@ func (k keyRevokeCmd) revokeEach(ctx context.Context, out *Output, c *client.Cli
 			return all, failed
 		}
 		all.Transaction, all.Events = done.Transaction, append(all.Events, done.Events...)
-		tried := entry.Index
-		later := func(next *api.Key) bool { return client.Signs(&account)(next) && next.Index > tried }
+		tried[entry.Index] = true
+		untried := func(next *api.Key) bool { return client.Signs(&account)(next) && !tried[next.Index] }
 		if blind {
 			brief, cancel := context.WithTimeout(ctx, 2*client.ReadPatience)
-			entry, _ = c.FindKeyToCancel(brief, public, later) // with only the ledger, nobody can say
+			entry, _ = c.FindKeyToCancel(brief, public, untried) // with only the ledger, nobody can say
 			cancel()
-		} else if entry, err = c.FindKey(ctx, public, later); err != nil {
+		} else if entry, err = c.FindKey(ctx, public, untried); err != nil {
 			return all, err
 		}
 		if entry == nil && outcome != nil {

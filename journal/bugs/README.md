@@ -19,7 +19,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md) | a ledger that restarts while one node catches up waits for a challenger | open |
-| [M17](M17-trading-key-called-safe.md) | a trading key was called safe from theft | partly fixed |
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
 | [OP31](OP31-lost-backings-counted-after-a-restore.md) | after a whole restore, a verifier's lost backing made a false root final | partly fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | open |
@@ -35,6 +34,11 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP32](OP32-a-lost-decree-counts-again.md) | after a whole restore, a lost decree gave a stolen posting key back | fixed |
 | [LG60](LG60-stale-quotes-after-a-pause.md) | stale quotes traded after a decree's pause, ahead of their cancels | fixed |
 | [GM60](GM60-a-beaten-liar-profited.md) | a beaten liar was paid from other liars' forfeits | fixed |
+| [M17](M17-trading-key-called-safe.md) | a stolen trading key could lose all that its account held | fixed |
+| [MK60](MK60-a-revoked-keys-orders-traded.md) | a revoked key's orders still traded | fixed |
+| [MK61](MK61-an-order-vanished.md) | an order left the book, and nothing said so | fixed |
+| [MK62](MK62-cancel-and-place-traded-twice.md) | the documented cancel-and-place traded twice | fixed |
+| [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | fixed |
 | [ST60](ST60-a-blocked-log-stopped-every-challenger.md) | a log that nobody read stopped every challenger | fixed |
 | [ST61](ST61-history-used-up-the-open-files.md) | a verifier ran out of open files, and could not restart | fixed |
