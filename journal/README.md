@@ -27,6 +27,8 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [references](references.md) | How does the chain refuse a repeated invoice, in bounded work and state? |
 | | [edition-1](edition-1.md) | How do the rules know the height, with no clock in the state? |
 | | [editions](editions.md) | How does a new edition avoid a third set of branches, and what did losing speculation cost? |
+| | [grants](grants.md) | What bounds a stolen trading key, and how do 65,535 orders end in one step? |
+| | [cancels](cancels.md) | How is a cancel sent with no read, and what does a maker need to know of its orders? |
 | | [own-books](own-books.md) | What do a book for each market and the move of a running chain cost? |
 | | [young-keys](young-keys.md) | How do signature checks stay beside execution when keys are new? |
 | | [work-units](work-units.md) | How is an operation's cost counted? |
