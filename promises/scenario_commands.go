@@ -3,6 +3,7 @@ package main
 // The users' commands, where a wrong word costs money.
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +14,7 @@ import (
 
 func playCommands(r *Run) {
 	r.begin(steady)
-	for _, step := range []func(*Run){tryNumbers, tryFullDisk, tryKeys, trySecrets, tryProof, tryFirstDeposits, tryOtherChain, tryLateSilence, tryWithoutNodes} {
+	for _, step := range []func(*Run){tryNumbers, tryTypos, tryMisnamedFields, tryFullDisk, tryKeys, trySecrets, tryProof, tryFirstDeposits, tryOtherChain, tryLateSilence, tryWithoutNodes} {
 		step(r)
 	}
 	r.drain()
@@ -33,6 +34,44 @@ func tryNumbers(r *Run) {
 	r.check("EXIT-1", "a missing account exits with 8", done.Exit == 8, done)
 }
 
+// tryTypos changes one digit of an address, however it is written. About half of such addresses are on the curve.
+func tryTypos(r *Run) {
+	right := address(deriveKey(r.seed, "mistyped"))
+	for i := range 12 {
+		write := []func(string) string{strings.ToLower, strings.ToUpper, checksummed}[i%3]
+		text, at := []byte(write(right)), r.rng.IntN(len(right))
+		text[at] = map[bool]byte{true: '8', false: '7'}[text[at] == '7']
+		cents := Num(100 + i)
+		done := r.command("withdraw", "--key", r.keyFile(18), "--to="+string(text), dollars(cents), "USD")
+		r.owe("CLI-6", done.String(), 0, 0, Payment{Kind: "withdraw", Account: 18, Amount: cents})
+		done = r.command("send", "--key", filepath.Join(r.Dir, "faucet.key"), "--to="+string(text), "1", "USD")
+		r.check("CLI-6", "send refuses a mistyped address", done.Exit == 2, done)
+	}
+}
+
+func tryMisnamedFields(r *Run) {
+	verifier, sequencer, ledger := r.verifiers()[0], r.sequencers()[0], r.ledgers()[0]
+	for _, c := range []struct {
+		node         *Node
+		method, body string
+	}{
+		{verifier, "VerifierService/GetAccount", `{"account_id": 2}`},
+		{verifier, "VerifierService/GetAccount", `{"Account": 2}`},
+		{verifier, "VerifierService/GetAccount", `{"account": null}`},
+		{verifier, "VerifierService/GetAccount", `{"account": 2, "atLeast": {"block": 99999}}`},
+		{verifier, "VerifierService/GetBook", `{"symbol": "RTM-USD"}`},
+		{verifier, "VerifierService/ListOrders", `{"account": 2, "markets": [1]}`},
+		{verifier, "VerifierService/GetTransaction", `{"keySequence": {"key": 10, "nonce": 1}}`},
+		{sequencer, "SequencerService/NextSequence", `{"key": 10}`},
+		{ledger, "LedgerService/GetHeader", `{"block": 1}`},
+	} {
+		failure := r.api.call(c.node, c.method, readLimit, json.RawMessage(c.body), &struct{}{})
+		r.check("API-2", c.method+" refuses "+c.body, zeroIfNil(failure).Code == "invalid_argument", failure)
+	}
+	failure := watch(r.ctx, r.api, verifier, "VerifierService/WatchTransactions", json.RawMessage(`{"accounts": [2]}`), func(Answer) bool { return false })
+	r.check("API-2", "a feed refuses a misnamed filter", zeroIfNil(failure).Code == "invalid_argument", failure)
+}
+
 // tryFullDisk is a script that saves each result on a disk with no room.
 func tryFullDisk(r *Run) {
 	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
@@ -47,7 +86,7 @@ func tryFullDisk(r *Run) {
 
 func tryKeys(r *Run) {
 	owner, trader, public := r.keyFile(11), r.keyFile("trader"), address(deriveKey(r.seed, "trader"))
-	r.need("key", "add", "--key", owner, public)
+	r.need("key", "add", "--key", owner, public, "--max-loss", "5 USD", "--at", "LAX-USD=0.50")
 	time.Sleep(r.blocks(3))
 	as := []string{"--key", trader, "--account", "11", "--timeout", "10s"}
 	done := r.command(append([]string{"transfer", "--to", "42", "1", "USD"}, as...)...)

@@ -32,6 +32,7 @@ func playDecrees(r *Run) {
 		rejoined = replace("pause", []string{"kill", "term", "pause", "cut", "crash loop"})
 	}
 	r.within(r.chain.WindowBlocks, func() bool { return r.sealedAfter(pause) })
+	r.recordSwitch(pause)
 	r.rejoined("NODE-1", "an amendment's pause", r.Nodes...)
 	r.replaceKeyBesideDead()
 	r.healthy("DATA-2", "rotations and decrees under faults")

@@ -64,7 +64,7 @@ func (r *Run) sweepPastExpiredCancel() {
 	}
 }
 
-// date gives some transactions a near last block or a salt, and some transfers one of a few references.
+// date gives some transactions a near last block or a salt, and some transfers one of a few references, with aliases.
 func (s *sender) date(tx *Signed) {
 	if s.rng.IntN(3) == 0 {
 		tx.LastBlock = Num(s.run.height.Load()) + 8 + Num(s.rng.IntN(10))
@@ -76,6 +76,9 @@ func (s *sender) date(tx *Signed) {
 		o := &tx.Orders[i]
 		if o.Kind == "transfer" && s.rng.IntN(4) == 0 {
 			o.Reference, o.To, o.Amount = fmt.Sprint("INV-", s.rng.IntN(50)), firstTrader+Num(s.rng.IntN(2)), 1+Num(s.rng.IntN(2))
+			for n := range s.rng.IntN(4) * int(s.run.edition.Load()/2) {
+				o.Aliases[n], o.After = fmt.Sprintf("%016x", s.rng.IntN(20)), Num(s.rng.IntN(2)*s.rng.IntN(1000))
+			}
 		}
 	}
 }

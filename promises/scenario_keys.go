@@ -43,7 +43,7 @@ func playFullKeys(r *Run) {
 	r.readAccounts(payers...)
 
 	if r.chain.RulesEdition > 0 {
-		add := []string{"key", "add", "--key", r.keyFile(1), address(deriveKey(r.seed, "spare"))}
+		add := []string{"key", "add", "--key", r.keyFile(1), "--full-rights", address(deriveKey(r.seed, "spare"))}
 		done := r.command(add...)
 		r.check("RULE-1", "key add pays more than the listed fee only when told to", done.Exit == 2, done)
 		r.need(append(add, "--max-fee", dollars(2*r.chain.AddKeyFee))...)

@@ -91,6 +91,11 @@ func (r *Run) enact(action string) {
 	if action == "game" {
 		r.rankedUntil = pause
 	}
+	r.recordSwitch(pause)
+}
+
+// recordSwitch gives the judges the terms after a decree's pause.
+func (r *Run) recordSwitch(pause Num) {
 	r.chain, r.bound = r.terms()
 	r.rec.add(Event{Switch: &Switch{Paused: pause, Chain: r.chain, DisputeBlocks: r.bound}})
 }

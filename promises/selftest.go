@@ -42,22 +42,22 @@ func batchDamage(change func(b *Batch)) func(*Event) bool {
 	})
 }
 
+func opDamage(change func(op *Op) bool) func(*Event) bool {
+	return readDamage(auditor, "WatchTransactions", func(a *Answer) bool {
+		return slices.ContainsFunc(a.Transactions, func(tx Tx) bool { return len(tx.Operations) > 0 && change(&tx.Operations[0]) })
+	})
+}
+
 // outcomeDamage gives a transfer that failed another reason, so that all balances stay right.
 func outcomeDamage(outcome string) func(*Event) bool {
-	return readDamage(auditor, "WatchTransactions", func(a *Answer) bool {
-		return slices.ContainsFunc(a.Transactions, func(tx Tx) bool {
-			op := &tx.Operations[0]
-			return set(op.Kind == "transfer" && op.Outcome == "insufficient_funds", &op.Outcome, outcome)
-		})
+	return opDamage(func(op *Op) bool {
+		return set(op.Kind == "transfer" && op.Outcome == "insufficient_funds", &op.Outcome, outcome)
 	})
 }
 
 // cutShort takes an order's last trade away.
-func cutShort(a *Answer) bool {
-	return slices.ContainsFunc(a.Transactions, func(tx Tx) bool {
-		op := &tx.Operations[0]
-		return set(op.Outcome == "ok" && len(op.Trades) > 0, &op.Outcome, "cut_short") && set(true, &op.Trades, op.Trades[:len(op.Trades)-1])
-	})
+func cutShort(op *Op) bool {
+	return set(op.Outcome == "ok" && len(op.Trades) > 0, &op.Outcome, "cut_short") && set(true, &op.Trades, op.Trades[:len(op.Trades)-1])
 }
 
 // set makes a change if it applies, and says whether it did.
@@ -120,15 +120,11 @@ func calmDamages(events []Event) []damage {
 			return s.Sequence > 100 && set(true, &r.Status, "REFUSED") && set(true, &r.Refusal.Code, "SEQUENCE_GAP")
 		})},
 		{"AUTH-1", "a forgery is accepted", receiptDamage(func(s *Signed, r *Receipt) bool { return set(s.Forged, &r.Status, "ACCEPTED") })},
-		{"RULE-1", "an overdraft succeeds", readDamage(auditor, "WatchTransactions", func(a *Answer) bool {
-			return slices.ContainsFunc(a.Transactions, func(tx Tx) bool {
-				return set(tx.Operations[0].Outcome == "insufficient_funds", &tx.Operations[0].Outcome, "ok")
-			})
-		})},
+		{"RULE-1", "an overdraft succeeds", outcomeDamage("ok")},
 		{"RULE-1", "a transfer is starved of work", outcomeDamage("out_of_work")},
 		{"RULE-1", "a transfer with no last block expires", outcomeDamage("expired")},
 		{"RULE-1", "a transfer with no reference is called a duplicate", outcomeDamage("duplicate_reference")},
-		{"RULE-1", "an order that has work enough is cut short", readDamage(auditor, "WatchTransactions", cutShort)},
+		{"RULE-1", "an order that has work enough is cut short", opDamage(cutShort)},
 		{"READ-1", "a balance is off by one", readDamage("", "GetAccount", func(a *Answer) bool { return set(true, &a.Balances[0].Available, a.Balances[0].Available+1) })},
 		{"READ-1", "a book lacks a level", readDamage("", "GetBook", func(a *Answer) bool { return cutOne(&a.Bids) })},
 		{"READ-2", "a feed has a gap", readDamage("all", "WatchTransactions", func(a *Answer) bool { return cutOne(&a.Transactions) })},
@@ -143,6 +139,15 @@ func calmDamages(events []Event) []damage {
 		{"READ-6", "a market's feed lacks a trade", readDamage("trades", "WatchTrades", func(a *Answer) bool { return cutOne(&a.Trades) })},
 		{"READ-6", "an account's feed lacks a transaction", readDamage("account", "WatchTransactions", func(a *Answer) bool { return cutOne(&a.Transactions) })},
 		{"READ-7", "a proof does not hash to its root", readDamage("", "ProveBalance", func(a *Answer) bool { return set(true, &a.Cells[0].Index, a.Cells[0].Index^1) })},
+		{"ORDER-1", "an order leaves the book with no event", opDamage(func(op *Op) bool {
+			return set(op.Kind == "cancel" && op.Outcome == "ok", &op.OrderEvents, nil)
+		})},
+		{"ORDER-1", "a maker's feed lacks an event", readDamage("orders", "WatchOrders", func(a *Answer) bool { return cutOne(&a.Events) })},
+		{"ORDER-2", "a replace places what it has not cancelled", opDamage(func(op *Op) bool {
+			return set(op.Kind == "replace" && op.Outcome == "no_such_order", &op.OrderEvents, []OrderEvent{{Kind: "rested"}})
+		})},
+		{"ORDER-3", "a cancel is not posted", inject(Event{Due: &Due{Account: 1, Height: 1 << 20}})},
+		{"ORDER-4", "orders trade at once after a pause", inject(Event{Switch: &Switch{Chain: chain}})},
 		{"HIST-1", "a node denies a transaction", func(e *Event) bool {
 			return e.Read != nil && e.Read.Answer.Transaction != nil && set(true, &e.Failure, &Failure{Code: "not_found"})
 		}},
