@@ -152,7 +152,8 @@ func key32(text string) (key [32]byte) {
 
 // upgradeFrame is what the ledger should have posted, by "Posted frames" in docs/signing.md.
 func (j *Judge) upgradeFrame(tx *Tx) []byte {
-	frame := binary.LittleEndian.AppendUint64(make([]byte, 32), uint64(tx.Height+2*j.start.InboxBlocks))
+	image := key32(j.termsAt(tx.Height).Chain.ImageHash)
+	frame := binary.LittleEndian.AppendUint64(image[:], uint64(tx.Height+2*j.start.InboxBlocks))
 	return append(frame, make([]byte, 8)...)
 }
 

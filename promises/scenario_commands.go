@@ -80,7 +80,7 @@ func tryFullDisk(r *Run) {
 		return
 	}
 	defer full.Close()
-	done := r.commandInto(full, commandLimit, syscall.SIGKILL, "transfer", "--key", r.keyFile(17), "--to", "42", "7", "USD")
+	done := r.execute(r.options.Binary, full, commandLimit, syscall.SIGKILL, r.as(17, "transfer", "--to", "42", "7", "USD"))
 	r.oweByExit("EXIT-1", done, Payment{"transfer", 17, 42, 7_00})
 }
 

@@ -12,7 +12,7 @@ import (
 
 func playDecrees(r *Run) {
 	founding := steady
-	founding.Flags = []string{"--set", "game.window=100"} // an amendment takes three windows
+	founding.Flags = shortWindow
 	r.begin(founding)
 	r.noteCuts()
 	r.load(r.options.Rate / 5)
