@@ -66,6 +66,7 @@ func playFrozenDisks(r *Run) {
 }
 
 func playNoFiles(r *Run) {
+	r.canCut = false // so that the nodes keep this process's group: it may change only its own processes' limits
 	r.prepare(quickish)
 	r.playHindered(noFiles)
 }
