@@ -154,7 +154,13 @@ func key32(text string) (key [32]byte) {
 func (j *Judge) upgradeFrame(tx *Tx) []byte {
 	image := key32(j.termsAt(tx.Height).Chain.ImageHash)
 	frame := binary.LittleEndian.AppendUint64(image[:], uint64(tx.Height+2*j.start.InboxBlocks))
-	return append(frame, make([]byte, 8)...)
+	frame = append(frame, make([]byte, 8)...)
+	skip := j.skipAt(tx.Height)
+	if skip == 0 {
+		return frame
+	}
+	const nextNumberTag = 1
+	return binary.LittleEndian.AppendUint64(append(frame, nextNumberTag), uint64(skip))
 }
 
 // effects is what a transaction did, in a form that the model and the chain both give.

@@ -53,29 +53,6 @@ func playRestoredSequencers(r *Run) {
 	r.audit()
 }
 
-// playRestoredLedger follows "Restore" of docs/operating.md, which loses every block after the backup.
-func playRestoredLedger(r *Run) {
-	r.begin(steady)
-	before, after := r.payFile("before.csv", 6, rows(20, 2, "first")), r.payFile("after.csv", 7, rows(30, 2, "second"))
-	r.need(before.args()...)
-	each(r.ledgers(), (*Node).term)
-	each(r.ledgers(), (*Node).backUp)
-	each(r.ledgers(), (*Node).start)
-	r.rejoined("NODE-1", "a backup of every ledger node", r.Nodes...)
-	r.need(after.args()...)
-
-	each(r.Nodes, (*Node).kill)
-	each(r.Nodes, (*Node).wipe)
-	each(r.ledgers(), (*Node).restore)
-	each(r.Nodes, (*Node).start)
-	r.rejoined("DATA-4", "a restore of every ledger node", r.Nodes...)
-	r.owe("DATA-4", "a file was paid before the backup", 1, 1, before.payments...)
-	time.Sleep(r.blocks(40)) // past every height that a client has seen
-	done := r.command(after.args("--timeout", "20s")...)
-	r.owe("PAY-8", fmt.Sprint("after a restore that lost its payments, ", done), paidIfDone(done), 1, after.payments...)
-	r.audit()
-}
-
 func playHistory(r *Run) {
 	r.begin(quick)
 	invoice := r.payFile("march/invoice.csv", 6, rows(20, 1, "invoice"))

@@ -1,0 +1,105 @@
+package main
+
+// Acts, as the validators' owners make them by docs/operating.md.
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+)
+
+// Act is what the checker needs of a signed act's file.
+type Act struct {
+	Cut  Num `json:"cut"`
+	Skip Num `json:"skip,omitzero"` // the next account's number, after one that loses blocks
+}
+
+var (
+	actCut     = regexp.MustCompile(`"cut":\s*\{\s*"height":\s*(\d+)`)
+	actSkip    = regexp.MustCompile(`"skip":\s*(\d+)`)
+	mustFinish = regexp.MustCompile(`--finish (\d+)`)
+)
+
+// lastNumber is from the pattern's last match, or 0.
+func lastNumber(pattern *regexp.Regexp, text string) (n Num) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		must(n.UnmarshalJSON([]byte(match[1])))
+	}
+	return n
+}
+
+// tryAct runs the one command on each stopped validator, the drafter first, and stops at a refusal.
+func (r *Run) tryAct(signers []*Node, flags ...string) (act Act, refusal *Command) {
+	file := filepath.Join(r.dir, fmt.Sprintf("act%d.json", r.rec.now().Milliseconds()))
+	for _, n := range signers {
+		done := r.command(append([]string{"act", file, "--home", n.Home, "--yes"}, flags...)...)
+		if done.Exit != 0 {
+			return act, done
+		}
+	}
+	text := readFile(file)
+	return Act{lastNumber(actCut, text), lastNumber(actSkip, text)}, nil
+}
+
+func (r *Run) act(promise string, signers []*Node, flags ...string) Act {
+	act, refusal := r.tryAct(signers, flags...)
+	if !r.check(promise, "one command on each validator signs the act", refusal == nil, refusal) {
+		abort("no act was signed")
+	}
+	return act
+}
+
+// stopFurthestFirst stops some validators, and returns them with the one that has most blocks first.
+func (r *Run) stopFurthestFirst(nodes []*Node) []*Node {
+	nodes, heights := slices.Clone(nodes), map[*Node]Num{}
+	for i, n := range nodes {
+		if i == 2 { // the first two have halted the ledger, and the others may yet learn its last block
+			time.Sleep(300 * time.Millisecond)
+		}
+		heights[n] = zeroIfNil(r.askLedger(n, "GetStatus", "")).Height
+		n.term()
+	}
+	slices.Reverse(nodes)
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return cmp.Compare(heights[b], heights[a]) })
+	return nodes
+}
+
+// actLosingNothing first has the validators decide a block that some have voted for, if the command asks for that.
+func (r *Run) actLosingNothing(promise string, running, newcomers []*Node, flags ...string) Act {
+	signers := r.stopFurthestFirst(running)
+	act, refusal := r.tryAct(slices.Concat(signers, newcomers), flags...)
+	if refusal == nil {
+		return act
+	}
+	block := lastNumber(mustFinish, refusal.Result)
+	if !r.check(promise, "an act that is refused says how to lose nothing", block > 0, refusal) {
+		abort("no act was signed")
+	}
+	for _, n := range signers {
+		r.need("act", "--finish", fmt.Sprint(block), "--home", n.Home)
+	}
+	each(signers, (*Node).start)
+	finished := until(rejoinLimit, func() bool {
+		return !slices.ContainsFunc(signers, func(n *Node) bool { return zeroIfNil(r.askLedger(n, "GetStatus", "")).Height < block })
+	})
+	r.check(promise, "the validators finish the block that they had voted for", finished, signers[0].lastWords())
+	return r.act(promise, slices.Concat(r.stopFurthestFirst(signers), newcomers), flags...)
+}
+
+// halted reports whether the ledger comes to a stop, and stays there.
+func (r *Run) halted() bool {
+	const quiet = 4 * time.Second
+	highest, since := Num(0), time.Now()
+	return until(4*quiet, func() bool {
+		for _, n := range r.ledgers() {
+			height := zeroIfNil(r.askLedger(n, "GetStatus", "")).Height
+			if height > highest {
+				highest, since = height, time.Now()
+			}
+		}
+		return time.Since(since) > quiet
+	})
+}

@@ -1,0 +1,44 @@
+package main
+
+// What an act that loses blocks takes back.
+
+import "slices"
+
+// dropLost takes out what clients were told of blocks that were then lost, and returns who signed there, with the cut.
+func (j *Judge) dropLost() (signers map[Num]Num) {
+	signers = map[Num]Num{}
+	for _, restore := range j.events {
+		if restore.Restore != nil {
+			j.restores = append(j.restores, restore)
+		}
+	}
+	j.events = slices.DeleteFunc(slices.Clone(j.events), func(e Event) bool {
+		at := slices.IndexFunc(j.restores, func(restore Event) bool { return restore.At <= e.At && e.At <= restore.End })
+		if at < 0 {
+			return false
+		}
+		for _, sent := range zeroIfNil(e.Submit).Sent {
+			signers[sent.Key] = j.restores[at].Restore.Cut
+		}
+		return e.Submit != nil || e.Mark != nil || e.Next != nil || e.Provisional != nil || e.Read != nil || e.Ledger != nil
+	})
+	return signers
+}
+
+// judgeRestores finds nothing after a cut from keys that signed only in lost blocks.
+func (j *Judge) judgeRestores(lostSigners map[Num]Num) {
+	for _, tx := range j.posted {
+		cut, lost := lostSigners[tx.Key]
+		j.insist("RESTORE-1", !lost || tx.Route != sequenced || tx.Height <= cut, "number %d, of key %d, was signed before a restore to block %d, and is posted in %d", tx.Number, tx.Key, cut, tx.Height)
+	}
+}
+
+// skipAt is the next number that the last restore before a block gave.
+func (j *Judge) skipAt(height Num) (skip Num) {
+	for _, e := range j.restores {
+		if e.Restore.Cut < height {
+			skip = e.Restore.Skip
+		}
+	}
+	return skip
+}

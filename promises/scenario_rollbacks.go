@@ -1,0 +1,297 @@
+package main
+
+// The ledger loses blocks, and goes on by an act.
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// keysToAPhase gives each stretch of traffic keys of its own, so that all of it would be good on any history.
+const keysToAPhase = 2000
+
+// trade sends a new stretch of traffic for some seconds, and returns its first key. The readers go on.
+func (r *Run) trade(meanwhile func()) Num {
+	load := traffic(r.options.Rate / 5)
+	load.Name, load.FirstKey, load.Keys = fmt.Sprint("phase", r.phases), firstTrader+r.phases*keysToAPhase, keysToAPhase
+	r.phases++
+	r.senders.begin(r.ctx)
+	r.readers.begin(r.ctx)
+	r.observe()
+	r.send(load)
+	together(meanwhile, func() { time.Sleep(3 * time.Second) })
+	r.drain()
+	r.readers.stop()
+	r.lastID.Store(nil)
+	return Num(load.FirstKey)
+}
+
+// lose records that an act has taken back all that its function did, and starts the ledger under the new signing id.
+func (r *Run) lose(do func() Act) {
+	at := r.rec.now()
+	act := do()
+	r.rec.add(Event{At: at, Restore: &act})
+	r.goOnAfterLoss()
+}
+
+func (r *Run) goOnAfterLoss() {
+	for _, n := range shuffled(r.rng, r.Nodes) {
+		n.start()
+	}
+	old := r.chainID
+	changed := until(rejoinLimit, func() bool {
+		r.chainID = r.ledger("GetCursors", "").SigningID
+		return len(r.chainID) > 0 && !slices.Equal(r.chainID, old)
+	})
+	if !r.check("DATA-4", "the ledger goes on under a new signing id", changed, r.ledgers()[0].lastWords()) {
+		abort("the act did not take effect")
+	}
+	// A node that has yet to hear of the act may still say that it is ready.
+	until(rejoinLimit, func() bool {
+		return !slices.ContainsFunc(r.verifiers(), func(n *Node) bool {
+			var chain Chain
+			return r.api.call(n, "VerifierService/GetChain", time.Second, struct{}{}, &chain) != nil || chain.SigningID != hex.EncodeToString(r.chainID)
+		})
+	})
+	r.rejoined("DATA-4", "an act that loses blocks", r.Nodes...)
+}
+
+// lostStretch is what a stranger has kept of blocks that were lost.
+type lostStretch struct {
+	signingID []byte
+	firstKey  Num
+	account   Num // that was opened there
+	blocks    [][]byte
+}
+
+// playRestoredLedger loses every ledger disk twice, and restores one backup both times.
+func playRestoredLedger(r *Run) {
+	r.begin(quickish)
+	before, after := r.payFile("before.csv", 6, rows(20, 2, "first")), r.payFile("after.csv", 7, rows(30, 2, "second"))
+	bank, liar := r.fund("bank", 1000_00), r.fund("lost liar", 3*r.chain.MinimumBond)
+	r.trade(func() { r.need(before.args()...) })
+	archive := r.backUpBlocks()
+	funds, operator := r.ledger("GetAccount", address(deriveKey(r.seed, "bank"))), r.ledger("GetCursors", "").Operator
+
+	var lost []lostStretch
+	restore := func(stopped []*Node) Act {
+		each(stopped, (*Node).kill)
+		each(r.ledgers(), (*Node).wipe)
+		return r.act("DATA-4", shuffled(r.rng, r.ledgers()), "--backup", archive)
+	}
+	r.lose(func() Act {
+		lost = append(lost, r.doomedStretch(after, bank, liar))
+		restore(r.Nodes)
+		r.goOnAfterLoss()
+		lost = append(lost, r.doomedStretch(after, bank, liar))
+		return restore(r.ledgers()) // the others are left running this time
+	})
+	r.check("RESTORE-2", "two restores of one backup give out different numbers", lost[0].account != lost[1].account, lost[0].account)
+
+	for _, stretch := range lost {
+		r.sendAgain(stretch)
+	}
+	time.Sleep(r.blocks(inboxBlocks + 5))
+	now := r.ledger("GetAccount", address(deriveKey(r.seed, "bank")))
+	r.check("RESTORE-1", "no lost deposit or payment on the ledger is made again", slices.Equal(now.Balances, funds.Balances), fmt.Sprint(funds.Balances, now.Balances))
+	r.check("RESTORE-1", "no lost decree is enacted again", slices.Equal(r.ledger("GetCursors", "").Operator, operator), "the posting key has changed")
+	r.check("RESTORE-1", "no lost backing locks a stake again", r.disputed(r.verifiers()[0]).Number == 0, "a batch has a false root")
+	r.tryLostNumbers(lost, bank)
+
+	r.owe("DATA-4", "a file was paid before the backup", 1, 1, before.payments...)
+	done := r.command(after.args("--timeout", "20s")...)
+	r.owe("PAY-8", fmt.Sprint("after a restore that lost its payments, ", done), paidIfDone(done), 1, after.payments...)
+	r.attack(Gang{Lie: "invented-withdrawal", Count: 2, Styles: "prompt", After: time.Second})
+	r.trade(func() {
+		r.useCommands()
+		r.strikeMinority(r.oneOfEach(), r.drawFaults([]string{"kill", "empty disk", "pause"}))
+	})
+	r.finish()
+}
+
+// backUpBlocks follows "Back up" of docs/operating.md.
+func (r *Run) backUpBlocks() (archive string) {
+	n, archive := r.ledgers()[0], filepath.Join(r.dir, "ledger.tar")
+	n.term()
+	tool("tar", "-C", n.data(), "-cf", archive, "./blocks", "./checkpoint")
+	n.start()
+	r.rejoined("NODE-1", "a backup", n)
+	return archive
+}
+
+// doomedStretch fills some blocks with each kind of thing that is signed.
+func (r *Run) doomedStretch(invoices payFile, bank, liar string) lostStretch {
+	lost, from := lostStretch{signingID: r.chainID}, r.ledger("GetCursors", "").Height
+	lost.firstKey = r.trade(func() {
+		together(func() {
+			r.commandFor(r.blocks(50), syscall.SIGKILL, r.liarArgs(Gang{Lie: "moved-cent", Count: 1, Styles: "prompt"}, liar)...)
+		}, func() {
+			lost.account = result[struct{ Account Num }](r.need("deposit", "--key", r.keyFile(fmt.Sprint("carrier", r.phases)), "--from", bank, "1", "USD")).Account
+			r.need(r.as(8, "transfer", "--to", fmt.Sprint(lost.account), "900", "USD")...)
+			r.need("send", "--key", bank, "--to", r.payees[1], "1", "USD")
+			r.command(invoices.args()...)
+		})
+	})
+	r.need("decree", "send", r.votedDecree("operator", "--key", address(deriveKey(r.seed, "lost posting key"))))
+	for height := r.ledger("GetCursors", "").Height; from < height; from++ {
+		block, ok := r.api.download(r.ledgers()[0], fmt.Sprint("/v1/blocks/", from+1))
+		if !ok {
+			abort("block %d could not be read: %s", from+1, block)
+		}
+		lost.blocks = append(lost.blocks, block)
+	}
+	return lost
+}
+
+// sendAgain offers every validator all that the lost blocks held, and the sequencers a user's transaction of that time.
+func (r *Run) sendAgain(lost lostStretch) {
+	sent := 0
+	for _, block := range lost.blocks {
+		txs, frames := ledgerTransactions(block), framesOf(block)
+		sent += len(txs)
+		each(r.ledgers(), func(n *Node) {
+			// What lands is judged, and not the answers.
+			for _, upload := range uploads(txs, slices.Concat(frames...)) {
+				response, failure := r.api.post(r.ctx, n.URL+"/v1/chunks", "application/octet-stream", upload)
+				if failure == nil {
+					response.Body.Close()
+				}
+			}
+			_ = r.api.call(n, "LedgerService/Submit", time.Second, map[string][][]byte{"transactions": txs}, &struct{}{})
+		})
+	}
+	if sent < 10 {
+		abort("only %d ledger transactions were found in the lost blocks", sent)
+	}
+	stale := &attempt{Signed: Signed{Key: lost.firstKey, Orders: []Order{{Kind: "transfer", To: 4, Amount: 1}}, Forged: true}}
+	stale.bytes, stale.ID = stale.sign(deriveKey(r.seed, int(lost.firstKey)), lost.signingID)
+	for node := range r.sequencers() {
+		(&sender{Load: Load{Name: "once"}, run: r, api: r.api, node: node}).submit([]*attempt{stale})
+	}
+}
+
+// tryLostNumbers has a stranger open an account, and the payers pay the lost ones again.
+func (r *Run) tryLostNumbers(lost []lostStretch, bank string) {
+	stranger := result[struct{ Account Num }](r.need("deposit", "--key", r.keyFile("stranger"), "--from", bank, "1", "USD")).Account
+	for i, stretch := range lost {
+		r.check("RESTORE-2", "a new account does not get a lost one's number", stranger != stretch.account, stranger)
+		outcome := r.outcome(8, Num(i), 0, Order{Kind: "transfer", To: stretch.account, Amount: 900_00}, func() {}).Operations[0].Outcome
+		r.check("RESTORE-2", "a lost account cannot be paid", outcome == "no_such_account", outcome)
+
+		// An empty key is a point of small order, under which the neutral point and 0 pass for a signature of anything.
+		theft := &attempt{Signed: Signed{Key: stretch.account, Orders: []Order{{Kind: "transfer", To: stranger, Amount: 1}}, Forged: true}}
+		theft.bytes, theft.ID = slices.Concat(theft.body(), []byte{1}, make([]byte, 63)), fmt.Sprint("empty key ", i)
+		(&sender{Load: Load{Name: "once"}, run: r, api: r.api}).submit([]*attempt{theft})
+	}
+	has := r.account(stranger).total()
+	r.check("RESTORE-2", "the stranger has only its deposit", has == Amounts{1_00}, has)
+}
+
+// playRolledBack takes blocks from the validators in three ways, and tells nobody.
+func playRolledBack(r *Run) {
+	r.begin(quickish)
+	image := func() {
+		each(r.ledgers(), (*Node).kill)
+		each(r.ledgers(), (*Node).backUp)
+		each(r.ledgers(), (*Node).start)
+		r.rejoined("NODE-1", "an image of every ledger node", r.Nodes...)
+	}
+	r.trade(func() {})
+	r.lose(func() Act {
+		image()
+		r.trade(func() {})
+		r.strike("old disk", 0, r.ledgers()...)
+		return r.expectHalt("beside running verifiers")
+	})
+	r.trade(func() {})
+	r.lose(func() Act {
+		outsider := r.watcher("outsider")
+		outsider.start()
+		image()
+		r.trade(func() {})
+		r.rejoined("NODE-1", "its start", outsider)
+		outsider.term()
+		seen := r.ledger("GetCursors", "").Height
+		each(r.Nodes, (*Node).kill)
+		each(r.role("sequencer", "verifier"), (*Node).wipe)
+		r.strike("old disk", 0, r.ledgers()...)
+		each(r.Nodes, (*Node).start)
+		r.within(r.chain.WindowBlocks, func() bool { return r.ledger("GetCursors", "").Height > seen+10 })
+		outsider.start()
+		defer outsider.kill()
+		return r.expectHalt("once an outside watcher comes back, with the ledger past the lost blocks")
+	})
+	r.trade(func() {})
+	r.lose(func() Act {
+		order := shuffled(r.rng, r.ledgers())
+		order[0].term()
+		r.trade(func() {})
+		each(order[1:], (*Node).kill)
+		each(order[1:], (*Node).wipe)
+		each(order, (*Node).start)
+		r.check("RESTORE-3", "the ledger stops when the only disk that is left lacks its last blocks", r.halted(), "it makes blocks")
+		each(order, (*Node).term)
+		return r.act("RESTORE-4", order, "--lossy")
+	})
+	r.trade(r.useCommands)
+	r.finish()
+}
+
+// expectHalt wants the ledger to stay stopped until its owners declare the loss, which they then do.
+func (r *Run) expectHalt(when string) Act {
+	r.check("RESTORE-3", "old images of every validator stop the ledger "+when, r.halted(), "it makes blocks")
+	done := r.command("status")
+	r.check("RESTORE-3", "status exits with 7 "+when, done.Exit == 7, done)
+	r.strike("kill", 0, r.ledgers()...)
+	r.check("RESTORE-3", "a restart does not end the halt "+when, r.halted(), "it makes blocks")
+	signers := r.stopFurthestFirst(r.ledgers())
+	_, refusal := r.tryAct(signers)
+	if !r.check("RESTORE-3", "no act can say that nothing was lost "+when, refusal != nil, "one was signed") {
+		abort("the rollback was hidden")
+	}
+	return r.act("DATA-4", signers, "--lossy")
+}
+
+// ledgerTransactions reads a block by "API" in docs/ledger-node.md: they are field 1 of field 2 of a tendermint.types.Block.
+func ledgerTransactions(block []byte) (txs [][]byte) {
+	order := binary.LittleEndian
+	if order.Uint32(block) == 0 {
+		block = block[8:][:order.Uint32(block[4:])]
+	}
+	for _, data := range fields(block[4+order.Uint32(block):], 2) {
+		txs = append(txs, fields(data, 1)...)
+	}
+	return txs
+}
+
+// fields returns those with one number, of a protobuf message that has only fields with lengths.
+func fields(message []byte, number uint64) (found [][]byte) {
+	for len(message) > 0 {
+		tag, n := binary.Uvarint(message)
+		size, m := binary.Uvarint(message[n:])
+		field := message[n+m:][:size]
+		if tag>>3 == number {
+			found = append(found, field)
+		}
+		message = message[n+m+len(field):]
+	}
+	return found
+}
+
+// uploads gives each reference's label its frames, by "Formats" in docs/data.md.
+func uploads(txs [][]byte, frames []byte) (bodies [][]byte) {
+	const reference, labelBytes, sizeAt = 11, 196, 112
+	for _, tx := range txs {
+		if tx[0] == reference {
+			label := tx[1:][:labelBytes]
+			size := binary.LittleEndian.Uint32(label[sizeAt:])
+			bodies, frames = append(bodies, slices.Concat(label, frames[:size])), frames[size:]
+		}
+	}
+	return bodies
+}
