@@ -152,7 +152,11 @@ func key32(text string) (key [32]byte) {
 
 // upgradeFrame is what the ledger should have posted, by "Posted frames" in docs/signing.md.
 func (j *Judge) upgradeFrame(tx *Tx) []byte {
-	image := key32(j.termsAt(tx.Height).Chain.ImageHash)
+	chain := j.termsAt(tx.Height).Chain
+	image := key32(chain.ImageHash)
+	if chain.RulesEdition == 0 {
+		return image[:]
+	}
 	frame := binary.LittleEndian.AppendUint64(image[:], uint64(tx.Height+2*j.start.InboxBlocks))
 	frame = append(frame, make([]byte, 8)...)
 	skip := j.skipAt(tx.Height)

@@ -85,14 +85,14 @@ func (r *Run) censor(ctx context.Context, operator ed25519.PrivateKey) {
 }
 
 func (r *Run) signChunk(operator ed25519.PrivateKey, number Num, previous, frame []byte) (chunk, hash []byte) {
-	const kind, pageBytes, noMarker = 3, 1024, 0
+	const pageBytes, noMarker = 1024, 0
 	head := binary.LittleEndian.AppendUint64(append(binary.LittleEndian.AppendUint64(nil, uint64(number)), previous...), noMarker)
 	hashed := binary.LittleEndian.AppendUint32(slices.Clone(head), uint32((len(frame)+pageBytes-1)/pageBytes))
 	for page := range slices.Chunk(frame, pageBytes) {
 		sum := sha256.Sum256(page)
 		hashed = append(hashed, sum[:]...)
 	}
-	sum, signer := sha256.Sum256(hashed), append([]byte{kind}, operator[32:]...)
+	sum, signer := sha256.Sum256(hashed), append([]byte{chunkKind}, operator[32:]...)
 	return slices.Concat(signer, head, frame, ed25519.Sign(operator, slices.Concat([]byte{'L'}, r.chainID, signer, sum[:]))), sum[:]
 }
 

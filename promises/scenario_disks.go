@@ -216,6 +216,7 @@ func (r *Run) flipBit(n *Node) string {
 	must(os.WriteFile(largest, content, 0o600))
 	name, _ := filepath.Rel(r.Dir, largest)
 	n.note("damage", name)
+	n.damaged = true
 	return name
 }
 

@@ -13,10 +13,10 @@ import (
 	"time"
 )
 
-// diskBytes gives a verifier more than it keeps free for replay, so that it drops history only while the disk is filled.
+// diskBytes gives a verifier more than twice what it keeps free for replay, so that it warns and drops history only while the disk is filled.
 func (n *Node) diskBytes() int {
 	if n.Role == "verifier" {
-		return 1536 << 20
+		return 2560 << 20
 	}
 	return 256 << 20
 }

@@ -3,7 +3,6 @@ package main
 // The ledger loses blocks, and goes on by an act.
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"path/filepath"
@@ -36,6 +35,7 @@ func (r *Run) lose(do func() Act) {
 	at := r.rec.now()
 	act := do()
 	r.rec.add(Event{At: at, Restore: &act})
+	r.rec.add(Event{Voided: &Voided{Cut: act.Cut, Until: act.Cut}})
 	r.goOnAfterLoss()
 }
 
@@ -66,7 +66,7 @@ type lostStretch struct {
 	signingID []byte
 	firstKey  Num
 	account   Num // that was opened there
-	blocks    [][]byte
+	blocks    []ledgerBlock
 }
 
 // playRestoredLedger loses every ledger disk twice, and restores one backup both times.
@@ -143,7 +143,7 @@ func (r *Run) doomedStretch(invoices payFile, bank, liar string) lostStretch {
 		if !ok {
 			abort("block %d could not be read: %s", from+1, block)
 		}
-		lost.blocks = append(lost.blocks, block)
+		lost.blocks = append(lost.blocks, readBlock(block))
 	}
 	return lost
 }
@@ -152,17 +152,16 @@ func (r *Run) doomedStretch(invoices payFile, bank, liar string) lostStretch {
 func (r *Run) sendAgain(lost lostStretch) {
 	sent := 0
 	for _, block := range lost.blocks {
-		txs, frames := ledgerTransactions(block), framesOf(block)
-		sent += len(txs)
+		sent += len(block.txs)
 		each(r.ledgers(), func(n *Node) {
 			// What lands is judged, and not the answers.
-			for _, upload := range uploads(txs, slices.Concat(frames...)) {
+			for _, upload := range block.uploads() {
 				response, failure := r.api.post(r.ctx, n.URL+"/v1/chunks", "application/octet-stream", upload)
 				if failure == nil {
 					response.Body.Close()
 				}
 			}
-			_ = r.api.call(n, "LedgerService/Submit", time.Second, map[string][][]byte{"transactions": txs}, &struct{}{})
+			_ = r.api.call(n, "LedgerService/Submit", time.Second, map[string][][]byte{"transactions": block.txs}, &struct{}{})
 		})
 	}
 	if sent < 10 {
@@ -255,43 +254,4 @@ func (r *Run) expectHalt(when string) Act {
 		abort("the rollback was hidden")
 	}
 	return r.act("DATA-4", signers, "--lossy")
-}
-
-// ledgerTransactions reads a block by "API" in docs/ledger-node.md: they are field 1 of field 2 of a tendermint.types.Block.
-func ledgerTransactions(block []byte) (txs [][]byte) {
-	order := binary.LittleEndian
-	if order.Uint32(block) == 0 {
-		block = block[8:][:order.Uint32(block[4:])]
-	}
-	for _, data := range fields(block[4+order.Uint32(block):], 2) {
-		txs = append(txs, fields(data, 1)...)
-	}
-	return txs
-}
-
-// fields returns those with one number, of a protobuf message that has only fields with lengths.
-func fields(message []byte, number uint64) (found [][]byte) {
-	for len(message) > 0 {
-		tag, n := binary.Uvarint(message)
-		size, m := binary.Uvarint(message[n:])
-		field := message[n+m:][:size]
-		if tag>>3 == number {
-			found = append(found, field)
-		}
-		message = message[n+m+len(field):]
-	}
-	return found
-}
-
-// uploads gives each reference's label its frames, by "Formats" in docs/data.md.
-func uploads(txs [][]byte, frames []byte) (bodies [][]byte) {
-	const reference, labelBytes, sizeAt = 11, 196, 112
-	for _, tx := range txs {
-		if tx[0] == reference {
-			label := tx[1:][:labelBytes]
-			size := binary.LittleEndian.Uint32(label[sizeAt:])
-			bodies, frames = append(bodies, slices.Concat(label, frames[:size])), frames[size:]
-		}
-	}
-	return bodies
 }
