@@ -40,7 +40,7 @@ func playUpgrade(r *Run) {
 	r.keepProof(kept)
 	r.commands.Store(&r.options.Binary)
 	r.askKeepsake("DATA-1", "on this build", kept)
-	pay := Order{Kind: "transfer", To: 81, Amount: 1, Reference: "INV-7", Aliases: [3]string{"0102030405060708"}}
+	pay := Order{Kind: "transfer", To: 81, Amount: 1, Reference: "INV-7", Aliases: [3]Num{1}}
 	r.refuseNewForms("DATA-1", pay, Order{Kind: "replace", Price: 1, Lots: 1}, Order{Kind: "sweep"}, Order{Kind: "grant", Price: 1})
 	r.upgradeRules()
 	r.check("DATA-1", "the chain has edition 2", r.chain.RulesEdition == 2, lazy{r.chain})
