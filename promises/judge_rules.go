@@ -110,7 +110,12 @@ func (p *replay) runAlone(tx *Tx) {
 	for _, op := range tx.Operations {
 		signed.Orders = append(signed.Orders, op.Order)
 	}
-	frame := model.DecodeSingle(append(signed.body(), make([]byte, 64)...))
+	const frameWork = 8192
+	bytes := append(signed.body(), make([]byte, 64)...)
+	frame := model.DecodeSequenced(frameOf(bytes, 1, frameWork))
+	if tx.Route == forced {
+		frame = model.DecodeSingle(bytes)
+	}
 	switch {
 	case len(frame.Txs) == 0:
 		p.giveUp(fmt.Sprint("operations that the checker cannot write: ", lazy{tx.Operations}))
