@@ -67,10 +67,13 @@ func playNewValidators(r *Run) {
 		r.within(2*changeBlocks, func() bool { return i == 0 || r.ledger("GetCursors", "").Height > changed+changeBlocks-40 })
 		r.attack(Gang{Lie: "mixed", Count: 2, Styles: "slow", After: time.Millisecond})
 		r.within(2*changeBlocks, func() bool { return i == 0 || r.ledger("GetCursors", "").Height > changed+changeBlocks })
+		r.within(changeBlocks, func() bool { // a newcomer votes only once it is in step
+			return r.ledger("GetCursors", "").Height <= zeroIfNil(r.askLedger(newcomers[i], "GetStatus", "")).Height
+		})
 		decree := filepath.Join(r.dir, fmt.Sprintf("change%d.json", i))
 		r.need("decree", "validator", decree, "--add", r.keyOf(newcomers[i]), "--remove", r.keyOf(old))
 		for _, n := range append(slices.Clone(serving), newcomers[i]) {
-			r.insistOn("SET-1", "decree", "vote", decree, "--home", n.Home)
+			r.need("decree", "vote", decree, "--home", n.Home)
 		}
 		serving[i] = newcomers[i]
 		leader, _ := r.leader()
