@@ -42,7 +42,7 @@ func playMakers(r *Run) {
 		{"pause", r.verifiers(), []string{"order", "cancel-all"}},
 		{"pause", r.verifiers(), []string{"order", "cancel", "LAX-USD", "1"}},
 		{"kill", r.role("verifier", "sequencer"), []string{"order", "cancel-all", "--force"}},
-		{"pause", r.role("verifier", "sequencer"), []string{"order", "cancel-all", "--force"}},
+		{"pause", r.role("verifier", "sequencer"), []string{"order", "cancel-all", "--force", "--key-number", "74"}},
 	} {
 		r.cancelWithoutReads(Num(70+i), c.fault, c.struck, c.cancel)
 	}
@@ -75,6 +75,10 @@ func (r *Run) cancelWithoutReads(maker Num, fault string, struck []*Node, cancel
 	allowed := Num(3*time.Second/r.blocks(1)) + 5
 	if slices.Contains(cancel, "--force") {
 		allowed += inboxBlocks
+		r.fund(int(maker), 10_00)
+	}
+	if slices.Contains(cancel, "--force") && !slices.Contains(cancel, "--key-number") { // the ledger cannot tell a key's number
+		r.need(r.as(maker, "order", "place", "buy", "1", "RTM-USD", "--price", "0.01")...)
 	}
 	var done *Command
 	var began Num
@@ -109,6 +113,8 @@ func playThieves(r *Run) {
 		r.need(r.as(firstOwner+i, "key", "add", address(deriveKey(r.seed, int(accounts+i))), "--max-loss", dollars(2*lossLimit)+" USD", "--max-position", "4000 USD",
 			"--at", "LAX-USD="+dollars(grantPrice(firstOwner+i, 0)), "--at", "RTM-USD="+dollars(grantPrice(firstOwner+i, 1)))...)
 	}
+	r.fund(firstOwner+1, 10_00) // for the fees of forced revocations
+	r.fund(firstOwner+3, 10_00)
 	time.Sleep(r.blocks(3))
 	r.load(r.options.Rate / 3)
 	thieves := traffic(r.options.Rate / 3)
