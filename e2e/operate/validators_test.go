@@ -76,9 +76,8 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 	s.refuses("is a validator already", "decree", "validator", "twice.json", "--add", s.keyOf(founders[0]))
 	s.refuses("is not a validator", "decree", "validator", "stranger.json", "--remove", s.keyOf(newcomers[0]))
 	s.refuses("ledger0 is still a validator", "configure", "cluster", "--remove", "ledger0")
-	s.start(newcomers...)
 	traffic := s.pay()
-	s.roll(others...)
+	s.roll(append(slices.Clone(newcomers), others...)...)
 
 	members, duels := slices.Clone(founders), 0
 	var attack *process

@@ -148,12 +148,19 @@ func (a *Answer) waiting() string {
 	switch {
 	case a.Vitals.Disk != "":
 		return a.Vitals.Disk
+	case a.onlyFollows():
+		return ""
 	case a.Role == deploy.Ledger && a.Ledger.Problem == "" && (!a.Ledger.Voting || a.Ledger.Height == 0):
 		return "it has just started, and does not vote yet"
 	case a.Sequencer != nil && !a.Sequencer.Ready:
 		return cmp.Or(strings.Join(a.Sequencer.Problems, "; "), "it is starting")
 	}
 	return a.Ledger.GetProblem() + a.Verifier.GetNotReady()
+}
+
+// onlyFollows reports whether a ledger node is in step, and is a newcomer or has been removed.
+func (a *Answer) onlyFollows() bool {
+	return a.Err == nil && strings.Contains(a.Ledger.GetProblem(), ledgerclient.NotAValidator)
 }
 
 func (a *Answer) working() bool { return a.Err == nil && a.waiting() == "" }
@@ -168,6 +175,8 @@ func (a *Answer) problems(upgrade string) (problems []string) {
 		return []string{a.Err.Error()}
 	case !a.working():
 		problems = []string{a.waiting()}
+	case a.onlyFollows():
+		problems = []string{a.Ledger.Problem}
 	default:
 		problems = slices.Clone(a.Sequencer.GetProblems())
 	}
@@ -255,7 +264,7 @@ func (s Survey) halted() string {
 	}
 	const what = "The ledger makes no blocks, so nothing is posted or made final: "
 	lost, quorum := s.names(deploy.Ledger, down), s.quorum()
-	up := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) })
+	up := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && !a.onlyFollows() })
 	hearing := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && int(a.Ledger.ValidatorsHeard) >= quorum })
 	begun := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && a.Ledger.Height > 0 })
 	saying := func(problem string) []string {
