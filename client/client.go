@@ -169,7 +169,10 @@ func ParseChecksummed(text string) (Address, error) { return genesis.ParseChecks
 func AddressOf(key ed25519.PrivateKey) Address { return keyfile.Public(key) }
 
 // saw makes later reads include the block at height.
-func (c *Client) saw(height uint64) { raise(&c.height, height) }
+func (c *Client) saw(height uint64) {
+	c.readPin.Keep()
+	raise(&c.height, height)
+}
 
 func raise(highest *atomic.Uint64, height uint64) {
 	for seen := highest.Load(); height > seen && !highest.CompareAndSwap(seen, height); {

@@ -60,7 +60,7 @@ func readLedger[T interface{ GetHeight() uint64 }](ctx context.Context, c *Clien
 			err = cmp.Or(c.restoredIf(ctx, true), fmt.Errorf("the ledger's nodes answer from block %d, before block %d", answer.GetHeight(), seen))
 		} else if err == nil {
 			raise(&c.ledgerRead, answer.GetHeight())
-			err = c.restoredIf(ctx, !c.readPin.Pinned()) // which notes whose history that height is of
+			err = c.restoredIf(ctx, !c.readPin.Keep()) // which notes whose history that height is of
 		}
 		return answer, err
 	})

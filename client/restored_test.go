@@ -19,7 +19,8 @@ import (
 // restorable is a node of every role, whose signing id a test can change.
 type restorable struct {
 	apiconnect.UnimplementedLedgerServiceHandler
-	address string
+	address  string
+	verifier fakeVerifier
 
 	mu       sync.Mutex
 	id       ChainID
@@ -36,7 +37,7 @@ func newRestorable(t *testing.T, id ChainID) *restorable {
 	n, mux := &restorable{id: id, height: 100}, http.NewServeMux()
 	mux.Handle(apiconnect.NewLedgerServiceHandler(n))
 	mux.Handle(apiconnect.NewSequencerServiceHandler(restorableSequencer{node: n}))
-	mux.Handle(apiconnect.NewVerifierServiceHandler(fakeVerifier{}))
+	mux.Handle(apiconnect.NewVerifierServiceHandler(&n.verifier))
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(call.ChainHeader, goods.ID().String())
 		w.Header().Set(call.SigningHeader, ChainID(n.cursors().SigningId).String())
@@ -143,4 +144,19 @@ func TestASequencerThatInventsARestoreStopsNoCallThatGoesPastIt(t *testing.T) {
 	require.Equal(t, goods.ID(), id)
 	_, err = c.Rules(t.Context())
 	require.NoError(t, err)
+}
+
+func TestAVerifierThatHasMissedARestoreDoesNotStopANewClient(t *testing.T) {
+	cutOff, node := newRestorable(t, goods.ID()), newRestorable(t, restoredID(1))
+	cutOff.verifier, node.verifier = fakeVerifier{height: 9, stale: true}, fakeVerifier{height: 5}
+	c, err := New(&Network{Genesis: goods, Ledger: []string{node.address}, Sequencers: []string{node.address}, Verifiers: []string{cutOff.address, node.address}})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	for range 2 {
+		c.verifiers.turn.Store(0)
+		found, err := read(t.Context(), c, verifier.GetTransaction, &api.GetTransactionRequest{By: &api.GetTransactionRequest_Number{Number: 1}})
+		require.NoError(t, err)
+		require.False(t, found.Freshness.Stale)
+	}
+	require.Equal(t, restoredID(1), signerOf(t, c).signingID)
 }

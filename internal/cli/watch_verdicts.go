@@ -52,6 +52,7 @@ func tellVerdicts(ctx context.Context, out *Output, address string, g *genesis.G
 				out.Progress("The ledger was restored from a backup. Any verdict on a batch that it lost no longer holds.")
 				break
 			}
+			history.Keep()
 		}
 	}
 }

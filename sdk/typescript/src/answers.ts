@@ -66,9 +66,9 @@ function wrongChain({ headers, status }: Response, { chainId }: Pin): Error | un
 function wrongHistory({ headers, ok }: Response, pin: SigningPin): Error | undefined {
   const [told, chainId] = [headers.get(SIGNING_HEADER), headers.get(CHAIN_HEADER) ?? ""];
   try {
-    // A node that cannot answer may be cut off, and so is no guide to the newest id.
+    // A refusal gives the caller nothing of that history, so it moves no pin.
     if (told !== null) {
-      pin[ok ? "take" : "compare"](told, chainId);
+      pin.meet(told, chainId, ok);
     }
   } catch (error) {
     return toError(error);

@@ -110,11 +110,13 @@ export class Reader {
   readonly catalog: Catalog;
   protected readonly life: Life;
   readonly #verifiers: Ring<typeof VerifierService>;
+  readonly #signing: SigningPin;
   readonly #seen: Floor = { height: 0n, transactions: 0n };
   #gameHeight = 0n;
   #verifiedHeight = 0n;
 
-  protected constructor({ life, verifiers, chain }: Session) {
+  protected constructor({ life, link, verifiers, chain }: Session) {
+    this.#signing = link.signing;
     this.life = life;
     this.#verifiers = verifiers;
     this.chain = chain;
@@ -133,6 +135,7 @@ export class Reader {
 
   /** Makes later reads include this much of the posted order, such as a position that another client has seen. */
   saw({ height = 0n, transactions = 0n }: Partial<Floor> = {}): void {
+    this.#signing.keep();
     this.#seen.height = max(this.#seen.height, height);
     this.#seen.transactions = max(this.#seen.transactions, transactions);
   }

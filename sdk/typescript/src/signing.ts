@@ -8,32 +8,47 @@ const NUMBER_PART = 12;
 const numberOf = (id: string, chainId: string) =>
   id === chainId ? "" : id.slice(CHAIN_PART, CHAIN_PART + NUMBER_PART);
 
-/** Keeps the callers of one role's nodes to the first signing id that they meet, and so to one history. */
+/**
+ * Keeps the callers of one role's nodes to one signing id, and so to one history. Until they have relied on an answer
+ * it moves to any later id, since the first node may have missed a restore.
+ */
 export class SigningPin {
   #id: string | undefined;
+  #kept = false;
 
-  /** A seed gives its id in place of the first that this pin meets, and learns nothing from this one. */
+  /** A seed gives this pin the id that it keeps, and learns nothing from this one. */
   constructor(private readonly seed?: SigningPin) {}
 
-  /** Returns the pinned id, and throws if a node has told another. One of an earlier release tells none. */
-  take(told: string, chainId: string): string {
-    const id = told || chainId;
-    this.compare(id, chainId);
-    return (this.#id ??= id);
+  /** Says that a caller now relies on an answer. */
+  keep(): void {
+    this.#kept = this.#id !== undefined;
   }
 
-  /** Throws as `take` does, but pins nothing. */
-  compare(told: string, chainId: string): void {
+  /** Returns and keeps the id that a node has told, unless the pin bars it. One of an earlier release tells none. */
+  take(told: string, chainId: string): string {
+    this.meet(told || chainId, chainId, true);
+    this.keep();
+    return told || chainId;
+  }
+
+  /** Throws if an answer under an id must not be used. If it may, the pin can move to that id. */
+  meet(told: string, chainId: string, move: boolean): void {
     if (!/^[0-9a-f]{40}$/.test(told) || told.slice(0, CHAIN_PART) !== chainId.slice(0, CHAIN_PART)) {
       throw new Error(`${told.slice(0, 48)} is no signing id of chain ${chainId}`);
     }
-    const pinned = (this.#id ??= this.seed && this.seed.#id);
-    if (pinned === undefined || told === pinned) {
-      return;
+    if (!this.#kept && this.seed && this.seed.#kept) {
+      [this.#id, this.#kept] = [this.seed.#id, true];
     }
-    if (numberOf(told, chainId) > numberOf(pinned, chainId)) {
-      throw new RestoredError(told, pinned);
+    if (this.#id !== undefined && told !== this.#id) {
+      if (numberOf(told, chainId) <= numberOf(this.#id, chainId)) {
+        throw new Error(`its signing id is ${told}, so it has not yet seen the restore that began ${this.#id}`);
+      }
+      if (this.#kept) {
+        throw new RestoredError(told, this.#id);
+      }
     }
-    throw new Error(`its signing id is ${told}, so it has not yet seen the restore that began ${pinned}`);
+    if (move) {
+      this.#id = told;
+    }
   }
 }

@@ -159,6 +159,14 @@ test("a running client reports a restore, and signs nothing under the new id", a
   assert.deepEqual([...new Set(signedFor)], [vectors.chain]);
 });
 
+test("a verifier that has missed a restore does not stop a new client", async (t) => {
+  let asked = 0;
+  const signingId = (url: string) => (asked++ === 0 && url.endsWith("GetChain") ? vectors.chain : restoredId(1));
+  const { signer, signedFor } = await scripted(t, { signingId });
+  await (await signer.send(pay(1))).posted();
+  assert.deepEqual(signedFor, [restoredId(1)]);
+});
+
 test("a new client signs under the newest id, whatever a stale or a foreign sequencer tells", async (t) => {
   const others = new Map([
     ["g0", vectors.chain],

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync/atomic"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -14,53 +14,71 @@ import (
 // SigningHeader is on each answer of a sequencer, gateway or verifier that knows its signing id, and holds that in hex.
 const SigningHeader = "Quayside-Signing-Id"
 
-// ErrRestored means that the ledger has lost blocks in a restore since the caller first heard from it.
+// ErrRestored means that the ledger has lost blocks in a restore since the caller first relied on it.
 var ErrRestored = errors.New("the ledger was restored, and has lost its last blocks")
 
-// SigningPin keeps a caller to the first signing id that it meets, and so to one history. It is safe for concurrent use.
+// SigningPin keeps a caller to one signing id, and so to one history. Until the caller has relied on an
+// answer it moves to any later id, since the first node may have missed a restore. It is safe for concurrent use.
 type SigningPin struct {
 	Chain frame.ChainID
-	// Seed, if set, gives its id in place of the first that this pin meets, and learns nothing from this one.
+	// Seed, if set, gives this pin the id that it keeps, and learns nothing from this one.
 	Seed *SigningPin
 
-	id atomic.Pointer[frame.ChainID]
+	mu   sync.Mutex
+	id   *frame.ChainID // the latest that was met
+	kept bool
 }
 
-// Take returns the pinned id, and fails if a node has told another. Nodes of earlier releases tell none, which means the chain's.
+// Keep says that the caller now relies on an answer. It reports whether the pin has an id to keep.
+func (p *SigningPin) Keep() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.kept = p.id != nil
+	return p.kept
+}
+
+// Take returns and keeps the id that a node has told, unless the pin bars it. Nodes of earlier releases tell none, which means the chain's.
 func (p *SigningPin) Take(told []byte) (frame.ChainID, error) {
 	id, err := frame.ReadSigningID(told, p.Chain)
 	if err != nil {
 		return id, err
 	}
-	if p.pinned() == nil {
-		p.id.CompareAndSwap(nil, &id)
-	}
-	return id, p.compare(id)
+	return id, p.meet(id, true, true)
 }
 
-// Pinned reports whether the pin has met an id.
-func (p *SigningPin) Pinned() bool { return p.pinned() != nil }
-
-func (p *SigningPin) pinned() *frame.ChainID {
-	if p.Seed != nil && p.id.Load() == nil {
-		p.id.CompareAndSwap(nil, p.Seed.pinned())
-	}
-	return p.id.Load()
-}
-
-func (p *SigningPin) compare(told frame.ChainID) error {
-	switch pinned := p.pinned(); {
-	case pinned == nil || told == *pinned:
+func (p *SigningPin) keptID() *frame.ChainID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.kept {
 		return nil
-	case told.Follows(*pinned, p.Chain):
-		return fmt.Errorf("%w: its signing id is now %s, so what was signed under %s and is not posted never will be. "+
-			"Connect anew, and check what is still there before you send anything again", ErrRestored, told, pinned)
-	default:
-		return fmt.Errorf("its signing id is %s, so it has not yet seen the restore that began %s", told, pinned)
 	}
+	return p.id
 }
 
-// Hold returns a client that fails every call whose answer names another signing id than the pinned one.
+// meet says why an answer under an id must not be used. If it may, the pin can move to that id, and keep it.
+func (p *SigningPin) meet(told frame.ChainID, move, keep bool) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.Seed != nil && !p.kept {
+		if seed := p.Seed.keptID(); seed != nil {
+			p.id, p.kept = seed, true
+		}
+	}
+	switch {
+	case p.id == nil || told == *p.id:
+	case !told.Follows(*p.id, p.Chain):
+		return fmt.Errorf("its signing id is %s, so it has not yet seen the restore that began %s", told, p.id)
+	case p.kept:
+		return fmt.Errorf("%w: its signing id is now %s, so what was signed under %s and is not posted never will be. "+
+			"Connect anew, and check what is still there before you send anything again", ErrRestored, told, p.id)
+	}
+	if move {
+		p.id, p.kept = &told, p.kept || keep
+	}
+	return nil
+}
+
+// Hold returns a client that fails every call whose answer is of another history than the pin's.
 func (p *SigningPin) Hold(client connect.HTTPClient) connect.HTTPClient { return held{client, p} }
 
 type held struct {
@@ -75,12 +93,11 @@ func (h held) Do(request *http.Request) (*http.Response, error) {
 	}
 	var told frame.ChainID
 	err = told.UnmarshalText([]byte(response.Header.Get(SigningHeader)))
-	switch {
-	case err != nil:
-	case response.StatusCode == http.StatusOK:
-		_, err = h.pin.Take(told[:])
-	default: // a node that cannot answer may be cut off, and so is no guide to the newest id
-		err = h.pin.compare(told)
+	if err == nil {
+		_, err = frame.ReadSigningID(told[:], h.pin.Chain)
+	}
+	if err == nil { // a refusal gives the caller nothing of that history, so it moves no pin
+		err = h.pin.meet(told, response.StatusCode == http.StatusOK, false)
 	}
 	if err != nil {
 		_ = response.Body.Close() // nothing in it is wanted
