@@ -37,6 +37,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [rules-upgrades](rules-upgrades.md) | How does one release replay a chain through a change of rules? |
 | ledger | [ledger-engine](ledger-engine.md) | Why CometBFT's consensus, without its node? |
 | | [eras](eras.md) | How does one proof serve a restore and a change of validators, and why does nothing lost count again? |
+| | [handovers](handovers.md) | How do clients and nodes learn of new validators, and of a restore? |
 | | [ledger-state-machine](ledger-state-machine.md) | How are blocks, chunks and the inbox kept cheap and bounded? |
 | | [data-path](data-path.md) | How do blocks name their data, and what was the rival? |
 | | [light-load](light-load.md) | What does the data path cost at 40,000 a second, over three sites and with 200 readers? |
