@@ -2,6 +2,7 @@ package exchange_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,6 +68,30 @@ func TestAStolenKeyLosesNoMoreThanItsGrant(t *testing.T) { // M17
 	x.expect(exchange.OK, bot, buy(1, price, 1))
 	x.expect(exchange.OverBudget, bot, replacing(buy(1, price+1, 1)))
 	x.audit()
+}
+
+func TestAtAnyPriceAKeyLosesNoMoreThanItsGrantAndItsPositionAllow(t *testing.T) { // M17
+	const price, lots, budget = 100, 40, 300
+	var most int64
+	for seed := range uint64(20) {
+		x, random := open(t), rand.New(rand.NewPCG(seed, 0))
+		x.expect(exchange.OK, 1, addKey(true))
+		x.expect(exchange.OK, 1, grant(bot, price, lots, budget))
+		cash := int64(x.Balance(1, usd).Total()) // after the key's fee
+		for range 1000 {
+			op := with(frame.TimeInForce(random.IntN(3)), buy(random.Uint32N(6), price-15+random.Uint64N(31), 1+random.Uint64N(20)))
+			op.Side = frame.Side(random.IntN(2))
+			ops := []frame.Op{op, op, replacing(with(frame.GoodTillCancelled, op)), cancel(op.OrderID)}
+			x.do([]uint64{bot, thief}[random.IntN(2)], ops[random.IntN(len(ops))])
+			for _, fair := range []int64{0, price - 1, price, price + 1, 3 * price} {
+				lost := cash + funds*fair - int64(x.worth(1, uint64(fair)))
+				require.LessOrEqual(t, lost, budget+max(fair-price, price-fair)*lots, "seed %d, at %d", seed, fair)
+			}
+			most = max(most, cash+funds*price-int64(x.worth(1, price)))
+		}
+		x.audit()
+	}
+	require.Greater(t, most, int64(budget*9/10), "no run came near the limit")
 }
 
 // Each key trades only at its own grant's price, so no grant sees a loss.

@@ -101,9 +101,10 @@ func TestMalformedTransactionsNameTheirFlaw(t *testing.T) {
 		"07021100010100":               "printable ASCII",
 		"070211000101010a":             "printable ASCII",
 		"07021100010125" + strings.Repeat("61", 37): "printable ASCII",
-		"07022100010100":                      "middle of a field",
-		"070231000101":                        "undefined flags",
-		"07028a0102030405060708" + "89010400": "unknown kind",
+		"07022100010100": "middle of a field",
+		"070231000101":   "undefined flags",
+
+		"07028a0102030405060708" + "89010400":               "unknown kind",
 		"07028a0102030405060708" + "8a01020304050607080400": "unknown kind",
 		"070227" + strings.Repeat("01", 32) + "00":          "highest fee is 0",
 		"070247" + strings.Repeat("01", 32):                 "undefined flags",

@@ -201,17 +201,21 @@ func buildVectors() vectors {
 		v.Aliases = append(v.Aliases, aliasVector{texts[0], texts[1:], listAliases(aliasesOf(texts[1:]...))})
 	}
 
+	v.Frame = frameOf(v.Transactions[:3], public)
+	return v
+}
+
+func frameOf(vectors []txVector, public [32]byte) []byte {
 	var txs [][]byte
 	var challenges []sig.Challenge
 	var scalars [][32]byte
-	for _, tx := range v.Transactions[:3] {
+	for _, tx := range vectors {
 		r := (*[32]byte)(tx.Transaction[len(tx.Body):])
 		txs, scalars = append(txs, tx.Transaction), append(scalars, *frame.S(tx.Transaction))
 		challenges = append(challenges, sig.ChallengeOf(r, &public, tx.Message))
 	}
 	s := sig.Aggregate(challenges, scalars)
-	v.Frame = frame.AppendFrame(nil, txs, &s, 100)
-	return v
+	return frame.AppendFrame(nil, txs, &s, 100)
 }
 
 func TestPublishedVectorsAreCurrent(t *testing.T) {

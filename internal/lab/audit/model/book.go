@@ -143,7 +143,7 @@ func overflows(factors ...uint64) bool {
 }
 
 func newOrder(account uint64, p *op) *Order {
-	return &Order{OrderName: OrderName{p.market, uint32(p.target)}, Account: account, Sell: p.flags&sellFlag != 0, Price: p.price, Lots: p.amount}
+	return &Order{Market: p.market, ID: uint32(p.target), Account: account, Sell: p.flags&sellFlag != 0, Price: p.price, Lots: p.amount}
 }
 
 func (x *Exchange) checkNumbers(o *Order) string {

@@ -71,9 +71,9 @@ func results(kind frame.Kind, data []byte, from *exchange.Recorder, txs []exchan
 				kept = append(kept, events[j])
 			}
 		}
-		copied[i] = Tx{Key: tx.Key, Sequence: tx.Sequence, Tx: orderevents.Tx{
-			Account: tx.Account, Body: entry.Body(data), Outcomes: outcomes[tx.FirstOutcome-first:][:tx.Ops], Events: kept[earlier:],
-		}}
+		copied[i] = Tx{
+			Key: tx.Key, Sequence: tx.Sequence, Account: tx.Account, Body: entry.Body(data), Outcomes: outcomes[tx.FirstOutcome-first:][:tx.Ops], Events: kept[earlier:],
+		}
 	}
 	return copied
 }
