@@ -30,7 +30,20 @@ Anybody could already switch them off, with one order in a thousand, so no cap r
 the executor alone took 661 ns an operation on one core, 454 on two and 173 on six. At the default caps, 110,000 a second, one core is busy for under a tenth of the time.
 A chain that has raised its caps to near a million a second will notice.
 
-The figures are in [the manual](../docs/execution.md#speed).
+`bench replay --seed 7`, on a quiet EPYC machine without IFMA, three times each in turn with a1dfb71. Both were built with Go 1.27.3. The attacks ran three at once, on 8 cores each.
+
+| | a1dfb71 | frozen | edition 2 |
+| --- | --- | --- | --- |
+| the exchange mix on 8 cores, thousands a second | 621; 807; 660 | 744; 708; 772 | 724; 688; 725 |
+| its processor time, µs a transaction | 12.1; 9.7; 11.9 | 9.7; 10.1; 9.4 | 10.2; 10.4; 10.1 |
+| the mix on 32 cores | 797; 1,223; 1,261 | | 819; 745; 793 |
+| `queues` at the default caps, the median block in seconds | 0.97; 0.95; 0.88 | 0.81; 1.05; 0.85 | 0.79; 0.96; 0.82 |
+| the same, where a1dfb71 has `--one-thread` | 1.14; 0.99; 0.91 | | |
+| its slowest block after the first | 1.73; 1.53; 1.29 | 1.08; 1.47; 1.15 | 1.22; 1.30; 1.17 |
+| with `--padding`, the median | 0.77; 0.58; 0.63 | 0.60; 0.65; 0.64 | skipped unrun |
+
+The frozen rules gave a1dfb71's root for the mix, and in earlier runs for `queues`, before the attack lost its unfunded orders. On 8 cores nothing is lost, and on 32 a third.
+We expected the frozen rules to be much slower without prefetching. At these caps signatures and hashing set the pace, so it does not show. **The drill was not run again.**
 
 ## Skipped numbers
 
