@@ -1,6 +1,6 @@
 # DF10: a false root won a window that ran behind a lost parent
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A verifier came too late for batch 1, which two liars held undecided. A third linked through the true root of batch 1, and backed a false root of batch 2, whose window then ran out.
 The first two gave up, so batch 1's window restarted, and the verifier won it. The false root of batch 2 became final, though the verifier had been up for the whole of both windows.
@@ -23,9 +23,12 @@ On a chain whose window is not a tenth longer than its grace, it cannot always w
 Leaving alone a window that was already running when the player missed the batch did the same ([DF20](DF20-a-running-window-was-left-alone.md)).
 So such a window can cost it its stake (`game.TestAnOldStakeIsNotRiskedOnAWindowThatClosesSooner`, expected to fail).
 
-**Still open, and no player can mend it.** Liars can keep an earlier batch undecided until the bait's window has closed, and only then keep the lost batch or give it up. The two games are the same until then.
+**No player could mend the rest.** Liars can keep an earlier batch undecided until the bait's window has closed, and only then keep the lost batch or give it up. The two games are the same until then.
 If they give up, only the whole stake wins (`game.TestOnlyAWholeStakeDefendsAWindowThatClosesBeforeALostParentIsDecided`). If they keep it, that stake is forfeited whole, by rules that old blocks must replay under
 (`game.TestAStakeRisksOneBondOnALostParent`, expected to fail). The player defends, since the promise comes before its own money. A false root is final in every game in which it loses that stake.
 
 Second reading of the ranked rule, on a real chain: a challenger that was funded in the last block of the missed window never defended a window that opened in that block, and a false root became final, in three runs of three.
 One block later it won, and so did the build before this rule. The rule leaves no time for a backing to land. The ranked half of `TestAPlayerStakesOnALostParentOnlyAsFarAsWindowsRun` was changed to fit it.
+
+**The end of it.** [No chain plays ranked duels any more](../old-chains.md), so a stake is never more than one bond. The ranked player went, with its tests above.
+`challenger.TestAChallengerSignsNothingInTheRankedGameAndSaysSo` shows that none is staked there.

@@ -1,6 +1,6 @@
 # OP31: after a whole restore, a verifier's lost backing made a false root final
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Found by a tester of the operator's tools. After the guide's restore, a stranger with no money sent the verifiers' backings from the discarded blocks again.
 They landed first, on a batch of the same number with other data. With one bond each, the false root became final. With two, each verifier beat its own first stake.
@@ -13,7 +13,7 @@ and a verifier that is far behind could not play. One hash for all entries could
 
 A release or a brake has no basis. One that is sent again backs no root: it frees a stake that has nothing undecided, or adds the debt that its signer had agreed to.
 
-**What is left.** Release b792e2f must be able to follow a ranked chain, so that game's formats cannot change. Its way out is the move to the open game, and the guide says to add a challenger with a new key until then.
+**What was left.** Release b792e2f must be able to follow a ranked chain, so that game's formats cannot change. Its way out is the move to the open game, and the guide says to add a challenger with a new key until then.
 `challenger.TestARankedBackingCountsOnlyForTheDataThatItWasSignedFor` is expected to fail.
 
 **Failed attempts, for ranked duels.** The first two were played against the ledger's rules.
@@ -35,3 +35,6 @@ The guide had also let the extra challenger go once the batch numbers had passed
 Second reading: the tester found no way to void an honest play through its basis, mostly by reading. A verifier that was paused through four seals, a standby, `leave`, and the move from b792e2f's ranked game each worked once.
 
 Second reading, of the jump: after the move, lost ranked moves got `no_duel`, and the liars lost. A dispute on a moved chain survived a kill of every node, and `dispute show` and the explorer gave its duel's number rightly.
+
+**The end of it.** No ranked chain makes another block, restored or not: [one act moves it](../old-chains.md), and a restore changes the id that plays sign. `released.TestOneCommandMovesTheFirstReleasesChainsWithTheirDataWhole` and
+`challenger.TestAChallengerSignsNothingInTheRankedGameAndSaysSo` replace the test that was expected to fail.

@@ -8,9 +8,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
-| [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
-| [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
@@ -20,7 +18,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | open |
 | [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md) | a ledger that restarts while one node catches up waits for a challenger | open |
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
-| [OP31](OP31-lost-backings-counted-after-a-restore.md) | after a whole restore, a verifier's lost backing made a false root final | partly fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | open |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
@@ -30,6 +27,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [OP31](OP31-lost-backings-counted-after-a-restore.md) | after a whole restore, a verifier's lost backing made a false root final | fixed |
+| [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | fixed |
+| [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | fixed |
+| [EX60](EX60-the-explorer-said-untrue-things.md) | the explorer said four untrue things | fixed |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | fixed |
 | [OP32](OP32-a-lost-decree-counts-again.md) | after a whole restore, a lost decree gave a stolen posting key back | fixed |
 | [LG60](LG60-stale-quotes-after-a-pause.md) | stale quotes traded after a decree's pause, ahead of their cancels | fixed |
