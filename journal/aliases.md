@@ -47,3 +47,5 @@ So `pay` hashes each form that a row could have become or come from, and compare
 | a second month of the same amounts | refused, after 7.5 s | 19.8 s |
 
 Each such row is 48 units of work, and was 16.
+
+That price holds natively too. With 300,000 accounts on the same cores, `bench replay --attack` ran its slowest block in 0.85 s for `aliases`, 0.78 s for `references` and 1.46 s for `queues`, once each.

@@ -68,7 +68,7 @@ func TestALaggingVerifierIsNotBelievedThatNothingWasPaid(t *testing.T) {
 			return address
 		}
 	})
-	second := client.AddressOf(keyOf(taker)).String()
+	second := client.AddressOf(keyOf(taker)).Checksummed()
 	w.run(t, 0, "key add --key 1.key --full-rights "+second)
 	w.write(t, "saved.csv", "account,amount,asset,reference\n5,1,USD,4201\n")
 	payer := w.signer(t, maker)

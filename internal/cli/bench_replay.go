@@ -23,7 +23,7 @@ type benchReplayCmd struct {
 	Skew     workload.Skew  `default:"zipf" enum:"zipf,hot" help:"With hot, one market takes 70% of orders, one account sends 40%, and one receives 90% of payments."`
 	OpsPerTx int            `default:"1" help:"Operations under each signature."`
 	Edition  *uint32        `placeholder:"N" help:"The edition of the rules. By default, this release's."`
-	Attack   hostile.Attack `group:"A hostile operator" default:"" enum:",signatures,transfers,keys,withdrawals,references,dust,young,sweeps,cancels,singles,queues,takers" help:"Replay its full blocks instead. docs/replay.md describes each of: ${enum}."`
+	Attack   hostile.Attack `group:"A hostile operator" default:"" enum:",signatures,transfers,keys,withdrawals,references,aliases,dust,young,sweeps,cancels,singles,queues,takers" help:"Replay its full blocks instead. docs/replay.md describes each of: ${enum}."`
 	hostileFlags
 	Caps    string            `group:"A hostile operator" default:"floor" enum:"floor,high" help:"Fill a new chain's floor, or its high caps."`
 	Set     map[string]uint64 `group:"A hostile operator" mapsep:"," placeholder:"NAME=N" help:"Change one of those limits, such as limits.floor.work=2800000."`
