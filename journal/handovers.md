@@ -76,6 +76,7 @@ On one machine, with 100 ms blocks, 400 payments a second and 4 cores:
 | test | result |
 | --- | --- |
 | all five validators replaced in turn, each stopped at once | 18,901 payments, each paid once; 4 of the 5 changes came in a duel, and every false root was removed; 59 s |
+| the same with seven validators and 150 ms blocks, once | 57,626 payments, each paid once; all 7 changes came in a duel; 157 s |
 | an act that loses nothing, then a restore, with sequencers, a gateway, a verifier and a watcher left running | all 1,801 payments across the first were posted; after the second every reader had the backup's balance, with no step by hand; 59 s |
 
 Following the guide by hand on seven validators found that `status --node` never called a newcomer ok, so the first loop stopped. The same run replaced one, removed one, and restored a backup from before both. `pay`, `leave` and the old proof then worked.
