@@ -40,7 +40,7 @@ func TestAJournalOfVersion1AnswersForOneRowWithEachAttempt(t *testing.T) {
 	for _, p := range []Payment{{Account: 4}, {Account: 3}, {Account: 2}, {Account: 1}, {Account: 1, Repeat: 1}, {Account: 1, Repeat: 2}} {
 		rows = append(rows, Row{Payment: p})
 	}
-	require.Equal(t, []stray{{Payment: Payment{Account: 5}}}, j.match(rows))
+	require.Equal(t, []stray{{Account: 5}}, j.match(rows))
 	var got []Result
 	for _, row := range rows {
 		got = append(got, row.Result)

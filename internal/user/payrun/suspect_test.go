@@ -25,7 +25,7 @@ var (
 func pastOf(how shown, references ...string) *past {
 	p := &past{now: After{uint64(len(references)), 9}}
 	for n, reference := range references {
-		e := &earlier{Payment: Payment{Account: 20, Amount: 100}, name: nameOf(reference), number: uint64(n)}
+		e := &earlier{Account: 20, Amount: 100, name: nameOf(reference), number: uint64(n)}
 		if how.aliases {
 			e.aliases = client.AliasesOf(reference)
 		}
@@ -141,7 +141,7 @@ func TestAPaidRowThatHasGoneIsADoubtForAnEqualOne(t *testing.T) {
 	} {
 		require.Equal(t, want, doubts(read(t, answered+rows), &past{now: After{2, 9}}, gone), rows)
 	}
-	bare := stray{Payment: Payment{Account: 20, Amount: 100}}
+	bare := stray{Account: 20, Amount: 100}
 	require.Equal(t, "0/9 -", doubts(read(t, answered+"21,2,USD,,\n22,2,USD,a,"), pastOf(lineOnly), bare))
 	require.Equal(t, "- -", doubts(read(t, answered+"21,2,USD,,\n20,1,USD,,after 0/9"), pastOf(lineOnly), bare), "it is answered for")
 }

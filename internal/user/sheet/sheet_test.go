@@ -113,7 +113,7 @@ func FuzzRead(f *testing.F) {
 func TestAMisspeltOptionalHeadingIsNotPassedOver(t *testing.T) {
 	columns := []Column{{Names: []string{"amount"}}, {Names: []string{"reference", "ref"}, Optional: true}}
 	for headings, refused := range map[string]bool{
-		"Referene": true, "referense": true, "refreence": true, "reference.s": true,
+		"Referxnce": true, "references": true, "refreence": true, "reference.s": true,
 		"preferences": false, "rev": false, "memo": false, "reference,referenze": false,
 	} {
 		_, err := findHeader("amount,"+headings+"\n", columns)

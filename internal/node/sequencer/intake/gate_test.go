@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
@@ -27,7 +26,7 @@ func (n *node) Pressure() float64 { return n.pressure }
 const workEach = 8
 
 func (n *node) Block() backlog.Size {
-	return backlog.Size{Bytes: 64 * n.capacity, Load: ledger.Load{Signatures: n.capacity, Work: uint64(workEach * n.capacity)}}
+	return backlog.Size{Bytes: 64 * n.capacity, Signatures: n.capacity, Work: uint64(workEach * n.capacity)}
 }
 
 func (*node) Signers(_ []job.Tx, signers []Signer) {

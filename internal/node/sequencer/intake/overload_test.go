@@ -20,7 +20,7 @@ type led struct {
 func (l *led) Route(j *job.Job) { l.route(j) }
 
 func startLed(t *testing.T, route func(*job.Job)) *Gate {
-	g := New(&led{node: node{capacity: 420_000}, route: route}, frame.ChainID{})
+	g := New(&led{capacity: 420_000, route: route}, frame.ChainID{})
 	go g.fresh.work(t.Context())
 	return g
 }
