@@ -671,8 +671,6 @@ type GetVerifierStatusResponse struct {
 	AgreedBatch uint64 `protobuf:"varint,21,opt,name=agreed_batch,json=agreedBatch,proto3" json:"agreed_batch,omitempty"`
 	// Empty if history reaches back to block 1. Otherwise, in words, how far it reaches and whether it is being refilled.
 	HistoryNote string `protobuf:"bytes,22,opt,name=history_note,json=historyNote,proto3" json:"history_note,omitempty"`
-	// The chain still plays ranked duels, in which enough money can make a false root final.
-	Exposed bool `protobuf:"varint,23,opt,name=exposed,proto3" json:"exposed,omitempty"`
 	// Set while the next batch to be final is past its window.
 	Overtime *Overtime `protobuf:"bytes,24,opt,name=overtime,proto3" json:"overtime,omitempty"`
 	// If the ledger is held to its floor, and so takes fewer transactions than usual: why, in words.
@@ -865,13 +863,6 @@ func (x *GetVerifierStatusResponse) GetHistoryNote() string {
 	return ""
 }
 
-func (x *GetVerifierStatusResponse) GetExposed() bool {
-	if x != nil {
-		return x.Exposed
-	}
-	return false
-}
-
 func (x *GetVerifierStatusResponse) GetOvertime() *Overtime {
 	if x != nil {
 		return x.Overtime
@@ -893,12 +884,6 @@ type Challenger struct {
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// The amount of its stake in play. 0 if it has none.
 	Staked uint64 `protobuf:"varint,2,opt,name=staked,proto3" json:"staked,omitempty"`
-	// This and the next two are set only in ranked duels.
-	Chartered bool `protobuf:"varint,3,opt,name=chartered,proto3" json:"chartered,omitempty"`
-	// Stakes in play that outrank it.
-	OutrankedBy uint32 `protobuf:"varint,4,opt,name=outranked_by,json=outrankedBy,proto3" json:"outranked_by,omitempty"`
-	// How many more stakes must outrank it before the game's promise no longer covers it.
-	CoverLeft int32 `protobuf:"varint,5,opt,name=cover_left,json=coverLeft,proto3" json:"cover_left,omitempty"`
 	// Its duels in progress, and those in which it is to move.
 	Duels    uint32 `protobuf:"varint,6,opt,name=duels,proto3" json:"duels,omitempty"`
 	MovesDue uint32 `protobuf:"varint,7,opt,name=moves_due,json=movesDue,proto3" json:"moves_due,omitempty"`
@@ -958,27 +943,6 @@ func (x *Challenger) GetStaked() uint64 {
 	return 0
 }
 
-func (x *Challenger) GetChartered() bool {
-	if x != nil {
-		return x.Chartered
-	}
-	return false
-}
-
-func (x *Challenger) GetOutrankedBy() uint32 {
-	if x != nil {
-		return x.OutrankedBy
-	}
-	return 0
-}
-
-func (x *Challenger) GetCoverLeft() int32 {
-	if x != nil {
-		return x.CoverLeft
-	}
-	return 0
-}
-
 func (x *Challenger) GetDuels() uint32 {
 	if x != nil {
 		return x.Duels
@@ -1031,7 +995,7 @@ type Overtime struct {
 	// Its roots that have a backer who is not out, and those backers.
 	LiveRoots  uint32 `protobuf:"varint,3,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
 	LiveStakes uint32 `protobuf:"varint,4,opt,name=live_stakes,json=liveStakes,proto3" json:"live_stakes,omitempty"`
-	// Its duels in progress. 0 in ranked duels.
+	// Its duels in progress.
 	Duels uint32 `protobuf:"varint,5,opt,name=duels,proto3" json:"duels,omitempty"`
 	// The last block in which the rules allow it to be decided, whoever plays. A verifier that
 	// keeps playing ends it sooner, as `reason` says. If all its roots are beaten, it waits for a new one.
@@ -1175,9 +1139,7 @@ type GetChainResponse struct {
 	WindowBlocks uint64 `protobuf:"varint,8,opt,name=window_blocks,json=windowBlocks,proto3" json:"window_blocks,omitempty"`
 	// Blocks that each side has for all its moves in a duel.
 	ClockBlocks uint64 `protobuf:"varint,9,opt,name=clock_blocks,json=clockBlocks,proto3" json:"clock_blocks,omitempty"`
-	// In ranked duels, an honest stake is covered while fewer than this many outrank it. 0 in the open game.
-	Cover uint32 `protobuf:"varint,10,opt,name=cover,proto3" json:"cover,omitempty"`
-	// In the open game every stake is exactly this.
+	// Every stake is exactly this.
 	MinimumBond uint64 `protobuf:"varint,11,opt,name=minimum_bond,json=minimumBond,proto3" json:"minimum_bond,omitempty"`
 	// The hash of the program that the ledger runs to settle a duel in the next block's transactions.
 	ImageHash string `protobuf:"bytes,12,opt,name=image_hash,json=imageHash,proto3" json:"image_hash,omitempty"`
@@ -1300,13 +1262,6 @@ func (x *GetChainResponse) GetWindowBlocks() uint64 {
 func (x *GetChainResponse) GetClockBlocks() uint64 {
 	if x != nil {
 		return x.ClockBlocks
-	}
-	return 0
-}
-
-func (x *GetChainResponse) GetCover() uint32 {
-	if x != nil {
-		return x.Cover
 	}
 	return 0
 }
@@ -7758,7 +7713,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12#\n" +
 	"\rblocks_behind\x18\x02 \x01(\x04R\fblocksBehind\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x1a\n" +
-	"\x18GetVerifierStatusRequest\"\xc2\a\n" +
+	"\x18GetVerifierStatusRequest\"\xae\a\n" +
 	"\x19GetVerifierStatusResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x19\n" +
@@ -7788,18 +7743,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"open_feeds\x18\x13 \x01(\rR\topenFeeds\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12!\n" +
 	"\fagreed_batch\x18\x15 \x01(\x04R\vagreedBatch\x12!\n" +
-	"\fhistory_note\x18\x16 \x01(\tR\vhistoryNote\x12\x18\n" +
-	"\aexposed\x18\x17 \x01(\bR\aexposed\x121\n" +
+	"\fhistory_note\x18\x16 \x01(\tR\vhistoryNote\x121\n" +
 	"\bovertime\x18\x18 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12\x16\n" +
-	"\x06slowed\x18\x19 \x01(\tR\x06slowed\"\xcf\x02\n" +
+	"\x06slowed\x18\x19 \x01(\tR\x06slowedJ\x04\b\x17\x10\x18\"\xf5\x01\n" +
 	"\n" +
 	"Challenger\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06staked\x18\x02 \x01(\x04R\x06staked\x12\x1c\n" +
-	"\tchartered\x18\x03 \x01(\bR\tchartered\x12!\n" +
-	"\foutranked_by\x18\x04 \x01(\rR\voutrankedBy\x12\x1d\n" +
-	"\n" +
-	"cover_left\x18\x05 \x01(\x05R\tcoverLeft\x12\x14\n" +
+	"\x06staked\x18\x02 \x01(\x04R\x06staked\x12\x14\n" +
 	"\x05duels\x18\x06 \x01(\rR\x05duels\x12\x1b\n" +
 	"\tmoves_due\x18\a \x01(\rR\bmovesDue\x12*\n" +
 	"\x11clock_blocks_left\x18\b \x01(\x04R\x0fclockBlocksLeft\x12\x1b\n" +
@@ -7807,7 +7757,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04debt\x18\n" +
 	" \x01(\x04R\x04debt\x12\x1f\n" +
 	"\vstake_limit\x18\v \x01(\x04R\n" +
-	"stakeLimit\"\xdd\x01\n" +
+	"stakeLimitJ\x04\b\x03\x10\x06\"\xdd\x01\n" +
 	"\bOvertime\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12!\n" +
 	"\fsince_height\x18\x02 \x01(\x04R\vsinceHeight\x12\x1d\n" +
@@ -7818,7 +7768,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05duels\x18\x05 \x01(\rR\x05duels\x12*\n" +
 	"\x11decided_by_height\x18\x06 \x01(\x04R\x0fdecidedByHeight\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\"\x11\n" +
-	"\x0fGetChainRequest\"\x87\a\n" +
+	"\x0fGetChainRequest\"\xf7\x06\n" +
 	"\x10GetChainResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1d\n" +
 	"\n" +
@@ -7831,9 +7781,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"blockSlots\x12!\n" +
 	"\fbatch_blocks\x18\a \x01(\x04R\vbatchBlocks\x12#\n" +
 	"\rwindow_blocks\x18\b \x01(\x04R\fwindowBlocks\x12!\n" +
-	"\fclock_blocks\x18\t \x01(\x04R\vclockBlocks\x12\x14\n" +
-	"\x05cover\x18\n" +
-	" \x01(\rR\x05cover\x12!\n" +
+	"\fclock_blocks\x18\t \x01(\x04R\vclockBlocks\x12!\n" +
 	"\fminimum_bond\x18\v \x01(\x04R\vminimumBond\x12\x1d\n" +
 	"\n" +
 	"image_hash\x18\f \x01(\tR\timageHash\x12!\n" +
@@ -7849,7 +7797,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"ledger_fee\x18* \x01(\x04R\tledgerFee\x12$\n" +
 	"\x0einbox_item_fee\x18+ \x01(\x04R\finboxItemFee\x12+\n" +
-	"\x12deposit_to_key_fee\x18, \x01(\x04R\x0fdepositToKeyFee\"K\n" +
+	"\x12deposit_to_key_fee\x18, \x01(\x04R\x0fdepositToKeyFeeJ\x04\b\n" +
+	"\x10\v\"K\n" +
 	"\x05Asset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +

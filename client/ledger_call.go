@@ -11,9 +11,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger/wallet"
 )
 
-// rankedDuels is the edition of the dispute game that has no reserves.
-const rankedDuels = 1
-
 // ledgerCall is a ledger transaction before it is numbered and signed. What the ledger
 // would refuse is found out first, since a refusal after signing leaves its fate unknown.
 type ledgerCall struct {
@@ -35,8 +32,6 @@ func (c *Client) checkOpen(what ledgerCall, now *api.LedgerGetCursorsResponse) e
 		return errors.New("the ledger has been restored, and opens no account until its rules have been upgraded")
 	case what.kind == wallet.KindInbox && now.InboxBacklogged:
 		return fmt.Errorf("the ledger's inbox is paused until batch %d is decided", now.FinalBatch+1)
-	case what.kind == wallet.KindReserve && now.GameEdition == rankedDuels && now.GameMoveHeight == 0:
-		return errors.New("money can be reserved once a decree has scheduled the open game")
 	}
 	return nil
 }

@@ -24,8 +24,7 @@ type decreeGameCmd struct {
 }
 
 func (decreeGameCmd) Help() string {
-	return "A chain founded before 0.2.0 must first upgrade its rules, with `quayside decree upgrade`. See docs/operating.md.\n\n" +
-		"Example:\n\n  quayside decree game move.json"
+	return "Every stake is paid back at the switch. See docs/operating.md.\n\nExample:\n\n  quayside decree game game.json --set game.clock=200"
 }
 
 func (c decreeGameCmd) Run(ctx context.Context, out *Output) error {

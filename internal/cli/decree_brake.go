@@ -28,9 +28,6 @@ func (decreeCapsCmd) Help() string {
 func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 	return c.draft(ctx, out, govern.Order{Action: govern.Amend, Height: c.At}, func(state *ledger.State, order *govern.Order) error {
 		t := state.Terms()
-		if t.Game.Ranked() {
-			return errors.New("only the open game has a brake; move to it first, with `quayside decree game`")
-		}
 		if len(c.Set) == 0 {
 			if state.Edition() == 0 {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")

@@ -78,13 +78,8 @@ func statusScreen(r health.Report) string {
 	if r.UpgradeHeight != 0 {
 		fmt.Fprintf(&text, "An upgrade to image %.8s pauses data from block %d.\n", r.UpgradeImage, r.UpgradeHeight)
 	}
-	if r.Exposed {
-		text.WriteString("The chain is EXPOSED: it still plays ranked duels, in which enough money can make a false root final.\n")
-	}
 	if r.GameMoveHeight != 0 {
 		fmt.Fprintf(&text, "A decree pauses data from block %d, and then changes the game's terms.\n", r.GameMoveHeight)
-	} else if r.Exposed {
-		text.WriteString("Move it to the open game by decree: see \"Move to the open game\" in docs/operating.md.\n")
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tRELEASE\tBLOCK\t")

@@ -36,7 +36,7 @@ type watchCmd struct {
 	// locks a bond, which an outage in a duel can forfeit. Give one to defend the chain. See journal/challenger.md.
 	Key string `type:"path" help:"A key with funds on the ledger. It makes the watcher a challenger, which locks a bond."`
 	// Off by default: see verifier.Config.Stake, and journal/bugs/L2-challenger-locked-everything.md.
-	Stake  string `placeholder:"AMOUNT" help:"The most to lock as one stake, such as '50,000 USD'. By default, one bond, or in ranked duels the balance at its first stake."`
+	Stake  string `placeholder:"AMOUNT" help:"The most to lock as one stake, such as '50,000 USD'. By default, one bond."`
 	Dir    string `type:"path" help:"Where to keep the state. By default, a folder here that is named for the chain."`
 	Listen string `default:"127.0.0.1:7400" help:"Where to serve the explorer, the API and the metrics."`
 	// Off by default: see verifier.Config.Snapshot, and journal/one-follower.md.

@@ -1,8 +1,12 @@
+//go:build ignore
+
 // Command dispute-designs plays four dispute games under the same attacks and
 // the same block space, and then varies the numbers of the one that ships.
 // It prints tables, and writes plots into the current folder.
 //
 //	cd journal/dispute-designs && go run . > results.md
+//
+// Run it at commit a1dfb71, the last that can play the ranked game.
 //
 // Ranked duels are the production code, in its simulator. The other three are
 // models of slots and clocks, with no hashes.

@@ -178,11 +178,6 @@ function Connected({ chain }: { chain: Chain }) {
             {sentence(status.data.slowed)}
           </Notice>
         )}
-        {status.data?.exposed && (
-          <Notice tone="warn" title="This chain is exposed.">
-            It still plays ranked duels, in which enough money can make a false root final.
-          </Notice>
-        )}
         <Guard key={route.slice(0, 2).join("/")}>{page(route)}</Guard>
       </main>
       <footer>

@@ -6,13 +6,11 @@ tests:
     input_series:
       - {series: 'quayside_verifier_alert{name="invalid_root"}', values: 0x60}
       - {series: 'quayside_verifier_alerts_raised_total{name="invalid_root"}', values: 0x4 1x55}
-      - {series: 'quayside_verifier_alert{name="low_cover"}', values: 0x60}
-      - {series: 'quayside_verifier_alerts_raised_total{name="low_cover"}', values: 0x4 1x55}
       - {series: 'quayside_verifier_alert{name="low_clock"}', values: 0x60}
       - {series: 'quayside_verifier_alerts_raised_total{name="low_clock"}', values: 0x4 1x55}
     promql_expr_test:
       - {eval_time: 8s, expr: count(ALERTS), exp_samples: []}
-      - {eval_time: 14s, expr: 'count(ALERTS{alertstate="firing", alertname=~"InvalidRoot|CoverLow|ClockLow"})', exp_samples: [{labels: "{}", value: 3}]}
+      - {eval_time: 14s, expr: 'count(ALERTS{alertstate="firing", alertname=~"InvalidRoot|ClockLow"})', exp_samples: [{labels: "{}", value: 2}]}
       - {eval_time: 100s, expr: count(ALERTS), exp_samples: []}
   # A challenger owes surveys for three minutes.
   - interval: 1m

@@ -58,16 +58,14 @@ tests:
       - {series: 'quayside_sequencer_ledger_height{instance="a"}', values: 100x9 _x9 0 0 100x10}
     promql_expr_test:
       - {eval_time: 30m, expr: 'max_over_time(ALERTS[30m])', exp_samples: []}
-  # A chain that moves to the open game in minute 5, and then meets a large attack with a weak challenger.
+  # A chain that meets a large attack with a weak challenger.
   - interval: 1m
     input_series:
-      - {series: 'quayside_verifier_exposed{instance="a"}', values: 1x4 0x25}
       - {series: 'quayside_verifier_overtime_blocks{instance="a"}', values: 0x9 30+30x9 0x10}
       - {series: 'quayside_verifier_alert{instance="a", name="slow_link"}', values: 0x9 1x9 0x10}
       - {series: 'quayside_verifier_alert{instance="a", name="low_memory"}', values: 0x9 1x9 0x10}
       - {series: 'quayside_verifier_alert{instance="a", name="low_disk"}', values: 0x9 1x9 0x10}
     promql_expr_test:
-      - {eval_time: 2m, expr: 'count(ALERTS{alertstate="firing", alertname="ChainExposed"})', exp_samples: [{labels: "{}", value: 1}]}
       - {eval_time: 7m, expr: ALERTS, exp_samples: []}
       - {eval_time: 15m, expr: 'count(ALERTS{alertstate="firing", alertname=~"Overtime|SlowLink|DuelWouldNotFit"})', exp_samples: [{labels: "{}", value: 3}]}
       - {eval_time: 19m, expr: 'count(ALERTS{alertstate="firing", alertname="HistoryAtRisk"})', exp_samples: [{labels: "{}", value: 1}]}

@@ -48,11 +48,8 @@ func (m *busyMove) playAlice() {
 	p, next := m.game.Params(), m.Final().Batch+1
 	fork, _ := m.game.Fork(next, m.Final().Root)
 	if m.Paused() && next == m.Sealed() && fork.Live > 0 && !fork.Closed && !m.lied[next] && m.height+2 >= fork.Opened+p.Window {
-		back := &game.Back{Tag: uint32(next), Amount: p.MinBond, Entries: []game.Entry{{Batch: next, Parent: m.Final().Root, Root: toyHash(1)}}}
-		if !p.Ranked() {
-			back.Until = m.height + 1
-		}
-		m.play(alice, back)
+		entries := []game.Entry{{Batch: next, Parent: m.Final().Root, Root: toyHash(1)}}
+		m.play(alice, &game.Back{Tag: uint32(next), Amount: p.MinBond, Entries: entries, Until: m.height + 1})
 		m.lied[next] = true
 	}
 }
@@ -89,13 +86,9 @@ func (m *busyMove) until(done func() bool) {
 func TestTheBooksMoveOnceTheDuelsAreOverWhateverElseIsDecreed(t *testing.T) {
 	const room = 1 << 24
 	// The switch is about 460 blocks into the pause, and the move takes four.
-	for _, amendsAfter := range []int{-1, 0, 200, 458, 459, 460, 461, 462, 463, 464, 470} {
+	for _, amendsAfter := range []int{0, 200, 458, 459, 460, 461, 462, 463, 464, 470} {
 		t.Run(fmt.Sprint(amendsAfter), func(t *testing.T) {
-			ranked := amendsAfter < 0 // such a chain can be amended only after its upgrade
 			m := &busyMove{store: outbox(5, 7), lied: map[uint64]bool{}, world: newWorld(t, onEdition0(room), func(g *genesis.Genesis) {
-				if ranked {
-					rankedGame(g)
-				}
 				g.Opening.Root = outbox(5, 7).Root()
 			})}
 			decree := func(d Decree) {
@@ -109,11 +102,9 @@ func TestTheBooksMoveOnceTheDuelsAreOverWhateverElseIsDecreed(t *testing.T) {
 			m.submit(m.sign(pauper, payout(m.store, 0, 1)))
 			pause, duels := m.height+610, m.duels
 			decree(Decree{Action: ScheduleUpgrade, Upgrade: Upgrade{secondImage, pause}})
-			if !ranked {
-				a := m.move(pause + uint64(amendsAfter))
-				a.Game.Clock++
-				decree(Decree{Action: ScheduleAmendment, Amendment: a})
-			}
+			a := m.move(pause + uint64(amendsAfter))
+			a.Game.Clock++
+			decree(Decree{Action: ScheduleAmendment, Amendment: a})
 			m.until(func() bool {
 				_, pending := m.PausesAt()
 				return !pending && len(m.InboxWaiting()) == 0 && m.switched < len(m.placed)

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
@@ -106,12 +105,11 @@ func (r *run) earlierSettings(g *genesis.Genesis) (flags []string) {
 		set("room.outbox", g.Room.Outbox)
 		set("room.crowd_fee", g.Room.CrowdFee)
 	}
-	if r.Window != 0 { // in the ranked game, a shorter clock is safe only with fewer duels at once
-		usual := game.RankedParams()
-		set("game.window", r.Window)
-		set("game.clock", r.Window*usual.Clock/usual.Window)
-		set("game.cover", 32)
-		set("game.heard", 64)
+	if r.Window != 0 {
+		set("game.window", g.Game.Window)
+		set("game.clock", g.Game.Clock)
+		set("game.tables.seats", g.Game.Tables.Seats)
+		set("game.tables.side_duels", g.Game.Tables.SideDuels)
 	}
 	return flags
 }

@@ -21,8 +21,6 @@ import (
 
 const (
 	mostLiars = 6
-	// On a chain that still plays ranked duels, a rich liar outranks a devnet's verifiers.
-	richBonds = 20
 	// The leaver's one order rests where nothing trades.
 	leaverPrice, leaverOrder = 1, 7
 )
@@ -40,7 +38,7 @@ func (r *run) fund(ctx context.Context, attacks int) error {
 		send = r.sendByEarlier
 	}
 	for _, key := range keys {
-		if err := send(ctx, client.AddressOf(key), 2*mostLiars*richBonds*r.cluster.Genesis.Game.MinBond); err != nil {
+		if err := send(ctx, client.AddressOf(key), 4*mostLiars*r.cluster.Genesis.Game.MinBond); err != nil {
 			return fmt.Errorf("funding a key: %w", err)
 		}
 	}
@@ -53,7 +51,7 @@ func (r *run) attack(random *rand.Rand, styles ...cast.Style) {
 	config := liar.Config{
 		Genesis: g, Ledgers: r.cluster.Ledger, Key: r.derive("liar", int(r.attacks.Add(1)-1)), Dir: r.cluster.Dir,
 		Lie: liar.Mixed, Seed: random.Uint64(),
-		Attack: cast.Attack{Count: 1 + random.IntN(mostLiars), RichStake: richBonds * g.Game.MinBond, Styles: styles},
+		Attack: cast.Attack{Count: 1 + random.IntN(mostLiars), Styles: styles},
 	}
 	config.Richer = 1 + random.IntN(config.Count)
 	if len(styles) == 0 {

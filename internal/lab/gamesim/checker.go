@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 )
@@ -21,8 +20,6 @@ type Result struct {
 	Admitted    int    // liars' stakes with a false root
 	Out         [game.ByParent + 1]int
 	LiarLoss    uint64
-
-	// Of the open game.
 	Stakes      int    // locked in the whole run
 	HonestDuels int    // most at once
 	BackingWait uint64 // most blocks from an honest entry's sending to its landing
@@ -64,7 +61,7 @@ func (c *checker) isTrue(e game.Entry) bool {
 // onTrueChain reports whether a new backing is in the fork that the honest stake joins.
 func (c *checker) onTrueChain(b game.Backing) bool {
 	_, lied := c.liars[b.Stake]
-	return b.Parent == c.toy.Root(b.Batch-1) && (c.Params.Ranked() || !lied)
+	return b.Parent == c.toy.Root(b.Batch-1) && !lied
 }
 
 // sent notes that the first verifier has sent a backing for block now.
@@ -77,44 +74,30 @@ func (c *checker) sent(back *game.Back, now uint64) {
 
 func (c *checker) block(s *game.State, lane []game.Signed, events []game.Event, sound bool) error {
 	c.result.Blocks = s.Height()
-	ranked := c.Params.Ranked()
-	if ranked && len(lane) > c.Ledger.Slots {
-		return fmt.Errorf("R11: %d transactions in %d slots", len(lane), c.Ledger.Slots)
-	} else if err := c.openLane(lane, sound && !ranked); err != nil {
+	if err := c.openLane(lane, sound); err != nil {
 		return err
 	}
 	for _, e := range events {
 		if err := errors.Join(c.duelEvent(e), c.stakeEvent(e), c.rootEvent(e, s.Height())); err != nil {
 			return err
 		}
-		if ranked {
-			continue
-		}
 		if err := errors.Join(c.restartEvent(e, s.Height()), c.openEvent(s, e)); err != nil {
 			return err
 		}
 	}
-	if c.backingSent && sound && (ranked || !c.crowded[s.Height()]) {
+	if c.backingSent && sound && !c.crowded[s.Height()] {
 		return errors.New("GAME-1: a sound block left out the honest backing")
 	}
-	if !ranked {
-		if err := c.checkOvertaking(s, events, sound); err != nil {
-			return err
-		}
+	if err := c.checkOvertaking(s, events, sound); err != nil {
+		return err
 	}
 	c.backingSent = false
-	if err := errors.Join(c.checkDuels(s, len(events) > 0), c.checkMoney(s)); err != nil {
+	if err := errors.Join(c.checkDuels(s), c.checkMoney(s)); err != nil {
 		return err
 	}
 	next := s.Final().Batch + 1
-	if opened, ok := c.opened[next]; ranked && ok && s.Height() >= max(opened+c.Params.Window+2*c.Params.Clock+2, c.finalAt) {
-		return fmt.Errorf("GAME-5: batch %d opened in block %d and is not decided", next, opened)
-	}
 	if s.Height() > c.sealedAt(uint64(c.Batches))+uint64(c.Batches+c.Attack.Count+c.Relay)*c.Params.Bound() {
 		return fmt.Errorf("GAME-5: the run does not end: batch %d is final, with %+v", next-1, s.Counts())
-	}
-	if ranked {
-		return nil
 	}
 	if len(events) > 0 {
 		if err := c.checkRestarts(s); err != nil {
@@ -196,9 +179,6 @@ func (c *checker) rootEvent(e game.Event, now uint64) error {
 			c.liars[e.Stake], c.firstLie[e.Stake] = false, e.Batch
 			c.result.Admitted++
 		}
-		if c.Params.Ranked() && e.At >= e.Opened+c.Params.Window {
-			return fmt.Errorf("R3: a backing landed in block %d of its window", e.At-e.Opened)
-		}
 	case game.Restarted:
 		if _, held := c.opened[e.Batch]; held && c.onTrueFork(e.Stake, e.Batch) {
 			if c.restarted[e.Batch] {
@@ -222,76 +202,19 @@ func (c *checker) rootEvent(e game.Event, now uint64) error {
 	return nil
 }
 
-func (c *checker) checkDuels(s *game.State, changed bool) error {
-	p := c.Params
-	running := map[[2]game.StakeID]bool{}
-	count := 0
-	// The reference pairing is too slow for every block of a large game.
-	compare := changed && p.Ranked() && (min(s.Counts().InPlay, p.Heard) <= 40 || s.Height()%50 == 3)
+func (c *checker) checkDuels(s *game.State) error {
+	p, count := c.Params, 0
 	for d := range s.Duels() {
 		count++
-		if compare {
-			running[[2]game.StakeID{d.Sides[0].Stake, d.Sides[1].Stake}] = true
-		}
 		if s.Height() >= d.Started+2*p.Clock {
 			return fmt.Errorf("GAME-6: duel %d began in block %d and goes on", d.ID, d.Started)
 		}
 	}
 	c.result.Duels = max(c.result.Duels, count)
-	limit := p.Cover*(p.Cover-1)/2 + p.Heard - p.Cover
-	if !p.Ranked() {
-		limit = p.MaxDuels()
-	}
-	if count > limit || count != len(c.duels) {
+	if limit := p.MaxDuels(); count > limit || count != len(c.duels) {
 		return fmt.Errorf("GAME-6: %d duels, %d by the events, and the limit is %d", count, len(c.duels), limit)
 	}
-	if compare && (len(running) != count || !maps.Equal(running, referencePairs(s))) {
-		return errors.New("R4: the duels are not those that the ranking calls for")
-	}
 	return nil
-}
-
-// referencePairs is rules R1 and R4, word for word and slowly.
-func referencePairs(s *game.State) map[[2]game.StakeID]bool {
-	p := s.Params()
-	var ranking []game.Stake
-	backings := map[game.StakeID][]game.Backing{}
-	for stake := range s.Stakes() {
-		backings[stake.ID] = s.BackingsOf(stake.ID)
-		if stake.Out == game.NotOut && len(backings[stake.ID]) > 0 {
-			ranking = append(ranking, stake)
-		}
-	}
-	slices.SortFunc(ranking, func(a, b game.Stake) int {
-		if a.Chartered && !b.Chartered || a.Chartered == b.Chartered && (a.Amount > b.Amount || a.Amount == b.Amount && a.ID < b.ID) {
-			return -1
-		}
-		return 1
-	})
-	pairs := map[[2]game.StakeID]bool{}
-	full := p.Cover * (p.Cover - 1) / 2
-	for place, low := range ranking[:min(len(ranking), p.Heard)] {
-		for _, high := range ranking[:place] {
-			if len(pairs) < full+p.Heard-p.Cover && disagree(backings[high.ID], backings[low.ID]) {
-				pairs[[2]game.StakeID{high.ID, low.ID}] = true
-				if len(pairs) >= full {
-					break
-				}
-			}
-		}
-	}
-	return pairs
-}
-
-func disagree(a, b []game.Backing) bool {
-	for i := range a {
-		for j := range b {
-			if a[i].Batch == b[j].Batch && a[i].Parent == b[j].Parent && a[i].Root != b[j].Root {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // checkMoney is fault G5: in every block, the stakes held are the stakes owed.
@@ -302,7 +225,7 @@ func (c *checker) checkMoney(s *game.State) error {
 		if balance > 1<<62 {
 			return fmt.Errorf("GAME-7: key %s is overdrawn", key)
 		}
-		if balance > c.opening[key] && !c.Params.Ranked() {
+		if balance > c.opening[key] {
 			return fmt.Errorf("R9: key %s has made a profit of %d", key, balance-c.opening[key])
 		}
 	}
@@ -328,7 +251,7 @@ func (c *checker) end(s *game.State, balances map[game.Key]uint64) error {
 			return fmt.Errorf("GAME-7: verifier %d has %d of its %d", i, balances[verifierKey(i)], v.Stake)
 		}
 	}
-	if lost := c.opening[gangKey] + c.opening[siegeKey] + c.opening[relayKey] - balances[gangKey] - balances[siegeKey] - balances[relayKey]; lost < c.result.LiarLoss && !c.Params.Ranked() || lost < c.result.LiarLoss/2 {
+	if lost := c.opening[gangKey] + c.opening[siegeKey] + c.opening[relayKey] - balances[gangKey] - balances[siegeKey] - balances[relayKey]; lost < c.result.LiarLoss {
 		return fmt.Errorf("R9: the liars forfeited %d and are only %d poorer", c.result.LiarLoss, lost)
 	}
 	if counts := s.Counts(); counts != (game.Counts{}) {

@@ -2,7 +2,6 @@ package gamesim
 
 import (
 	"math/rand/v2"
-	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
@@ -21,11 +20,10 @@ type Scenario struct {
 	Lies      int  // distinct false stories; 0 gives each liar its own
 	Chained   bool // liars build on their own false roots, not on the true ones
 
-	// These are for the open game.
 	Pools     int  // separate ones, which the validators use in turn; 0 means 1
 	Partial   bool // liars send each transaction to only some pools
 	Siege     bool // every bond that is left tries to keep the first verifier's backing out
-	SiegeLies bool // with false roots, of which it wins half back
+	SiegeLies bool // with false roots
 	Relay     int  // restarts of batch 1 that liars use up before anybody else starts
 	Pace      *Pace
 }
@@ -33,7 +31,6 @@ type Scenario struct {
 // Verifier is an honest player.
 type Verifier struct {
 	Stake           uint64
-	Chartered       bool
 	Lag             uint64 // blocks from a batch's sealing to the end of its replay
 	DownAt, DownFor uint64 // one outage
 }
@@ -46,11 +43,11 @@ func Standard(count int) Scenario {
 	return Scenario{
 		Params: p, Ledger: game.Ledger{Slots: 200, Validators: 7, BatchBlocks: 15}, Batches: 24,
 		Verifiers: []Verifier{{Stake: p.MinBond}},
-		Attack:    cast.Attack{Count: count, Stake: p.MinBond, Batch: 1},
+		Attack:    cast.Attack{Count: count, Batch: 1},
 	}
 }
 
-// Random returns a scenario of the open game that meets its assumptions, often with no
+// Random returns a scenario that meets its assumptions, often with no
 // block to spare. Most are small games, where block space is just as scarce and a run
 // takes a few milliseconds. One seed in 250 gives the production game.
 func Random(seed uint64) Scenario {
@@ -59,8 +56,8 @@ func Random(seed uint64) Scenario {
 	sc.Batches = 1 + r.IntN(8)
 	sc.Seed = seed
 	if seed%250 != 0 {
-		sc.Params, sc.Ledger = smallOpenGame(r)
-		sc.Attack.Count, sc.Attack.Stake = 1+r.IntN(1<<r.IntN(5)*sc.Params.Tables.Seats/2+1), sc.Params.MinBond
+		sc.Params, sc.Ledger = smallGame(r)
+		sc.Attack.Count = 1 + r.IntN(1<<r.IntN(5)*sc.Params.Tables.Seats/2+1)
 		sc.Siege, sc.SiegeLies = r.IntN(2) == 0, r.IntN(2) == 0
 	}
 	p, t := sc.Params, &sc.Params.Tables
@@ -94,7 +91,7 @@ func RandomRelay(seed uint64) Scenario {
 
 // bonds returns how many the verifiers and the liars have.
 func (sc Scenario) bonds() uint64 {
-	funds := sc.Attack.Funds() + sc.relayFunds()
+	funds := sc.Attack.Bonds()*sc.Params.MinBond + sc.relayFunds()
 	for _, v := range sc.Verifiers {
 		funds += v.Stake
 	}
@@ -105,7 +102,7 @@ func (sc Scenario) relayFunds() uint64 {
 	return uint64(sc.Relay+min(sc.Relay, 1)) * sc.Params.MinBond
 }
 
-func smallOpenGame(r *rand.Rand) (game.Params, game.Ledger) {
+func smallGame(r *rand.Rand) (game.Params, game.Ledger) {
 	l := game.Ledger{Validators: pick(r, []int{1, 5, 7, 7}), BatchBlocks: 3 + r.Uint64N(13)}
 	t := game.Tables{Seats: 3 + r.IntN(8), SideDuels: 1 + r.IntN(3), Moves: 8 + r.IntN(24), Backings: 1 + r.IntN(4)}
 	t.Duels, t.Calm = t.Seats-1+r.IntN(t.Seats), uint64(l.Validators-1)/3+1
@@ -127,66 +124,6 @@ func (sc *Scenario) drawAttack(r *rand.Rand, styles []cast.Style) {
 	a.Batches = 1 + r.IntN(2)*r.IntN(sc.Batches-int(a.Batch)+1)
 	a.Spread = r.IntN(4) == 0
 	sc.Lies, sc.Chained = r.IntN(2)*r.IntN(4), r.IntN(4) == 0
-}
-
-// StandardRanked returns the ranked game with one verifier that has no charter,
-// under an attack by count prompt liars, richer of which outrank it.
-func StandardRanked(count, richer int) Scenario {
-	p := game.RankedParams()
-	return Scenario{
-		Params: p, Ledger: game.Ledger{Slots: 200, Validators: 7, BatchBlocks: 15}, Batches: 24,
-		Verifiers: []Verifier{{Stake: 10 * p.MinBond}},
-		Attack:    cast.Attack{Count: count, Stake: p.MinBond, Richer: richer, RichStake: 20 * p.MinBond, Batch: 1},
-	}
-}
-
-// RandomRanked is Random for the ranked game.
-func RandomRanked(seed uint64) Scenario {
-	r := rand.New(rand.NewPCG(seed, 1))
-	sc := StandardRanked(0, 0)
-	sc.Seed = seed
-	if seed%250 != 0 {
-		sc.Params, sc.Ledger = smallGame(r)
-		sc.Batches = 1 + r.IntN(8)
-	}
-	p, bond := sc.Params, sc.Params.MinBond
-	sc.Faulty = r.IntN(2) * ((sc.Ledger.Validators - 1) / 3)
-
-	// An outage holds up every move for its length, so it may take only the clock's slack.
-	slack := p.Clock - uint64(p.MovesPerSide())*(game.Reaction+p.MaxWait(sc.Ledger))
-	first := Verifier{Stake: 10 * bond, Chartered: r.IntN(8) == 0, DownAt: r.Uint64N(p.Bound()), DownFor: r.Uint64N(slack + 1)}
-	if spare := p.Window - game.Reaction - 3; spare > first.DownFor {
-		first.Lag = r.Uint64N(2) * r.Uint64N(spare-first.DownFor)
-	} else {
-		first.DownFor = 0
-	}
-	sc.Verifiers = []Verifier{first}
-	for range r.IntN(2) * r.IntN(min(p.Cover, 4)) {
-		sc.Verifiers = append(sc.Verifiers, Verifier{Stake: bond + r.Uint64N(20*bond), DownAt: r.Uint64N(p.Window), DownFor: r.Uint64N(2 * p.Bound())})
-	}
-
-	a := &sc.Attack
-	a.Count = 1 + r.IntN(1<<r.IntN(4)*p.Heard)
-	a.Stake, a.RichStake = bond, first.Stake+r.Uint64N(2)*bond
-	a.Richer = p.Cover - len(sc.Verifiers)
-	if first.Chartered {
-		a.Richer = a.Count
-	} else if r.IntN(3) == 0 {
-		a.Richer = r.IntN(a.Richer + 1)
-	}
-	sc.drawAttack(r, slices.DeleteFunc(cast.Styles(), func(s cast.Style) bool { return s == cast.Crowd }))
-	return sc
-}
-
-func smallGame(r *rand.Rand) (game.Params, game.Ledger) {
-	p := game.Params{Cover: 2 + r.IntN(7), Parts: 2 + r.IntN(3), Splits: 1 + r.IntN(5), MinBond: 100}
-	p.Heard = p.Cover + r.IntN(3*p.Cover)
-	l := game.Ledger{Slots: p.Cover + 1 + r.IntN(2*p.Cover), Validators: pick(r, []int{1, 5, 7}), BatchBlocks: 3 + r.Uint64N(13)}
-	p.Clock = uint64(p.MovesPerSide())*(game.Reaction+p.MaxWait(l)) + r.Uint64N(2)*r.Uint64N(8)
-	p.Window = 8 + r.Uint64N(2*p.Clock+20)
-	l.BatchBlocks = max(l.BatchBlocks, p.Bound()/game.MaxEntries+1)
-	p.Open = int(p.Bound()/l.BatchBlocks) + 1
-	return p, l
 }
 
 func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }

@@ -14,8 +14,7 @@ import (
 type Tiny struct {
 	Params game.Params
 	Slots  int
-	Honest uint64   // its stake
-	Liars  []uint64 // their stakes, which in the open game are all the bond
+	Liars  int
 	// Faulty is how many blocks the liars may build themselves, whenever they like.
 	Faulty int
 }
@@ -109,7 +108,7 @@ func (s *search) play(saved []byte, lane []game.Signed, faulty int) error {
 
 func (s *search) honestTxs(state *game.State) (txs []game.Signed, err error) {
 	key := verifierKey(0)
-	back, err := player.Backing(state, key, s.Honest, func(n uint64) (merkle.Hash, bool) { return s.toy.Root(n), true })
+	back, err := player.Backing(state, key, s.Params.MinBond, func(n uint64) (merkle.Hash, bool) { return s.toy.Root(n), true })
 	if back != nil {
 		txs = append(txs, game.Signed{Signer: key, Tx: back})
 	}
@@ -134,15 +133,11 @@ func (s *search) liarOptions(state *game.State) (options [][]game.Signed) {
 		}
 		return signed
 	}
-	for tag, amount := range s.Liars {
+	for tag := range s.Liars {
 		var backs []game.Tx
 		for off := range uint64(3) {
 			entry := game.Entry{Batch: 1, Parent: s.toy.Root(0), Root: add(s.toy.Root(1), off)}
-			back := &game.Back{Tag: uint32(tag), Amount: amount, Entries: []game.Entry{entry}}
-			if !s.Params.Ranked() {
-				back.Until = state.Height() + 1
-			}
-			backs = append(backs, back)
+			backs = append(backs, &game.Back{Tag: uint32(tag), Amount: s.Params.MinBond, Entries: []game.Entry{entry}, Until: state.Height() + 1})
 		}
 		options = append(options, valid(backs))
 	}

@@ -84,7 +84,7 @@ func Run(sc Scenario) (Result, error) {
 func newSim(sc Scenario) *sim {
 	m := &sim{
 		Scenario: sc, random: rand.New(rand.NewPCG(sc.Seed, 2)),
-		balances: map[game.Key]uint64{gangKey: sc.Attack.Funds(), relayKey: sc.relayFunds()},
+		balances: map[game.Key]uint64{gangKey: sc.Attack.Bonds() * sc.Params.MinBond, relayKey: sc.relayFunds()},
 	}
 	for range max(sc.Pools, 1) {
 		m.pools = append(m.pools, newPool())
@@ -104,9 +104,6 @@ func newSim(sc Scenario) *sim {
 	m.config = game.Config{Params: sc.Params, Opening: m.toy.Root(0)}
 	for i, v := range sc.Verifiers {
 		m.balances[verifierKey(i)] = v.Stake
-		if v.Chartered {
-			m.config.Charters = append(m.config.Charters, verifierKey(i))
-		}
 	}
 	m.state = game.New(m.config)
 	truth := cast.Truth{Trace: m.toy, Roots: m.roots(0)}
@@ -148,7 +145,7 @@ func (m *sim) send(signer game.Key, tx game.Tx) error {
 	} else if signer != gangKey {
 		m.old[m.random.IntN(remembered)] = signed
 	}
-	if back, ok := tx.(*game.Back); ok && signer == verifierKey(0) && back.Until != 0 {
+	if _, ok := tx.(*game.Back); ok && signer == verifierKey(0) {
 		m.hoard = append(slices.DeleteFunc(m.hoard, func(old game.Signed) bool { return reach(old) == reach(signed) }), signed)
 	}
 	var failure error
@@ -307,7 +304,7 @@ func (m *sim) restart() error {
 	}
 	m.twin = restored
 	// A pool that loses a backing while its sender is down is a further fault.
-	if m.Params.Ranked() || !m.Verifiers[0].down(m.state.Height()+1) && (len(m.pools) > 1 || !m.Siege) {
+	if !m.Verifiers[0].down(m.state.Height()+1) && (len(m.pools) > 1 || !m.Siege) {
 		m.pools[m.state.Height()%uint64(len(m.pools))] = newPool()
 	}
 	return nil

@@ -17,15 +17,8 @@ type weakening struct {
 	caught                string // a pattern of the invariants that must then fail
 }
 
-var rankedWeakenings = []weakening{
-	{"R1: a charter gives no rank", "game/stake.go", "cmp.Compare(bit(b.Chartered), bit(a.Chartered)), ", "", "GAME-[14]|R4"},
+var weakenings = []weakening{
 	{"R1: a stake needs no funds", "game/stake.go", "s.transfer(Lock, owner, k.Amount)", "s.held += k.Amount", "GAME-7"},
-	{"R2: a backing can be changed", "game/fork.go", "if c := k.claimIn(e.Batch); c != nil {", "if c := k.claimIn(e.Batch); c != nil && c.entry() == e {", "GAME-8"},
-	{"R3: a window never closes", "game/fork.go", "return calm || s.now() >= f.opened+s.params.LongestWindow()", "return calm", "R3"},
-	{"R3: each backing opens the window again", "game/fork.go", "b.Opened = f.opened", "_ = f", "GAME-5"},
-	{"R4: each duels only the highest", "game/match.go", "len(pairs) >= s.params.allPairs()", "true", "R4"},
-	{"R4: no limit on duels", "game/match.go", "len(pairs) >= s.params.allPairs()", "false", "R4"},
-	{"R4: a new ranking restarts every duel", "game/match.go", "if missing[d.stakes] {", "if false {", "GAME-4|GAME-2"},
 	{"R5: the first split may end anywhere", "game/duel.go", "d.Depth == 0 && end != d.Mover().Root", "false", "GAME-8"},
 	{"R5: a split may agree with its rival", "game/duel.go", "if end == d.Cuts[tx.Pick+1] {", "if false {", "GAME-8"},
 	{"R5: the step's verdict is reversed", "game/duel.go", "v.post == d.Cuts[tx.Pick+1]", "v.post != d.Cuts[tx.Pick+1]", "GAME-3|GAME-7"},
@@ -33,27 +26,14 @@ var rankedWeakenings = []weakening{
 	{"R6: a move names no depth", "game/duel.go", "case tx.Depth != d.Depth:", "case false:", "GAME-[23]|R11"},
 	{"R7: clocks never run out", "game/duel.go", "if s.now() >= d.Deadline(s.params) {", "if false {", "GAME-[46]"},
 	{"R7: each move has a whole clock", "game/duel.go", "d.Sides[d.Depth%2].Used += waited", "", "GAME-[46]"},
-	{"R8: no grace", "game/decide.go", "f.last+s.params.Grace()", "f.last", "GAME-4"},
-	{"R8: half the grace", "game/decide.go", "f.last+s.params.Grace()", "f.last+s.params.Clock/2", "GAME-4"},
-	{"R8: a lone root is final at once", "game/decide.go", "\t}\n\treturn at\n", "\t}\n\treturn f.opened\n", "R8"},
-	{"R8: the lowest backer wins", "game/decide.go", "byRank(b.stake, top.stake) < 0", "byRank(b.stake, top.stake) > 0", "GAME-4"},
-	{"R8: false parents stay", "game/decide.go", "if b.claim.fork.parent != s.final.Root {", "if false {", "GAME-[47]"},
 	{"R9: a removal costs nothing", "game/decide.go", "if !k.Forfeited {", "if false {", "GAME-7"},
 	{"R9: losing on time forfeits", "game/duel.go", "s.lose(d, d.stakes[d.Depth%2], ByClock)", "s.lose(d, d.stakes[d.Depth%2], ByClock); s.forfeit(d.stakes[d.Depth%2])", "GAME-7"},
 	{"R9: a stake in play can be released", "game/stake.go", "case len(k.backings) > 0:", "case false:", "GAME-8"},
-	{"R11: the newest move goes first", "game/pool.go", "byTurn(a.duel, b.duel)", "byTurn(b.duel, a.duel)", "GAME-2"},
-	{"R11: backings go by arrival", "game/pool.go", "CompareRank(a.rank, b.rank), ", "", "GAME-1"},
-	{"R11: backings may take every slot", "game/pool.go", "min(slots, len(lane)+s.params.sureBackings())", "slots", "GAME-2"},
-	{"R11: no slot is kept for backings", "game/pool.go", "min(slots, len(lane)+s.params.sureBackings())", "0", "GAME-1"},
-	{"strategy: wait for a rival", "player/player.go", "if knowsParent && knowsRoot &&", "if f, _ := s.Fork(batch, parent); f.LiveRoots != 1 && knowsParent && knowsRoot &&", "GAME-4"},
 	{"strategy: always pick the first part", "player/answer.go", "for ends[move.Pick] == d.Cuts[move.Pick+1] {", "for false {", "GAME-3"},
-}
-
-// Those above also cover what the two games share: stakes, duels, clocks and forfeits.
-var openWeakenings = []weakening{
-	{"R2: a backing never expires", "game/fork.go", "!ranked && tx.Until < s.now()", "false", "R2|GAME-1"},
+	{"R3: each backing opens the window again", "game/fork.go", "b.Opened = f.opened", "_ = f", "GAME-5|R3"},
+	{"R2: a backing never expires", "game/rules.go", "tx.Until < s.now()", "false", "R2|GAME-1"},
 	{"R2: a late entry is live", "game/fork.go", "Late: !s.takes(f)}", "Late: false}", "R3"},
-	{"R3: chains that part meet again", "game/fork.go", "\t_, f, _ := s.follow(k, e.Batch)\n\treturn f", "\treturn s.batch(e.Batch).forks[e.Parent]", "R[34]|GAME"},
+	{"R3: chains that part meet again", "game/rules.go", "\t_, f, _ := s.follow(k, e.Batch)\n\treturn f", "\treturn s.batch(e.Batch).forks[e.Parent]", "R[34]|GAME"},
 	{"R3: a crowd holds no window open", "game/chain.go", "s.landed >= s.params.Tables.Backings", "false", "R3|R8|GAME-1"},
 	{"R3: one calm block closes a window", "game/chain.go", "s.crowdedAt+s.params.Tables.Calm", "s.crowdedAt+1", "R3|R8|GAME-1"},
 	{"R3: a late backer inherits the window", "game/restart.go", "first.at > f.opened+early", "false && early > 0", "R3"},
@@ -62,15 +42,15 @@ var openWeakenings = []weakening{
 	{"R4: a stake may have any number of duels", "game/rooms.go", "s.params.Tables.Duels)\n", "1<<20)\n", "GAME-6"},
 	{"R4: a newcomer waits for the next round", "game/rooms.go", " || f.last == s.now()", "", "GAME-5"},
 	{"R4: there is only one round", "game/rooms.go", "len(f.duels) == 0 || ", "", "R4"},
-	{"R8: the oldest stake wins when the window closes", "game/decide.go", "f.liveRoots == 1 && s.closed(f)", "f.liveRoots > 0 && s.closed(f)", "GAME-4|R8"},
-	{"R8: a lone root is final after an ordinary window", "game/decide.go", "f.liveRoots == 1 && s.closed(f)", "f.liveRoots == 1 && s.now() >= f.opened+s.params.Window", "GAME-[14]|R8"},
+	{"R8: the oldest stake wins when the window closes", "game/rules.go", "f.liveRoots == 1 && s.closed(f)", "f.liveRoots > 0 && s.closed(f)", "GAME-4|R8"},
+	{"R8: a lone root is final after an ordinary window", "game/rules.go", "f.liveRoots == 1 && s.closed(f)", "f.liveRoots == 1 && s.now() >= f.opened+s.params.Window", "GAME-[14]|R8"},
 	{"R9: a forfeit rewards the winner", "game/stake.go", "s.rewards != nil && s.rewards()", "true", "R9"},
 	{"R9: throwing a duel is free", "game/stake.go", "return k.Debt + k.Amount/10", "return 0", "R9"},
 	{"R9: a bond can queue twice", "game/stake.go", "case s.mayHaveQueued(k):", "case false:", "R9|GAME-1"},
 	{"R11: backings go by the age of their stake", "game/pool.go", "cmp.Compare(a.rank.BackedAt, b.rank.BackedAt), ", "", "GAME-1"},
 	{"R11: a pool keeps a stake's first backing", "game/pool.go", "if !e.improves(old) {", "if true {", "GAME-1"},
 	{"R11: the newest move goes first", "game/pool.go", "byTurn(a.duel, b.duel)", "byTurn(b.duel, a.duel)", "GAME-2"},
-	{"R11: a block takes any number of moves", "game/draft.go", "d.load+load > p.Tables.Moves", "false", "R11"},
+	{"R11: a block takes any number of moves", "game/draft.go", "d.load+load > most", "false", "R11"},
 }
 
 var relayWeakenings = []weakening{
@@ -84,8 +64,8 @@ func TestEachWeakenedRuleIsCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("compiles the simulator once for each rule")
 	}
-	for test, weakenings := range map[string][]weakening{"TestRandom": openWeakenings, "TestRandomRelay": relayWeakenings, "TestRandomRanked": rankedWeakenings} {
-		for _, w := range weakenings {
+	for test, list := range map[string][]weakening{"TestRandom": weakenings, "TestRandomRelay": relayWeakenings} {
+		for _, w := range list {
 			t.Run(test+"/"+w.name, func(t *testing.T) {
 				t.Parallel()
 				output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", w.overlay(t), "-vet=off", "-count=1", "-cpu=2",

@@ -103,9 +103,8 @@ func (a *attacker) hasReplayedEnough() bool {
 
 func (a *attacker) checkFunds() error {
 	p := a.ledger.Game().Params()
-	gang, has := a.against(p), a.ledger.Balance(ledger.Address(a.key), genesis.BondAsset)
-	// The first test keeps the second from overflowing.
-	if has/p.MinBond < uint64(gang.Count) || has < gang.Funds() {
+	gang, has := a.Config.gang(), a.ledger.Balance(ledger.Address(a.key), genesis.BondAsset)
+	if has/p.MinBond < gang.Bonds() {
 		return fmt.Errorf("key %s has %s on the ledger, which is too little for %d stakes when a bond is %s",
 			a.key, a.thief.money(0, has), gang.Count, a.thief.money(0, p.MinBond))
 	}
@@ -153,7 +152,7 @@ func (a *attacker) begin(b *batch) (err error) {
 		a.planTheft()
 	}
 	a.Batch, a.fromAt = b.number, a.ledger.Height()+a.Delay
-	gang := a.against(a.ledger.Game().Params())
+	gang := a.Config.gang()
 	a.parts = make([]*part, gang.Count)
 	for i := range a.parts {
 		a.parts[i] = new(part)

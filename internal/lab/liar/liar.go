@@ -18,7 +18,6 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -28,9 +27,6 @@ import (
 
 // MaxCount is the most stakes that one process plays.
 const MaxCount = 100_000
-
-// rankedRichBonds is what a richer liar stakes on a chain that still plays ranked duels.
-const rankedRichBonds = 20
 
 // defaultLead allows for seeing a block, signing, and the next proposal having been built already.
 const defaultLead = 3
@@ -46,9 +42,10 @@ type Config struct {
 	// Attack says who backs what and when. By default one prompt liar stakes a
 	// bond, at once, as an operator would; Arrival cast.Challenge makes it
 	// a false challenge. With Batch 0 it takes the first fresh batch that the lie
-	// fits, and waits for one if need be. In the open game every stake is one bond,
-	// so a richer liar puts a second stake on its root.
+	// fits, and waits for one if need be.
 	cast.Attack
+	// Richer is how many of the liars put a second stake on their root.
+	Richer int
 	// Chained builds each root after the first on the liar's own, and not on the
 	// true one. Lies about money are always chained.
 	Chained bool
@@ -102,21 +99,13 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 	return a.report, err
 }
 
-// Bonds returns the most bonds that the attack locks in the open game.
-func (c Config) Bonds() int {
-	p := game.DefaultParams()
-	p.MinBond = 1
-	return int(c.against(p).Funds())
-}
+// Bonds returns the most bonds that the attack locks.
+func (c Config) Bonds() int { return int(c.gang().Bonds()) }
 
-// against returns the gang that plays the attack under the rules in force.
-func (c Config) against(p game.Params) cast.Attack {
+// gang returns the attack with a member for each stake.
+func (c Config) gang() cast.Attack {
 	a := c.Attack
-	if p.Ranked() {
-		a.Stake, a.RichStake = cmp.Or(a.Stake, p.MinBond), cmp.Or(a.RichStake, rankedRichBonds*p.MinBond)
-	} else {
-		a.Count, a.Richer, a.Stake = a.Count+a.Richer, 0, p.MinBond
-	}
+	a.Count += c.Richer
 	return a
 }
 

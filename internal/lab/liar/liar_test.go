@@ -168,7 +168,7 @@ func TestAGangOfEveryStyleLoses(t *testing.T) {
 	t.Parallel()
 	s := newStage(t)
 	s.config.Lie = Mixed
-	s.config.Attack = cast.Attack{Count: 26, Richer: 7, Styles: cast.Styles(), Batches: 2}
+	s.config.Attack, s.config.Richer = cast.Attack{Count: 26, Styles: cast.Styles(), Batches: 2}, 7
 	r := s.play()
 	if r.IllegalSent == 0 || len(r.Refusals) < 3 || r.Stakes < 26+7 || r.Lost < 26*s.config.Genesis.Game.MinBond/2 {
 		t.Errorf("%+v", r)
@@ -181,7 +181,7 @@ func TestRefusesWhatCannotBePlayed(t *testing.T) {
 		"only on a devnet": {Genesis: home.NewGenesis(), Lie: MovedCent},
 		"unknown lie":      {Genesis: devnet, Lie: "white"},
 		"unknown style":    {Genesis: devnet, Lie: Mixed, Attack: cast.Attack{Styles: []cast.Style{"sly"}}},
-		"richer":           {Genesis: devnet, Lie: Mixed, Attack: cast.Attack{Count: 2, Richer: 3}},
+		"richer":           {Genesis: devnet, Lie: Mixed, Attack: cast.Attack{Count: 2}, Richer: 3},
 	} {
 		if _, err := Run(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -17,10 +17,8 @@ type Config struct {
 	serve.Config
 
 	Ledger []string `toml:"ledger" comment:"Client addresses of ledger nodes. List all that you can reach."`
-	// A limit bounds what the key can forfeit in ranked duels; the gain was not measured. It is off
-	// because a smaller stake can lose there by rank, and the open game locks only one bond anyway. Set it
-	// on a ranked chain if the key has money that must not be risked. See journal/bugs/L2-challenger-locked-everything.md.
-	Stake uint64 `toml:"stake,omitempty" comment:"Most to lock as one stake, in the bond asset's smallest unit. By default, one bond, or in ranked duels the balance at its first stake."`
+	// A limit keeps a decree from making the key lock more. By default it locks one bond, whatever that is.
+	Stake uint64 `toml:"stake,omitempty" comment:"Most to lock as one stake, in the bond asset's smallest unit. By default, one bond."`
 	// A source spares a replay from genesis; the time saved was not measured. It is off unless init has
 	// named the cluster's verifiers, since a node knows no others. Set it on a long chain, and always on
 	// a pruned ledger. See journal/one-follower.md, and journal/bugs/V2-alarm-switched-off.md for the risk.

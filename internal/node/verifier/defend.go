@@ -59,7 +59,7 @@ func (d *defender) Wait() {
 
 // tellGame fills in the part of a status that is about the game.
 func (v *ledgerView) tellGame(out *api.GetVerifierStatusResponse) {
-	out.Duels, out.Exposed, out.Overtime = uint32(v.duels), v.params.Ranked(), v.overtime.Tell()
+	out.Duels, out.Overtime = uint32(v.duels), v.overtime.Tell()
 	out.Slowed = v.slowed.String()
 	s := cmp.Or(v.challenger, v.resumed)
 	if s == nil {
@@ -67,7 +67,6 @@ func (v *ledgerView) tellGame(out *api.GetVerifierStatusResponse) {
 	}
 	out.Challenger = &api.Challenger{
 		Address: s.Owner.String(), Staked: s.Staked, CanStake: s.CanStake, Debt: s.Debt, StakeLimit: s.Limit,
-		Chartered: s.Chartered, OutrankedBy: uint32(s.OutrankedBy), CoverLeft: int32(s.CoverLeft),
 		Duels: uint32(s.Duels), MovesDue: uint32(s.MovesDue), ClockBlocksLeft: s.ClockLeft,
 	}
 }

@@ -98,7 +98,6 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("undecided_batches", "Batches that are sealed and not final.", float64(a.view.sealed-a.view.final.Batch))
 	gauge("duels", "Duels in progress between any stakes.", float64(a.view.duels))
 	gauge("overtime_blocks", "Blocks for which the next batch has been undecided past its window.", float64(a.view.overtime.Blocks(a.view.Height)))
-	gauge("exposed", "1 while the chain plays ranked duels, in which enough money can make a false root final.", oneIf(a.view.params.Ranked()))
 	gauge("slowed", "1 while the ledger is held to its floor, by a brake or by its backlog.", oneIf(a.view.slowed != ledger.NotSlowed))
 	followed := player.Pace{Tip: a.view.Height, Replayed: a.head.Height, Excess: a.view.excess, ExcessReplayed: a.head.excess}
 	gauge("arrears_blocks", "What this node has followed and not yet replayed, in blocks at the floor.", float64(followed.Arrears()))
@@ -107,9 +106,6 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("feeds", "Open feeds.", float64(g.metrics.feeds.Load()))
 	if c := a.view.challenger; c != nil {
 		gauge("staked", "This node's stake that is not out.", float64(c.Staked))
-		if a.view.params.Ranked() {
-			gauge("cover_left", "How many more stakes must outrank this node's to uncover it.", float64(c.CoverLeft))
-		}
 		gauge("brake_debt", "What this node's stake owes for braking.", float64(c.Debt))
 		gauge("own_duels", "This node's duels in progress.", float64(c.Duels))
 		gauge("moves_due", "Duels that wait for this node's move.", float64(c.MovesDue))

@@ -49,7 +49,6 @@ func TestOneBondBeatsTwoHundredWithinTheWindow(t *testing.T) {
 	last := d.Rounds[len(d.Rounds)-1]
 	require.Equal(t, []uint32{2, 1, 0}, []uint32{d.GameEdition, last.Tables, uint32(d.Rivals[0].Out)})
 	require.Equal(t, w.g.Game.MinBond, s.Challenger.Staked)
-	require.False(t, s.Exposed)
 	require.Len(t, s.Alerts, 1)
 	require.True(t, hasAlert(s, "no second bond"), "it has won nothing")
 }

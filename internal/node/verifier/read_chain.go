@@ -47,6 +47,6 @@ func (s *service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 	params := view.params
 	out.ImageHash = view.image.String()
 	out.GameEdition, out.WindowBlocks, out.ClockBlocks = disputelog.Edition(params), params.Window, params.Clock
-	out.Cover, out.MinimumBond = uint32(params.Cover), params.MinBond
+	out.MinimumBond = params.MinBond
 	return out, nil
 }

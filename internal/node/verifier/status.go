@@ -94,7 +94,7 @@ func (n *node) status() *api.GetVerifierStatusResponse {
 type alert struct{ name, text string }
 
 var alertNames = []string{
-	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_cover", "low_clock", "slow_link", "low_memory",
+	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_clock", "slow_link", "low_memory",
 	"short_history", "low_disk", "braking", "barred", "unsurveyed", "no_spare_bond", "history_failed", "rolled_back", "lost_history",
 }
 
@@ -149,8 +149,6 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 		} else {
 			add(c.RecentDelay != "", "slow_link", "%s", c.RecentDelay)
 		}
-		add(params.Ranked() && c.OutrankedBy >= params.Cover/2, "low_cover",
-			"%d stakes outrank this node's, and at %d it is no longer sure to win", c.OutrankedBy, params.Cover)
 		left := c.ClockLeft - min(c.ClockLeft, unseen)
 		add(current && c.Duels > 0 && left < params.Clock/4, "low_clock", "a duel's clock may have only %d blocks left", left)
 	}

@@ -35,11 +35,6 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} is {{ $value }} blocks behind the ledger."
-      - alert: CoverLow
-        expr: quayside_verifier_alert{name="low_cover"} == 1 or increase(quayside_verifier_alerts_raised_total{name="low_cover"}[1m]) > 0
-        labels: {severity: page}
-        annotations:
-          summary: "Larger stakes are halfway to uncovering the stake of {{ $labels.instance }}."
       - alert: ClockLow
         expr: quayside_verifier_alert{name="low_clock"} == 1 or increase(quayside_verifier_alerts_raised_total{name="low_clock"}[1m]) > 0
         labels: {severity: page}
@@ -95,11 +90,6 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "A batch is undecided {{ $value }} blocks after its window, and withdrawals wait for it."
-      - alert: ChainExposed
-        expr: min(quayside_verifier_exposed) == 1
-        labels: {severity: warn}
-        annotations:
-          summary: "The chain plays ranked duels, in which enough money can make a false root final. Move it to the open game."
       - alert: ChallengerUnstaked
         expr: quayside_verifier_alert{name="unstaked"} == 1
         for: 10s

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -38,19 +37,10 @@ func (l Ledger) State(ctx context.Context) (*ledger.State, error) {
 	return state, nil
 }
 
-// OpenTerms returns the terms in force, with the open game and any edits. Unless those
+// OpenTerms returns the terms in force, with any edits. Unless those
 // set the bond, it is the least that covers the money in use and returned units more.
 func OpenTerms(state *ledger.State, returned uint64, edit func(*genesis.Terms) error) (genesis.Terms, error) {
-	t, validators := state.Terms(), len(state.Validators())
-	if was := t.Game; was.Ranked() {
-		t.UseOpenGame(validators)
-		// A short window must not cost the verifiers their spare clock, or the game its seats.
-		whole := game.DefaultParams().Tolerating(validators)
-		whole.Window, whole.Clock, whole.MinBond = was.Window, max(whole.Clock, was.Clock), was.MinBond
-		if whole.Validate(t.Ledger(validators)) == nil {
-			t.Game = whole
-		}
-	}
+	t := state.Terms()
 	floor := min(t.Game.MinBond, state.Genesis().Game.MinBond)
 	t.Game.MinBond = 0
 	if err := edit(&t); err != nil {

@@ -156,27 +156,17 @@ func TestALapsedAmendmentIsNotTakenForItsRival(t *testing.T) {
 }
 
 func TestADraftHoldsForADayOrTwo(t *testing.T) {
-	for _, firstReleases := range []bool{false, true} {
-		g := validatortest.Genesis(validators)
-		if firstReleases {
-			g.UseRankedGame()
-			g.Image = machine.Editions()[0].Hash()
-		}
-		state, err := ledger.New(g)
-		require.NoError(t, err)
-		m, err := govern.Draft(state, operator("next"))
-		require.NoError(t, err)
-		if firstReleases {
-			require.Zero(t, m.Until, "their verifiers could not read it")
-			continue
-		}
-		require.EqualValues(t, 2*g.Setup().DayBlocks, m.Until)
-		require.NoError(t, m.Vote(g, validators[0]))
-		m.Until++
-		path := filepath.Join(t.TempDir(), "prolonged")
-		require.NoError(t, m.Write(path))
-		prolonged, err := govern.Read(g, path)
-		require.NoError(t, err)
-		require.Empty(t, prolonged.Votes, "the vote covers the last block")
-	}
+	g := validatortest.Genesis(validators)
+	state, err := ledger.New(g)
+	require.NoError(t, err)
+	m, err := govern.Draft(state, operator("next"))
+	require.NoError(t, err)
+	require.EqualValues(t, 2*g.Setup().DayBlocks, m.Until)
+	require.NoError(t, m.Vote(g, validators[0]))
+	m.Until++
+	path := filepath.Join(t.TempDir(), "prolonged")
+	require.NoError(t, m.Write(path))
+	prolonged, err := govern.Read(g, path)
+	require.NoError(t, err)
+	require.Empty(t, prolonged.Votes, "the vote covers the last block")
 }

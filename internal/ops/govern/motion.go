@@ -143,9 +143,8 @@ func (m *Motion) follow(g *genesis.Genesis) error {
 // Draft returns a motion with no votes, for a ledger in that state. The handovers must lead to its era.
 func Draft(state *ledger.State, o Order, handovers ...era.Handover) (*Motion, error) {
 	o.Chain, o.Serial = state.ID().String(), state.Decrees()
-	if day := state.Genesis().Setup().DayBlocks; !state.FirstReleases() {
-		o.Until = (state.Height()/uint64(day) + 2) * uint64(day) // the end of the next day, so that drafts of one day agree
-	}
+	day := uint64(state.Genesis().Setup().DayBlocks)
+	o.Until = (state.Height()/day + 2) * day // the end of the next day, so that drafts of one day agree
 	upgrade, upgrading := state.Upgrade()
 	amendment, amending := state.Amendment()
 	switch earliest := state.Height() + 1 + 2*state.Game().Params().Window; {

@@ -16,12 +16,8 @@ const Never = 1_000_000_000
 
 // CheckStakeable refuses a change of the game after which none of the cluster's verifiers could lock a bond,
 // since any false root would then become final. The ledger cannot refuse it: it does not know whose stakes are honest.
-//
-// A ranked chain's money can be reserved only while a change is pending, and until it is the bond may be
-// out of reach. So there a change at [Never] passes.
 func (l Ledger) CheckStakeable(ctx context.Context, state *ledger.State, o Order) error {
-	now := state.Game().Params()
-	if o.Action != Amend || o.Terms.Game == now || now.Ranked() && o.Height >= Never {
+	if o.Action != Amend || o.Terms.Game == state.Game().Params() {
 		return nil
 	}
 	bond, causes := o.Terms.Game.MinBond, ""
@@ -31,9 +27,6 @@ func (l Ledger) CheckStakeable(ctx context.Context, state *ledger.State, o Order
 			return nil
 		}
 		causes += fmt.Sprintf("\n  %s: %s", verifier.Name, cause)
-	}
-	if now.Ranked() {
-		causes += fmt.Sprintf("\nTo reserve idle money for a smaller bond, first enact a decree with --at %d.", Never)
 	}
 	return fmt.Errorf("no verifier is known to be able to lock the new bond of %s, so a false root could become final; "+
 		"mend at least one, and try again:%s", amount.Of(l.Genesis.Assets).Format(genesis.BondAsset, bond), causes)

@@ -30,24 +30,19 @@ const (
 // pauseLead covers the few blocks by which sequencers close before an upgrade's pause.
 const pauseLead = 8
 
-// rankedGame is the API's number for ranked duels.
-const rankedGame = 1
-
 // Report is a diagnosis.
 type Report struct {
 	Condition Condition `json:"condition"`
 	Chain     string    `json:"chain_id"`
 	Height    uint64    `json:"height"`
 	// These are empty if no ledger node is current.
-	SealedBatch   uint64 `json:"sealed_batch"`
-	FinalBatch    uint64 `json:"final_batch"`
-	Operator      string `json:"operator"`
-	Image         string `json:"image"`
-	UpgradeImage  string `json:"upgrade_image,omitempty"`
-	UpgradeHeight uint64 `json:"upgrade_height,omitempty"`
-	// Exposed is set while the chain plays ranked duels, in which enough money can make a false root final.
-	Exposed        bool   `json:"exposed"`
-	GameMoveHeight uint64 `json:"game_move_height,omitempty"` // from which data pauses for the move to the open game
+	SealedBatch    uint64 `json:"sealed_batch"`
+	FinalBatch     uint64 `json:"final_batch"`
+	Operator       string `json:"operator"`
+	Image          string `json:"image"`
+	UpgradeImage   string `json:"upgrade_image,omitempty"`
+	UpgradeHeight  uint64 `json:"upgrade_height,omitempty"`
+	GameMoveHeight uint64 `json:"game_move_height,omitempty"` // from which data pauses for an amendment
 	Slowed         string `json:"slowed,omitempty"`           // why the ledger is held to its floor
 	// Replayed is set if every verifier that answers stands at Height, and one of them is a challenger.
 	Replayed bool `json:"replayed"`
@@ -83,7 +78,7 @@ func (s Survey) Diagnose() Report {
 	r.SealedBatch, r.FinalBatch, r.UpgradeHeight = cursors.GetSealedBatch(), cursors.GetFinalBatch(), cursors.GetUpgradeHeight()
 	r.Operator, r.Image = hex.EncodeToString(cursors.GetOperator()), hex.EncodeToString(cursors.GetImage())
 	r.UpgradeImage = hex.EncodeToString(cursors.GetUpgradeImage())
-	r.Exposed, r.GameMoveHeight = cursors.GetGameEdition() == rankedGame, cursors.GetGameMoveHeight()
+	r.GameMoveHeight = cursors.GetGameMoveHeight()
 
 	var unreplayed string
 	r.Replayed, unreplayed = s.replayed(r.Height)

@@ -161,17 +161,11 @@ func lowOnSafety(a *Answer) {
 
 func TestTheGameShowsInADiagnosis(t *testing.T) {
 	s := sound()
-	s.Nodes[0].Cursors = &api.LedgerGetCursorsResponse{Height: 9, GameEdition: rankedGame}
-	r := s.Diagnose()
-	require.True(t, r.Exposed)
-	require.Equal(t, Healthy, r.Condition, "scripts that wait for health must be able to upgrade such a chain")
-
-	s.Nodes[0].Cursors.GameEdition = rankedGame + 1
+	s.Nodes[0].Cursors = &api.LedgerGetCursorsResponse{Height: 9}
 	for _, verifier := range s.Nodes[verifier0:] {
 		verifier.Verifier.Overtime = &api.Overtime{Reason: "why"}
 	}
-	r = s.Diagnose()
-	require.False(t, r.Exposed)
+	r := s.Diagnose()
 	require.Equal(t, []string{"why"}, r.Warnings)
 
 	s.Nodes[0].Cursors.Backlogged = true

@@ -74,18 +74,9 @@ func (r *run) makeHome() error {
 }
 
 func (r *run) runVerifier(ctx context.Context, address string) error {
-	var bond uint64 // left to itself, a challenger in ranked duels would lock the whole balance
-	err := r.each(ctx, func() (bool, error) {
-		cursors, err := r.ledger.Cursors(ctx)
-		bond = cmp.Or(cursors.GetBond(), r.Network.Genesis.Game.MinBond) // a node of an earlier release does not say
-		return err == nil, nil
-	})
-	if err != nil {
-		return err
-	}
 	return verifier.Run(ctx, r.Dir, verifier.Config{
 		Config: serve.Config{Listen: address}, Ledger: r.Network.Ledger, Snapshot: r.Network.Verifiers,
-		Key: r.Payer, Stake: bond, MayBack: func(batch uint64) bool { return batch <= r.backThrough.Load() },
+		Key: r.Payer, MayBack: func(batch uint64) bool { return batch <= r.backThrough.Load() },
 	}, r.Log)
 }
 

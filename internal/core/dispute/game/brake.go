@@ -55,7 +55,7 @@ func (s *State) mayBrake(k *stake) bool {
 
 func (s *State) checkBrake(env Env, signer Key, tx *Brake) (verdict, error) {
 	switch braked := max(s.brakedThrough, s.now()); {
-	case !env.HasFloor || s.params.Ranked():
+	case !env.HasFloor:
 		return verdict{}, fmt.Errorf("%w: this chain has no floor to brake to", ErrOtherGame)
 	case tx.Through <= braked:
 		return verdict{}, fmt.Errorf("%w: it is through block %d, and must pass block %d", ErrBraked, tx.Through, braked)

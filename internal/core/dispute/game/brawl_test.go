@@ -14,7 +14,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 )
 
-var brawls = flag.Uint64("brawls", 400, "how many seeds TestAWindowThatIsWatchedIsWonWhateverCameBefore plays; the ranked game gets ten times as many")
+var brawls = flag.Uint64("brawls", 400, "how many seeds TestAWindowThatIsWatchedIsWonWhateverCameBefore plays")
 
 // A brawl has liars with no plan. Each backs any chain at any time, sends its links again, stalls and throws duels.
 // The verifier comes and goes. It keeps no memory, so each return is also a start from an empty disk.
@@ -191,53 +191,4 @@ func TestAWindowThatIsWatchedIsWonWhateverCameBefore(t *testing.T) { // R3, GAME
 	capped := countBrawls(t, *brawls, playBrawl)
 	t.Logf("%d games used up a batch's restarts", capped)
 	require.NotZero(t, capped)
-}
-
-// playRankedBrawl has small liars back any batch on its true parent, against a verifier that starts late and stays.
-// Windows often open, and it often starts, just as another window closes. It reports whether the verifier missed a batch and won it after all.
-func playRankedBrawl(t *testing.T, seed uint64) (wonBack bool) {
-	const batches = 4
-	r := rand.New(rand.NewPCG(seed, 2))
-	b := &brawl{table: newTable(t, small, batches), r: r}
-	roots, missed := b.truth.(cast.Truth).Roots, map[uint64]bool{}
-	for b.Final().Batch < batches {
-		require.Less(t, b.Height(), uint64(2_000))
-		closing := slices.ContainsFunc(slices.Collect(b.Prospects(roots)), func(p game.Prospect) bool {
-			return p.Running && p.Opened+small.Window <= b.Height()+1+game.Reaction
-		})
-		if r.IntN(8) == 0 || closing && r.IntN(2) == 0 {
-			tag, batch := r.IntN(min(len(b.patient)+1, small.Heard-1)), 1+r.Uint64N(batches)
-			if tag == len(b.patient) {
-				b.patient = append(b.patient, r.IntN(2) == 0)
-			}
-			lie, _ := b.lie(3, r.Uint64N(3)).Claim(batch)
-			b.try(lia, &game.Back{Tag: uint32(tag), Amount: small.MinBond, Entries: []game.Entry{{Batch: batch, Parent: b.toy.Root(batch - 1), Root: lie.Root}}})
-		}
-		if b.upSince == 0 && (r.IntN(100) == 0 || closing && r.IntN(3) == 0) {
-			b.upSince = b.Height()
-		}
-		if b.upSince != 0 && b.Height()+1 >= b.upSince+game.Reaction {
-			b.moveVerifier()
-			for p := range b.Prospects(roots) {
-				missed[p.Batch] = missed[p.Batch] || p.Closed && !p.Backed
-			}
-		}
-		b.moveLiars()
-		b.end()
-		for _, e := range eventsOf[game.Finalized](b.table) {
-			if e.Root != b.toy.Root(e.Batch) {
-				require.False(t, b.upSince != 0 && b.upSince <= e.Opened, "a false root of batch %d is final, though its window was watched", e.Batch)
-				return wonBack
-			}
-			wonBack = wonBack || missed[e.Batch]
-		}
-		b.events = nil
-	}
-	return wonBack
-}
-
-func TestARankedWindowThatIsWatchedIsWonWhateverCameBefore(t *testing.T) { // GAME-4
-	wonBack := countBrawls(t, 10**brawls, playRankedBrawl)
-	t.Logf("in %d games the verifier won a batch that it had missed", wonBack)
-	require.NotZero(t, wonBack)
 }

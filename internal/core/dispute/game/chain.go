@@ -7,7 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
-// In the open game a stake backs one chain of roots, from the last final one
+// A stake backs one chain of roots, from the last final one
 // (R2). The forks make a tree: each root of a fork leads to a fork of the next batch.
 
 // follow returns the root that stake k must build on in batch n, and the fork
@@ -22,8 +22,7 @@ func (s *State) follow(k *stake, n uint64) (parent merkle.Hash, f *fork, ok bool
 	return merkle.Hash{}, nil, false
 }
 
-// checkChain returns how many entries would become live.
-func (s *State) checkChain(k *stake, entries []Entry) (fresh int, err error) {
+func (s open) countFresh(k *stake, entries []Entry) (fresh int, err error) {
 	var parent merkle.Hash
 	var f *fork
 	for i, e := range entries {
@@ -74,16 +73,6 @@ func (s *State) countCrowd() {
 	}
 	if s.now() >= s.crowdedAt+s.params.Tables.Calm {
 		s.calmAt = s.now()
-	}
-}
-
-// removeChain removes what a stake built on a root that lost.
-func (s *State) removeChain(k *stake, heir Key) {
-	for len(k.backings) > 0 {
-		b := k.backings[0]
-		b.claim.fork.lost = true
-		s.remove(b, true, heir)
-		s.settle(b)
 	}
 }
 

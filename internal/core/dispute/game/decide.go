@@ -2,29 +2,14 @@ package game
 
 import "slices"
 
-// decidesAt returns the block at whose end a fork with a live backer is ripe
-// for decision, unless a backing or a duel changes it first. In the open game
-// it is only an estimate, which counts the round in progress and no other.
-func (s *State) decidesAt(f *fork) uint64 {
-	at := f.opened + s.params.Window
-	switch {
-	case !s.params.Ranked():
-		if len(f.duels) > 0 {
-			at = max(at, f.duels[len(f.duels)-1].Started+2*s.params.Clock)
-		}
-		return max(at, s.now())
-	case f.liveRoots > 1:
-		return max(at, f.last+s.params.Grace())
+// decideAll decides the batches whose time has come, and reports whether the block calls for new duels.
+func (s *State) decideAll() bool {
+	for s.decide() {
 	}
-	return at
-}
-
-// ripe reports whether a fork on the final root can be decided in this block (R8).
-func (s *State) ripe(f *fork) bool {
-	if s.params.Ranked() {
-		return f.liveRoots > 0 && s.now() >= s.decidesAt(f)
+	if s.rematch {
+		s.ranking = slices.DeleteFunc(s.ranking, func(k *stake) bool { return !k.inPlay() })
 	}
-	return f.liveRoots == 1 && s.closed(f)
+	return s.rematch
 }
 
 // decide makes the next batch final if its time has come, and reports whether it did.
@@ -35,7 +20,7 @@ func (s *State) decide() bool {
 	// Every backing of this batch is in this fork: the others went with the last decision.
 	decided := s.batches[0]
 	f := decided.forks[s.final.Root]
-	if f == nil || !s.ripe(f) {
+	if f == nil || !s.rules().ripe(f) {
 		return false
 	}
 	var top *backing
@@ -56,14 +41,12 @@ func (s *State) decide() bool {
 			s.remove(b, false, heir)
 		}
 		s.settle(b)
-		if b.claim != top.claim && !s.params.Ranked() {
-			s.removeChain(b.stake, heir)
+		if b.claim != top.claim {
+			s.rules().removeHeirs(b.stake, heir)
 		}
 	}
 	s.batches = slices.Delete(s.batches, 0, 1)
-	if len(s.batches) > 0 && s.params.Ranked() {
-		s.removeOrphans(s.batches[0], heir)
-	}
+	s.rules().removeOrphans(heir)
 	for _, later := range s.batches {
 		if !later.prune() {
 			break
@@ -72,17 +55,6 @@ func (s *State) decide() bool {
 	s.openBatches()
 	s.rematch = true
 	return true
-}
-
-// removeOrphans removes the next batch's backings on any parent but the final root.
-func (s *State) removeOrphans(next *batch, heir Key) {
-	for _, b := range next.log {
-		if b.claim.fork.parent != s.final.Root {
-			b.claim.fork.lost = true
-			s.remove(b, true, heir)
-			s.settle(b)
-		}
-	}
 }
 
 // remove throws out a backing, and with it the stake (R9).

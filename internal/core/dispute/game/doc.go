@@ -6,9 +6,8 @@
 // another out. The bond is tied to the supply, so every stake that could exist
 // gets in. That is the open game.
 //
-// Chains of the first releases play the ranked game until they move. It shares
-// stakes, forks and duels, but hears only the largest stakes, and lets the
-// highest win. It must keep its encodings and hashes, so that old blocks replay.
+// Chains of the first releases played the ranked game, which is kept in ranked.go
+// to replay their blocks. Nothing here or elsewhere plays it.
 //
 // Suppose Hal backs the true root of a batch of 16 steps, split in 4 parts at a
 // time, and Lia, who is dealt first, backs a root that went wrong in step 9:

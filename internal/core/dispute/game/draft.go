@@ -7,8 +7,8 @@ import "fmt"
 // else has spent the funds that they lock.
 //
 // It is a little stricter than Apply: a block has one Back or Release for a
-// stake and one move for a duel, each valid at the block's start. In the
-// open game it also keeps the moves within Tables.Moves, and a Brake comes first.
+// stake and one move for a duel, each valid at the block's start. It
+// also keeps the moves within Tables.Moves, and a Brake comes first.
 type Draft struct {
 	state  *State
 	env    Env
@@ -59,7 +59,7 @@ func (d *Draft) add(signer Key, tx Tx, v verdict) error {
 		if v.loser != nil {
 			load = ProofLoad
 		}
-		if p := d.state.params; !p.Ranked() && d.load+load > p.Tables.Moves {
+		if most := d.state.params.Tables.Moves; most > 0 && d.load+load > most { // the ranked game had no such limit
 			return ErrLaneFull
 		}
 		d.duels[v.duel], d.load = true, d.load+load

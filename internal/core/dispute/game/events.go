@@ -38,7 +38,7 @@ type Backed struct {
 	Owner Key
 }
 
-// Dealt reports a new round of the open game in one fork. The duels that it
+// Dealt reports a new round in one fork. The duels that it
 // starts come next. Duels also counts those that go on from the last round.
 type Dealt struct {
 	Batch                        uint64
@@ -96,8 +96,8 @@ type Forfeited struct {
 type Finalized struct {
 	Entry
 	Opened uint64  // when its fork's window last opened
-	Stake  StakeID // its oldest live backer, or in the ranked game its highest
-	ByRank bool    // rival roots still had backers; never in the open game
+	Stake  StakeID // its oldest live backer
+	ByRank bool    // in the ranked game: rival roots still had backers
 }
 
 // Removed reports a backing thrown out by a decision: of its own batch, or of

@@ -28,8 +28,7 @@ type batch struct {
 	hashed int
 }
 
-// A fork is the backings of one batch on one parent root. In the open game they
-// also agree on every earlier batch.
+// A fork is the backings of one batch on one parent root, by stakes that also agree on every earlier batch.
 type fork struct {
 	batch        uint64
 	parent       merkle.Hash
@@ -39,7 +38,7 @@ type fork struct {
 	liveRoots    int        // claims that have one
 	lost         bool       // it builds on a root that did not become final
 
-	room  int // in the open game: the load that it was last dealt for
+	room  int // the load that it was last dealt for
 	duels []*duel
 }
 
@@ -48,7 +47,7 @@ type claim struct {
 	fork *fork
 	root merkle.Hash
 	live int   // backers that are not out
-	next *fork // in the open game: what its backers built on it
+	next *fork // what its backers built on it
 }
 
 type claimName struct {
@@ -104,14 +103,8 @@ func (s *State) errBatch(n uint64) error {
 		ErrBatch, n, s.final.Batch, s.sealed, s.params.Open)
 }
 
-// closed reports whether a fork's window was over before the block in progress (R3).
-func (s *State) closed(f *fork) bool {
-	calm := !s.params.Ranked() && s.calmAt+1 >= f.opened+s.params.Window
-	return calm || s.now() >= f.opened+s.params.LongestWindow()
-}
-
 // takes reports whether a backing would be live in f, which is nil if it has none yet.
-func (s *State) takes(f *fork) bool { return f == nil || f.liveRoots == 0 || !s.closed(f) }
+func (s *State) takes(f *fork) bool { return f == nil || f.liveRoots == 0 || !s.rules().closed(f) }
 
 // CanBack reports whether a backing of batch n on parent could be live in the next block.
 func (s *State) CanBack(n uint64, parent merkle.Hash) error {
@@ -130,23 +123,17 @@ func (s *State) CanBack(n uint64, parent merkle.Hash) error {
 
 func (s *State) checkBack(env Env, signer Key, tx *Back) (verdict, error) {
 	k := s.stakes.byOwner[signer][tx.Tag]
-	switch ranked := s.params.Ranked(); {
-	case len(tx.Entries) == 0 || len(tx.Entries) > MaxEntries:
+	if len(tx.Entries) == 0 || len(tx.Entries) > MaxEntries {
 		return verdict{}, fmt.Errorf("%w: %d entries, want 1 to %d", ErrMalformed, len(tx.Entries), MaxEntries)
-	case ranked != (tx.Until == 0):
-		return verdict{}, fmt.Errorf("%w: a backing names its last block in the open game, and not in the ranked one", ErrOtherGame)
-	case !ranked && tx.Until < s.now():
-		return verdict{}, fmt.Errorf("%w: it was for block %d at the latest, and the next is %d", ErrExpired, tx.Until, s.now())
-	case !ranked && tx.Amount != s.params.MinBond:
-		return verdict{}, fmt.Errorf("%w: every stake is %d, not %d", ErrBond, s.params.MinBond, tx.Amount)
-	case k == nil && tx.Amount < s.params.MinBond:
-		return verdict{}, fmt.Errorf("%w: %d is under the minimum bond of %d", ErrBond, tx.Amount, s.params.MinBond)
+	}
+	if err := s.rules().checkTerms(tx); err != nil {
+		return verdict{}, err
+	}
+	switch {
 	case k == nil && tx.Amount > env.Balance(signer):
 		return verdict{}, fmt.Errorf("%w: locking %d of %d", ErrFunds, tx.Amount, env.Balance(signer))
 	case k != nil && k.Out != NotOut:
 		return verdict{}, fmt.Errorf("%w: stake %d (%s)", ErrOut, k.ID, k.Out)
-	case k != nil && k.Amount != tx.Amount:
-		return verdict{}, fmt.Errorf("%w: stake %d is %d, not %d", ErrBond, k.ID, k.Amount, tx.Amount)
 	}
 	fresh, err := s.checkEntries(k, tx.Entries)
 	return verdict{stake: k, fresh: fresh}, err
@@ -154,11 +141,7 @@ func (s *State) checkBack(env Env, signer Key, tx *Back) (verdict, error) {
 
 // checkEntries returns how many entries would become live, which must be some.
 func (s *State) checkEntries(k *stake, entries []Entry) (int, error) {
-	check := s.checkChain
-	if s.params.Ranked() {
-		check = s.checkEach
-	}
-	fresh, err := check(k, entries)
+	fresh, err := s.rules().countFresh(k, entries)
 	if err != nil || fresh > 0 {
 		return fresh, err
 	}
@@ -172,37 +155,6 @@ func (s *State) checkEntries(k *stake, entries []Entry) (int, error) {
 	return 0, fmt.Errorf("%w: stake %d has all %d entries", ErrBacked, k.ID, len(entries))
 }
 
-// checkEach is checkChain for the ranked game, in which each entry stands alone and must be in time.
-func (s *State) checkEach(k *stake, entries []Entry) (fresh int, err error) {
-	for i, e := range entries {
-		if i > 0 && e.Batch <= entries[i-1].Batch {
-			return 0, fmt.Errorf("%w: batch %d follows batch %d", ErrMalformed, e.Batch, entries[i-1].Batch)
-		}
-		if c := k.claimIn(e.Batch); c != nil {
-			if c.entry() != e {
-				return 0, fmt.Errorf("%w: stake %d has another root for batch %d", ErrBacked, k.ID, e.Batch)
-			}
-			// An exact repeat is passed over. Otherwise a proposer could void a
-			// player's waiting transaction by landing an older, shorter one.
-			continue
-		}
-		if err := s.CanBack(e.Batch, e.Parent); err != nil {
-			return 0, err
-		}
-		fresh++
-	}
-	return fresh, nil
-}
-
-// forkFor returns the fork that an entry of stake k belongs in, or nil if it is the first there.
-func (s *State) forkFor(k *stake, e Entry) *fork {
-	if s.params.Ranked() {
-		return s.batch(e.Batch).forks[e.Parent]
-	}
-	_, f, _ := s.follow(k, e.Batch)
-	return f
-}
-
 func (s *State) back(k *stake, signer Key, tx *Back) {
 	if k == nil {
 		k = s.lock(signer, tx.Tag, tx.Amount)
@@ -211,7 +163,7 @@ func (s *State) back(k *stake, signer Key, tx *Back) {
 		if e.Batch <= s.final.Batch {
 			continue
 		}
-		f := s.forkFor(k, e)
+		f := s.rules().forkFor(k, e)
 		b := Backing{Entry: e, Stake: k.ID, At: s.now(), Opened: s.now(), Late: !s.takes(f)}
 		if own := k.backingOf(e.Batch); own != nil && (b.Late || !own.late) {
 			continue
@@ -225,23 +177,18 @@ func (s *State) back(k *stake, signer Key, tx *Back) {
 		s.rank(k)
 		s.emit(Backed{Backing: b, Owner: k.Owner})
 	}
-	if !s.params.Ranked() {
-		k.BackedAt = s.now()
-		s.stakes.touch(k)
-	}
+	s.rules().backed(k)
 	s.landed++
 	s.rematch = true
 }
 
 // insert files a backing under its batch, fork, claim and stake.
 func (s *State) insert(k *stake, from Backing) {
-	in, f := s.batch(from.Batch), s.forkFor(k, from.Entry)
+	in, f := s.batch(from.Batch), s.rules().forkFor(k, from.Entry)
 	if f == nil {
 		f = &fork{batch: from.Batch, parent: from.Parent}
 		in.addFork(f)
-		if before := k.claimIn(from.Batch - 1); before != nil && !s.params.Ranked() {
-			before.next = f
-		}
+		s.rules().forked(k, f)
 	}
 	c := in.claims[claimName{f, from.Root}]
 	if c == nil {

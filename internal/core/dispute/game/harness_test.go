@@ -11,12 +11,16 @@ import (
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 )
 
-var hal, lia, mia, chartered = game.Key{'h'}, game.Key{'l'}, game.Key{'m'}, game.Key{'c'}
+var hal, lia, mia, cal = game.Key{'h'}, game.Key{'l'}, game.Key{'m'}, game.Key{'c'}
 
 const funds = 1_000_000
 
 // small has a trace of 16 steps, so a duel is two splits and a proof.
-var small = game.Params{Window: 30, Clock: 10, Cover: 3, Heard: 5, Parts: 4, Splits: 2, Open: 4, MinBond: 100}
+// No test crowds its blocks.
+var small = game.Params{
+	Window: 30, Clock: 10, Parts: 4, Splits: 2, Open: 4, MinBond: bond,
+	Tables: game.Tables{Stakes: 64, Seats: 8, Duels: 7, SideDuels: 1, Moves: 64, Backings: 16, Calm: 3},
+}
 
 // A table is a game that a test plays by hand, one transaction at a time.
 type table struct {
@@ -32,9 +36,9 @@ type table struct {
 
 // newTable returns the game after block 1, which sealed that many batches.
 func newTable(t testing.TB, p game.Params, batches int) *table {
-	g := &table{t: t, toy: gamesim.Toy{Real: 12}, balances: map[game.Key]uint64{hal: funds, lia: funds, mia: funds, chartered: funds}}
+	g := &table{t: t, toy: gamesim.Toy{Real: 12}, balances: map[game.Key]uint64{hal: funds, lia: funds, mia: funds, cal: funds}}
 	g.truth = cast.Truth{Trace: g.toy, Roots: func(n uint64) (merkle.Hash, bool) { return g.toy.Root(n), true }}
-	g.config = game.Config{Params: p, Charters: []game.Key{chartered}, Opening: g.toy.Root(0)}
+	g.config = game.Config{Params: p, Opening: g.toy.Root(0)}
 	g.env = game.Env{Step: g.toy.Step, Balance: func(k game.Key) uint64 { return g.balances[k] }}
 	g.State = game.New(g.config)
 	for range batches {
@@ -48,8 +52,8 @@ func (g *table) lie(at, salt uint64) cast.Divergence {
 	return cast.Divergence{Story: g.truth, Steps: g.Params().Steps(), At: at, Salt: salt}
 }
 
-func backing(tag uint32, amount uint64, story cast.Story, batches ...uint64) *game.Back {
-	back := &game.Back{Tag: tag, Amount: amount}
+func backing(tag uint32, story cast.Story, batches ...uint64) *game.Back {
+	back := &game.Back{Tag: tag, Amount: bond, Until: 1 << 20}
 	for _, n := range batches {
 		entry, _ := story.Claim(n)
 		back.Entries = append(back.Entries, entry)

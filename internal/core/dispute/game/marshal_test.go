@@ -12,12 +12,12 @@ import (
 // busy returns a game with a stake that is forfeited, and duels at two depths.
 func busy(t testing.TB) *table {
 	g := newTable(t, small, 2)
-	g.apply(hal, backing(0, 300, g.truth, 1, 2))
-	g.apply(lia, backing(0, 100, g.lie(9, 0), 1))
+	g.apply(hal, backing(0, g.truth, 1, 2))
+	g.apply(lia, backing(0, g.lie(9, 0), 1))
 	g.end()
 	g.fight(map[game.Key]cast.Story{hal: g.truth, lia: g.lie(9, 0)})
-	g.apply(mia, backing(0, 100, g.lie(3, 0), 2))
-	g.apply(chartered, backing(0, 100, g.lie(4, 0), 1))
+	g.apply(mia, backing(0, g.lie(3, 0), 1))
+	g.apply(cal, backing(0, g.lie(4, 0), 1))
 	g.end()
 	g.apply(hal, g.answer(3, g.truth))
 	g.end()
@@ -59,7 +59,7 @@ func FuzzUnmarshal(f *testing.F) {
 // No bytes stop the game, a transaction has one encoding, and it changes the game only if it is taken.
 func FuzzTx(f *testing.F) {
 	g := busy(f)
-	fuzzTx(f, g, backing(1, 100, g.truth, 1, 2), g.answer(2, g.lie(4, 0)), g.answer(3, g.lie(3, 0)),
+	fuzzTx(f, g, backing(1, g.truth, 1, 2), g.answer(2, g.truth), g.answer(3, g.lie(4, 0)),
 		&game.Move{Duel: 3, Proof: []byte{1}}, &game.Release{Stake: 2})
 }
 
@@ -76,7 +76,7 @@ func fuzzTx(f *testing.F, g *table, seeds ...game.Tx) {
 		if !bytes.Equal(tx.Append(nil), data) {
 			t.Fatal("a transaction has two encodings")
 		}
-		for _, key := range []game.Key{hal, lia, mia, chartered} {
+		for _, key := range []game.Key{hal, lia, mia, cal} {
 			s, _ := game.Unmarshal(g.config, saved)
 			if _, err := s.Apply(g.env, key, tx); (err == nil) == bytes.Equal(s.Marshal(), saved) {
 				t.Fatalf("Apply returned %v, and the state says otherwise", err)
@@ -84,28 +84,4 @@ func fuzzTx(f *testing.F, g *table, seeds ...game.Tx) {
 			s.EndBlock()
 		}
 	})
-}
-
-// BenchmarkBlock times a full lane of backings, the block's end and its hash,
-// with 20,000 stakes in play and every duel running.
-func BenchmarkBlock(b *testing.B) {
-	p := game.RankedParams()
-	p.Window, p.Clock, p.MinBond = 1<<30, 1<<30, 2
-	g := newTable(b, p, 64)
-	g.balances[lia] = 1 << 60
-	for tag := range uint32(20_000) {
-		g.apply(lia, backing(tag, 100, g.lie(0, uint64(tag)), 1))
-	}
-	g.end()
-	next := uint64(0)
-	for b.Loop() {
-		g.events = g.events[:0]
-		for range 200 {
-			tag := next % 20_000
-			_, _ = g.Apply(g.env, lia, backing(uint32(tag), 100, g.lie(0, tag), 2+next/20_000%63))
-			next++
-		}
-		g.end()
-		g.Hash()
-	}
 }

@@ -48,6 +48,11 @@ func TestTheDefaultGameKeepsItsBounds(t *testing.T) {
 		"need a clock":          func(p *game.Params) { p.Tables.Moves = 512 },
 		"give only one":         func(p *game.Params) { p.Cover = 64 },
 		"none for moves":        func(p *game.Params) { p.Tables.Backings = 200 },
+		"under 2^64":            func(p *game.Params) { p.Splits = 11 },
+		"the window is 5":       func(p *game.Params) { p.Window = 5 },
+		"halved":                func(p *game.Params) { p.MinBond = 1 },
+		"out of range":          func(p *game.Params) { p.Window = 1 << 63 },
+		"span 480 blocks":       func(p *game.Params) { p.Open = 32 },
 		"duels for a stake":     func(p *game.Params) { p.Tables.Duels = 209 },
 	} {
 		p := p
@@ -103,7 +108,7 @@ func TestALateEntryIsOnlyALinkUntilItsForkReopens(t *testing.T) { // R2
 	g.endThrough(32)
 	g.refuse(hal, g.chainOf(0, truth), game.ErrClosed)
 	g.apply(hal, g.chainOf(0, truth, truth))
-	g.apply(chartered, g.chainOf(0, merkle.Hash{'c'}, truth))
+	g.apply(cal, g.chainOf(0, merkle.Hash{'c'}, truth))
 	g.end()
 	require.Equal(t, 1, g.Counts().Duels)
 	fork, overtime := g.Overtime()

@@ -7,16 +7,12 @@ import (
 )
 
 const (
-	// MaxCharters is how many keys genesis may charter.
-	MaxCharters = 8
 	// MaxEntries is the most batches that one transaction backs.
 	MaxEntries = 64
 	// MaxParts is the most parts in a split.
 	MaxParts = 256
 	// MaxProof is the size of the largest step proof, in bytes.
 	MaxProof = 8 << 10
-	// MaxHeard bounds Params.Heard, and so the work of matching duels.
-	MaxHeard = 2048
 	// Reaction is the blocks that an honest player is allowed to see its turn,
 	// compute a move and get it to the validators.
 	Reaction = 3
@@ -28,9 +24,7 @@ const (
 // ErrParams means that the game would not keep its promises with these numbers.
 var ErrParams = errors.New("unsafe game parameters")
 
-// Params are the game's constants. Times are in ledger blocks. The open game has
-// Tables. The ranked game, which chains of the first releases play until they
-// move, has Cover and Heard instead.
+// Params are the game's constants. Times are in ledger blocks. The ranked game has Cover and Heard in place of Tables.
 type Params struct {
 	Window  uint64 `json:"window"`          // W: how long a fork takes backings
 	Clock   uint64 `json:"clock"`           // T: each side's time for all its moves in a duel
@@ -39,17 +33,9 @@ type Params struct {
 	Parts   int    `json:"parts"`           // k: parts in a split
 	Splits  int    `json:"splits"`          // splits in a duel; a trace has Parts^Splits steps
 	Open    int    `json:"open"`            // undecided batches that can be backed
-	MinBond uint64 `json:"min_bond"`        // every stake; in the ranked game, the smallest
+	MinBond uint64 `json:"min_bond"`        // every stake
 	Tables  Tables `json:"tables,omitzero"`
 }
-
-// RankedParams returns the ranked game for a trace of 2^42 steps and a lane of 200 slots.
-func RankedParams() Params {
-	return Params{Window: 300, Clock: 130, Cover: 64, Heard: 512, Parts: 64, Splits: 7, Open: 64, MinBond: 100_000}
-}
-
-// Ranked reports whether this is the ranked game, in which enough money can make a false root final.
-func (p Params) Ranked() bool { return p.Tables == Tables{} }
 
 // Steps returns the length of a batch's trace, or 0 if that overflows.
 func (p Params) Steps() uint64 {
@@ -64,22 +50,16 @@ func (p Params) Steps() uint64 {
 	return steps
 }
 
-// Grace returns G, which is longer than any duel. A contested fork of the ranked
-// game waits that long after its last backing.
+// Grace returns G, which is longer than any duel.
 func (p Params) Grace() uint64 { return 2*p.Clock + 2 }
 
-// LongestDispute returns the most blocks for which a batch of the open game can have a final parent and a live root,
+// LongestDispute returns the most blocks for which a batch can have a final parent and a live root,
 // and be undecided, whoever plays (GAME-5).
 func (p Params) LongestDispute() uint64 { return (p.MaxRestarts() + 1) * p.WindowBound() }
 
 // Bound returns the most blocks to a fork's decision, from the opening of a window in which a verifier backs it and stays.
-// In the open game it counts from the parent's decision, if that is later, and allows for one restart: after that the verifier is early.
-func (p Params) Bound() uint64 {
-	if p.Ranked() {
-		return p.WindowBound()
-	}
-	return 2 * p.WindowBound()
-}
+// It counts from the parent's decision, if that is later, and allows for one restart: after that the verifier is early.
+func (p Params) Bound() uint64 { return 2 * p.WindowBound() }
 
 // WindowBound is like Bound, for one window: by then its fork is decided, or the window has restarted.
 func (p Params) WindowBound() uint64 {
@@ -95,15 +75,10 @@ func (p Params) MovesPerSide() int { return p.Splits/2 + 1 }
 // MaxDuels returns the most duels that run at once (GAME-6).
 func (p Params) MaxDuels() int {
 	if p.Ranked() {
-		return p.allPairs() + p.Heard - p.Cover
+		return p.mostRankedDuels()
 	}
 	return mostDuels(p.Tables.largeRoom()) + (p.Open-1)*mostDuels(p.Tables.sideRoom())
 }
-
-func (p Params) allPairs() int { return pairsOf(p.Cover) }
-
-// sureBackings returns how many backings go ahead of the moves in a block.
-func (p Params) sureBackings() int { return max(p.Cover, p.Tables.Backings) }
 
 // Ledger is what the game's bound needs to know of the ledger that runs it.
 type Ledger struct {
@@ -117,12 +92,7 @@ func (l Ledger) faulty() int { return (l.Validators - 1) / 3 }
 // MaxWait returns the most blocks that a move waits in the pools (GAME-2). Every
 // other duel can be ahead of it once, and faulty validators propose empty blocks in their turns.
 func (p Params) MaxWait(l Ledger) uint64 {
-	var sound int
-	if p.Ranked() {
-		sound = ceilDiv(p.MaxDuels(), l.Slots-p.Cover)
-	} else {
-		sound = ceilDiv(p.maxLoad(), p.Tables.Moves-(ProofLoad-1))
-	}
+	sound := ceilDiv(p.maxLoad(), p.Tables.Moves-(ProofLoad-1))
 	return uint64(sound + ceilDiv(sound, l.Validators-l.faulty())*l.faulty())
 }
 
@@ -150,11 +120,10 @@ func (p Params) Validate(l Ledger) error {
 		return refuse("%d validators, a batch every %d blocks, window %d or clock %d is out of range",
 			l.Validators, l.BatchBlocks, p.Window, p.Clock)
 	}
-	validate := p.validateTables
 	if p.Ranked() {
-		validate = p.validateRanks
+		return p.validateRanks()
 	}
-	if err := validate(l); err != nil {
+	if err := p.validateTables(l); err != nil {
 		return err
 	}
 	if need := p.ClockNeeded(l); need > p.Clock {
@@ -166,16 +135,6 @@ func (p Params) Validate(l Ledger) error {
 	}
 	if span, wait := uint64(p.Open)*l.BatchBlocks, p.Window+p.Grace(); span <= wait {
 		return refuse("%d open batches span %d blocks, and a window and one duel can take %d", p.Open, span, wait)
-	}
-	return nil
-}
-
-func (p Params) validateRanks(l Ledger) error {
-	switch {
-	case p.Cover < 2 || p.Heard < p.Cover || p.Heard > MaxHeard:
-		return refuse("cover %d and heard %d; want 2 <= cover <= heard <= %d", p.Cover, p.Heard, MaxHeard)
-	case l.Slots <= p.Cover:
-		return refuse("backings can take %d of the lane's %d slots, leaving none for moves", p.Cover, l.Slots)
 	}
 	return nil
 }

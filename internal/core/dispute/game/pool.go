@@ -10,10 +10,8 @@ import (
 	"slices"
 )
 
-// MaxPooled bounds the releases in a pool, and the ranked game's backings: ten
-// blocks' worth, and never fewer than can be covered. The open game's backings
-// are bounded by the bonds that exist, and moves by the duels.
-const MaxPooled = MaxHeard
+// MaxPooled bounds the releases in a pool. Backings are bounded by the bonds that exist, and moves by the duels.
+const MaxPooled = 2048
 
 // Signed is a transaction with its signer, and Raw, the bytes that go in a block.
 type Signed struct {
@@ -36,7 +34,6 @@ type Pool struct {
 	releases  map[StakeID]*pooled
 	brakes    map[Key]*pooled
 	reserved  map[Key]uint64  // by waiting locks
-	charters  map[Key]bool    // claimed by a waiting lock
 	misproved map[*stake]bool // sent a malformed proof since the last block
 	arrivals  uint64
 }
@@ -50,16 +47,16 @@ type pooled struct {
 	rank    Stake
 }
 
-// inTurn orders backings: in the open game by their stake's last one, and in the ranked game by rank.
+// inTurn orders backings by their stake's last one, and then by its age.
 func inTurn(a, b *pooled) int {
-	return cmp.Or(cmp.Compare(a.rank.BackedAt, b.rank.BackedAt), CompareRank(a.rank, b.rank), cmp.Compare(a.arrival, b.arrival))
+	return cmp.Or(cmp.Compare(a.rank.BackedAt, b.rank.BackedAt), cmp.Compare(a.rank.ID, b.rank.ID), cmp.Compare(a.arrival, b.arrival))
 }
 
 // NewPool returns an empty pool.
 func NewPool() *Pool {
 	return &Pool{
 		moves: map[DuelID]*pooled{}, byStake: map[stakeName]*pooled{}, releases: map[StakeID]*pooled{},
-		reserved: map[Key]uint64{}, charters: map[Key]bool{}, misproved: map[*stake]bool{}, brakes: map[Key]*pooled{},
+		reserved: map[Key]uint64{}, misproved: map[*stake]bool{}, brakes: map[Key]*pooled{},
 	}
 }
 
@@ -141,7 +138,7 @@ func (p *Pool) addBacking(s *State, env Env, e *pooled) error {
 	if old != nil {
 		p.dropBacking(old)
 	}
-	p.insertBacking(s, e)
+	p.insertBacking(e)
 	if limit := max(MaxPooled, s.params.Tables.Stakes); len(p.backings) > limit {
 		lowest := p.backings[limit]
 		if p.dropBacking(lowest); lowest == e {
@@ -151,26 +148,21 @@ func (p *Pool) addBacking(s *State, env Env, e *pooled) error {
 	return nil
 }
 
-// improves reports whether a stake's backing is better than its old one. In the
-// open game that is one that reaches a later batch, or else lives longer.
+// improves reports whether a stake's backing is better than its old one: it reaches a later batch, or else lives longer.
 func (e *pooled) improves(old *pooled) bool {
-	reach := 0
-	if a, b := e.Tx.(*Back), old.Tx.(*Back); a.Until != 0 {
-		reach = cmp.Or(cmp.Compare(a.Entries[len(a.Entries)-1].Batch, b.Entries[len(b.Entries)-1].Batch), cmp.Compare(a.Until, b.Until))
-	}
-	return cmp.Or(reach, cmp.Compare(e.fresh, old.fresh), cmp.Compare(e.locks, old.locks)) > 0
+	a, _ := e.Tx.(*Back)
+	b, _ := old.Tx.(*Back)
+	reach := cmp.Compare(a.Entries[len(a.Entries)-1].Batch, b.Entries[len(b.Entries)-1].Batch)
+	return cmp.Or(reach, cmp.Compare(a.Until, b.Until), cmp.Compare(e.fresh, old.fresh)) > 0
 }
 
-// insertBacking ranks a stake that is not yet locked as the youngest. A key's
-// charter goes to just one of them, as it would on the ledger.
-func (p *Pool) insertBacking(s *State, e *pooled) {
+// insertBacking counts a stake that is not yet locked as the youngest.
+func (p *Pool) insertBacking(e *pooled) {
 	if e.stake != nil {
 		e.rank = e.stake.Stake
 	} else {
-		e.rank = Stake{ID: math.MaxUint64, Amount: e.locks, Chartered: s.charterFree(e.Signer) && !p.charters[e.Signer]}
-		if p.reserved[e.Signer] += e.locks; e.rank.Chartered {
-			p.charters[e.Signer] = true
-		}
+		e.rank = Stake{ID: math.MaxUint64}
+		p.reserved[e.Signer] += e.locks
 	}
 	at, _ := slices.BinarySearchFunc(p.backings, e, inTurn)
 	p.backings = slices.Insert(p.backings, at, e)
@@ -186,9 +178,6 @@ func (p *Pool) dropBacking(e *pooled) {
 	}
 	if p.reserved[e.Signer] -= e.locks; p.reserved[e.Signer] == 0 {
 		delete(p.reserved, e.Signer)
-	}
-	if e.rank.Chartered {
-		delete(p.charters, e.Signer)
 	}
 }
 
@@ -209,7 +198,6 @@ func (p *Pool) Update(s *State, env Env) {
 	p.backings = make([]*pooled, 0, len(waiting))
 	clear(p.byStake)
 	clear(p.reserved)
-	clear(p.charters)
 	clear(p.misproved)
 	for _, e := range waiting {
 		if recheck(e) == nil {
@@ -221,7 +209,7 @@ func (p *Pool) Update(s *State, env Env) {
 // Build returns the game's lane for the next block, within slots and size bytes
 // of Raw: a brake, the backings that a block is sure to take, then moves by the age of
 // their turn, then the other backings, then releases (R11). A Draft takes the
-// result, and with more room the result is only longer. The open game's moves
+// result, and with more room the result is only longer. Moves
 // are limited by their load and take no slot here, since the ledger bundles them.
 func (p *Pool) Build(s *State, env Env, slots, size int) []Signed {
 	draft := NewDraft(s, env)
@@ -243,14 +231,11 @@ func (p *Pool) Build(s *State, env Env, slots, size int) []Signed {
 		return from
 	}
 	take(p.longestBrake(), slots)
-	others := take(p.backings, min(slots, len(lane)+s.params.sureBackings()))
+	others := take(p.backings, min(slots, len(lane)+s.params.Tables.Backings))
 	moves := slices.SortedFunc(maps.Values(p.moves), func(a, b *pooled) int { return byTurn(a.duel, b.duel) })
-	if backings := len(lane); s.params.Ranked() {
-		take(moves, slots)
-	} else {
-		take(moves, math.MaxInt)
-		slots += len(lane) - backings
-	}
+	backings := len(lane)
+	take(moves, math.MaxInt)
+	slots += len(lane) - backings
 	take(others, slots)
 	take(slices.SortedFunc(maps.Values(p.releases), func(a, b *pooled) int { return cmp.Compare(a.arrival, b.arrival) }), slots)
 	return lane

@@ -27,25 +27,35 @@ func txsOf(lane []game.Signed) (txs []game.Tx) {
 	return txs
 }
 
+// chained builds a backing's second root on its first.
+func chained(back *game.Back) *game.Back {
+	back.Entries[1].Parent = back.Entries[0].Root
+	return back
+}
+
 func TestLaneOrder(t *testing.T) { // R11
-	g := newTable(t, small, 2)
-	g.apply(hal, backing(0, 200, g.truth, 1))
-	g.apply(lia, backing(0, 100, g.lie(0, 0), 1))
-	g.apply(lia, backing(1, 100, g.lie(0, 0), 1))
+	p := small
+	p.Tables.Backings = 2
+	g := newTable(t, p, 2)
+	g.apply(hal, backing(0, g.truth, 1))
 	g.end()
-	g.apply(hal, g.answer(1, g.truth))
+	g.apply(lia, backing(0, g.lie(0, 0), 1))
+	g.end()
+	g.apply(lia, backing(1, g.lie(0, 1), 1))
 	g.end()
 
+	// New stakes go first, then the moves, which take no slot, and then the stake that backed longest ago.
 	pool := game.NewPool()
 	want := []game.Tx{
-		backing(0, 100, g.truth, 2), backing(0, 300, g.truth, 2), backing(0, 200, g.truth, 2),
-		g.answer(2, g.truth), g.answer(1, g.lie(0, 0)), backing(1, 200, g.truth, 2),
+		backing(0, g.truth, 1), backing(0, g.truth, 1, 2),
+		g.answer(1, g.truth), g.answer(2, g.truth), backing(0, g.truth, 1, 2), chained(backing(0, g.lie(0, 0), 1, 2)),
 	}
-	for i, key := range slices.Backward([]game.Key{chartered, mia, hal, hal, lia, mia}) {
-		g.offer(pool, key, want[i], nil)
+	keys := []game.Key{cal, mia, hal, hal, hal, lia}
+	for _, i := range []int{5, 4, 3, 2, 0, 1} {
+		g.offer(pool, keys[i], want[i], nil)
 	}
-	for slots := range len(want) + 1 {
-		if got := txsOf(pool.Build(g.State, g.env, slots, 1<<20)); !slices.Equal(got, want[:slots]) {
+	for slots, count := range map[int]int{2: 4, 3: 5, 4: 6} {
+		if got := txsOf(pool.Build(g.State, g.env, slots, 1<<20)); !slices.Equal(got, want[:count]) {
 			t.Errorf("with %d slots: %v", slots, got)
 		}
 	}
@@ -64,7 +74,7 @@ func TestLaneOrder(t *testing.T) { // R11
 
 func TestPoolKeepsTheBestBackingOfAStake(t *testing.T) {
 	g, pool := newTable(t, small, 2), game.NewPool()
-	older, newer := backing(0, 100, g.truth, 1), backing(0, 100, g.truth, 1, 2)
+	older, newer := backing(0, g.truth, 1), backing(0, g.truth, 1, 2)
 	g.offer(pool, hal, older, nil)
 	g.offer(pool, hal, newer, nil)
 	g.offer(pool, hal, newer, nil)
@@ -77,44 +87,28 @@ func TestPoolKeepsTheBestBackingOfAStake(t *testing.T) {
 	}
 }
 
-func TestPoolCountsFundsAndChartersOnce(t *testing.T) {
+func TestPoolCountsFundsOnce(t *testing.T) {
 	g, pool := newTable(t, small, 1), game.NewPool()
-	g.offer(pool, lia, backing(0, funds, g.truth, 1), nil)
-	g.offer(pool, lia, backing(1, 100, g.truth, 1), game.ErrFunds)
-	for tag := range uint32(3) {
-		g.offer(pool, chartered, backing(tag, 100, g.truth, 1), nil)
-	}
-	if lane := pool.Build(g.State, g.env, 2, 1<<20); lane[0].Signer != chartered || lane[1].Signer != lia {
-		t.Errorf("one charter put two waiting stakes first: %+v", lane)
-	}
+	g.balances[lia] = bond
+	g.offer(pool, lia, backing(0, g.truth, 1), nil)
+	g.offer(pool, lia, backing(1, g.truth, 1), game.ErrFunds)
 	g.balances[lia]--
-	if pool.Update(g.State, g.env); pool.Len() != 3 {
-		t.Errorf("%d are waiting after Lia spent her funds, want 3", pool.Len())
-	}
-}
-
-func TestAFullPoolDropsTheLowest(t *testing.T) {
-	g, pool := newTable(t, small, 1), game.NewPool()
-	for tag := range uint32(game.MaxPooled) {
-		g.offer(pool, lia, backing(tag, 100, g.lie(0, 0), 1), nil)
-	}
-	g.offer(pool, mia, backing(0, 100, g.truth, 1), game.ErrPoolFull)
-	g.offer(pool, hal, backing(0, 101, g.truth, 1), nil)
-	if pool.Len() != game.MaxPooled || pool.Reserved(lia) != 100*(game.MaxPooled-1) || pool.Build(g.State, g.env, 1, 1<<20)[0].Signer != hal {
-		t.Errorf("%d are waiting, and Lia has %d reserved", pool.Len(), pool.Reserved(lia))
+	if pool.Update(g.State, g.env); pool.Len() != 0 {
+		t.Errorf("%d are waiting after Lia spent her funds", pool.Len())
 	}
 }
 
 func TestADraftRefusesWhatItsOwnTransactionsVoid(t *testing.T) {
 	g := newTable(t, small, 2)
 	lie := g.lie(9, 0)
-	g.apply(hal, backing(0, 300, g.truth, 1))
-	g.apply(mia, backing(0, 200, g.truth, 1))
-	g.apply(lia, backing(0, 100, lie, 1))
+	g.apply(hal, backing(0, g.truth, 1))
+	g.apply(mia, backing(0, g.truth, 1))
+	g.apply(lia, backing(0, lie, 1))
 	g.end()
 	g.apply(hal, g.answer(1, g.truth))
 	g.apply(lia, g.answer(1, lie))
 	g.end()
+	g.balances[lia] = bond
 	draft, before := game.NewDraft(g.State, g.env), g.Hash()
 	for i, step := range []struct {
 		key  game.Key
@@ -124,10 +118,10 @@ func TestADraftRefusesWhatItsOwnTransactionsVoid(t *testing.T) {
 		{hal, g.answer(1, g.truth), nil},
 		{hal, g.answer(1, g.truth), game.ErrConflict},
 		{mia, g.answer(2, g.truth), game.ErrConflict},
-		{lia, backing(0, 100, lie, 2), game.ErrConflict},
-		{lia, backing(1, funds-100, lie, 2), nil},
-		{lia, backing(1, funds-100, lie, 1), game.ErrConflict},
-		{lia, backing(2, 100, lie, 2), game.ErrFunds},
+		{lia, chained(backing(0, lie, 1, 2)), game.ErrConflict},
+		{lia, backing(1, g.truth, 1, 2), nil},
+		{lia, backing(1, lie, 1), game.ErrConflict},
+		{lia, backing(2, lie, 1), game.ErrFunds},
 	} {
 		if err := draft.Add(step.key, step.tx); !errors.Is(err, step.want) {
 			t.Errorf("transaction %d: got %v, want %v", i, err, step.want)
@@ -141,8 +135,8 @@ func TestADraftRefusesWhatItsOwnTransactionsVoid(t *testing.T) {
 func TestAFloodOfProofsRunsOneStepABlock(t *testing.T) {
 	g, pool := newTable(t, small, 1), game.NewPool()
 	lie := g.lie(9, 0)
-	g.apply(lia, backing(0, 200, lie, 1))
-	g.apply(hal, backing(0, 100, g.truth, 1))
+	g.apply(lia, backing(0, lie, 1))
+	g.apply(hal, backing(0, g.truth, 1))
 	g.end()
 	g.apply(lia, g.answer(1, lie))
 	g.apply(hal, g.answer(1, g.truth))

@@ -15,8 +15,6 @@ type Prospect struct {
 	Running bool
 	// Opened is when its window opened, or the next block if that is still to come.
 	Opened uint64
-	// DecidesAt is as in [Fork], if some root on its parent has a live backer.
-	DecidesAt uint64
 }
 
 // Prospects follows a chain from the last final root, for as long as roots knows it.
@@ -30,13 +28,13 @@ func (s *State) Prospects(roots func(batch uint64) (merkle.Hash, bool)) iter.Seq
 			if !known {
 				return
 			}
-			if i == 0 || s.params.Ranked() {
+			if i == 0 {
 				f = in.forks[parent]
 			}
 			if f != nil && f.liveRoots > 0 {
 				c := in.claims[claimName{f, root}]
 				p.Backed, p.Closed, p.Opened = c != nil && c.live > 0, !s.takes(f), f.opened
-				p.Running, p.DecidesAt = !p.Closed, s.decidesAt(f)
+				p.Running = !p.Closed
 			}
 			if !yield(p) {
 				return

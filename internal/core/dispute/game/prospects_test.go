@@ -24,40 +24,29 @@ func (g *table) offered(tip uint64) (batches []uint64) {
 	return batches
 }
 
-// backAs works in either game.
-func (g *table) backAs(key game.Key, roots ...merkle.Hash) {
-	back := g.chainOf(0, roots...)
-	if g.Params().Ranked() {
-		back.Until = 0
-	}
-	g.apply(key, back)
-}
+func (g *table) backAs(key game.Key, roots ...merkle.Hash) { g.apply(key, g.chainOf(0, roots...)) }
 
 func TestAPlayerStakesNothingOnALostParent(t *testing.T) {
-	for name, p := range map[string]game.Params{"ranked": small, "open": smallOpen} {
-		t.Run(name, func(t *testing.T) {
-			// Two liars hold batch 1 undecided after its window.
-			g := newTable(t, p, 2)
-			g.backAs(lia, falseA)
-			g.endThrough(5)
-			require.Equal(t, []uint64{1, 2}, g.offered(g.Height()))
-			require.NotContains(t, g.offered(40), uint64(2), "by that tip the window may have closed")
-			g.endThrough(30)
-			g.backAs(mia, falseB)
-			g.endThrough(32)
-			require.Zero(t, g.Final().Batch)
-			require.Empty(t, g.offered(g.Height()))
+	// Two liars hold batch 1 undecided after its window.
+	g := newTable(t, smallOpen, 2)
+	g.backAs(lia, falseA)
+	g.endThrough(5)
+	require.Equal(t, []uint64{1, 2}, g.offered(g.Height()))
+	require.NotContains(t, g.offered(40), uint64(2), "by that tip the window may have closed")
+	g.endThrough(30)
+	g.backAs(mia, falseB)
+	g.endThrough(32)
+	require.Zero(t, g.Final().Batch)
+	require.Empty(t, g.offered(g.Height()))
 
-			// While another backs the true root, later batches must be defended.
-			g = newTable(t, p, 2)
-			g.backAs(lia, truth)
-			g.endThrough(30)
-			g.backAs(mia, falseB)
-			g.endThrough(32)
-			require.Zero(t, g.Final().Batch)
-			require.Contains(t, g.offered(g.Height()), uint64(2))
-		})
-	}
+	// While another backs the true root, later batches must be defended.
+	g = newTable(t, smallOpen, 2)
+	g.backAs(lia, truth)
+	g.endThrough(30)
+	g.backAs(mia, falseB)
+	g.endThrough(32)
+	require.Zero(t, g.Final().Batch)
+	require.Contains(t, g.offered(g.Height()), uint64(2))
 }
 
 // A chain that has parted can have a fork on the true parent, whose window closes long before the true chain's.
@@ -82,7 +71,7 @@ func TestAPlayerDefendsAWindowThatRunsBehindALostParent(t *testing.T) {
 	g.backAs(mia, lie.Root)
 	g.endThrough(32)
 	require.Empty(t, g.offered(g.Height()), "the player comes too late for batch 1")
-	g.backAs(chartered, truth, falseB)
+	g.backAs(cal, truth, falseB)
 	g.end()
 
 	for g.Final().Batch < 2 && g.Height() < 20*p.Window {
@@ -113,15 +102,8 @@ func TestAPlayerStakesOnALostParentOnlyAsFarAsWindowsRun(t *testing.T) {
 	g.endThrough(30)
 	g.backAs(mia, falseB)
 	g.endThrough(32)
-	g.backAs(chartered, truth, falseB)
+	g.backAs(cal, truth, falseB)
 	g.end()
 	require.Contains(t, g.offered(g.Height()), uint64(2))
 	require.NotContains(t, g.offered(g.Height()), uint64(3))
-
-	g = newTable(t, small, 4)
-	g.claim(lia, 0, 1, 2, falseA)
-	g.endThrough(32)
-	g.claim(mia, 0, 1, 3, falseB)
-	g.end()
-	require.Equal(t, []uint64{1, 3}, g.offered(g.Height()))
 }

@@ -14,7 +14,7 @@ const (
 	NotOut   Reason = iota
 	ByProof         // a step that the ledger ran went against it
 	ByClock         // it used up its time in a duel
-	ByRank          // a higher stake's root became final
+	ByRank          // in the ranked game: a higher stake's root became final
 	ByParent        // it built on a root that did not become final
 	Retired         // the chain moved to another game, and paid it back
 )
@@ -30,9 +30,9 @@ type Stake struct {
 	Owner     Key
 	Tag       uint32
 	Amount    uint64
-	Chartered bool
+	Chartered bool // in the ranked game
 	LockedAt  uint64
-	BackedAt  uint64 // in the open game: when its last backing landed
+	BackedAt  uint64 // when its last backing landed
 	Out       Reason
 	BeatenBy  Key // if it is out
 	Forfeited bool
@@ -41,8 +41,8 @@ type Stake struct {
 	BarredFrom uint64 // the block from which it may not brake, or 0
 }
 
-// CompareRank orders stakes from the highest: chartered, then larger, then older (R1).
-func CompareRank(a, b Stake) int {
+// compareRank orders stakes from the oldest. In the ranked game, chartered and then larger ones come first.
+func compareRank(a, b Stake) int {
 	return cmp.Or(cmp.Compare(bit(b.Chartered), bit(a.Chartered)), cmp.Compare(b.Amount, a.Amount), cmp.Compare(a.ID, b.ID))
 }
 
@@ -52,7 +52,7 @@ type stake struct {
 	duels    int        // that have begun and have not been dropped
 }
 
-func byRank(a, b *stake) int { return CompareRank(a.Stake, b.Stake) }
+func byRank(a, b *stake) int { return compareRank(a.Stake, b.Stake) }
 
 func (k *stake) inPlay() bool { return k.Out == NotOut && len(k.backings) > 0 }
 
@@ -77,11 +77,6 @@ func (k *stake) claimIn(batch uint64) *claim {
 		return b.claim
 	}
 	return nil
-}
-
-// charterFree reports whether the key's next stake would be chartered.
-func (s *State) charterFree(key Key) bool {
-	return !s.chartered[key] && slices.Contains(s.charters, key)
 }
 
 func (s *State) lock(owner Key, tag uint32, amount uint64) *stake {
@@ -156,7 +151,7 @@ func (s *State) mayHaveQueued(k *stake) bool {
 // Fine returns what is burned of a stake that is released: its debt, and a tenth if it
 // lost on the clock. Otherwise throwing duels would delay the chain for nothing (R9).
 func (p Params) Fine(k Stake) uint64 {
-	if p.Ranked() || k.Out != ByClock {
+	if k.Out != ByClock || p.Ranked() {
 		return k.Debt
 	}
 	return k.Debt + k.Amount/10

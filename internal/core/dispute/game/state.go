@@ -10,7 +10,7 @@ import (
 // Config is the game's part of genesis.
 type Config struct {
 	Params   Params
-	Charters []Key
+	Charters []Key       // of the ranked game
 	Opening  merkle.Hash // the root of batch 0
 	// BackingFrom is as given to [State.Move], if the game has been moved.
 	BackingFrom uint64
@@ -143,22 +143,7 @@ func (s *State) Seal() {
 // decisions, then who duels (R10).
 func (s *State) EndBlock() Effects {
 	s.runClocks()
-	if s.rematch && !s.params.Ranked() {
-		s.restartWindows()
-	}
-	for s.decide() {
-	}
-	if s.rematch {
-		s.ranking = slices.DeleteFunc(s.ranking, func(k *stake) bool { return !k.inPlay() })
-		if s.params.Ranked() {
-			s.match()
-		} else {
-			s.dealAll()
-		}
-	}
-	if !s.params.Ranked() {
-		s.countCrowd()
-	}
+	s.rules().endBlock()
 	s.height, s.rematch, s.landed = s.height+1, false, 0
 	s.openBatches()
 	return s.takeEffects()

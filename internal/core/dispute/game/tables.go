@@ -53,19 +53,13 @@ func (p Params) maxLoad() int { return p.Tables.largeRoom() + (p.Open-1)*p.Table
 
 // MaxOwnDuels returns the most duels that one stake has at once.
 func (p Params) MaxOwnDuels() int {
-	if p.Ranked() {
-		return p.Heard - 1
-	}
 	return p.Tables.Duels + (p.Open-1)*p.Tables.SideDuels
 }
 
 // Queue returns the most blocks that a backing waits in the pools (GAME-1).
-// Each bond can go ahead of it once, and half of each that is forfeited can be
+// Each bond can go ahead of it once, and before edition 2 half of each that is forfeited can be
 // locked again, which makes twice the stakes. Faulty proposers have under a third of the turns.
 func (p Params) Queue() uint64 {
-	if p.Ranked() {
-		return 0
-	}
 	sound := uint64(ceilDiv(2*p.Tables.Stakes, p.Tables.Backings))
 	return sound + sound/2 + p.Tables.Calm
 }
@@ -73,9 +67,6 @@ func (p Params) Queue() uint64 {
 // Life returns how long an honest player's backing stays valid. One that is waiting must
 // outlast any outage that the clock allows for, which is longest when no validator is faulty.
 func (p Params) Life() uint64 {
-	if p.Ranked() {
-		return 0
-	}
 	return p.Clock - min(p.Clock, p.ClockNeeded(Ledger{Validators: 1})) + Reaction + p.Tables.Calm
 }
 
@@ -103,9 +94,7 @@ func (p Params) BondFor(other uint64, bonds int) uint64 {
 
 // Tolerating returns p with enough calm blocks for a ledger of that many validators.
 func (p Params) Tolerating(validators int) Params {
-	if !p.Ranked() {
-		p.Tables.Calm = max(p.Tables.Calm, uint64(Ledger{Validators: validators}.faulty())+1)
-	}
+	p.Tables.Calm = max(p.Tables.Calm, uint64(Ledger{Validators: validators}.faulty())+1)
 	return p
 }
 

@@ -56,36 +56,25 @@ func (s *State) StakeByTag(owner Key, tag uint32) (Stake, bool) {
 	return s.stakes.byOwner[owner][tag].view()
 }
 
-// StakesOf returns a key's stakes, highest first.
+// StakesOf returns a key's stakes, oldest first.
 func (s *State) StakesOf(owner Key) []Stake {
 	var stakes []Stake
 	for _, k := range s.stakes.byOwner[owner] {
 		stakes = append(stakes, k.Stake)
 	}
-	slices.SortFunc(stakes, CompareRank)
+	slices.SortFunc(stakes, compareRank)
 	return stakes
 }
 
-func viewStakes(all iter.Seq[*stake]) iter.Seq[Stake] {
+// Stakes yields every stake, oldest first.
+func (s *State) Stakes() iter.Seq[Stake] {
 	return func(yield func(Stake) bool) {
-		for k := range all {
+		for k := range s.stakes.all() {
 			if !yield(k.Stake) {
 				return
 			}
 		}
 	}
-}
-
-// Stakes yields every stake, oldest first.
-func (s *State) Stakes() iter.Seq[Stake] { return viewStakes(s.stakes.all()) }
-
-// Ranking yields the stakes in play, highest first.
-func (s *State) Ranking() iter.Seq[Stake] { return viewStakes(slices.Values(s.ranking)) }
-
-// Above returns how many stakes in play outrank k. At Cover, k is uncovered.
-func (s *State) Above(k Stake) int {
-	n, _ := slices.BinarySearchFunc(s.ranking, k, func(r *stake, k Stake) int { return CompareRank(r.Stake, k) })
-	return n
 }
 
 // BackingsOf returns a stake's undecided backings, by batch.
@@ -130,21 +119,18 @@ type Fork struct {
 	Last   uint64 // when it was last backed
 	// Live counts its backers that are not out, and LiveRoots their roots.
 	Live, LiveRoots int
-	Duels           int // running, in the open game
-	// DecidesAt is when it will be decided as things stand, if its parent is
-	// final by then and it has a live root. In the open game a crowd or a further round can put that off.
-	DecidesAt uint64
+	Duels           int // running
 }
 
 func (s *State) viewFork(f *fork) Fork {
 	return Fork{
-		Batch: f.batch, Parent: f.parent, First: f.backings[0].opened, Opened: f.opened, Closed: s.closed(f), Last: f.last,
-		Live: f.live, LiveRoots: f.liveRoots, Duels: len(f.duels), DecidesAt: s.decidesAt(f),
+		Batch: f.batch, Parent: f.parent, First: f.backings[0].opened, Opened: f.opened, Closed: s.rules().closed(f), Last: f.last,
+		Live: f.live, LiveRoots: f.liveRoots, Duels: len(f.duels),
 	}
 }
 
-// Fork returns the fork of batch n on parent, if anyone has backed it. In the open
-// game, chains that have parted can each have one, and this is the first.
+// Fork returns the fork of batch n on parent, if anyone has backed it. Chains
+// that have parted can each have one, and this is the first.
 func (s *State) Fork(n uint64, parent merkle.Hash) (Fork, bool) {
 	if b := s.batch(n); b != nil && b.forks[parent] != nil {
 		return s.viewFork(b.forks[parent]), true
@@ -192,7 +178,7 @@ type Claim struct {
 	Fork          Fork
 	Backers, Live int
 	First         uint64  // when it was first backed
-	Top           StakeID // its highest backer that is not out, or 0
+	Top           StakeID // its oldest backer that is not out, or 0
 }
 
 // Claims returns every root backed for an undecided batch, the oldest first.

@@ -42,7 +42,7 @@ var (
 	ErrUnfunded = errors.New("no stake, and too little to lock one")
 )
 
-// Current returns the stake that the key backs with: its highest that is not out.
+// Current returns the stake that the key backs with: its oldest that is not out.
 func Current(s *game.State, key game.Key) (game.Stake, bool) {
 	for _, own := range s.StakesOf(key) {
 		if own.Out == game.NotOut {
@@ -89,17 +89,13 @@ func sound(s *game.State, key game.Key, roots Roots) (game.Stake, bool) {
 
 // Backing returns the transaction that backs every root that the key can back
 // and has not, or nil if there is none. It uses the key's stake if it has one, and
-// otherwise locks one bond. In the ranked game it locks all of funds: it all
-// comes back, and there may be no time to add more.
+// otherwise locks one bond of funds.
 func Backing(s *game.State, key game.Key, funds uint64, roots Roots) (*game.Back, error) {
 	final, p := s.Final(), s.Params()
 	if own, ok := roots(final.Batch); ok && own != final.Root {
 		return nil, fmt.Errorf("%w: batch %d is final at %s, and replays to %s", ErrDiverged, final.Batch, final.Root, own)
 	}
-	back := &game.Back{Tag: NextTag(s, key), Amount: funds}
-	if !p.Ranked() {
-		back.Amount, back.Until = min(funds, p.MinBond), s.Height()+p.Life()
-	}
+	back := &game.Back{Tag: NextTag(s, key), Amount: min(funds, p.MinBond), Until: s.Height() + p.Life()}
 	if own, ok := sound(s, key, roots); ok {
 		back.Tag, back.Amount = own.Tag, own.Amount
 	}
@@ -107,21 +103,9 @@ func Backing(s *game.State, key game.Key, funds uint64, roots Roots) (*game.Back
 		return nil, nil
 	}
 	if back.Amount < p.MinBond {
-		return nil, fmt.Errorf("%w: %d, and the minimum bond is %d", ErrUnfunded, back.Amount, p.MinBond)
+		return nil, fmt.Errorf("%w: %d, and a bond is %d", ErrUnfunded, back.Amount, p.MinBond)
 	}
 	return back, nil
-}
-
-// Raise returns the backing that locks funds as a larger stake of the ranked game, or nil.
-// Without it a stranger could fix a new player's rank for good, by sending it the minimum
-// bond first. Both stakes duel for a window, so it waits for twice the amount.
-// The backing has no entries if every root is too late for the new stake.
-func Raise(s *game.State, key game.Key, funds uint64, roots Roots) *game.Back {
-	if own, ok := Current(s, key); !ok || !s.Params().Ranked() || own.Chartered || funds/2 < own.Amount {
-		return nil
-	}
-	tag := NextTag(s, key)
-	return &game.Back{Tag: tag, Amount: funds, Entries: Entries(s, key, tag, roots)}
 }
 
 // AtTip fits a backing to a ledger that is at tip, which may be ahead of s. It
@@ -130,11 +114,9 @@ func AtTip(s *game.State, back *game.Back, roots Roots, tip uint64) *game.Back {
 	if back == nil {
 		return nil
 	}
-	if p := s.Params(); !p.Ranked() {
-		back.Until = max(s.Height(), tip) + p.Life()
-	}
-	last := lastHope(s, roots, tip)
-	if back.Entries = InTime(s, through(last, back.Entries), tip); len(back.Entries) == 0 {
+	back.Until = max(s.Height(), tip) + s.Params().Life()
+	back.Entries = through(lastHope(s, roots, tip), back.Entries)
+	if len(back.Entries) == 0 {
 		return nil
 	}
 	return back
@@ -148,47 +130,25 @@ func AtTip(s *game.State, back *game.Back, roots Roots, tip uint64) *game.Back {
 // without its children, which costs nothing if it is late. One that is in step, or sees a crowd, holds nothing
 // back: a faulty proposer could land its shorter backing, and send it to the back of the queue (A5).
 func lastHope(s *game.State, roots Roots, tip uint64) uint64 {
-	unsure := s.Params().Ranked() || tip > s.Height()+game.Reaction && !s.Crowded()
+	unsure := tip > s.Height()+game.Reaction && !s.Crowded()
 	last := s.LastOpen()
-	var lost game.Prospect
+	doubtful := false
 	for p := range s.Prospects(roots) {
-		switch doubtful := lost.Batch != 0; {
-		case doubtful && p.Running && mustDefend(s, lost, p):
+		switch {
+		case doubtful && p.Running:
 			last = p.Batch
 		case doubtful || p.Backed:
 		case p.Closed:
-			last, lost = p.Batch-1, p
+			last, doubtful = p.Batch-1, true
 		case unsure && p.Opened+s.Params().Window <= tip+1:
-			last, lost = p.Batch, p
+			last, doubtful = p.Batch, true
 		}
 	}
 	return last
 }
 
-// mustDefend reports whether a window that runs behind a lost root needs a stake now. In the ranked game that
-// risks all that the player has, since a smaller stake can lose by rank. So it waits if the window will outlast the lost batch's decision.
-// Any other may have been watched whole: the state does not show since when the player has been able to act.
-func mustDefend(s *game.State, lost, running game.Prospect) bool {
-	p := s.Params()
-	toLand := max(p.Window/10, 2*game.Reaction)
-	canWait := lost.Batch == s.Final().Batch+1 && lost.DecidesAt+toLand < running.Opened+p.Window
-	return !p.Ranked() || !canWait
-}
-
 func through(batch uint64, entries []game.Entry) []game.Entry {
 	return slices.DeleteFunc(entries, func(e game.Entry) bool { return e.Batch > batch })
-}
-
-// InTime drops the entries whose windows have closed on a ledger that is at tip. One
-// such entry voids a whole backing of the ranked game, and a player that stays behind always has one.
-func InTime(s *game.State, entries []game.Entry, tip uint64) []game.Entry {
-	if !s.Params().Ranked() {
-		return entries
-	}
-	return slices.DeleteFunc(entries, func(e game.Entry) bool {
-		fork, _ := s.Fork(e.Batch, e.Parent)
-		return fork.LiveRoots > 0 && fork.Opened+s.Params().Window <= tip+1
-	})
 }
 
 // Entries returns those of roots that the key's stake tag could back in the
@@ -198,24 +158,9 @@ func Entries(s *game.State, key game.Key, tag uint32, roots Roots) []game.Entry 
 	if stake, ok := s.StakeByTag(key, tag); ok {
 		backed = s.BackingsOf(stake.ID)
 	}
-	last := lastHope(s, roots, s.Height())
-	if !s.Params().Ranked() {
-		if entries := through(last, chain(s, backed, roots)); s.WouldBack(key, tag, entries) {
-			return entries
-		}
+	entries := through(lastHope(s, roots, s.Height()), chain(s, backed, roots))
+	if !s.WouldBack(key, tag, entries) {
 		return nil
-	}
-	var entries []game.Entry
-	for batch := s.Final().Batch + 1; batch <= last; batch++ {
-		if len(backed) > 0 && backed[0].Batch == batch {
-			backed = backed[1:]
-			continue
-		}
-		parent, knowsParent := roots(batch - 1)
-		root, knowsRoot := roots(batch)
-		if knowsParent && knowsRoot && s.CanBack(batch, parent) == nil {
-			entries = append(entries, game.Entry{Batch: batch, Parent: parent, Root: root})
-		}
 	}
 	return entries
 }
@@ -243,9 +188,7 @@ func LandBy(p game.Params, d game.Duel) uint64 {
 	return deadline - min(deadline, later*game.Reaction)
 }
 
-// Due returns the duels that wait for the key's move, by [LandBy]. Losing on time
-// to the lowest stake is as fatal as to the highest, so rank only breaks ties:
-// a rival that outranks the key comes first, since nothing but a duel removes it.
+// Due returns the duels that wait for the key's move, by [LandBy].
 func Due(s *game.State, key game.Key) []game.Duel {
 	var due []game.Duel
 	for duel := range s.Duels() {
@@ -254,10 +197,7 @@ func Due(s *game.State, key game.Key) []game.Duel {
 		}
 	}
 	p := s.Params()
-	slices.SortStableFunc(due, func(a, b game.Duel) int {
-		// The lower side moves at odd depths.
-		return cmp.Or(cmp.Compare(LandBy(p, a), LandBy(p, b)), cmp.Compare(b.Depth%2, a.Depth%2))
-	})
+	slices.SortStableFunc(due, func(a, b game.Duel) int { return cmp.Compare(LandBy(p, a), LandBy(p, b)) })
 	return due
 }
 

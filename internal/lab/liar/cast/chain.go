@@ -35,8 +35,8 @@ func (g *Gang) chain(s *game.State, m *member, backed []game.Backing) (entries [
 // crowdBudget returns how many Crowd stakes back after this block. Just enough
 // to crowd one block in every calm stretch makes them last the longest.
 func crowdBudget(s *game.State) int {
-	if t := s.Params().Tables; t.Calm == 0 || s.Height()%t.Calm == 0 {
-		return max(t.Backings, s.Params().Cover)
+	if t := s.Params().Tables; s.Height()%t.Calm == 0 {
+		return t.Backings
 	}
 	return 0
 }

@@ -14,15 +14,12 @@ const churnLives = 3
 
 // Attack describes a gang.
 type Attack struct {
-	Count     int    // liars, each with a stake
-	Stake     uint64 // of each
-	Richer    int    // how many of them lock RichStake instead, in the ranked game
-	RichStake uint64
-	Styles    []Style // dealt out in turn; none means Prompt
-	Arrival   Arrival // none means First
-	Batch     uint64  // the first batch that they back
-	Batches   int     // how many, from that one on; 0 means 1
-	Spread    bool    // each liar backs just one of those batches, in turn
+	Count   int     // liars, each with a stake
+	Styles  []Style // dealt out in turn; none means Prompt
+	Arrival Arrival // none means First
+	Batch   uint64  // the first batch that they back
+	Batches int     // how many, from that one on; 0 means 1
+	Spread  bool    // each liar backs just one of those batches, in turn
 	// Lead is how many blocks early a timed transaction is sent. With 1, the
 	// least, it must make the very next block.
 	Lead uint64
@@ -44,23 +41,15 @@ func (a Attack) Span(i int) (first, last uint64) {
 	return a.Batch, a.Batch + batches - 1
 }
 
-func (a Attack) amount(i int) uint64 {
-	if i < a.Richer {
-		return a.RichStake
-	}
-	return a.Stake
-}
-
-// Funds returns the most that the gang will lock.
-func (a Attack) Funds() uint64 {
-	var funds uint64
+// Bonds returns the most that the gang will lock.
+func (a Attack) Bonds() uint64 {
+	bonds := uint64(a.Count)
 	for i := range a.Count {
-		funds += a.amount(i)
 		if a.style(i) == Churn {
-			funds += (churnLives - 1) * a.amount(i)
+			bonds += churnLives - 1
 		}
 	}
-	return funds
+	return bonds
 }
 
 // A Gang plays many stakes under one key. Answer may run at any time and in
@@ -110,8 +99,8 @@ func (g *Gang) Has(style Style) bool {
 
 func (g *Gang) tag(m *member) uint32 { return g.firstTag + uint32(m.life*g.attack.Count+m.index) }
 
-// Backings returns the backings to send after a block, the richest first, and
-// as many as can land while they are on their way.
+// Backings returns the backings to send after a block, as many
+// as can land while they are on their way.
 func (g *Gang) Backings(s *game.State) []*game.Back {
 	const laneSlots = 300
 	p, budget, crowd := s.Params(), laneSlots*int(g.attack.Lead), crowdBudget(s)
@@ -125,7 +114,7 @@ func (g *Gang) Backings(s *game.State) []*game.Back {
 		}
 		entries, done := g.entries(s, m)
 		if len(entries) > 0 {
-			backs = append(backs, newBack(s, g.tag(m), g.attack.amount(m.index), entries...))
+			backs = append(backs, newBack(s, g.tag(m), entries...))
 			if m.style == Crowd {
 				crowd--
 			}
@@ -135,12 +124,8 @@ func (g *Gang) Backings(s *game.State) []*game.Back {
 	return backs
 }
 
-// newBack returns a backing in the form of the game in force.
-func newBack(s *game.State, tag uint32, amount uint64, entries ...game.Entry) *game.Back {
-	if p := s.Params(); !p.Ranked() {
-		return &game.Back{Tag: tag, Amount: p.MinBond, Entries: entries, Until: s.Height() + p.Life()}
-	}
-	return &game.Back{Tag: tag, Amount: amount, Entries: entries}
+func newBack(s *game.State, tag uint32, entries ...game.Entry) *game.Back {
+	return &game.Back{Tag: tag, Amount: s.Params().MinBond, Entries: entries, Until: s.Height() + s.Params().Life()}
 }
 
 // due reports whether a liar's moment has come to back a batch on that parent.
@@ -157,31 +142,7 @@ func (g *Gang) entries(s *game.State, m *member) (entries []game.Entry, done boo
 		m.life++
 		return nil, m.style != Churn || m.life == churnLives
 	}
-	backed := s.BackingsOf(stake.ID)
-	if !s.Params().Ranked() {
-		return g.chain(s, m, backed)
-	}
-	first, last := g.attack.Span(m.index)
-	done = last <= s.LastOpen() && m.style != Churn
-	var own merkle.Hash // its root of the batch before, if it has brought one
-	for batch := max(first, s.Final().Batch+1); batch <= min(last, s.LastOpen()); batch++ {
-		if len(backed) > 0 && backed[0].Batch == batch {
-			own, backed = backed[0].Root, backed[1:]
-			continue
-		}
-		if m.style.trickles() && len(entries) > 0 {
-			break
-		}
-		entry, known := m.story.Claim(batch)
-		if known && s.CanBack(batch, entry.Parent) != nil {
-			continue
-		}
-		done = false
-		if known && (entry.Parent == own || g.due(s, m, batch, entry.Parent)) {
-			entries, own = append(entries, entry), entry.Root
-		}
-	}
-	return entries, done
+	return g.chain(s, m, s.BackingsOf(stake.ID))
 }
 
 // A Turn is a duel that waits for one of the gang.
@@ -221,7 +182,7 @@ func (g *Gang) Turns(s *game.State) []Turn {
 // Answer returns a liar's move. It fails when the liar has talked itself into
 // a corner, such as a step that it cannot prove.
 func (g *Gang) Answer(p game.Params, t Turn) (*game.Move, error) {
-	// In the open game a liar backs true roots on the way to its batch, and must defend them to get there.
+	// A liar backs true roots on the way to its batch, and must defend them to get there.
 	if first, _ := g.attack.Span(t.member.index); t.Batch < first {
 		return player.Answer(p, t.Duel, g.truth)
 	}
@@ -257,7 +218,7 @@ func (g *Gang) Cheats(s *game.State, limit int) []game.Tx {
 	if !g.Has(Cheat) {
 		return nil
 	}
-	cheats = append(cheats, newBack(s, ^uint32(0), s.Params().MinBond, game.Entry{Batch: s.Sealed() + 1<<20}))
+	cheats = append(cheats, newBack(s, ^uint32(0), game.Entry{Batch: s.Sealed() + 1<<20}))
 	for d := range s.Duels() {
 		side := cmp.Or(g.cheater(s, d.Mover()), g.cheater(s, d.Splitter()))
 		if side.ID == 0 {
@@ -269,7 +230,7 @@ func (g *Gang) Cheats(s *game.State, limit int) []game.Tx {
 		}
 		cheats = append(cheats, g.illegalMoves(s.Params(), d)...)
 		again := game.Entry{Batch: d.Batch, Parent: d.Parent, Root: merkle.Hash{1}}
-		cheats = append(cheats, newBack(s, side.Tag, side.Amount, again), &game.Release{Stake: side.ID})
+		cheats = append(cheats, newBack(s, side.Tag, again), &game.Release{Stake: side.ID})
 	}
 	return cheats
 }

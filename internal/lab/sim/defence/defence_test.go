@@ -40,32 +40,30 @@ func TestASeedReplays(t *testing.T) {
 	}
 }
 
-func attacked(game Game, keys ...[]Machine) Scenario {
-	attack := cast.Attack{Count: 3, Stake: bond, Styles: []cast.Style{cast.Slow}, Arrival: cast.Challenge}
-	return Scenario{Game: game, Batches: 2, Attack: attack, Keys: keys}
+func attacked(keys ...[]Machine) Scenario {
+	attack := cast.Attack{Count: 3, Styles: []cast.Style{cast.Slow}, Arrival: cast.Challenge}
+	return Scenario{Batches: 2, Attack: attack, Keys: keys}
 }
 
 // The checks can fail: one machine that is away for a whole clock loses, and so does one that is never there.
 func TestALongOutageLosesUnlessAStandbyPlays(t *testing.T) {
 	away, never := Machine{CrashesAt: 20, Outage: maxBlocks}, Machine{CrashesAt: 1, Outage: maxBlocks}
-	for _, game := range []Game{Open, Ranked} {
-		_, err := Run(attacked(game, []Machine{away}))
-		require.ErrorIs(t, err, ErrHonestLoss)
-		unguarded := attacked(game, []Machine{never})
-		unguarded.Attack.Arrival, unguarded.Attack.Count = cast.First, 1
-		_, err = Run(unguarded)
-		require.ErrorIs(t, err, ErrFalseRoot)
+	_, err := Run(attacked([]Machine{away}))
+	require.ErrorIs(t, err, ErrHonestLoss)
+	unguarded := attacked([]Machine{never})
+	unguarded.Attack.Arrival, unguarded.Attack.Count = cast.First, 1
+	_, err = Run(unguarded)
+	require.ErrorIs(t, err, ErrFalseRoot)
 
-		// Here neither machine sees the dispute through.
-		report, err := Run(attacked(game, []Machine{away, {CrashesAt: 1, Outage: 19, EmptyDisk: true}}))
-		require.NoError(t, err)
-		require.Equal(t, []int{1}, report.Locks)
-		require.Equal(t, 3, report.Forfeits)
-	}
+	// Here neither machine sees the dispute through.
+	report, err := Run(attacked([]Machine{away, {CrashesAt: 1, Outage: 19, EmptyDisk: true}}))
+	require.NoError(t, err)
+	require.Equal(t, []int{1}, report.Locks)
+	require.Equal(t, 3, report.Forfeits)
 }
 
 func TestAHundredHonestKeysLoseNothing(t *testing.T) {
-	s := attacked(Open)
+	s := attacked()
 	for range 100 {
 		s.Keys = append(s.Keys, []Machine{{}})
 	}
@@ -79,7 +77,7 @@ func TestAHundredHonestKeysLoseNothing(t *testing.T) {
 
 func TestADamagedNodeLosesOneBondAndDefendsOnceRebuilt(t *testing.T) {
 	for rebuiltAt := range uint64(45) {
-		s := attacked(Open, []Machine{{Damaged: true, CrashesAt: rebuiltAt, EmptyDisk: true}}, []Machine{{}})
+		s := attacked([]Machine{{Damaged: true, CrashesAt: rebuiltAt, EmptyDisk: true}}, []Machine{{}})
 		s.Seed, s.Attack.Count = rebuiltAt, 0
 		report, err := Run(s)
 		require.NoError(t, err)
@@ -95,9 +93,9 @@ func TestADamagedNodeLosesOneBondAndDefendsOnceRebuilt(t *testing.T) {
 // It cannot tell whether a twin has a longer backing waiting, so it is tested with none.
 func TestAMachineThatIsFarBehindSignsNoBackingInACrowd(t *testing.T) {
 	for lag := range uint64(window) {
-		s := attacked(Open, []Machine{{Lag: lag}})
+		s := attacked([]Machine{{Lag: lag}})
 		s.Seed, s.Batches = lag, 3
-		s.Attack = cast.Attack{Count: 24, Stake: bond, Styles: []cast.Style{cast.Crowd}, Batches: 3}
+		s.Attack = cast.Attack{Count: 24, Styles: []cast.Style{cast.Crowd}, Batches: 3}
 		_, err := Run(s)
 		require.NoError(t, err)
 	}

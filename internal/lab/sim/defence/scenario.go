@@ -29,27 +29,16 @@ const (
 	validators, censors = 7, 2
 	window, batchBlocks = 60, 4
 	bond                = 1000
-	// honestFunds outranks every liar in ranked duels, and is a few bonds in the open game.
-	honestFunds = 3 * bond
+	honestFunds         = 3 * bond
+	clock               = 40
 )
 
 var toy = gamesim.Toy{Real: 1 << 40}
 
-// Game says which game a chain plays.
-type Game string
-
-// The games.
-const (
-	Open   Game = "open"
-	Ranked Game = "ranked"
-	Moving Game = "moving" // ranked, and then open by decree; the liars attack in both
-)
-
 // Scenario is one run.
 type Scenario struct {
 	Seed    uint64
-	Game    Game
-	Batches int // of data, in each game
+	Batches int // of data
 	Attack  cast.Attack
 	// Keys lists the honest keys, each as the machines that play with it.
 	Keys [][]Machine
@@ -69,23 +58,23 @@ type Machine struct {
 // machine that keeps pace, and is down for no longer than the clock's spare.
 func Random(seed uint64) Scenario {
 	r := rand.New(rand.NewPCG(seed, 0))
-	s := Scenario{Seed: seed, Game: []Game{Open, Open, Open, Open, Ranked, Moving}[r.IntN(6)], Batches: 1 + r.IntN(3)}
+	s := Scenario{Seed: seed, Batches: 1 + r.IntN(3)}
 	styles := []cast.Style{cast.Prompt, cast.Silent, cast.Slow, cast.Stall, cast.Jam, cast.Ambush, cast.Throw, cast.Copy, cast.Wild}
 	r.Shuffle(len(styles), func(i, j int) { styles[i], styles[j] = styles[j], styles[i] })
 	s.Attack = cast.Attack{
-		Count: 1 + r.IntN(5), Stake: bond, Styles: styles[:1+r.IntN(3)], Arrival: cast.Arrivals()[r.IntN(len(cast.Arrivals()))],
+		Count: 1 + r.IntN(5), Styles: styles[:1+r.IntN(3)], Arrival: cast.Arrivals()[r.IntN(len(cast.Arrivals()))],
 		Batches: 1 + r.IntN(s.Batches), Spread: r.IntN(2) == 0,
 	}
-	if s.Game == Open && r.IntN(8) == 0 {
+	if r.IntN(8) == 0 {
 		s.Attack.Count, s.Attack.Styles = 24, append(slices.Repeat([]cast.Style{cast.Crowd}, 11), styles[0])
 	}
 	for range 1 + r.IntN(4)/3 {
-		sound := Machine{CrashesAt: 1 + r.Uint64N(s.busyBlocks()), Outage: r.Uint64N(s.spare() + 1), EmptyDisk: r.IntN(2) == 0}
+		sound := Machine{CrashesAt: 1 + r.Uint64N(busyBlocks), Outage: r.Uint64N(s.spare() + 1), EmptyDisk: r.IntN(2) == 0}
 		machines := []Machine{sound}
 		if r.IntN(3) == 0 {
 			// Its twin may be as slow, and as long away, as it likes.
 			machines = append(machines, Machine{
-				CrashesAt: 1 + r.Uint64N(s.busyBlocks()), Outage: r.Uint64N(4 * window), Lag: r.Uint64N(2) * r.Uint64N(window),
+				CrashesAt: 1 + r.Uint64N(busyBlocks), Outage: r.Uint64N(4 * window), Lag: r.Uint64N(2) * r.Uint64N(window),
 			})
 		}
 		s.Keys = append(s.Keys, machines)
@@ -94,12 +83,7 @@ func Random(seed uint64) Scenario {
 }
 
 // busyBlocks is about how long there is something to miss.
-func (s Scenario) busyBlocks() uint64 {
-	if s.Game == Moving {
-		return 4 * window
-	}
-	return 3 * window / 2
-}
+const busyBlocks = 3 * window / 2
 
 // spare is the longest outage that cannot lose a duel, less the blocks that a node takes to start.
 func (s Scenario) spare() uint64 {
@@ -135,27 +119,17 @@ func (s Scenario) genesis() *genesis.Genesis {
 	}
 	g.Assets = []genesis.Asset{{Symbol: "USD", Supply: genesis.MaxSupply}}
 	g.Opening = genesis.Opening{Root: toy.Root(0), Hash: merkle.Hash{2}, Totals: []uint64{0}}
-	g.Balances = []genesis.Balance{{Address: addressOf(gangKey), Amount: 2*s.Attack.Funds() + bond}}
+	g.Balances = []genesis.Balance{{Address: addressOf(gangKey), Amount: (2*s.Attack.Bonds() + 1) * bond}}
 	for i := range s.Keys {
 		g.Balances = append(g.Balances, genesis.Balance{Address: addressOf(keyOf("honest", i)), Amount: honestFunds})
 	}
 	g.Limits.BatchBlocks, g.Limits.InboxBlocks = batchBlocks, window/2
-	g.Game, g.Limits.Floor = game.RankedParams(), genesis.Floor{}
-	g.Game.Window, g.Game.Clock, g.Game.Cover, g.Game.Heard, g.Game.MinBond = window, clock, 8, 16, bond
-	if s.Game == Open {
-		useOpenGame(g)
-	}
+	g.Game.Window, g.Game.MinBond, g.Limits.Floor = window, bond, genesis.Floor{}
+	g.UseOpenGame()
+	// Tables are small, so that a few liars take several rounds.
+	g.Game.Clock, g.Game.Tables.Seats, g.Game.Tables.Duels, g.Game.Tables.SideDuels = clock, 4, 4, 1
 	if slices.Contains(s.Attack.Styles, cast.Crowd) { // so that a few stakes make one
 		g.Game.Tables.Stakes, g.Game.Tables.Backings = 64, 2
 	}
 	return g
-}
-
-// clock is the same in both games, and so is what they need of it: the lane holds every move that can be due.
-const clock = 40
-
-// useOpenGame has small tables, so that a few liars take several rounds.
-func useOpenGame(g *genesis.Genesis) {
-	g.UseOpenGame()
-	g.Game.Clock, g.Game.Tables.Seats, g.Game.Tables.Duels, g.Game.Tables.SideDuels = clock, 4, 4, 1
 }

@@ -18,8 +18,6 @@ const (
 	ticksPerBlock = 4
 	// maxBlocks is far beyond what these attacks can buy.
 	maxBlocks = 50 * window
-	// movesAt leaves the notice that a decree in the first block needs.
-	movesAt = 2*window + 1
 )
 
 // The ways in which a run can fail.
@@ -84,7 +82,7 @@ func Run(s Scenario) (Report, error) {
 		}
 	}
 	w.begin()
-	for err == nil && (w.state.Final().Batch < w.dataThrough || w.Game == Moving && w.state.Game().Params().Ranked()) {
+	for err == nil && w.state.Final().Batch < w.dataThrough {
 		err = w.step()
 	}
 	w.report.Blocks, w.report.Hash = w.state.Height(), w.state.Hash()
@@ -137,9 +135,6 @@ func (w *world) step() error {
 	}
 	w.pool.Update()
 	w.blocks = append(w.blocks, block)
-	if effects.Amended {
-		w.begin()
-	}
 	return w.check(effects)
 }
 
@@ -149,21 +144,12 @@ func (w *world) offer(raw []byte) {
 	}
 }
 
-// operate posts one frame for each batch, and passes the decree that moves the chain.
+// operate posts one frame for each batch.
 func (w *world) operate() {
 	if w.state.Sealed() < w.dataThrough && w.state.OpenFrames() == 0 {
 		last, hash := w.state.LastChunk()
 		chunk := &ledger.Chunk{Number: last + 1, Prev: hash, Frames: [][]byte{frame.Header{}.Append(nil)}}
 		w.offer(ledger.Sign(operatorKey, w.state.ID(), chunk))
-	}
-	if w.Game == Moving && w.state.Height() == 0 {
-		moved := *w.genesis
-		useOpenGame(&moved)
-		decree := &ledger.Decree{Action: ledger.ScheduleAmendment, Amendment: ledger.Amendment{Height: movesAt, Terms: moved.Terms()}}
-		for _, key := range validatorKeys {
-			decree.Votes = append(decree.Votes, decree.Vote(key, w.state.ID()))
-		}
-		w.offer(ledger.Sign(operatorKey, w.state.ID(), decree))
 	}
 }
 

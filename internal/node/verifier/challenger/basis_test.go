@@ -12,17 +12,13 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 var honestKey, richKey, honestRoot = validatortest.Key("honest"), validatortest.Key("rich"), merkle.Hash{7}
 
-func chainWithAChallenger(open bool) *genesis.Genesis {
+func chainWithAChallenger() *genesis.Genesis {
 	g := validatortest.Genesis(validatortest.Keys(4))
 	g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(honestKey), Amount: 1 << 50})
-	if !open {
-		g.UseRankedGame()
-	}
 	return g
 }
 
@@ -79,14 +75,14 @@ func (h *history) firstMove(lie byte) []byte {
 }
 
 func TestABackingCountsOnlyForTheDataThatItWasSignedFor(t *testing.T) {
-	g := chainWithAChallenger(true)
+	g := chainWithAChallenger()
 	backing := sealDeposit(t, g, 1).challenger.Flush()[0]
 	require.NoError(t, sealDeposit(t, g, 1).offer(backing))
 	require.ErrorIs(t, sealDeposit(t, g, 2).offer(backing), ledger.ErrOtherHistory)
 }
 
 func TestAMoveCountsOnlyForTheSplitThatItAnswers(t *testing.T) {
-	g := chainWithAChallenger(true)
+	g := chainWithAChallenger()
 	move := sealDeposit(t, g, 1).firstMove(1)
 	for name, tc := range map[string]struct {
 		deposit uint64
@@ -103,11 +99,10 @@ func TestAMoveCountsOnlyForTheSplitThatItAnswers(t *testing.T) {
 	}
 }
 
-func TestARankedBackingCountsOnlyForTheDataThatItWasSignedFor(t *testing.T) {
-	const symptom = "the ledger takes a backing from lost blocks"
-	knownbug.Expect(t, knownbug.Bug{ID: "OP31", Symptom: symptom}, func(t *testing.T) {
-		g := chainWithAChallenger(false)
-		backing := sealDeposit(t, g, 1).challenger.Flush()[0]
-		require.Error(t, sealDeposit(t, g, 2).offer(backing), symptom)
-	})
+func TestAChallengerSignsNothingInTheRankedGameAndSaysSo(t *testing.T) {
+	g := chainWithAChallenger()
+	g.UseRankedGame()
+	h := sealDeposit(t, g, 1)
+	require.Empty(t, h.challenger.Flush())
+	require.Contains(t, h.challenger.Status(h.State).Trouble, "quayside act")
 }

@@ -94,6 +94,10 @@ func NewScheduler(key ed25519.PrivateKey, limit uint64) *Scheduler {
 func (s *Scheduler) Observe(b Block) Actions {
 	s.signingID = b.State.SigningID()
 	actions := Actions{Landed: s.notice(b)}
+	if b.State.Game().Params().Ranked() { // its blocks are only replayed
+		s.trouble = "this chain has the ranked game, which this release does not play: its validators must move it with `quayside act`"
+		return actions
+	}
 	// While old blocks stream past, most of what they call for has been overtaken.
 	// But a node that stays behind must still play, once for each new block.
 	if b.Tip > b.State.Height()+game.Reaction && b.Tip == s.plannedTip {

@@ -10,35 +10,34 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/user/amount"
 )
 
-// funds returns what the key may lock as one stake. The open game takes one bond of it. In ranked
-// duels a larger stake is safer, so with no limit the first is the whole balance. That one
-// then sets the limit, so that money which arrives later stays free.
+// funds returns what the key may lock as one stake. The game takes one bond of it.
 func (s *Scheduler) funds(state *ledger.State) uint64 {
-	balance, limit := state.Balance(genesis.Address(s.owner), genesis.BondAsset), s.limit
-	if stakes := state.Game().StakesOf(s.owner); limit == 0 && len(stakes) > 0 && state.Game().Params().Ranked() {
-		limit = stakes[0].Amount
-	}
-	return min(balance, cmp.Or(limit, balance))
+	balance := state.Balance(genesis.Address(s.owner), genesis.BondAsset)
+	return min(balance, cmp.Or(s.limit, balance))
 }
 
-// shortOfNextBond says why the key could not stake after a decree that is pending, if it could not.
+// shortOfNextBond says why the key could not stake after a decree that is pending, or the notice of a move, if it could not.
 func (s *Scheduler) shortOfNextBond(state *ledger.State) string {
 	next, pending := state.Amendment()
-	if !pending || next.Game == state.Game().Params() {
+	if from := state.BackingFrom(); state.Height() < from {
+		next = ledger.Amendment{Height: from, Terms: state.Terms()}
+	} else if !pending || next.Game == state.Game().Params() {
 		return ""
 	}
 	wealth := state.AfterSwitch(genesis.Address(s.owner))
-	return s.shortOf(next.Game.MinBond, wealth, fmt.Sprintf("this node will not be able to back the true roots after block %d", next.Height))
+	return s.shortOf(state, next.Game.MinBond, wealth, fmt.Sprintf("this node will not be able to back the true roots after block %d", next.Height))
 }
 
 // shortOf explains why wealth does not buy a bond, if it does not.
-func (s *Scheduler) shortOf(bond, wealth uint64, what string) string {
+func (s *Scheduler) shortOf(state *ledger.State, bond, wealth uint64, what string) string {
+	money := func(units uint64) string { return amount.Of(state.Genesis().Assets).Format(genesis.BondAsset, units) }
 	if s.limit != 0 && s.limit < bond {
-		return fmt.Sprintf("%s: a bond is %d units, and its `stake` setting allows %d", what, bond, s.limit)
+		return fmt.Sprintf("%s: a bond is %s (%d units), and its `stake` setting allows %s", what, money(bond), bond, money(s.limit))
 	} else if wealth < bond {
-		return fmt.Sprintf("%s: a bond is %d units, and its key %s has %d", what, bond, s.owner, wealth)
+		return fmt.Sprintf("%s: a bond is %s, and its key %s has %s", what, money(bond), genesis.Address(s.owner).Checksummed(), money(wealth))
 	}
 	return ""
 }
@@ -55,7 +54,7 @@ func (s *Scheduler) backing(b Block) *game.Back {
 	backing, err := player.Backing(g, s.owner, funds, b.backable)
 	const cannot = "this node cannot back the true roots"
 	if errors.Is(err, player.ErrUnfunded) {
-		s.trouble = s.shortOf(g.Params().MinBond, funds, cannot)
+		s.trouble = s.shortOf(b.State, g.Params().MinBond, funds, cannot)
 		return nil
 	} else if err != nil {
 		s.trouble = cannot + ": " + err.Error()
@@ -65,7 +64,6 @@ func (s *Scheduler) backing(b Block) *game.Back {
 	if g.Crowded() && outpaced(b) {
 		return nil
 	}
-	backing = cmp.Or(player.Raise(g, s.owner, funds, b.backable), backing)
 	if backing != nil && b.MayBack != nil && backing.Tag == player.NextTag(g, s.owner) {
 		backing.Tag = player.NextLentTag(g, s.owner)
 	}

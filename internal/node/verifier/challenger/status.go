@@ -3,12 +3,9 @@ package challenger
 import (
 	"cmp"
 	"fmt"
-	"math"
-	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/dispute/player"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 )
 
@@ -25,15 +22,11 @@ type Status struct {
 	// Debt and BarredFrom are those of its stake, as in [game.Stake].
 	Debt, BarredFrom uint64
 
-	// These three belong to ranked duels.
-	Chartered              bool
-	OutrankedBy, CoverLeft int
-
 	Duels, MovesDue int
 	ClockLeft       uint64 // the fewest blocks on any of its clocks, if it has a duel
 
 	Trouble  string // why it cannot back the true roots
-	Spare    string // why it could not replace its stake in the open game
+	Spare    string // why it could not replace its stake
 	Delay    string // why its moves are slower than the game allows for
 	Shortage string // why its machine could not fight a duel; the node fills this in
 
@@ -48,15 +41,8 @@ func (s *Scheduler) Status(state *ledger.State) Status {
 	status.CanStake = funds >= params.MinBond && s.trouble == ""
 	stake, staked := player.Current(g, s.owner)
 	status.Staked, status.Debt, status.BarredFrom, status.NextTag = stake.Amount, stake.Debt, stake.BarredFrom, player.NextTag(g, s.owner)
-	if !params.Ranked() && staked && status.Trouble == "" {
-		status.Spare = s.shortOf(params.MinBond, funds, NoSpareBond+", so it could not stake again after a lost clock or a debt for braking")
-	}
-	if params.Ranked() {
-		if !staked { // the question is then how its next stake would rank
-			stake = game.Stake{ID: math.MaxUint64, Amount: funds, Chartered: slices.Contains(state.Genesis().Charters, genesis.Address(s.owner))}
-		}
-		above := g.Above(stake)
-		status.Chartered, status.OutrankedBy, status.CoverLeft = stake.Chartered, above, params.Cover-above
+	if staked && status.Trouble == "" {
+		status.Spare = s.shortOf(state, params.MinBond, funds, NoSpareBond+", so it could not stake again after a lost clock or a debt for braking")
 	}
 
 	least := params.Clock

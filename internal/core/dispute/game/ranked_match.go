@@ -5,10 +5,10 @@ import (
 	"slices"
 )
 
-// This file says who duels in the ranked game. rooms.go does that for the open one.
+func (p Params) mostRankedDuels() int { return pairsOf(p.Cover) + p.Heard - p.Cover }
 
 // match keeps exactly the duels that the ranking calls for.
-func (s *State) match() {
+func (s ranked) match() {
 	pairs := s.pairings()
 	missing := make(map[pair]bool, len(pairs))
 	for _, p := range pairs {
@@ -30,9 +30,9 @@ func (s *State) match() {
 }
 
 // pairings goes down the top stakes. Each duels every higher one that disagrees
-// with it while the budget of all pairs lasts, and after that only the highest (R4).
+// with it while the budget of all pairs lasts, and after that only the highest.
 // The first Cover stakes cannot exhaust that budget, so they get all their duels.
-func (s *State) pairings() []pair {
+func (s ranked) pairings() []pair {
 	heard := s.ranking[:min(len(s.ranking), s.params.Heard)]
 	above := backerSets{words: ceilDiv(len(heard), 64), inFork: map[*fork][]uint64{}, inClaim: map[*claim][]uint64{}}
 	rivals := make([]uint64, above.words)
@@ -40,10 +40,10 @@ func (s *State) pairings() []pair {
 	for place, low := range heard {
 		above.add(low, place, rivals)
 		for high := first(rivals); high >= 0; high = first(rivals) {
-			if len(pairs) == s.params.MaxDuels() {
+			if len(pairs) == s.params.mostRankedDuels() {
 				return pairs
 			}
-			if pairs = append(pairs, pair{heard[high], low}); len(pairs) >= s.params.allPairs() {
+			if pairs = append(pairs, pair{heard[high], low}); len(pairs) >= pairsOf(s.params.Cover) {
 				break
 			}
 			rivals[high/64] &^= 1 << (high % 64)
@@ -97,7 +97,7 @@ func first(set []uint64) int {
 }
 
 // startDuel starts a duel on the earliest batch where the pair disagrees.
-func (s *State) startDuel(p pair) {
+func (s ranked) startDuel(p pair) {
 	for _, high := range p[0].backings {
 		if low := p[1].backingOf(high.batch()); low != nil && low.claim.fork == high.claim.fork && low.claim != high.claim {
 			s.begin(high, low)
