@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,4 +17,12 @@ func TestImageIsBuiltFromTheSource(t *testing.T) { // fault V6
 		t.Fatal(`the committed image is stale: run "go generate ./internal/core/machine"`)
 	}
 	require.Equal(t, Guest().Hash(), ImageHash())
+}
+
+// Validators compare a decree's image with the one that the release announced.
+func TestTheChangelogNamesTheImage(t *testing.T) {
+	changelog := must(os.ReadFile("../../../CHANGELOG.md"))
+	if !bytes.Contains(changelog, []byte(ImageHash().String())) {
+		t.Fatalf("CHANGELOG.md must name the guest image, which is now %s", ImageHash())
+	}
 }
