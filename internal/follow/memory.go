@@ -74,7 +74,7 @@ func OpenLookout(ctx context.Context, g *genesis.Genesis, up *ledgerclient.Clien
 	if err != nil {
 		return nil, err
 	}
-	l := &Lookout{Client: up, LookoutConfig: cfg, blockTime: g.BlockTime(), memory: memory{signingID: g.ID()}, seenIn: g.ID()}
+	l := &Lookout{Client: up, LookoutConfig: cfg, blockTime: g.BlockTime(), signingID: g.ID(), seenIn: g.ID()}
 	if err := l.recall(g); err != nil {
 		return nil, err
 	}

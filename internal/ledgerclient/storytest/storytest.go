@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -84,8 +85,8 @@ func (s *Node) serveBlock(w http.ResponseWriter, r *http.Request) {
 func (s *Node) GetStatus(context.Context, *api.LedgerGetStatusRequest) (*api.LedgerGetStatusResponse, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	last := s.blocks[len(s.blocks)-1]
-	return &api.LedgerGetStatusResponse{ChainId: s.Era.Chain[:], Height: uint64(len(s.blocks)), Commit: signed.EncodeCommit(last.Commit), Era: s.Era.Number}, nil
+	last, chain := s.blocks[len(s.blocks)-1], s.Era.Chain
+	return &api.LedgerGetStatusResponse{ChainId: chain[:], Height: uint64(len(s.blocks)), Commit: signed.EncodeCommit(last.Commit), Era: s.Era.Number}, nil
 }
 
 // GetOutline implements the API.
@@ -147,7 +148,7 @@ func (s *Node) Act(kind era.Kind, cut uint64, keys ...ed25519.PrivateKey) era.Ac
 	voters := s.keys
 	for _, key := range keys {
 		if !s.Era.Validators.Has(eratest.SetOf(key)[0]) {
-			voters = append(voters[:len(voters):len(voters)], key)
+			voters = append(slices.Clip(voters), key)
 		}
 	}
 	act = eratest.Voted(act, voters...)
