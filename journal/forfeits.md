@@ -7,23 +7,28 @@ In the ledger's test one such stake beats six, loses to the true root, and ends 
 
 ## The options
 
-Gains are in bonds, for that test's liar, and for a liar that throws its one duel to an ally on the true root. The first and last rows were run; the middle two are arithmetic.
+Gains are in bonds: for that test's liar, for its honest challenger, and for a liar that throws its one duel to an ally on the true root. The first two columns were run, but for the third row.
 
-| who gets half | that liar | liar and ally together | new state |
-| --- | --- | --- | --- |
-| the key that beat it, as before | +2 | −½ | none |
-| that key, once its own root is final; else nobody | −1 | −½ | each reward is held until a decision |
-| the final root's oldest stake | −1 | −½ | the same |
-| **nobody** | −1 | −1 | none |
+| who gets half | that liar | the challenger | liar and ally together | new state |
+| --- | --- | --- | --- | --- |
+| the key that beat it, as before | +2 | +½ | −½ | none |
+| nobody | −1 | 0 | −1 | none |
+| that key, once its own root is final; else nobody | −1 | +½ | −½ | each reward is held until a decision |
+| **that stake, once its own roots are final; else the final root's oldest** | −1 | +3½ | −½ | the same |
 
-The plan was the second row. It closes the reported case, but not its kind. Backing the true root is open to anyone, so a liar needs only a second bond to be its own winner, and then pays half price for every false stake.
-It can also still gain by lying: its false stakes change the deal, and so which of other people's lies its true stake meets first. No rule can sort winners into allies and strangers, so any reward is a rebate.
+## The first choice, and why it was undone
+
+Burning it all was built first. It removes a transfer and adds no state, and no rule can sort winners into allies and strangers, so any reward is a rebate for a liar with one more bond.
+But it left a challenger nothing to gain for a bond, a machine and the risk of a fine, and the chain is safe only while somebody runs one. A rebate of half still makes each false stake a loss.
 
 ## The choice
 
-From edition 2 a forfeit is burned whole. That removes a transfer and adds no state. The simulator now checks after every block that no key has more than it began with, and a weakened build that pays the winner fails it.
+From edition 2 the debt and half of the rest are burned at once, and the other half is held. Its claim belongs to a stake, not to a key, or a liar's winning stake could be paid through a true one beside it.
+It is paid when every batch that the claimant had backed is final. Waiting only for the duel's batch would pay a stake that is right there and has already lied about the next. Waiting for batches that it backs later would never pay a verifier, which always has one undecided.
+If the claimant is forfeited first, the claim passes to the final root's oldest live stake. A restore voids the backings that would decide it, and so burns it.
 
-## The cost
+## What it does not do
 
-An honest challenger earns nothing. It could never count on the reward, since a liar who lost to its own key first left none, and an honest chain has no forfeits at all.
-The queue of backings could now be bounded by S bonds in place of 2S. The constants stay, because they are rules that old blocks replay under, and the longer bound is still true.
+A liar who also holds a true stake can collect what any true stake could, from its own lies too. So each of its false stakes costs it at least half a bond, and not always a whole one.
+An honest challenger cannot count on the reward, since an ally of the liar may win the duel first.
+Money still queues at most twice, so [the bounds](../docs/protocol.md#bounds) are as they were.

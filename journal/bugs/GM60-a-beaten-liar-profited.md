@@ -6,8 +6,9 @@ Status: fixed
 
 **Cause.** Half of a forfeit went to the key that beat the stake, whatever that key had backed.
 
-**Fix.** From edition 2 a forfeit is burned whole. [The decision](../forfeits.md) says why not even the final root's backers are paid. Earlier blocks replay as they ran.
+**Fix.** From edition 2 that half is held, and goes only to a stake whose roots have become final. [The decision](../forfeits.md) has the other options. Earlier blocks replay as they ran.
 
-**Tests.** `ledger.TestNobodyIsPaidFromAForfeitOnceEdition2IsInForce` plays the same game before and after an upgrade. `gamesim` fails if any key gains, and the audit's ROOT-6 if a forfeit pays anyone.
+**Tests.** `ledger.TestOnlyAFinalRootIsPaidFromAForfeitOnceEdition2IsInForce` plays the same game before and after an upgrade. `game.TestAWinnerThatHasLiedAboutALaterBatchGetsNothing` and the tests beside it cover the claims.
+`gamesim` and the audit's ROOT-6 fail if a forfeit pays at once, or pays a stake with a false root.
 
-**Cost.** Challengers earn no reward.
+**Cost.** A reward comes about a window later, and the game keeps four numbers for each until then.
