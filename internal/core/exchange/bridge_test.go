@@ -56,7 +56,7 @@ func TestAWithdrawalPaysItsFeeOrDoesNothing(t *testing.T) {
 	x.expect(exchange.ZeroAmount, 1, withdraw(usd, 0))
 	x.expect(exchange.NoSuchAsset, 1, withdraw(3, 1))
 	x.expect(exchange.OK, 1, withdraw(credit, 9), withdraw(usd, 4))
-	require.Equal(t, exchange.Withdrawal{Number: 1, Withdrawal: frame.Withdrawal{To: goodKey(), Amount: 4}}, x.log.Withdrawals[1])
+	require.Equal(t, exchange.Withdrawal{Number: 1, To: goodKey(), Amount: 4}, x.log.Withdrawals[1])
 	x.deposit(frame.DepositItem{Account: 1, Asset: credit, Amount: 1}) // or it would be leaving, which needs no fee
 	x.expect(exchange.InsufficientFee, 1, withdraw(credit, 1))
 	require.Equal(t, []uint64{6, 2, 0}, x.Totals())

@@ -10,7 +10,9 @@ import (
 
 // The packages below this one document these names. Other packages import this one alone.
 
-// Outcome and these others are from package events.
+// From package events.
+//
+//nolint:revive // they are documented there
 type (
 	Outcome     = events.Outcome
 	Status      = events.Status
@@ -95,7 +97,9 @@ const (
 	NoAccount          = events.NoAccount
 )
 
-// Setup and these others are from package opening.
+// From package opening.
+//
+//nolint:revive // they are documented there
 type (
 	Setup          = opening.Setup
 	Market         = opening.Market
@@ -124,7 +128,9 @@ var (
 	ErrOpening   = opening.ErrFile
 )
 
-// Account and these others are from package rules.
+// From package rules.
+//
+//nolint:revive // they are documented there
 type (
 	Account       = rules.Account
 	Balance       = rules.Balance

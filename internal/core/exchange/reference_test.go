@@ -151,7 +151,7 @@ func TestPagesListEachReferenceOnceThoughOthersAreForgottenBetweenThem(t *testin
 		}
 		for n, op := range invoices(0, young) {
 			name := exchange.NameOf(op.Reference)
-			want := exchange.Remembered{Payment: exchange.Payment{To: 2, Asset: credit, Amount: 1}, Name: name, Number: uint64(3*old + n)}
+			want := exchange.Remembered{To: 2, Asset: credit, Amount: 1, Name: name, Number: uint64(3*old + n)}
 			require.Equal(t, []exchange.Remembered{want}, listed[name], "limit %d", limit)
 		}
 		require.EqualValues(t, 3*old+young, x.NextReference())

@@ -30,7 +30,7 @@ func (image *Image) Check(b Batch, position uint64, pre merkle.Hash, proof []byt
 		return post, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrBadProof, len(proof), MaxProof)
 	}
 	index, step := Split(position)
-	w := &proofWorld{reader: reader{rest: proof}, batch: b, index: int(index)}
+	w := &proofWorld{rest: proof, batch: b, index: int(index)}
 	m := &machine{image: image, world: w, pastEnd: index >= b.Count, step: step}
 	var ramRoot merkle.Hash
 	m.core, ramRoot, w.stateRoot = decode(&w.reader)

@@ -34,7 +34,7 @@ func (r *Run) start() *pass {
 }
 
 func (p *pass) recycle() {
-	*p = pass{machine: machine{ram: p.ram}, witness: witness{state: p.witness.state, writes: p.witness.writes[:0]}}
+	*p = pass{ram: p.ram, witness: witness{state: p.witness.state, writes: p.witness.writes[:0]}}
 	passes.Put(p)
 }
 

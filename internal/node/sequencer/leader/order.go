@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
@@ -169,7 +168,7 @@ func (s *session) decide(tx *job.Tx, first bool) job.Answer {
 		return job.Answer{Verdict: job.Overloaded}
 	}
 	s.doubts.note(traits, s.sequences.tickets.next)
-	s.bursts.add(tx.Key, backlog.Size{Bytes: len(tx.Posted()), Load: ledger.Load{Signatures: 1, Work: uint64(exchange.FixedWork(&parsed.Entry))}})
+	s.bursts.add(tx.Key, backlog.Size{Bytes: len(tx.Posted()), Signatures: 1, Work: uint64(exchange.FixedWork(&parsed.Entry))})
 	s.drafter.add(tx)
 	return job.Answer{Verdict: job.Accepted, Number: s.sequences.accept(slot{tx.Key, tx.Sequence}, tx.Posted())}
 }

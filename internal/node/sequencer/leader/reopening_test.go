@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 )
 
@@ -17,7 +16,7 @@ func TestAnOrderIsInDoubtJustBeforeTradeReopens(t *testing.T) {
 	require.NoError(t, err)
 	d := doubts{needed: true, blockTime: time.Second, tradesFrom: 100}
 	for height, want := range map[uint64]bool{96: false, 97: true, 98: true, 99: false, 100: false} {
-		d.pace(height, backlog.Size{}, backlog.Size{Bytes: 1, Load: ledger.Load{Frames: 1, Signatures: 1, Work: 1}}, time.Now())
+		d.pace(height, backlog.Size{}, backlog.Size{Bytes: 1, Frames: 1, Signatures: 1, Work: 1}, time.Now())
 		require.Equal(t, want, d.traitsOf(0, order.OpReader()).doubtful, "after block %d", height)
 	}
 }
