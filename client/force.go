@@ -70,9 +70,6 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 // forcedNumber returns what gives a forced transaction its sequence number. An urgent one that no verifier numbers at once
 // is dated, which takes only the ledger. A date is read anew for each carrier, so one payer's rise. Older rules need a sequencer's word.
 func (c *Client) forcedNumber(ctx context.Context, key ed25519.PrivateKey, entry *api.Key, urgent bool) (number func() uint64, _ error) {
-	if err := checkEntry(entry, key); err != nil {
-		return nil, err
-	}
 	var current *api.Key
 	var waiting []Waiting
 	byVerifier := func(ctx context.Context) (err error) {

@@ -17,7 +17,7 @@ import (
 // signed before it with the default life has expired, and forces the cancel again if one rests.
 // It does so twice, since a forced order lives twice as long as any other. Under edition 0 none expires, so one can still land later.
 //
-// Only that needs verifiers: see [ErrUnconfirmed]. Of entry it needs the Index and the PublicKey.
+// Only that needs verifiers: see [ErrUnconfirmed]. Of entry it needs only the Index.
 // An outcome other than "ok" is an [*OutcomeError]. It passes each transaction that it waits for to progress, if not nil.
 func (c *Client) ForceCancel(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, cancel Op, progress func(*Sent)) (done Cancelled, _ error) {
 	edition, err := c.ledgerEdition(ctx)
