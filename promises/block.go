@@ -60,11 +60,12 @@ func (b ledgerBlock) frames() (frames [][]byte) {
 // uploads gives each reference's label its frames, as POST /v1/chunks takes them.
 func (b ledgerBlock) uploads() (bodies [][]byte) {
 	const labelBytes, sizeAt = 196, 112
+	data := b.data
 	for _, tx := range b.txs {
 		if tx[0] == referenceKind {
 			label := tx[1:][:labelBytes]
 			size := binary.LittleEndian.Uint32(label[sizeAt:])
-			bodies, b.data = append(bodies, slices.Concat(label, b.data[:size])), b.data[size:]
+			bodies, data = append(bodies, slices.Concat(label, data[:size])), data[size:]
 		}
 	}
 	return bodies

@@ -9,7 +9,7 @@ import (
 func broken(j *Judge, promise string) bool { return zeroIfNil(j.Tallies[promise]).Broken > 0 }
 
 func judgeOf(events ...Event) *Judge {
-	j := &Judge{Verdicts: Verdicts{Tallies: map[string]*Tally{}}, events: events, byID: map[string]*Tx{}, copies: map[string][]*Tx{}, start: &Start{
+	j := &Judge{Tallies: map[string]*Tally{}, events: events, byID: map[string]*Tx{}, copies: map[string][]*Tx{}, start: &Start{
 		Accounts: firstTrader + 2, Opening: opening, Room: Room{Orders: 100}, Chain: Chain{RulesEdition: 1, BlockTimeMs: 2000, Markets: []Market{{Base: 1, Lot: 1, Tick: 1}}}}}
 	for _, e := range events {
 		j.gather(e)

@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -77,7 +78,7 @@ func payNewMonth(r *Run) {
 		done := r.command(f.args()...)
 		r.check("PAY-12", "a month of new invoices needs no flag", done.Exit == 0, done)
 		r.owe("PAY-12", done.String(), 1, 1, f.payments[40])
-		standing = append(f.payments[:40], f.payments[41])
+		standing = slices.Delete(slices.Clone(f.payments), 40, 41)
 	}
 	r.owe("PAY-12", "three months' standing amounts", 3, 3, standing...)
 }

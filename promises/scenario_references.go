@@ -39,7 +39,7 @@ func (r *Run) handIn(transactions ...Signed) (attempts []*attempt) {
 	for _, s := range transactions {
 		attempts = append(attempts, r.attempt(s))
 	}
-	s := &sender{Load: Load{Name: "once"}, run: r, api: r.api}
+	s := &sender{Name: "once", run: r, api: r.api}
 	var receipts []Receipt
 	if !until(rejoinLimit, func() bool {
 		s.node++

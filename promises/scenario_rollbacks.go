@@ -12,7 +12,7 @@ import (
 )
 
 // keysToAPhase gives each stretch of traffic keys of its own, so that all of it would be good on any history.
-const keysToAPhase = 2000
+const keysToAPhase = 1500
 
 // trade sends a new stretch of traffic for some seconds, and returns its first key. The readers go on.
 func (r *Run) trade(meanwhile func()) Num {
@@ -167,10 +167,10 @@ func (r *Run) sendAgain(lost lostStretch) {
 	if sent < 10 {
 		abort("only %d ledger transactions were found in the lost blocks", sent)
 	}
-	stale := &attempt{Signed: Signed{Key: lost.firstKey, Orders: []Order{{Kind: "transfer", To: 4, Amount: 1}}, Forged: true}}
+	stale := &attempt{Key: lost.firstKey, Orders: []Order{{Kind: "transfer", To: 4, Amount: 1}}, Forged: true}
 	stale.bytes, stale.ID = stale.sign(deriveKey(r.seed, int(lost.firstKey)), lost.signingID)
 	for node := range r.sequencers() {
-		(&sender{Load: Load{Name: "once"}, run: r, api: r.api, node: node}).submit([]*attempt{stale})
+		(&sender{Name: "once", run: r, api: r.api, node: node}).submit([]*attempt{stale})
 	}
 }
 
@@ -183,15 +183,15 @@ func (r *Run) tryLostNumbers(lost []lostStretch, bank string) {
 		r.check("RESTORE-2", "a lost account cannot be paid", outcome == "no_such_account", outcome)
 
 		// An empty key is a point of small order, under which the neutral point and 0 pass for a signature of anything.
-		theft := &attempt{Signed: Signed{Key: stretch.account, Orders: []Order{{Kind: "transfer", To: stranger, Amount: 1}}, Forged: true}}
+		theft := &attempt{Key: stretch.account, Orders: []Order{{Kind: "transfer", To: stranger, Amount: 1}}, Forged: true}
 		theft.bytes, theft.ID = slices.Concat(theft.body(), []byte{1}, make([]byte, 63)), fmt.Sprint("empty key ", i)
-		(&sender{Load: Load{Name: "once"}, run: r, api: r.api}).submit([]*attempt{theft})
+		(&sender{Name: "once", run: r, api: r.api}).submit([]*attempt{theft})
 	}
 	has := r.account(stranger).total()
 	r.check("RESTORE-2", "the stranger has only its deposit", has == Amounts{1_00}, has)
 }
 
-// playRolledBack takes blocks from the validators in three ways, and tells nobody.
+// playRolledBack takes blocks from the validators in four ways, and tells nobody.
 func playRolledBack(r *Run) {
 	r.begin(quickish)
 	image := func() {
@@ -224,6 +224,17 @@ func playRolledBack(r *Run) {
 		outsider.start()
 		defer outsider.kill()
 		return r.expectHalt("once an outside watcher comes back, with the ledger past the lost blocks")
+	})
+	r.trade(func() {})
+	r.lose(func() Act {
+		image()
+		r.trade(func() {})
+		each(r.Nodes, (*Node).kill)
+		each(r.verifiers(), (*Node).wipe)
+		each(r.ledgers(), (*Node).restore)
+		r.need("act", "--all", r.Dir, "--yes") // nothing on these disks shows that blocks are lost
+		each(r.Nodes, (*Node).start)
+		return r.expectHalt("behind an act that says that nothing was lost, with only the sequencers to remember")
 	})
 	r.trade(func() {})
 	r.lose(func() Act {

@@ -53,7 +53,7 @@ func playUpgrade(r *Run) {
 
 // refuseNewForms sends what only a later edition can read.
 func (r *Run) refuseNewForms(promise string, orders ...Order) {
-	s := &sender{Load: Load{Name: "once"}, run: r, api: r.api}
+	s := &sender{Name: "once", run: r, api: r.api}
 	for _, order := range orders {
 		var receipt Receipt
 		until(readLimit, func() bool {

@@ -52,12 +52,9 @@ func playNewValidators(r *Run) {
 	r.begin(quickish)
 	kept, founders := r.makeKeepsake(), r.ledgers()
 	newcomers := r.addNodes("--add-ledger", len(founders))
-	for _, n := range r.Nodes { // in turn, so that each learns where the newcomers are
-		r.strike("term", 0, n)
-		r.rejoined("NODE-1", "a restart", n)
-	}
+	r.restartInTurn(r.Nodes) // so that each learns where the newcomers are
 	each(newcomers, (*Node).start)
-	r.Nodes = slices.Concat(r.Nodes, newcomers)
+	r.setNodes(slices.Concat(r.Nodes, newcomers))
 	r.load(r.options.Rate / 10)
 	serving, changed := slices.Clone(founders), Num(0)
 	for i, old := range founders {
@@ -120,7 +117,8 @@ func (r *Run) addNodes(flag string, count int) (added []*Node) {
 	r.need("configure", r.Dir, flag, r.addresses(count))
 	homes, _ := filepath.Glob(filepath.Join(r.Dir, "*", "node.toml"))
 	for _, config := range homes {
-		if !slices.ContainsFunc(r.nodes, func(n *Node) bool { return n.Home == filepath.Dir(config) }) {
+		known := slices.ContainsFunc(r.nodes, func(n *Node) bool { return n.Home == filepath.Dir(config) })
+		if !known && !strings.Contains(config, "/retired-") {
 			added = append(added, r.discover(r.Cluster, filepath.Dir(config)))
 		}
 	}

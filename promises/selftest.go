@@ -99,7 +99,7 @@ func calmDamages(events []Event) []damage {
 	cutOff, refused, end := posted, posted, events[len(events)-1].End
 	cutOff.Failure = &Failure{Code: dropped}
 	refused.Submit = &Submit{Sent: posted.Submit.Sent[:1], Receipts: []Receipt{{Status: "REFUSED"}}}
-	return []damage{
+	return append(ledgerDamages(chain), []damage{
 		{"POST-1", "a posted transaction is not in the ledger", receiptDamage(func(s *Signed, r *Receipt) bool { return set(r.Status == "POSTED", &s.ID, "lost") })},
 		{"POST-1", "a mark names too early a block", func(e *Event) bool { return e.Mark != nil && set(e.Mark.Ticket > 100, &e.Mark.Height, 1) }},
 		{"POST-2", "an accepted transaction is not posted", receiptDamage(func(s *Signed, r *Receipt) bool { return set(r.Status == "ACCEPTED", &s.ID, "lost") })},
@@ -152,6 +152,27 @@ func calmDamages(events []Event) []damage {
 			return e.Read != nil && e.Read.Answer.Transaction != nil && set(true, &e.Failure, &Failure{Code: "not_found"})
 		}},
 		{"HIST-3", "a statement lacks a line", readDamage("", "GetStatement", func(a *Answer) bool { return cutOne(&a.Lines) })},
+		{"NODE-2", "posting pauses", inject(Event{At: end, End: end + 9*time.Second, Span: &Span{Kind: "minority"}})},
+		{"STALL-1", "posting pauses while a disk is frozen", inject(Event{At: end, End: end + 9*time.Second, Span: &Span{Kind: "minority", Promise: "STALL-1"}})},
+		{"RESTORE-1", "what was signed in lost blocks is posted", inject(Event{At: posted.At, End: posted.End, Restore: &Act{}})},
+		{"NODE-4", "a flood is served too slowly", inject(Event{At: time.Second, End: end, Span: &Span{Kind: "flood", Capacity: 1 << 20}})},
+		{"NODE-6", "a node crashes", inject(Event{State: &State{Now: "exit"}})},
+		{"NODE-6", "a node blames a disk that is not full", inject(Event{State: &State{Now: "exit", Detail: "the disk is full"}})},
+		{"NODE-8", "SIGTERM cuts a request off", func(e *Event) bool {
+			set(e.At == posted.At && e.Submit != nil, e, cutOff)
+			return set(e.Mark != nil && e.At < posted.At, e, Event{At: posted.End, End: posted.End, Node: posted.Node, State: &State{Now: "term"}})
+		}},
+		{"NODE-9", "modest users starve after a storm", inject(Event{At: end, End: end + time.Second, Span: &Span{Kind: "after a storm"}})},
+		{"EXIT-1", "a command that paid says that it is safe to repeat", func(e *Event) bool {
+			return e.Owed != nil && set(e.Owed.Promise == "EXIT-1" && e.Owed.Least == 1, &e.Owed.Most, 0)
+		}},
+		{"NODE-1", "a scenario sees a node fail to rejoin", func(e *Event) bool { return e.Check != nil && set(e.Check.Promise == "NODE-1", &e.Check.Held, false) }},
+	}...)
+}
+
+// ledgerDamages are to roots and to the ledger's money.
+func ledgerDamages(chain Chain) []damage {
+	return []damage{
 		{"ROOT-1", "a false root is final", batchDamage(func(b *Batch) { b.FinalRoot = b.Roots[len(b.Roots)-1].Root })},
 		{"ROOT-1", "a root is final before its window closes", batchDamage(func(b *Batch) { b.FinalHeight -= 100 })},
 		{"ROOT-2", "the true root is removed", batchDamage(func(b *Batch) { b.Roots[0].Standing = "STANDING_REMOVED" })},
@@ -175,19 +196,6 @@ func calmDamages(events []Event) []damage {
 			return false
 		}},
 		{"BASE-2", "a block is over its cap", readDamage(auditor, "ListBlocks", func(a *Answer) bool { return set(true, &a.Blocks[0].GameSlots, 1<<20) })},
-		{"NODE-2", "posting pauses", inject(Event{At: end, End: end + 9*time.Second, Span: &Span{Kind: "minority"}})},
-		{"NODE-4", "a flood is served too slowly", inject(Event{At: time.Second, End: end, Span: &Span{Kind: "flood", Capacity: 1 << 20}})},
-		{"NODE-6", "a node crashes", inject(Event{State: &State{Now: "exit"}})},
-		{"NODE-6", "a node blames a disk that is not full", inject(Event{State: &State{Now: "exit", Detail: "the disk is full"}})},
-		{"NODE-8", "SIGTERM cuts a request off", func(e *Event) bool {
-			set(e.At == posted.At && e.Submit != nil, e, cutOff)
-			return set(e.Mark != nil && e.At < posted.At, e, Event{At: posted.End, End: posted.End, Node: posted.Node, State: &State{Now: "term"}})
-		}},
-		{"NODE-9", "modest users starve after a storm", inject(Event{At: end, End: end + time.Second, Span: &Span{Kind: "after a storm"}})},
-		{"EXIT-1", "a command that paid says that it is safe to repeat", func(e *Event) bool {
-			return e.Owed != nil && set(e.Owed.Promise == "EXIT-1" && e.Owed.Least == 1, &e.Owed.Most, 0)
-		}},
-		{"NODE-1", "a scenario sees a node fail to rejoin", func(e *Event) bool { return e.Check != nil && set(e.Check.Promise == "NODE-1", &e.Check.Held, false) }},
 	}
 }
 
