@@ -75,6 +75,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [operating](operating.md) | How is a cluster founded, and its certificates trusted? |
 | all nodes | [client-budget](client-budget.md) | How is what a stranger can cost a node bounded, without handing it the whole bound? |
 | testing | [audit-design](audit-design.md) | How is a run judged from outside, against each promise? |
+| | [one-model](one-model.md) | How do the audit and the checker share one model, and which verdicts could not fail? |
 | | [what-broke](what-broke.md) | What broke under faults? |
 | | [users-again](users-again.md) | Which known faults came back when tried again as a user? |
 | | [failed-before](failed-before.md) | Does each known fault have a test that fails without its fix? |

@@ -119,7 +119,7 @@ func (p *replay) runAlone(tx *Tx) {
 	switch {
 	case len(frame.Txs) == 0:
 		p.giveUp(fmt.Sprint("operations that the checker cannot write: ", lazy{tx.Operations}))
-	case tx.Route == sequenced && tx.ranOut():
+	case tx.Route == sequenced && tx.ranOut() && slices.ContainsFunc(p.events, func(e Event) bool { return zeroIfNil(e.Frames).Height == tx.Height }):
 		p.giveUp("work that ran out in a block whose frames could not be read")
 	default:
 		p.run(frame, tx.Route == forced)
