@@ -7,17 +7,22 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
@@ -146,6 +151,14 @@ func TestNothingOfTheLostBlocksCountsAfterARestore(t *testing.T) { // OP32
 	require.EqualValues(t, 100, s.cents(s.client, stranger))
 	require.EqualValues(t, 100_000, s.cents(s.client, payer))
 	require.Equal(t, posting, s.settle().Operator)
+
+	t.Log("every ledger machine is lost, with its record of that restore, and the same backup is restored again")
+	for _, n := range s.Of(deploy.Ledger) {
+		require.NoError(t, n.Wipe())
+	}
+	s.shell("rm machines/ledger?/handovers.bin")
+	s.afterAct("Restore", "")
+	require.Greater(t, s.newAccount("second.key", "1"), stranger)
 }
 
 func TestALedgerThatWaitsForALostKeyGoesOnAndLosesNothing(t *testing.T) {
@@ -203,6 +216,63 @@ func TestImagesOfEveryDiskBesideARunningVerifierStopTheLedgerUntilAnAct(t *testi
 	s.afterAct("Go on after a rollback or a lost block", "")
 	s.client = s.dial()
 	s.pay().finish()
+}
+
+func TestALedgerThatHasLostADecidedBlockGoesOnAfterAnAct(t *testing.T) { // LE6
+	devnettest.Parallel(t)
+	s := found(t, 1)
+	s.pay().finish()
+	paid, lost := s.cents(s.client, payee), s.killBetweenBlocks()
+	s.shell("rm -f machines/ledger?/data/blocks/0/%d machines/ledger?/data/consensus/wal*", lost)
+	s.start(s.Of(deploy.Ledger)...)
+	s.status(7, fmt.Sprintf("block %d was decided, and no validator that is up has it", lost), "quayside act --lossy")
+	s.node("ledger0").Stop()
+	s.refuses("has cast its second vote", "act", "act.json", "--home", "machines/ledger0", "--yes")
+
+	s.afterAct("Go on after a rollback or a lost block", "")
+	s.client = s.dial()
+	require.Equal(t, paid, s.cents(s.client, payee))
+	s.pay().finish()
+}
+
+// killBetweenBlocks kills the validators at a moment when the last vote of each was its second for one block, which it returns.
+func (s *site) killBetweenBlocks() uint64 {
+	for validators := s.Of(deploy.Ledger); ; s.start(validators...) {
+		after := s.settle().Height + 3
+		_, err := s.ledger().Block(s.ctx, after)
+		require.NoError(s.t, err)
+		var kills sync.WaitGroup
+		for _, n := range validators {
+			kills.Go(n.Kill)
+		}
+		kills.Wait()
+		records := map[comet.Record]bool{}
+		var last comet.Record
+		for _, n := range validators {
+			last, err = comet.ReadRecord(filepath.Join(n.DataDir(), "consensus"), era.First(s.Genesis))
+			require.NoError(s.t, err)
+			records[last] = true
+		}
+		if len(records) == 1 && last.Signed == last.Precommitted {
+			return last.Signed
+		}
+	}
+}
+
+func TestADevnetFromABackupSaysWhichCommandLetsItGoOn(t *testing.T) {
+	devnettest.Parallel(t)
+	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: devnettest.Binary(t)}
+	options := devnet.Options{Dir: s.path("devnet"), Binary: s.binary, Ledgers: 4, Sequencers: 1, Verifiers: 1, Genesis: devnet.Sample(blockTime)}
+	first, err := devnet.Start(s.ctx, options)
+	require.NoError(t, err)
+	first.Close()
+	s.shell("rm -r devnet/ledger?/data/consensus")
+	_, err = devnet.Start(s.ctx, options)
+	require.ErrorContains(t, err, "run `quayside act --all")
+	s.refuses("draft with --lossy", "act", "--all", "devnet", "--yes")
+	s.refuses("nothing was signed", "act", "--all", "devnet")
+	s.run("act", "--all", "devnet", "--yes", "--lossy")
+	devnettest.Start(t, patience, options)
 }
 
 func (s *site) awaitOneHeight() {

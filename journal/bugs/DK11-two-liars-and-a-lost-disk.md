@@ -16,9 +16,9 @@ Each block also has the late votes for the one before. Proof from them may come 
 
 **Cost.** With two of seven down, a third that has lost its disk waits for one of them.
 
-**What remains.** A copy of a disk whose later votes are in no block that it runs, and with no honest peer that is up. Either it is very recent, or the node was down for the other blocks, or it skips them by a checkpoint.
+**What remains.** A copy of a disk whose later votes are in no block that it runs, and with no honest peer that is up. Either it is very recent, or the node was down for the other blocks, or it skips them because its peers have pruned them.
 It looks like a sound disk that was switched off, and that node must vote, or two silent validators could halt the ledger for good at any restart.
-`TestTwoLiarsAndARecentCopyOfADiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold` is expected to fail. Nor can waiting help if the lost votes reached only liars, who then hold the only commit.
+`TestTwoLiarsAndARecentCopyOfADiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold` is expected to fail, and must: it starts again any node that is still in doubt, which used to let a run miss the fork. Nor can waiting help if the lost votes reached only liars, who then hold the only commit.
 
 One liar does the same to a devnet of four. The rule was tried there, and one cut link then kept a new chain from ever starting.
 

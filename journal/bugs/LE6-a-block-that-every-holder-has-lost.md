@@ -1,5 +1,5 @@
 # LE6: the ledger halts if every holder of a signed block loses its disk
-Status: open
+Status: fixed, by an act. Unaided, the ledger must wait.
 
 **How it showed.** A tester of recent fixes had three of five validators precommit a block, and a fourth prevote for it. All four lost their disks. The fifth had seen the precommits, and not the block.
 With all five up and honest, no block came in 150 s, and `status` blamed a slow disk or link.
@@ -9,11 +9,10 @@ With all five up and honest, no block came in 150 s, and `status` blamed a slow 
 **Why no rule can mend it.** Let the fourth precommit too, heard by one of the three alone. That one decides the block and serves it, and a sequencer reports it as posted. Then the four lose their disks.
 Every validator now has just what it had in the first case, and nobody has lied. A rule that goes on in the first signs a second block for that height in the other. Only the readers know which it is.
 
-**What was done.** A bound node says so in its log and its status, and `quayside status` names those nodes. [The manual](../../docs/ledger-node.md#a-block-that-every-holder-has-lost) has the way out:
-any one of their disks, or else giving the block up once no reader has it. A reader or a lying validator that hides the block from that inquiry could later show two blocks for one height.
+**Fix.** `quayside status` names the cause and the command. One of the lost disks brings the block back. Otherwise [a lossy act](../acts.md) gives it up, in a new era where no lock holds, and a reader that has the block rebuilds.
+Before acts, the way out was to rename `consensus/` on every node once no reader had the block. One that hid it could later show two blocks for one height.
 
-**Tests.** `comet.TestValidatorsSayThatTheyAwaitALostBlockAndOneDiskBringsItBack`, `TestOwnersCanGiveUpALostBlockTogether` and `health.TestDiagnosisNamesTheFirstCause`.
-`comet.TestTheLedgerGoesOnByItselfAfterABlockThatEveryHolderHasLost` is expected to fail.
+**Tests.** `comet.TestValidatorsSayThatTheyAwaitALostBlockAndOneDiskBringsItBack`, `TestTheNextEraGoesOnAfterABlockThatEveryHolderHasLost`, and on real processes `operate.TestALedgerThatHasLostADecidedBlockGoesOnAfterAnAct`.
 
 **Not taken.** Dropping the lock after some rounds, or once every validator says that it lacks the block. Both fork in the second case. Undoing LE1 brings back a fork that takes fewer faults than this halt.
 

@@ -18,8 +18,10 @@ Images of whole disks keep the record of votes, and show only by their age. So a
 A long outage looks the same, so that hold also ends once no listed verifier has answered from another block for 10 minutes.
 On real processes, once each: images of that age stood until the verifier had replayed, and with the operator gone the ledger went on by itself after 606 s.
 
-**What is left.** Images that are under 10 minutes old, and older ones whose verifiers all stay away for 10 minutes. The guide still says to rename `data/consensus/` on them.
-`validator.TestALedgerThatIsRestoredFromRecentImagesWaitsForAChallenger` is expected to fail. No rule can close this: with its verifiers away, a node has the same disk and hears the same peers
+**Fix, with [acts](../acts.md).** A node from a backup now waits for an act, and it is the era's second block that waits for a challenger. Readers show their last signed header, and one that the ledger lacks stops it until a lossy act.
+
+**What is left.** Images that no verifier or sequencer has outlived, if they are under 10 minutes old or the verifiers stay away for 10 minutes.
+`validator.TestRecentImagesThatNoReaderHasOutlivedWaitForAChallenger` is expected to fail. No rule can close this: with its verifiers away, a node has the same disk and hears the same peers
 as after a power cut with the operator gone, when it must go on. A challenger's heartbeat could not end the hold, since a liar can send one too.
 
 **Failed attempt.** Holding at every start was built, and run once on real processes. It kept restored images still, with the verifier stopped or past their last block.
@@ -28,8 +30,8 @@ But after a plain power cut with the operator gone, the ledger stood, with nothi
 **Failed attempt.** The guide's first text said to install any new machines beforehand. A tester of the fix showed that this started five empty ledger nodes, which founded the chain again and posted a payment that the restore discarded.
 The procedure now installs them stopped (`operate.TestAWholeRestoreInstallsNewMachinesAndStartsNone`).
 
-**Test.** `operate.TestARestoredLedgerMakesNoBlockUntilTheVerifiersHaveReplayed` runs the guide's commands. `health.TestAHaltedLedgerIsToWaitForAChallenger` has the other cases.
-`validator.TestARestoredLedgerWaitsForAChallengerInWhateverOrderItStarts` shows the hold, and `validator.TestOnlyAWholeRestoreWaitsForAChallenger` its limits.
+**Test.** `operate.TestNothingOfTheLostBlocksCountsAfterARestore` and `TestImagesOfEveryDiskBesideARunningVerifierStopTheLedgerUntilAnAct` run the guide's commands, and `validator.TestAReaderThatOutlivesARollbackStopsTheLedger` has four kinds of rollback. `health.TestAHaltedLedgerIsToWaitForAChallenger` has the other cases.
+`validator.TestARestoredLedgerMakesOneBlockAfterAnActAndTheNextAfterAChallenger` shows the hold, and `validator.TestOnlyAWholeRestoreWaitsForAChallenger` its limits.
 `validator.TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger` and `TestALongOutageEndsWithoutTheVerifiers` show the hold by age.
 
 **Cost.** A restored ledger pays nothing out until the replay ends. Sequencers could accept nothing before then anyway.

@@ -1,6 +1,6 @@
 # PC10: a validator on an empty or old disk was not ready in 45 s
 
-Status: open. It shows only where the node is short of processor time.
+Status: partly fixed. What is left shows only where the node is short of processor time.
 
 - **Showed:** the tester of the promises saw it fetch 7 to 10 blocks a second, under load on 200 ms blocks, on a machine short of cores (NODE-1, seed 916453248).
   With seed 716344742 it voted after 49 s in `faults`, and after 64 s in `pruned-faults` (NODE-7).
@@ -28,6 +28,9 @@ Status: open. It shows only where the node is short of processor time.
   In the last, the scheduler's counts were read twice a second through three rejoins. The node ran for 0.35 to 0.40 of a core, and its threads queued for a core about nine times as long as they ran.
   One was ready to run in at least 97% of the readings, so it was not waiting for a timer or a peer. That run's other break is [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md).
 - **Not changed:** the 3 s before a checkpoint is sought. It is the only long fixed wait. Without it, the node that took 64 s would still have been late.
-- **Why it is open.** The promise names no least share of a processor, and the runs that broke it had cores of their own, as the checker asks. No rule lets a node gain on a ledger that it cannot run fast enough.
-  On a ledger that keeps every block, the time also grows with the chain: at the idle rate, 45 s is about 3,500 of that scenario's blocks.
-- **Test:** `validator.TestAnEmptyDiskRejoinsInTimeThoughItIsShortOfProcessorTime` lets the node run for about 1 ms in 250, and is expected to fail.
+- **Fix.** The time grew with the chain: at the idle rate, 45 s was about 3,500 of that scenario's blocks. A node that expects to take over 10 s now starts from a peer's checkpoint and the undecided batches, and fills the gap once it is in step.
+  On an idle ledger the last final batch can be as old as the chain, so an unpruned node fetches only the open batch's blocks first if nothing is undecided.
+- **Cost.** The blocks that it passes over could have shown it a vote that its disk has lost ([DK11](DK11-two-liars-and-a-lost-disk.md)), so it counts its disk as old. That can withhold its vote, so it takes no such shortcut while the ledger stands still.
+- **What is left.** The promise names no least share of a processor, and no rule lets a node gain on a ledger that it cannot run fast enough.
+- **Tests.** `validator.TestANodeFarBehindVotesFromACheckpointAndFillsTheGapLater` makes each old block take a second. `TestANodeThatRunsBlocksMoreSlowlyThanTheLedgerRejoins` does so for every block, and is expected to fail.
+  The first test of this bug let a process run for 1 ms in 250. The scheduler decided its result, so it was allowed to pass, and could show nothing.

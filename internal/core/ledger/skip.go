@@ -25,6 +25,11 @@ func (s *State) leastSkip(run []era.Act) uint64 {
 	for _, lost := range run[:len(run)-1] {
 		last = max(last, lost.Skip)
 	}
+	return s.SkipPast(last)
+}
+
+// SkipPast returns the first number that an era cannot have reached, if it skipped to last.
+func (s *State) SkipPast(last uint64) uint64 {
 	return exchange.NumberPast(last, s.genesis.Opening.Accounts, s.largestRoom())
 }
 

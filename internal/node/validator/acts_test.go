@@ -86,6 +86,43 @@ func TestAValidatorThatReturnsWithDroppedBlocksKeepsThemAsideAndRejoins(t *testi
 	w.land((&chunker{id: w.state.SigningID()}).next(1000))
 }
 
+// Nodes 2 and 3 hold one chain, and node 0 another, which is meant to be shorter than node 2's and longer than node 3's.
+func TestAfterAForkSignersGiveUpTheirOwnChainForTheOneThatIsChosen(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.StartAll()
+	var long, short func()
+	w.rollBack(func() {
+		w.advance(3)
+		w.agree(3)
+		short = w.copyDisk(3)
+		w.advance(60)
+		w.agree(2)
+		long = w.copyDisk(2)
+	})
+	w.StartAll()
+	w.advance(25)
+	w.agree(0)
+	w.StopAll()
+	long()
+	short()
+	w.Wipe(1)
+
+	drafter := w.Open(0)
+	draft := must(drafter.Draft(era.Restore))
+	drafter.Close()
+	for i := range w.Nodes {
+		s := w.Open(i)
+		require.NoError(t, s.Sign(must(s.Check(draft)), nil))
+		s.Close()
+	}
+	restartAll(w.Cluster)
+	w.agree(0, 1, 2, 3)
+	for _, i := range []int{2, 3} {
+		require.Contains(t, w.Log(i), "an act has dropped blocks")
+	}
+}
+
 func TestAHalfDecidedBlockIsFinishedBeforeAnActThatLosesNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5)

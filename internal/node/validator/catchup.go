@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/data"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -108,6 +109,8 @@ func (n *node) conflictWith(b ledgerclient.Block) error {
 		if ours, theirs := last.Commit.BlockID.Hash, b.Record.Block.LastBlockID.Hash; !bytes.Equal(ours, theirs) {
 			if n.restoredSince(n.engine().Era.Number) {
 				return errDisowned
+			} else if p := n.pending(); p != nil && p.Opens.Kind == era.Restore {
+				return nil // its owner has chosen a chain, and the act has yet to gather its votes
 			}
 			return fmt.Errorf("%w: block %d is %s here, and %s at its peers", errForked, p.Height, ours, theirs)
 		}

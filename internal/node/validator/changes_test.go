@@ -1,11 +1,13 @@
 package validator_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // decreeChange has the old and the new validators vote for next, and waits for the new era's first block.
@@ -42,6 +45,26 @@ func (w *world) follows(i int) {
 	})
 }
 
+// watchStanding returns a function that gives the first status, if any, in which a node did not vote or was in doubt.
+func (w *world) watchStanding(i int) (unsteady func() string) {
+	w.AwaitReady(i)
+	ctx, stop := context.WithCancel(w.t.Context())
+	found := make(chan string, 1)
+	go func() {
+		defer close(found)
+		for clock.Sleep(ctx, time.Millisecond) {
+			if s := w.status(i); !s.GetVoting() || strings.Contains(s.Problem, "just started") {
+				found <- s.String()
+				return
+			}
+		}
+	}()
+	return func() string {
+		stop()
+		return <-found
+	}
+}
+
 func TestValidatorsComeAndGoWithNoNewLinkAndNoDoubt(t *testing.T) {
 	t.Parallel()
 	w, keys := newWorld(t, 5, shortWindow), validatortest.Keys(5)
@@ -55,8 +78,10 @@ func TestValidatorsComeAndGoWithNoNewLinkAndNoDoubt(t *testing.T) {
 	before := w.Log(1)
 
 	replaced := append(slices.Clone(keys[:4]), newKey(0))
+	unsteady := w.watchStanding(1)
 	w.decreeChange(keys, replaced)
 	w.agree(0, 1, 2, 3, newcomer)
+	require.Empty(t, unsteady())
 	since := strings.TrimPrefix(w.Log(1), before)
 	require.NotContains(t, since, "Stopping peer")
 	require.NotContains(t, since, "needs this node's vote")

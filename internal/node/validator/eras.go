@@ -2,6 +2,7 @@ package validator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
@@ -55,6 +57,11 @@ func (n *node) openEras() error {
 	}
 	if err := n.learn(pinned...); diskFailed(err) {
 		return err
+	}
+	if kept, _ := extend(era.NewList(n.genesis), pinned); kept.Newest().Number < n.eras.list().Newest().Number { // an older copy has been installed
+		if err := home.SaveHandovers(n.disk.home(), n.eras.list()); err != nil {
+			return err
+		}
 	}
 	signedAct, err := n.disk.loadPledge()
 	n.eras.pledged.Store(signedAct)
@@ -112,13 +119,42 @@ func (n *node) learn(handovers ...era.Handover) error {
 	n.eras.writing.Lock()
 	defer n.eras.writing.Unlock()
 	list, refused := extend(n.eras.list(), handovers)
+	return cmp.Or(n.keepEras(list), refused)
+}
+
+// keepEras needs the lock for writing.
+func (n *node) keepEras(list era.List) error {
 	if err := n.disk.saveEras(list); err != nil {
 		return err
 	}
 	n.eras.proven.Store(&list)
 	n.peers.teach(list)
 	n.eras.changed.Notify()
-	return refused
+	return nil
+}
+
+// overrule is for the first block of an act that knew nothing of a lost era, if it was decided just as the node
+// heard of that era. The node's handovers must be those of its own blocks, and the others become evidence.
+func (n *node) overrule(own era.Handover, first uint64) error {
+	n.eras.writing.Lock()
+	defer n.eras.writing.Unlock()
+	heard := n.eras.list()
+	all := heard.Handovers()
+	lost := n.verify(&api.LedgerShowHeaderRequest{SignedHeader: all[len(all)-1].Header, Handovers: encodeHandovers(all, maxRequestBytes/2)})
+	list, err := extend(era.NewList(n.genesis), append(handoversUpTo(heard, first-1), own))
+	if err == nil {
+		err = n.weigh(lost)
+	}
+	if err != nil {
+		return err
+	}
+	return n.keepEras(list)
+}
+
+// handoversUpTo returns those of the eras that have begun by a height.
+func handoversUpTo(list era.List, height uint64) []era.Handover {
+	all := list.Handovers()
+	return all[:len(all)-len(list.After(list.At(height).Number))]
 }
 
 // noteHandover makes the handover of an era from its first block, which is on the disk and is about to be applied.
@@ -130,7 +166,12 @@ func (n *node) noteHandover(height uint64, txs [][]byte, header []byte) error {
 		}
 		acts = n.app.state.Acts() // only this goroutine changes the state
 	}
-	return n.learn(era.Handover{Acts: acts, Header: header})
+	own := era.Handover{Acts: acts, Header: header}
+	err := n.learn(own)
+	if err != nil && !diskFailed(err) && n.eras.list().Newest().First >= max(height, 2) {
+		return n.overrule(own, height)
+	}
+	return err
 }
 
 // eraAt returns the era of the block at height. The newest may have no block yet, and so no handover.

@@ -1,7 +1,10 @@
 package validator_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/home"
 )
 
 // rollBack has the ledger run meanwhile, and then puts an image of each node's whole disk back. It returns what a reader has.
@@ -35,6 +39,9 @@ func (w *world) rollBack(meanwhile func()) *api.LedgerShowHeaderRequest {
 	w.StopAll()
 	for _, restore := range restores {
 		restore()
+	}
+	for _, n := range w.Nodes {
+		check(os.RemoveAll(filepath.Join(n.Home, home.HandoversFile)))
 	}
 	w.readAfresh()
 	return kept
@@ -96,6 +103,7 @@ func TestAReaderThatOutlivesARollbackStopsTheLedger(t *testing.T) { // OP24
 		shown := w.rollBack(func() { w.advance(5) })
 		w.Act(era.Resume, nil)
 		w.StartAll()
+		w.advance(2)
 		w.show(shown, 0)
 		w.stoppedUntilALossyAct(t, shown)
 	})
@@ -106,8 +114,26 @@ func TestAReaderThatOutlivesARollbackStopsTheLedger(t *testing.T) { // OP24
 		shown := w.rollBack(func() { w.decreeChange(keys, append(slices.Clone(keys), newKey(0))) })
 		w.Act(era.Resume, nil)
 		w.StartAll()
+		w.advance(2)
 		w.show(shown, 0)
 		awaitProblem(t, w.Cluster, ledgerclient.RolledBack)
+	})
+	t.Run("of which it hears as it decides the act's block", func(t *testing.T) {
+		t.Parallel()
+		w, keys := newWorld(t, 4, shortWindow), validatortest.Keys(4)
+		w.StartAll()
+		shown := w.rollBack(func() { w.decreeChange(keys, append(slices.Clone(keys), newKey(0))) })
+		w.Act(era.Resume, nil)
+		lost := must(era.NewList(w.Genesis).Extend(must(era.DecodeHandover(shown.Handovers[0]))))
+		for _, n := range w.Nodes {
+			check(home.SaveHandovers(n.Home, lost))
+		}
+		for range 2 {
+			restartAll(w.Cluster)
+			for i := range w.Nodes { // a checking client may learn the lost era from a node, and then refuses its status
+				w.eventually("a node has stopped", func() bool { return strings.Contains(w.status(i).GetProblem(), ledgerclient.RolledBack) })
+			}
+		}
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -147,7 +148,13 @@ func (n *node) replayed(ctx context.Context, client *http.Client) (replayed, ast
 	var calls sync.WaitGroup
 	for i, address := range listed {
 		verifier := apiconnect.NewVerifierServiceClient(client, call.URL(address), call.Bounded(verifierAnswerBytes))
-		calls.Go(func() { statuses[i], _ = verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{}) }) // one that is down guards nothing
+		calls.Go(func() {
+			sameHistory := n.sharesHistory(ctx, client, address)                              // first, since a verifier never goes back to a lost one
+			statuses[i], _ = verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{}) // one that is down guards nothing
+			if statuses[i] != nil && !sameHistory {
+				statuses[i].Position = nil
+			}
+		})
 	}
 	calls.Wait()
 	up := slices.DeleteFunc(statuses, func(s *api.GetVerifierStatusResponse) bool { return s.GetChainId() != n.id.String() })
@@ -159,4 +166,19 @@ func (n *node) replayed(ctx context.Context, client *http.Client) (replayed, ast
 	return slices.ContainsFunc(there, func(s *api.GetVerifierStatusResponse) bool {
 		return s.Challenger != nil && (s.Challenger.Staked > 0 || s.Challenger.CanStake || len(there) == len(listed))
 	}), astray
+}
+
+// sharesHistory reports whether a verifier has replayed past the last restore. Otherwise it may stand at a
+// lost block of the same height. It also notes if that one knows of a restore whose numbers would come round.
+func (n *node) sharesHistory(ctx context.Context, client *http.Client, verifier string) bool {
+	e := n.app.state.Era()
+	if e.SigningID == n.id {
+		return true
+	}
+	signingID, theirs, err := ledgerclient.AskRestores(ctx, client, n.genesis, verifier)
+	if acts, seen := n.actsOf(e), ledgerclient.FurthestRestore(theirs); e.Kind == era.Restore && len(acts) > 0 &&
+		seen.Number < e.Number && seen.Skip >= acts[len(acts)-1].Skip {
+		n.reuses.Store(e.Number)
+	}
+	return err == nil && signingID == e.SigningID
 }

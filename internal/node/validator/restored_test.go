@@ -1,7 +1,9 @@
 package validator_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -20,9 +22,12 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/era/eratest"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -31,11 +36,28 @@ type standIn struct {
 	apiconnect.UnimplementedVerifierServiceHandler
 	status atomic.Pointer[api.GetVerifierStatusResponse]
 	asked  atomic.Int64
+	// signingID is that of the history in which it stands, once it has seen a restore.
+	signingID atomic.Pointer[frame.ChainID]
+	eras      atomic.Pointer[era.List]
 }
+
+// sees has it follow the history that an act began.
+func (v *standIn) sees(a *era.Act) { v.signingID.Store(new(a.Opens(era.Era{}).SigningID)) }
 
 func (v *standIn) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
 	v.asked.Add(1)
 	return v.status.Load(), nil
+}
+
+func (v *standIn) serveRestores(w http.ResponseWriter, _ *http.Request) {
+	var told ledgerclient.Restores
+	if id := v.signingID.Load(); id != nil {
+		told.SigningID = *id
+	}
+	if eras := v.eras.Load(); eras != nil {
+		told.Eras = eras.Encode()
+	}
+	http.ServeContent(w, &http.Request{}, "", time.Time{}, bytes.NewReader(must(json.Marshal(told))))
 }
 
 // guardedLedger starts five nodes that list one verifier, which has replayed nothing.
@@ -43,6 +65,7 @@ func guardedLedger(t *testing.T) (*validatortest.Cluster, *standIn) {
 	verifier, mux := new(standIn), http.NewServeMux()
 	verifier.status.Store(new(api.GetVerifierStatusResponse))
 	mux.Handle(apiconnect.NewVerifierServiceHandler(verifier))
+	mux.HandleFunc(ledgerclient.RestoresPath, verifier.serveRestores)
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -115,13 +138,20 @@ func TestARestoredLedgerMakesOneBlockAfterAnActAndTheNextAfterAChallenger(t *tes
 	require.Equal(t, cut, awaitProblem(t, c, ledgerclient.FromBackup, 0))
 
 	c.Wipe(1) // a signer needs no block of its own
-	c.Act(era.Restore, nil)
-	restartAll(c)
+	act := c.Act(era.Restore, nil)
+	verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Challenger: &api.Challenger{Staked: 1}, Position: &api.Position{Height: cut + 1}})
+	restartAll(c) // that verifier stands at a lost block of the same height as the act's
 	tip := awaitProblem(t, c, ledgerclient.AfterRestore)
 	require.Equal(t, cut+1, tip)
 	restartAll(c)
 	require.Equal(t, tip, awaitProblem(t, c, ledgerclient.AfterRestore))
 
+	before := verifier.asked.Load()
+	require.Eventually(t, func() bool { return verifier.asked.Load() > before+20 }, validatortest.Patience, 10*time.Millisecond)
+	require.Equal(t, tip, awaitProblem(t, c, ledgerclient.AfterRestore))
+
+	verifier.status.Store(new(api.GetVerifierStatusResponse))
+	verifier.sees(act)
 	chain, challenger := c.Genesis.ID().String(), new(api.Challenger)
 	for name, status := range map[string]*api.GetVerifierStatusResponse{
 		"is replaying":          {ChainId: chain, Challenger: challenger, Position: &api.Position{Height: tip - 1}},
@@ -169,6 +199,24 @@ func TestBackupsThatWerePutInBesideTheRecordsOfVotesAskForAnAct(t *testing.T) {
 	awaitProblem(t, w.Cluster, ledgerclient.FromBackup)
 }
 
+// The verifier was down when the act was signed.
+func TestARestoreThatWouldGiveOutAnEarlierOnesNumbersMakesNoSecondBlock(t *testing.T) {
+	t.Parallel()
+	c, verifier := guardedLedger(t)
+	act := c.Act(era.Restore, nil)
+	earlier := *act
+	earlier.Number--
+	keys := validatortest.Keys(5)
+	seen := must(era.NewList(c.Genesis).Extend(eratest.Handover([]era.Act{eratest.Voted(earlier, keys...)}, act.Cut.Height+1, keys...)))
+	verifier.eras.Store(&seen)
+	verifier.sees(act)
+	verifier.status.Store(&api.GetVerifierStatusResponse{
+		ChainId: c.Genesis.ID().String(), Challenger: &api.Challenger{Staked: 1}, Position: &api.Position{Height: act.Cut.Height + 1},
+	})
+	restartAll(c)
+	require.Equal(t, act.Cut.Height+1, awaitProblem(t, c, "would give out again"))
+}
+
 func TestOnlyAWholeRestoreWaitsForAChallenger(t *testing.T) {
 	t.Parallel()
 	c, _ := guardedLedger(t)
@@ -184,7 +232,7 @@ func TestOnlyAWholeRestoreWaitsForAChallenger(t *testing.T) {
 func TestAChallengerWithNoMoneyEndsTheWaitOnlyIfNoOtherIsListed(t *testing.T) {
 	t.Parallel()
 	c, verifier := guardedLedger(t)
-	c.Act(era.Restore, nil)
+	verifier.sees(c.Act(era.Restore, nil))
 	listed := c.Nodes[0].Config.Verifiers
 	c.Nodes[0].Config.Verifiers = append([]string{must(serve.FreeAddress())}, listed...)
 	c.Nodes[1].Config.Verifiers = c.Nodes[0].Config.Verifiers // two keep the ledger still
@@ -301,4 +349,14 @@ func TestALongOutageEndsThoughAVerifierIsOneBlockAhead(t *testing.T) {
 		}
 		return first.GetVoting()
 	}, validatortest.Patience, 10*time.Millisecond)
+}
+
+func TestRecentImagesThatNoReaderHasOutlivedWaitForAChallenger(t *testing.T) {
+	t.Parallel()
+	const symptom = "it goes on while its only challenger has replayed nothing"
+	knownbug.Expect(t, knownbug.Bug{ID: "OP24", Symptom: symptom}, func(t *testing.T) {
+		c, _ := guardedLedger(t)
+		restoreImages(t, c)
+		require.True(t, holdsAtStart(t, c), symptom)
+	})
 }

@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"math"
 	"path/filepath"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // slowUpTo is the log of a node that takes a second over each block up to a height.
@@ -62,4 +64,21 @@ func TestANodeFarBehindVotesFromACheckpointAndFillsTheGapLater(t *testing.T) { /
 			require.Equal(t, []bool{true, false}, runs[:2])
 		})
 	}
+}
+
+func TestANodeThatRunsBlocksMoreSlowlyThanTheLedgerRejoins(t *testing.T) { // NODE-1
+	t.Parallel()
+	const symptom, promised = "it was not ready within 45 s", 45 * time.Second
+	knownbug.Expect(t, knownbug.Bug{ID: "PC10", Symptom: symptom}, func(t *testing.T) {
+		w := newWorld(t, 4)
+		w.StartAll()
+		w.Wipe(0)
+		w.advance(60)
+		w.Nodes[0].Hooks.WAL = func(wal consensus.WAL) consensus.WAL { return slowUpTo{wal, math.MaxInt64} }
+		w.Restart(0)
+		require.Eventually(t, func() bool {
+			s := w.status(0)
+			return s.GetVoting() && s.Problem == ""
+		}, promised, 100*time.Millisecond, symptom)
+	})
 }

@@ -12,12 +12,12 @@ import (
 // status judges the node by what its peers have just reported. CometBFT's own
 // flag says "caught up" for ever once it has said so.
 func (n *node) status() *api.LedgerGetStatusResponse {
+	engine := n.engine() // first, so that it is of no later era than the progress
 	p := n.app.progress.Load()
-	engine := n.engine()
 	standing, tip, idle := engine.Standing(p.Height+1), max(n.tip(), p.Height), time.Since(p.At)
 	members, pause := engine.Era.Validators, n.pauseAt(engine.Era, uint64(p.Height+1))
-	if n.eraAt(uint64(p.Height+1)).ID != engine.Era.ID && engine.TakesPart() { // the next era's engine is a moment away
-		pause, standing.Voting = "", engine.Standing(p.Height).Voting
+	if next := n.eraAt(max(uint64(p.Height+1), n.app.state.Era().First)); next.ID != engine.Era.ID && engine.TakesPart() { // the next era's engine is a moment away
+		pause, standing.Voting = "", standing.Rejoined
 	}
 	s := &api.LedgerGetStatusResponse{
 		ChainId: n.id[:], Validator: n.self[:], StateHash: p.Hash[:],

@@ -106,8 +106,8 @@ func (s *Stopped) Lossless(cut uint64) error {
 	switch f := n.evidence.finding.Load(); {
 	case f.stops(cut):
 		return fmt.Errorf("%w: it has been shown a signed block %d that is not in its chain", ErrMayLose, f.header.Height)
-	case s.Newest.First > cut+1:
-		return fmt.Errorf("%w: era %d began in block %d", ErrMayLose, s.Newest.Number, s.Newest.First)
+	case len(s.Handovers()) > 0 && n.eras.list().Newest().First > cut:
+		return fmt.Errorf("%w: its handovers show a block %d", ErrMayLose, n.eras.list().Newest().First)
 	case !s.Newest.Validators.Has(n.self):
 		return nil // a new key has signed no block, and its word adds nothing
 	case n.restored:
@@ -145,12 +145,12 @@ func (s *Stopped) Draft(kind era.Kind) (*Draft, error) {
 	if s.n.disowns(last) {
 		return nil, errors.New("an earlier act has dropped this node's last block; draft on another validator")
 	}
-	d, list := new(Draft), s.n.eras.list()
+	d := new(Draft)
 	var nonce, block merkle.Hash
 	if last != nil {
 		d.Header, block = headerOf(last), merkle.Hash(last.Block.Hash())
 	}
-	d.Handovers = list.Handovers()[:len(list.Handovers())-len(list.After(list.At(s.State().Height()).Number))]
+	d.Handovers = handoversUpTo(s.n.eras.list(), s.State().Height())
 	number := max(uint64(s.n.hooks.Now().UnixMilli()), s.Newest.Number+1)
 	if p := s.n.eras.pledged.Load(); p != nil {
 		number = max(number, p.Opens.Number+1)

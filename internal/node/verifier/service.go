@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/keyindex"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -56,6 +57,7 @@ func (n *node) serve(ctx context.Context) error {
 	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes),
 		connect.WithConditionalHandlerOptions(roomForReferences))
 	server.Service(path, n.callsAfterMoves(serve.NameSigningID(handler, n.knownSigningID)))
+	server.Mux.HandleFunc("GET "+ledgerclient.RestoresPath, n.serveRestores)
 	if n.cfg.Explorer != nil {
 		server.Mux.Handle("/", n.cfg.Explorer)
 	}

@@ -140,6 +140,9 @@ func All(ctx context.Context, homes []string, o Options) (*era.Act, error) {
 			return nil, err
 		}
 	}
+	if err := drafter.askPeers(ctx, o); err != nil {
+		return nil, err
+	}
 	willing, why := vouching(all, drafter)
 	draft, err := drafter.draft(o, why)
 	if err != nil {
@@ -257,7 +260,7 @@ func (s *signer) draft(o Options, mayLose error) (*validator.Draft, error) {
 		a.Operator = o.PostingKey
 	}
 	if kind == era.Restore {
-		a.Skip = max(a.Skip, o.NextAccount)
+		a.Skip = max(s.leastSkip(a.Skip), o.NextAccount)
 	}
 	a.Move, err = o.Move.draft(s.State())
 	return d, err

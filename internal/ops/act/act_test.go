@@ -22,6 +22,7 @@ import (
 	"github.com/tidewell/quayside/internal/ops/act"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
@@ -189,12 +190,20 @@ func TestAKeySignsOneActForANumberAndNoneTwice(t *testing.T) {
 	require.ErrorContains(t, err, "before its data was replaced")
 }
 
-func TestOneBackupThatIsRestoredTwiceGivesOutNoNumberTwice(t *testing.T) {
+func TestOneBackupThatIsRestoredTwiceGivesOutNoNumberTwice(t *testing.T) { restoreTwice(t, false) }
+
+func TestASecondRestoreThatNobodyRemembersGivesOutNoNumberTwice(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "OP60", Symptom: "numbers come round"}, func(t *testing.T) { restoreTwice(t, true) })
+}
+
+func restoreTwice(t *testing.T, newMachines bool) {
 	s := stopped(t)
 	backup := s.backUp(0)
 	restore := func() *era.Act {
 		for i := range s.Nodes {
-			s.Wipe(i)
+			if s.Wipe(i); newMachines {
+				require.NoError(t, os.RemoveAll(filepath.Join(s.homes[i], home.HandoversFile)))
+			}
 		}
 		a, err := act.All(t.Context(), s.homes, act.Options{Backup: backup})
 		require.NoError(t, err)
@@ -203,7 +212,7 @@ func TestOneBackupThatIsRestoredTwiceGivesOutNoNumberTwice(t *testing.T) {
 	}
 	first, second := restore(), restore()
 	require.Equal(t, first.Cut, second.Cut)
-	require.Greater(t, second.Skip, first.Skip)
+	require.Greater(t, second.Skip, first.Skip, "numbers come round")
 }
 
 func TestAllLosesNothingUnlessItIsToldThatItMay(t *testing.T) {

@@ -99,8 +99,13 @@ func (s *signer) demands(c validator.Checked, o Options) (demands []demand, _ er
 	if a.Kind != era.Restore {
 		return demands, nil
 	}
+	for _, lost := range c.Acts[:len(c.Acts)-1] { // their votes have been checked
+		s.skipped = max(s.skipped, lost.Skip)
+	}
 	own, err := s.Draft(era.Restore)
-	if (err != nil || a.Skip > own.Act().Skip) && a.Skip != o.NextAccount {
+	if a.Skip <= s.skipped {
+		return nil, errors.New("an earlier restore has skipped as far as this one would; remove the file, and draft on this validator instead")
+	} else if (err != nil || a.Skip > s.leastSkip(own.Act().Skip)) && a.Skip != o.NextAccount {
 		demands = append(demands, demand{"The draft skips more account numbers than this node would. Type the next one", fmt.Sprint(a.Skip), fmt.Sprint("--next-account ", a.Skip)})
 	}
 	if !o.lossy() {

@@ -12,14 +12,18 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/user/network"
 	"github.com/tidewell/quayside/internal/user/outfile"
 )
@@ -37,6 +41,8 @@ type signer struct {
 	*validator.Stopped
 	home   string
 	config validator.Config
+	// skipped is the furthest that any restore has skipped to, of those that the verifiers have seen.
+	skipped uint64
 }
 
 // open puts any backup in place, and says what the home then holds.
@@ -119,17 +125,20 @@ func handBack(dir string) {
 	_ = filepath.WalkDir(filepath.Join(dir, home.HandoversFile), give)
 }
 
-// askPeers refuses to bind a validator whose ledger is running, and learns what the peers that are up know.
+// askPeers refuses to bind a validator whose ledger is running, and learns what the peers and verifiers that are up know.
 func (s *signer) askPeers(ctx context.Context, o Options) error {
+	if err := network.TrustCA(s.home); err != nil {
+		return err
+	}
+	if err := s.askVerifiers(ctx, o); err != nil {
+		return err
+	}
 	var addresses []string
 	for _, peer := range s.config.Peers {
 		addresses = append(addresses, peer.API)
 	}
 	if len(addresses) == 0 {
 		return nil
-	}
-	if err := network.TrustCA(s.home); err != nil {
-		return err
 	}
 	peers, err := ledgerclient.New(s.Genesis(), addresses)
 	if err != nil {
@@ -156,6 +165,29 @@ func (s *signer) askPeers(ctx context.Context, o Options) error {
 	}
 	return nil
 }
+
+// askVerifiers learns of eras that every validator's disk may have lost.
+func (s *signer) askVerifiers(ctx context.Context, o Options) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	client := call.NewClient()
+	defer client.CloseIdleConnections()
+	verifiers := slices.Concat(s.config.Verifiers, o.Challengers)
+	seen := make([]era.List, len(verifiers))
+	var calls sync.WaitGroup
+	for i, address := range verifiers {
+		calls.Go(func() { _, seen[i], _ = ledgerclient.AskRestores(ctx, client, s.Genesis(), address) }) // the node asks one that is down again
+	}
+	calls.Wait()
+	for _, eras := range seen {
+		s.skipped = max(s.skipped, ledgerclient.FurthestRestore(eras).Skip)
+		err = errors.Join(err, s.Learn(eras.Handovers()...))
+	}
+	return err
+}
+
+// leastSkip returns how far a restore must skip, given how far the home's own records would have it.
+func (s *signer) leastSkip(own uint64) uint64 { return max(own, s.State().SkipPast(s.skipped)) }
 
 // readDraft returns nil if there is no file.
 func readDraft(path string) (*validator.Draft, error) {

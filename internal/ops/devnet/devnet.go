@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/node/sequencer"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 	"github.com/tidewell/quayside/internal/user/network"
@@ -83,13 +85,35 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 		}
 	}
 	if err == nil {
-		err = c.WaitReady(c.Context())
+		starting, stop := context.WithCancelCause(c.Context())
+		go func() { stop(c.awaitsAct(starting)) }()
+		err = c.WaitReady(starting)
+		stop(nil)
 	}
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
 	return c, nil
+}
+
+// actPatience is how long a ledger node may ask for an act, before its peers have shown it that none is needed.
+const actPatience = 10 * time.Second
+
+// awaitsAct returns once a ledger node will not be ready without its owner, or else when ctx ends.
+func (c *Cluster) awaitsAct(ctx context.Context) error {
+	asks := func(n *Node) bool {
+		err := n.Ready(ctx)
+		return err != nil && strings.Contains(err.Error(), "`quayside act")
+	}
+	for content := time.Now(); clock.Sleep(ctx, actPatience/20); {
+		if !slices.ContainsFunc(c.Of(deploy.Ledger), asks) {
+			content = time.Now()
+		} else if time.Since(content) > actPatience {
+			return fmt.Errorf("the ledger needs an act: run `quayside act --all %s`, and start it again", c.Dir)
+		}
+	}
+	return nil
 }
 
 // Open is Start without starting any node.

@@ -82,7 +82,7 @@ func (s Survey) Diagnose() Report {
 
 	var unreplayed string
 	r.Replayed, unreplayed = s.replayed(r.Height)
-	halted := s.halted()
+	halted := s.halted(r.Height)
 	if halted != "" {
 		r.Stuck = []string{unreplayed, halted, s.diverged()}
 	} else {
@@ -250,7 +250,7 @@ func (s Survey) leastHeard() []string {
 }
 
 // halted returns why the ledger makes no blocks, if it makes none.
-func (s Survey) halted() string {
+func (s Survey) halted(height uint64) string {
 	current := func(a *Answer) bool {
 		return a.Err == nil && a.Ledger.Condition == api.LedgerCondition_LEDGER_CONDITION_CURRENT && a.Ledger.Height > 0
 	}
@@ -301,6 +301,9 @@ func (s Survey) halted() string {
 		return fmt.Sprintf(what+"too many validators have just started, and those that are down may hold later blocks. "+
 			"Start %s, with the same disk if it survives. If that is lost for good, install the node's folder on a new machine. "+
 			"If its key is lost too, stop every ledger node, and run `quayside act --replace` on each.", strings.Join(lost, ", "))
+	case len(s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && a.Ledger.Tip > height })) >= quorum:
+		return fmt.Sprintf(what+"block %d was decided, and no validator that is up has it. Start any other, or any earlier disk, that may. "+
+			"If there is none, stop every ledger node, and run `quayside act --lossy` on each.", height+1)
 	case len(bound) > 0 && len(up)-len(bound) < quorum && len(lost) > 0:
 		return fmt.Sprintf(what+"the next block was signed and then lost by %s, and no other can be made without them. Start %s, with the same disk if it survives.",
 			strings.Join(bound, ", "), strings.Join(lost, ", "))

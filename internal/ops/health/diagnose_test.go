@@ -95,6 +95,9 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		{"a restored ledger", 0, 5, func(a *Answer) {
 			a.Ledger.Condition, a.Ledger.Problem = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, "no quorum: "+ledgerclient.AwaitsChallenger
 		}, Stuck, "waits until a challenger stands at its last block"},
+		{"a decided block that nobody has", 0, 5, func(a *Answer) {
+			a.Ledger.Condition, a.Ledger.Problem, a.Ledger.Tip = api.LedgerCondition_LEDGER_CONDITION_STALLED, "stalled", 10
+		}, Stuck, "block 10 was decided, and no validator that is up has it"},
 		{"backups with no act", 0, 5, haltedBy(ledgerclient.FromBackup), Stuck, "run `quayside act --lossy` on each"},
 		{"a rollback that a reader has shown", 0, 5, haltedBy(ledgerclient.RolledBack), Stuck, "it has been rolled back"},
 		{"an act that two have signed", 0, 5, func(a *Answer) {

@@ -17,7 +17,10 @@ func LockDir(dir string) (unlock func(), _ error) {
 	if err != nil {
 		return nil, err
 	}
-	unlock = func() { _ = file.Close() } // it was only read
+	unlock = func() {
+		_ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN) // a child that is being started shares the file for a moment
+		_ = file.Close()                                   // it was only read
+	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		unlock()
 		return nil, fmt.Errorf("%s is in use by another node: %w", dir, err)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	abcicli "github.com/cometbft/cometbft/abci/client"
@@ -78,6 +79,7 @@ type Engine struct {
 	Config
 	validators *signed.Validators
 	timing     Timing
+	parted     atomic.Pointer[[]p2p.ID] // who was heard when its era ended, once that has
 	store      *blockStore
 	consensus  *consensus.State
 	executor   *sm.BlockExecutor
@@ -374,6 +376,8 @@ type Standing struct {
 	Heard       int // validators, this one included
 	Voting      bool
 	PeersVoting int
+	// Rejoined says that it votes unless it is paused.
+	Rejoined bool
 	// PeersSound vote, or have kept their records of what they signed.
 	PeersSound int
 	// InDoubt holds from its start until it has passed the heights that an old disk may have forgotten.
@@ -388,10 +392,14 @@ type Standing struct {
 func (e *Engine) Standing(height int64) Standing {
 	peers, all := e.rollCall.count(height), len(e.Era.Validators)
 	s := Standing{Heard: peers.heard + 1, PeersVoting: peers.voting, PeersSound: peers.sound, Voting: e.signer.signsAt(height), InDoubt: e.signer.inDoubtAt(height)}
+	s.Rejoined = e.signer.allowed(height)
+	if heard := e.parted.Load(); heard != nil {
+		s.Heard = len(*heard) + 1
+	}
 	s.LostBlock = e.signer.lostBlock.Load() == height
 	var cause string
 	switch quorum := e.Era.Validators.Quorum(); {
-	case e.signer.allowed(height) || s.Heard >= all:
+	case s.Rejoined || s.Heard >= all:
 		return s
 	case leansOnDoubt(peers.answered, peers.inDoubt, quorum):
 		cause = fmt.Sprintf("%d of the %d validators heard have just started, so their disks may be old or empty", peers.inDoubt, s.Heard)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,7 +80,7 @@ type rollCall struct {
 	receiving  func() bool // whether a block or its chunks are coming in
 	held       func() bool // see [Config.Held]
 	// stayers were heard at the end of the era before. They count as there until their first reports are due.
-	stayers map[p2p.ID]bool
+	stayers []p2p.ID
 
 	mu    sync.Mutex
 	links map[p2p.ID]*link
@@ -328,16 +329,17 @@ func (r *rollCall) knownTip() int64 {
 // expected reports whether a peer that has yet to answer in this era was there in the last, a moment ago. The lock is held.
 func (r *rollCall) expected(peer p2p.ID) bool {
 	l := r.links[peer]
-	return r.stayers[peer] && l != nil && l.last.Echo == 0 && time.Since(r.started) < r.timing.Fresh
+	return slices.Contains(r.stayers, peer) && (l == nil || l.last.Echo == 0) && time.Since(r.started) < r.timing.Fresh
 }
 
 // heardPeers returns those whose last report is fresh.
-func (r *rollCall) heardPeers() map[p2p.ID]bool {
+func (r *rollCall) heardPeers() (heard []p2p.ID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	heard := map[p2p.ID]bool{}
 	for id, l := range r.links {
-		heard[id] = r.fresh(l)
+		if r.fresh(l) {
+			heard = append(heard, id)
+		}
 	}
 	return heard
 }
@@ -366,10 +368,12 @@ func (r *rollCall) count(height int64) attendance {
 	if r.signer.inDoubtAt(height) {
 		a.inDoubt++
 	}
-	for id, l := range r.links {
+	for _, id := range r.stayers {
 		if r.expected(id) {
 			a.heard++
 		}
+	}
+	for _, l := range r.links {
 		if r.fresh(l) {
 			a.heard++
 			if l.last.voting() {

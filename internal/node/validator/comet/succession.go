@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/era"
@@ -62,9 +63,10 @@ func (e *Engine) Linger(ctx context.Context) {
 	next := e.store.Height() + 1
 	for began := time.Now(); time.Since(began) < 2*e.timing.beat && e.Tip() < next && e.rollCall.count(next).behind > 0; {
 		if !clock.Sleep(ctx, WatchInterval/4) {
-			return
+			break
 		}
 	}
+	e.parted.Store(new(e.rollCall.heardPeers()))
 }
 
 // takeOver lets a new engine go on where the last era's left off.
@@ -82,7 +84,14 @@ func (e *Engine) takeOver() error {
 	if previous == nil {
 		return nil
 	}
-	e.floor, e.rollCall.stayers = previous.floor, previous.rollCall.heardPeers()
+	e.floor = previous.floor
+	if heard := previous.parted.Load(); heard != nil && e.TakesPart() {
+		for _, key := range e.Era.Validators {
+			if slices.Contains(*heard, peerID(key)) {
+				e.rollCall.stayers = append(e.rollCall.stayers, peerID(key))
+			}
+		}
+	}
 	if start := previous.schedule.start.Load(); start != nil {
 		e.schedule.start.Store(start)
 		e.curtain.lower(next, time.Until(*start)-e.timing.early)

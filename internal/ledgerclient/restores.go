@@ -1,0 +1,59 @@
+package ledgerclient
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+)
+
+// RestoresPath is where a verifier serves its [Restores].
+const RestoresPath = "/v1/restores"
+
+// maxRestoresBytes is room for thousands of handovers.
+const maxRestoresBytes = 16 << 20
+
+// Restores is what a verifier tells those who restore the ledger. Their own disks may all be lost.
+type Restores struct {
+	// SigningID is that of the history in which its last block is. It is zero while the verifier starts.
+	SigningID frame.ChainID `json:"signing_id"`
+	// Eras is an [era.List] that leads through the restore which has skipped furthest, of all that it has seen. A later one may have dropped that.
+	Eras []byte `json:"eras"`
+}
+
+// AskRestores returns a verifier's signing id, and its eras, which it has checked.
+func AskRestores(ctx context.Context, client *http.Client, g *genesis.Genesis, verifier string) (frame.ChainID, era.List, error) {
+	var told Restores
+	encoded, err := download(ctx, client, call.URL(verifier)+RestoresPath, maxRestoresBytes)
+	if err == nil {
+		err = json.Unmarshal(encoded, &told)
+	}
+	if err != nil {
+		return told.SigningID, era.NewList(g), fmt.Errorf("ask %s for the restores that it has seen: %w", verifier, err)
+	}
+	list, err := era.DecodeList(g, told.Eras)
+	if err != nil {
+		return told.SigningID, era.NewList(g), err
+	}
+	return told.SigningID, list, nil
+}
+
+// DecodeEras is [era.DecodeList] for the client's chain.
+func (c *Client) DecodeEras(encoded []byte) (era.List, error) {
+	return era.DecodeList(c.genesis, encoded)
+}
+
+// FurthestRestore returns the first act of a list with the highest skip. That is 0 if the chain was never restored.
+func FurthestRestore(list era.List) (furthest era.Act) {
+	for _, a := range list.Acts() {
+		if a.Skip > furthest.Skip {
+			furthest = a
+		}
+	}
+	return furthest
+}
