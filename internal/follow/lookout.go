@@ -41,8 +41,7 @@ type Lookout struct {
 	memory
 	// seen is memory's header, decoded.
 	seen     era.Header
-	seenIn   frame.ChainID // the signing id of its era
-	advanced time.Time     // when that came
+	advanced time.Time // when that came
 	// placed is set once the node has opened its data.
 	placed   bool
 	disowned bool

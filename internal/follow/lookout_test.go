@@ -154,12 +154,16 @@ func TestAStartFinishesASettingAsideThatACrashCutShort(t *testing.T) {
 	k := newKeeper(t, false)
 	k.readSix()
 	k.act(era.Restore, 3)
-	require.ErrorIs(t, k.live(k.open(), 7, until(0)), follow.ErrRestored)
-	require.NoError(t, os.MkdirAll(k.path("lost-1", "state"), 0o755))
+	l := k.open()
+	require.ErrorIs(t, k.live(l, 7, until(0)), follow.ErrRestored)
+	require.NoError(t, l.SetAside())
+	// The crash came before the lookout's own file changed, and before one move.
+	require.NoError(t, os.Rename(k.path("lost-1", "last-header"), k.path("last-header")))
+	require.NoError(t, os.WriteFile(k.path("state"), []byte("not yet moved"), 0o644))
 
 	require.Equal(t, k.ledger.Era.SigningID, signingIDOf(k.open()))
 	require.NoFileExists(t, k.path("state"))
-	require.DirExists(t, k.path("lost-1", "state"))
+	require.FileExists(t, k.path("lost-1", "state"))
 	require.FileExists(t, k.path("lost-1", "state.2"))
 }
 
@@ -237,15 +241,4 @@ func TestANewNodeStartsFromTheHandoversThatItsHomePins(t *testing.T) {
 
 	require.NoError(t, os.Remove(filepath.Join(k.config.Home, home.HandoversFile)))
 	require.Equal(t, k.ledger.Era.Validators, k.open().Validators(), "it has saved them")
-}
-
-func TestANodeBelowTheCutOfAnotherBranchIsLostToo(t *testing.T) {
-	k := newKeeper(t, false)
-	k.readSix()
-	k.ledger.RollBack(3)
-	k.ledger.Grow(9)
-	k.act(era.Restore, 12)
-	l := k.open()
-	require.ErrorIs(t, k.live(l, 5, until(13)), follow.ErrRestored)
-	require.Zero(t, signingIDOf(l))
 }

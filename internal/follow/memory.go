@@ -74,7 +74,7 @@ func OpenLookout(ctx context.Context, g *genesis.Genesis, up *ledgerclient.Clien
 	if err != nil {
 		return nil, err
 	}
-	l := &Lookout{Client: up, LookoutConfig: cfg, blockTime: g.BlockTime(), signingID: g.ID(), seenIn: g.ID()}
+	l := &Lookout{Client: up, LookoutConfig: cfg, blockTime: g.BlockTime(), signingID: g.ID()}
 	if err := l.recall(g); err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (l *Lookout) recall(g *genesis.Genesis) error {
 	l.memory = saved
 	for _, e := range eras.All() { // the header may be of a block that the newest has dropped
 		if seen, err := e.Header(saved.header); err == nil {
-			l.seen, l.seenIn = seen, e.SigningID
+			l.seen = seen
 			return nil
 		}
 	}
@@ -209,7 +209,7 @@ func (l *Lookout) SetAside() error {
 	}
 	l.aside.Store(&aside)
 	l.Log.Error(l.Alert(), "had_blocks_through", l.reached, "signing_id", newest.SigningID.String())
-	l.memory, l.seen, l.seenIn = memory{signingID: newest.SigningID}, era.Header{}, newest.SigningID
+	l.memory, l.seen = memory{signingID: newest.SigningID}, era.Header{}
 	return l.save()
 }
 
