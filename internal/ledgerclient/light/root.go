@@ -70,9 +70,9 @@ func (c *Client) finalRoot(ctx context.Context, n node) (FinalRoot, error) {
 	if err != nil {
 		return FinalRoot{}, err
 	}
-	proof := wallet.FinalProof{Final: wallet.Final{
+	proof := wallet.FinalProof{
 		Batch: response.Batch, Root: toHash(response.Root), SealedAt: response.SealedAt, Posted: response.Posted,
-	}}
+	}
 	for _, sibling := range response.Path {
 		proof.Path = append(proof.Path, toHash(sibling))
 	}
