@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"encoding/json"
 	"math"
 	"os"
 	"strings"
@@ -13,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
@@ -167,4 +170,24 @@ func (d deafToPrecommits) Receive(e p2p.Envelope) {
 	if m, ok := e.Message.(*cmtcons.Vote); !ok || m.Vote.Type != cmtproto.PrecommitType || m.Vote.Height < d.height.Load() {
 		d.Reactor.Receive(e)
 	}
+}
+
+func FuzzCheckDraft(f *testing.F) {
+	w := newWorld(f, 1)
+	w.StartAll()
+	s := w.Open(0)
+	f.Cleanup(s.Close)
+	for _, kind := range []era.Kind{era.Resume, era.Restore} {
+		f.Add(must(json.Marshal(must(s.Draft(kind)))))
+	}
+	f.Add([]byte(`{"acts":[{"kind":"restore"},{"kind":"resume","number":9}],"handovers":[{}]}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		draft := new(validator.Draft)
+		if genesis.DecodeFile(text, draft) != nil {
+			return
+		}
+		if checked, err := s.Check(draft); err == nil {
+			require.Equal(t, s.State().Hash(), checked.Act().Cut.State, "no other block is signed")
+		}
+	})
 }
