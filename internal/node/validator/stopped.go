@@ -126,11 +126,12 @@ func (s *Stopped) Lossless(cut uint64) error {
 		}
 		kept, precommitted = kept || record.Kept, max(precommitted, record.Precommitted)
 	}
-	if !kept {
+	switch {
+	case !kept:
 		return fmt.Errorf("%w: it has no whole record of its votes, since its disk is new or old", ErrMayLose)
-	} else if precommitted > cut+1 {
+	case precommitted > cut+1:
 		return fmt.Errorf("%w: it has voted for block %d", ErrMayLose, precommitted)
-	} else if precommitted > cut {
+	case precommitted > cut:
 		return fmt.Errorf("%w: it has cast its second vote for a block %d", ErrPrecommitted, precommitted)
 	}
 	return nil

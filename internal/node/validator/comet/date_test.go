@@ -29,7 +29,7 @@ func TestAMinorityCannotSetTheDate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g, _ := testGenesis(c.validators)
 			voters, clock := signed.NewValidators(g).Set(), time.Now().UTC()
-			block := &types.Block{Header: types.Header{Height: 2}, LastCommit: new(types.Commit)}
+			block := &types.Block{Height: 2, LastCommit: new(types.Commit)}
 			for i, offset := range c.votes {
 				block.LastCommit.Signatures = append(block.LastCommit.Signatures,
 					types.CommitSig{BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: voters.Validators[i].Address, Timestamp: clock.Add(offset)})

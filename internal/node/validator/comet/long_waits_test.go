@@ -92,7 +92,7 @@ func TestPeersThatStallCannotMakeAValidatorSeemStuck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, block := range []time.Duration{200 * time.Millisecond, 2 * time.Second, time.Minute} {
 			last := time.Now()
-			e := &Engine{Config: Config{LastData: func() time.Time { return last }}, timing: NewTiming(block), relay: new(lateRelay)}
+			e := &Engine{LastData: func() time.Time { return last }, timing: NewTiming(block), relay: new(lateRelay)}
 			time.Sleep(block)
 			require.True(t, e.receiving(), "with blocks of %v", block)
 			time.Sleep(e.timing.Overdue)
