@@ -35,7 +35,7 @@ type watchCmd struct {
 	// With a key it can remove a false root, and not only report it; that was not measured. It is off because it
 	// locks a bond, which an outage in a duel can forfeit. Give one to defend the chain. See journal/challenger.md.
 	Key string `type:"path" help:"A key with funds on the ledger. It makes the watcher a challenger, which locks a bond."`
-	// Off by default: see verifier.Config.Stake, and journal/bugs/L2-challenger-locked-everything.md.
+	// Off by default: see verifier.Config.Stake.
 	Stake  string `placeholder:"AMOUNT" help:"The most to lock as one stake, such as '50,000 USD'. By default, one bond."`
 	Dir    string `type:"path" help:"Where to keep the state. By default, a folder here that is named for the chain."`
 	Listen string `default:"127.0.0.1:7400" help:"Where to serve the explorer, the API and the metrics."`
@@ -88,10 +88,11 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	if err := c.writeHome(g, stake); err != nil {
 		return err
 	}
-	if err := n.SaveHandovers(c.Dir); err != nil {
+	if err := c.describe(n); err != nil {
 		return err
 	}
 	out.Progress("%s chain %s. Its state is in %s, and its explorer at %s.", kind, g.ID(), c.Dir, serve.URL(c.Listen))
+	out.Progress("Other commands use it after: export QUAYSIDE_NETWORK=%s", c.Dir)
 
 	var teller sync.WaitGroup
 	defer teller.Wait()
@@ -160,6 +161,23 @@ func (c *watchCmd) chain() (*network.Network, error) {
 	return network.OfGenesis(c.Genesis)
 }
 
+// describe makes the folder a network too, whose one verifier is the watcher, so that other commands work from it.
+func (c *watchCmd) describe(n *network.Network) error {
+	source := cmp.Or(c.Network, c.Genesis)
+	if info, err := os.Stat(source); err != nil || !info.IsDir() {
+		source = filepath.Dir(source)
+	}
+	authority, err := os.ReadFile(filepath.Join(source, network.CAFile))
+	if err == nil {
+		err = disk.ReplaceBytes(filepath.Join(c.Dir, network.CAFile), 0o644, authority)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	own := &network.Network{Genesis: n.Genesis, Ledger: c.Ledger, Sequencers: n.Sequencers, Gateways: n.Gateways, Verifiers: []string{c.Listen}}
+	return errors.Join(own.Save(c.Dir), n.SaveHandovers(c.Dir))
+}
+
 // writeHome makes the folder a verifier's home. The key stays where it is, and is linked.
 func (c *watchCmd) writeHome(g *genesis.Genesis, stake uint64) (err error) {
 	if c.Dir, err = filepath.Abs(c.Dir); err != nil {
@@ -184,5 +202,5 @@ func (c *watchCmd) writeHome(g *genesis.Genesis, stake uint64) (err error) {
 	config := verifier.Config{
 		Config: serve.Config{Listen: c.Listen}, Ledger: c.Ledger, Stake: stake, Snapshot: c.Snapshot,
 	}
-	return errors.Join(err, network.SaveGenesis(c.Dir, g), network.WriteTOML(filepath.Join(c.Dir, home.ConfigFile), config))
+	return errors.Join(err, network.WriteTOML(filepath.Join(c.Dir, home.ConfigFile), config))
 }
