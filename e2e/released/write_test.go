@@ -109,7 +109,7 @@ func (c *cluster) liveTheEarlyDays(lying context.Context) (ended <-chan struct{}
 	c.do(buyer, order(1, client.Buy, 101, 60), order(2, client.Buy, 90, 5), client.OpenAccount(addressOf("opened")))
 	added := c.do(buyer, client.AddKey(addressOf("trader"), true), client.AddKey(addressOf("spare"), false))
 	c.do(buyer, client.RevokeKey(added.Operations[1].GetNewKey()), client.Withdraw(addressOf("payee"), usd, withdrawn))
-	forced, err := c.client.Force(c.ctx, c.Faucet, keyOf("seller"), &api.Key{Index: 2}, client.Cancel(laxUSD, 3))
+	forced, err := c.client.Force(c.ctx, c.Faucet, keyOf("seller"), c.key("seller"), client.Cancel(laxUSD, 3))
 	c.check(err)
 	c.check(forced.Posted(c.ctx))
 	c.do(buyer, order(3, client.Sell, 101, 20))

@@ -90,7 +90,7 @@ func (r *run) leave(ctx context.Context) error {
 	}
 	r.Progress("%4.0f s: every sequencer is gone for good.", r.record.Now().Seconds())
 
-	entry, address := &api.Key{Index: leaver}, client.AddressOf(r.derive("leaver", 0))
+	entry, address := &api.Key{Index: leaver, Account: leaver, PublicKey: client.AddressOf(user.private).String()}, client.AddressOf(r.derive("leaver", 0))
 	var account *api.GetAccountResponse
 	err := await(ctx, recoveryLimit, "the order to be posted", func(ctx context.Context) bool {
 		account, _ = r.client.Account(ctx, leaver)
