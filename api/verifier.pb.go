@@ -5875,7 +5875,7 @@ type GetDisputeResponse struct {
 	StepProofs uint32 `protobuf:"varint,11,opt,name=step_proofs,json=stepProofs,proto3" json:"step_proofs,omitempty"`
 	// The sum of the rivals' forfeited stakes. It and `fined` leave out a backer of the valid root that lost over another batch.
 	Forfeited uint64 `protobuf:"varint,12,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
-	// Moves by backers of the valid root, and the most blocks that one took from the start of its turn.
+	// Moves by stakes that backed only valid roots and are not out, and the most blocks that one took from the start of its turn.
 	HonestMoves         uint32 `protobuf:"varint,13,opt,name=honest_moves,json=honestMoves,proto3" json:"honest_moves,omitempty"`
 	HonestWaitMaxBlocks uint64 `protobuf:"varint,14,opt,name=honest_wait_max_blocks,json=honestWaitMaxBlocks,proto3" json:"honest_wait_max_blocks,omitempty"`
 	OutByParent         uint32 `protobuf:"varint,15,opt,name=out_by_parent,json=outByParent,proto3" json:"out_by_parent,omitempty"`
@@ -6157,7 +6157,7 @@ type Rival struct {
 	OutHeight    uint64  `protobuf:"varint,10,opt,name=out_height,json=outHeight,proto3" json:"out_height,omitempty"`
 	// Its owner has lost the stake.
 	Forfeited bool `protobuf:"varint,11,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
-	// The ledger address that gets half of a forfeited stake. The rest is burned.
+	// Before edition 2, the ledger address that got half of a forfeited stake. Since then that half waits for a final root, and this is empty.
 	PaidTo string `protobuf:"bytes,12,opt,name=paid_to,json=paidTo,proto3" json:"paid_to,omitempty"`
 	// What it pays for losing on time with only true roots.
 	Fine uint64 `protobuf:"varint,13,opt,name=fine,proto3" json:"fine,omitempty"`

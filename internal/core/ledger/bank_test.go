@@ -136,14 +136,14 @@ func TestALiarPaysFromItsStakeAndNeverFromEscrow(t *testing.T) { // faults B3, B
 	}
 	w.refuses(game.ErrNoDuel, lastMove)
 	expect(t, "moves and steps still in memory", w.plays.Len()+w.steps.Len(), 0)
-	expect(t, "burned by the step proof", w.Burned(), bond)
+	expect(t, "burned by the step proof", w.Burned(), bond/2)
 
 	w.runUntil(func() bool { return w.Final().Batch == batch })
 	w.refuses(ErrNotFinal, w.sign(bob, payout(lie, 0, 2)))
 	for _, release := range player.Retire(w.game, game.Key(addressOf(alice))) {
 		w.block(w.sign(alice, &Play{release}))
 	}
-	expect(t, "the honest side's money", w.Balance(addressOf(alice), usd), wealth)
+	expect(t, "the honest side's money", w.Balance(addressOf(alice), usd), wealth+bond/2)
 	expect(t, "the liar's money", w.Balance(addressOf(bob), usd), wealth-bond)
 	expect(t, "escrow", w.Escrows()[usd], Escrow{Held: opening, Deposited: opening})
 }

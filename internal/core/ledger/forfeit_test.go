@@ -53,12 +53,11 @@ func (w *world) playLiars() (gains [3]int64) {
 	return gains
 }
 
-// Carol may be alice's ally, so she gains nothing either.
-func TestNobodyIsPaidFromAForfeitOnceEdition2IsInForce(t *testing.T) { // R9
+func TestOnlyAFinalRootIsPaidFromAForfeitOnceEdition2IsInForce(t *testing.T) { // R9
 	w := newWorld(t, onEdition1)
 	require.Equal(t, [3]int64{4, -12, 1}, w.playLiars(), "old blocks must replay")
 	_, upgrade := w.schedule(newImage, 601)
 	w.block(upgrade)
 	w.runUntil(func() bool { return w.Image() == newImage })
-	require.Equal(t, [3]int64{-2, -12, 0}, w.playLiars())
+	require.Equal(t, [3]int64{-2, -12, 7}, w.playLiars())
 }

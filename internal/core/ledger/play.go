@@ -25,7 +25,7 @@ func decodePlay(r *reader) (Body, error) {
 
 func (s *State) gameConfig() game.Config {
 	config := game.Config{Params: s.Terms().Game, Opening: s.genesis.Opening.Root, BackingFrom: s.moved.BackingFrom}
-	config.Rewards = func() bool { return s.Edition() < 2 }
+	config.PaysAtOnce = func() bool { return s.Edition() < 2 }
 	if !config.Params.Ranked() {
 		return config
 	}

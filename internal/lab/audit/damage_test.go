@@ -297,8 +297,8 @@ var damagedBlocks = []damage{
 		})
 		r.idle()
 	}},
-	{audit.StakesAddUp, "a forfeit rewards the winner", func(r *copyOfRecord) {
-		forfeit(r, func(e *game.Forfeited) { e.Reward, e.Burned = e.Burned/2, e.Burned-e.Burned/2 })
+	{audit.StakesAddUp, "a forfeit rewards the winner at once", func(r *copyOfRecord) {
+		forfeit(r, func(e *game.Forfeited) { e.Reward, e.Held = e.Held, 0 })
 	}},
 	{audit.StakesAddUp, "a stake with no false root or move is forfeited", func(r *copyOfRecord) {
 		forfeit(r, func(e *game.Forfeited) { e.Stake.Out = game.ByClock })

@@ -37,7 +37,7 @@ type disputes struct {
 func newDisputes(g *genesis.Genesis) disputes {
 	return disputes{
 		batches: []*batch{{root: g.Opening.Root}}, rules: g.Game,
-		out: map[game.StakeID]bool{}, lied: map[game.StakeID]uint64{}, stakes: stakeBooks{locked: map[game.StakeID]uint64{}},
+		out: map[game.StakeID]bool{}, lied: map[game.StakeID]uint64{}, stakes: stakeBooks{locked: map[game.StakeID]uint64{}, rewards: map[game.StakeID]uint64{}},
 	}
 }
 

@@ -7,9 +7,10 @@ const fineShare = 10
 
 // stakeBooks is the audit's own account of the money in stakes.
 type stakeBooks struct {
-	locked map[game.StakeID]uint64
-	held   uint64
-	most   int // stakes at one time
+	locked  map[game.StakeID]uint64
+	held    uint64                  // with the rewards
+	rewards map[game.StakeID]uint64 // that are held, by the stake that lost
+	most    int                     // stakes at one time
 }
 
 func (j *judge) checkStakes(height uint64, event game.Event) {
@@ -30,17 +31,32 @@ func (j *judge) checkStakes(height uint64, event game.Event) {
 		books.locked[e.Stake.ID], books.held = e.Stake.Amount, books.held+e.Stake.Amount
 		books.most = max(books.most, len(books.locked))
 	case game.Forfeited:
-		amount, reward := settle(e.Stake.ID), uint64(0)
+		amount := settle(e.Stake.ID)
+		paid, held := uint64(0), (amount-e.Stake.Debt)/2
 		if j.exchange.Edition() < 2 {
-			reward = (amount - e.Stake.Debt) / 2
+			paid, held = held, 0
 		}
-		if e.Reward != reward || e.Reward+e.Burned != amount {
-			j.violate(StakesAddUp, "block %d pays %d and burns %d of stake %d, which is %d", height, e.Reward, e.Burned, e.Stake.ID, amount)
+		if e.Reward != paid || e.Held != held || paid+held+e.Burned != amount {
+			j.violate(StakesAddUp, "block %d pays %d, holds %d and burns %d of stake %d, which is %d", height, e.Reward, e.Held, e.Burned, e.Stake.ID, amount)
 		}
+		books.rewards[e.Stake.ID], books.held = held, books.held+held
 		// A step proof can also beat a backer of the true root, if it made a false move.
 		if _, lied := d.lied[e.Stake.ID]; !lied && e.Stake.Out != game.ByProof {
 			j.violate(StakesAddUp, "block %d forfeits stake %d, which backed no false root", height, e.Stake.ID)
 		}
+	case game.Rewarded:
+		held := books.rewards[e.Loser]
+		delete(books.rewards, e.Loser)
+		books.held -= held
+		_, locked := books.locked[e.Stake.ID]
+		if first, lied := d.lied[e.Stake.ID]; e.Amount != held || !locked || lied && first <= d.final {
+			j.violate(StakesAddUp, "block %d pays stake %d a reward of %d, where %d is held; that it lied is %t", height, e.Stake.ID, e.Amount, held, lied)
+		}
+	case game.Voided:
+		for _, held := range books.rewards {
+			books.held -= held
+		}
+		clear(books.rewards)
 	case game.Released:
 		fine := e.Stake.Debt
 		if amount := settle(e.Stake.ID); e.Stake.Out == game.ByClock && !d.rules.Ranked() {

@@ -112,7 +112,7 @@ func (r *referee) moneyEvent(event game.Event) {
 	case game.Released:
 		r.staked[e.Stake.Owner] -= e.Stake.Amount
 		r.funds[e.Stake.Owner] -= e.Fine
-		r.LiarLoss += e.Fine
+		r.LiarLoss, r.Burned = r.LiarLoss+e.Fine, r.Burned+e.Fine
 		fine := e.Stake.Debt
 		if e.Stake.Out == game.ByClock {
 			fine += e.Stake.Amount / fineShare
@@ -123,17 +123,23 @@ func (r *referee) moneyEvent(event game.Event) {
 	case game.Forfeited:
 		r.staked[e.Stake.Owner] -= e.Stake.Amount
 		r.funds[e.Stake.Owner] -= e.Stake.Amount
-		r.LiarLoss += e.Burned
+		r.LiarLoss, r.Burned, r.rewards = r.LiarLoss+e.Stake.Amount, r.Burned+e.Burned, r.rewards+e.Held
 		delete(r.liars, e.Stake.ID)
-		if r.honest(e.Stake.Owner) || e.Burned != e.Stake.Amount {
-			r.broke("stake %d of key %s was forfeited, for a reward of %d", e.Stake.ID, e.Stake.Owner, e.Reward)
+		if r.honest(e.Stake.Owner) || e.Held != (e.Stake.Amount-e.Stake.Debt)/2 || e.Held+e.Burned != e.Stake.Amount {
+			r.broke("stake %d of key %s was forfeited, for a reward of %d", e.Stake.ID, e.Stake.Owner, e.Held)
+		}
+	case game.Rewarded:
+		r.funds[e.Stake.Owner] += e.Amount
+		r.rewards -= e.Amount
+		if !r.honest(e.Stake.Owner) {
+			r.LiarLoss -= e.Amount
 		}
 	}
 }
 
 // checkMoney compares the bank with the events, for every key that has staked.
 func (r *referee) checkMoney(v *ledgerView) {
-	var held uint64
+	held := r.rewards
 	given := slices.Concat(r.attack.Genesis.Balances, r.attack.sent)
 	for key, staked := range r.staked {
 		held += staked

@@ -39,7 +39,8 @@ type DisputeFigures struct {
 	HonestStake           uint64 `json:"honest_stake"`
 	// HonestBackingMaxBlocks runs from a batch's first root to its first honest one.
 	HonestBackingMaxBlocks uint64 `json:"honest_backing_max_blocks"`
-	LiarLoss               uint64 `json:"liar_loss"`
+	LiarLoss               uint64 `json:"liar_loss"` // less what the liars won from one another
+	Burned                 uint64 `json:"burned"`
 
 	IllegalSent int            `json:"illegal_sent"`
 	RefusedAs   map[string]int `json:"illegal_refused_as"`

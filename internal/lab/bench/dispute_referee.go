@@ -41,6 +41,7 @@ type referee struct {
 	liars   map[game.StakeID]bool // stakes that backed a false root, until they are forfeited
 	staked  map[game.Key]uint64   // by player
 	funds   map[game.Key]uint64   // by player: what it has won, less what it has lost, modulo 2^64
+	rewards uint64                // that the game holds
 	roomy   uint64                // the last block in which an honest move would have found room
 	posted  uint64                // transactions in sealed batches
 	finalAt uint64

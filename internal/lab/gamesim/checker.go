@@ -32,17 +32,18 @@ type Result struct {
 // its own arithmetic. It takes nothing from the game that it could work out.
 type checker struct {
 	Scenario
-	toy         Toy
-	balances    map[game.Key]uint64
-	opening     map[game.Key]uint64
-	burned      uint64
-	backingSent bool                  // by the first verifier, and not landed yet
-	opened      map[uint64]uint64     // by batch: its window's opening, once the first verifier backs it
-	liars       map[game.StakeID]bool // those with a false backing, and whether they are forfeited
-	duels       map[game.DuelID]bool  // started and not ended
-	finalAt     uint64
-	fines       map[game.Key]uint64
-	result      Result
+	toy                 Toy
+	balances            map[game.Key]uint64
+	opening             map[game.Key]uint64
+	burned              uint64
+	rewards             uint64                // that are held
+	backingSent         bool                  // by the first verifier, and not landed yet
+	opened              map[uint64]uint64     // by batch: its window's opening, once the first verifier backs it
+	liars               map[game.StakeID]bool // those with a false backing, and whether they are forfeited
+	duels               map[game.DuelID]bool  // started and not ended
+	finalAt, finalBatch uint64
+	fines               map[game.Key]uint64
+	result              Result
 	openChecker
 }
 
@@ -157,6 +158,16 @@ func (c *checker) stakeEvent(e game.Event) error {
 		}
 		c.liars[e.Stake.ID] = true
 		c.result.LiarLoss += e.Stake.Amount
+		c.rewards += e.Held
+		if e.Reward != 0 || e.Burned < e.Stake.Amount/2 {
+			return fmt.Errorf("R9: stake %d pays %d at once, and burns %d", e.Stake.ID, e.Reward, e.Burned)
+		}
+	case game.Rewarded:
+		// A stake's lie about an undecided batch can have come after its claim.
+		if first, lied := c.firstLie[e.Stake.ID]; lied && first <= c.finalBatch {
+			return fmt.Errorf("R9: stake %d lied, and is rewarded for stake %d", e.Stake.ID, e.Loser)
+		}
+		c.rewards -= e.Amount
 	case game.Released:
 		if _, lied := c.liars[e.Stake.ID]; lied {
 			return fmt.Errorf("GAME-7: stake %d lied and came back", e.Stake.ID)
@@ -197,6 +208,7 @@ func (c *checker) rootEvent(e game.Event, now uint64) error {
 		if now < e.Opened+c.Params.Window {
 			return fmt.Errorf("R8: batch %d is final in block %d of its window", e.Batch, now-e.Opened)
 		}
+		c.finalBatch = e.Batch
 		c.result.Decided, c.finalAt = max(c.result.Decided, now-cmp.Or(c.firstOpened[e.Batch], e.Opened)), now
 	}
 	return nil
@@ -219,14 +231,11 @@ func (c *checker) checkDuels(s *game.State) error {
 
 // checkMoney is fault G5: in every block, the stakes held are the stakes owed.
 func (c *checker) checkMoney(s *game.State) error {
-	var supply, free, owed uint64
+	supply, free, owed := uint64(0), uint64(0), c.rewards
 	for key, balance := range c.balances {
 		supply, free = supply+c.opening[key], free+balance
 		if balance > 1<<62 {
 			return fmt.Errorf("GAME-7: key %s is overdrawn", key)
-		}
-		if balance > c.opening[key] {
-			return fmt.Errorf("R9: key %s has made a profit of %d", key, balance-c.opening[key])
 		}
 	}
 	for stake := range s.Stakes() {
@@ -251,10 +260,10 @@ func (c *checker) end(s *game.State, balances map[game.Key]uint64) error {
 			return fmt.Errorf("GAME-7: verifier %d has %d of its %d", i, balances[verifierKey(i)], v.Stake)
 		}
 	}
-	if lost := c.opening[gangKey] + c.opening[siegeKey] + c.opening[relayKey] - balances[gangKey] - balances[siegeKey] - balances[relayKey]; lost < c.result.LiarLoss {
+	if lost := c.opening[gangKey] + c.opening[siegeKey] + c.opening[relayKey] - balances[gangKey] - balances[siegeKey] - balances[relayKey]; lost < c.result.LiarLoss/2 {
 		return fmt.Errorf("R9: the liars forfeited %d and are only %d poorer", c.result.LiarLoss, lost)
 	}
-	if counts := s.Counts(); counts != (game.Counts{}) {
+	if counts := s.Counts(); counts != (game.Counts{}) || s.Held() != 0 {
 		return fmt.Errorf("the game has not emptied: %+v", counts)
 	}
 	return nil

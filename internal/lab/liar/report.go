@@ -25,7 +25,7 @@ type Report struct {
 	Removed  int     `json:"false_roots_removed"`
 	Final    int     `json:"false_roots_final"`
 	Moves    int     `json:"moves"`
-	// Lost is its forfeits and fines, less any reward that it won from itself before edition 2.
+	// Lost is its forfeits and fines, less the rewards that it won from itself.
 	Lost uint64 `json:"stake_lost"`
 
 	// Illegal and replayed transactions that were sent, and that the ledger's
@@ -83,6 +83,10 @@ func (t *tally) add(r *Report, event game.Event) {
 			r.Lost += e.Burned
 		} else if t.stakes[e.Stake.ID] {
 			r.Lost += e.Stake.Amount
+		}
+	case game.Rewarded:
+		if t.stakes[e.Loser] && e.Stake.Owner == t.key {
+			r.Lost -= e.Amount
 		}
 	case game.Released:
 		if t.stakes[e.Stake.ID] {

@@ -49,8 +49,7 @@ func TestOneBondBeatsTwoHundredWithinTheWindow(t *testing.T) {
 	last := d.Rounds[len(d.Rounds)-1]
 	require.Equal(t, []uint32{2, 1, 0}, []uint32{d.GameEdition, last.Tables, uint32(d.Rivals[0].Out)})
 	require.Equal(t, w.g.Game.MinBond, s.Challenger.Staked)
-	require.Len(t, s.Alerts, 1)
-	require.True(t, hasAlert(s, "no second bond"), "it has won nothing")
+	require.Empty(t, s.Alerts, "its rewards pay for a second bond")
 }
 
 func TestAChallengerWithNoSecondBondSaysSo(t *testing.T) {
@@ -102,7 +101,7 @@ func TestASecondBondReplacesOneThatLostOnTime(t *testing.T) {
 	d := honest.dispute(1)
 	requireWon(t, d, 1)
 	require.Equal(t, bond/10, d.Fined)
-	w.until("the first bond is back, less its fine", func() bool { return w.balance("honest") == bond-bond/10 })
+	w.until("the first bond is back, less its fine", func() bool { return w.balance("honest") == bond-bond/10+bond/2 })
 }
 
 func TestOvertimeIsExplained(t *testing.T) {

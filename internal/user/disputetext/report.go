@@ -145,7 +145,7 @@ func (t Teller) fate(rival *api.Rival) string {
 	case rival.OutInBatch != 0 && rival.Verdict == api.Verdict_VERDICT_VALID:
 		return fmt.Sprintf("right about this batch, but out over batch %d since block %d", rival.OutInBatch, rival.OutHeight)
 	case rival.Forfeited && rival.PaidTo == "":
-		return defeat(rival) + "; forfeited and burned"
+		return defeat(rival) + "; forfeited"
 	case rival.Forfeited:
 		return fmt.Sprintf("%s; forfeited, half to %.8s", defeat(rival), rival.PaidTo)
 	case rival.Fine > 0:

@@ -45,6 +45,7 @@ func (s *State) decide() bool {
 			s.rules().removeHeirs(b.stake, heir)
 		}
 	}
+	s.payRewards(top.stake)
 	s.batches = slices.Delete(s.batches, 0, 1)
 	s.rules().removeOrphans(heir)
 	for _, later := range s.batches {

@@ -188,6 +188,9 @@ func (s *State) lose(d *duel, loser *stake, why Reason) {
 	d.ended = true
 	s.emit(DuelEnded{Duel: d.Duel, Reason: why, Loser: loser.ID})
 	s.knockOut(loser, why, winner.Owner, d.ID)
+	if s.holdsRewards() {
+		s.rewards.set(loser.ID, s.claim(reward{}, winner))
+	}
 }
 
 // runClocks puts out each stake that has used up its time, oldest turn first.

@@ -85,11 +85,13 @@ type Out struct {
 	Duel  DuelID // the duel that it lost, for ByProof and ByClock
 }
 
-// Forfeited reports that a stake was lost, and burned. Before edition 2, a Reward went To a key first.
+// Forfeited reports that a stake was lost. What is not Burned is Held until it is [Rewarded].
+// Before edition 2 nothing was held, and that Reward went To a key at once.
 type Forfeited struct {
-	Stake          Stake
-	To             Key
-	Reward, Burned uint64
+	Stake        Stake
+	Burned, Held uint64
+	To           Key
+	Reward       uint64
 }
 
 // Finalized reports a batch's final root. The removals that follow from it come next.

@@ -41,11 +41,11 @@ func TestOneDuel(t *testing.T) {
 		story = append(story, line)
 	}
 	want := "Locked, Backed, Locked, Backed, Dealt, DuelStarted, Split l 0..16, Split h 8..12, Stepped l 9 true, DuelEnded, Out, " +
-		"Forfeited 100, Finalized, Removed, Released"
+		"Forfeited 50, Finalized, Removed, Rewarded, Released"
 	if got := strings.Join(story, ", "); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
-	g.wantBalance(hal, 0)
+	g.wantBalance(hal, bond/2)
 	g.wantBalance(lia, -bond)
 	if g.Counts() != (game.Counts{}) || g.Held() != 0 {
 		t.Errorf("the game still holds %+v and %d", g.Counts(), g.Held())
@@ -210,7 +210,7 @@ func TestATrueRootSurvivesItsOtherBackers(t *testing.T) {
 	g.fight(map[game.Key]cast.Story{hal: g.truth, lia: lie})
 	g.wantFinal(1, 32)
 	g.apply(hal, &game.Release{Stake: 2})
-	g.wantBalance(hal, 0)
+	g.wantBalance(hal, bond/2)
 
 	// Mia only lost on time, and its root is final, so it is owed its stake less a fine.
 	if k, _ := g.Stake(1); k.Out != game.ByClock {
@@ -239,7 +239,7 @@ func TestAStakeIsHeldUntilAllItsBatchesAreDecided(t *testing.T) {
 	g.wantFinal(2, 36)
 	g.apply(hal, &game.Release{Stake: 1})
 	g.refuse(hal, &game.Release{Stake: 1}, game.ErrNoStake)
-	g.wantBalance(hal, 0)
+	g.wantBalance(hal, bond/2)
 	g.wantBalance(lia, -bond)
 }
 
@@ -290,5 +290,5 @@ func TestThePlayerLocksAgainAfterLosingOnTime(t *testing.T) {
 	for _, release := range player.Retire(g.State, hal) {
 		g.apply(hal, release)
 	}
-	g.wantBalance(hal, -bond/10)
+	g.wantBalance(hal, bond/2-bond/10)
 }

@@ -16,6 +16,8 @@ type format uint64
 const (
 	rankedFormat format = 1
 	openFormat   format = 2
+	// rewardsFormat is the open one, and then the rewards. It is used only while there are any.
+	rewardsFormat format = 3
 )
 
 func (s *State) format() format {
@@ -29,7 +31,11 @@ func (s *State) format() format {
 var ErrDamaged = errors.New("damaged game state")
 
 func (s *State) appendHeader(b []byte) []byte {
-	b = appendInts(b, uint64(s.format()), s.height, s.final.Batch, s.final.Height, s.sealed, uint64(s.lastStake), uint64(s.lastDuel))
+	version := s.format()
+	if len(s.rewards.byLoser) > 0 {
+		version = rewardsFormat
+	}
+	b = appendInts(b, uint64(version), s.height, s.final.Batch, s.final.Height, s.sealed, uint64(s.lastStake), uint64(s.lastDuel))
 	if s.format() == openFormat {
 		b = appendInts(b, s.crowdedAt, s.calmAt, s.brakedThrough, s.restarts)
 	}
@@ -85,6 +91,9 @@ func (s *State) Hash() merkle.Hash {
 		}
 		b = appendHashes(b, d.digest)
 	}
+	if len(s.rewards.byLoser) > 0 {
+		b = appendHashes(b, s.rewards.hash())
+	}
 	return sha256.Sum256(b)
 }
 
@@ -108,6 +117,9 @@ func (s *State) Marshal() []byte {
 	for _, d := range s.duels {
 		b = d.append(b)
 	}
+	if len(s.rewards.byLoser) > 0 {
+		b = s.rewards.append(b)
+	}
 	return b
 }
 
@@ -116,7 +128,8 @@ func (s *State) Marshal() []byte {
 func Unmarshal(cfg Config, b []byte) (*State, error) {
 	r := &reader{rest: b}
 	s := New(cfg)
-	if version := format(r.uint()); version != s.format() {
+	version := format(r.uint())
+	if version != s.format() && (version != rewardsFormat || s.params.Ranked()) {
 		return nil, fmt.Errorf("%w: format %d, and this game has format %d", ErrDamaged, version, s.format())
 	}
 	s.height, s.final.Batch, s.final.Height, s.sealed = r.uint(), r.uint(), r.uint(), r.uint()
@@ -142,6 +155,9 @@ func Unmarshal(cfg Config, b []byte) (*State, error) {
 	}
 	slices.SortFunc(s.ranking, byRank) // once, since a stranger chooses their order
 	s.readDuels(r)
+	if version == rewardsFormat {
+		s.readRewards(r)
+	}
 	if !r.done() {
 		return nil, ErrDamaged
 	}

@@ -97,7 +97,7 @@ func TestChainsThatPartNeverMeetAgain(t *testing.T) { // R3, R8
 	g.wantFinal(3, 33)
 	require.Len(t, eventsOf[game.Removed](g), 3)
 	g.wantBalance(lia, -bond)
-	g.wantBalance(hal, -bond)
+	g.wantBalance(hal, bond/2-bond)
 }
 
 func TestALateEntryIsOnlyALinkUntilItsForkReopens(t *testing.T) { // R2

@@ -12,6 +12,9 @@ func (s *State) MaxSize() int {
 		duel          = 12 * integer
 	)
 	size := header + s.stakes.count*stake
+	if rewards := len(s.rewards.byLoser); rewards > 0 {
+		size += integer + rewards*4*integer
+	}
 	for _, in := range s.batches {
 		size += 2*integer + len(in.log)*backing
 	}

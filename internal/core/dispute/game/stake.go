@@ -110,21 +110,6 @@ func (s *State) knockOut(k *stake, why Reason, by Key, in DuelID) {
 	s.emit(Out{Stake: k.Stake, Duel: in})
 }
 
-// forfeit burns the whole stake (R9). Whoever was paid from it could be the liar's ally, even a backer of the final root.
-// Before edition 2, half went to the key that beat it.
-func (s *State) forfeit(k *stake) {
-	k.Forfeited = true
-	s.stakes.touch(k)
-	lost := Forfeited{Stake: k.Stake}
-	if s.params.Ranked() || s.rewards != nil && s.rewards() {
-		lost.To, lost.Reward = k.BeatenBy, (k.Amount-k.Debt)/2
-		s.transfer(Pay, lost.To, lost.Reward)
-	}
-	lost.Burned = k.Amount - lost.Reward
-	s.transfer(Burn, Key{}, lost.Burned)
-	s.emit(lost)
-}
-
 func (s *State) checkRelease(signer Key, tx *Release) (verdict, error) {
 	k := s.stakes.get(tx.Stake)
 	switch {

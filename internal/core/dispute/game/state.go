@@ -14,8 +14,8 @@ type Config struct {
 	Opening  merkle.Hash // the root of batch 0
 	// BackingFrom is as given to [State.Move], if the game has been moved.
 	BackingFrom uint64
-	// Rewards, if it is set, says whether the chain still runs the rules that paid half of a forfeit out.
-	Rewards func() bool
+	// PaysAtOnce, if it is set, says whether the chain still runs the rules that paid half of a forfeit to whoever won the duel.
+	PaysAtOnce func() bool
 }
 
 // Env is all that the game knows of the ledger around it.
@@ -39,9 +39,9 @@ type Final struct {
 // State is the game after some number of blocks. Check, Marshal and the views
 // only read it, and may run together. All else needs it alone, Hash included.
 type State struct {
-	params   Params
-	charters []Key
-	rewards  func() bool
+	params     Params
+	charters   []Key
+	paysAtOnce func() bool
 	// backingFrom is the first block in which a batch can be backed.
 	backingFrom uint64
 
@@ -51,6 +51,7 @@ type State struct {
 	lastStake StakeID
 	lastDuel  DuelID
 	stakes    stakeTable
+	rewards   rewardTable
 	batches   []*batch // the undecided that can be backed: final.Batch+1 and on
 	duels     []*duel  // by ID
 	crowdedAt uint64   // the last block that was crowded
@@ -73,7 +74,8 @@ func New(cfg Config) *State {
 	return &State{
 		params:      cfg.Params,
 		charters:    slices.Clone(cfg.Charters),
-		rewards:     cfg.Rewards,
+		paysAtOnce:  cfg.PaysAtOnce,
+		rewards:     rewardTable{byLoser: map[StakeID]reward{}},
 		backingFrom: cfg.BackingFrom,
 		final:       Final{Root: cfg.Opening},
 		stakes:      stakeTable{byOwner: map[Key]map[uint32]*stake{}},

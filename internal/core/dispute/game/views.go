@@ -26,7 +26,7 @@ func (s *State) Sealed() uint64 { return s.sealed }
 // LastOpen returns the last batch that can be backed; the first is Final().Batch+1.
 func (s *State) LastOpen() uint64 { return s.final.Batch + uint64(len(s.batches)) }
 
-// Held returns the sum of the stakes that are locked and not forfeited.
+// Held returns the sum of the stakes that are locked and not forfeited, and of the rewards that wait for a decision.
 func (s *State) Held() uint64 { return s.held }
 
 // Counts is the size of the game.

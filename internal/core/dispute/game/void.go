@@ -4,17 +4,19 @@ import "slices"
 
 // Voided reports that every backing of an undecided batch is void, so that each of those batches starts afresh.
 // The duels' ends come before it, and the stakes' releases after.
-type Voided struct{}
+type Voided struct {
+	Burned uint64 // the rewards that were held
+}
 
 func (Voided) event() {}
 
-// Void drops every undecided backing and duel, and pays back whole each stake that is not forfeited: a forfeited one has been
-// paid out already. It is for a ledger that has lost blocks. A verifier may have left once it saw those, and its clock may be unfairly short.
+// Void drops every undecided backing and duel, and pays back whole each stake that is not forfeited.
+// It is for a ledger that has lost blocks. A verifier may have left once it saw those, and its clock may be unfairly short.
 func (s *State) Void() Effects {
 	for _, d := range s.duels {
 		s.emit(DuelEnded{Duel: d.Duel})
 	}
-	s.emit(Voided{})
+	s.emit(Voided{Burned: s.burnRewards()})
 	for _, k := range slices.Collect(s.stakes.all()) {
 		if k.Forfeited {
 			s.stakes.remove(k)

@@ -3152,7 +3152,7 @@ export type GetDisputeResponse = Message<"quayside.v1.GetDisputeResponse"> & {
   forfeited: bigint;
 
   /**
-   * Moves by backers of the valid root, and the most blocks that one took from the start of its turn.
+   * Moves by stakes that backed only valid roots and are not out, and the most blocks that one took from the start of its turn.
    *
    * @generated from field: uint32 honest_moves = 13;
    */
@@ -3317,7 +3317,7 @@ export type Rival = Message<"quayside.v1.Rival"> & {
   forfeited: boolean;
 
   /**
-   * The ledger address that gets half of a forfeited stake. The rest is burned.
+   * Before edition 2, the ledger address that got half of a forfeited stake. Since then that half waits for a final root, and this is empty.
    *
    * @generated from field: string paid_to = 12;
    */
