@@ -100,7 +100,7 @@ test("accounts, transactions and markets are found by the search box, and show w
   await look("account");
 
   await search("lax/usd");
-  await see("LAX bid for 390", "LAX offered 386", "0.10 USD");
+  await see("LAX bid for 390", "LAX offered 386", "0.10 USD", "the best 12 prices on each side");
   await card("Depth").locator("canvas").waitFor();
   await card("Trades").locator("time").waitFor();
   await look("market");
@@ -214,6 +214,12 @@ test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page 
     await search(`stake ${stake}`);
     await see(`Stake ${stake} ran out of time`);
   }
+  const { id } = await signer.execute(transfer(0, { asset: 0, units: 1 }));
+  await open("markets");
+  await page.route("**/GetDispute", () => undefined); // as on a link too thin for them
+  await search(id);
+  await card("Record").waitFor();
+  await page.unroute("**/GetDispute");
   await search(record.batch?.trueRoot ?? "");
   await card("Rival roots").waitFor();
   await open("");

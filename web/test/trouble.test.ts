@@ -32,6 +32,15 @@ test("in overtime a withdrawal says which dispute it waits for", async () => {
   await see("The ledger has paid it");
 });
 
+test("a stake that threw its duel is told as fined", async () => {
+  await devnet.quayside("liar", "halt", "--count", "6", "--style", "throw,stall");
+  const batch = (await client.batches({ disputed: true })).batches.at(-1)?.number ?? 0n;
+  const fined = (await client.dispute(batch)).rivals.find(({ fine }) => fine > 0n);
+  assert.ok(fined);
+  await open(`batch/${batch}/${fined.stake}`);
+  await see(`Stake ${fined.stake} ran out of time, and is fined ${client.catalog.formatAmount(0, fined.fine)}.`);
+});
+
 test("a false root that becomes final is an alarm on every page", async () => {
   await Promise.all(devnet.addresses.verifiers.map((_, index) => devnet.kill("verifier", index)));
   await assert.rejects(devnet.quayside("liar", "invented-withdrawal"), /got away with it/);
@@ -49,4 +58,12 @@ test("a false root that becomes final is an alarm on every page", async () => {
   await page.getByRole("link", { name: "transaction in" }).click();
   await card("In the posted order").getByRole("link", { name: "#" }).first().click();
   await see(/A false root is final for batch \d+, so this cannot be/);
+
+  await open("withdrawal/0");
+  await see("It cannot be checked", "stays paid");
+  await look("unsafe-withdrawal");
+  devnet.background("deposit", "--key", join(devnet.folder, "leaver.key"), "--from", devnet.faucet, "1 USD");
+  await open("batches");
+  await see("no date: it follows a false root");
+  await look("unsafe-batches");
 });

@@ -190,6 +190,10 @@ function Ending({ story, duel }: Props) {
         <>
           , and forfeited <b>{chain.stake(loser.amount)}</b>.
         </>
+      ) : loser && loser.fine > 0n ? (
+        <>
+          , and is fined <b>{chain.stake(loser.fine)}</b>.
+        </>
       ) : (
         ". Its money is settled when its batches are decided."
       )}

@@ -2,6 +2,7 @@ import type { verifier } from "@tidewell/quayside";
 import { type Chain, useChain } from "../chain.js";
 import { counted, number, sentence } from "../format.js";
 import { progressOf, Stage, stageOf } from "../pages/batches.js";
+import { useDiverged } from "../parts/diverged.js";
 import { Card, Facts, Hash, Meter, Stat, Title } from "../parts/layout.js";
 import { Loaded, Notice, Nothing } from "../parts/states.js";
 import { BatchLink } from "../parts/terms.js";
@@ -101,7 +102,12 @@ function NoDuel({ story, stake }: { story: Story; stake: bigint | undefined }) {
   );
 }
 
-function timing(batch: verifier.Batch, height: bigint, chain: Chain): [label: string, value: string, note: string] {
+function timing(
+  batch: verifier.Batch,
+  height: bigint,
+  chain: Chain,
+  diverged: boolean,
+): [label: string, value: string, note: string] {
   const { finalHeight, sealedHeight, overtime, windowCloses, blocksToFinal } = batch;
   if (finalHeight > 0n) {
     return [
@@ -109,6 +115,9 @@ function timing(batch: verifier.Batch, height: bigint, chain: Chain): [label: st
       number(finalHeight),
       `${counted(finalHeight - sealedHeight, "block")} after it was sealed`,
     ];
+  }
+  if (diverged) {
+    return ["Can be final", "no date", "It follows a false root"];
   }
   if (overtime && inOvertime(batch)) {
     const latest = `The rules end it by block ${number(overtime.decidedByHeight)}`;
@@ -124,7 +133,7 @@ function timing(batch: verifier.Batch, height: bigint, chain: Chain): [label: st
 
 function Timing({ batch, height }: { batch: verifier.Batch; height: bigint }) {
   const chain = useChain();
-  const [label, value, note] = timing(batch, height, chain);
+  const [label, value, note] = timing(batch, height, chain, useDiverged());
   return (
     <Stat label={label} value={value}>
       <Meter share={progressOf(batch, chain)} tone={stageOf(batch).tone} />

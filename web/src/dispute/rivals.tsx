@@ -76,7 +76,7 @@ export function Rivals({ story, chosen }: { story: Story; chosen: bigint[] }) {
       </ul>
       {dispute.honestMoves > 0 && (
         <p class="quiet">
-          The valid root’s backers made {counted(dispute.honestMoves, "move")}. The slowest took{" "}
+          The valid root’s backers that stayed in made {counted(dispute.honestMoves, "move")}. The slowest took{" "}
           {counted(dispute.honestWaitMaxBlocks, "block")}.
         </p>
       )}
@@ -100,7 +100,7 @@ export function Stakes({ story }: { story: Story }) {
     forfeited ? (
       <>
         <span class="ink bad">forfeited</span>
-        {paidTo === "" ? " and burned" : [", half to ", <Hash of={paidTo} />]}
+        {paidTo !== "" && [", half to ", <Hash of={paidTo} />]}
       </>
     ) : fine > 0n ? (
       <>

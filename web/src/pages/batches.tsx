@@ -2,6 +2,7 @@ import { verifier } from "@tidewell/quayside";
 import { type Chain, useChain } from "../chain.js";
 import { falseRootIsFinal, falseRootsRemoved, followsFalseRoot, inOvertime } from "../dispute/holdup.js";
 import { number, spaced } from "../format.js";
+import { useDiverged } from "../parts/diverged.js";
 import { Badge, Card, Hash, Meter, Table, Title } from "../parts/layout.js";
 import { Loaded, type Tone } from "../parts/states.js";
 import { usePoll } from "../poll.js";
@@ -50,10 +51,13 @@ export function Batches({ from, disputed }: { from: bigint | undefined; disputed
     [],
     () => chain.blockMs,
   );
+  const diverged = useDiverged();
   const first = polled.data?.batches[0]?.number ?? 1n;
   const window = (batch: verifier.Batch) =>
     batch.finalHeight > 0n ? (
       `block ${number(batch.finalHeight)}`
+    ) : diverged ? (
+      "no date: it follows a false root"
     ) : batch.overtime ? (
       inOvertime(batch) ? (
         "once duels leave one root"

@@ -109,13 +109,23 @@ function OneMarket({ market: { id, name } }: { market: verifier.Market }) {
               )}
             </Card>
             <div class="columns">
-              <Card title="Book">
+              <Card
+                title="Book"
+                note={
+                  Math.max(book.bids.length, book.asks.length) > LISTED_LEVELS
+                    ? `the best ${LISTED_LEVELS} prices on each side`
+                    : undefined
+                }
+              >
                 <div class="book">
                   <Levels market={id} levels={book.bids} head="Bid" tone="good" />
                   <Levels market={id} levels={book.asks} head="Ask" tone="bad" />
                 </div>
               </Card>
-              <Card title="Trades" note="newest first">
+              <Card
+                title="Trades"
+                note={trades.length < LISTED_LEVELS ? "newest first" : `the latest ${LISTED_LEVELS}, newest first`}
+              >
                 <Table
                   rows={trades.toReversed()}
                   empty="No trades yet"

@@ -47,7 +47,7 @@ export function Overview() {
           <>
             {!status.diverged && <Alerts status={status} batches={list.batches} />}
             <Headlines status={status} blocks={blocks} />
-            <BatchLine batches={list.batches} />
+            <BatchLine batches={list.batches} diverged={status.diverged} />
             <Plots blocks={blocks} />
             <div class="columns">
               <Slots blocks={blocks} />
@@ -133,16 +133,18 @@ function Headlines({ status, blocks }: { status: Status; blocks: Block[] }) {
   );
 }
 
-function BatchLine({ batches }: { batches: verifier.Batch[] }) {
+function BatchLine({ batches, diverged }: { batches: verifier.Batch[]; diverged: boolean }) {
   const chain = useChain();
   const finals = batches.filter((batch) => batch.finalHeight > 0n).length;
   const shown = batches.slice(Math.max(finals - FINAL_BATCHES_SHOWN, 0)).reverse();
   const next = batches[finals];
   const note =
     next &&
-    (inOvertime(next)
-      ? `Batch ${next.number} is in overtime, and later ones wait for it`
-      : `Batch ${next.number} can be final in ${chain.time(next.blocksToFinal)}`);
+    (diverged
+      ? `Batch ${next.number} follows a false root, so it has no date`
+      : inOvertime(next)
+        ? `Batch ${next.number} is in overtime, and later ones wait for it`
+        : `Batch ${next.number} can be final in ${chain.time(next.blocksToFinal)}`);
   return (
     <Card title="Batches, from posted to final" note={note}>
       {shown.length === 0 && (
@@ -154,7 +156,7 @@ function BatchLine({ batches }: { batches: verifier.Batch[] }) {
         {shown.map((batch) => {
           const { word, tone } = stageOf(batch);
           const decided = tone === "good" ? "final" : "unsure";
-          const left = batch.overtime ? "waits" : countdown(Number(batch.blocksToFinal) * chain.blockMs);
+          const left = diverged || batch.overtime ? "waits" : countdown(Number(batch.blocksToFinal) * chain.blockMs);
           return (
             <li key={batch.number}>
               <a

@@ -24,6 +24,7 @@ const SEARCHED_WITHDRAWALS = 50;
 const LISTED_MATCHES = 50;
 /** A search that has found nothing looks again this often, in blocks. */
 const RETRY_BLOCKS = 2;
+const RECENT_RETRY_BLOCKS = 30;
 
 async function stakes(reader: Reader, wanted: (rival: verifier.Rival) => boolean, call: CallOptions): Promise<Match[]> {
   const lists = await Promise.all([
@@ -94,6 +95,7 @@ function byNumber(reader: Reader, kind: string, n: bigint, call: CallOptions): P
   );
 }
 
+/** What the verifier has an index for. */
 function byHash(reader: Reader, hash: string, call: CallOptions): Promise<Match[]>[] {
   const keys = reader.findKeys(hash, call).then(({ keys }) =>
     keys.map((key) => ({
@@ -102,6 +104,11 @@ function byHash(reader: Reader, hash: string, call: CallOptions): Promise<Match[
       detail: `has this public key, as key ${key.index}`,
     })),
   );
+  return [transaction(reader, hash, call), keys];
+}
+
+/** The rest, which can take megabytes after a large dispute. */
+function amongRecent(reader: Reader, hash: string, call: CallOptions): Promise<Match[]>[] {
   const roots = reader
     .batches({ ...call, limit: SEARCHED_BATCHES })
     .then(({ batches }) =>
@@ -110,7 +117,7 @@ function byHash(reader: Reader, hash: string, call: CallOptions): Promise<Match[
         .map((batch) => ({ name: `Batch ${batch.number}`, to: href("batch", batch.number), detail: "has this root" })),
     );
   const owned = stakes(reader, ({ owner }) => owner === hash, call);
-  return [transaction(reader, hash, call), keys, roots, owned, withdrawalsTo(reader, hash, call)];
+  return [roots, owned, withdrawalsTo(reader, hash, call)];
 }
 
 async function search(reader: Reader, query: string, call: CallOptions) {
@@ -120,6 +127,11 @@ async function search(reader: Reader, query: string, call: CallOptions) {
   const markets = reader.chain.markets
     .filter(({ name }) => name.toUpperCase().includes(query.toUpperCase().replace("/", "-")))
     .map(({ name }) => ({ name, to: href("market", name), detail: "market" }));
+  const { matches, dropped } = await gather(lookups);
+  return { matches: [...matches, ...markets], dropped };
+}
+
+async function gather(lookups: Promise<Match[]>[]) {
   let dropped = false;
   const unlessAbsent = (error: unknown): Match[] => {
     if (!isNotFound(error) && !isDropped(error)) {
@@ -129,7 +141,7 @@ async function search(reader: Reader, query: string, call: CallOptions) {
     return [];
   };
   const found = await Promise.all(lookups.map((lookup) => lookup.catch(unlessAbsent)));
-  return { matches: [...found.flat(), ...markets], dropped };
+  return { matches: found.flat(), dropped };
 }
 
 function NoMatch({ query, dropped }: { query: string; dropped: boolean }) {
@@ -142,8 +154,8 @@ function NoMatch({ query, dropped }: { query: string; dropped: boolean }) {
   }
   return hash32(query) ? (
     <Nothing title="Not posted yet">
-      No transaction, key, recent root or address matches so far. A transaction appears here once it is in a ledger
-      block. The page keeps looking.
+      No transaction or key matches so far. A transaction appears here once it is in a ledger block. The page keeps
+      looking.
     </Nothing>
   ) : (
     <Nothing title={`Nothing matches “${query}”`}>
@@ -160,7 +172,17 @@ export function Search({ query }: { query: string }) {
     [],
     (found) => (found?.matches.length ? Infinity : RETRY_BLOCKS * blockMs),
   );
-  const only = polled.data?.matches.length === 1 ? polled.data.matches[0]?.to : undefined;
+  // A transaction's id is nothing else. Any other hash is also looked for among the recent, which holds up no answer.
+  const indexed = polled.data?.matches;
+  const hash = indexed && !indexed.some(({ to }) => to.startsWith(href("tx"))) ? hash32(query) : undefined;
+  const recent = usePoll(
+    async (call) => (hash ? (await gather(amongRecent(reader, hash, call))).matches : undefined),
+    [hash],
+    (found) => (!hash || found?.length ? Infinity : RECENT_RETRY_BLOCKS * blockMs),
+  );
+  const matches = [...(indexed ?? []), ...(recent.data ?? [])];
+  const looking = hash !== undefined && recent.data === undefined;
+  const only = matches.length === 1 && !looking ? matches[0]?.to : undefined;
   useEffect(() => {
     if (only) {
       location.replace(only);
@@ -170,7 +192,7 @@ export function Search({ query }: { query: string }) {
     <>
       <Title text="Search" />
       <Loaded from={polled}>
-        {({ matches, dropped }) =>
+        {({ dropped }) =>
           matches.length > 0 ? (
             <Card title={`Matches for “${query}”`}>
               <Table
@@ -187,6 +209,13 @@ export function Search({ query }: { query: string }) {
           )
         }
       </Loaded>
+      {looking && (
+        <p class="quiet">
+          {recent.error
+            ? "Recent roots, stakes and withdrawals could not be read."
+            : "Still looking among recent roots, stakes and withdrawals."}
+        </p>
+      )}
     </>
   );
 }

@@ -1,7 +1,8 @@
 import { verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
+import { useDiverged } from "../parts/diverged.js";
 import { Badge, Card, Facts, Hash, Title } from "../parts/layout.js";
-import { Loaded } from "../parts/states.js";
+import { Loaded, Nothing } from "../parts/states.js";
 import { BatchLink, StateBadge } from "../parts/terms.js";
 import { Waiting } from "../parts/waiting.js";
 import { usePoll } from "../poll.js";
@@ -13,6 +14,17 @@ export function Withdrawal({ which }: { which: bigint }) {
     [],
     (found) => (found?.paid ? Infinity : chain.blockMs),
   );
+  if (useDiverged()) {
+    return (
+      <>
+        <Title text={`Withdrawal ${which}`} />
+        <Nothing title="It cannot be checked">
+          A false root is final, and under it the ledger may have paid this number to anyone. Money that was paid before
+          that stays paid: see the payee’s balance on the ledger.
+        </Nothing>
+      </>
+    );
+  }
   const found = polled.data;
   const badge = found && (found.paid ? <Badge tone="good">paid</Badge> : <StateBadge state={found.state} />);
   return (

@@ -27,7 +27,7 @@ export function Nothing({ title, children }: { title: string; children?: Compone
 function explain(error: Error): string {
   const { message } = error instanceof DeadlineError && error.cause instanceof Error ? error.cause : error;
   if (error instanceof DeadlineError && /^\[(unknown|canceled)\]/.test(message)) {
-    return "The verifier did not answer."; // the rest is the browser's jargon
+    return "No whole answer came in time: the verifier is down, or the link to it is slow."; // the rest is the browser's jargon
   }
   return sentence(message.replace(/^\[\w+\] /, ""));
 }
