@@ -2,7 +2,6 @@ package serve
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -15,17 +14,14 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// subjects are the fields that say what a request is about. For each, 0 names a real one, so leaving it out is no default.
-var subjects = []protoreflect.Name{"account", "market", "index", "number", "batch", "key", "sequence"}
-
-// decodeJSON refuses whatever would otherwise answer another question than was meant: a field that is unknown or
-// repeated, and a subject that is left out. A binary request cannot tell a missing field from 0, and is not checked.
+// decodeJSON refuses a field that is unknown or repeated, which would answer another question than was meant.
+// One that is left out is 0, since that is how protobuf's encoders write it.
 func decodeJSON(data []byte, m proto.Message) error {
 	err := protojson.Unmarshal(data, m)
 	if err != nil {
 		return fmt.Errorf("%.200s; %s", err.Error(), listFields(m.ProtoReflect().Descriptor()))
 	}
-	return checkSubjects(data, m.ProtoReflect())
+	return nil
 }
 
 func listFields(message protoreflect.MessageDescriptor) string {
@@ -37,38 +33,6 @@ func listFields(message protoreflect.MessageDescriptor) string {
 		return "the request has no fields"
 	}
 	return "the request's fields are " + strings.Join(names, ", ")
-}
-
-// checkSubjects looks at m, which was decoded from data, and at the messages within it.
-func checkSubjects(data []byte, m protoreflect.Message) error {
-	var given map[string]json.RawMessage
-	fields := m.Descriptor().Fields()
-	for i := range fields.Len() {
-		field := fields.Get(i)
-		nested := field.Message() != nil && field.Cardinality() != protoreflect.Repeated && m.Has(field)
-		zero := !m.Has(field) && !field.HasPresence() && slices.Contains(subjects, field.Name())
-		if !nested && !zero {
-			continue
-		}
-		if given == nil {
-			if err := json.Unmarshal(data, &given); err != nil {
-				return err
-			}
-		}
-		value, found := given[string(field.Name())]
-		if !found {
-			value, found = given[field.JSONName()]
-		}
-		if !found || string(value) == "null" {
-			return fmt.Errorf("the field %q is missing; state it even if it is 0", field.Name())
-		} else if !nested {
-			continue
-		}
-		if err := checkSubjects(value, m.Get(field).Message()); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // getParameters are all that the Connect protocol puts in a URL.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -47,23 +48,17 @@ func TestEveryMethodRefusesAMisnamedField(t *testing.T) {
 	}
 }
 
-func TestAJSONRequestMustSayWhatItIsAbout(t *testing.T) {
+func TestNoPartOfAJSONRequestIsPassedOver(t *testing.T) {
 	const taken = "unimplemented"
 	for request, want := range map[string]string{
-		`GetAccount {"account": 0}`:                             taken,
-		`GetAccount {"account": "2", "atLeast": {"height": 1}}`: taken,
-		`GetAccount {}`:                                              `\"account\" is missing`,
-		`GetAccount {"account": null}`:                               `\"account\" is missing`,
+		`GetAccount {"account": 0}`:                                  taken,
+		`GetAccount {"account": "2", "atLeast": {"height": 1}}`:      taken,
 		`GetAccount {"account": 1, "account": 2}`:                    `duplicate field \"account\"`,
 		`GetAccount {"account": 1, "at_least": {"block": 9}}`:        `unknown field \"block\"`,
 		`GetAccount?market=1 {"account": 1}`:                         `parameter \"market\"`,
 		`GetBook {"symbol": "RTM-USD"}`:                              "fields are market, at_least, depth",
-		`GetBook {"depth": 5}`:                                       `\"market\" is missing`,
-		`GetKey {}`:                                                  `\"index\" is missing`,
-		`GetWithdrawal {}`:                                           `\"number\" is missing`,
 		`ListOrders {"account": 1}`:                                  taken,
 		`GetTransaction {"id": "00"}`:                                taken,
-		`GetTransaction {"keySequence": {"key": 1}}`:                 `\"sequence\" is missing`,
 		`GetTransaction {"key_sequence": {"key": 0, "sequence": 0}}`: taken,
 	} {
 		method, body, _ := strings.Cut(request, " ")
@@ -72,5 +67,18 @@ func TestAJSONRequestMustSayWhatItIsAbout(t *testing.T) {
 	get := "VerifierService/GetAccount?encoding=json&message=" + url.QueryEscape(`{"account": 1}`)
 	for more, want := range map[string]string{"": taken, "&at_least=9": `parameter \"at_least\"`, "&message=%7B%7D": `parameter \"message\"`} {
 		require.Contains(t, askJSON(http.MethodGet, get+more, "", ""), want, more)
+	}
+}
+
+func TestAGeneratedJSONClientCanAskAboutNumber0(t *testing.T) {
+	_, handler := apiconnect.NewVerifierServiceHandler(apiconnect.UnimplementedVerifierServiceHandler{}, serve.HandlerOptions(1<<20))
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	verifier := apiconnect.NewVerifierServiceClient(server.Client(), server.URL, connect.WithProtoJSON())
+	_, account := verifier.GetAccount(t.Context(), &api.GetAccountRequest{})
+	_, book := verifier.GetBook(t.Context(), &api.GetBookRequest{Depth: 5})
+	_, withdrawal := verifier.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{})
+	for _, err := range []error{account, book, withdrawal} {
+		require.Equal(t, connect.CodeUnimplemented, connect.CodeOf(err), err)
 	}
 }
