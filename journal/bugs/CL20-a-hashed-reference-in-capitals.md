@@ -1,6 +1,6 @@
 # CL20: a paid file was paid again once its references were retyped
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** a tester of the clients. The developer, by reading, found the cases of two spellings in one file, and of a run that goes on.
 - **Showed:** `Rechnung März 2027` was paid, and then `RECHNUNG MÄRZ 2027` too, by `pay` and by `transfer`, with exit 0. So was `INV20270142` after `INV-2027-0142`,
@@ -40,3 +40,6 @@ the operations of a transaction succeed or fail each by itself.
 
 A transfer now carries its looser spellings as [aliases](../aliases.md), in the same operation as its reference, and edition 2 refuses one that an equal payment has carried. `--since`, `--rest` and `--new` are gone, and the tests that are named for them above.
 That test paid twice with the new commands on rules that ignored aliases, and passes with the rule. A payment with no aliases, as a program may send, is still guarded only by the commands' checks.
+
+Second reading: those checks cannot see one that another key sends at the same moment, and both are paid. `jobs.TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce` shows it.
+The rules read no text, and cannot demand aliases without stopping every earlier program.

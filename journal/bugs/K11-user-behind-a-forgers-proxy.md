@@ -1,6 +1,6 @@
 # K11: an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** With short blocks and busy cores, `chaos --faults overload` served 75 to 90% of capacity. It failed a CI run at 89.8%.
 
@@ -32,3 +32,5 @@ The changed tests ask as much as before, of a forger who names nine keys.
 
 **Third fix.** [SQ5's passes](SQ5-wrong-signatures-on-new-connections.md). A request that would go to the slow lane is judged by its key's own record, if it shows that key's pass. The test now shows one.
 `TestAForgerWithAPassIsBlamedOnEveryConnection` and `TestOnlyTheFirstKeysOwnPassCounts` hold the other side.
+
+Second reading of the third fix: with a pass, the test asks more than before. Its old case, with no pass, still fails, and is kept as `TestAUserWithNoPassBehindAForgersProxyIsServedAsOthersAre`.

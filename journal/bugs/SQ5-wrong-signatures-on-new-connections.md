@@ -1,6 +1,6 @@
 # SQ5: wrong signatures on new connections shut out every new client
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Twenty requests a second of 4,096 wrong signatures, each on a new connection, filled the lane of new connections. `Status` showed nothing.
 
@@ -31,3 +31,6 @@ such a request goes to a lane of its own, which is shared out by key. A key cost
 - It names no host, since a proxy may change that. So its thief can get the key blamed, and the user is then as badly off as with none.
 - Sharing by account was not chosen. It needs another lookup, and an account costs about what a key does.
 - A request with no pass is treated as before: nothing else can tell it from the stranger's.
+
+Second reading of the third fix: with a pass, the test asks more than before, since the user must be accepted. Its old case, with no pass, still fails.
+It is kept as `TestReplaysFromItsOwnAddressLeaveRoomForANewUserWithNoPass`.
