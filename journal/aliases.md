@@ -16,6 +16,7 @@ Three flags answered for whole files, and several earlier bugs were a flag that 
 - **An alias has no day.** It is old when its payment's reference is forgotten. With its own clock it could refuse a transfer for a payment that no read lists.
 - **Its ring is twice the references', with the same prices.** A common ring would have let three aliases shorten or crowd out references. No decree changes either size, since a cell's place is its number modulo the room.
   At the default room that raises the worst state from about 17 GB to 25, which costs tens of billions of units in fees to reach.
+  It was not made smaller. The worst state was over the stated 16 GB with no aliases, so no size mends that. To stay at 17, references and aliases would have to share the old room, and the free payments of 90 days would fall from 8.4 million to 2.8.
 - **No new read.** A reference's cell points at its aliases, so `ListReferences`, which `pay` read anyway, gives them. A takeover then hides nothing from `pay`.
 - **Work:** 16 for each. On paths of 64 nodes, which nobody can find, an alias takes 12,708 instructions of the 16,000 that this allows (`TestHeaviestAliasesFitTheStepLimit`).
 
@@ -28,14 +29,15 @@ The draft sent each row's answer as its `after`. Sending the place that the chec
 | where answers live | verdict |
 | --- | --- |
 | In the file of doubts, as `new` or `paid` | Less to type. But a stale `paid` would pass over next month's equal row, unless answers were tied to the file's version, and then mending one row loses them all. |
-| In the payments file, with the place | Chosen. It needs no state, and travels with a copy. |
+| In the payments file, with the place | Chosen. It needs no state, and travels with a copy. It also stayed in its cell for next month's row, so it has [a code](bugs/CL80-an-answer-outlived-its-question.md). |
 
 An answer can have two numbers. Payments with no reference have no number in the rules, so only a transaction's number can cover them. A row with no reference is posted under the first alone, so two machines that were asked at different times still agree on edition 1.
 
 **A spreadsheet's forms are tried, and not carried.** An alias of a number's first 15 digits would make neighbours in a long series look alike, and one of a date's sorted parts would join 2 January to 1 February.
 So `pay` hashes each form that a row could have become or come from, and compares those with the aliases that it has listed. Only a cut number has too many sources to try. It is a doubt beside any equal payment whose text is unseen.
 
-**A paid row that has gone** is a doubt for any equal row, even `April` for `March`. Asking only where a spreadsheet could have done it would spare those who save each month over the last, but it is a guess, and a wrong one pays twice.
+**A paid row that has gone** was at first a doubt for any equal row, even `April` for `March`, since a wrong guess pays twice. That stopped everyone who saves each month over the last.
+So a whole file that goes on with each series [is a new month](bugs/CL81-a-month-saved-over-the-last.md).
 
 **Edition 0** no longer trades, so its sending in turn and its one paying key are gone. For 90 days its payments are still looked for in the statement. That time used to start again at every upgrade; it now counts only from the end of edition 0.
 

@@ -99,10 +99,11 @@ func payAnswered(r *Run) {
 		return
 	}
 	isNew := doubts[1][len(doubts[1])-1]
-	done = run(isNew, "paid", "")
+	ifPaid := func(row int) string { return doubts[row][len(doubts[row])-2] }
+	done = run(isNew, ifPaid(2), "")
 	r.check("PAY-13", "the answers for two rows do not settle the third", done.Exit == 2, done)
 	for range 2 {
-		done = run(isNew, "paid", "paid")
+		done = run(isNew, ifPaid(2), ifPaid(3))
 		r.check("PAY-13", "with every row answered, pay is done", done.Exit == 0, done)
 	}
 	r.owe("PAY-13", "the row that was answered as new", 2, 2, f.payments[0])

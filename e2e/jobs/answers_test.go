@@ -26,20 +26,26 @@ import (
 
 const mayBePaid = "may have been paid already"
 
-// doubts returns the answer that would call each doubted row of a file new.
-func (w *world) doubts(t *testing.T, file string) map[int]string {
-	ifNew := map[int]string{}
+// The columns of a file of doubts.
+const (
+	ifPaid = 4
+	ifNew  = 5
+)
+
+// doubts returns one of the answers for each doubted row of a file.
+func (w *world) doubts(t *testing.T, file string, column int) map[int]string {
+	answers := map[int]string{}
 	for _, doubt := range must(csv.NewReader(strings.NewReader(w.read(t, strings.TrimSuffix(file, ".csv")+".doubts.csv"))).ReadAll())(t)[1:] {
-		ifNew[must(strconv.Atoi(doubt[0]))(t)] = doubt[4]
+		answers[must(strconv.Atoi(doubt[0]))(t)] = doubt[column]
 	}
-	return ifNew
+	return answers
 }
 
 // answer gives a file a column of answers, in place of any that it has. Doubted rows are called new, unless they are listed as paid.
 func (w *world) answer(t *testing.T, file string, paid ...int) {
-	answers := w.doubts(t, file)
+	answers, wasPaid := w.doubts(t, file, ifNew), w.doubts(t, file, ifPaid)
 	for _, row := range paid {
-		answers[row] = "paid"
+		answers[row] = wasPaid[row]
 	}
 	answers[1] = "answer"
 	rows := must(csv.NewReader(strings.NewReader(w.read(t, file))).ReadAll())(t)
@@ -58,7 +64,7 @@ func (w *world) answer(t *testing.T, file string, paid ...int) {
 // after returns the flag that a refused transfer asks for.
 func (w *world) after(t *testing.T, line string, wants ...string) string {
 	t.Helper()
-	return regexp.MustCompile(` --after [\d/]+`).FindString(w.run(t, 2, line, append(wants, "--after")...))
+	return regexp.MustCompile(` --after [\d/]+:\w+`).FindString(w.run(t, 2, line, append(wants, "--after")...))
 }
 
 func TestAMonthOfNewInvoicesNeedsNoAnswer(t *testing.T) {
@@ -68,7 +74,8 @@ func TestAMonthOfNewInvoicesNeedsNoAnswer(t *testing.T) {
 	w.payFile(t, 0, "march.csv", heading+"20,1,USD,1001\n21,8.50,USD,März 7\n22,4.50,USD,INV-900001\n23,7,USD,2027-01-11\n")
 	w.payFile(t, 0, "april.csv"+short, heading+"24,2.50,USD,1001\n21,8.50,USD,INV-8\n22,4.50,USD,INV-900002\n23,7,USD,2027-11-01\n", "4 of 4 rows are paid.")
 	w.run(t, 0, "transfer --key 3.key --to 21 8.50 USD --reference März-8"+short)
-	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 3 * 850, 22: 900, 23: 1400, 24: 250})
+	w.payFile(t, 0, "april.csv"+short, heading+"25,3,USD,1001\n21,8.50,USD,INV-9\n22,4.50,USD,INV-900003\n23,7,USD,2027-12-01\n", "4 of 4 rows are paid.")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 4 * 850, 22: 3 * 450, 23: 3 * 700, 24: 250, 25: 300})
 }
 
 func TestEveryDoubtIsListedAndAnsweredForItsOwnRow(t *testing.T) {
@@ -81,11 +88,12 @@ func TestEveryDoubtIsListedAndAnsweredForItsOwnRow(t *testing.T) {
 	}
 	w.payFile(t, 0, "march.csv", march)
 	w.payFile(t, 2, "april.csv", april+"20,1,USD,new\n", mayBePaid, "All 30 are in april.doubts.csv")
-	require.Len(t, w.doubts(t, "april.csv"), rows)
+	answers := w.doubts(t, "april.csv", ifNew)
+	require.Len(t, answers, rows)
 
 	w.answer(t, "april.csv", 2)
 	answered := w.read(t, "april.csv")
-	w.payFile(t, 2, "april.csv", strings.Replace(answered, ",after 2\n", ",\n", 1), "row 3:", "All 1 are in")
+	w.payFile(t, 2, "april.csv", strings.Replace(answered, answers[3], answers[4], 1), "row 3:", "All 1 are in")
 	w.payFile(t, 0, "april.csv", answered, "30 of 30 rows are paid.", `1 rows have the answer "paid"`)
 	require.NoFileExists(t, filepath.Join(w.dir, "april.doubts.csv"))
 	require.Contains(t, w.read(t, "april.results.csv"), "100-11-1,answered paid")
@@ -94,14 +102,28 @@ func TestEveryDoubtIsListedAndAnsweredForItsOwnRow(t *testing.T) {
 	w.wantPaidOnce(t, 0, owed)
 }
 
+func TestLastMonthsAnswersDoNotCountForThisMonthsRows(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, exchange.Edition)
+	w.payFile(t, 0, "february.csv", heading+"20,1,USD,INV-3\n20,2,USD,1-11\n21,5,USD,X-1\n")
+	w.payFile(t, 2, "march.csv", heading+"20,2,USD,11-1\n21,5,USD,X/1\n")
+	w.answer(t, "march.csv", 3)
+	w.run(t, 0, "pay --key 3.key march.csv")
+	april := strings.NewReplacer("2,USD,11-1", "1,USD,inv 03", "5,USD,X/1", "77,USD,X-2").Replace(w.read(t, "march.csv"))
+	w.payFile(t, 2, "april.csv", april, `under "INV-3"`, "All 2 are in")
+	w.answer(t, "april.csv", 2)
+	w.run(t, 0, "pay --key 3.key april.csv")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 500, 21: 8200})
+}
+
 func TestAFileThatASpreadsheetHasSavedIsNotPaidAgain(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, exchange.Edition)
 	const saved = heading + "20,1,USD,4000123412341230\n21,1,USD,2027010800012340000\n22,1,USD,1/11/2027\n23,1,USD,#NAME?\n"
 	w.payFile(t, 0, "march.csv", heading+"20,1.00,USD,4000123412341234\n21,1.00,USD,2027010800012345678\n22,1.00,USD,2027-01-11\n23,1.00,USD,-A-1\n")
 	w.payFile(t, 2, "march.csv", saved, "now changed or gone", "All 4 are in")
-	w.payFile(t, 2, "elsewhere.csv", saved, "All 3 are in")
-	w.run(t, 2, "pay --key 3.key elsewhere.csv"+w.shortHistory(t), "All 3 are in")
+	w.payFile(t, 2, "elsewhere.csv", saved, "All 4 are in")
+	w.run(t, 2, "pay --key 3.key elsewhere.csv"+w.shortHistory(t), "All 4 are in")
 	w.answer(t, "march.csv", 2, 3, 4, 5)
 	w.run(t, 0, "pay --key 3.key march.csv", `4 rows have the answer "paid"`)
 	w.payFile(t, 2, "march.csv", saved, "All 4 are in")
@@ -123,7 +145,7 @@ func TestAnAnswerDoesNotCoverARowThatWasPaidByHandAfterIt(t *testing.T) {
 			w.run(t, 2, "pay --key 3.key april.csv", `under "INV.07"`, "row 3: 1.00 USD to account 21", "All 2 are in")
 			w.answer(t, "april.csv", 2, 3)
 			w.run(t, 0, "pay --key 3.key april.csv", "1 of 1 rows are paid.")
-			w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference INV+7 --after 20270101", "the chain has come only to")
+			w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference INV+7 --after 20270101", "its answer has no code")
 			w.wantPaidOnce(t, 0, map[uint64]uint64{20: 200, 21: 200, 22: 200})
 		})
 	}
@@ -132,7 +154,10 @@ func TestAnAnswerDoesNotCoverARowThatWasPaidByHandAfterIt(t *testing.T) {
 func TestAnAnswerDoesNotCoverAPaymentBehindAPageOfTheStatement(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, exchange.Edition)
-	answered := fmt.Sprintf("account,amount,asset,answer\n%%d,1,USD,after 0/%d\n", w.now(t))
+	for file, payee := range map[string]int{"plain.csv": 20, "invoiced.csv": 21} {
+		w.payFile(t, 2, file, fmt.Sprintf("account,amount,asset,answer\n%d,1,USD,paid\n", payee), "its answer has no code")
+		w.answer(t, file)
+	}
 	w.write(t, "begun.csv", bare+"22,1,USD\n")
 	w.killOnTheWire(t, "pay --key 3.key begun.csv")
 	w.run(t, 0, "transfer --key 3.key --to 20 1 USD")
@@ -144,8 +169,8 @@ func TestAnAnswerDoesNotCoverAPaymentBehindAPageOfTheStatement(t *testing.T) {
 		last = must(signer.Send(w.ctx, slices.Repeat([]client.Op{client.Transfer(23, usd, 1)}, client.MaxOps)...))(t)
 	}
 	must(last.Outcome(w.ctx))(t)
-	w.payFile(t, 2, "plain.csv", fmt.Sprintf(answered, 20), "the same was paid with none")
-	w.payFile(t, 2, "invoiced.csv", fmt.Sprintf(answered, 21), "further back than a statement shows")
+	w.run(t, 2, "pay --key 3.key plain.csv", "the same was paid with none")
+	w.run(t, 2, "pay --key 3.key invoiced.csv", "further back than a statement shows")
 	w.run(t, 2, "pay --key 3.key begun.csv", "the same was paid with none")
 	w.answer(t, "invoiced.csv")
 	w.run(t, 0, "pay --key 3.key invoiced.csv", "1 of 1 rows are paid")

@@ -82,8 +82,7 @@ func (w *world) nextMonth(t *testing.T) {
 	w.payFile(t, 2, "copy.csv", strings.Replace(april, "30,", "31,", 1), "to another account, lastly 30")
 	w.payFile(t, 0, "monthly.csv", april+"32,2.22,USD,April\n", "3 of 3 rows are paid, 2 of them before")
 	may := strings.ReplaceAll(april, "April", "May") + "33,0,USD,May\nTotal,501.11,,\n"
-	w.payFile(t, 2, "monthly.csv", may, "changed or gone")
-	w.payFile(t, 0, "monthly-may.csv", may, "2 of 2 rows are paid.")
+	w.payFile(t, 0, "monthly.csv", may, "2 of 2 rows are paid.")
 	w.wantPaidOnce(t, since, map[uint64]uint64{20: 4 * 50_000, 21: 3 * 75_000, 22: 10_000, 30: 2 * 111, 32: 222})
 	w.syncVerifiers(t)
 	require.Contains(t, w.run(t, 0, "statement --account 30"), ",May @30,May\n")

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // Edition 1 has no aliases, and nor have the payments of release 0.2.0.
@@ -65,8 +66,7 @@ func TestAnotherKeysAcceptedTransactionIsWaitedFor(t *testing.T) {
 
 	w.run(t, 1, transfer+" --timeout 2s")
 	w.run(t, 1, "pay march.csv --timeout 2s"+second+holding)
-	w.run(t, 2, transfer+" --force", "the sequencers hold", "--after 0")
-	w.run(t, 0, transfer+" --force --after 0")
+	w.run(t, 0, transfer+" --force"+w.after(t, transfer+" --force", "the sequencers hold", "--after 0"))
 	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100})
 }
 
@@ -154,4 +154,26 @@ func TestAllOfAnAccountsReferencesAreListedThoughTheyFillPages(t *testing.T) {
 		slices.Sort(numbers)
 		require.Equal(t, want, len(slices.Compact(numbers)))
 	}
+}
+
+// The rules compare only aliases, which a program need not send.
+func TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	const symptom = "both spellings are paid"
+	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: symptom}, func(t *testing.T) {
+		w := smallChain(t, len(machine.Editions())-1)
+		second := w.withSecondKey(t)
+		link, network := w.detour(t)
+		command := w.command("transfer --to 20 1 USD --reference inv-1" + second + network)
+		check(t, command.Start())
+		select {
+		case <-link.held:
+		case <-w.ctx.Done():
+		}
+		must(w.signer(t, house).Do(w.ctx, client.Pay(20, usd, 100, "INV-1")))(t)
+		close(link.open)
+		_ = command.Wait() // the balance tells
+		w.sync(t)
+		require.EqualValues(t, riches+100, w.balance(t, 20), symptom)
+	})
 }

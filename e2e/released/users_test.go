@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,8 @@ func (c *cluster) pay(binary, file string) *exec.Cmd {
 	return command
 }
 
+var ifPaid = regexp.MustCompile(`paid:\w+`)
+
 // answerDoubts says that each file's last row is paid. It has no reference, so this build asks.
 func (c *cluster) answerDoubts(binary string) {
 	for file, rows := range clerksFiles {
@@ -47,7 +50,7 @@ func (c *cluster) answerDoubts(binary string) {
 		require.Error(c.t, err)
 		require.Regexp(c.t, `(?s)the same was paid under.*All 1 are in`, string(output))
 		answered := strings.Replace(strings.ReplaceAll(rows, "\n", ",\n"), "reference,", "reference,answer", 1)
-		c.check(os.WriteFile(filepath.Join(c.Dir, clerksFolder, file), []byte(strings.TrimSpace(answered)+"paid\n"), 0o644))
+		c.check(os.WriteFile(filepath.Join(c.Dir, clerksFolder, file), []byte(strings.TrimSpace(answered)+ifPaid.FindString(string(output))+"\n"), 0o644))
 	}
 }
 

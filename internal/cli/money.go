@@ -154,7 +154,7 @@ type transferCmd struct {
 	Reference *string `help:"Such as an invoice's number. It is public, both statements show it, and your account can pay under it only once."`
 	// It lets a payment go on where the command would stop to ask. It is off because a wrong
 	// answer pays twice. Give it only when transfer asks for it. See journal/aliases.md.
-	After *payrun.After `placeholder:"N" help:"With --reference, when the command asks: this is none of the payments that it showed."`
+	After *payrun.Answer `placeholder:"ANSWER" help:"With --reference, when the command asks: this is none of the payments that it showed."`
 }
 
 func (transferCmd) Help() string {

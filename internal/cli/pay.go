@@ -97,8 +97,8 @@ func listDoubts(file *payrun.File, path string, doubts error) error {
 	if err := file.WriteDoubts(path); err != nil {
 		listed = fmt.Sprintf("They could not all be listed: %v.", err)
 	}
-	return fmt.Errorf("%w\n%s Give %s a column \"answer\". In each of those rows write \"paid\", or the answer that is shown for a new payment, "+
-		"and give the same command again. A month's new invoices raise fewest doubts with a reference each, in a file with a new name", doubts, listed, file.Path)
+	return fmt.Errorf("%w\n%s Give %s a column \"answer\". Copy one of the two answers into each of those rows, "+
+		"and give the same command again. A month's new invoices raise fewest doubts with a reference each", doubts, listed, file.Path)
 }
 
 func describeFile(out *Output, c *client.Client, file *payrun.File) {

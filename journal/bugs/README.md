@@ -8,11 +8,13 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
 | [GM2](GM2-crowd-outlasts-the-window.md) | with over 211 stakes, a verifier must stay past the window | open |
+| [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
@@ -20,6 +22,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
+| [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
 | [V2](V2-alarm-switched-off.md) | a thief could switch the `diverged` alarm off | partly fixed |
 
 ## Fixed
@@ -53,7 +56,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL10](CL10-an-outage-failed-the-fault-test.md) | the TypeScript fault test came out some cents short | fixed |
 | [CL12](CL12-one-validator-chose-a-deposits-outcome.md) | one validator could point a deposit at another's outcome | fixed |
 | [CL13](CL13-another-key-forgot-pending-payments.md) | pay forgot payments that another key still had on the wire | fixed |
-| [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | fixed |
 | [CL21](CL21-a-lagging-verifier-said-unpaid.md) | commands believed a lagging verifier that nothing had been paid | fixed |
 | [CL22](CL22-clients-refused-the-inbox-reserve.md) | our own clients would not use the inbox's reserve | fixed |
 | [CL23](CL23-a-forced-cancel-missed-an-order.md) | a forced cancel said that all were cancelled, and left an order | fixed |
@@ -82,6 +84,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL51](CL51-a-forced-cancel-kept-its-key-locked.md) | a forced cancel kept its key locked, so the next cancel was late | fixed |
 | [CL52](CL52-a-forced-order-outlived-a-forced-cancel.md) | an earlier forced order landed after a forced cancel had reported | fixed |
 | [CL53](CL53-the-example-maker-stopped-only-at-its-next-tick.md) | the example maker acted on SIGTERM only at its next tick | fixed |
+| [CL80](CL80-an-answer-outlived-its-question.md) | an answer counted for another row, and after a restore | fixed |
+| [CL81](CL81-a-month-saved-over-the-last.md) | a month that was saved over the last had a doubt for each standing amount | fixed |
+| [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |
@@ -158,7 +163,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K4](K4-twins-both-told-paid.md) | two programs were told that they had paid, and the payment ran once | fixed |
 | [K5](K5-final-state-held-for-ever.md) | a liar could hold up a verifier's final state, proofs and payouts for ever | fixed |
 | [K10](K10-a-hole-after-a-halt.md) | validators lacked whole chunks after a halt | fixed |
-| [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | fixed |
 | [K12](K12-authority-trusted-for-another-chain.md) | one chain's certificate authority was trusted for another | fixed |
 | [K13](K13-alerts-on-a-healthy-cluster.md) | a healthy cluster raised alerts | fixed |
 | [L1](L1-stake-locked.md) | a stake could not be seen or released | fixed |
@@ -257,7 +261,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ1](SQ1-lost-answer-after-a-snapshot.md) | one lost answer after a snapshot wedged a follower | fixed |
 | [SQ2](SQ2-disk-from-before-a-wipe.md) | one sequencer's disk from before a wipe overwrote the others' log | fixed |
 | [SQ4](SQ4-replays-use-up-a-share.md) | a stranger with no key had a chosen user refused under overload | fixed |
-| [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | fixed |
 | [SQ6](SQ6-ledger-payment-refused-and-made.md) | a ledger payment was called "not taken", and was made later | fixed |
 | [SQ7](SQ7-work-is-not-counted.md) | one key's free work made the leader refuse everybody | fixed |
 | [SQ8](SQ8-feed-without-the-ledger.md) | a node that was cut off from the ledger never withdrew a provisional outcome | fixed |

@@ -7,9 +7,10 @@ import (
 	"strings"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
 )
 
-// After is the user's word that a payment is none of those before a place in the chain's order. It cannot come to cover a later one.
+// After says that a payment is none of those before a place in the chain's order. It cannot come to cover a later one.
 type After struct {
 	References   uint64 // how many payments with a reference it covers, of all accounts
 	Transactions uint64 // how many transactions it covers, for the payments with none
@@ -26,19 +27,15 @@ func (a After) String() string {
 	return fmt.Sprintf("%d/%d", a.References, a.Transactions)
 }
 
-// UnmarshalText undoes [After.String].
-func (a *After) UnmarshalText(text []byte) error {
-	references, transactions, both := strings.Cut(string(text), "/")
+func parseAfter(text string) (a After, _ error) {
+	references, transactions, both := strings.Cut(text, "/")
 	if !both {
 		transactions = "0"
 	}
 	var errs [2]error
 	a.References, errs[0] = strconv.ParseUint(strings.TrimSpace(references), 10, 64)
 	a.Transactions, errs[1] = strconv.ParseUint(strings.TrimSpace(transactions), 10, 64)
-	if errors.Join(errs[:]...) != nil {
-		return fmt.Errorf("%.40q is not a place such as 17 or 17/2045; copy it from the question", text)
-	}
-	return nil
+	return a, errors.Join(errs[:]...)
 }
 
 // covers reports whether there is an answer, and it reaches as far as a place.
@@ -46,27 +43,90 @@ func (a *After) covers(place After) bool {
 	return a != nil && a.References >= place.References && a.Transactions >= place.Transactions
 }
 
-// checkReached refuses a place that the chain has not come to, such as a date. It would cover payments still to come.
-func (a *After) checkReached(now After) error {
-	if a != nil && !now.covers(*a) {
-		return fmt.Errorf("the answer is after %s, and the chain has come only to %s", a, now)
+// Answer is the user's word on a doubt, as it was copied from the question.
+//
+// Its code ties it to that question. Otherwise one that stays in its cell would answer for next month's
+// row, and one that outlives a restore would speak of payments that are lost, or that now have their numbers.
+type Answer struct {
+	paid  bool
+	after After // unless it is paid
+	code  string
+}
+
+func (a Answer) String() string {
+	if a.paid {
+		return "paid:" + a.code
+	}
+	return fmt.Sprintf("%s:%s", a.after, a.code)
+}
+
+// UnmarshalText reads the answer that a payment is new.
+func (a *Answer) UnmarshalText(text []byte) (err error) {
+	place, code, _ := strings.Cut(string(text), ":")
+	a.code = strings.TrimSpace(code)
+	if a.after, err = parseAfter(place); err != nil {
+		return fmt.Errorf("%.40q is not an answer such as 17:5be0c2; copy it from the question", text)
 	}
 	return nil
 }
 
-// takeAnswer reads a row's cell in the column "answer".
-func (r *Row) takeAnswer(cell string) error {
+// parseAnswer reads a cell of the column "answer". An empty one gives nil.
+func parseAnswer(cell string) (*Answer, error) {
 	text := strings.ToLower(Clean(cell))
-	place, isPlace := strings.CutPrefix(text, "after")
-	switch {
-	case text == "":
-		return nil
-	case text == "paid":
-		r.Result = AnsweredPaid
-		return nil
-	case isPlace:
-		r.answer = new(After)
-		return r.answer.UnmarshalText([]byte(place))
+	if text == "" {
+		return nil, nil
 	}
-	return fmt.Errorf("the answer %.40q is neither \"paid\" nor, for a new payment, one such as \"after 17\" from the file of doubts", cell)
+	word, code, _ := strings.Cut(text, ":")
+	place, isNew := strings.CutPrefix(text, "after")
+	answer := &Answer{paid: word == "paid", code: strings.TrimSpace(code)}
+	switch {
+	case answer.paid:
+		return answer, nil
+	case isNew:
+		return answer, answer.UnmarshalText([]byte(place))
+	}
+	return nil, fmt.Errorf("the answer %.40q starts with neither \"paid\" nor \"after\"; copy it from the file of doubts", cell)
+}
+
+// sealed gives an answer the code for a row. The reference may be spelled another way, since answering may take a spreadsheet.
+func (f *File) sealed(row *Row, a Answer) Answer {
+	var subject uint64
+	if row.reference != "" {
+		subject = row.aliases()[0]
+	} else if a.paid { // only its file tells such a row from next month's
+		subject = f.contents
+	}
+	const codeBits = 24
+	digest := hash(fmt.Sprintf("%x %d %d %d %d %t %s", f.signingID[:], row.Account, row.Asset, row.Amount, subject, a.paid, a.after))
+	a.code = fmt.Sprintf("%0*x", codeBits/4, digest%(1<<codeBits))
+	return a
+}
+
+// takeAnswers completes the rows, once the chain's signing id is known.
+func (f *File) takeAnswers(signingID client.ChainID) {
+	f.signingID = signingID
+	for i := range f.Rows {
+		row := &f.Rows[i]
+		f.takeAnswer(row)
+		if row.reference == "" && row.Result != Zero {
+			f.nameRow(row)
+		}
+		f.version.Digest = row.mixInto(f.version.Digest) + row.After.Transactions<<8
+	}
+}
+
+// takeAnswer gives effect to what a row says, if that was given for it.
+func (f *File) takeAnswer(row *Row) {
+	switch {
+	case row.said == nil || row.Result == Zero || *row.said != f.sealed(row, *row.said):
+	case row.said.paid:
+		row.Result = AnsweredPaid
+	default:
+		row.answer = &row.said.after
+	}
+}
+
+// answers returns what the user may say of a row that is in doubt.
+func (f *File) answers(row *Row) (ifPaid, ifNew Answer) {
+	return f.sealed(row, Answer{paid: true}), f.sealed(row, Answer{after: row.doubt.ifNew})
 }

@@ -1,7 +1,6 @@
 package payrun
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +30,11 @@ func (r *Run) check(ctx context.Context) ([]*Row, error) {
 			return nil, refused(fmt.Errorf("%s, row %d: it is to be paid from account %d, and the key signs for %d", f.Path, row, payer, r.Signer.Account))
 		}
 	}
+	signingID, err := r.Client.SigningID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	f.takeAnswers(signingID)
 	if err := r.settle(ctx); err != nil {
 		return nil, err
 	}
@@ -48,7 +52,7 @@ func (r *Run) check(ctx context.Context) ([]*Row, error) {
 	if len(due) == 0 {
 		return nil, nil
 	}
-	if err := cmp.Or(f.checkChanges(due, strays), f.checkAnswers(due, placeOf(r.rules))); err != nil {
+	if err := f.checkChanges(due, strays); err != nil {
 		return nil, err
 	}
 	f.suspectEdits(due, strays)
@@ -84,16 +88,6 @@ func (r *Run) findDue(ctx context.Context) (_ []*Row, err error) {
 		err = f.place(open, used)
 	}
 	return f.rows((*Row).unpaid), err
-}
-
-func (f *File) checkAnswers(due []*Row, now After) error {
-	problems := &sheet.RowsError{Path: f.Path}
-	for _, row := range due {
-		if err := row.answer.checkReached(now); err != nil {
-			problems.Add(row.Number, err)
-		}
-	}
-	return refused(problems.Err())
 }
 
 // checkDoubts compares the rows with each other and with the chain's payments, and reports all that are in doubt.

@@ -72,7 +72,8 @@ func (r *Row) suspectPayments(payments []*earlier, what string) {
 func (f *File) doubtsError() error {
 	shown := &sheet.RowsError{Path: f.Path}
 	for _, row := range f.inDoubt() {
-		shown.Add(row.Number, fmt.Errorf("%s: %s. If it is new, answer: after %s", f.describe(row.Payment), row.doubt, row.doubt.ifNew))
+		ifPaid, ifNew := f.answers(row)
+		shown.Add(row.Number, fmt.Errorf("%s: %s. Answer \"%s\", or if it is new, \"after %s\"", f.describe(row.Payment), row.doubt, ifPaid, ifNew))
 	}
 	if shown.Count == 0 {
 		return nil
@@ -89,9 +90,10 @@ func (f *File) Doubts() int { return len(f.inDoubt()) }
 // a file of payments, since paying it would lose what the journal knows.
 func (f *File) WriteDoubts(path string) error {
 	return outfile.Write(path, func(w io.Writer) error {
-		out := sheet.NewWriter(w, "row", "payment", "reference", "doubt", "answer if new")
+		out := sheet.NewWriter(w, "row", "payment", "reference", "doubt", "answer if paid", "answer if new")
 		for _, row := range f.inDoubt() {
-			out.Row(strconv.Itoa(row.Number), f.describe(row.Payment), row.reference, row.doubt.String(), "after "+row.doubt.ifNew.String())
+			ifPaid, ifNew := f.answers(row)
+			out.Row(strconv.Itoa(row.Number), f.describe(row.Payment), row.reference, row.doubt.String(), ifPaid.String(), "after "+ifNew.String())
 		}
 		return out.Flush()
 	})

@@ -54,11 +54,12 @@ func (p Payment) sum() Payment { return Payment{Asset: p.Asset, Amount: p.Amount
 type Row struct {
 	Payment
 	Number    int
-	reference string // as the file has it, or ""
-	original  string // what it was before a spreadsheet mangled it, or ""
-	onChain   string // the reference under which it is sent, once that is settled
-	answer    *After // the user's word that it is a new payment, or nil
-	doubt     *doubt // nil unless the user must answer for it
+	reference string  // as the file has it, or ""
+	original  string  // what it was before a spreadsheet mangled it, or ""
+	onChain   string  // the reference under which it is sent, once that is settled
+	said      *Answer // what its cell has, or nil
+	answer    *After  // the user's word that it is a new payment, or nil
+	doubt     *doubt  // nil unless the user must answer for it
 
 	Result  Result
 	outcome string       // the exchange's word, if it failed
@@ -111,9 +112,11 @@ type File struct {
 	// Repeats counts rows with no reference that equal an earlier one. Each is paid.
 	Repeats int
 
-	version version
-	payers  map[uint64]int // the first row that names each paying account
-	assets  amount.Assets
+	version   version
+	contents  uint64         // a hash of its name and its payments, in any order
+	signingID client.ChainID // under which its answers count
+	payers    map[uint64]int // the first row that names each paying account
+	assets    amount.Assets
 }
 
 // version tells a file that was left alone from one that was saved again.
@@ -138,7 +141,7 @@ func Read(path string, mark amount.Mark, assets []genesis.Asset) (*File, error) 
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Path: path, assets: amount.Of(assets), payers: map[uint64]int{}}
+	f := &File{Path: path, assets: amount.Of(assets), payers: map[uint64]int{}, contents: hash(info.Name())}
 	f.version.Name, f.version.Modified = info.Name(), info.ModTime().UnixNano()
 	rows := min(info.Size()/usualRowBytes, 1<<20)
 	f.Rows = make([]Row, 0, rows)
@@ -151,6 +154,11 @@ func Read(path string, mark amount.Mark, assets []genesis.Asset) (*File, error) 
 		err = fmt.Errorf("%s has no rows below its header", path)
 	}
 	return f, err
+}
+
+func (p Payment) mixInto(digest uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	return (((digest+p.Account)*odd+p.Amount)*odd+p.Reference)*odd + uint64(p.Asset)
 }
 
 type reader struct {
@@ -176,7 +184,8 @@ func (r *reader) take(cells sheet.Row) (err error) {
 	if row.Asset, row.Amount, err = r.assets.Cell(r.notation, sum, asset); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.notePayer(payer, row.Number), row.takeAnswer(answer)); err != nil {
+	row.said, err = parseAnswer(answer)
+	if err := cmp.Or(r.notePayer(payer, row.Number), err); err != nil {
 		return err
 	}
 	switch {
@@ -185,7 +194,9 @@ func (r *reader) take(cells sheet.Row) (err error) {
 	case row.Amount == 0:
 		row.Result = Zero
 	case row.reference == "":
-		r.nameRow(&row)
+		row.Repeat = r.equal[row.money()]
+		r.equal[row.money()]++
+		r.Repeats += min(row.Repeat, 1)
 	case strings.Contains(row.reference, "+") && scientific.MatchString(row.reference):
 		return fmt.Errorf("the reference %q is a number whose digits a spreadsheet has cut off; format the column as text", row.reference)
 	default:
@@ -195,8 +206,8 @@ func (r *reader) take(cells sheet.Row) (err error) {
 		}
 		r.invoices[same], row.Reference = row.Number, hash(row.reference)
 	}
-	const odd = 0x9e3779b97f4a7c15
-	r.version.Digest = (((r.version.Digest+row.Account)*odd+row.Amount)*odd+row.Reference)*odd + uint64(row.Asset) + row.After.Transactions<<8
+	mixed := row.mixInto(0)
+	r.contents += mixed * (mixed>>32 | 1) // a plain sum would miss two rows that swap their amounts
 	r.Rows = append(r.Rows, row)
 	return r.tally.Add(row.Asset, row.Amount)
 }
@@ -211,10 +222,8 @@ func (r *reader) notePayer(cell string, row int) error {
 }
 
 // nameRow makes a reference of a row's own contents and answer, so that the chain pays it once, too.
-func (r *reader) nameRow(row *Row) {
-	row.Repeat = r.equal[row.money()]
-	r.equal[row.money()]++
-	row.onChain = fmt.Sprintf("pay:%d:%s%s", row.Account, r.assets.Unit(row.Asset).Plain(row.Amount), r.assets.Symbol(row.Asset))
+func (f *File) nameRow(row *Row) {
+	row.onChain = fmt.Sprintf("pay:%d:%s%s", row.Account, f.assets.Unit(row.Asset).Plain(row.Amount), f.assets.Symbol(row.Asset))
 	if row.answer != nil {
 		row.After = *row.answer
 	}
@@ -222,7 +231,6 @@ func (r *reader) nameRow(row *Row) {
 		row.onChain += fmt.Sprint(">", row.After.References)
 	}
 	if row.Repeat > 0 {
-		r.Repeats++
 		row.onChain += fmt.Sprint("#", row.Repeat+1)
 	}
 }

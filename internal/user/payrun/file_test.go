@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -21,6 +22,12 @@ func tryRead(t *testing.T, text string) (*File, error) {
 func read(t *testing.T, text string) *File {
 	f, err := tryRead(t, text)
 	require.NoError(t, err, text)
+	for i := range f.Rows { // a test need not write the codes
+		if row := &f.Rows[i]; row.said != nil && row.said.code == "" {
+			*row.said = f.sealed(row, *row.said)
+		}
+	}
+	f.takeAnswers(client.ChainID{})
 	return f
 }
 

@@ -38,13 +38,18 @@ type transaction struct {
 	ID            string
 	Key, Sequence uint64
 	Payments      []Payment
-	Referenced    bool  // its transfers carry references, as all do but those of edition 0
-	By            After // no answer that was given before it was signed covers this; earlier releases kept none
+	Serials       []serial // of the payments' references; earlier releases kept none
+	Referenced    bool     // its transfers carry references, as all do but those of edition 0
+	By            After    // no answer that was given before it was signed covers this; earlier releases kept none
 
 	Height    uint64         // where it was last seen posted, or 0
 	Failures  map[int]string // outcomes other than "ok", by payment
 	confirmed bool           // a verifier has shown it to this process
 	void      bool           // it has paid nobody, or the chain's references tell whom
+}
+
+func (t *transaction) add(row *Row) {
+	t.Payments, t.Serials = append(t.Payments, row.Payment), append(t.Serials, serialOf(row.text()))
 }
 
 // learn takes in the record of whichever transaction used up t's number.
@@ -146,7 +151,16 @@ func (j *journal) sent() map[string]bool {
 // stray is a payment that may have been made from this file, and that no row asks for any more.
 type stray struct {
 	Payment
-	by After
+	by     After
+	serial serial
+}
+
+func (t *transaction) stray(at int) stray {
+	s := stray{Payment: t.Payments[at], by: t.By}
+	if at < len(t.Serials) {
+		s.serial = t.Serials[at]
+	}
+	return s
 }
 
 // match gives each row the result of its attempt that got furthest.
@@ -163,7 +177,7 @@ func (j *journal) match(rows []Row) (strays []stray) {
 			switch row, result := byPayment[payment], tx.result(at); {
 			case tx.void:
 			case row == nil && result != Failed:
-				strays = append(strays, stray{payment, tx.By})
+				strays = append(strays, tx.stray(at))
 			case row != nil && row.Result != AnsweredPaid && (row.unpaid() || result == Paid):
 				row.take(tx, at)
 			}

@@ -189,7 +189,7 @@ func (p *past) dropOwn(f *File) {
 	for _, e := range p.referenced {
 		among[e.Payment] = true
 	}
-	for _, row := range f.rows(func(row *Row) bool { return among[row.money()] && row.doubt == nil }) {
+	for _, row := range f.rows(func(row *Row) bool { return among[row.money()] && row.doubt == nil && row.Result != AnsweredPaid }) {
 		for _, spelling := range row.spellings(nil, nil) {
 			own[named{row.money(), nameOf(spelling)}] = true
 		}

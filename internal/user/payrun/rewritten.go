@@ -23,6 +23,9 @@ func rewritings(reference string) (aliases []uint64) {
 	return aliases
 }
 
+// spreadsheetError is what is left of a reference such as -A-1, which was taken for a formula. Its words depend on the language.
+var spreadsheetError = regexp.MustCompile(`^(#[¿¡]?[\pL/0]+[?!]|#N/?[ADV]|#{3,}|(Err|Fehler):\d{3})$`)
+
 // keptDigits is how many digits of a number a spreadsheet keeps.
 const keptDigits = 15
 
@@ -128,6 +131,11 @@ func shapeOf(parts []string) (shape string) {
 	return shape
 }
 
+// monthOf returns the number of the month with a name in small letters, or 0.
+func monthOf(name string) int {
+	return 1 + slices.IndexFunc(monthNames[:], func(names []string) bool { return slices.Contains(names, name) })
+}
+
 func readDate(parts []string, order string) (d date, ok bool) {
 	if len(parts) != len(order) {
 		return d, false
@@ -136,7 +144,7 @@ func readDate(parts []string, order string) (d date, ok bool) {
 		n, err := strconv.Atoi(part)
 		switch {
 		case order[i] == 'm' && err != nil:
-			d.month = 1 + slices.IndexFunc(monthNames[:], func(names []string) bool { return slices.Contains(names, part) })
+			d.month = monthOf(part)
 		case order[i] == 'm' && n <= len(monthNames):
 			d.month = n
 		case order[i] == 'd' && n >= 1 && n <= 31:

@@ -5,7 +5,7 @@
 // A row with no reference gets one made from its own contents.
 //
 // A row that may have been paid in another spelling, or whose contents next month's row would share, is a doubt.
-// Nothing is sent until the user has answered each in the row itself: "paid", or "after" a place in the chain's order.
+// Nothing is sent until the user has answered each in the row itself: "paid", or "after" a place in the chain's order, with the row's code.
 // The check sees all payments up to some place, and each transfer names that place beside its aliases.
 // So the rules refuse one that a later payment has overtaken, and the run checks it again.
 //
@@ -188,7 +188,7 @@ func (r *Run) submit(ctx context.Context, parts []part) ([]*transaction, []*clie
 	for i, p := range parts {
 		txs[i], transfers[i] = &transaction{Referenced: true, By: After{References: r.rules.NextNumber + 1}}, p.ops
 		for _, row := range p.rows {
-			txs[i].Payments = append(txs[i].Payments, row.Payment)
+			txs[i].add(row)
 		}
 	}
 	sent, err := r.Signer.SendRecorded(ctx, transfers, func(sent []*client.Sent) error {

@@ -18,16 +18,21 @@ type Single struct {
 	Client *client.Client
 	Payer  uint64
 	Payment
-	Typed  string // the reference
-	Forced bool   // it goes past the sequencers
-	After  *After // the user's answer to an earlier refusal, or nil
+	Typed  string  // the reference
+	Forced bool    // it goes past the sequencers
+	After  *Answer // the user's answer to an earlier refusal, or nil
 }
 
 // Check returns the transfer to send, or an [ErrMayBePaid] unless the payment is new or the chain itself will refuse it.
 func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
-	f := &File{Rows: []Row{{Payment: s.Payment, reference: Clean(s.Typed), original: unmangled(s.Typed), onChain: Clean(s.Typed), answer: s.After}}}
+	f := &File{Rows: []Row{{Payment: s.Payment, reference: Clean(s.Typed), original: unmangled(s.Typed), onChain: Clean(s.Typed), said: s.After}}}
 	row := &f.Rows[0]
-	err := s.awaitOthers(ctx, row)
+	signingID, err := s.Client.SigningID(ctx)
+	if err != nil {
+		return op, err
+	}
+	f.takeAnswers(signingID)
+	err = s.awaitOthers(ctx, row)
 	if errors.Is(err, ErrHeld) {
 		row.ask(After{}, "%v, and one may make this payment", err)
 	} else if err != nil {
@@ -51,17 +56,15 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 		return op, s.refuse("was already paid to account %d under %q. If this is a further payment, give it a reference that differs in more than case or zeros",
 			s.Account, use.Reference)
 	}
-	if err := s.After.checkReached(placeOf(rules)); err != nil {
-		return op, fmt.Errorf("%w, because %w", ErrMayBePaid, err)
-	}
 	due := []*Row{row}
 	past, err := reading{client: s.Client, payer: s.Payer, rules: rules, due: due}.read(ctx)
 	if err != nil {
 		return op, err
 	}
 	if f.suspectPast(due, past, nil); row.doubt != nil {
+		_, ifNew := f.answers(row)
 		return op, s.refuse("to account %d may have been paid already: %s. If you know that this is a further payment, add --after %s",
-			s.Account, row.doubt, row.doubt.ifNew)
+			s.Account, row.doubt, ifNew)
 	}
 	return op, nil
 }
@@ -82,7 +85,7 @@ func (s Single) awaitOthers(ctx context.Context, row *Row) error {
 		return isHash(posted) || len(own.find(payment, looksOf(posted, s.Account))) > 0
 	})
 	switch {
-	case err != nil || s.Forced && s.After != nil:
+	case err != nil || s.Forced && row.answer != nil:
 		return err
 	case s.Forced:
 		return awaitSequencedBriefly(ctx, s.Client, keys)

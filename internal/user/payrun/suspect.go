@@ -35,12 +35,18 @@ func (f *File) suspectEdits(due []*Row, strays []stray) {
 			byReference[s.Reference] = s
 		}
 	}
+	last := f.lastMonth(strays)
 	for _, row := range due {
-		if s, gone := byMoney[row.money()]; gone {
-			row.suspect(s.by, "this file has paid the same for a row that is now changed or gone")
+		equal, sameMoney := byMoney[row.money()]
+		named, sameReference := byReference[row.Reference]
+		if last != nil && row.reference != "" && (!sameMoney || !sameReference && last.isFollowedBy(row)) {
+			continue
 		}
-		if s, gone := byReference[row.Reference]; gone {
-			row.suspect(s.by, "this file has paid %s for a row %s, which is now changed or gone", f.describe(s.Payment), likeWhat(row))
+		if sameMoney {
+			row.suspect(equal.by, "this file has paid the same for a row that is now changed or gone")
+		}
+		if sameReference {
+			row.suspect(named.by, "this file has paid %s for a row %s, which is now changed or gone", f.describe(named.Payment), likeWhat(row))
 		}
 	}
 }
@@ -90,6 +96,7 @@ func (f *File) suspectPast(due []*Row, p *past, begun *uint64) {
 	f.suspectOtherPayees(due, p)
 	for _, row := range due {
 		p.suspectPlain(row, begun)
+		row.suspectStaleAnswer()
 		if row.doubt == nil {
 			continue
 		}
@@ -98,6 +105,18 @@ func (f *File) suspectPast(due []*Row, p *past, begun *uint64) {
 		if p.mayBePlain(row) {
 			row.doubt.ifNew.Transactions = p.now.Transactions
 		}
+	}
+}
+
+// suspectStaleAnswer tells why an answer did not count. A row that is marked as paid is never sent unasked.
+func (r *Row) suspectStaleAnswer() {
+	const stale = "its answer has no code, or one for another row or file, or from before a restore"
+	switch {
+	case r.said == nil || r.answer != nil:
+	case r.doubt != nil:
+		r.ask(After{}, stale)
+	case r.said.paid:
+		r.ask(After{}, "no payment looks like it, and "+stale)
 	}
 }
 
@@ -131,6 +150,9 @@ func (p *past) suspectEqual(due []*Row) {
 			continue
 		case row.reference == "":
 			row.suspectPayments(equal[money], "it has no reference, and the same was paid")
+			continue
+		case spreadsheetError.MatchString(row.reference):
+			row.suspectPayments(equal[money], "a spreadsheet has put an error in place of its reference, and the same was paid")
 			continue
 		case mayHaveLostDigits(row.reference):
 			row.suspectPayments(unread[money], "a spreadsheet may have cut its reference short, and the same was paid")

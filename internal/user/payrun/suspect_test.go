@@ -118,8 +118,6 @@ func TestAnAnswerCoversItsOwnRowAndNoLaterPayment(t *testing.T) {
 	for answer, want := range map[string]string{"": "3 2", "after 1": "3 2", "After 3": "- 2", "PAID": "- 2"} {
 		require.Equal(t, want, doubts(read(t, fmt.Sprintf(rows, answer)), pastOf(aliasesOnly, "A-1", "B-1", "A-01", "C-1")), answer)
 	}
-	f := read(t, answered+"20,1,USD,A,after 20270101")
-	require.ErrorContains(t, f.checkAnswers(f.rows((*Row).unpaid), After{5, 9}), "row 2: the answer is after 20270101")
 }
 
 func TestADoubtShowsEveryPaymentThatItsAnswerCovers(t *testing.T) {
@@ -134,7 +132,7 @@ func TestADoubtShowsEveryPaymentThatItsAnswerCovers(t *testing.T) {
 }
 
 func TestAPaidRowThatHasGoneIsADoubtForAnEqualOne(t *testing.T) {
-	gone := stray{read(t, heading+"20,1,USD,old").Rows[0].Payment, After{References: 2}}
+	gone := stray{Payment: read(t, heading+"20,1,USD,old").Rows[0].Payment, by: After{References: 2}}
 	for rows, want := range map[string]string{
 		"20,1,USD,anything,": "2", "20,1,USD,,": "2/9", "21,5,USD,old,": "2", "20,2,USD,new,": "-",
 		"20,1,USD,anything,after 2": "-", "20,1,USD,anything,after 1": "2",
@@ -194,6 +192,17 @@ func TestLastMonthsAnswerDoesNotCallThisMonthsRowPaid(t *testing.T) {
 	f.Rows[0].Result = Paid
 	f.reopenBare()
 	require.Equal(t, "2/9", doubts(f, pastOf(aliasesOnly, "pay:20:1.00USD", "pay:20:1.00USD>1")))
+}
+
+func TestASpreadsheetsErrorIsADoubtBesideAnyEqualPayment(t *testing.T) {
+	for _, reference := range []string{"#NAME?", "#WERT!", "#DIV/0!", "#N/A", "#NV", "#¿NOMBRE?", "########", "Err:509"} {
+		require.Equal(t, "1", doubts(rowUnder(t, reference), pastOf(aliasesOnly, "-A-1")), reference)
+	}
+	require.Equal(t, "-", doubts(rowUnder(t, "#1002"), pastOf(aliasesOnly, "#1001")))
+}
+
+func TestARowThatIsAnsweredAsPaidHidesNoPaymentFromAnother(t *testing.T) {
+	require.Equal(t, "- 1", doubts(read(t, answered+"20,1,USD,INV-1,paid\n20,1,USD,INV/01,"), pastOf(aliasesOnly, "INV-1")))
 }
 
 func FuzzRewritings(f *testing.F) {
