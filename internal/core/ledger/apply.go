@@ -70,6 +70,7 @@ func (s *State) commit(tx *Tx, e *Effects) {
 		s.bank.credit(holding{b.To, b.Asset}, b.Amount)
 	case *Inbox:
 		s.collect(tx)
+		s.shieldQuotes(b, e)
 		s.takeIn(tx.Signer, b, e)
 	case *Reserve:
 		s.collect(tx)

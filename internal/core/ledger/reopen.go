@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/tidewell/quayside/internal/core/frame"
+import (
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+)
 
 // The ledger has one frame of its own, through which it tells the rules all that they must know: their image, their
 // fees and rooms, the numbers to skip, and from which block orders trade again. It follows every stop of the operator's
@@ -33,8 +37,22 @@ func (s *State) queueOwn(due uint64, data []byte, e *Effects) {
 // queueReopening lets cancels go first. Edition 0 knows no such thing.
 func (s *State) queueReopening(e *Effects) {
 	if s.Edition() > 0 {
-		s.queueOwn(max(s.height+1, s.inbox.lastDue()), s.ownFrame(), e)
+		s.queueOwn(max(e.Height+1, s.inbox.lastDue()), s.ownFrame(), e)
 	}
+}
+
+// shieldQuotes keeps an order that is forced during a backlog from trading, since sequencers then take no cancel.
+// One frame serves a block's orders, which are all due before its time is up.
+func (s *State) shieldQuotes(b *Inbox, e *Effects) {
+	isOwn := func(item InboxItem) bool { return item.Kind == frame.Upgrade }
+	if s.renewed() && s.Backlogged() && slices.ContainsFunc(b.Forced, placesOrder) && !slices.ContainsFunc(e.Inbox, isOwn) {
+		s.queueReopening(e)
+	}
+}
+
+func placesOrder(forced []byte) bool {
+	tx, _ := frame.ParseTx(forced) // the inbox takes no other
+	return slices.ContainsFunc(tx.AppendOps(nil), func(op frame.Op) bool { return op.Places() })
 }
 
 // reopen queues the ledger's frame if the block that is ending calls for it. An upgrade has queued its own.

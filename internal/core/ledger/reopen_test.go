@@ -68,6 +68,26 @@ func TestCancelsGoFirstAfterEveryStop(t *testing.T) {
 	}
 }
 
+// Sequencers take no cancel during a backlog, but the inbox stays open.
+func TestAForcedOrderCannotTakeTheQuotesThatABacklogHasStranded(t *testing.T) { // RU81
+	w := newWorld(t, defaultCaps)
+	for !w.Backlogged() {
+		w.fill(50, testFrame(100, 1, frame.MaxFrameWork))
+	}
+	force := func(sequence uint64, op frame.OpKind) []byte {
+		return w.sign(alice, &Inbox{Sequence: sequence, Forced: [][]byte{frame.Sign(bob, w.SigningID(), frame.DomainForced, 1, 0, []frame.Op{{Kind: op}})}})
+	}
+	require.Len(t, w.block(force(0, frame.Cancel)).Inbox, 1, "a cancel needs no frame before it")
+	w.block(force(1, frame.PlaceOrder), force(2, frame.Replace))
+	w.restart()
+	var placed []frame.Placed
+	for len(w.InboxWaiting()) > 0 {
+		placed = append(placed, w.block().Frames...)
+	}
+	require.Equal(t, []frame.Kind{frame.Forced, frame.Upgrade, frame.Forced, frame.Forced}, kindsOf(placed))
+	require.Greater(t, ownFrameOf(t, placed[1]).TradesFrom, placed[3].Height)
+}
+
 func TestNoChunkOvertakesTheLedgersFrameInALongInbox(t *testing.T) {
 	w := newWorld(t)
 	for sequence := range uint64(5) {
