@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // order has one request decided.
@@ -124,6 +125,13 @@ func TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer(t *testing.T) {
 func TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder(t *testing.T) {
 	t.Parallel()
 	require.True(t, mislead(t, exchange.Edition, 10), spoiled)
+}
+
+func TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrderInEdition1(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ3", Symptom: spoiled}, func(t *testing.T) {
+		require.True(t, mislead(t, 1, 10), spoiled)
+	})
 }
 
 // The preview takes the maker's order for cancelled, and so each buy for unfilled.
