@@ -67,7 +67,7 @@ The rule that a frame must declare all its fixed work made the rules shorter. A 
 
 `leader/doubts.go` stays, for chains of edition 1 only. Without it any user could starve others' orders there at will, where today that takes a stall.
 
-A sequencer of 0.2.0 declares nothing for an expired transaction. If such a frame waited through the pause, edition 2 would skip it. Exempting the first blocks would have kept both ways of counting, so the changelog asks for sequencers to be upgraded first.
+A sequencer of 0.2.0 declares nothing for an expired transaction. If such a frame waited through the pause, edition 2 would skip it. At first the changelog only asked for sequencers to be upgraded first. Now [what has expired needs no work](bugs/RU80-the-upgrade-voided-accepted-frames.md), as in edition 1.
 
 ## What went wrong
 

@@ -23,6 +23,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
+| [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
 | [V2](V2-alarm-switched-off.md) | a thief could switch the `diverged` alarm off | partly fixed |
 
 ## Fixed
@@ -248,7 +249,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [READ-4](READ-4-fresh-though-behind.md) | a verifier that was 15 short blocks behind called its answers fresh | fixed |
 | [ROOT-6](ROOT-6-richer-liars-won.md) | richer liars made a false root final | fixed |
 | [RU10](RU10-a-spare-key-cost-more-than-was-listed.md) | a spare key cost more than the chain and the commands said | fixed |
-| [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | fixed |
+| [RU80](RU80-the-upgrade-voided-accepted-frames.md) | the upgrade to edition 2 voided accepted frames | fixed |
+| [RU81](RU81-a-forced-order-took-stranded-quotes.md) | a forced order took the quotes that a backlog had stranded | fixed |
 | [RU20](RU20-starved-cancel-alls-passed-the-step-limit.md) | a frame of starved cancel-alls passed the machine's step limit | fixed |
 | [S1](S1-caps-too-high-for-one-verifier.md) | the default caps were too high for one verifier | fixed |
 | [SE1](SE1-second-disk-lost-during-catch-up.md) | a false `posted` when a second disk was lost while the first was catching up | fixed |

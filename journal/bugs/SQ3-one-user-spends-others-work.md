@@ -1,6 +1,6 @@
 # SQ3: one user voided other people's accepted transfers
 
-Status: fixed in edition 2
+Status: partly fixed
 
 **How it showed.** A user paid an account in the block that opened it. The preview took the money for gone, and the user's later buys for unfunded.
 In the block they swept the user's own orders, with the work that the frame had declared for others, whose transfers answered `out_of_work`.
@@ -43,3 +43,5 @@ Whatever misleads the preview, a transaction now gets at least the work that it 
 
 **Its tests.** `TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder` passes with no wrapper. It and both cases of `TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer` failed with the leader's half alone.
 `exchange.TestNoSweepTakesTheWorkThatAFrameKeepsForAnother` has the rule.
+
+**What is left.** A chain keeps the stall's case until it has edition 2, and so do the frames that were accepted before, which name no extras. `TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrderInEdition1` is expected to fail.

@@ -52,14 +52,17 @@ func TestNoTradeStarvesAnOperationOfFixedWork(t *testing.T) {
 	require.NotZero(t, starved[exchange.CutShort]*starved[exchange.More])
 }
 
-func TestAFrameOfEdition1KeepsNoWorkBackForWhatHasExpired(t *testing.T) {
-	x := openOld(t)
-	x.upgrade(0)
-	x.height = 9
-	x.expect(exchange.OK, 1, sell(1, 5, 1))
-	late := append(frame.AppendExpiringBody(nil, 3, 0, 8, []frame.Op{pay(0, usd, 1)}), make([]byte, frame.SignatureSize)...)
-	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.Expired},
-		x.apply(sequenced(exchange.OrderWork+exchange.FillWork, x.next(2, buy(1, 5, 1)), late)))
+// A sequencer of release 0.2.0 declares nothing for what has expired, and its frames can wait through the upgrade.
+func TestAFrameKeepsNoWorkBackForWhatHasExpired(t *testing.T) { // RU80
+	for _, edition := range []int{1, exchange.Edition} {
+		x := openOld(t)
+		x.upgrade(0)
+		x.height = 9
+		x.expect(exchange.OK, 1, sell(1, 5, 1))
+		x.apply(upgradeTo(edition, 0, frame.Changes{}))
+		accepted := sequenced(exchange.OrderWork+exchange.FillWork, expiring(0, 0, 8, pay(1, usd, 1)), x.next(2, buy(1, 5, 1)), expiring(3, 0, 8, withdraw(usd, 1)))
+		require.Equal(t, []exchange.Outcome{exchange.Expired, exchange.OK, exchange.Expired}, x.apply(accepted), "edition %d", edition)
+	}
 }
 
 func declared(work uint32, extras []uint32, txs ...[]byte) frame.Placed {
@@ -89,21 +92,16 @@ func TestAFrameThatDeclaresLessThanItsFixedWorkIsMalformed(t *testing.T) {
 	x.height = 9
 	payment := pay(0, usd, 1)
 	txs := [][]byte{x.next(1, payment), expiring(2, 0, 8, payment), unsigned(3, 7, payment)}
-	require.Empty(t, x.apply(sequenced(3*exchange.TransferWork-1, txs...)))
+	require.Empty(t, x.apply(sequenced(2*exchange.TransferWork-1, txs...)))
 	require.Equal(t, exchange.Malformed, x.log.Frames[0].Verdict)
-	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.Expired}, x.apply(sequenced(3*exchange.TransferWork, txs...)))
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.Expired}, x.apply(sequenced(2*exchange.TransferWork, txs...)))
 }
 
-// Or an operator would get both the bytes and the fills for the price of one.
-func TestTheFixedWorkOfADecoyPaysForNoFill(t *testing.T) {
-	padding := many(10, func(uint32) frame.Op { return pay(0, usd, 1) })
-	for _, decoy := range [][]byte{expiring(3, 0, 8, padding...), unsigned(3, 7, padding...)} {
-		x := open(t)
-		x.height = 9
-		x.expect(exchange.OK, 1, sell(1, 5, 1))
-		outcomes := x.apply(sequenced(10*exchange.TransferWork+exchange.OrderWork, decoy, x.next(2, buy(1, 5, 1))))
-		require.Equal(t, exchange.CutShort, outcomes[len(outcomes)-1])
-	}
+func TestTheFixedWorkOfAWrongNumberPaysForNoFill(t *testing.T) {
+	x := open(t)
+	x.expect(exchange.OK, 1, sell(1, 5, 1))
+	decoy := unsigned(3, 7, many(10, func(uint32) frame.Op { return pay(0, usd, 1) })...)
+	require.Equal(t, []exchange.Outcome{exchange.CutShort}, x.apply(sequenced(10*exchange.TransferWork+exchange.OrderWork, decoy, x.next(2, buy(1, 5, 1)))))
 }
 
 func TestEdition1CannotReadExtras(t *testing.T) {

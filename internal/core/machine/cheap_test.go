@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
 )
 
 var cancelEverywhere = frame.Op{Kind: frame.CancelAll, Market: frame.AllMarkets}
@@ -66,6 +67,24 @@ func TestHeaviestStarvedCancelAllsFitTheStepLimit(t *testing.T) {
 			requireFits(t, full, idle)
 		})
 	}
+}
+
+// What has expired needs no work, so it can fill the bytes that the dearest work leaves.
+func TestHeaviestFrameOfExpiredOperationsFitsTheOverhead(t *testing.T) {
+	x := withAllMarkets(exchange.Edition)
+	var txs [][]byte
+	for size := frame.Overhead; ; {
+		tx := frame.SignExpiring(seeded.PrivateKey(1, 0), testChain, frame.DomainSequenced, uint64(len(txs)), 0, 1, slices.Repeat([]frame.Op{cancelEverywhere}, frame.MaxOps))
+		if size += frame.PostedSize(tx); size > frame.MaxFrameSize {
+			break
+		}
+		txs = append(txs, tx)
+	}
+	x.add(frame.Placed{Height: 2, Bytes: aggregate(txs, slices.Repeat([][32]byte{publicKey(0)}, len(txs)), 0)}, true)
+	frames, did := x.replay(t)
+	require.Equal(t, []exchange.Outcome{exchange.Expired}, slices.Compact(did.Outcomes))
+	t.Log(frames[0].end.Steps, "instructions, of", maxOverhead)
+	require.LessOrEqual(t, frames[0].end.Steps, uint32(maxOverhead))
 }
 
 // Resting at a price that has a queue costs the least work, and may still search three tries to the bottom.

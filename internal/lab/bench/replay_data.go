@@ -72,7 +72,7 @@ func (d *postedData) startBlock() { d.blocks, d.blockTxs = append(d.blocks, nil)
 func (d *postedData) add(data []byte) {
 	header, _ := frame.ReadHeader(data)
 	block := &d.blocks[len(d.blocks)-1]
-	*block = append(*block, frame.Placed{Kind: frame.Sequenced, First: len(*block) == 0, Bytes: data})
+	*block = append(*block, frame.Placed{Kind: frame.Sequenced, First: len(*block) == 0, Height: uint64(len(d.blocks) + 1), Bytes: data})
 	d.txs += int(header.Signatures)
 	d.blockTxs += int(header.Signatures)
 	d.bytes += len(data)

@@ -54,7 +54,7 @@ type Config struct {
 	FreshKeys bool
 	// Padding has the fillers spend their bytes on operations that no work pays for, and not on signatures.
 	Padding bool
-	// Edition is that of the chain's rules. From 2 they skip the fillers, which declare no work, once their signatures are checked.
+	// Edition is that of the chain's rules. From 2 they skip a filler, which declares no work, unless it has expired, as padding then has.
 	Edition uint32
 	Seed    uint64
 }
@@ -65,7 +65,7 @@ type Frame struct {
 	Forged bool
 }
 
-// Operator makes the frames. Each call's must be run after the last one's.
+// Operator makes the frames. Each call's must be run after the last one's, and after block 1.
 type Operator struct {
 	Config
 	rng        *rand.Rand
@@ -216,7 +216,7 @@ func (o *Operator) openAccount() frame.Op {
 }
 
 func (o *Operator) addHeavy(signer uint64, ops []frame.Op, work uint32) {
-	body := o.body(signer, ops, true)
+	body := o.body(signer, 0, ops, true)
 	if len(o.drafts) == 0 || !o.drafts[len(o.drafts)-1].holds(body, work) {
 		o.begin(false)
 	}
@@ -238,8 +238,8 @@ func (o *Operator) add(signer uint64, body []byte, work uint32) {
 	o.left.Signatures, o.left.Work, o.left.bytes = o.left.Signatures-1, o.left.Work-uint64(work), o.left.bytes-size
 }
 
-func (o *Operator) body(signer uint64, ops []frame.Op, counts bool) []byte {
-	body := frame.AppendBody(nil, signer, uint64(o.sequences[signer]), ops)
+func (o *Operator) body(signer, lastBlock uint64, ops []frame.Op, counts bool) []byte {
+	body := frame.AppendExpiringBody(nil, signer, uint64(o.sequences[signer]), lastBlock, ops)
 	if counts {
 		o.sequences[signer]++
 	}
@@ -257,7 +257,7 @@ func (o *Operator) fill() {
 	if o.Padding {
 		ops = slices.Repeat(ops, frame.MaxOps)
 	}
-	size := fillerSize + 2*(len(ops)-1) + 1
+	size := fillerSize + 2*(len(ops)-1) + 1 + 2*int(o.fillersLastBlock())
 	for o.left.Frames > 0 {
 		signatures := min(o.left.Signatures, (o.left.bytes-o.left.Frames*frame.Overhead)/size)
 		if signatures <= 0 {
@@ -285,6 +285,14 @@ func (o *Operator) addFiller(forged, young bool, count int, ops []frame.Op, work
 	}
 	for range count {
 		o.idle = (o.idle + scatter) % uint64(o.Population.Size())
-		o.add(o.idle, o.body(o.idle, ops, !forged && o.Edition < 2), workEach)
+		o.add(o.idle, o.body(o.idle, o.fillersLastBlock(), ops, !forged && (o.Edition < 2 || o.Padding)), workEach)
 	}
+}
+
+// fillersLastBlock is 0 for none.
+func (o *Operator) fillersLastBlock() uint64 {
+	if o.Padding && o.Edition >= 2 {
+		return 1
+	}
+	return 0
 }

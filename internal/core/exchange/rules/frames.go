@@ -10,8 +10,14 @@ import (
 // A frame declares its work, and the ledger counts that against a block's cap. Of it, the rules keep each
 // transaction its fixed work, and the extra that the frame names for it. The rest is spare, for whoever
 // first needs more. So no transaction can use up another's work, whatever the sequencer failed to foresee.
-//
-// Fixed work is spent even by a transaction that does not run, since a verifier has to read it all the same.
+
+// fixedWork is nothing for a transaction that has expired, as in edition 1, whose sequencers' frames may wait through the upgrade.
+func (x *exchange) fixedWork(tx *frame.Entry) uint32 {
+	if x.expired(tx) {
+		return 0
+	}
+	return FixedWork(tx)
+}
 
 func (x *exchange) signedFrame(scratch *Scratch, kind frame.Kind, data []byte, authentic bool) Verdict {
 	entries, spare, verdict := x.checkFrame(scratch, kind, data, authentic)
@@ -20,7 +26,7 @@ func (x *exchange) signedFrame(scratch *Scratch, kind frame.Kind, data []byte, a
 	}
 	for i := range entries {
 		tx := &entries[i]
-		fixed := FixedWork(tx)
+		fixed := x.fixedWork(tx)
 		spare += tx.Extra
 		x.host.BeginTx(i)
 		ops := scratch.operations(i, data)
@@ -51,7 +57,7 @@ func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, au
 	var kept uint32
 	var newest uint64
 	for i := range entries {
-		kept, newest = kept+FixedWork(&entries[i])+entries[i].Extra, max(newest, entries[i].Key)
+		kept, newest = kept+x.fixedWork(&entries[i])+entries[i].Extra, max(newest, entries[i].Key)
 	}
 	signatures, work := frame.Cost(kind, data)
 	if work < kept {

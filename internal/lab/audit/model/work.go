@@ -34,7 +34,7 @@ func (x *Exchange) expired(tx *Tx) bool { return tx.lastBlock != 0 && tx.lastBlo
 
 // fixedWork returns what a transaction costs before any meeting or removal.
 func (x *Exchange) fixedWork(tx *Tx) (work uint64) {
-	for i := 0; i < len(tx.ops) && (x.terms.Edition >= 2 || !x.expired(tx)); i++ {
+	for i := 0; i < len(tx.ops) && !x.expired(tx); i++ {
 		work += x.priceOf(&tx.ops[i])
 	}
 	return min(work, txWork)

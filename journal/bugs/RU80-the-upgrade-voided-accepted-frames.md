@@ -1,0 +1,12 @@
+# RU80: the upgrade to edition 2 voided accepted frames
+
+Status: fixed
+
+- **How it showed.** A sequencer of 0.2.0 declares no work for a transaction that has expired. If its frame waited through the upgrade's pause, edition 2 skipped all of it, with other users' accepted transfers.
+  A smaller shortfall left their orders `cut_short`.
+- **Cause.** Edition 2 wanted the fixed work of every transaction, and only the changelog asked for sequencers to be upgraded first. No release with edition 2 had been made.
+- **Fix.** As in edition 1, a frame keeps nothing for a transaction that has expired. The old sequencer declares at least the fixed work of any other, and what had expired for it still has.
+- **Test.** `exchange.TestAFrameKeepsNoWorkBackForWhatHasExpired`. `machine.TestHeaviestFrameOfExpiredOperationsFitsTheOverhead` has the step limit.
+- **Cost.** An operator can again fill a block's spare bytes with operations that no work pays for, as it could when the caps were set. `--padding` now does so with expired ones.
+- **Rejected.** The ledger cannot see a sequencer's release, or its log, so it cannot refuse the decree. An exemption for the first blocks fails, since old sequencers stop at the switch and may be upgraded any time later.
+  A new leader could raise the declared work, which no user signs, but the chunks are already cut and linked by their hashes.
