@@ -81,11 +81,14 @@ func TestAValidatorThatReturnsWithDroppedBlocksKeepsThemAsideAndRejoins(t *testi
 	act := w.Act(era.Restore, nil, 0, 1, 2, 3)
 	w.restart(4, 0, 1, 2, 3) // it is up while the signers fetch, with later blocks and a chunk that are dropped
 	w.readAfresh()
+	w.up = w.Client(0, 1, 2, 3) // until the act has a block, no reader can tell that those are dropped
+	w.advance(2)
 	w.agree(0, 1, 2, 3, 4)
 	number, _ := w.state.LastChunk()
 	require.Zero(t, number)
 	require.Equal(t, act.Cut.Height+1, w.state.Era().First)
 	require.True(t, strings.HasPrefix(must(os.ReadDir(w.Data(4)))[0].Name(), "aside-"))
+	w.up = w.Client()
 	w.land((&chunker{id: w.state.SigningID()}).next(1000))
 }
 
@@ -120,6 +123,7 @@ func TestAfterAForkSignersGiveUpTheirOwnChainForTheOneThatIsChosen(t *testing.T)
 		s.Close()
 	}
 	restartAll(w.Cluster)
+	w.up = w.Client(0) // the others serve their own chain until they give it up
 	w.agree(0, 1, 2, 3)
 	for _, i := range []int{2, 3} {
 		require.Contains(t, w.Log(i), "an act has dropped blocks")
