@@ -1,6 +1,7 @@
 package challenger
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -105,4 +106,12 @@ func TestAChallengerSignsNothingInTheRankedGameAndSaysSo(t *testing.T) {
 	h := sealDeposit(t, g, 1)
 	require.Empty(t, h.challenger.Flush())
 	require.Contains(t, h.challenger.Status(h.State).Trouble, "quayside act")
+}
+
+func TestAShortageNamesTheBondAsAnAmount(t *testing.T) {
+	g := validatortest.Genesis(validatortest.Keys(4))
+	g.Assets[genesis.BondAsset].Decimals = 2
+	h := sealDeposit(t, g, 1)
+	want := fmt.Sprintf("a bond is %d.%02d USD, and its key %s has 0.00 USD", g.Game.MinBond/100, g.Game.MinBond%100, genesis.Address(keyfile.Public(honestKey)).Checksummed())
+	require.Contains(t, h.challenger.Status(h.State).Trouble, want)
 }

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/big"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/dispute/player"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/user/amount"
 )
 
 // funds returns what the key may lock as one stake. The game takes one bond of it.
@@ -33,7 +33,11 @@ func (s *Scheduler) shortOfNextBond(state *ledger.State) string {
 
 // shortOf explains why wealth does not buy a bond, if it does not.
 func (s *Scheduler) shortOf(state *ledger.State, bond, wealth uint64, what string) string {
-	money := func(units uint64) string { return amount.Of(state.Genesis().Assets).Format(genesis.BondAsset, units) }
+	asset := state.Genesis().Assets[genesis.BondAsset]
+	money := func(units uint64) string {
+		value, _ := new(big.Rat).SetString(fmt.Sprintf("%de-%d", units, asset.Decimals)) // always a number
+		return value.FloatString(int(asset.Decimals)) + " " + asset.Symbol
+	}
 	if s.limit != 0 && s.limit < bond {
 		return fmt.Sprintf("%s: a bond is %s (%d units), and its `stake` setting allows %s", what, money(bond), bond, money(s.limit))
 	} else if wealth < bond {
