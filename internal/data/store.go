@@ -155,7 +155,7 @@ func (s *Store) admits(label ledger.Label) error {
 		return nil
 	}
 	if !s.rules.Limits().References() {
-		return fmt.Errorf("%w: this chain's blocks carry whole chunks, so send them to Submit", ledger.ErrMalformed)
+		return fmt.Errorf("%w: this chain takes no data until it has been moved", ledger.ErrPaused)
 	}
 	if err := s.cursor.Admits(label); err != nil || e != nil && e.charged > 0 {
 		return err

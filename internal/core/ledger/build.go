@@ -11,8 +11,8 @@ import (
 // so that a send cannot spend what a backing is about to lock. The references are
 // those that the caller is ready to name, in order, as [State.Decode] returns them.
 func (p *Pool) Build(references ...*Tx) [][]byte {
-	l, block, chunks := p.s.Limits(), p.s.newPlan(), slices.Concat(p.chunks.waiting, references)
-	queues := [Lanes][]*Tx{GameLane: p.plays(), DataLane: chunks, OrdinaryLane: p.ordinary()}
+	l, block := p.s.Limits(), p.s.newPlan()
+	queues := [Lanes][]*Tx{GameLane: p.plays(), DataLane: references, OrdinaryLane: p.ordinary()}
 	for lane, share := range [Lanes]genesis.Lane{GameLane: l.GameLane, DataLane: l.DataLane, OrdinaryLane: l.OrdinaryLane} {
 		queues[lane] = p.fill(block, queues[lane], share)
 	}

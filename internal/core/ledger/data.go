@@ -135,7 +135,7 @@ func (tx *Tx) Split() (Label, *Data) {
 	if Kind(tx.Raw[0]) != KindChunk {
 		return Label{}, nil
 	}
-	d := newData(chunkOf(tx), tx.chunk)
+	d := newData(tx.Body.(*Chunk), tx.chunk)
 	d.joined = tx.Raw[ChunkOverhead-ed25519.SignatureSize:][:d.Bytes]
 	return Label{Summary: d.Summary, Signer: tx.Signer, Signature: signatureOf(tx.Raw)}, d
 }

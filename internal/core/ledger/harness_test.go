@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,7 +78,8 @@ type world struct {
 	*State
 	pool     *Pool
 	follower *State
-	last     Chunk // the last chunk made
+	last     Chunk          // the last chunk made
+	waiting  map[uint64]*Tx // that wait, by number. Blocks carry them whole, as the first releases' did.
 }
 
 func newWorld(tb testing.TB, edits ...func(*genesis.Genesis)) *world {
@@ -100,7 +103,31 @@ func (w *world) offer(raw []byte) error {
 	if err != nil {
 		return err
 	}
-	return w.pool.Add(tx)
+	c, whole := tx.Body.(*Chunk)
+	if !whole || tx.reference != nil {
+		return w.pool.Add(tx)
+	}
+	if err := w.Cursor().Admits(Label{Number: c.Number, Prev: c.Prev, Signer: tx.Signer}); err != nil {
+		return err
+	}
+	if w.waiting == nil {
+		w.waiting = map[uint64]*Tx{}
+	}
+	w.waiting[c.Number] = tx
+	return nil
+}
+
+// build returns the block that the pool makes of what waits.
+func (w *world) build() [][]byte {
+	waiting := w.waiting
+	w.waiting = nil
+	var txs []*Tx
+	for _, number := range slices.Sorted(maps.Keys(waiting)) {
+		if w.offer(waiting[number].Raw) == nil {
+			txs = append(txs, w.waiting[number])
+		}
+	}
+	return w.pool.Build(txs...)
 }
 
 func (w *world) submit(raws ...[]byte) {
@@ -166,7 +193,7 @@ func (w *world) apply(raws ...[]byte) *Effects {
 func (w *world) block(raws ...[]byte) *Effects {
 	w.Helper()
 	w.submit(raws...)
-	return w.apply(w.pool.Build()...)
+	return w.apply(w.build()...)
 }
 
 func (w *world) runUntil(done func() bool) {

@@ -58,7 +58,7 @@ func TestAFullLaneOfMovesTakesAFewSlotsAndLeavesTheOthersTheirs(t *testing.T) {
 	for range l.DataLane.Slots {
 		w.submit(w.chunk(0, testFrame(100, 1, 1)))
 	}
-	block := w.pool.Build()
+	block := w.build()
 	e := w.apply(block...)
 	require.Len(t, block, l.BlockTxs)
 	require.Equal(t, l.DataLane.Slots, e.Lanes[DataLane].Slots)

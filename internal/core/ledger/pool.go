@@ -23,7 +23,6 @@ type Pool struct {
 	s              *State
 	game           *game.Pool
 	signingID      frame.ChainID // that the plays in game sign
-	chunks         chunkQueue
 	payouts        payoutQueue
 	paying         payingQueue
 	decree, rotate *Tx
@@ -32,7 +31,7 @@ type Pool struct {
 // NewPool returns the empty pool of s, which can have only one.
 func NewPool(s *State) *Pool {
 	s.pooled = make(decoded)
-	p := &Pool{s: s, chunks: chunkQueue{s: s}, payouts: payoutQueue{s: s}}
+	p := &Pool{s: s, payouts: payoutQueue{s: s}}
 	p.emptyGame()
 	p.paying = p.newPayingQueue()
 	return p
@@ -75,7 +74,7 @@ func (p *Pool) Add(tx *Tx) error {
 		if tx.reference != nil {
 			return fmt.Errorf("%w: only a proposer makes references; send the chunk itself", ErrMalformed)
 		}
-		return p.chunks.add(tx)
+		return fmt.Errorf("%w: a chunk waits in a validator's store, and not in its pool", ErrMalformed)
 	case *Payout:
 		return p.payouts.add(tx)
 	case *Decree:
@@ -109,13 +108,13 @@ func (p *Pool) Update() {
 		p.s.plays.Purge()
 		p.s.steps.Purge()
 	}
-	chunks, payouts, paying := p.chunks.waiting, p.payouts.waiting, p.paying.waiting
+	payouts, paying := p.payouts.waiting, p.paying.waiting
 	clear(p.s.pooled)
-	p.chunks, p.payouts = chunkQueue{s: p.s}, payoutQueue{s: p.s}
+	p.payouts = payoutQueue{s: p.s}
 	p.paying = p.newPayingQueue()
 	orders := p.orders()
 	p.decree, p.rotate = nil, nil
-	for _, waiting := range [][]*Tx{chunks, payouts, paying, orders} {
+	for _, waiting := range [][]*Tx{payouts, paying, orders} {
 		for _, tx := range waiting {
 			_ = p.Add(tx) // a refusal is the drop
 		}
@@ -133,11 +132,10 @@ func (p *Pool) orders() (txs []*Tx) {
 	return txs
 }
 
-// Len returns how many transactions wait, by [Lane].
+// Len returns how many transactions wait, by [Lane]. Chunks do not wait here.
 func (p *Pool) Len() [Lanes]int {
 	return [Lanes]int{
 		GameLane:     p.game.Len(),
-		DataLane:     len(p.chunks.waiting),
 		OrdinaryLane: len(p.orders()) + len(p.payouts.waiting) + len(p.paying.waiting),
 	}
 }

@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
@@ -60,45 +58,27 @@ func (w *world) fillUp(next func(n uint64) []byte) (taken int) {
 func TestAFullPoolSaysSoAndEachLaneKeepsItsShare(t *testing.T) { // fault C4
 	w := newWorld(t, smallBlocks)
 	batch := w.seal().Number
-	chunks := w.fillUp(func(uint64) []byte { return w.sized(16 << 10) })
+	const chunks = 100
+	for range chunks {
+		w.submit(w.sized(16 << 10))
+	}
 	sends := w.fillUp(func(n uint64) []byte { return w.sign(alice, &Send{Sequence: n, To: addressOf(bob), Amount: 1}) })
 	w.submit(w.sign(carol, &Send{To: addressOf(bob), Amount: 1}))
 	for tag := range uint32(250) {
 		entries := []game.Entry{{Batch: batch, Parent: w.Final().Root, Root: merkle.Hash{1}}}
 		w.submit(w.sign(bob, &Play{&game.Back{Tag: tag, Amount: w.genesis.Game.MinBond, Entries: entries, Until: w.until()}}))
 	}
-	expect(t, "waiting", w.pool.Len(), [Lanes]int{250, chunks, sends + 1})
+	expect(t, "waiting", w.pool.Len(), [Lanes]int{250, 0, sends + 1})
 
 	e := w.block()
 	expect(t, "slots", [Lanes]int{e.Lanes[GameLane].Slots, e.Lanes[DataLane].Slots, e.Lanes[OrdinaryLane].Slots}, [Lanes]int{200, 48, 52})
 	expect(t, "sends of the quiet signer", w.Sequence(addressOf(carol)), 1)
 
-	w.runUntil(func() bool { return w.pool.Len() == [Lanes]int{} })
+	w.runUntil(func() bool { return w.pool.Len() == [Lanes]int{} && len(w.waiting) == 0 })
 	last, _ := w.LastChunk()
 	expect(t, "chunks posted", int(last), 1+chunks)
 	expect(t, "sends made", int(w.Sequence(addressOf(alice))), sends)
 	expect(t, "decoded transactions still held", len(w.pooled), 0)
-}
-
-func TestTheNextChunkGetsIntoAPoolFullOfLaterOnes(t *testing.T) {
-	w := newWorld(t, smallBlocks)
-	first := w.sized(64 << 10)
-	w.fillUp(func(uint64) []byte { return w.sized(64 << 10) })
-	expect(t, "chunks before the first arrives", len(w.block().Chunks), 0)
-	expect(t, "chunks after", len(w.block(first).Chunks), 64)
-}
-
-func TestChunksMayArriveInAnyOrder(t *testing.T) {
-	w := newWorld(t)
-	var raws [][]byte
-	for range 100 {
-		raws = append(raws, w.chunk(0, testFrame(40, 1, 1)))
-	}
-	rand.New(rand.NewPCG(1, 2)).Shuffle(len(raws), func(i, j int) { raws[i], raws[j] = raws[j], raws[i] })
-	for some := range slices.Chunk(raws, 25) {
-		w.block(some...)
-	}
-	expect(t, "posted", w.Posted(), 100)
 }
 
 func TestOneSequenceNumberHoldsOneTransaction(t *testing.T) {
@@ -115,32 +95,4 @@ func TestSkipKeepsATransactionForLater(t *testing.T) {
 	expect(t, "transactions", len(w.block(w.sign(alice, deposits(0, 1)), w.chunk(0)).Txs), 1)
 	w.pool.Skip = nil
 	expect(t, "items", len(w.block().Inbox), 1)
-}
-
-// BenchmarkFullBlock is a block of 28 MiB, at a node whose pool has seen its
-// transactions and at one that sees them first.
-func BenchmarkFullBlock(b *testing.B) {
-	for _, pooled := range []bool{true, false} {
-		b.Run(map[bool]string{true: "pooled", false: "unseen"}[pooled], func(b *testing.B) {
-			w := newWorld(b)
-			for b.Loop() {
-				b.StopTimer()
-				var raws [][]byte
-				for range 56 {
-					raws = append(raws, w.chunk(0, slices.Repeat([][]byte{testFrame(3200, 57, 200)}, 160)...))
-					if pooled {
-						w.submit(slices.Clone(raws[len(raws)-1]))
-					}
-				}
-				b.StartTimer()
-				if err := w.Validate(raws); err != nil {
-					b.Fatal(err)
-				}
-				if _, err := w.Apply(raws); err != nil {
-					b.Fatal(err)
-				}
-				w.pool.Update()
-			}
-		})
-	}
 }

@@ -8,10 +8,10 @@ import (
 
 // Bounds of a pool. The game's are in its own package.
 const (
-	// PoolBlocks is how many full blocks of chunks a pool keeps, by bytes. It
-	// also keeps that many ordinary lanes of large inbox transactions.
+	// PoolBlocks is how many full blocks of chunks a validator keeps, by bytes. A pool
+	// keeps that many ordinary lanes of large inbox transactions.
 	PoolBlocks = 4
-	// MaxPooledChunks is how far past the last chunk taken a pool looks.
+	// MaxPooledChunks is how far past the last chunk taken a validator looks.
 	MaxPooledChunks = 4096
 	// MaxPooledPayouts is enough for 131,072 withdrawals.
 	MaxPooledPayouts = 256
@@ -20,43 +20,6 @@ const (
 	// MaxPooledPerSigner bounds those of one key.
 	MaxPooledPerSigner = 256
 )
-
-// chunkQueue keeps chunks in whatever order they arrive, one for each number.
-type chunkQueue struct {
-	s       *State
-	waiting []*Tx // by number
-	bytes   int
-}
-
-func chunkOf(tx *Tx) *Chunk { return tx.Body.(*Chunk) }
-
-func (q *chunkQueue) add(tx *Tx) error {
-	c := chunkOf(tx)
-	if err := q.s.Cursor().Admits(Label{Number: c.Number, Prev: c.Prev, Signer: tx.Signer}); err != nil {
-		return err
-	}
-	at, found := slices.BinarySearchFunc(q.waiting, c.Number, func(tx *Tx, n uint64) int { return cmp.Compare(chunkOf(tx).Number, n) })
-	if found {
-		q.drop(at) // only the operator can contradict itself, and its last word counts
-	}
-	q.waiting, q.bytes = slices.Insert(q.waiting, at, tx), q.bytes+len(tx.Raw)
-	q.s.pooled.keep(tx)
-
-	// The latest go first, so the chunk that a block needs next always gets in.
-	for q.bytes > PoolBlocks*q.s.Limits().BlockBytes {
-		q.drop(len(q.waiting) - 1)
-	}
-	if at >= len(q.waiting) {
-		return errPoolFull("earlier chunks", len(q.waiting), q.bytes)
-	}
-	return nil
-}
-
-func (q *chunkQueue) drop(at int) {
-	q.bytes -= len(q.waiting[at].Raw)
-	q.s.pooled.forget(q.waiting[at])
-	q.waiting = slices.Delete(q.waiting, at, at+1)
-}
 
 // payoutQueue keeps payouts under the last final root, none inside another.
 type payoutQueue struct {

@@ -172,8 +172,8 @@ func (c *DrillConfig) run(ctx context.Context, cluster *devnet.Cluster, populati
 	switch {
 	case err != nil:
 		return nil, err
-	case !g.Limits.References() || len(cluster.Verifiers) == 0:
-		return nil, errors.New("a drill needs a chain whose blocks name chunks by reference, and the address of its verifier")
+	case len(cluster.Verifiers) == 0:
+		return nil, errors.New("a drill needs the address of the chain's verifier")
 	case at.NextChunk > 1 || at.InboxAdded > 0:
 		return nil, errors.New("a drill needs a chain on which nothing has been posted: start no sequencer")
 	case genesis.Address(at.Operator) != keyfile.Public(c.Operator):

@@ -16,17 +16,6 @@ import (
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
-// needsReferences skips a fault on a chain whose blocks carry whole chunks.
-func needsReferences(do func(*strike) error) func(*strike) error {
-	return func(s *strike) error {
-		if !s.cluster.Genesis.Limits.References() {
-			s.note = "skipped, since this chain's blocks carry whole chunks"
-			return nil
-		}
-		return do(s)
-	}
-}
-
 // withheldChunks lets the sequencers reach only one validator, so the others must get every chunk from it.
 func (s *strike) withheldChunks() error {
 	only := s.shuffled(deploy.Ledger)[0].Name

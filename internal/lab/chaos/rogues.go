@@ -27,11 +27,11 @@ import (
 func dishonestFaults() []fault {
 	return []fault{
 		{name: string(rogue.DoubleSigning), strike: lying(rogue.DoubleSigning, (*strike).doubleSigning)},
-		{name: string(rogue.FalseReceipts), strike: needsReferences(lying(rogue.FalseReceipts, (*strike).falseReceipts))},
+		{name: string(rogue.FalseReceipts), strike: lying(rogue.FalseReceipts, (*strike).falseReceipts)},
 		{name: string(rogue.WrongAnswers), strike: lying(rogue.WrongAnswers, (*strike).wrongAnswers)},
 		{name: string(rogue.HurriedBlocks), strike: lying(rogue.HurriedBlocks, (*strike).justWatch)},
 		{name: string(rogue.StolenTurns), strike: lying(rogue.StolenTurns, (*strike).justWatch)},
-		{name: badFramesFault, strike: needsReferences((*strike).badFrames)},
+		{name: badFramesFault, strike: (*strike).badFrames},
 	}
 }
 

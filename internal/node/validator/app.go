@@ -30,9 +30,8 @@ type app struct {
 
 	// These are for the consensus goroutine alone.
 	opening    opening
-	room       *dataRoom
 	proposedAt time.Time // when this node last began a proposal
-	mostlyGame bool      // the proposal that awaits a decision is
+	gameBytes  int       // the size of the proposal that awaits a decision, if that is mostly moves
 
 	chunks *data.Store // nil until the blocks on disk have been replayed
 
@@ -60,7 +59,7 @@ type progress struct {
 }
 
 func (a *app) begin(c ledgerclient.Checkpoint) {
-	a.state, a.pool, a.room = c.State, ledger.NewPool(c.State), newDataRoom(c.State.Genesis(), a.timing)
+	a.state, a.pool = c.State, ledger.NewPool(c.State)
 	a.checkpoints = make(chan savedState, 1)
 	a.progress.Store(&progress{mustMove: c.State.MustMove(), Progress: comet.Progress{Height: int64(c.State.Height()), Hash: c.State.Hash(), At: time.Now(), NextStart: c.NextStart}})
 }
@@ -118,7 +117,7 @@ func (a *app) submit(raw [][]byte) []error {
 	for i, tx := range txs {
 		switch {
 		case results[i] != nil:
-		case ledger.Kind(tx.Raw[0]) == ledger.KindChunk && a.state.Limits().References():
+		case ledger.Kind(tx.Raw[0]) == ledger.KindChunk:
 			chunks = append(chunks, i) // last, so that no move waits for the disk
 		default:
 			a.mu.Lock() // for one at a time, so that a long request cannot hold up a block
@@ -136,63 +135,56 @@ func (a *app) submit(raw [][]byte) []error {
 	return results
 }
 
-func (a *app) Propose(round int32) [][]byte {
+func (a *app) Propose(int32) [][]byte {
+	a.closeProposal(false) // if the turn has come round again
 	a.proposedAt = time.Now()
 	if a.opening.at(a.state.Height() + 1) {
 		return [][]byte{ledger.ActTx(a.opening.acts)}
 	}
-	references := a.references()
+	return a.propose(a.references())
+}
+
+func (a *app) propose(references []*ledger.Tx) [][]byte {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.closeProposal(false) // if the turn has come round again
-	room, plays := a.room.next(round), 0
-	a.metrics.room.Set(float64(room))
-	oneChunk := a.state.Limits().TxBytes
+	plays := 0
 	a.pool.Skip = func(tx *ledger.Tx) bool {
 		if a.censor != nil && a.censor(tx) {
 			return true
-		}
-		switch tx.Body.Kind() {
-		case ledger.KindPlay: // the game goes first and is never cut, so data gives way
-			plays, room = plays+len(tx.Raw), max(room-len(tx.Raw), min(room, oneChunk))
-		case ledger.KindChunk:
-			room -= len(tx.Raw)
-			return room < 0
+		} else if tx.Body.Kind() == ledger.KindPlay {
+			plays += len(tx.Raw)
 		}
 		return false
 	}
 	txs := a.pool.Build(references...)
-	a.room.proposed(size(txs), time.Now())
-	a.mostlyGame = plays > oneChunk && 2*plays > size(txs)
+	if plays > a.state.Limits().TxBytes && 2*plays > size(txs) {
+		a.gameBytes = size(txs)
+	}
 	return txs
 }
 
 // references returns the chunks that this validator is ready to name.
 func (a *app) references() []*ledger.Tx {
-	if !a.state.Limits().References() {
-		return nil
-	}
 	ready := a.chunks.Ready(a.awaited(), time.Now())
 	txs := make([]*ledger.Tx, len(ready))
 	parallel.For(len(ready), func(i int) { txs[i], _ = a.state.Decode(ready[i]) }) // one fails only if the limits have fallen
 	return slices.DeleteFunc(txs, func(tx *ledger.Tx) bool { return tx == nil })
 }
 
-// closeProposal notes whether this node's last proposal became a block. Data can be cut to fit the links, but the
-// game's lane cannot. A validator that is slow to deliver it slows the ledger, and one that fails to endangers honest clocks.
+// closeProposal notes whether this node's last proposal became a block. The game's lane cannot be cut to fit the links.
+// A validator that is slow to deliver it slows the ledger, and one that fails to endangers honest clocks.
 func (a *app) closeProposal(ours bool) {
-	switch took := time.Since(a.room.since); {
-	case !a.mostlyGame:
+	switch took := time.Since(a.proposedAt); {
+	case a.gameBytes == 0:
 	case !ours:
 		a.metrics.gameMissed.Inc()
 		a.log.Error("a proposal that was mostly a dispute's moves missed its round; this node's links may be too thin for the game",
-			"bytes", a.room.offered)
+			"bytes", a.gameBytes)
 	case took > a.timing.Block && took > time.Second:
 		a.log.Warn("a proposal that was mostly a dispute's moves took over a block time; this node's links are slowing the ledger",
-			"bytes", a.room.offered, "took", took.Round(time.Millisecond))
+			"bytes", a.gameBytes, "took", took.Round(time.Millisecond))
 	}
-	a.mostlyGame = false
-	a.room.decided(ours, time.Now())
+	a.gameBytes = 0
 }
 
 func (a *app) Check(txs [][]byte) error {

@@ -12,19 +12,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
-	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
-func TestDataGivesWayToTheGameAndAMissedLaneIsSaid(t *testing.T) { // assumption A2
+func TestAMissedGameLaneIsSaid(t *testing.T) { // assumption A2
 	g := testGenesis(7)
-	g.Limits.BlockBytes, g.Limits.DataLane.Bytes, g.Limits.ChunkBytes = 32<<20, 24<<20, 0 // blocks carry whole chunks
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	g.Operator, g.Image, g.Limits.BatchBlocks, g.Game.Window, g.Game.Clock = keyfile.Public(key), machine.ImageHash(), 4, 50, 70
 	g.Assets = []genesis.Asset{{Symbol: "USD", Supply: 1 << 40}}
@@ -40,13 +39,11 @@ func TestDataGivesWayToTheGameAndAMissedLaneIsSaid(t *testing.T) { // assumption
 		require.NoError(t, results[0])
 	}
 	block := func() [ledger.Lanes]genesis.Lane {
-		effects, err := a.apply(a.Propose(0), time.Now())
+		effects, err := a.apply(a.propose(nil), time.Now())
 		require.NoError(t, err)
 		return effects.Lanes
 	}
-	data := append(frame.Header{Length: 16_000, Signatures: 1, Work: 1}.Append(nil), make([]byte, 16_000)...)
-	chunk := &ledger.Chunk{Number: 1, Frames: slices.Repeat([][]byte{data}, 30)}
-	offer(chunk)
+	offer(&ledger.Inbox{Deposits: []ledger.Deposit{{Amount: 1}}})
 	for state.Sealed() == 0 {
 		block()
 		a.closeProposal(true)
@@ -64,14 +61,16 @@ func TestDataGivesWayToTheGameAndAMissedLaneIsSaid(t *testing.T) { // assumption
 	for d := range state.Game().Duels() {
 		offer(&ledger.Play{Tx: &game.Move{Duel: d.ID, Hashes: slices.Repeat([]merkle.Hash{d.Mover().Root}, g.Game.Parts)}})
 	}
-	for range 8 {
-		chunk = &ledger.Chunk{Number: chunk.Number + 1, Prev: chunk.Hash(), Frames: chunk.Frames}
-		offer(chunk)
-	}
-	a.room.bytes = 4 << 20
 	lanes := block()
 	require.Greater(t, lanes[ledger.GameLane].Bytes, 50*49/2*2048)
-	require.Equal(t, 3, lanes[ledger.DataLane].Slots)
 	a.closeProposal(false)
 	require.Contains(t, log.String(), "too thin for the game")
+}
+
+func testGenesis(validators int) *genesis.Genesis {
+	g := home.NewGenesis()
+	for i := range validators {
+		g.Validators = append(g.Validators, keyfile.Public(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i + 1)}, ed25519.SeedSize))))
+	}
+	return g
 }

@@ -16,7 +16,6 @@ type metrics struct {
 	interval                         prometheus.Histogram
 	txs, bytes, submitted            *prometheus.CounterVec
 	waiting                          *prometheus.GaugeVec
-	room                             prometheus.Gauge
 	extraRounds, served, doubleSigns prometheus.Counter
 	gameMissed, lacked, demoted      prometheus.Counter
 	uploaded, fetched                prometheus.Counter
@@ -43,7 +42,6 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		waiting: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "pool_transactions", Help: "Transactions left in the pool after the last block.",
 		}, []string{"lane"}),
-		room:        factory.NewGauge(prometheus.GaugeOpts{Name: "data_room_bytes", Help: "The most bytes of chunks that this node allowed its last proposal."}),
 		demoted:     counter("demoted_total", "Transactions from stakers that had to wait among the strangers'."),
 		extraRounds: counter("extra_rounds_total", "Rounds of consensus that decided no block."),
 		gameMissed:  counter("game_proposals_missed_total", "Proposals of this node that were mostly the game's, and did not become a block."),

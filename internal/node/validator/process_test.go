@@ -209,7 +209,7 @@ func TestAFullDiskStopsTheNode(t *testing.T) {
 	w.agree(0)
 }
 
-// BenchmarkLedger runs each validator of a chain with whole chunks as a process, for b.N blocks. Use -benchtime=15x.
+// BenchmarkLedger runs each validator as a process, for b.N blocks. Use -benchtime=15x.
 func BenchmarkLedger(b *testing.B) {
 	for _, c := range []struct{ nodes, dead, millis, chunks, chunkBytes, readers int }{
 		{5, 0, 100, 1, 20_000, 3},

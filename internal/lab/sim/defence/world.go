@@ -114,7 +114,6 @@ func (w *world) step() error {
 	if faulty && w.rand.IntN(20) == 0 {
 		w.pool = ledger.NewPool(w.state)
 	}
-	w.operate()
 	w.lie()
 	for range ticksPerBlock {
 		w.tick++
@@ -128,7 +127,7 @@ func (w *world) step() error {
 		_, honest := w.honest[game.Key(tx.Signer)]
 		return faulty && honest
 	}
-	block := w.pool.Build()
+	block := w.pool.Build(w.operate()...)
 	effects, err := w.state.Apply(block)
 	if err != nil {
 		return err
@@ -145,12 +144,17 @@ func (w *world) offer(raw []byte) {
 }
 
 // operate posts one frame for each batch.
-func (w *world) operate() {
-	if w.state.Sealed() < w.dataThrough && w.state.OpenFrames() == 0 {
-		last, hash := w.state.LastChunk()
-		chunk := &ledger.Chunk{Number: last + 1, Prev: hash, Frames: [][]byte{frame.Header{}.Append(nil)}}
-		w.offer(ledger.Sign(operatorKey, w.state.ID(), chunk))
+func (w *world) operate() []*ledger.Tx {
+	if w.state.Sealed() >= w.dataThrough || w.state.OpenFrames() > 0 {
+		return nil
 	}
+	last, hash := w.state.LastChunk()
+	chunk := &ledger.Chunk{Number: last + 1, Prev: hash, Frames: [][]byte{frame.Header{}.Append(nil)}}
+	tx, err := w.state.Decode(ledger.Sign(operatorKey, w.state.ID(), chunk))
+	if err != nil {
+		panic(err)
+	}
+	return []*ledger.Tx{tx}
 }
 
 // lie plays for the gang, which sees each block at once and is never censored.

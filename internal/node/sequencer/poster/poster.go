@@ -3,9 +3,7 @@
 // Sending is never taken for success. The poster reads its position from the
 // ledger's blocks, and sends again whatever a block has passed over (fault S1).
 // Every node holds the same chunks and a repeat is harmless, so there is no lock
-// to lose (fault S3). Where blocks name chunks by reference, every node feeds its
-// share of the validators (references.go). Where they carry whole chunks, the
-// leader posts at once, and the others join in when blocks go by without them.
+// to lose (fault S3). Every node feeds its share of the validators (references.go).
 package poster
 
 import (
@@ -19,7 +17,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/data"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
@@ -30,14 +27,8 @@ import (
 const (
 	// window is how many blocks' worth of chunks are sent ahead of the ledger.
 	window = 2
-	// A follower posts for helpBlocks once helpAfter blocks have taken nothing.
-	helpAfter  = 2
-	helpBlocks = 30
-	// haltBlocks is how many block times without a block make a halt, and how often whole chunks then go again.
-	haltBlocks = 2
 
-	minRetry    = 100 * time.Millisecond
-	sendTimeout = 10 * time.Second
+	minRetry = 100 * time.Millisecond
 )
 
 // Poster is one node's sender.
@@ -48,17 +39,12 @@ type Poster struct {
 	Replica  *backlog.Replica
 	View     *posted.View
 	KeyFiles []string // one of which should hold the key that the ledger names
-	Leading  func() bool
 	// Share picks the validators that this node feeds first.
 	Share data.Share
 
 	references
-	key       ed25519.PrivateKey
-	head      *posted.Head
-	sent      backlog.Link // the last chunk that the ledger's nodes have been given
-	sentAt    time.Time    // when they were last given all that waits
-	passed    int          // blocks in a row that took no chunk, though one was waiting
-	helpUntil uint64
+	key  ed25519.PrivateKey
+	head *posted.Head
 
 	waiting atomic.Pointer[time.Time] // since when the next chunk has
 	problem atomic.Pointer[error]
@@ -93,7 +79,7 @@ func (p *Poster) Run(ctx context.Context) {
 		cut, block := p.Replica.Cut.Next(), p.View.Advanced.Next()
 		var err error
 		if p.View.Synced() || mayBeAwaited(p.View.Head(), p.Ledger.Tip().Height) {
-			err = p.post(ctx, p.Replica.Log(), p.View.Head())
+			err = p.post(p.Replica.Log(), p.View.Head())
 		}
 		if err != nil {
 			cut = nil
@@ -108,84 +94,38 @@ func (p *Poster) Run(ctx context.Context) {
 	}
 }
 
-// mayBeAwaited reports whether the view lacks at most the last block that a validator has shown, on a chain whose blocks name chunks.
+// mayBeAwaited reports whether the view lacks at most the last block that a validator has shown.
 // Validators that all lack a named chunk neither vote nor let a view call itself synced, until somebody sends it.
 // The last block shown may be the one that names it, and then no view can read that block.
 func mayBeAwaited(head *posted.Head, tip uint64) bool {
-	return head != nil && head.Limits.References() && tip > 0 && head.Height+1 >= tip
+	return head != nil && tip > 0 && head.Height+1 >= tip
 }
 
-func (p *Poster) post(ctx context.Context, log *backlog.Log, head *posted.Head) error {
+func (p *Poster) post(log *backlog.Log, head *posted.Head) error {
 	unposted := log.Chunks
 	for len(unposted) > 0 && unposted[0].Number <= head.Chunk.Number {
 		unposted = unposted[1:]
 	}
 	p.watch(head, len(unposted) > 0)
-	limits := head.Limits
-	if limits.References() {
-		p.keep(unposted, head.Chunk.Number, limits)
+	if !head.Limits.References() { // the chain makes no block until it has been moved
+		return nil
 	}
+	p.keep(unposted, head.Chunk.Number, head.Limits)
 	if err := p.findKey(head.Operator); err != nil {
 		p.feeder.Post(nil)
 		return err
 	}
-	if limits.References() {
-		p.feeder.Post(p.postings(unposted, head.Room.Block))
-		return nil
-	}
-	if !p.Leading() && head.Height >= p.helpUntil {
-		return nil
-	}
-	// In a halt no block shows what a validator lacks, and its queue soon drops what it was away for.
-	halted := min(time.Since(head.Seen), time.Since(p.sentAt)) > haltBlocks*p.Genesis.BlockTime()
-	if _, kept := log.After(p.sent); !kept || halted {
-		p.sent = backlog.Link{}
-	}
-	if p.sent == (backlog.Link{}) {
-		p.sentAt = time.Now()
-	}
-	var size backlog.Size
-	var txs [][]byte
-	last, block := p.sent, head.Room.Block
-	for _, chunk := range unposted {
-		if size.Per(block) >= window {
-			break
-		}
-		size = size.Plus(chunk.Size)
-		if chunk.Number > p.sent.Number {
-			txs, last = append(txs, ledger.Sign(p.key, p.Chain, chunk.Body)), chunk.Link
-		}
-	}
-	if len(txs) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
-	defer cancel()
-	for i, err := range p.Ledger.SubmitEach(ctx, txs...) {
-		if err != nil {
-			return fmt.Errorf("chunk %d: %w", last.Number+1-uint64(len(txs)-i), err)
-		}
-	}
-	p.sent = last
+	p.feeder.Post(p.postings(unposted, head.Room.Block))
 	return nil
 }
 
 // watch notes whether the ledger is taking chunks.
 func (p *Poster) watch(head *posted.Head, ready bool) {
-	since := p.waiting.Load()
 	switch {
 	case !ready:
 		p.waiting.Store(nil)
-		p.passed = 0
-	case since == nil || head.Chunk != p.head.Chunk || head.Pausing:
+	case p.waiting.Load() == nil || head.Chunk != p.head.Chunk || head.Pausing:
 		p.waiting.Store(new(time.Now()))
-		p.passed = 0
-	case head.Height != p.head.Height && time.Since(*since) > p.Genesis.BlockTime()/2:
-		p.sent = backlog.Link{}
-		p.passed++
-		if p.passed >= helpAfter {
-			p.helpUntil = head.Height + helpBlocks
-		}
 	}
 	p.head = head
 }
@@ -197,7 +137,7 @@ func (p *Poster) findKey(operator genesis.Address) error {
 	}
 	key, err := p.Key(operator)
 	if err == nil {
-		p.key, p.sent = key, backlog.Link{}
+		p.key = key
 		p.Ledger.Identify(key)
 	}
 	return err
