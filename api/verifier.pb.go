@@ -674,7 +674,9 @@ type GetVerifierStatusResponse struct {
 	// Set while the next batch to be final is past its window.
 	Overtime *Overtime `protobuf:"bytes,24,opt,name=overtime,proto3" json:"overtime,omitempty"`
 	// If the ledger is held to its floor, and so takes fewer transactions than usual: why, in words.
-	Slowed        string `protobuf:"bytes,25,opt,name=slowed,proto3" json:"slowed,omitempty"`
+	Slowed string `protobuf:"bytes,25,opt,name=slowed,proto3" json:"slowed,omitempty"`
+	// After the move of an old chain, nobody can back a root before this block. Otherwise 0.
+	BackingFrom   uint64 `protobuf:"varint,26,opt,name=backing_from,json=backingFrom,proto3" json:"backing_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +877,13 @@ func (x *GetVerifierStatusResponse) GetSlowed() string {
 		return x.Slowed
 	}
 	return ""
+}
+
+func (x *GetVerifierStatusResponse) GetBackingFrom() uint64 {
+	if x != nil {
+		return x.BackingFrom
+	}
+	return 0
 }
 
 // A verifier's own part in the game.
@@ -3342,7 +3351,9 @@ type GetWithdrawalResponse struct {
 	// The node lacks history that this answer would have drawn on.
 	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Set while it waits for a dispute, in its own batch or an earlier one.
-	Overtime      *Overtime `protobuf:"bytes,9,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	Overtime *Overtime `protobuf:"bytes,9,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	// After the move of an old chain, nobody can back a root before this block. Otherwise 0.
+	BackingFrom   uint64 `protobuf:"varint,10,opt,name=backing_from,json=backingFrom,proto3" json:"backing_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3438,6 +3449,13 @@ func (x *GetWithdrawalResponse) GetOvertime() *Overtime {
 		return x.Overtime
 	}
 	return nil
+}
+
+func (x *GetWithdrawalResponse) GetBackingFrom() uint64 {
+	if x != nil {
+		return x.BackingFrom
+	}
+	return 0
 }
 
 // A withdrawal in the outbox. The ledger pays them in the order of their numbers.
@@ -7713,7 +7731,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12#\n" +
 	"\rblocks_behind\x18\x02 \x01(\x04R\fblocksBehind\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x1a\n" +
-	"\x18GetVerifierStatusRequest\"\xae\a\n" +
+	"\x18GetVerifierStatusRequest\"\xd1\a\n" +
 	"\x19GetVerifierStatusResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x19\n" +
@@ -7745,7 +7763,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fagreed_batch\x18\x15 \x01(\x04R\vagreedBatch\x12!\n" +
 	"\fhistory_note\x18\x16 \x01(\tR\vhistoryNote\x121\n" +
 	"\bovertime\x18\x18 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12\x16\n" +
-	"\x06slowed\x18\x19 \x01(\tR\x06slowedJ\x04\b\x17\x10\x18\"\xf5\x01\n" +
+	"\x06slowed\x18\x19 \x01(\tR\x06slowed\x12!\n" +
+	"\fbacking_from\x18\x1a \x01(\x04R\vbackingFromJ\x04\b\x17\x10\x18\"\xf5\x01\n" +
 	"\n" +
 	"Challenger\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
@@ -7965,7 +7984,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x14GetWithdrawalRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\x84\x03\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\xa7\x03\n" +
 	"\x15GetWithdrawalResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x123\n" +
@@ -7977,7 +7996,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05batch\x18\x06 \x01(\x04R\x05batch\x12&\n" +
 	"\x0fblocks_to_final\x18\a \x01(\x04R\rblocksToFinal\x12\x18\n" +
 	"\apartial\x18\b \x01(\bR\apartial\x121\n" +
-	"\bovertime\x18\t \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\"^\n" +
+	"\bovertime\x18\t \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12!\n" +
+	"\fbacking_from\x18\n" +
+	" \x01(\x04R\vbackingFrom\"^\n" +
 	"\x06Payout\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +

@@ -29,6 +29,7 @@ func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 	g, dir := devnet.Sample(devnettest.BlockTime), filepath.Join(t.TempDir(), "cluster")
 	g.UseRankedGame()
 	g.Image, g.Room.Orders, g.Game.Window, g.Limits.InboxBlocks = machine.Editions()[0].Hash(), 1<<24, 150, 4
+	g.UseOpenGame() // as a decree could have, leaving whole chunks and edition 0
 	_, err := devnet.Open(t.Context(), devnet.Options{Dir: dir, Genesis: g, Ledgers: 4, Verifiers: 1})
 	require.NoError(t, err)
 	c := open(t, dir, devnettest.Binary(t))
@@ -36,17 +37,12 @@ func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 	c.run("act", "--all", dir, "--yes", "--treasury", devnet.FaucetFile, "--reserve", "1,000,000")
 	c.launch(deploy.Ledger, deploy.Sequencer, deploy.Verifier)
 
-	// In the notice, one user leaves, and two makers take turns at one price, with falling ids.
+	// In the notice, one user leaves, one withdraws, and two makers take turns at one price, with falling ids.
 	names := []string{"first", "second"}
-	for name, asset := range map[string]uint8{"first": lax, "second": lax, "taker": usd, "leaver": lax} {
+	for name, asset := range map[string]uint8{"first": lax, "second": lax, "taker": usd, "leaver": lax, "waiter": usd} {
 		c.deposit(name, asset)
 	}
-	c.check(keyfile.Write(filepath.Join(dir, "leaver.key"), keyOf("leaver")))
-	left := make(chan string, 1)
-	go func() {
-		output, err := c.try("leave", "--key", "leaver.key", "--from", devnet.FaucetFile)
-		left <- fmt.Sprint(output, err)
-	}()
+	left, paid := c.commandOf("leaver", "leave"), c.commandOf("waiter", "withdraw", "--force", "--wait", "--timeout=5m", "1 USD")
 	id := uint32(turns * frame.MaxOps)
 	for turn := range turns {
 		var asks []client.Op
@@ -75,7 +71,8 @@ func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 	require.Zero(t, dispute.Duels[0].Step.Frame)
 	require.Greater(t, dispute.Duels[0].Step.Step, uint32(10_000), "an upgrade that moves nothing is over by then")
 	require.Equal(t, before, c.books(names))
-	require.Regexp(t, `(?s)Depositing .* for the withdrawal fee.*nothing is left`, <-left)
+	require.Regexp(t, `(?s)Depositing .* for the withdrawal fee.*no root can be backed before block.*nothing is left`, <-left)
+	require.Regexp(t, `(?s)no root can be backed before then.*The ledger has paid`, <-paid)
 
 	var traded *api.Transaction
 	taker := c.signer("taker")
@@ -89,6 +86,18 @@ func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 	}
 	c.do(taker, client.Op{Kind: frame.CancelAll, Market: frame.AllMarkets})
 	require.Empty(t, c.books([]string{"taker"})[0])
+}
+
+// commandOf starts a command with the key of a user who can pay the ledger's fees, but not a bond. The channel gets its output.
+func (c *cluster) commandOf(name string, args ...string) <-chan string {
+	c.check(c.client.LedgerSend(c.ctx, c.Faucet, addressOf(name), usd, 100))
+	c.check(keyfile.Write(filepath.Join(c.Dir, name+".key"), keyOf(name)))
+	done := make(chan string, 1)
+	go func() {
+		output, err := c.try(append(args, "--key", name+".key")...)
+		done <- fmt.Sprint(output, err)
+	}()
+	return done
 }
 
 // giveEmptyVoteRecords lets validators that have never run vouch that no block was lost.

@@ -75,7 +75,7 @@ func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Clien
 			out.Progress("It is %s.", withdrawalState(c, now))
 			warnIfStale(out, now.Freshness)
 		}
-		if now.State != last || now.State == api.PostedState_POSTED_STATE_CLAIMED || now.Overtime != nil {
+		if now.State != last || now.State == api.PostedState_POSTED_STATE_CLAIMED || now.Overtime != nil || height < now.BackingFrom {
 			last, since = now.State, height
 		} else if height > since+patienceFor(now, window) {
 			return nil, stillPending(number, errors.New("no challenger is backing roots and sending payouts. "+
@@ -110,6 +110,8 @@ func withdrawalState(c *client.Client, w *api.GetWithdrawalResponse) string {
 		return "final, and waits for a challenger to send the payout"
 	case w.Overtime != nil:
 		return word(w.State, "POSTED_STATE_") + ", and waits for a dispute. " + strings.TrimSuffix(printable(w.Overtime.Reason), ".")
+	case w.Position.GetHeight() < w.BackingFrom:
+		return fmt.Sprintf("posted, and waits until block %d: the chain has been moved, and no root can be backed before then", w.BackingFrom)
 	case w.Partial:
 		return "not final yet; no verifier keeps its record, so the time left is unknown"
 	}

@@ -60,7 +60,7 @@ func (d *defender) Wait() {
 // tellGame fills in the part of a status that is about the game.
 func (v *ledgerView) tellGame(out *api.GetVerifierStatusResponse) {
 	out.Duels, out.Overtime = uint32(v.duels), v.overtime.Tell()
-	out.Slowed = v.slowed.String()
+	out.Slowed, out.BackingFrom = v.slowed.String(), v.backingFrom
 	s := cmp.Or(v.challenger, v.resumed)
 	if s == nil {
 		return

@@ -45,6 +45,7 @@ type facts struct {
 	params      game.Params   // in force
 	fees        genesis.Fees  // in force
 	openingFee  uint64
+	backingFrom uint64
 	overtime    *disputelog.Overtime // nil unless the next batch is undecided after its window
 }
 
@@ -54,7 +55,7 @@ func factsOf(base *ledger.State) facts {
 		sealed:   base.Sealed(), final: base.Final(), paid: base.Paid(), escrows: base.Escrows(),
 		duels: base.Game().Counts().Duels, inboxPlaced: base.InboxPlaced(),
 		excess: base.Excess(), slowed: base.Slowed(), image: base.Image(), signingID: base.SigningID(),
-		fees: base.Fees(), openingFee: base.OpeningFee(),
+		fees: base.Fees(), openingFee: base.OpeningFee(), backingFrom: base.BackingFrom(),
 		params: base.Game().Params(), overtime: disputelog.OvertimeOf(base.Game()),
 	}
 }

@@ -30,7 +30,7 @@ func (s *service) stateOf(batch uint64) (api.PostedState, uint64) {
 		return s.stateOf(batch)
 	}
 	every := s.genesis.Limits.BatchBlocks
-	return api.PostedState_POSTED_STATE_POSTED, every - view.Height%every + view.params.Window + 1
+	return api.PostedState_POSTED_STATE_POSTED, max(every-view.Height%every, judge.BlocksToBacking()) + view.params.Window + 1
 }
 
 // GetTransaction implements the API.
@@ -209,7 +209,8 @@ func (s *service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 			out.State = min(out.State, api.PostedState_POSTED_STATE_CLAIMED)
 		}
 		if r.Number >= final {
-			out.Overtime = s.ledger.get().overtime.Tell()
+			base := s.ledger.get()
+			out.Overtime, out.BackingFrom = base.overtime.Tell(), base.backingFrom
 		}
 		out.Position, out.Freshness = s.stamp(h.Position)
 		out.Partial = err != nil && (!inState || r.Number >= final)

@@ -27,7 +27,7 @@ type assessment struct {
 func (n *node) judge() (disputelog.Judge, *head, *ledgerView) {
 	h := n.head.get()
 	view := n.ledger.get()
-	return disputelog.Judge{Params: view.params, Truth: h.truth, Height: view.Height, FalseFrom: n.alarm.from.Load()}, h, view
+	return disputelog.Judge{Params: view.params, Truth: h.truth, Height: view.Height, BackingFrom: view.backingFrom, FalseFrom: n.alarm.from.Load()}, h, view
 }
 
 // assess needs a published head.

@@ -59,6 +59,8 @@ func (r *run) awaitPayout(ctx context.Context, account uint64) error {
 			r.remind("overtime", "%s", w.Overtime.Reason)
 		case w.State == api.PostedState_POSTED_STATE_CLAIMED:
 			r.remind("claimed", "Its root is backed, with about %v left until it is final.", r.blocks(max(1, w.BlocksToFinal)))
+		case w.Position.GetHeight() < w.BackingFrom:
+			r.remind("notice", "The chain has been moved, and no root can be backed before block %d.", w.BackingFrom)
 		case w.Partial:
 			r.remind("unknown", "Waiting until its root is final. History has dropped its record, so the time left is unknown.")
 		default:
@@ -133,7 +135,7 @@ func (r *run) seeBacked(ctx context.Context, last uint64) error {
 	}
 	unbacked, attacked := survey(list.Batches, last)
 	height := list.Position.GetHeight()
-	if !unbacked || r.backedAt == 0 {
+	if !unbacked || r.backedAt == 0 || height < status.BackingFrom {
 		r.backedAt = height
 	}
 	deserted := height >= r.backedAt+backerPatience

@@ -49,6 +49,8 @@ type Judge struct {
 	Params game.Params
 	Truth  Truth
 	Height uint64
+	// BackingFrom is as in [ledger.State.BackingFrom].
+	BackingFrom uint64
 	// FalseFrom, unless it is 0, is the first batch whose final root was false.
 	FalseFrom uint64
 }
@@ -124,8 +126,11 @@ func (j Judge) BlocksToFinal(o *Outline) uint64 {
 	if closes := j.fork(o).closes; closes != 0 {
 		return max(closes, j.Height+1) - j.Height
 	}
-	return j.Params.Window + 1
+	return j.BlocksToBacking() + j.Params.Window + 1
 }
+
+// BlocksToBacking returns how many blocks of a move's notice are yet to come.
+func (j Judge) BlocksToBacking() uint64 { return max(j.BackingFrom, j.Height+1) - j.Height - 1 }
 
 // Safety is how near a root that a node does not accept is to becoming final.
 type Safety struct {
