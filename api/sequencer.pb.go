@@ -107,7 +107,7 @@ const (
 	// The ledger takes no data during an upgrade or an amendment, or while too much
 	// waits for a dispute to end.
 	Refusal_PAUSED Refusal_Code = 8
-	// It has a reference or a last block, and this chain's rules are too old for those.
+	// It needs a later edition of the rules than this chain has.
 	Refusal_OLD_RULES Refusal_Code = 9
 )
 

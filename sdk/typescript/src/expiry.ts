@@ -12,24 +12,16 @@ const STALEST = 1 / 8;
 const hasOrder = (operations: readonly Operation[]) =>
   operations.some(({ kind }) => kind === "place_order" || kind === "replace");
 
-/** What each edition of the rules adds to a transaction. */
-const NEWS = ["", "references, expiry and spare keys", "replacements, grants and aliases"];
+/** No sequencer takes a transaction under an earlier edition of the rules. */
+const OLDEST_EDITION = 1;
 
-function editionOf(op: Operation): number {
-  if (
-    ["replace", "grant", "sweep"].includes(op.kind) ||
-    (op.kind === "add_key" && op.noLimit) ||
-    (op.kind === "transfer" && op.aliases)
-  ) {
-    return 2;
-  }
-  return (op.kind === "transfer" ? op.reference : op.kind === "add_key" && op.maxFee) ? 1 : 0;
-}
+const needsEdition2 = (op: Operation) =>
+  ["replace", "grant", "sweep"].includes(op.kind) ||
+  (op.kind === "add_key" && op.noLimit === true) ||
+  (op.kind === "transfer" && op.aliases);
 
 /** Returns the first edition of the rules that can read a transaction. */
-function editionFor(operations: readonly Operation[], asked: Asked): number {
-  return Math.max((asked ?? "never") === "never" ? 0 : 1, ...operations.map(editionOf));
-}
+const editionFor = (operations: readonly Operation[]) => (operations.some(needsEdition2) ? 2 : OLDEST_EDITION);
 
 /**
  * Chooses a transaction's last block. An order lives for `inbox_blocks` from a height that the ledger has reached,
@@ -38,38 +30,25 @@ function editionFor(operations: readonly Operation[], asked: Asked): number {
  */
 export class Expiry {
   readonly #orderBlocks: number;
-  #standing = { edition: 0, learnt: -Infinity };
+  #standing = { edition: OLDEST_EDITION, learnt: -Infinity };
 
-  /** @param repeats Whether the key gives one message the same signature every time. */
-  constructor(
-    private readonly reader: Reader,
-    private readonly repeats: boolean,
-  ) {
+  constructor(private readonly reader: Reader) {
     const genesis = JSON.parse(reader.chain.genesisJson || "{}") as { limits?: { inbox_blocks: number } };
     this.#orderBlocks = genesis.limits?.inbox_blocks ?? 0;
   }
 
   async refresh(signal: AbortSignal): Promise<void> {
     const { rulesEdition } = await this.reader.references(0, [], { signal, timeoutMs: Infinity });
-    this.#standing = { edition: rulesEdition, learnt: performance.now() };
+    this.#standing = { edition: Math.max(rulesEdition, OLDEST_EDITION), learnt: performance.now() };
   }
 
   /** Whether the standing is too old to sign these operations by. */
   needsNews(operations: readonly Operation[], asked: Asked): boolean {
-    if (this.#edition(operations) < editionFor(operations, asked)) {
+    if (this.#edition(operations) < editionFor(operations)) {
       return true;
     }
-    if (onlyReduces(operations)) {
-      return false; // a twin of it does no harm, so it needs no salt
-    }
     const lifeMs = this.#orderBlocks * Number(this.reader.chain.blockTimeMs);
-    const ages = (asked === undefined && hasOrder(operations)) || (this.repeats && this.#standing.edition === 0);
-    return ages && performance.now() - this.#standing.learnt > STALEST * lifeMs;
-  }
-
-  /** Whether transactions get a salt: the key needs one, and the rules can read it. */
-  get salts(): boolean {
-    return this.repeats && this.#standing.edition > 0;
+    return asked === undefined && hasOrder(operations) && performance.now() - this.#standing.learnt > STALEST * lifeMs;
   }
 
   /** For a cancel, what was known on connecting is enough. */
@@ -79,13 +58,13 @@ export class Expiry {
 
   /** Returns 0 for none. */
   lastBlock(operations: readonly Operation[], asked: Asked): bigint {
-    const [edition, needed] = [this.#edition(operations), editionFor(operations, asked)];
+    const [edition, needed] = [this.#edition(operations), editionFor(operations)];
     if (edition < needed) {
       throw new OldRulesError(
-        `${NEWS[needed]} need edition ${needed} of the rules, and this chain has edition ${edition}`,
+        `replacements, grants and aliases need edition ${needed} of the rules, and this chain has edition ${edition}`,
       );
     }
-    if (asked === undefined && edition > 0 && hasOrder(operations)) {
+    if (asked === undefined && hasOrder(operations)) {
       return this.reader.verifiedHeight + BigInt(this.#orderBlocks);
     }
     if (asked === undefined || asked === "never") {

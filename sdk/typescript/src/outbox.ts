@@ -41,8 +41,6 @@ interface Flight {
   left: boolean;
   /** Some attempt was not plainly refused. */
   doubtful: boolean;
-  /** The log whose sequencers said that they had these bytes from this signer first. */
-  firstIn?: bigint;
   ticket: bigint;
   log: bigint;
   due: number;
@@ -260,8 +258,6 @@ export class Outbox {
       sent.refusal = undefined;
       if (receipt && SPENT.includes(receipt.status)) {
         const first = receipt.status !== Receipt_Status.USED && !receipt.repeated;
-        flight.firstIn = first ? logId : flight.firstIn;
-        sent.mayBeTwin = !sent.unique && flight.firstIn !== logId;
         overtaken ||= !first && !flight.doubtful;
       }
       switch (receipt?.status) {

@@ -29,10 +29,6 @@ export class Tracker implements Sent {
   lastCall: (() => void) | undefined;
   /** The start of its signature, in hex. */
   tag = "";
-  /** Whether no other program can have made the same signature. */
-  unique = false;
-  /** Its signature is not unique, and the sequencers may have had the same bytes from another program first. */
-  mayBeTwin = false;
   /** Why its signer offered an empty transaction under its number, after it had left. */
   withdrawn: Error | undefined;
   /** Why its last attempt was refused. */
@@ -60,7 +56,7 @@ export class Tracker implements Sent {
 
   /** What the sequencers say of its number may be about another transaction. */
   get #contested(): boolean {
-    return this.mayBeTwin || this.withdrawn !== undefined;
+    return this.withdrawn !== undefined;
   }
 
   accept(): void {
@@ -162,10 +158,6 @@ export class Tracker implements Sent {
     }
     if (found.signatureTag !== this.tag) {
       throw new TwinError(this.id);
-    }
-    if (this.mayBeTwin) {
-      const cause = "it ran once, and without signAfresh the key cannot tell whether another program sent it";
-      throw new UnknownFateError(this.id, new Error(cause));
     }
     return found;
   }

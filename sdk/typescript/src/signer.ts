@@ -84,7 +84,7 @@ export class Signer {
     this.key = entry.index;
     this.#parts = parts;
     this.#next = parts.next;
-    this.#expiry = new Expiry(reader, !parts.key.signAfresh);
+    this.#expiry = new Expiry(reader);
     this.#messages = new Messages(parts.signingId, "T", entry.index);
     this.#life = new Life(clientLife.timeoutMs);
     const nothing = encodeOperations([transfer(this.account, { asset: 0, units: 0 })]);
@@ -280,10 +280,9 @@ export class Signer {
 
   #admit(operations: number[], lastBlock: bigint, unwanted: () => Error | undefined): Sent {
     const sequence = this.#next++;
-    const { salts } = this.#expiry;
+    const salts = !this.#parts.key.signAfresh; // such a key gives one message the same signature every time
     const message = this.#messages.at(sequence, salts ? salted(operations) : operations, lastBlock);
     const sent = new Tracker(idOf(message), this.key, sequence, this.#parts.reader, this.#parts.clientLife);
-    sent.unique = salts || this.#parts.key.signAfresh !== undefined;
     this.#outbox.add(sent, this.#sign(message, sent), unwanted);
     return sent;
   }

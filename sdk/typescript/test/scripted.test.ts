@@ -7,11 +7,9 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError, createConnectRouter, type ServiceImpl } from "@connectrpc/connect";
 import { createFetchHandler } from "@connectrpc/connect/protocol";
 import {
-  addKey,
   cancel,
   cancelAll,
   Client,
-  generatePem,
   importKey,
   openAccount,
   placeOrder,
@@ -25,7 +23,6 @@ import {
   withdraw,
 } from "../src/index.js";
 import { table } from "./cases.js";
-import { reportKnownBug } from "./knownbug.js";
 import { eventually } from "./devnet.js";
 import { vectorPem, vectors } from "./vectors.js";
 
@@ -270,22 +267,22 @@ test("only a verifier can show that a key was revoked first", async (t) => {
   }
 });
 
-test("a key whose signatures never differ is told that it paid only if its copy came first", async (t) => {
+test("a key whose signatures never differ is told that it paid whatever the sequencers say of its copy", async (t) => {
   const lost = { status: Status.UNKNOWN };
   const accepted = { status: Status.ACCEPTED, ticket: 1n };
   const used = { status: Status.USED };
-  const stories: [Receipt[], string][] = [
-    [[posted], "paid"],
-    [[lost, posted], "paid"],
-    [[accepted, used], "paid"],
-    [[lost, { ...posted, repeated: true }], "UnknownFateError"],
-    [[lost, { ...accepted, repeated: true }, used], "UnknownFateError"],
-    [[lost, used], "UnknownFateError"],
+  const stories: Receipt[][] = [
+    [posted],
+    [lost, posted],
+    [accepted, used],
+    [lost, { ...posted, repeated: true }],
+    [lost, { ...accepted, repeated: true }, used],
+    [lost, used],
     // A sequencer can say these of a payment that it posts, so they must not invite a second.
-    [[used], "UnknownFateError"],
-    [[{ ...posted, repeated: true }], "UnknownFateError"],
+    [used],
+    [{ ...posted, repeated: true }],
   ];
-  for (const [receipts, want] of stories) {
+  for (const receipts of stories) {
     const { signer, requests } = await scripted(t, {
       key: { publicKey: key.publicKey, sign: (message) => key.sign(message) },
       receipt: (_, request) => receipts[request - 1] ?? posted,
@@ -293,7 +290,7 @@ test("a key whose signatures never differ is told that it paid only if its copy 
     });
     const sent: Sent = await signer.send(pay(1));
     for (const wait of [sent.accepted(), sent.posted(), sent.outcome()].map(endOf)) {
-      assert.equal(await wait, want, `after ${receipts.map(({ status }) => status).join()}`);
+      assert.equal(await wait, "paid", `after ${receipts.map(({ status }) => status).join()}`);
     }
   }
 });
@@ -322,21 +319,15 @@ test("a sequencer cannot tell two programs without signAfresh that both have pai
   assert.deepEqual(await twinsToldFirst(t, 1, { lastBlock: 100 }), ["paid", "NotTakenError"]);
 });
 
-test("known bug CL11: it can, on old rules", async (t) => {
-  const ends = await twinsToldFirst(t, 0);
-  const right = () => assert.notEqual(ends[1], "paid");
-  assert.throws(right, { actual: "paid" }, "CL11 did not show: if it is fixed, make this an ordinary test");
-  reportKnownBug(t, "CL11");
+test("nor can it while a moved chain still has edition 0", async (t) => {
+  assert.deepEqual(await twinsToldFirst(t, 0), ["paid", "NotTakenError"]);
 });
 
-test("a key's fee is the one in force, and is not signed for on old rules", async (t) => {
+test("a key's fee is the one in force", async (t) => {
   const chain = { chainId: vectors.chain, blockTimeMs: 10n, addKeyFee: 100n };
-  const { client, signer, requests } = await scripted(t, { verifier: { getChain: () => chain, getKey: () => ({}) } });
+  const { client } = await scripted(t, { verifier: { getChain: () => chain, getKey: () => ({}) } });
   chain.addKeyFee = 200n;
   assert.equal(await client.keyFee(), 200n);
-  const { publicKey } = await importKey(await generatePem());
-  await assert.rejects(signer.send(addKey(publicKey, { tradeOnly: true, maxFee: 200 })), { name: "OldRulesError" });
-  assert.deepEqual(requests, []);
 });
 
 test("a mark of another log covers nothing, so what is overdue is sent again", async (t) => {
@@ -490,15 +481,6 @@ test("an overloaded sequencer is given its time, and is not left for another", a
   await (await signer.send(pay(1))).posted();
   assert.ok(times.slice(1).every((time, i) => time - (times[i] ?? time) >= 99));
   assert.equal(submittedTo.size, 1);
-});
-
-test("on old rules an order has no last block, and a reference is refused with nothing sent", async (t) => {
-  const { signer, requests } = await scripted(t, {});
-  const paying = signer.send(transfer(9, { asset: 0, units: 1 }, { reference: "INV-1" }));
-  const ordering = signer.send(placeOrder({ market: 0, orderId: 1, side: "buy", price: 2, lots: 3 }));
-  await assert.rejects(paying, { name: "OldRulesError" });
-  await (await ordering).posted();
-  assert.deepEqual(requests.flat().map(body), ["07000200010203"]);
 });
 
 test("a cancel goes past an order that waits for a verifier, and an order that it covers is not sent", async (t) => {

@@ -34,7 +34,7 @@ var refusals = [job.Verdicts]*api.Refusal{
 	job.Paused: {Code: api.Refusal_PAUSED, RetryAfterMs: 2000,
 		Message: "no data is taken for now, because of an upgrade, an amendment, too many undecided batches or a change of sequencers; retry later"},
 	job.OldRules: {Code: api.Refusal_OLD_RULES,
-		Message: "this chain runs edition 0 of the rules, which has no references and no last blocks; sign it without them"},
+		Message: "it needs a later edition of the rules than this chain has; sign it without what is new"},
 }
 
 // advise returns the refusal of a verdict. Its wait is spread out, and longer while many are refused.

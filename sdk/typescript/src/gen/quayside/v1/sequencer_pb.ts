@@ -283,7 +283,7 @@ export enum Refusal_Code {
   PAUSED = 8,
 
   /**
-   * It has a reference or a last block, and this chain's rules are too old for those.
+   * It needs a later edition of the rules than this chain has.
    *
    * @generated from enum value: OLD_RULES = 9;
    */
