@@ -30,6 +30,7 @@ An act already names a cut that a quorum has signed, so the move is a field of i
 
 - A verifier answers nothing until enough validators vouch for the tip, and one that does not vote vouched for none. Then the first that did made the verifier wait for a next block, which never comes. The archives showed both.
 - The first archive of a1dfb71 had a false root final. Its writer took the liar to be the side that moves second, as in ranked duels, and killed the verifier in the verifier's own turn.
+- `withdraw --wait` gave up in the notice, and `leave` offered a bond, since nobody was backing the roots. Both now know the block from which anybody may.
 
 ## What is left of the old rules
 

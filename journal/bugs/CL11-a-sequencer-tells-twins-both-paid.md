@@ -21,4 +21,5 @@ Calling every such fate unknown would leave a hardware key with no way to confir
 Second reading: on real processes with an honest sequencer, two programs with one such key sent the same payment at once, 12 times, half of them with a last block. Each time one was told that it had paid and the other that it had not, and 12 were paid.
 Salted transactions kept their ids and outcomes on two verifiers. The changed test is stricter.
 
-**The end of it.** [No sequencer accepts a transaction under edition 0 any more](../old-chains.md), so every such key can salt. `released.TestOneCommandMovesTheFirstReleasesChainsWithTheirDataWhole` shows the refusal.
+**The end of it.** [No sequencer accepts a transaction under edition 0 any more](../old-chains.md), so the signer always salts with such a key, and its code for doubting a twin is gone. The test of the known bug is now "nor can it while a moved chain still has edition 0".
+`released.TestOneCommandMovesTheFirstReleasesChainsWithTheirDataWhole` shows the refusal.
