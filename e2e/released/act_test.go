@@ -62,6 +62,7 @@ func TestOneCommandMovesTheFirstReleasesChainsWithTheirDataWhole(t *testing.T) {
 
 			c.until("the books have moved", func(context.Context) bool { return c.references(0, "any").RulesEdition == 1 })
 			c.wantEdition1(payer)
+			c.wantEdition0sPaymentDoubted()
 			c.wantAnswers(was)
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 // Archives from a1dfb71 on also have a trading key with an order, and a clerk's files with their journals.
@@ -76,4 +77,13 @@ func (c *cluster) wantPaidOnce(binary string) {
 		want = append(want, cents+1)
 	}
 	require.Equal(c.t, want, debits)
+}
+
+// wantEdition0sPaymentDoubted gives pay an invoice for the cent that the archive's payer sent before there were references.
+func (c *cluster) wantEdition0sPaymentDoubted() {
+	c.check(keyfile.Write(filepath.Join(c.Dir, "payer.key"), keyOf("payer")))
+	c.check(os.WriteFile(filepath.Join(c.Dir, "old.csv"), []byte("account,amount,asset,reference\n0,0.01,USD,INV-0\n0,0.09,USD,INV-9\n"), 0o644))
+	output, err := c.try("pay", "--key", "payer.key", "old.csv")
+	require.EqualError(c.t, err, "exit status 2", output)
+	require.Regexp(c.t, `(?s)row 2: .*had no references.*the same was paid with none.*All 1 are in`, output)
 }
