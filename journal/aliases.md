@@ -50,4 +50,8 @@ So a whole file that goes on with each series [is a new month](bugs/CL81-a-month
 
 Each such row is 48 units of work, and was 16.
 
+**That time cannot be won back in `pay`.** A block's 1.7 million units hold 35,400 such rows, and held 106,000. In three runs on a busy machine the blocks took 34,680 to 35,275 each, but for a first or last, so posting alone is 12 s.
+They took 18.0 s, and 23.1 s and 24.7 s for two more months that were saved over the first, with no doubt. One alias in place of two would miss `INV202701000123`, and the step limit would allow 13 units for each at best.
+Of the command's own time, a test for a month's name before the date patterns took the comparison of rows from 1.1 s to 0.8 s. With fewer spellings hashed, that with last month's went from 2.5 s to 1.5 s. Each was timed once.
+
 That price holds natively too. With 300,000 accounts on the same cores, `bench replay --attack` ran its slowest block in 0.85 s for `aliases`, 0.78 s for `references` and 1.46 s for `queues`, once each.

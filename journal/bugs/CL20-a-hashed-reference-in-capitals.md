@@ -43,3 +43,4 @@ That test paid twice with the new commands on rules that ignored aliases, and pa
 
 Second reading: those checks cannot see one that another key sends at the same moment, and both are paid. `jobs.TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce` shows it.
 The rules read no text, and cannot demand aliases without stopping every earlier program.
+Before edition 2, a spelling in capitals that landed in the middle of a check was taken for the row's own payment, and so was no doubt (`payrun.TestAVariantThatLandsDuringTheCheckIsADoubt`). It now is.

@@ -12,3 +12,4 @@ Status: fixed
 - **Failed attempt:** it also refused a request that left out its account or market, which stopped generated clients ([CL82](CL82-json-clients-could-not-name-0.md)).
 - **Not chosen:** making the fields `optional` and requiring them in binary too. Every earlier client reads account 0 by sending nothing, and would have stopped.
   Unknown binary fields still pass, so that a new client can talk to an old node during an upgrade.
+- **Second reading:** on real processes, a field in another case, one under both its names, and misnamed ones on three feeds and through a gateway were all refused.

@@ -12,3 +12,5 @@ Status: fixed
 - **Cost:** a program that writes a file of opening balances must write the checksums.
 - **Not chosen:** a command that adds a checksum, which would bless a typing error. Nor do the clients' `ParseAddress` and `parseAddress` change, since programs give them the API's own answers.
   Each has a strict twin for what a person types.
+- **Second reading:** on real processes, a valid key with one wrong digit was refused by `withdraw`, also in capitals with `--force`, and by `leave`, `key add` and `decree operator`.
+  `stake show` and `balance` printed it with no checksum.

@@ -190,7 +190,12 @@ func (p *past) dropOwn(f *File) {
 		among[e.Payment] = true
 	}
 	for _, row := range f.rows(func(row *Row) bool { return among[row.money()] && row.doubt == nil && row.Result != AnsweredPaid }) {
-		for _, spelling := range row.spellings(nil, nil) {
+		// A variant that has landed since an unpaid row was looked up is not its own, since it would not stop it.
+		spellings := []string{row.reference, Qualified(row.reference, row.Account)}
+		if !row.unpaid() || row.reference == "" {
+			spellings = row.spellings(nil, nil)
+		}
+		for _, spelling := range spellings {
 			own[named{row.money(), nameOf(spelling)}] = true
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/tidewell/quayside/client"
 )
@@ -17,6 +19,11 @@ import (
 
 // rewritings returns an alias of each form that a spreadsheet may make of a reference, or may have made it from.
 func rewritings(reference string) (aliases []uint64) {
+	first, _ := utf8.DecodeRuneInString(reference)
+	afterWord := strings.TrimLeftFunc(reference, unicode.IsLetter)
+	if unicode.IsLetter(first) && monthOf(strings.ToLower(strings.TrimSuffix(reference, afterWord))) == 0 {
+		return nil // as for most, which spares them the patterns
+	}
 	for _, text := range slices.Concat(asNumber(reference), asDate(reference)) {
 		aliases = append(aliases, client.AliasesOf(text)[0])
 	}

@@ -2,10 +2,13 @@ package payrun
 
 import (
 	"hash/fnv"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // Next month's invoices are often saved over last month's. A new invoice keeps the words and punctuation
@@ -17,17 +20,33 @@ type serial struct {
 	Numbers uint64 // a hash of those, in any order
 }
 
-var (
-	token   = regexp.MustCompile(`\d+|\pL+|.`)
-	decimal = regexp.MustCompile(`^\d+[.,]\d+$`)
-)
+var decimal = regexp.MustCompile(`^\d+[.,]\d+$`)
+
+// partsOf cuts text into numbers, words and single other characters.
+func partsOf(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for text != "" {
+			first, size := utf8.DecodeRuneInString(text)
+			rest := text[size:]
+			if unicode.IsLetter(first) {
+				rest = strings.TrimLeftFunc(rest, unicode.IsLetter)
+			} else if unicode.IsDigit(first) {
+				rest = strings.TrimLeftFunc(rest, unicode.IsDigit)
+			}
+			if !yield(strings.TrimSuffix(text, rest)) {
+				return
+			}
+			text = rest
+		}
+	}
+}
 
 func serialOf(reference string) (s serial) {
 	if reference == "" {
 		return s
 	}
 	series := fnv.New64a()
-	for _, part := range token.FindAllString(strings.ToLower(reference), -1) {
+	for part := range partsOf(strings.ToLower(reference)) {
 		if month := monthOf(part); month != 0 {
 			s.Numbers, part = s.Numbers+hash(strconv.Itoa(month)), "month"
 		} else if isNumber(part) {

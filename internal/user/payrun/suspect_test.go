@@ -2,6 +2,7 @@ package payrun
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -205,11 +206,18 @@ func TestARowThatIsAnsweredAsPaidHidesNoPaymentFromAnother(t *testing.T) {
 	require.Equal(t, "- 1", doubts(read(t, answered+"20,1,USD,INV-1,paid\n20,1,USD,INV/01,"), pastOf(aliasesOnly, "INV-1")))
 }
 
+// Before edition 2 the rules would pay both.
+func TestAVariantThatLandsDuringTheCheckIsADoubt(t *testing.T) {
+	require.Equal(t, "1", doubts(rowUnder(t, "inv-1"), pastOf(lineOnly, "INV-1")))
+	require.Equal(t, "-", doubts(rowUnder(t, "INV-1"), pastOf(lineOnly, "INV-1")), "the rules refuse that one")
+}
+
 func FuzzRewritings(f *testing.F) {
 	for _, seed := range []string{"2027-01-11", "9999999999999999", "1E99", "Mär 27", "31/2/27", "46398"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, reference string) {
 		require.Less(t, len(rewritings(reference)), 1000)
+		require.Equal(t, reference, strings.Join(slices.Collect(partsOf(reference)), ""))
 	})
 }
