@@ -185,6 +185,18 @@ func TestARestoreDropsTheErasPastItsCut(t *testing.T) {
 	require.ErrorIs(t, err, era.ErrLost, "era 0 had a block 90, which the first restore gave up")
 }
 
+func TestAReaderThatKnowsOnlySomeLostChangesFollowsTheRestore(t *testing.T) { // ER80
+	lists := []era.List{era.NewList(founded(5))}
+	for place := range 5 {
+		lists = append(lists, extended(t, lists[place], replaced(lists[place].Newest(), place, uint64(100*place+100))))
+	}
+	act := eratest.Voted(restart(era.Restore, lists[5].Newest(), 80, keys[5:10]), keys[6:10]...)
+	restored := eratest.Handover(append(lists[5].Acts(), act), 81, keys[6:10]...)
+	for _, l := range lists {
+		require.Equal(t, extended(t, lists[0], restored), extended(t, l, restored))
+	}
+}
+
 func TestARetiredSetCannotUndoItsRetirement(t *testing.T) {
 	fresh := era.NewList(founded(5))
 	l := extended(t, fresh, replaced(fresh.Newest(), 0, 100))

@@ -85,8 +85,9 @@ func (l List) Extend(h Handover) (List, error) {
 		return l, fmt.Errorf("the handover to era %d: %w", act.Number, err)
 	}
 	if kept < len(l.eras) {
-		// Otherwise a set that has retired could undo its own retirement.
-		if got := len(newest.Validators.Within(act.Voters())); got < newest.Validators.Quorum() {
+		// Otherwise a set that has retired could undo its own retirement. If the run passes through the newest era, that one's set has signed the next act.
+		passed := slices.ContainsFunc(h.Acts, func(a Act) bool { return a.Hash() == newest.ID })
+		if got := len(newest.Validators.Within(act.Voters())); !passed && got < newest.Validators.Quorum() {
 			return l, fmt.Errorf("%w: act %d drops era %d, and has %d of its validators, not %d",
 				ErrVotes, act.Number, newest.Number, got, newest.Validators.Quorum())
 		}
