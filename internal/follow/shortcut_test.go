@@ -95,7 +95,8 @@ func TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow(t *testing.T) {
 	}{
 		"slow":                       {archive{perBlock: 4 * time.Second}, true},
 		"silent":                     {archive{perBlock: 24 * time.Hour}, true},
-		"it gains, but too little":   {archive{perBlock: 1400 * time.Millisecond}, true},
+		"it gains, but too little":   {archive{perBlock: 1100 * time.Millisecond}, true},
+		"it gains enough":            {archive{perBlock: 900 * time.Millisecond}, false},
 		"slow, with no snapshot":     {archive{perBlock: 10 * time.Second, noSnapshot: true}, false},
 		"slow, as is the snapshot":   {archive{perBlock: 4 * time.Second, perSnapshot: time.Hour}, false},
 		"pruned on a liar's word":    {archive{perBlock: 4 * time.Second, doubted: true}, false},
