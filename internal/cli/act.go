@@ -97,8 +97,8 @@ func (c actCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		homes, o.Handovers = nil, n.Handovers
-		for i := range n.Ledger {
-			homes = append(homes, filepath.Join(c.All, deploy.Ledger.Name(i)))
+		for name := range deploy.Listed(n, deploy.Ledger) {
+			homes = append(homes, filepath.Join(c.All, name))
 		}
 	}
 	if c.Finish != 0 {
