@@ -90,9 +90,22 @@ func (k *keyCell) view(index uint64) Key {
 	}
 }
 
+// HasKey reports whether there is a key at index.
+func (v View) HasKey(index uint64) bool {
+	return index < v.KeyCount() && read[keyCell](v, keyRegion|index).exists()
+}
+
+// NextKey returns the first index from one on that has a key, or else KeyCount. Its cost does not grow with a skip.
+func (v View) NextKey(index uint64) uint64 {
+	for count := v.KeyCount(); index < count && !v.HasKey(index); {
+		index += max(1, v.store.Unwritten(state.Index(keyRegion|index)))
+	}
+	return min(index, v.KeyCount())
+}
+
 // Key returns the key at index, if there is one.
 func (v View) Key(index uint64) (Key, bool) {
-	if index >= v.KeyCount() || !read[keyCell](v, keyRegion|index).exists() {
+	if !v.HasKey(index) {
 		return Key{}, false
 	}
 	return read[keyCell](v, keyRegion|index).view(index), true
