@@ -129,6 +129,14 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 	s.refuses("not a validator's key", "decree", "vote", "operator.json", "--home", founders[0].Home)
 	s.vote("operator.json", members[1:]...)
 	s.run("decree", "send", "operator.json")
+
+	t.Log("an act passes over a retired node, and finds the others by their names") // ER83
+	stop(members...)
+	require.Contains(t, s.run("act", "act.json", "--home", founders[0].Home, "--yes"), "Nothing was signed")
+	require.FileExists(t, s.path("act.json"))
+	s.run("act", "--all", "machines", "--yes")
+	s.start(members...)
+	s.pay().finish()
 }
 
 func (s *site) duels() int {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/node/verifier"
 	"github.com/tidewell/quayside/internal/ops/act"
 	"github.com/tidewell/quayside/internal/ops/deploy"
@@ -25,6 +26,8 @@ type actCmd struct {
 
 	Backup string `placeholder:"TAR" help:"Put this backup in place first; - is standard input. It implies --lossy."`
 	Lossy  bool   `help:"Accept that any blocks after the last one kept are lost."`
+
+	FromGenesis bool `help:"Accept that every block is lost. With no backup, the chain starts again from its genesis."`
 
 	Replace     map[string]string `placeholder:"OLD=NEW" help:"Give a validator's seat and addresses to a new key, which must sign too."`
 	Add         []genesis.Address `placeholder:"HEX" help:"Make this key a validator. It must sign too."`
@@ -49,7 +52,7 @@ func (actCmd) Help() string {
 
 func (c actCmd) options(out *Output) (act.Options, error) {
 	o := act.Options{
-		Lossy: c.Lossy, Backup: c.Backup, Input: os.Stdin, Add: c.Add, Remove: c.Remove, PostingKey: c.PostingKey, NextAccount: c.NextAccount,
+		Lossy: c.Lossy, FromGenesis: c.FromGenesis, Backup: c.Backup, Input: os.Stdin, Add: c.Add, Remove: c.Remove, PostingKey: c.PostingKey, NextAccount: c.NextAccount,
 		Challengers: c.Challenger, Replace: map[genesis.Address]genesis.Address{}, Say: out.Progress,
 	}
 	for old, fresh := range c.Replace {
@@ -116,6 +119,8 @@ func (c actCmd) Run(ctx context.Context, out *Output) error {
 	switch unsigned := map[string]any{"signed": false}; {
 	case errors.Is(err, act.ErrRunning) && (c.Backup != "" || c.File == ""):
 		return out.Result(unsigned, "Nothing was signed: %v. Start this node, and it fetches the later blocks from its peers.", err)
+	case errors.Is(err, validator.ErrStranger) && c.File != "":
+		return out.Result(unsigned, "Nothing was signed: %v. Copy %s to the validators. This node follows them when it starts.", err, c.File)
 	case err != nil:
 		return err
 	case signed.Act == nil:

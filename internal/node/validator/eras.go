@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -41,13 +42,8 @@ func (k *knownEras) list() era.List { return *k.proven.Load() }
 
 // openEras reads both copies of the handovers. The one beside the genesis outlasts the data, and so tells a restore of the eras that it loses.
 func (n *node) openEras() error {
-	list := era.NewList(n.genesis)
-	encoded, err := erasFormat.ReadBytes(n.disk.erasFile())
-	if err == nil {
-		if list, err = era.DecodeList(n.genesis, encoded); err != nil {
-			return fmt.Errorf("%s: %w: %w", n.disk.erasFile(), disk.ErrDamaged, err)
-		}
-	} else if !errors.Is(err, os.ErrNotExist) {
+	list, err := n.disk.loadEras(n.genesis)
+	if err != nil {
 		return err
 	}
 	n.eras.proven.Store(&list)
@@ -66,6 +62,21 @@ func (n *node) openEras() error {
 	signedAct, err := n.disk.loadPledge()
 	n.eras.pledged.Store(signedAct)
 	return err
+}
+
+// loadEras returns the handovers that lie with the blocks. After an error, or with no such file, the list knows only g.
+func (d storage) loadEras(g *genesis.Genesis) (era.List, error) {
+	encoded, err := erasFormat.ReadBytes(d.erasFile())
+	if errors.Is(err, os.ErrNotExist) {
+		return era.NewList(g), nil
+	} else if err != nil {
+		return era.NewList(g), err
+	}
+	list, err := era.DecodeList(g, encoded)
+	if err != nil {
+		return era.NewList(g), fmt.Errorf("%s: %w: %w", d.erasFile(), disk.ErrDamaged, err)
+	}
+	return list, nil
 }
 
 func (d storage) saveEras(list era.List) error {

@@ -137,6 +137,17 @@ func (s *Stopped) Lossless(cut uint64) error {
 	return nil
 }
 
+// KeepsNothing reports whether a cut leaves nothing of what the chain had: it is at the start, or on a chain that empty disks have founded again.
+func (s *Stopped) KeepsNothing(cut era.Cut) bool {
+	const firstDated = 2 // block 1 has the genesis's date
+	lost := s.n.evidence.finding.Load()
+	if cut.Height < firstDated || lost == nil || cut.Height != s.State().Height() {
+		return cut.Height < firstDated
+	}
+	first, err := s.n.store.load(firstDated)
+	return err == nil && first.Block.Time.After(lost.header.Time)
+}
+
 // Draft returns an act with no votes. It keeps every block of this node's, the newest validators and the posting key.
 func (s *Stopped) Draft(kind era.Kind) (*Draft, error) {
 	last, err := s.n.lastRecord()

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
@@ -32,7 +33,7 @@ func Unpack(homeDir string, archive io.Reader) (aside string, _ error) {
 	}
 	defer unlock()
 	fresh := storage(filepath.Join(string(d), "unpacking"))
-	defer disk.RemoveAll(string(fresh)) // a later try removes what is left
+	defer func() { _ = disk.RemoveAll(string(fresh)) }() // a later try removes what is left
 	if err := errors.Join(disk.RemoveAll(string(fresh)), fresh.extract(archive)); err != nil {
 		return "", err
 	}
@@ -45,6 +46,9 @@ func Unpack(homeDir string, archive io.Reader) (aside string, _ error) {
 		return "", err
 	} else if own > theirs {
 		return "", fmt.Errorf("it ends at block %d, and %s has block %d, so leave the backup out. If that folder is damaged, give it another name first", theirs, d, own)
+	}
+	if err := d.checkKept(g, fresh, uint64(theirs)); err != nil {
+		return "", err
 	}
 	if err := disk.MkdirAll(d.restoredMark()); err != nil {
 		return "", err
@@ -61,6 +65,26 @@ func Unpack(homeDir string, archive io.Reader) (aside string, _ error) {
 		err = disk.Rename(fresh.checkpoint(), d.checkpoint())
 	}
 	return aside, errors.Join(err, disk.SyncDir(string(d)))
+}
+
+// checkKept refuses a backup that runs past the cut of an act which it knows nothing of. Its height may pass for later than the node's.
+func (d storage) checkKept(g *genesis.Genesis, backup storage, last uint64) error {
+	theirs, err := backup.loadEras(g)
+	if err != nil {
+		return err
+	}
+	known, _ := d.loadEras(g) // the backup may be meant to replace a damaged file
+	pinned, err := home.LoadHandovers(d.home(), g)
+	if err != nil {
+		return err
+	}
+	known, _ = extend(known, pinned)
+	for _, e := range known.All() {
+		if e.Kind == era.Restore && e.Number > theirs.Newest().Number && e.First <= last {
+			return fmt.Errorf("it ends at block %d, and act %d gave up the blocks after %d; use a backup from before that block, or from since the act", last, e.Number, e.First-1)
+		}
+	}
+	return nil
 }
 
 func (d storage) highestBlock() (int64, error) {

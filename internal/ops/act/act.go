@@ -6,6 +6,7 @@
 package act
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ import (
 type Options struct {
 	// Lossy accepts that blocks after the last one kept may have existed. A Backup does so too.
 	Lossy bool
+	// FromGenesis accepts that those are all the blocks that the chain had.
+	FromGenesis bool
 	// Backup is a tar archive to put in place first, or "-" for Input.
 	Backup string
 	Input  io.Reader
@@ -87,6 +90,9 @@ func One(ctx context.Context, home, file string, o Options) (Outcome, error) {
 		}
 	}
 	checked, err := s.Check(draft)
+	if errors.Is(err, validator.ErrStranger) { // it can still draft, since nobody trusts a drafter
+		return Outcome{}, cmp.Or(writeDraft(file, draft), err)
+	}
 	if err == nil && !checked.Signed && draft.Act().Kind == era.Resume {
 		err = s.explain(s.Lossless(draft.Act().Cut.Height))
 	}

@@ -108,6 +108,10 @@ func (s *signer) demands(c validator.Checked, o Options) (demands []demand, _ er
 	} else if (err != nil || a.Skip > s.leastSkip(own.Act().Skip)) && a.Skip != o.NextAccount {
 		demands = append(demands, demand{"The draft skips more account numbers than this node would. Type the next one", fmt.Sprint(a.Skip), fmt.Sprint("--next-account ", a.Skip)})
 	}
+	if s.KeepsNothing(a.Cut) && !o.FromGenesis {
+		const all = "It gives up the whole chain, since the disks have been emptied. Restore a backup instead, if there is one. Otherwise type genesis"
+		demands = append(demands, demand{all, "genesis", "--from-genesis (it gives up the whole chain, since the disks have been emptied; if there is a backup, give --backup instead)"})
+	}
 	if !o.lossy() {
 		demands = append(demands, demand{"Any later blocks are lost for good. Type the number of the last that is kept", fmt.Sprint(a.Cut.Height), "--lossy"})
 	}
@@ -124,6 +128,7 @@ func (s *signer) describe(c validator.Checked, o Options) {
 		o.say("  It loses nothing. What users have signed stays good.")
 	} else {
 		o.say("  It gives up any later blocks, with their trades, payments, deposits, payouts, new accounts, revocations and decrees.")
+		o.say("  No disk or backup that has those blocks can be used afterwards.")
 		o.say("  Nothing that was signed before it counts again. New accounts are numbered from %d.", a.Skip)
 		o.say("  Undecided roots must be backed again, so their withdrawals wait one more window.")
 	}
