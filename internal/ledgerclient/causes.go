@@ -10,6 +10,8 @@ const (
 	AwaitsChallenger = "waits until a challenger under `verifiers` in its node.toml stands at the last block"
 	// AfterRestore is said by such a node if it has the first block after a restore.
 	AfterRestore = "the ledger was restored, and " + AwaitsChallenger
+	// Disputed is said in its place if a listed verifier will never follow that restore.
+	Disputed = "a verifier knows of later validators than those who signed the restore"
 	// RolledBack is said by a node that has been shown a signed block which it does not have.
 	RolledBack = "the ledger has been rolled back, and goes on only after `quayside act --lossy`"
 	// AwaitsSigners is said by a node that has signed an act which too few others have.

@@ -148,6 +148,7 @@ type node struct {
 	restored bool          // it started with [storage.restoredMark]
 	held     atomic.Bool   // see [node.hold]
 	guarded  atomic.Uint64 // the era whose first block a challenger has
+	disputed atomic.Uint64 // the era whose act a listed verifier cannot accept
 	reuses   atomic.Uint64 // the era whose act would give out an earlier restore's numbers again
 }
 

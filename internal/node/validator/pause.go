@@ -43,6 +43,9 @@ func (n *node) pauseAt(e era.Era, height uint64) string {
 	case e.Kind == era.Restore && height == e.First+1 && n.reuses.Load() == e.Number:
 		return "a verifier has seen an earlier restore, whose account numbers this one would give out again; " + ledgerclient.RolledBack
 	case e.Kind == era.Restore && height == e.First+1 && n.guarded.Load() != e.Number && n.needsChallenger():
+		if n.disputed.Load() == e.Number {
+			return ledgerclient.Disputed
+		}
 		return ledgerclient.AfterRestore
 	}
 	return ""

@@ -217,6 +217,22 @@ func TestARestoreThatWouldGiveOutAnEarlierOnesNumbersMakesNoSecondBlock(t *testi
 	require.Equal(t, act.Cut.Height+1, awaitProblem(t, c, "would give out again"))
 }
 
+func TestARestoreThatUndidAChangeOfValidatorsSaysWhyNoChallengerComes(t *testing.T) { // ER85
+	t.Parallel()
+	c, verifier := guardedLedger(t)
+	cut, keys := c.Act(era.Restore, nil).Cut.Height, validatortest.Keys(5)
+	seen := era.NewList(c.Genesis)
+	for i := range 2 {
+		keys[i] = newKey(i)
+		now := seen.Newest()
+		change := era.Act{Kind: era.Change, Chain: now.Chain, Number: now.Number + 1, Parent: now.ID, Validators: eratest.SetOf(keys...)}
+		seen = must(seen.Extend(eratest.Handover([]era.Act{eratest.Voted(change, keys...)}, cut+10+uint64(i), keys...)))
+	}
+	verifier.eras.Store(&seen)
+	restartAll(c)
+	require.Equal(t, cut+1, awaitProblem(t, c, ledgerclient.Disputed))
+}
+
 func TestOnlyAWholeRestoreWaitsForAChallenger(t *testing.T) {
 	t.Parallel()
 	c, _ := guardedLedger(t)

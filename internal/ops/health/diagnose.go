@@ -271,13 +271,17 @@ func (s Survey) halted(height uint64) string {
 	switch {
 	case len(up) == 0:
 		return "No ledger node answers: the cluster is down, or this machine cannot reach it."
+	case len(signed) > 0 && len(silent) == 0:
+		return what + "the validators have signed different drafts of an act, or a new key has yet to sign. Run `quayside act` with the newest draft on each, and start them."
 	case len(signed) > 0:
 		return fmt.Sprintf(what+"%s signed an act that lacks votes. Run `quayside act` with the same file on %s, and start them.",
 			strings.Join(signed, ", "), strings.Join(silent, ", "))
 	case len(saying(ledgerclient.AwaitsMove)) > 0:
 		return what + "it has rules from before 0.2.0. Stop every node, and move it with `quayside act`: see \"Move an old chain\" in docs/operating.md."
+	case len(saying(ledgerclient.Disputed)) > 0:
+		return what + ledgerclient.Disputed + ", so it will never follow. Stop every ledger node, move its data/ and handovers.bin elsewhere, and restore the backup again with that verifier running."
 	case len(rolledBack) > 0:
-		return fmt.Sprintf(what+"it has been rolled back: %s saw a signed block that no validator that is up has. If any validator has a later disk, start it on that. "+
+		return fmt.Sprintf(what+"it has been rolled back: %s saw a signed block that no validator that is up has. If any validator has a later disk, start it on that, and if a backup has later blocks, restore it. "+
 			"Otherwise stop them all, and run `quayside act --lossy` on each.", strings.Join(rolledBack, ", "))
 	case len(restored) > 0:
 		return fmt.Sprintf(what+"%s started from a backup, and too few validators have disks of their own. Start those that do. "+

@@ -100,6 +100,8 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		}, Stuck, "block 10 was decided, and no validator that is up has it"},
 		{"backups with no act", 0, 5, haltedBy(ledgerclient.FromBackup), Stuck, "run `quayside act --lossy` on each"},
 		{"a rollback that a reader has shown", 0, 5, haltedBy(ledgerclient.RolledBack), Stuck, "it has been rolled back"},
+		{"a restore that undid a change of validators", 0, 5, haltedBy(ledgerclient.Disputed), Stuck, "restore the backup again with that verifier running"},
+		{"two drafts of an act", 0, 5, haltedBy(ledgerclient.AwaitsSigners), Stuck, "with the newest draft on each"},
 		{"an act that two have signed", 0, 5, func(a *Answer) {
 			if haltedBy(ledgerclient.AwaitsSigners)(a); a.Name > "ledger1" {
 				a.Err = errors.New("refused")
