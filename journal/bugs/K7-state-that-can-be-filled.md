@@ -34,3 +34,5 @@ Taking the fee out of a deposit: it may be in another asset. A fee or a room for
 A cap on ledger accounts: whoever filled it would stop payouts to new addresses, which go in order.
 
 Second reading: the checker's `full-keys` fills a table and goes into the second lot, and its model agrees. Clients did not know the price, which is RU10.
+
+Second reading of the replaced test: its state has 131,840 bytes, ten times what it began with, against a bound of 246,592. So it guards the term for balances, and the rules offer no price to ask for.

@@ -18,3 +18,5 @@ Honest proposers could name less while a peer is behind, but a faulty one could 
 
 Second reading: the first figure, 40 Mbit/s, was calculated, and left out that a waiting node asks several peers for one chunk. With mock peers behind one shared link, a full block took 11 to 15 s at 40 Mbit/s, 4.3 to 4.8 s at 84, and 1.2 s at 200. The manual now asks for 200.
 Asking other peers later would let two that stall hold up fast links for longer, and two that send wrong bytes can triple the traffic in any case. So that was left.
+
+The sizing of proposals that this fix added applied only to whole chunks. It was deleted once no block could be made with those.

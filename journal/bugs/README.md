@@ -12,6 +12,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
+| [ER86](ER86-a-lost-decree-had-raised-the-room.md) | numbers come round past a room that a lost decree had raised | open |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
 | [GM2](GM2-crowd-outlasts-the-window.md) | with over 211 stakes, a verifier must stay past the window | open |
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
@@ -30,6 +31,12 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [ER80](ER80-a-reader-refused-a-restore.md) | a reader that knew only some lost changes never followed the restore | fixed |
+| [ER81](ER81-skipped-numbers-took-memory.md) | skipped numbers took memory and time in gateways and key indexes | fixed |
+| [ER82](ER82-a-lost-backup-replaced-the-chain.md) | a backup of a lost history replaced the present one | fixed |
+| [ER83](ER83-an-act-stumbled-over-a-changed-set.md) | an act stumbled over nodes that had joined or left | fixed |
+| [ER84](ER84-empty-disks-gave-up-the-chain.md) | empty disks and `--lossy` gave up the whole chain, though there was a backup | fixed |
+| [ER85](ER85-a-restore-undid-a-change.md) | a restore that knew nothing of a change of validators stuck, and `status` blamed the verifiers' addresses | fixed |
 | [OP31](OP31-lost-backings-counted-after-a-restore.md) | after a whole restore, a verifier's lost backing made a false root final | fixed |
 | [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | fixed |
 | [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | fixed |

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestADepositOpensAnAccountForNoLessThanItsFee(t *testing.T) {
@@ -63,6 +64,18 @@ func TestADecreeChangesFeesAndRaisesRooms(t *testing.T) {
 	restored.act(era.Restore)
 	require.Greater(t, restored.skip, uint64(a.Room.NewKeys), "the lost blocks had the larger room")
 	w.refuses(ErrTerms, w.amend(Amendment{Height: w.height + 700, Terms: w.genesis.Terms()}))
+}
+
+func TestARestoreSkipsPastARoomThatALostDecreeRaised(t *testing.T) {
+	const symptom = "the lost blocks had room for later numbers"
+	knownbug.Expect(t, knownbug.Bug{ID: "ER86", Symptom: symptom}, func(t *testing.T) {
+		w := newWorld(t)
+		restored, a := w.backup(), w.roomier()
+		w.block(w.amend(a))
+		w.runUntil(func() bool { return w.Terms() == a.Terms })
+		restored.act(era.Restore)
+		require.Greater(t, restored.skip, uint64(w.Room().NewKeys), symptom)
+	})
 }
 
 func TestUnsafeFeesAndRoomsAreRefused(t *testing.T) {

@@ -1,0 +1,11 @@
+# ER85: a restore that knew nothing of a change of validators stuck, and `status` blamed the verifiers' addresses
+
+Status: fixed
+
+**How it showed.** A decree replaced a validator, and all ledger machines were lost before `configure` had run. The verifiers were down during the act, so the old set signed it. They rightly refused it, the second block never came, and a further lossy act did not help.
+
+**Fix.** The guide runs `configure` as soon as a decree is enacted. A node that waits for a challenger notices a listed verifier that cannot accept its handovers, and `status` says to restore again, from empty homes, with that verifier running. On real processes that made the ledger go on.
+
+**Not taken.** Refusing an act while no verifier answers: their machines may be lost too. Stopping on such a verifier's word: it changes only the message, so a liar gains nothing.
+
+**Test.** `validator.TestARestoreThatUndidAChangeOfValidatorsSaysWhyNoChallengerComes`.
