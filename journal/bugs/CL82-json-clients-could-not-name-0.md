@@ -5,6 +5,6 @@ Status: fixed
 - **Found by** a tester who compared the API with release 0.2.0's manual.
 - **Showed:** a generated client that is set to JSON got `invalid_argument` for account 0, market 0 and withdrawal 0. Our own two clients send binary, and the manual's `curl` lines write their zeros.
 - **Cause:** [PA60](PA60-a-misnamed-field-got-account-0.md)'s fix also refused a request that left out its subject. Protobuf's encoders leave out every zero.
-- **Fix:** that check is deleted. A misnamed field is an unknown one, which is still refused.
+- **Fix:** only a `null` subject is refused, which no encoder writes. A misnamed field is an unknown one, which is still refused.
 - **Test:** `serve.TestAGeneratedJSONClientCanAskAboutNumber0`.
 - **Cost:** `GetAccount {}` answers for account 0, as it does in binary.

@@ -1,7 +1,10 @@
 package serve
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -14,14 +17,36 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// decodeJSON refuses a field that is unknown or repeated, which would answer another question than was meant.
+// subjects are the fields that say what a request is about. For each, 0 names a real one.
+var subjects = []protoreflect.Name{"account", "market", "index", "number", "batch", "key", "sequence"}
+
+// decodeJSON refuses a field that is unknown or repeated, or a null subject, which would answer another question than was meant.
 // One that is left out is 0, since that is how protobuf's encoders write it.
 func decodeJSON(data []byte, m proto.Message) error {
 	err := protojson.Unmarshal(data, m)
 	if err != nil {
 		return fmt.Errorf("%.200s; %s", err.Error(), listFields(m.ProtoReflect().Descriptor()))
+	} else if !bytes.Contains(data, []byte("null")) {
+		return nil
 	}
-	return nil
+	return checkNulls(data, m.ProtoReflect().Descriptor())
+}
+
+// checkNulls looks at a valid message, and at those within it. A null subject is most likely a variable that was never set.
+func checkNulls(data []byte, message protoreflect.MessageDescriptor) error {
+	var given map[string]json.RawMessage
+	err := json.Unmarshal(data, &given)
+	for name, value := range given {
+		field := cmp.Or(message.Fields().ByJSONName(name), message.Fields().ByTextName(name))
+		switch {
+		case field == nil:
+		case field.Message() != nil && field.Cardinality() != protoreflect.Repeated:
+			err = cmp.Or(err, checkNulls(value, field.Message()))
+		case string(value) == "null" && !field.HasPresence() && slices.Contains(subjects, field.Name()):
+			return fmt.Errorf("the field %q is null; give it a number", name)
+		}
+	}
+	return err
 }
 
 func listFields(message protoreflect.MessageDescriptor) string {

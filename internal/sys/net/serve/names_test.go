@@ -51,15 +51,18 @@ func TestEveryMethodRefusesAMisnamedField(t *testing.T) {
 func TestNoPartOfAJSONRequestIsPassedOver(t *testing.T) {
 	const taken = "unimplemented"
 	for request, want := range map[string]string{
-		`GetAccount {"account": 0}`:                                  taken,
-		`GetAccount {"account": "2", "atLeast": {"height": 1}}`:      taken,
-		`GetAccount {"account": 1, "account": 2}`:                    `duplicate field \"account\"`,
-		`GetAccount {"account": 1, "at_least": {"block": 9}}`:        `unknown field \"block\"`,
-		`GetAccount?market=1 {"account": 1}`:                         `parameter \"market\"`,
-		`GetBook {"symbol": "RTM-USD"}`:                              "fields are market, at_least, depth",
-		`ListOrders {"account": 1}`:                                  taken,
-		`GetTransaction {"id": "00"}`:                                taken,
-		`GetTransaction {"key_sequence": {"key": 0, "sequence": 0}}`: taken,
+		`GetAccount {"account": null}`:                                `\"account\" is null`,
+		`GetTransaction {"keySequence": {"key": null}}`:               `\"key\" is null`,
+		`ListOrders {"account": 1, "market": null, "at_least": null}`: taken,
+		`GetAccount {"account": 0}`:                                   taken,
+		`GetAccount {"account": "2", "atLeast": {"height": 1}}`:       taken,
+		`GetAccount {"account": 1, "account": 2}`:                     `duplicate field \"account\"`,
+		`GetAccount {"account": 1, "at_least": {"block": 9}}`:         `unknown field \"block\"`,
+		`GetAccount?market=1 {"account": 1}`:                          `parameter \"market\"`,
+		`GetBook {"symbol": "RTM-USD"}`:                               "fields are market, at_least, depth",
+		`ListOrders {"account": 1}`:                                   taken,
+		`GetTransaction {"id": "00"}`:                                 taken,
+		`GetTransaction {"key_sequence": {"key": 0, "sequence": 0}}`:  taken,
 	} {
 		method, body, _ := strings.Cut(request, " ")
 		require.Contains(t, askJSON(http.MethodPost, "VerifierService/"+method, "application/json", body), want, request)
