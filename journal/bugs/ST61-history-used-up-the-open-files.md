@@ -10,3 +10,5 @@ Status: fixed
 - **Cost:** an open and a close for each segment that a lookup searches. That was not measured.
 
 Second reading: the checker left a running verifier under 16 files. It stopped as it should, and then panicked while it said why, since the client budget came to no connections. A node now refuses so low a limit.
+
+The chaos test then filled a verifier's disk. Its history went out of service a moment before the node stopped, and `ListBlocks` answered with an empty list, which broke READ-1. It now refuses if it lacks even the latest block.

@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -314,7 +315,7 @@ func (s *service) ListBlocks(ctx context.Context, r *api.ListBlocksRequest) (*ap
 	}
 	out := new(api.ListBlocksResponse)
 	return out, s.heavy(ctx, func() (err error) {
-		if r.From != 0 && r.From <= view.Start().Height {
+		if wanted := cmp.Or(r.From, view.End().Height); wanted != 0 && wanted <= view.Start().Height {
 			return history.ErrDropped
 		}
 		out.Blocks, err = view.Blocks(window(r.From, limit, view.End().Height))

@@ -55,6 +55,7 @@ func TestAChallengerStartsAndWinsThoughItsHistoryCannotBeOpened(t *testing.T) {
 	}
 	require.True(t, hasAlert(honest.status(), "history is out of service"))
 	requireCode(t, "out_of_range", second(honest.GetTransaction(t.Context(), byNumber(0))))
+	requireCode(t, "out_of_range", second(honest.ListBlocks(t.Context(), &api.ListBlocksRequest{Limit: 8})))
 
 	check(t, os.Remove(obstacle))
 	honest.until("history works", func(s *status) bool { return !hasAlert(s, "history is out of service") })
