@@ -91,3 +91,13 @@ tests:
       - {eval_time: 3m, expr: ALERTS, exp_samples: []}
       - {eval_time: 8m, expr: 'count(ALERTS{alertstate="firing", alertname=~"MachineTrouble|HistoryFailed"})', exp_samples: [{labels: "{}", value: 2}]}
       - {eval_time: 12m, expr: ALERTS, exp_samples: []}
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_verifier_alert{instance="a", name="rolled_back"}', values: 0x4 1x2 0x7}
+      - {series: 'quayside_verifier_lost_histories{instance="a"}', values: 0x7 1x3 0x3}
+      - {series: 'quayside_sequencer_lost_histories{instance="b"}', values: 0x7 1x3 0x3}
+    promql_expr_test:
+      - {eval_time: 3m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 6m, expr: 'count(ALERTS{alertstate="firing", alertname="RolledBack"})', exp_samples: [{labels: "{}", value: 1}]}
+      - {eval_time: 9m, expr: 'count(ALERTS{alertstate="firing", alertname="HistoryLost"})', exp_samples: [{labels: "{}", value: 2}]}
+      - {eval_time: 14m, expr: ALERTS, exp_samples: []}
