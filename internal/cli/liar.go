@@ -65,7 +65,7 @@ func (c *liarCmd) Run(ctx context.Context, out *Output) error {
 	case r.Final+r.PayoutsPaid+r.IllegalTaken > 0:
 		err = errors.New("the liars got away with it: was an honest verifier with a bond running?")
 	case r.Stakes == 0:
-		err = errors.New("no stake was locked, so nothing was tested: name a batch whose window is still open")
+		err = errors.New("no stake was locked, so nothing was tested: the batch's window had closed, or the key had less than a bond left")
 	}
 	return errors.Join(out.Result(r, "%s admitted, %d removed and %d final, after %s; the liars lost %s",
 		amount.Counted(r.Admitted, "false root"), r.Removed, r.Final, amount.Counted(r.Moves, "move"),

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
-	"github.com/tidewell/quayside/internal/lab/liar/cast"
 )
 
 var (
@@ -81,15 +80,3 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
-
-type attack struct {
-	name    string
-	count   int
-	style   cast.Style
-	arrival cast.Arrival
-	patch   func(*Scenario)
-	decided uint64 // if it is known exactly
-	breaks  string // the invariant that a control must break
-}
-
-func everyBatch(sc *Scenario) { sc.Attack.Batches = sc.Batches }

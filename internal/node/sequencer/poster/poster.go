@@ -24,12 +24,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
-const (
-	// window is how many blocks' worth of chunks are sent ahead of the ledger.
-	window = 2
-
-	minRetry = 100 * time.Millisecond
-)
+const minRetry = 100 * time.Millisecond
 
 // Poster is one node's sender.
 type Poster struct {
