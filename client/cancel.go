@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// ordersPerCancelAll is how many orders one transaction's work covers.
-	ordersPerCancelAll = 1023
-	maxOpenOrders      = 65_535
+	// How many orders one transaction's work covers. A sweep looks at every key's.
+	ordersPerCancelAll, ordersPerSweep = 1023, 510
+
+	maxOpenOrders = 65_535
 	// grantsEdition is the first of the rules with replacements, grants, sweeps and dated numbers.
 	grantsEdition = 2
 )
@@ -47,10 +48,10 @@ func isCancel(op Op) bool { return op.Kind == frame.Cancel || op.Kind == frame.C
 // Older rules do not know which key placed an order, so there a revocation takes all of the account's with it.
 func steps(op Op, edition uint32) (first, more []Op, _ error) {
 	switch {
-	case isCancel(op):
+	case isCancel(op), op.Kind == frame.Sweep:
 		return []Op{op}, []Op{op}, nil
 	case op.Kind != frame.RevokeKey:
-		return nil, nil, fmt.Errorf("a %s is not a cancel, a cancel_all or a revoke_key", op.Kind)
+		return nil, nil, fmt.Errorf("a %s is not a cancel, a cancel_all, a revoke_key or a sweep", op.Kind)
 	case edition < grantsEdition:
 		return []Op{op, CancelAll(AllMarkets)}, []Op{CancelAll(AllMarkets)}, nil
 	}
@@ -150,12 +151,12 @@ func (s *Signer) CancelEverything(ctx context.Context, market uint8) (*api.Trans
 	return done.Transaction, err
 }
 
-// Cancel sends a [Cancel], a [CancelAll] or a [RevokeKey], and sees it through, however many orders there are.
+// Cancel sends a [Cancel], a [CancelAll], a [RevokeKey] or a [Sweep], and sees it through, however many orders there are.
 // It needs verifiers only to confirm that: see [ErrUnconfirmed]. An outcome other than "ok" is an [*OutcomeError].
 //
 // Until a chain has edition 2 of the rules, a revocation cancels all of the account's orders.
 func (s *Signer) Cancel(ctx context.Context, op Op) (done Cancelled, _ error) {
-	ops, more, err := steps(op, s.toldEdition)
+	ops, more, err := steps(op, max(s.toldEdition, s.standing.Load().edition))
 	if err != nil {
 		return done, err
 	}
@@ -178,14 +179,17 @@ func (s *Signer) Cancel(ctx context.Context, op Op) (done Cancelled, _ error) {
 	}
 }
 
-// sendEnough sends a transaction at once. If it has a cancel-all, as many more follow as
+// sendEnough sends a transaction at once. Unless it cancels one order, as many more follow as
 // the account's orders need, or as any account's could if no verifier gives their number.
 func (s *Signer) sendEnough(ctx context.Context, ops, more []Op) ([]*Sent, error) {
 	first, err := s.Send(ctx, ops...)
-	if err != nil || more[0].Kind != frame.CancelAll {
+	if err != nil || more[0].Kind == frame.Cancel {
 		return []*Sent{first}, err
 	}
-	open := uint64(maxOpenOrders)
+	open, each := uint64(maxOpenOrders), uint64(ordersPerCancelAll)
+	if more[0].Kind == frame.Sweep {
+		each = ordersPerSweep
+	}
 	_ = s.client.Briefly(ctx, func(ctx context.Context) error {
 		account, err := s.client.Account(ctx, s.Account)
 		if err == nil {
@@ -193,7 +197,7 @@ func (s *Signer) sendEnough(ctx context.Context, ops, more []Op) ([]*Sent, error
 		}
 		return err
 	})
-	rest, err := s.SendRecorded(ctx, slices.Repeat([][]Op{more}, int(open/ordersPerCancelAll)), nil)
+	rest, err := s.SendRecorded(ctx, slices.Repeat([][]Op{more}, int(open/each)), nil)
 	if err != nil { // but the first may have been taken
 		return nil, ordersMayRemain(err)
 	}

@@ -102,7 +102,7 @@ func (c *Client) suffices(at *standing, txs [][]Op, asked uint64) bool {
 
 // forcedLastBlock is lastBlock for a transaction that first waits in the inbox.
 func (c *Client) forcedLastBlock(ctx context.Context, ops []Op) (uint64, error) {
-	if !c.expires(ops, byDefault) && editionFor(ops, byDefault) == 0 {
+	if reduces(ops) || !c.expires(ops, byDefault) && editionFor(ops, byDefault) == 0 {
 		return 0, nil
 	}
 	at, err := c.standing(ctx)

@@ -187,7 +187,7 @@ func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func
 		}
 	}
 	at := s.standing.Load()
-	if len(txs) == 1 && reduces(txs[0]) {
+	if !slices.ContainsFunc(txs, func(ops []Op) bool { return !reduces(ops) }) {
 		at = &standing{edition: max(at.edition, s.toldEdition)}
 	}
 	if s.client.suffices(at, txs, asked) {

@@ -61,6 +61,7 @@ func TestAMakerKnowsItsOrdersAndBoundsItsKeys(t *testing.T) {
 	t.Run("a sequencer's false word on a key", w.falseSigner)
 	t.Run("replace", w.replaceByCommand)
 	t.Run("a key's limit", w.limitedKey)
+	t.Run("a revocation that was left half done", w.halfRevoked)
 	t.Run("every feed gives the open orders", w.feedsOfOrders)
 }
 
@@ -141,6 +142,23 @@ func (w *world) limitedKey(t *testing.T) { // M17
 	output := w.run(t, 0, "key revoke --key 3.key "+public)
 	require.Equal(t, 2000, strings.Count(output, "since its key was revoked"))
 	require.Equal(t, []uint32{5000}, w.openIDs(t, house))
+}
+
+func (w *world) halfRevoked(t *testing.T) { // RU82
+	for _, file := range []string{"by-name.key", "by-number.key"} {
+		name := w.run(t, 0, "key new "+file)
+		w.run(t, 0, "key add --no-limit --key 3.key "+name)
+		bot := w.addedSigner(t, file, house)
+		w.restMany(t, bot, 0, 1200, 100)
+		_, err := w.signer(t, house).Do(w.ctx, client.RevokeKey(bot.Key))
+		require.True(t, client.Unfinished(err), err)
+		if file == "by-number.key" {
+			name = fmt.Sprint(bot.Key)
+		}
+		w.run(t, 0, "key revoke --key 3.key "+name, "was already revoked")
+		require.Equal(t, []uint32{5000}, w.openIDs(t, house))
+	}
+	w.run(t, 5, "key revoke --key 3.key 2", "no_such_key")
 }
 
 // feedsOfOrders has two accounts deal at random, and ends with a forced cancel.
@@ -249,7 +267,7 @@ func TestCancelsAndRevocationsNeedNoVerifier(t *testing.T) {
 			w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(taker)).Checksummed())
 			w.restMany(t, w.signer(t, maker), 0, 2500, 100)
 			w.restMany(t, w.signer(t, taker), 0, 3, 100)
-			w.restMany(t, w.addedSigner(t, "bot.key", house), 0, 3, 100)
+			w.restMany(t, w.addedSigner(t, "bot.key", house), 0, 1200, 100) // RU82
 
 			w.each(deploy.Verifier, (*devnet.Node).Pause)
 			waiting := w.command("order place --key 1.key buy 1 LAX-USD --price 1") // it takes the key's lock

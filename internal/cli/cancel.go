@@ -145,7 +145,7 @@ func (f cancelFlags) checkSigner(ctx context.Context, c *client.Client, index ui
 
 func forceCancel(ctx context.Context, out *Output, c *client.Client, key *heldKey, op client.Op) (client.Cancelled, error) {
 	wait, then := c.Genesis().Limits.InboxBlocks, " This waits twice as long, to cancel any order that lands behind it meanwhile."
-	if op.Kind == frame.RevokeKey {
+	if op.Kind == frame.RevokeKey || op.Kind == frame.Sweep {
 		then = ""
 	}
 	return c.ForceCancel(ctx, key.private, key.private, key.entry, op, func(sent *client.Sent) {
@@ -256,7 +256,7 @@ type keyRevokeCmd struct {
 }
 
 func (keyRevokeCmd) Help() string {
-	return "Its orders end with it. On a chain with rules older than edition 2, all of the account's orders are cancelled.\n\n" +
+	return "Its orders end with it. If this is interrupted, run it again to free their funds. On a chain with rules older than edition 2, all of the account's orders are cancelled.\n\n" +
 		"Example:\n\n  quayside key revoke --key owner.key $(quayside key show trader.key)"
 }
 
@@ -285,11 +285,40 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 			name = public.Short()
 			done, err = k.revokeEach(ctx, out, c, key, public)
 		}
+		heading := "Key %s is revoked, in block %d."
+		if errors.Is(err, client.ErrNoAccount) || isNoSuchKey(err) {
+			if entry := revokedEntry(ctx, c, key.entry.Account, public, number); entry != nil {
+				heading = "Key %s was already revoked. The orders that ended with it are all removed, as of block %d."
+				done, err = k.seeThrough(ctx, out, c, key, client.Sweep(entry.Index))
+			}
+		}
 		if err != nil {
 			return k.unconfirmed(out, err)
 		}
-		return out.Result(done.Transaction, "%s", withEvents(c, fmt.Sprintf("Key %s is revoked, in block %d.", name, done.Transaction.Height), done.Events))
+		return out.Result(done.Transaction, "%s", withEvents(c, fmt.Sprintf(heading, name, done.Transaction.Height), done.Events))
 	})
+}
+
+func isNoSuchKey(err error) bool {
+	failed, ok := errors.AsType[*client.OutcomeError](err)
+	return ok && failed.Outcome == "no_such_key"
+}
+
+// revokedEntry finds one that the rules can sweep for, since an earlier revocation may have left orders that hold funds.
+// It goes by number if there is no public key. A failed read gives nil, which leaves the revocation's own error.
+func revokedEntry(ctx context.Context, c *client.Client, account uint64, public client.Address, number uint64) *api.Key {
+	if rules, err := c.Rules(ctx); err != nil || !rules.Grants {
+		return nil
+	}
+	revoked := func(entry *api.Key) bool { return entry.GetRevoked() && entry.Account == account }
+	if public != (client.Address{}) {
+		entry, _ := c.FindKey(ctx, public, revoked)
+		return entry
+	}
+	if found, _ := c.Key(ctx, number); revoked(found.GetKey()) {
+		return found.Key
+	}
+	return nil
 }
 
 func (k keyRevokeCmd) revoke(ctx context.Context, out *Output, c *client.Client, key *heldKey, number uint64) (client.Cancelled, error) {
@@ -308,9 +337,8 @@ func (k keyRevokeCmd) revokeEach(ctx context.Context, out *Output, c *client.Cli
 	}
 	for tried := map[uint64]bool{}; ; {
 		done, failed := k.revoke(ctx, out, c, key, entry.Index)
-		outcome, _ := errors.AsType[*client.OutcomeError](failed)
 		blind := errors.Is(failed, client.ErrUnconfirmed)
-		if failed != nil && !blind && (outcome == nil || outcome.Outcome != "no_such_key") { // a lagging verifier may have given an old entry
+		if failed != nil && !blind && !isNoSuchKey(failed) { // a lagging verifier may have given an old entry
 			return all, failed
 		}
 		all.Transaction, all.Events = done.Transaction, append(all.Events, done.Events...)
@@ -323,7 +351,7 @@ func (k keyRevokeCmd) revokeEach(ctx context.Context, out *Output, c *client.Cli
 		} else if entry, err = c.FindKey(ctx, public, untried); err != nil {
 			return all, err
 		}
-		if entry == nil && outcome != nil {
+		if entry == nil && isNoSuchKey(failed) {
 			return all, nil // somebody else has revoked it
 		} else if entry == nil {
 			return all, failed

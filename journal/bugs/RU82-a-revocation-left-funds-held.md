@@ -1,0 +1,10 @@
+# RU82: a revocation left its orders' funds held, and could not be finished
+
+Status: fixed
+
+- **How it showed.** With the verifiers down, `key revoke` of a key with 1,200 orders exited with 0 and left 689. They could not trade, but held their funds and showed in the book. An interrupted command did the same.
+  Run again, it said that there was no such key, so only `cancel-all` helped, which takes the account's other orders too.
+- **Cause.** Sweeps were sent only after a verifier had shown `more`, and no command sent one by itself. A batch of sweeps, or a forced one, also waited for a verifier to give the edition.
+- **Fix.** A revocation is followed by enough sweeps for the account, as a `cancel_all` is. `key revoke` of a key that is already revoked sweeps, and succeeds.
+- **Test.** `jobs.TestCancelsAndRevocationsNeedNoVerifier`, and `halfRevoked` in `TestAMakerKnowsItsOrdersAndBoundsItsKeys`.
+- **Cost.** With no verifier a revocation is 129 transactions. A forced one is still one.
