@@ -29,3 +29,6 @@ A decree for the key in force is refused, so the guide now says to replace the k
 Second reading: on real processes, serials agreed through eight decrees between kills and lost disks. After the guide's restore, a lost decree sent again and one new decree, five lost ones were refused.
 A chain of b792e2f took decrees from both releases in a rolling upgrade and across the switch. Restored to before the switch, it refused its three lost decrees after three new keys. 1 run each.
 A chain on which a build from 817c4e5 to 8393355 enacted a decree with a last block no longer opens. With 8393355, a ledger node and a new watcher exited at that block, 2 runs of 2.
+
+Second reading, on real processes with 100 ms blocks. These held: `pay` with its journal paid two lost rows once more, and no oftener; a lost account could not be paid or given a deposit; a liar and `leave` ran across a restore, which stopped `leave` with its cause, and its next run paid out once;
+a backup made in a pause; a command killed three times, and one run twice; two drafts at once; a validator that came back with its later disk; emptied verifiers and sequencers; a running watcher. ER80 to ER86 did not.

@@ -13,3 +13,5 @@ Status: partly fixed
 **What is left.** Nothing remembers the first restore if the homes and every listed verifier's are lost too. `act.TestASecondRestoreThatNobodyRemembersGivesOutNoNumberTwice` is expected to fail.
 
 **Tests.** `operate.TestNothingOfTheLostBlocksCountsAfterARestore`, `validator.TestARestoreThatWouldGiveOutAnEarlierOnesNumbersMakesNoSecondBlock` and `act.TestOneBackupThatIsRestoredTwiceGivesOutNoNumberTwice`.
+
+Second reading: following the guide showed the same fault before the fix, with account 2228225 given out twice. With it, a second restore on new machines, from a backup made in a pause, skipped past the first. [ER86](ER86-a-lost-decree-had-raised-the-room.md) is another way for numbers to come round.
