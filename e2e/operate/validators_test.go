@@ -132,7 +132,7 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 
 	t.Log("an act passes over a retired node, and finds the others by their names") // ER83
 	stop(members...)
-	require.Contains(t, s.run("act", "act.json", "--home", founders[0].Home, "--yes"), "Nothing was signed")
+	require.Contains(t, s.run("act", "act.json", "--home", founders[0].Home, "--yes", "--lossy"), "Nothing was signed")
 	require.FileExists(t, s.path("act.json"))
 	s.run("act", "--all", "machines", "--yes")
 	s.start(members...)

@@ -7,7 +7,7 @@ The chain was healthy, and every account was gone. No later act can take back a 
 
 **Cause.** `--lossy` agreed to a loss of any size, and the advice did not mention backups.
 
-**Fix.** A signer wants `--from-genesis` for a cut before block 2. So it does for a chain that empty disks have founded again, which shows by a block 2 that is later than the header of the rollback. `status` and the guide name the backup first.
+**Fix.** A signer wants `--from-genesis` for an act that keeps no block. So it does for a chain that empty disks have founded again, which shows by a block 2 that is later than the header of the rollback. `status` and the guide name the backup first.
 
 **Test.** `act.TestEmptyDisksGiveUpTheWholeChainOnlyWhenToldTo`.
 

@@ -141,8 +141,10 @@ func (s *Stopped) Lossless(cut uint64) error {
 func (s *Stopped) KeepsNothing(cut era.Cut) bool {
 	const firstDated = 2 // block 1 has the genesis's date
 	lost := s.n.evidence.finding.Load()
-	if cut.Height < firstDated || lost == nil || cut.Height != s.State().Height() {
-		return cut.Height < firstDated
+	if lost == nil || cut.Height != s.State().Height() {
+		return cut.Height == 0
+	} else if cut.Height < firstDated {
+		return true
 	}
 	first, err := s.n.store.load(firstDated)
 	return err == nil && first.Block.Time.After(lost.header.Time)
