@@ -75,13 +75,16 @@ func numberedEntry(ctx context.Context, c *client.Client, public client.Address,
 	if account != nil {
 		entry.Account = *account
 	}
-	_ = c.Briefly(ctx, func(ctx context.Context) error {
-		found, err := c.Key(ctx, number)
+	err := c.Briefly(ctx, func(ctx context.Context) error {
+		found, err := lookUp(ctx, c, whereKeyWorks(public), func() (*api.GetKeyResponse, error) { return c.Key(ctx, number) })
 		if err == nil {
 			entry = found.Key
 		}
 		return err
 	})
+	if client.IsNotFound(err) {
+		return nil, usage(fmt.Errorf("there is no key number %d; leave out --key-number, or see `quayside key list`", number))
+	}
 	if entry.PublicKey != public.String() {
 		return nil, usage(fmt.Errorf("key number %d is %s, and not the one in the key file", number, checksummed(entry.PublicKey)))
 	}

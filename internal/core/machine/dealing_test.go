@@ -189,6 +189,31 @@ func (x *venue) addBot(account uint64) (key uint64) {
 	return key
 }
 
+// Each order costs a sweep one fill, which must also cover going to its market and searching there twice.
+func TestHeaviestSweepAmongAllMarketsFitsTheStepLimit(t *testing.T) {
+	x := withAllMarkets(exchange.Edition)
+	var txs [][]frame.Op
+	for account := range uint64(fullTxs) {
+		key := x.addBot(account)
+		for market := range uint8(exchange.MaxMarkets) {
+			limit, order := grantOf(key), sell(0xeeeeeeee, 0xeeeeeeee-account<<31)
+			limit.Market, order.Market = market, market
+			x.forced(account, []frame.Op{limit})
+			for digit := range 8 { // the price is at the bottom of its trie
+				other := sell(uint32(digit), order.Price-1<<(4*digit))
+				other.Market = market
+				x.forced(makersFrom+account, []frame.Op{other})
+			}
+			x.forced(key, []frame.Op{order})
+		}
+		txs = append(txs, []frame.Op{{Kind: frame.RevokeKey, Key: key}})
+	}
+	x.host.NewBlock()
+	full, idle, did := x.weigh(t, txs, 0)
+	require.Greater(t, len(did.Events), exchange.MaxMarkets)
+	requireFits(t, full, idle)
+}
+
 func TestHeaviestDealingFitsTheStepLimit(t *testing.T) {
 	for name, prepare := range heavyDealing {
 		t.Run(name, func(t *testing.T) {
