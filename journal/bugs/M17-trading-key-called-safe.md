@@ -9,3 +9,5 @@ Status: fixed
   `TestCrowdFeesCountAgainstAGrant`, and `jobs.TestAMakerKnowsItsOrdersAndBoundsItsKeys` on real processes.
 - **Cost.** Owners must name prices, and renew them. A key from before edition 2, or one added with `--no-limit`, has no limit until it gets a grant.
 - **Other options, failed attempts and later readings:** [grants](../grants.md), [edition-1](../edition-1.md), [failed-before](../failed-before.md).
+
+Second reading: held. `TestTwoStolenKeysLoseNoMoreThanTheirGrantsAndNothingOnceRevoked` mixes two keys, two crowded markets, a renewal, forced transactions, starved frames and takeovers of the owner's orders. Keys that were added under edition 1 traded through a real upgrade.

@@ -7,3 +7,5 @@ Status: fixed
 - **Fix.** [Each has a way round](../cancels.md#cancels-with-no-read), for revocations too.
 - **Test.** `jobs.TestCancelsAndRevocationsNeedNoVerifier` in editions 1 and 2, and `TestForcedCancelsAndRevocationsNeedOnlyTheLedger`. `client.TestAnOrderThatACancelOvertakesIsNeverSent`, its twin in TypeScript, and a story in the shared cases.
 - **Cost.** The outcome stays unconfirmed. With only the ledger, the key's number must have been noted or be typed, and one forced `cancel-all` removes at most 1,023 orders.
+
+Second reading: sweeps still waited for a verifier, which is [RU82](RU82-a-revocation-left-funds-held.md). A `--key-number` that does not exist was paid for and ended as unknown, though a verifier was up. It is now refused.
