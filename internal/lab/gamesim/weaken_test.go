@@ -26,7 +26,7 @@ var weakenings = []weakening{
 	{"R6: a move names no depth", "game/duel.go", "case tx.Depth != d.Depth:", "case false:", "GAME-[23]|R11"},
 	{"R7: clocks never run out", "game/duel.go", "if s.now() >= d.Deadline(s.params) {", "if false {", "GAME-[46]"},
 	{"R7: each move has a whole clock", "game/duel.go", "d.Sides[d.Depth%2].Used += waited", "", "GAME-[46]"},
-	{"R9: a removal costs nothing", "game/decide.go", "if !k.Forfeited {", "if false {", "GAME-7"},
+	{"R9: a removal costs nothing", "game/decide.go", "if !k.Forfeited {", "if false {", "GAME-7|R9"},
 	{"R9: losing on time forfeits", "game/duel.go", "s.lose(d, d.stakes[d.Depth%2], ByClock)", "s.lose(d, d.stakes[d.Depth%2], ByClock); s.forfeit(d.stakes[d.Depth%2])", "GAME-7"},
 	{"R9: a stake in play can be released", "game/stake.go", "case len(k.backings) > 0:", "case false:", "GAME-8"},
 	{"strategy: always pick the first part", "player/answer.go", "for ends[move.Pick] == d.Cuts[move.Pick+1] {", "for false {", "GAME-3"},
