@@ -69,9 +69,11 @@ type lostStretch struct {
 	blocks    []ledgerBlock
 }
 
-// playRestoredLedger loses every ledger disk twice, and restores one backup both times.
+// playRestoredLedger loses every validator's machine twice, and restores one backup both times. Only the readers remember the first.
 func playRestoredLedger(r *Run) {
-	r.begin(quickish)
+	r.prepare(quickish)
+	each(r.ledgers(), func(n *Node) { copyFolder(n.Home, n.Home+".founded") })
+	r.launch()
 	before, after := r.payFile("before.csv", 6, rows(20, 2, "first")), r.payFile("after.csv", 7, rows(30, 2, "second"))
 	bank, liar := r.fund("bank", 1000_00), r.fund("lost liar", 3*r.chain.MinimumBond)
 	r.trade(func() { r.need(before.args()...) })
@@ -81,7 +83,7 @@ func playRestoredLedger(r *Run) {
 	var lost []lostStretch
 	restore := func(stopped []*Node) Act {
 		each(stopped, (*Node).kill)
-		each(r.ledgers(), (*Node).wipe)
+		each(r.ledgers(), func(n *Node) { n.note("wipe", ""); copyFolder(n.Home+".founded", n.Home) })
 		return r.act("DATA-4", shuffled(r.rng, r.ledgers()), "--backup", archive)
 	}
 	r.lose(func() Act {
