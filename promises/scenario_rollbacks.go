@@ -36,17 +36,18 @@ func (r *Run) lose(do func() Act) {
 	act := do()
 	r.rec.add(Event{At: at, Restore: &act})
 	r.rec.add(Event{Voided: &Voided{Cut: act.Cut, Until: act.Cut}})
-	r.goOnAfterLoss()
+	r.goOnAfterLoss(act)
 }
 
-func (r *Run) goOnAfterLoss() {
+func (r *Run) goOnAfterLoss(act Act) {
 	for _, n := range shuffled(r.rng, r.Nodes) {
 		n.start()
 	}
 	old := r.chainID
 	changed := until(rejoinLimit, func() bool {
-		r.chainID = r.ledger("GetCursors", "").SigningID
-		return len(r.chainID) > 0 && !slices.Equal(r.chainID, old)
+		cursors := r.ledger("GetCursors", "") // until the act's block, a node still has the backup's id
+		r.chainID = cursors.SigningID
+		return cursors.Height > act.Cut && !slices.Equal(r.chainID, old)
 	})
 	if !r.check("DATA-4", "the ledger goes on under a new signing id", changed, r.ledgers()[0].lastWords()) {
 		abort("the act did not take effect")
@@ -88,8 +89,7 @@ func playRestoredLedger(r *Run) {
 	}
 	r.lose(func() Act {
 		lost = append(lost, r.doomedStretch(after, bank, liar))
-		restore(r.Nodes)
-		r.goOnAfterLoss()
+		r.goOnAfterLoss(restore(r.Nodes))
 		lost = append(lost, r.doomedStretch(after, bank, liar))
 		return restore(r.ledgers()) // the others are left running this time
 	})
