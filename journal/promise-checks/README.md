@@ -41,6 +41,51 @@ The five rows from 0cd8847 to 794b963 had six cores of their own, on a busy mach
 The runs on 8e6fe30, 9edb7da and fc5e910 had five cores of a crowded machine, and the full run on 8e6fe30 was packed as if for seven (`-cores 7`). A whole CI run shared those cores during the first two runs,
 and that full run's first nine minutes: all that it lists through `restarts`. The load average was between 80 and 520.
 
+## Edition 2, as it was built
+
+These runs had three cores of a busy machine, and most sent 1,000 to 2,000 transactions a second. Each scenario was written from the promises and the authors' notes, and some ran before their feature was whole.
+Up to 0c57c10 the checker had changes that were not yet committed, and on 5fb18d8, efa8062 and 0c57c10 it sent no `replace`.
+
+| build | seed and verdicts | scenarios | took | broken |
+| --- | --- | --- | --- | --- |
+| 58d2e80 | [89931094](58d2e80-89931094.txt) | seven, by the checker as it was; stopped by hand in the eighth | 5 min | none |
+| 58d2e80 | [54589365](58d2e80-54589365.txt) | `full-keys`, `expiring`, `commands`, `early-200`, `calm`, `late-200`, `upgrade`, `pay` | 7 min | none |
+| a843cc1 | [689543703](a843cc1-689543703.txt) | `beaten-liar`, `frozen-disks`, `blocked-logs`, `no-files`, `no-room` | 7 min | STAKE-4; STALL-2 and so ROOT-3; STALL-3, by the checker's mistake; `no-files` did not finish |
+| 5fb18d8 | [566581735](5fb18d8-566581735.txt) | `no-files`, `beaten-liar`, `upgrade`, `decrees`, `faults` | 10 min | NODE-6, ORDER-1 |
+| 92bcb1e | [220182927](92bcb1e-220182927.txt) | `makers`, `thieves`, `frozen-disks`, `commands` | 3 min | ORDER-1 to ORDER-3, READ-1, RULE-1, KEY-2 and STALL-3; `thieves` and `commands` did not finish |
+| c32e9aa | [848022257](c32e9aa-848022257.txt) | `doubts`, `pay`, `calm` | 1 min | ORDER-1, ORDER-2, READ-1 and RULE-1; the checker misread aliases |
+| efa8062 | [482667018](efa8062-482667018.txt) | `restored-ledger`, `rolled-back`, `lost-key` | 3 min | DATA-4, RESTORE-3, BASE-1, NODE-6 and ORDER-1; two did not finish |
+| 0c57c10 | [702450948](0c57c10-702450948.txt) | `restored-ledger`, `rolled-back`, `expiring`, `doubts`, `frozen-disks` | 6 min | ORDER-1 |
+| ea78ae3 | [767117785](ea78ae3-767117785.txt) | `new-validators`, stopped by hand | 7 min | none; the checker gave `decree vote` a flag that it lacks |
+| 9e4c910 | [5813024](9e4c910-5813024.txt) | `thieves`, `makers`, `commands`, `full-keys`, `calm` | 3 min | KEY-3 and ORDER-3, by the checker's mistake |
+| 0b54aa5 | [809931387](0b54aa5-809931387.txt) | `new-validators`, `no-room` | 8 min | none |
+| 0b54aa5 | [346811660](0b54aa5-346811660.txt) | `thieves`, `makers`, `upgrade` | 3 min | none |
+| 802881b | [774721643](802881b-774721643.txt) | `moved`, `censor`, `leave`, `escape`, `restored-some`, `pruned`, `cheats`, `backlog` | 11 min | DATA-6 |
+| 8d7b38f | [733548829](8d7b38f-733548829.txt) | `restored-ledger`, with whole homes lost | 2 min | RESTORE-2 |
+| 8d7b38f | [63515450](8d7b38f-63515450.txt) | `more-nodes`, `rolled-back` | 4 min | none |
+| de7c4b2 | [75676664](de7c4b2-75676664.txt) | `restored-ledger`, `beaten-liar`, `references`, `damage`, `restored-sequencers`, `rebuilt-challenger`, `history`, `stalled`, `full-disks`, `restored-most` | 11 min | POST-7; `restored-ledger` did not finish |
+| b1d79cc | [406198905](b1d79cc-406198905.txt) | `restored-ledger`, `moved`, `doubts` | 5 min | none |
+
+| promise | seed | what it was |
+| --- | --- | --- |
+| STAKE-4 | 689543703 | The old rule for forfeits, as a control. It held on 5fb18d8, and on de7c4b2 with the rule as it now is. |
+| **STALL-2** | 689543703 | With both challengers' file systems frozen, they backed the true root, never moved, and lost on the clock. They did not exit. It held from 92bcb1e. |
+| **a wrong state** | 220182927 | That fix had a bug. A duel's reader took an unwritten journal away, so both verifiers later found a wrong root in the batch before, and replayed from the last final state. No verdict named it: it was read in a log, behind a STALL-3. ROOT-4 now looks for it, and held in `frozen-disks` on 0c57c10. |
+| STALL-3 | 689543703, 220182927 | `status` was not healthy afterwards, since the checker's disks were small enough to raise `low_disk`. They are now 2,560 MiB. |
+| **NODE-6** | 566581735 | A verifier that had run out of files panicked as it stopped: with a limit under 16 its budget had room for no connection. |
+| `no-files` | 689543703 | The checker gives each node a group of its own, to cut links, and so might not lower their limits. That scenario now leaves them in its own. |
+| **ORDER-1** | 566581735 to 702450948 | Verifiers left `order_events` out of posted operations. It held from 9e4c910. |
+| **READ-1**, RULE-1, ORDER-2 | 220182927, 848022257 | A posted `replace` was shown with no side, so a sale read as a purchase. It held from 9e4c910. |
+| KEY-2, ORDER-3 | 220182927 | The commands had not been written yet. |
+| DATA-4, RESTORE-3 | 482667018 | Readers did not yet follow an act, or show their headers. So old images forked the ledger, and an act hid it: the rows can fail. Both held on 0c57c10. |
+| KEY-3, ORDER-3 | 5813024 | The checker forced transactions with no money for the ledger's fee, and with no key number. Both held on 0b54aa5. |
+| **RESTORE-2** | 733548829 | One backup was restored twice onto new machines, while the verifiers ran on. Both acts skipped to the same number, and a stranger was paid a carrier's 900 USD. An act now asks the verifiers. It held on b1d79cc, and the scenario keeps that case. |
+| **DATA-6** | 774721643 | During a move's notice, `withdraw --wait` gave up, and said that anyone with a bond could back the root. Nobody may then. It held on b1d79cc. |
+| `restored-ledger` | 75676664 | The checker took the signing id from a validator that had not yet made the act's block. |
+| **POST-7** | 75676664 | **Not resolved,** in 1 of 524 checks of `restored-most`. All three sequencers had old or empty disks. Their log held one key's number 257 as unposted, and then 284: the numbers between were posted, and lost from the log. The feed showed just that, and 257 was posted again to no effect, as POST-2 allows there. The judge infers a gap from the sequence numbers, so it may be the judge that is wrong. It was left as it is. |
+
+The self-test found all 57 damages to the record of `calm` with seed 5813024, and both to that of `early-200` with seed 54589365. At first it missed two of RULE-1's, where the judge gave up and named no promise.
+
 ## What each break was
 
 | id | seed | what it was |
