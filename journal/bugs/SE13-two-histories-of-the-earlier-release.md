@@ -20,3 +20,5 @@ A peer whose report shows the earlier release gets no Raft traffic. Reports are 
 `e2e/released` runs it on the real logs of both old releases.
 
 **Cost.** All sequencers must be upgraded together, and need the ledger for their first start. Moving the chain asks for that anyway. For a moment only one disk has the unposted frames in service, so the others are renamed and not deleted.
+
+**A race in the fix.** The leader learnt a peer's release from its reports, and under load Raft reached a restored node first and gave it an entry. Now every Raft connection waits for a report, which is asked for while it is dialled.

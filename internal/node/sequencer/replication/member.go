@@ -118,7 +118,7 @@ func Open(options Options) (*Member, error) {
 		m.store.leading = func() bool { return m.raft.Load() != nil && m.raft.Load().State() == raft.Leader }
 	}
 	m.doubt.Store(new("this node is comparing logs with its peers"))
-	m.streams = &streams{network: m.Network, allows: m.speaksWith, incoming: make(chan net.Conn)}
+	m.streams = &streams{network: m.Network, allows: m.speaksWith, vet: m.checkRelease, incoming: make(chan net.Conn)}
 	m.streams.open, m.streams.close = context.WithCancel(context.Background())
 	m.Network.Handle(reportProtocol, m.serveReport)
 	m.Network.Handle(raftProtocol, func(ctx context.Context, conn net.Conn) {

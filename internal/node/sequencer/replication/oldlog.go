@@ -30,6 +30,12 @@ var (
 	errOldRelease = errors.New("it runs a release before 0.2.0, and must be upgraded")
 )
 
+// checkRelease fails unless a peer says that its release is not such a one.
+func (m *Member) checkRelease(ctx context.Context, name string) error {
+	_, err := m.ask(ctx, name, nil)
+	return err
+}
+
 // old reports whether such a release wrote the entry at p. Every log has the same first entry.
 func (p Position) old() bool { return p.Index > 1 && p.Term < countedTerms }
 

@@ -164,6 +164,9 @@ func TestANodeOfTheEarlierReleaseIsSentNothing(t *testing.T) {
 	restored.start(t, members)
 
 	require.Eventually(t, leader.contacts[restored.name].outdated.Load, time.Minute, time.Millisecond)
+	leader.contacts[restored.name].outdated.Store(false) // as when Raft is the first to find it back
+	_, err := leader.streams.Dial(raft.ServerAddress(restored.name), time.Minute)
+	require.Error(t, err)
 	leader.write(2)
 	_, silent := leader.Survey(t.Context())
 	require.Contains(t, strings.Join(silent, ""), "before 0.2.0")

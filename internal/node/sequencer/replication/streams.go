@@ -12,8 +12,10 @@ import (
 
 // streams is the peer network as Raft wants it. Raft's addresses are names.
 type streams struct {
-	network  *peer.Network
-	allows   func(name string) bool
+	network *peer.Network
+	allows  func(name string) bool
+	// vet, which may be nil, says why a peer must be sent nothing. It may have restarted on another release since its last report.
+	vet      func(ctx context.Context, name string) error
 	incoming chan net.Conn
 	open     context.Context
 	close    context.CancelFunc
@@ -45,9 +47,19 @@ func (s *streams) Dial(address raft.ServerAddress, _ time.Duration) (net.Conn, e
 	if !s.allows(string(address)) {
 		return nil, errPledged
 	}
+	vetted := make(chan error, 1) // meanwhile, so that an election takes no longer
+	if s.vet == nil {
+		vetted <- nil
+	} else {
+		go func() { vetted <- s.vet(s.open, string(address)) }()
+	}
 	conn, err := s.network.Dial(s.open, string(address), raftProtocol)
+	refusal := <-vetted
 	if err != nil {
 		return nil, err
+	} else if refusal != nil {
+		_ = conn.Close()
+		return nil, refusal
 	}
 	// Otherwise a frozen peer would hold up this node's shutdown.
 	release := context.AfterFunc(s.open, func() { _ = conn.Close() })
