@@ -12,7 +12,9 @@ import (
 	"strings"
 
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/node/sequencer"
+	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -60,7 +62,7 @@ func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 		}
 	}
 	for _, node := range nodes {
-		if err := c.open(filepath.Join(dir, node.Name), node); err != nil {
+		if err := c.open(dir, n, node); err != nil {
 			return nil, err
 		}
 	}
@@ -147,8 +149,8 @@ func nextNumber(dir string, role Role, names []string) (next int) {
 // retire renames the homes of the nodes to be removed, unless one is still needed. It passes over those that an earlier attempt has renamed.
 func (c Changes) retire(dir string, n *network.Network) error {
 	for name := range Listed(n, Ledger) {
-		key, err := keyfile.Read(filepath.Join(dir, name, home.KeyFile))
-		if err == nil && slices.Contains(c.Remove, name) && c.Eras.Newest().Validators.Has(keyfile.Public(key)) {
+		key, err := publicKey(dir, n, name)
+		if err == nil && slices.Contains(c.Remove, name) && c.Eras.Newest().Validators.Has(key) {
 			return fmt.Errorf("%s is still a validator, as far as the ledger nodes that answer can show; first enact `quayside decree validator --remove`", name)
 		}
 	}
@@ -161,12 +163,13 @@ func (c Changes) retire(dir string, n *network.Network) error {
 }
 
 // open reads the key that other nodes must know a node by, and pins the eras in its home.
-func (c Changes) open(homeDir string, node *Node) (err error) {
+func (c Changes) open(dir string, n *network.Network, node *Node) (err error) {
+	homeDir := filepath.Join(dir, node.Name)
 	if _, err := os.Stat(homeDir); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s lists %s, which has no home: take it out, and add it with a flag of configure", network.FileName, node.Name)
 	}
 	if node.Role != Verifier {
-		node.key, err = keyfile.Read(filepath.Join(homeDir, home.KeyFile))
+		node.public, err = publicKey(dir, n, node.Name)
 	}
 	if err == nil && node.Role == Sequencer && c.CloseSequencers {
 		err = amend(homeDir, node, func(_ *Node, config *sequencer.Config) { config.Closed = true })
@@ -175,6 +178,27 @@ func (c Changes) open(homeDir string, node *Node) (err error) {
 		return err
 	}
 	return home.SaveHandovers(homeDir, c.Eras)
+}
+
+// publicKey returns a node's key. A ledger node's file may be lost, which is a reason to replace it, so its peers' settings also serve.
+func publicKey(dir string, n *network.Network, name string) (genesis.Address, error) {
+	key, lost := keyfile.Read(filepath.Join(dir, name, home.KeyFile))
+	if lost == nil {
+		return keyfile.Public(key), nil
+	} else if !errors.Is(lost, os.ErrNotExist) {
+		return genesis.Address{}, lost
+	}
+	addresses := maps.Collect(Listed(n, Ledger))
+	for other := range Listed(n, Ledger) {
+		var config validator.Config
+		if network.ReadTOML(filepath.Join(dir, other, home.ConfigFile), &config) != nil {
+			continue
+		}
+		if at := slices.IndexFunc(config.Peers, func(p validator.Peer) bool { return p.API != "" && p.API == addresses[name] }); at >= 0 {
+			return config.Peers[at].Key, nil
+		}
+	}
+	return genesis.Address{}, lost
 }
 
 // addHome furnishes a new node's home. It keeps the key that an earlier attempt left.

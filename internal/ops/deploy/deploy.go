@@ -72,7 +72,8 @@ type Node struct {
 	// Bonds is a verifier's money on the ledger. With none, it gets no key and only watches.
 	Bonds int
 
-	key ed25519.PrivateKey
+	key    ed25519.PrivateKey // of a node whose home is yet to be made
+	public genesis.Address
 }
 
 // Plan describes a new chain and its cluster.
@@ -148,9 +149,9 @@ func enrol(g *genesis.Genesis, node *Node) {
 		return
 	}
 	node.key = newKey()
-	address := keyfile.Public(node.key)
+	node.public = keyfile.Public(node.key)
 	if node.Role == Ledger {
-		g.Validators = append(g.Validators, address)
+		g.Validators = append(g.Validators, node.public)
 	}
 }
 

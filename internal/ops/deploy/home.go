@@ -98,7 +98,7 @@ func (p Plan) addressLedger(node *Node, config *validator.Config) {
 	for _, peer := range p.Nodes {
 		if peer.Role == Ledger && peer != node {
 			config.Peers = append(config.Peers, validator.Peer{
-				Key: keyfile.Public(peer.key), Address: p.route(node, peer, peer.Peer), API: p.route(node, peer, peer.Client),
+				Key: peer.public, Address: p.route(node, peer, peer.Peer), API: p.route(node, peer, peer.Client),
 			})
 		}
 	}
@@ -111,11 +111,11 @@ func (p Plan) addressSequencer(node *Node, config *sequencer.Config) {
 	for _, peer := range p.Nodes {
 		if peer.Role == Sequencer {
 			config.Peers = append(config.Peers, sequencer.Peer{
-				Name: peer.Name, Address: p.route(node, peer, peer.Peer), Key: keyfile.Public(peer.key),
+				Name: peer.Name, Address: p.route(node, peer, peer.Peer), Key: peer.public,
 			})
 		}
 		if peer.Role == Gateway {
-			config.GatewayKeys = append(config.GatewayKeys, keyfile.Public(peer.key))
+			config.GatewayKeys = append(config.GatewayKeys, peer.public)
 		}
 	}
 }
@@ -126,7 +126,7 @@ func (p Plan) addressGateway(node *Node, config *gateway.Config) {
 	for _, to := range p.Nodes {
 		if to.Role == Sequencer {
 			config.Sequencers = append(config.Sequencers, gateway.Sequencer{
-				Name: to.Name, Address: p.route(node, to, to.Peer), API: p.route(node, to, to.Client), Key: keyfile.Public(to.key),
+				Name: to.Name, Address: p.route(node, to, to.Peer), API: p.route(node, to, to.Client), Key: to.public,
 			})
 		}
 	}

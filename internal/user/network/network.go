@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,6 +27,10 @@ const FileName = "network.toml"
 // CAFile may lie beside a genesis file. It is the authority that signed the nodes' TLS certificates.
 const CAFile = "ca.pem"
 
+// NamesFile lies beside the description once a node has been removed. Only the operator needs it,
+// and it is a file of its own since clients of earlier releases refuse a setting that they do not know.
+const NamesFile = "names.toml"
+
 // Network is all that a client needs to know of a cluster.
 type Network struct {
 	Genesis    *genesis.Genesis  `toml:"-"`
@@ -33,7 +38,8 @@ type Network struct {
 	Sequencers []string          `toml:"sequencers"`
 	Verifiers  []string          `toml:"verifiers"`
 	Gateways   []string          `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
-	Names      map[string]string `toml:"names,omitempty" comment:"By address, the nodes whose names are not their places in the lists."`
+	// Names has, by address, the nodes whose names are not their places in the lists. See [NamesFile].
+	Names map[string]string `toml:"-"`
 	// Handovers are the changes of validators that are known from the start. Later ones are learnt from the nodes.
 	Handovers []era.Handover `toml:"-"`
 	// Roots are the certificate authorities that this chain's nodes may use. If nil, they are the system's.
@@ -44,13 +50,16 @@ type Network struct {
 func (n *Network) Takers() []string { return slices.Concat(n.Sequencers, n.Gateways) }
 
 // Load reads the description at path, which may also be its folder, and
-// trusts the [CAFile] beside it. It also reads any [home.HandoversFile] there.
+// trusts the [CAFile] beside it. It also reads any [NamesFile] and [home.HandoversFile] there.
 func Load(path string) (*Network, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, FileName)
 	}
 	var n Network
 	if err := ReadTOML(path, &n); err != nil {
+		return nil, err
+	}
+	if err := ReadTOML(filepath.Join(filepath.Dir(path), NamesFile), &n.Names); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	chain, err := OfGenesis(filepath.Join(filepath.Dir(path), genesis.FileName))
@@ -91,7 +100,26 @@ func (n *Network) Save(dir string) error {
 	if err := SaveGenesis(dir, n.Genesis); err != nil {
 		return err
 	}
+	if err := n.saveNames(filepath.Join(dir, NamesFile)); err != nil {
+		return err
+	}
 	return WriteTOML(filepath.Join(dir, FileName), n)
+}
+
+// saveNames keeps the names of addresses that are no longer listed, since a crash may leave the description that lists them.
+func (n *Network) saveNames(path string) error {
+	names := map[string]string{}
+	err := ReadTOML(path, &names)
+	if errors.Is(err, os.ErrNotExist) && len(n.Names) == 0 {
+		return nil
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for _, address := range slices.Concat(n.Ledger, n.Sequencers, n.Verifiers, n.Gateways) {
+		delete(names, address)
+	}
+	maps.Copy(names, n.Names)
+	return WriteTOML(path, names)
 }
 
 // SaveHandovers pins the network's handovers in dir.
