@@ -54,6 +54,8 @@ type Proved struct {
 	Root     string
 	AsOf     uint64    // the last ledger block that the root covers
 	Signed   time.Time // when the validators signed that it was the newest final root
+	// Retired means that so many of the signers have since been replaced that their old keys could have forged the proof.
+	Retired bool
 }
 
 // ProveBalance returns a checked proof of an account's balances at the last final root.
@@ -116,7 +118,7 @@ func (p *BalanceProof) eras(g *Genesis, known []Handover) (era.List, error) {
 }
 
 // Check returns what the proof shows, trusting only the validators that g names and those to whom they have handed over.
-// Given the handovers of a [Network], it also refuses what validators signed after they retired, and blocks that a restore lost. It does no I/O.
+// Given the handovers of a [Network], it also refuses blocks that a restore lost, and those that are placed or dated after their signers' era. It does no I/O.
 func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 	if p.Version > proofVersion {
 		return nil, fmt.Errorf("the proof has version %d, and this release reads version %d", p.Version, proofVersion)
@@ -141,6 +143,10 @@ func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
 	}
+	signers := eras.At(root.Height + 1)
+	if err := checkDate(eras, signers, root.Time); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
+	}
 	var cells []exchange.ProvedCell
 	for _, cell := range p.Cells {
 		content, err := hex.DecodeString(cell.Cell)
@@ -156,8 +162,23 @@ func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 		return nil, fmt.Errorf("%w: account %d does not exist at that root", ErrBadProof, p.Account)
 	}
 	proved := &Proved{Account: p.Account, Batch: root.Batch, Root: root.Root.String(), AsOf: root.SealedAt, Signed: root.Time.UTC()}
+	set := signers.Validators
+	proved.Retired = len(set.Without(eras.Newest().Validators))+set.Faulty() >= set.Quorum()
 	for _, b := range account.Balances {
 		proved.Balances = append(proved.Balances, &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held})
 	}
 	return proved, nil
+}
+
+// checkDate refuses a header that is dated after the era that followed its signers' had begun.
+func checkDate(eras era.List, signers era.Era, signed time.Time) error {
+	later := eras.After(signers.Number)
+	if len(later) == 0 {
+		return nil
+	}
+	next, err := eras.Header(later[0].Header)
+	if err == nil && signed.After(next.Time) {
+		return fmt.Errorf("it is dated %s, and its signers handed over at %s", signed.UTC().Format(time.RFC3339), next.Time.Format(time.RFC3339))
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,6 +40,9 @@ func TestAProofNeedsItsHandoversAndKnownOnesExposeARetiredSet(t *testing.T) {
 		}
 		return p
 	}
+	postdated, header := prove(founding, 9, nil), eratest.Header(founding, 9, base.Hash())
+	header.Time = header.Time.Add(time.Hour)
+	postdated.SignedHeader = hex.EncodeToString(eratest.Sign(header, 0, keys[:4]...))
 	unsigned := eratest.Handover([]era.Act{eratest.Voted(change, keys[3:]...)}, 10, keys[1:]...)
 	for name, c := range map[string]struct {
 		proof         *BalanceProof
@@ -48,6 +52,7 @@ func TestAProofNeedsItsHandoversAndKnownOnesExposeARetiredSet(t *testing.T) {
 		"from after it":                {prove(change.Opens(founding), 20, keys[1:], handover), true, true},
 		"without its handover":         {prove(change.Opens(founding), 20, keys[1:]), false, true},
 		"with one that lacks votes":    {prove(change.Opens(founding), 20, keys[1:], unsigned), false, true},
+		"dated after its leaving":      {postdated, true, false},
 		"by the set after its leaving": {prove(founding, 20, keys[:4]), true, false},
 	} {
 		for good, known := range map[*bool][]Handover{&c.alone: nil, &c.pinned: {handover}} {
@@ -58,5 +63,13 @@ func TestAProofNeedsItsHandoversAndKnownOnesExposeARetiredSet(t *testing.T) {
 				require.ErrorIs(t, err, ErrBadProof, name)
 			}
 		}
+	}
+
+	smaller := eratest.Voted(era.Act{Kind: era.Change, Chain: g.ID(), Number: 2, Parent: change.Hash(), Validators: eratest.SetOf(keys[2:]...)}, keys[1:]...)
+	known := []Handover{handover, eratest.Handover([]era.Act{smaller}, 30, keys[2:]...)}
+	for left, retired := range map[int]bool{1: false, 2: true} {
+		proved, err := prove(founding, 9, keys[:4]).Check(g, known[:left]...)
+		require.NoError(t, err)
+		require.Equal(t, retired, proved.Retired, "with %d of 4 signers gone", left)
 	}
 }

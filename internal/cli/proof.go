@@ -132,9 +132,13 @@ func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis, know
 			"asset": assets.Symbol(asset), "available": assets.Unit(asset).Plain(balance.Available), "held": assets.Unit(asset).Plain(balance.Held),
 		})
 	}
+	caveat := ""
+	if proved.Retired {
+		caveat = "\nMost of them have retired since, and whoever has their old keys could have forged this. Unless you had it before then, ask for a new proof."
+	}
 	return out.Result(map[string]any{
 		"chain_id": proof.ChainID, "devnet": g.Devnet, "account": proved.Account, "balances": balances,
-		"batch": proved.Batch, "root": proved.Root, "as_of_height": proved.AsOf, "signed": proved.Signed,
-	}, "%s\nThe validators of chain %s signed at %s that batch %d's root, %.16s, was the newest final one.",
-		orNothing(lines), proof.ChainID, proved.Signed.Format(time.RFC3339), proved.Batch, proved.Root)
+		"batch": proved.Batch, "root": proved.Root, "as_of_height": proved.AsOf, "signed": proved.Signed, "signers_retired": proved.Retired,
+	}, "%s\nThe validators of chain %s signed at %s that batch %d's root, %.16s, was the newest final one.%s",
+		orNothing(lines), proof.ChainID, proved.Signed.Format(time.RFC3339), proved.Batch, proved.Root, caveat)
 }

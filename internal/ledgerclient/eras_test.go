@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/era/eratest"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
@@ -144,4 +145,26 @@ func TestTheTipFallsToTheRestoredLedgers(t *testing.T) {
 	s.Grow(3)
 	up.Statuses(t.Context())
 	require.EqualValues(t, 7, up.Tip().Height)
+}
+
+// Their blocks from before the change pass every check, so only the handover shows that these are not the newest.
+func TestRetiredValidatorsCannotPassOffEarlierBlocksAsTheTip(t *testing.T) {
+	g := storyGenesis()
+	honest, retired := storytest.New(t, g), storytest.New(t, g)
+	honest.Grow(20)
+	honest.ReplaceAll()
+	retired.AppHash = must(ledger.New(g)).Hash()
+	retired.Grow(5)
+
+	up := reader(t, retired)
+	_, err := up.FreshHeight(t.Context())
+	require.NoError(t, err)
+	_, err = up.FinalRoot(t.Context())
+	require.NoError(t, err)
+
+	require.NoError(t, up.Eras.Learn(honest.Handovers...))
+	_, err = up.FreshHeight(t.Context())
+	require.ErrorContains(t, err, "a handover proves block 27")
+	_, err = up.FinalRoot(t.Context())
+	require.ErrorContains(t, err, "a handover proves block 27")
 }

@@ -30,7 +30,11 @@ type Fresh struct {
 // have lost its disk and forgotten what it signed, and so does not count.
 func (c *Client) FreshHeight(ctx context.Context) (Fresh, error) {
 	statuses := c.Statuses(ctx)
-	return freshHeight(c.Validators(), statuses, c.Tip().Height)
+	tip := c.Tip().Height
+	if err := c.Eras.CheckRecent(tip); err != nil {
+		return Fresh{}, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	return freshHeight(c.Validators(), statuses, tip)
 }
 
 // InStep reports whether the node answered, votes, and knows of no block that it lacks.

@@ -14,7 +14,7 @@ import (
 )
 
 // Eras is what a reader has verified of who validates which blocks. It only moves on, so a
-// set of validators that it knows to have retired cannot mislead it. It is safe for concurrent use.
+// set of validators that it knows to have retired cannot speak for the present. It is safe for concurrent use.
 type Eras struct {
 	mu      sync.Mutex
 	list    era.List
@@ -33,6 +33,16 @@ func (e *Eras) List() era.List {
 
 // Changed returns a channel that closes when a newer era is learnt.
 func (e *Eras) Changed() <-chan struct{} { return e.changed.Next() }
+
+// CheckRecent refuses a block that is offered as the ledger's last, and is older than the newest era.
+// Retired validators can sign any history at their own heights, and it passes every other check.
+func (e *Eras) CheckRecent(height uint64) error {
+	newest := e.List().Newest()
+	if newest.Number > 0 && height < newest.First {
+		return fmt.Errorf("the nodes show block %d, and a handover proves block %d: they are behind, or their validators have retired", height, newest.First)
+	}
+	return nil
+}
 
 // Learn takes handovers, oldest first, up to the first that is false. It passes over those that are not news.
 func (e *Eras) Learn(handovers ...era.Handover) error {

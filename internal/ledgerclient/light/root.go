@@ -57,6 +57,7 @@ func (c *Client) FinalRoot(ctx context.Context) (FinalRoot, error) {
 	for _, root := range proved {
 		// A later answer may have shown that its signers had retired, or that its block is lost.
 		_, err := c.Eras.List().Header(root.Header)
+		err = cmp.Or(err, c.Eras.CheckRecent(root.Height+1))
 		if err == nil {
 			return root, nil
 		}

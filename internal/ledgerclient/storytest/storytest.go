@@ -22,6 +22,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/era/eratest"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -32,6 +33,8 @@ type Node struct {
 	apiconnect.UnimplementedLedgerServiceHandler
 	Genesis *genesis.Genesis
 	Address string
+	// AppHash is what its next blocks state. For [Node.GetFinalRoot] it must be that of a new ledger.
+	AppHash merkle.Hash
 
 	mu        sync.Mutex
 	Era       era.Era
@@ -86,7 +89,21 @@ func (s *Node) GetStatus(context.Context, *api.LedgerGetStatusRequest) (*api.Led
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, chain := s.blocks[len(s.blocks)-1], s.Era.Chain
-	return &api.LedgerGetStatusResponse{ChainId: chain[:], Height: uint64(len(s.blocks)), Commit: signed.EncodeCommit(last.Commit), Era: s.Era.Number}, nil
+	return &api.LedgerGetStatusResponse{
+		ChainId: chain[:], Height: uint64(len(s.blocks)), Commit: signed.EncodeCommit(last.Commit), Era: s.Era.Number, Voting: true,
+	}, nil
+}
+
+// GetFinalRoot gives the opening root, under the last block's header.
+func (s *Node) GetFinalRoot(context.Context, *api.LedgerGetFinalRootRequest) (*api.LedgerGetFinalRootResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last, proof := s.blocks[len(s.blocks)-1], must(ledger.New(s.Genesis)).ProveFinal()
+	told := &api.LedgerGetFinalRootResponse{Root: proof.Root[:], SignedHeader: signed.EncodeHeader(&last.Block.Header, last.Commit)}
+	for _, sibling := range proof.Path {
+		told.Path = append(told.Path, sibling[:])
+	}
+	return told, nil
 }
 
 // GetOutline implements the API.
@@ -116,7 +133,7 @@ func (s *Node) Grow(count int) {
 	for range count {
 		height := uint64(len(s.blocks)) + 1
 		block := types.MakeBlock(int64(height), []types.Tx{[]byte(s.Era.Name())}, &types.Commit{}, nil)
-		block.Header = *eratest.Header(s.Era, height, merkle.Hash{}, block.Txs...)
+		block.Header = *eratest.Header(s.Era, height, s.AppHash, block.Txs...)
 		block.Time = time.Now().UTC() // so that no two blocks are alike
 		if !block.LastBlockID.IsZero() {
 			block.LastBlockID = s.blocks[height-2].Commit.BlockID
