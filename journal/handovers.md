@@ -81,4 +81,16 @@ On one machine, with 100 ms blocks, 400 payments a second and 4 cores:
 
 Following the guide by hand on seven validators found that `status --node` never called a newcomer ok, so the first loop stopped. The same run replaced one, removed one, and restored a backup from before both. `pay`, `leave` and the old proof then worked.
 
-**What is left.** A reader that starts from the genesis alone, and reaches a quorum of some retired set before any honest node, can be given a false history. Only `handovers.bin` prevents that.
+**What is left.** A reader that starts from the genesis alone, and reaches a quorum of some retired set before any honest node, can be given a false history. With `handovers.bin` it knows that this history is not the present, but cannot tell whether it was the past: see [UP82](bugs/UP82-retired-keys-spoke-for-the-present.md).
+
+## Second reading
+
+On real processes, five validators became six, seven, six and five, and one was then replaced. These held:
+
+- a newcomer that fell silent at once, and `kill -9` of every ledger node just after a decree;
+- a newcomer on a ledger whose nodes had all pruned, admitted during a pause, and needed for the quorum from the next block;
+- two decrees that were voted before a change and sent after it: both were reported as lapsed;
+- a challenger that listed only a retired node: it read blocks, never called itself ready, and logged that no node took its transactions.
+
+It found [UP80](bugs/UP80-a-lost-key-stopped-configure.md), [UP81](bugs/UP81-removing-a-node-broke-earlier-clients.md) and [UP82](bugs/UP82-retired-keys-spoke-for-the-present.md).
+Commands of a1dfb71 gave no wrong answer after a change. Those that send to the ledger did send, and then exited with 4, since they could check no block.

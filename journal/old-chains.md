@@ -40,3 +40,15 @@ Edition 0 still executes, for old batches and for forced transactions in the not
 ## Measured
 
 At 100 ms a block and a window of 300, the archives of 0.1.0 and b792e2f each took under two minutes from the act to their first transfer under edition 1. At the default 2 s that is three windows, or half an hour, in which no withdrawal becomes final.
+
+## Second reading
+
+Two chains were founded by b792e2f, and taken part of the way by a1dfb71. On real processes, with a window of 115:
+
+| the chain | result |
+| --- | --- |
+| on edition 1, ranked, with a reserve and a pending dummy decree | It traded again within 20 blocks of the act. Both open withdrawals were paid, and a paid reference stayed paid. |
+| stopped in the pause of its upgrade from edition 0 | The books moved with their order, and the open withdrawal was paid. |
+| the same, restored from a backup of before the move, and restored again in the notice | It went through edition 1 to 2 unaided, with the right balances. A new account's number was past all three restores. |
+
+Each act was refused until the treasury funded the verifier.

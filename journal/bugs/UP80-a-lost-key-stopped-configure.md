@@ -1,0 +1,12 @@
+# UP80: a validator whose key was lost could not be given a successor
+
+Status: fixed
+
+**How it showed.** The guide replaces such a validator by decree, and begins with `configure --add-ledger`. That failed with "key file: no such file", and so did a move of any node and a renewal of the certificates.
+`--remove` took the node out though it was still a validator, since that check read the same file.
+
+**Cause.** `configure` read each private key only to learn its public half.
+
+**Fix.** If a ledger node's file is missing, the key comes from its peers' `node.toml`. A plan holds public keys, and private ones only for homes that it makes.
+
+**Test.** `operate.TestAValidatorWhoseKeyIsLostCanBeGivenASuccessor`.
