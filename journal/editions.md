@@ -77,3 +77,13 @@ A sequencer of 0.2.0 declares nothing for an expired transaction. If such a fram
 - **An order that joins a queue under a grant took 1,275 instructions for a unit.** Grants had been weighed only with orders that open a price, which pay three times the work. It searched the grants twice, and once makes 1,116.
   A cheaper way for the guest to read a fork, while no edit is pending, makes 974. No frame could have been void, which takes 1,450. The largest witness is still that of references; grants add 14% to a sweep's.
 - **The hostile operator's fillers are now skipped,** and so use up no sequence number. It had counted them, which would have turned every later attack into gaps.
+
+## Second reading: a cluster of two releases
+
+A loaded chain of a1dfb71 ran with two to three of its five validators, two sequencers, a gateway and a verifier on this release, and the rest on the old one. They agreed through 12 liars' forfeits, and through an amendment and its pause.
+The four old nodes and watchers that were left at the switch to edition 2 stopped with the cause. The three nodes went on from their own data once they had the release.
+
+a1dfb71's ledger tests were also made to record their states and blocks. This release gave the same saved state for 95,678 of those blocks, with pauses, backlogs, brakes, amendments and forfeits among them.
+The 25 others switched from edition 0 to a toy image, which now counts as skipping an edition. It refused 3,355 bad blocks as a1dfb71 did. Those that it would take were ranked backings and reserves, which no validator signs any more.
+
+That release's tutorial and its Go and TypeScript examples ran on a chain of edition 2. Only the market maker did nothing, and said nothing, since its new key had no grant.

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/lab/liar"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
@@ -93,6 +94,7 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 			s.until("a duel has begun", func() bool { return s.duels() > 0 })
 		}
 		s.run("decree", "send", draft)
+		require.EqualValues(t, i+1, s.provenEra(), "configure may run next")
 		duels += min(s.duels(), 1)
 		members = append(members, newcomer)
 		founders[i].Stop()
@@ -137,6 +139,15 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 	s.run("act", "--all", "machines", "--yes")
 	s.start(members...)
 	s.pay().finish()
+}
+
+// provenEra returns the newest era of which a ledger node has the handover.
+func (s *site) provenEra() uint64 {
+	up, err := ledgerclient.New(s.Genesis, s.Ledger)
+	require.NoError(s.t, err)
+	defer up.Close()
+	up.Statuses(s.ctx)
+	return up.Eras.List().Newest().Number
 }
 
 func (s *site) duels() int {

@@ -31,6 +31,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [UP80](UP80-a-lost-key-stopped-configure.md) | a validator whose key was lost could not be given a successor | fixed |
+| [UP81](UP81-removing-a-node-broke-earlier-clients.md) | removing a node broke earlier clients | fixed |
+| [UP82](UP82-retired-keys-spoke-for-the-present.md) | retired keys misled readers that had the handovers | fixed, within a stated limit |
+| [UP83](UP83-two-steps-that-misled-the-operator.md) | `decree send` returned before its handover, and `status` did not name a move's notice | fixed |
 | [ER80](ER80-a-reader-refused-a-restore.md) | a reader that knew only some lost changes never followed the restore | fixed |
 | [ER81](ER81-skipped-numbers-took-memory.md) | skipped numbers took memory and time in gateways and key indexes | fixed |
 | [ER82](ER82-a-lost-backup-replaced-the-chain.md) | a backup of a lost history replaced the present one | fixed |

@@ -145,7 +145,11 @@ func (l Ledger) Enact(ctx context.Context, m *Motion) (sent bool, _ error) {
 			}
 		}
 	}
-	if took, err := l.inForce(ctx, m.Order, at); took || err != nil {
+	took, err := l.inForce(ctx, m.Order, at)
+	if took && m.Action == ChangeValidators { // the next steps need its handover
+		err = l.awaitEra(ctx, m.era.Number+1)
+	}
+	if took || err != nil {
 		return sent, err
 	}
 	return false, errors.New("the ledger does not show the decree's effect: it came too late, or has lapsed since another came first; see `quayside status`, and draft it again")

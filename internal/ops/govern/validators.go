@@ -101,13 +101,19 @@ func (o Order) showsChange(at *api.LedgerGetCursorsResponse) bool {
 
 // Handovers returns those that lead to a state's era. After a change of validators it takes a block until there is one.
 func (l Ledger) Handovers(ctx context.Context, state *ledger.State) ([]era.Handover, error) {
-	for l.Client.Eras.List().Newest().Number < state.Era().Number {
+	err := l.awaitEra(ctx, state.Era().Number)
+	return l.Client.Eras.List().Handovers(), err
+}
+
+// awaitEra returns once the era of that number, or a later one, has a block.
+func (l Ledger) awaitEra(ctx context.Context, number uint64) error {
+	for l.Client.Eras.List().Newest().Number < number {
 		if !clock.Sleep(ctx, l.Genesis.BlockTime()) {
-			return nil, fmt.Errorf("the new validators have made no block yet: %w", ctx.Err())
+			return fmt.Errorf("the validators have changed, and the new ones have made no block yet: %w", ctx.Err())
 		}
 		l.Client.Client.Tip(ctx)
 	}
-	return l.Client.Eras.List().Handovers(), nil
+	return nil
 }
 
 // awaitChange returns once the next block can take a change of validators.

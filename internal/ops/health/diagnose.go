@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -386,6 +387,9 @@ func (s Survey) closed(r Report, cursors *api.LedgerGetCursorsResponse) string {
 	switch {
 	case r.UpgradeHeight != 0 && r.Height+pauseLead >= r.UpgradeHeight:
 		return what + "data is paused for the upgrade, until every earlier batch is final. It resumes by itself."
+	case r.UpgradeHeight != 0 && r.Image == merkle.Hash(retired.Images()[0].Hash).String(): // only a moved chain makes blocks under edition 0
+		return fmt.Sprintf(what+"the chain is being moved from edition 0. It resumes by itself, about a window after block %d. "+
+			"Users can cancel and withdraw through the ledger.", r.UpgradeHeight)
 	case r.GameMoveHeight != 0 && r.Height+pauseLead >= r.GameMoveHeight:
 		return what + "data is paused for the change of game, until every earlier batch is final. It resumes by itself."
 	case len(lost) > 0:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
@@ -175,6 +176,15 @@ func TestTheGameShowsInADiagnosis(t *testing.T) {
 
 	s.Nodes[0].Cursors.Backlogged = true
 	require.Contains(t, s.Diagnose().Stuck[0], "waits for a decision")
+}
+
+func TestTheNoticeOfAMoveIsNamed(t *testing.T) {
+	s, first := sound(), retired.Images()[0].Hash
+	s.Nodes[0].Cursors = &api.LedgerGetCursorsResponse{Height: 9, Image: first[:], UpgradeHeight: 600}
+	for _, a := range s.Nodes[sequencer0:verifier0] {
+		a.Sequencer.Ready = false
+	}
+	require.Contains(t, s.Diagnose().Stuck[0], "being moved from edition 0. It resumes by itself, about a window after block 600")
 }
 
 func TestAChallengerWithNothingToBackYetStillGuards(t *testing.T) {
