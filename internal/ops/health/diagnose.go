@@ -378,12 +378,12 @@ func (s Survey) closed(r Report, cursors *api.LedgerGetCursorsResponse) string {
 		return fmt.Sprintf("Nothing is posted: no sequencer has the posting key that the ledger names, %.8s. "+
 			"Give it to them, or replace it with `quayside rotate` or a decree.", r.Operator)
 	}
-	if len(s.names(deploy.Sequencer, (*Answer).working)) > 0 {
+	all := s.names(deploy.Sequencer, func(*Answer) bool { return true })
+	if len(all) == 0 || len(s.names(deploy.Sequencer, (*Answer).working)) > 0 { // a watcher's folder lists none
 		return ""
 	}
 	const what = "No transaction is accepted: "
 	lost := s.names(deploy.Sequencer, down)
-	all := s.names(deploy.Sequencer, func(*Answer) bool { return true })
 	switch {
 	case r.UpgradeHeight != 0 && r.Height+pauseLead >= r.UpgradeHeight:
 		return what + "data is paused for the upgrade, until every earlier batch is final. It resumes by itself."

@@ -187,6 +187,12 @@ func TestTheNoticeOfAMoveIsNamed(t *testing.T) {
 	require.Contains(t, s.Diagnose().Stuck[0], "being moved from edition 0. It resumes by itself, about a window after block 600")
 }
 
+func TestANetworkThatListsNoSequencerIsNotStuckForThat(t *testing.T) {
+	s := sound()
+	s.Nodes = append(s.Nodes[:sequencer0], s.Nodes[verifier0:]...)
+	require.Empty(t, s.Diagnose().Stuck)
+}
+
 func TestAChallengerWithNothingToBackYetStillGuards(t *testing.T) {
 	s := sound()
 	for _, verifier := range s.Nodes[verifier0:] {
