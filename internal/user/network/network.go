@@ -33,11 +33,11 @@ const NamesFile = "names.toml"
 
 // Network is all that a client needs to know of a cluster.
 type Network struct {
-	Genesis    *genesis.Genesis  `toml:"-"`
-	Ledger     []string          `toml:"ledger" comment:"Client addresses of the nodes. genesis.json must lie beside this file."`
-	Sequencers []string          `toml:"sequencers"`
-	Verifiers  []string          `toml:"verifiers"`
-	Gateways   []string          `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
+	Genesis    *genesis.Genesis `toml:"-"`
+	Ledger     []string         `toml:"ledger" comment:"Client addresses of the nodes. genesis.json must lie beside this file."`
+	Sequencers []string         `toml:"sequencers"`
+	Verifiers  []string         `toml:"verifiers"`
+	Gateways   []string         `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
 	// Names has, by address, the nodes whose names are not their places in the lists. See [NamesFile].
 	Names map[string]string `toml:"-"`
 	// Handovers are the changes of validators that are known from the start. Later ones are learnt from the nodes.
