@@ -115,15 +115,7 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 	require.NotContains(t, screen, "ledger0")
 
 	t.Log("a stranger with only the genesis checks proofs, and follows the chain from the new validators alone")
-	require.Len(t, s.saveProof("after.json").Handovers, len(founders))
-	for _, genesis := range []string{"founding/genesis.json", "cluster/genesis.json"} {
-		s.run("proof", "check", "before.json", "--genesis", genesis)
-		s.run("proof", "check", "after.json", "--genesis", genesis)
-	}
-	address := s.freeAddress()
-	watcher := s.spawn(s.binary, "watch", "--genesis", "founding/genesis.json", "--ledger", strings.Join(s.Ledger, ","), "--dir", "watcher", "--listen", address)
-	s.hear(watcher, "In step with the ledger")
-	require.Equal(t, s.cents(s.dial(), payee), s.cents(s.reader(address, 0), payee))
+	s.wantAStrangerConvinced(len(founders))
 
 	t.Log("the new validators govern")
 	s.run("key", "new", "next.key")
@@ -139,6 +131,18 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 	s.run("act", "--all", "machines", "--yes")
 	s.start(members...)
 	s.pay().finish()
+}
+
+func (s *site) wantAStrangerConvinced(changes int) {
+	require.Len(s.t, s.saveProof("after.json").Handovers, changes)
+	for _, genesis := range []string{"founding/genesis.json", "cluster/genesis.json"} {
+		s.run("proof", "check", "before.json", "--genesis", genesis)
+		s.run("proof", "check", "after.json", "--genesis", genesis)
+	}
+	address := s.freeAddress()
+	watcher := s.spawn(s.binary, "watch", "--genesis", "founding/genesis.json", "--ledger", strings.Join(s.Ledger, ","), "--dir", "watcher", "--listen", address)
+	s.hear(watcher, "In step with the ledger")
+	require.Equal(s.t, s.cents(s.dial(), payee), s.cents(s.reader(address, 0), payee))
 }
 
 // provenEra returns the newest era of which a ledger node has the handover.
