@@ -119,6 +119,7 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 
 	t.Log("the new validators govern")
 	s.run("key", "new", "next.key")
+	s.shell("for home in machines/sequencer*; do cp -p next.key $home/operator.next.key; done")
 	s.run("decree", "operator", "operator.json", "--key", s.run("key", "show", "next.key"))
 	s.refuses("not a validator's key", "decree", "vote", "operator.json", "--home", founders[0].Home)
 	s.vote("operator.json", members[1:]...)
