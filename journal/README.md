@@ -72,6 +72,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
 | | [aliases](aliases.md) | How do the rules refuse a second spelling, and how does `pay` ask about one row? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |
+| | [changing-nodes](changing-nodes.md) | How is the number of sequencers changed, with nothing accepted lost? |
 | | [stalls](stalls.md) | What does a node do when a write never returns? |
 | | [operating](operating.md) | How is a cluster founded, and its certificates trusted? |
 | all nodes | [client-budget](client-budget.md) | How is what a stranger can cost a node bounded, without handing it the whole bound? |
