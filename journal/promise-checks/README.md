@@ -65,6 +65,7 @@ Up to 0c57c10 the checker had changes that were not yet committed, and on 5fb18d
 | 8d7b38f | [63515450](8d7b38f-63515450.txt) | `more-nodes`, `rolled-back` | 4 min | none |
 | de7c4b2 | [75676664](de7c4b2-75676664.txt) | `restored-ledger`, `beaten-liar`, `references`, `damage`, `restored-sequencers`, `rebuilt-challenger`, `history`, `stalled`, `full-disks`, `restored-most` | 11 min | POST-7; `restored-ledger` did not finish |
 | b1d79cc | [406198905](b1d79cc-406198905.txt) | `restored-ledger`, `moved`, `doubts` | 5 min | none |
+| 5f5ee46 | [35464426](5f5ee46-35464426.txt) | `no-files`, `blocked-logs`, `restarts` | 4 min | none |
 
 | promise | seed | what it was |
 | --- | --- | --- |
@@ -72,7 +73,7 @@ Up to 0c57c10 the checker had changes that were not yet committed, and on 5fb18d
 | **STALL-2** | 689543703 | With both challengers' file systems frozen, they backed the true root, never moved, and lost on the clock. They did not exit. It held from 92bcb1e. |
 | **a wrong state** | 220182927 | That fix had a bug. A duel's reader took an unwritten journal away, so both verifiers later found a wrong root in the batch before, and replayed from the last final state. No verdict named it: it was read in a log, behind a STALL-3. ROOT-4 now looks for it, and held in `frozen-disks` on 0c57c10. |
 | STALL-3 | 689543703, 220182927 | `status` was not healthy afterwards, since the checker's disks were small enough to raise `low_disk`. They are now 2,560 MiB. |
-| **NODE-6** | 566581735 | A verifier that had run out of files panicked as it stopped: with a limit under 16 its budget had room for no connection. |
+| **NODE-6** | 566581735 | A verifier that had run out of files panicked as it stopped: with a limit under 16 its budget had room for no connection. It held on 5f5ee46. |
 | `no-files` | 689543703 | The checker gives each node a group of its own, to cut links, and so might not lower their limits. That scenario now leaves them in its own. |
 | **ORDER-1** | 566581735 to 702450948 | Verifiers left `order_events` out of posted operations. It held from 9e4c910. |
 | **READ-1**, RULE-1, ORDER-2 | 220182927, 848022257 | A posted `replace` was shown with no side, so a sale read as a purchase. It held from 9e4c910. |
