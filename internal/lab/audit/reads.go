@@ -124,9 +124,10 @@ func (j *judge) faultInOrders(request *api.ListOrdersRequest, got *api.ListOrder
 	maps.DeleteFunc(open, func(name model.OrderName, _ *model.Order) bool {
 		return request.Market != nil && uint32(name.Market) != request.GetMarket()
 	})
+	excused := mayLackFilled(j.exchange.Edition(), got.GetOrders())
 	for _, order := range got.GetOrders() {
 		name := model.OrderName{Market: uint8(order.GetMarket()), ID: order.GetId()}
-		if o := open[name]; o == nil || o.Price != order.GetPrice() || o.Lots != order.GetLots() || o.Filled != order.GetFilled() || sideOf(o.Sell) != order.GetSide() {
+		if o := open[name]; o == nil || o.Price != order.GetPrice() || o.Lots != order.GetLots() || !excused && o.Filled != order.GetFilled() || sideOf(o.Sell) != order.GetSide() {
 			return fmt.Sprintf("the order {%v}, where the model has %+v", order, o)
 		}
 		delete(open, name)
@@ -135,6 +136,11 @@ func (j *judge) faultInOrders(request *api.ListOrdersRequest, got *api.ListOrder
 		return fmt.Sprintf("%d orders left out, and `more` %v", len(open), got.GetMore())
 	}
 	return ""
+}
+
+// mayLackFilled reports whether a list can be from a release that sends no `filled`. No such release runs edition 2.
+func mayLackFilled(edition int, orders []*api.Order) bool {
+	return edition < 2 && !slices.ContainsFunc(orders, func(o *api.Order) bool { return o.GetFilled() > 0 })
 }
 
 func (j *judge) faultInLevels(market uint32, sell bool, got []*api.Level, more bool) string {
