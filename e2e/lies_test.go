@@ -42,7 +42,7 @@ func TestEachLieIsThrownOutAndHonestMoneyIsPaid(t *testing.T) {
 		{Lie: liar.WrongFill},
 		{Lie: liar.ForgedSignature},
 		{Lie: liar.WrongLastStep},
-		{Lie: liar.InHostCall, Attack: cast.Attack{Arrival: cast.Challenge}, Richer: 1},
+		{Lie: liar.InHostCall, Arrival: cast.Challenge, Richer: 1},
 	}
 	reports := make([]liar.Report, len(attacks))
 	var liarKeys []string

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/lab/liar"
-	"github.com/tidewell/quayside/internal/lab/liar/cast"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
@@ -132,7 +131,7 @@ func (c *cluster) books(names []string) (lists [][]string) {
 // lieAbout has a liar back a wrong step of a batch's first frame, if none declares more work.
 func (c *cluster) lieAbout(batch uint64) {
 	_, err := liar.Run(c.ctx, liar.Config{
-		Genesis: c.Genesis, Ledgers: c.Ledger, Key: c.Faucet, Dir: c.t.TempDir(), Lie: liar.InHeaviest, Attack: cast.Attack{Batch: batch},
+		Genesis: c.Genesis, Ledgers: c.Ledger, Key: c.Faucet, Dir: c.t.TempDir(), Lie: liar.InHeaviest, Batch: batch,
 	})
 	c.check(err)
 }

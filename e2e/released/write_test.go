@@ -138,7 +138,7 @@ func (c *cluster) lie(ctx context.Context, lie liar.Lie, style cast.Style) <-cha
 	name := string(lie)
 	c.check(c.client.LedgerSend(c.ctx, c.Faucet, addressOf(name), usd, 2*c.Genesis.Game.MinBond))
 	ended := make(chan struct{})
-	config := liar.Config{Genesis: c.Genesis, Ledgers: c.Ledger, Key: keyOf(name), Dir: c.t.TempDir(), Lie: lie, Attack: cast.Attack{Styles: []cast.Style{style}}}
+	config := liar.Config{Genesis: c.Genesis, Ledgers: c.Ledger, Key: keyOf(name), Dir: c.t.TempDir(), Lie: lie, Styles: []cast.Style{style}}
 	go func() {
 		defer close(ended)
 		if _, err := liar.Run(ctx, config); err != nil && ctx.Err() == nil {

@@ -54,9 +54,7 @@ func (c *liarCmd) Run(ctx context.Context, out *Output) error {
 	out.Progress("Seed %d. Replaying the chain, and waiting for a batch to lie about.", seed)
 	r, err := liar.Run(ctx, liar.Config{
 		Genesis: n.Genesis, Ledgers: n.Ledger, Key: key, Lie: c.Lie, Chained: c.Chained, Richer: c.Richer, Seed: seed, Log: out.Log(),
-		Attack: cast.Attack{
-			Count: c.Count, Styles: c.Style, Arrival: c.Arrival, Batch: c.Batch, Batches: c.Batches, Spread: c.Spread,
-		},
+		Count: c.Count, Styles: c.Style, Arrival: c.Arrival, Batch: c.Batch, Batches: c.Batches, Spread: c.Spread,
 	})
 	if err != nil {
 		return err

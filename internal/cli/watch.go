@@ -200,7 +200,7 @@ func (c *watchCmd) writeHome(g *genesis.Genesis, stake uint64) (err error) {
 		err = os.Symlink(c.Key, link)
 	}
 	config := verifier.Config{
-		Config: serve.Config{Listen: c.Listen}, Ledger: c.Ledger, Stake: stake, Snapshot: c.Snapshot,
+		Listen: c.Listen, Ledger: c.Ledger, Stake: stake, Snapshot: c.Snapshot,
 	}
 	return errors.Join(err, network.WriteTOML(filepath.Join(c.Dir, home.ConfigFile), config))
 }

@@ -14,7 +14,7 @@ import (
 // nowhere, and a faulty peer reports thousands of chunks that follow it. None may cost a walk down the run.
 func TestALongRunThatLeadsNowhereIsWalkedOnce(t *testing.T) { // assumption A2
 	w := newWorld(t)
-	last := chunk{Label: ledger.Label{Summary: ledger.Summary{Number: 1, Hash: merkle.Hash{1}}}}
+	last := chunk{Number: 1, Hash: merkle.Hash{1}}
 	for last.Number < ledger.MaxPooledChunks-1 {
 		last = w.after(last, 0, 0)
 		e := w.entry(last.Label) // as Put does, without the disk

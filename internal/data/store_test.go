@@ -184,7 +184,7 @@ func TestAProposerWaitsForAValidatorThatIsInStepButNotForLong(t *testing.T) {
 
 func TestChunksThatCanNeverBePostedDoNotKeepOutThoseThatCan(t *testing.T) {
 	w := newWorld(t)
-	junk := chunk{Label: ledger.Label{Summary: ledger.Summary{Number: 100}}}
+	junk := chunk{Number: 100}
 	var err error
 	for err == nil {
 		junk = w.after(junk, chunkFrames, 9)

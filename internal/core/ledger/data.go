@@ -32,7 +32,7 @@ func (s Summary) appendTo(dst []byte) []byte {
 
 func (r *reader) summary() Summary {
 	s := Summary{Number: r.u64(), Prev: r.hash(), Inbox: r.u64(), Hash: r.hash(), Bytes: int(r.uint(4)),
-		Load: Load{Frames: int(r.uint(4)), Signatures: int(r.uint(4)), Work: r.u64()}}
+		Frames: int(r.uint(4)), Signatures: int(r.uint(4)), Work: r.u64()}
 	return s
 }
 

@@ -18,7 +18,7 @@ func TestGuestAndNativeAgreeThatNobodySignsForOrPaysASkippedNumber(t *testing.T)
 	add := func(kind frame.Kind, data []byte) {
 		x.add(frame.Placed{Kind: kind, First: true, Height: 1, Bytes: data}, true)
 	}
-	item := frame.UpgradeItem{Image: Editions()[exchange.Edition].Hash(), DayBlocks: 1, ReferenceRoom: 1, Changes: frame.Changes{NextNumber: next}}
+	item := frame.UpgradeItem{Image: Editions()[exchange.Edition].Hash(), DayBlocks: 1, ReferenceRoom: 1, NextNumber: next}
 	add(frame.Upgrade, item.Append(nil))
 	want := []exchange.Outcome{}
 	for n, skipped := range []uint64{2, 70_000, next - 1} {

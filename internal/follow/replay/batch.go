@@ -20,7 +20,7 @@ type batch struct {
 }
 
 func newBatch(number uint64) *batch {
-	return &batch{Checkpoint: Checkpoint{Batch: number}, written: make(chan struct{}), roots: map[uint32]merkle.Hash{}}
+	return &batch{Batch: number, written: make(chan struct{}), roots: map[uint32]merkle.Hash{}}
 }
 
 func (b *batch) frames() (count int) {

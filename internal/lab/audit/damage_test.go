@@ -289,7 +289,7 @@ var damagedBlocks = []damage{
 		decision(r, func(e game.Finalized) game.Event { e.Root[0]++; return e })
 	}},
 	{audit.NoValidRemoved, "the valid root is removed", func(r *copyOfRecord) {
-		decision(r, func(e game.Finalized) game.Event { return game.Removed{Backing: game.Backing{Entry: e.Entry}} })
+		decision(r, func(e game.Finalized) game.Event { return game.Removed{Entry: e.Entry} })
 	}},
 	{audit.DisputesEnd, "nothing is ever decided", func(r *copyOfRecord) {
 		r.without(func(e *ledger.Effects) {

@@ -17,8 +17,8 @@ func TestARootWithOnlyLateBackersMustWaitForANewWindow(t *testing.T) {
 		j := &judge{Report: newReport(), game: newDisputes(genesis.Default())}
 		j.game.batches = append(j.game.batches, &batch{root: valid.Root})
 		blocks := map[uint64][]game.Event{
-			10:  {game.Backed{Backing: game.Backing{Entry: invalid, Stake: 1, At: 10}}},
-			300: {game.Backed{Backing: game.Backing{Entry: valid, Stake: 2, At: 300}}},
+			10:  {game.Backed{Entry: invalid, Stake: 1, At: 10}},
+			300: {game.Backed{Entry: valid, Stake: 2, At: 300}},
 			459: {game.Out{Stake: game.Stake{ID: 1}}},
 		}
 		blocks[decided] = append(blocks[decided], game.Finalized{Entry: valid})

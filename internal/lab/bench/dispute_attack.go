@@ -43,10 +43,9 @@ func NewAttack(falseRoots int, seed uint64, progress func(string, ...any)) *Atta
 	styles := []cast.Style{
 		cast.Prompt, cast.Jam, cast.Slow, cast.Silent, cast.Prompt, cast.Ambush, cast.Copy, cast.Stall, cast.Wild, cast.Cheat, cast.Replay,
 	}
-	return &Attack{Progress: progress, Config: liar.Config{
+	return &Attack{Progress: progress,
 		Key: benchKey(seed, 0), Lie: liar.Mixed, Seed: seed,
-		Attack: cast.Attack{Count: falseRoots, Styles: styles, Batch: 2},
-	}}
+		Count: falseRoots, Styles: styles, Batch: 2}
 }
 
 // benchKey returns a key that no account of the population has.

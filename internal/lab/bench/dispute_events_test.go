@@ -14,9 +14,9 @@ func TestTheRefereeSaysSoWhenAFalseRootWins(t *testing.T) {
 	entry := func(root byte) game.Entry { return game.Entry{Batch: 2, Root: merkle.Hash{root}} }
 	r.truth.Store(uint64(2), entry(0).Root)
 	for _, event := range []game.Event{
-		game.Backed{Backing: game.Backing{Stake: 1, Entry: entry(0)}, Owner: game.Key{1}},
-		game.Backed{Backing: game.Backing{Stake: 2, Entry: entry(1)}, Owner: r.gangKeys[0]},
-		game.Backed{Backing: game.Backing{Stake: 3, Entry: entry(2)}, Owner: r.gangKeys[0]},
+		game.Backed{Stake: 1, Entry: entry(0), Owner: game.Key{1}},
+		game.Backed{Stake: 2, Entry: entry(1), Owner: r.gangKeys[0]},
+		game.Backed{Stake: 3, Entry: entry(2), Owner: r.gangKeys[0]},
 		game.Finalized{Entry: entry(2)},
 	} {
 		r.rootEvent(event, 40)
@@ -30,7 +30,7 @@ func TestTheRefereeSaysSoWhenAFalseRootWins(t *testing.T) {
 func TestARunThatIsStoppedEarlyBreaksNoPromise(t *testing.T) {
 	r := newReferee(NewAttack(1, 1, t.Logf))
 	r.truth.Store(uint64(2), merkle.Hash{})
-	r.rootEvent(game.Backed{Backing: game.Backing{Stake: 1, Entry: game.Entry{Batch: 2, Root: merkle.Hash{1}}}, Owner: r.gangKeys[0]}, 40)
+	r.rootEvent(game.Backed{Stake: 1, Batch: 2, Root: merkle.Hash{1}, Owner: r.gangKeys[0]}, 40)
 	if err := r.finish(liar.Report{}).err(); err != nil {
 		t.Error(err)
 	}

@@ -66,7 +66,7 @@ func Crowd(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 	defer cluster.Close()
-	r := &run{Config: Config{Seed: order.Seed}, ctx: cluster.Context(), cluster: cluster, chain: cluster.Genesis.ID()}
+	r := &run{Seed: order.Seed, ctx: cluster.Context(), cluster: cluster, chain: cluster.Genesis.ID()}
 	if r.record, err = order.Record.Create(); err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func (r *run) attack(random *rand.Rand, styles ...cast.Style) {
 	config := liar.Config{
 		Genesis: g, Ledgers: r.cluster.Ledger, Key: r.derive("liar", int(r.attacks.Add(1)-1)), Dir: r.cluster.Dir,
 		Lie: liar.Mixed, Seed: random.Uint64(),
-		Attack: cast.Attack{Count: 1 + random.IntN(mostLiars), Styles: styles},
+		Count: 1 + random.IntN(mostLiars), Styles: styles,
 	}
 	config.Richer = 1 + random.IntN(config.Count)
 	if len(styles) == 0 {

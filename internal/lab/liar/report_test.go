@@ -12,7 +12,7 @@ func TestAReportCountsOnlyThisRunsRealLosses(t *testing.T) {
 	me, verifier := game.Key{1}, game.Key{2}
 	stake := func(id game.StakeID) game.Stake { return game.Stake{ID: id, Owner: me, Amount: 100} }
 	backing := func(id game.StakeID, root byte) game.Backing {
-		return game.Backing{Stake: id, Entry: game.Entry{Batch: 1, Root: merkle.Hash{root}}}
+		return game.Backing{Stake: id, Batch: 1, Root: merkle.Hash{root}}
 	}
 	var got Report
 	tally := newTally(me, func(_ uint64, root merkle.Hash) bool { return root == merkle.Hash{} })
@@ -22,7 +22,7 @@ func TestAReportCountsOnlyThisRunsRealLosses(t *testing.T) {
 		game.Backed{Backing: backing(2, 7), Owner: me},
 		game.Backed{Backing: backing(3, 7), Owner: me},
 		game.Backed{Backing: backing(4, 0), Owner: me},
-		game.Finalized{Entry: game.Entry{Batch: 1}},
+		game.Finalized{Batch: 1},
 		game.Removed{Backing: backing(1, 9), Owner: me},
 		game.Removed{Backing: backing(2, 7), Owner: me},
 		game.Removed{Backing: backing(3, 7), Owner: me},

@@ -26,7 +26,7 @@ type rig struct {
 
 func newRig(t *testing.T, seed uint64) *rig {
 	t.Helper()
-	r := &run{Config: Config{Population: workload.NewPopulation(seed, 50), Rate: 1000, Duration: 2 * time.Second, OpsPerTx: 1}}
+	r := &run{Population: workload.NewPopulation(seed, 50), Rate: 1000, Duration: 2 * time.Second, OpsPerTx: 1}
 	generator, err := r.Population.NewGenerator(workload.Config{Mix: workload.Exchange})
 	if err != nil {
 		t.Fatal(err)
@@ -245,7 +245,7 @@ func TestShardsOfHotTrafficAddUp(t *testing.T) {
 // BenchmarkTally times what the tally does for one request: sent, answered and replayed.
 func BenchmarkTally(b *testing.B) {
 	const block = 500_000
-	r := &run{Config: Config{Population: workload.NewPopulation(1, 3_000_000), Rate: block, Duration: time.Hour, OpsPerTx: 1}}
+	r := &run{Population: workload.NewPopulation(1, 3_000_000), Rate: block, Duration: time.Hour, OpsPerTx: 1}
 	generator, _ := r.Population.NewGenerator(workload.Config{Mix: workload.Exchange})
 	rig := &rig{backlog: &backlog{tape: tape{generator: generator}}, tally: r.newTally(0)}
 	for height := uint64(1); b.Loop(); height++ {

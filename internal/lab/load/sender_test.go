@@ -45,7 +45,7 @@ func TestASenderCanLeaveANodeThatReadsNothing(t *testing.T) {
 }
 
 func TestASenderTriesASequencerOnlyWhenEveryGatewayHasFailed(t *testing.T) {
-	s := &sender{run: &run{Config: Config{Sequencers: make([]string, 3), Gateways: make([]string, 2)}}, turn: 1, order: gatewayOrder(2, 1)}
+	s := &sender{run: &run{Sequencers: make([]string, 3), Gateways: make([]string, 2)}, turn: 1, order: gatewayOrder(2, 1)}
 	for _, want := range []int{4, 3, 1, 4, 3, 2, 4, 3, 0} {
 		if got := s.nextNode(); got != want {
 			t.Errorf("after %d failures it went to node %d, want %d", s.failed, got, want)

@@ -55,7 +55,7 @@ type tally struct {
 func (r *run) newTally(from uint64) *tally {
 	ordinary, hot := r.schedules()
 	return &tally{
-		run: r, Result: Result{RefusedBy: map[string]int64{}}, next: from,
+		run: r, RefusedBy: map[string]int64{}, next: from,
 		requests: ordinary.total + hot.total,
 		senders:  make([]inFlight, r.Connections+1), senderOf: make([]uint32, r.Population.Size()),
 		claims: map[uint64]uint64{}, firstTicket: map[uint64]uint64{},

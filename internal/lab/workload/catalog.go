@@ -55,9 +55,9 @@ func Markets() []Market {
 	var markets []Market
 	for number := range uint8(marketCount) {
 		markets = append(markets, Market{
-			Name:   lanes[number] + "-USD",
-			Market: exchange.Market{Base: creditOf(number), Quote: cash, Lot: lotUnits, Tick: 1},
-			Mid:    midPrice(number),
+			Name: lanes[number] + "-USD",
+			Base: creditOf(number), Quote: cash, Lot: lotUnits, Tick: 1,
+			Mid: midPrice(number),
 		})
 	}
 	return markets

@@ -125,7 +125,7 @@ func startClusterWith(t *testing.T, leastTimeout time.Duration, adjust ...func(*
 
 	for i := range 3 {
 		m := &member{home: t.TempDir(), toPeer: map[int]*proxy{}, toLedger: newProxy(t, c.ledger.Addresses[0])}
-		m.cfg = Config{Config: serve.Config{Listen: must(serve.FreeAddress())}, Name: fmt.Sprint("s", i),
+		m.cfg = Config{Listen: must(serve.FreeAddress()), Name: fmt.Sprint("s", i),
 			PeerListen: must(serve.FreeAddress()), Ledger: []string{m.toLedger.address}, keptEntries: 256,
 			abrupt: true, leastTimeout: leastTimeout, saves: follow.Saves{Transactions: 20_000, Blocks: 20}}
 		m.cfg.GatewayKeys = []genesis.Address{keyfile.Public(validatortest.Key("gateway"))}

@@ -133,7 +133,7 @@ func (c *cluster) startVerifier() {
 	dir := c.t.TempDir()
 	check(os.WriteFile(filepath.Join(dir, genesis.FileName), must(c.genesis.Marshal()), 0o600))
 	check(keyfile.Write(filepath.Join(dir, home.KeyFile), validatortest.Key("rich")))
-	cfg := verifier.Config{Config: serve.Config{Listen: must(serve.FreeAddress())}, Ledger: c.ledger.Addresses}
+	cfg := verifier.Config{Listen: must(serve.FreeAddress()), Ledger: c.ledger.Addresses}
 	ctx, stop := context.WithCancel(context.Background())
 	done := make(chan error, 1)
 	go func() { done <- verifier.Run(ctx, dir, cfg, slog.New(slog.DiscardHandler)) }()

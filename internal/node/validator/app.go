@@ -61,7 +61,7 @@ type progress struct {
 func (a *app) begin(c ledgerclient.Checkpoint) {
 	a.state, a.pool = c.State, ledger.NewPool(c.State)
 	a.checkpoints = make(chan savedState, 1)
-	a.progress.Store(&progress{mustMove: c.State.MustMove(), Progress: comet.Progress{Height: int64(c.State.Height()), Hash: c.State.Hash(), At: time.Now(), NextStart: c.NextStart}})
+	a.progress.Store(&progress{mustMove: c.State.MustMove(), Height: int64(c.State.Height()), Hash: c.State.Hash(), At: time.Now(), NextStart: c.NextStart})
 }
 
 // apply runs the next block, which is already on disk with the chunks that it names.
@@ -77,10 +77,9 @@ func (a *app) apply(txs [][]byte, headerTime time.Time, named ...*ledger.Data) (
 	for lane, count := range a.pool.Len() {
 		a.metrics.waiting.WithLabelValues(ledger.Lane(lane).String()).Set(float64(count))
 	}
-	now := &progress{priorFinal: &priorFinal, mustMove: a.state.MustMove(), Progress: comet.Progress{
+	now := &progress{priorFinal: &priorFinal, mustMove: a.state.MustMove(),
 		Height: before.Height + 1, Hash: a.state.Hash(), At: time.Now(), NextStart: a.timing.NextStart(before.NextStart, headerTime),
-		Grace: graceFor(a.state),
-	}}
+		Grace: graceFor(a.state)}
 	a.progress.Store(now)
 	a.applied.Notify()
 

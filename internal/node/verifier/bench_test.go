@@ -148,7 +148,7 @@ func TestMain(m *testing.M) {
 		stop()
 	}()
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	if err := Run(ctx, args[0], Config{Config: serve.Config{Listen: args[1]}, Ledger: args[2:]}, log); err != nil {
+	if err := Run(ctx, args[0], Config{Listen: args[1], Ledger: args[2:]}, log); err != nil {
 		panic(err)
 	}
 }

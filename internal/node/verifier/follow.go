@@ -51,8 +51,8 @@ type facts struct {
 
 func factsOf(base *ledger.State) facts {
 	return facts{
-		Position: history.Position{Height: base.Height(), Transactions: base.Posted()},
-		sealed:   base.Sealed(), final: base.Final(), paid: base.Paid(), escrows: base.Escrows(),
+		Height: base.Height(), Transactions: base.Posted(),
+		sealed: base.Sealed(), final: base.Final(), paid: base.Paid(), escrows: base.Escrows(),
 		duels: base.Game().Counts().Duels, inboxPlaced: base.InboxPlaced(),
 		excess: base.Excess(), slowed: base.Slowed(), image: base.Image(), signingID: base.SigningID(),
 		fees: base.Fees(), openingFee: base.OpeningFee(), backingFrom: base.BackingFrom(),

@@ -89,7 +89,7 @@ func TestReplayNeverWaitsAtTheCostOfAMove(t *testing.T) {
 		"small blocks fill it":      {pressure: pressure{Late: true}, queuedBlocks: maxQueuedBlocks - 10},
 	} {
 		n := must(newNode(p.home, p.config, nil))
-		n.ledger.set(&ledgerView{facts: facts{params: n.genesis.Game}})
+		n.ledger.set(&ledgerView{params: n.genesis.Game})
 		n.pressure.set(&c.pressure)
 		n.replayRoom.TryAcquire(c.queuedBytes)
 		for range c.queuedBlocks {

@@ -75,7 +75,7 @@ func (r *run) makeHome() error {
 
 func (r *run) runVerifier(ctx context.Context, address string) error {
 	return verifier.Run(ctx, r.Dir, verifier.Config{
-		Config: serve.Config{Listen: address}, Ledger: r.Network.Ledger, Snapshot: r.Network.Verifiers,
+		Listen: address, Ledger: r.Network.Ledger, Snapshot: r.Network.Verifiers,
 		Key: r.Payer, MayBack: func(batch uint64) bool { return batch <= r.backThrough.Load() },
 	}, r.Log)
 }

@@ -75,10 +75,9 @@ func (s *State) duel(id DuelID) *duel {
 // begin starts a duel between two backings of one fork.
 func (s *State) begin(first, second *backing) *duel {
 	s.lastDuel++
-	d := &duel{Duel: Duel{
+	d := &duel{
 		ID: s.lastDuel, Batch: first.batch(), Started: s.now(), Since: s.now(),
-		Span: s.params.Steps(), Cuts: []merkle.Hash{first.claim.fork.parent, second.claim.root},
-	}}
+		Span: s.params.Steps(), Cuts: []merkle.Hash{first.claim.fork.parent, second.claim.root}}
 	d.seat(0, first)
 	d.seat(1, second)
 	s.duels = append(s.duels, d)

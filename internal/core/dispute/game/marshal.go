@@ -175,10 +175,9 @@ func Unmarshal(cfg Config, b []byte) (*State, error) {
 func (s *State) readStakes(r *reader) {
 	var last StakeID
 	for range r.count() {
-		k := &stake{Stake: Stake{
+		k := &stake{
 			ID: StakeID(r.upTo(uint64(s.lastStake))), Tag: uint32(r.upTo(math.MaxUint32)), Amount: r.uint(),
-			Chartered: r.bool(), LockedAt: r.uint(), Out: Reason(r.upTo(uint64(Retired))), Forfeited: r.bool(),
-		}}
+			Chartered: r.bool(), LockedAt: r.uint(), Out: Reason(r.upTo(uint64(Retired))), Forfeited: r.bool()}
 		if s.format() == openFormat {
 			k.BackedAt, k.Debt, k.BarredFrom = r.uint(), r.upTo(k.MaxDebt()), r.uint()
 		}
@@ -200,9 +199,9 @@ func (s *State) readStakes(r *reader) {
 
 func (s *State) readBackings(r *reader, n uint64) {
 	for range r.count() {
-		b := Backing{Stake: StakeID(r.uint()), At: r.uint(), Opened: r.uint()}
-		b.Late = s.format() == openFormat && r.bool()
-		b.Entry = Entry{Batch: n, Parent: r.hash(), Root: r.hash()}
+		b := Backing{Stake: StakeID(r.uint()), At: r.uint(), Opened: r.uint(),
+			Late:  s.format() == openFormat && r.bool(),
+			Entry: Entry{Batch: n, Parent: r.hash(), Root: r.hash()}}
 		k := s.stakes.get(b.Stake)
 		if r.failed || k == nil || !s.canFile(k, b) {
 			r.fail()
@@ -226,10 +225,9 @@ func (s *State) canFile(k *stake, b Backing) bool {
 
 func (s *State) readDuels(r *reader) {
 	for range r.upTo(uint64(s.params.MaxDuels())) {
-		d := &duel{Duel: Duel{
+		d := &duel{
 			ID: DuelID(r.uint()), Batch: r.uint(), Started: r.uint(), Depth: int(r.upTo(uint64(s.params.Splits))),
-			Since: r.uint(), Start: r.uint(), Span: r.uint(),
-		}}
+			Since: r.uint(), Start: r.uint(), Span: r.uint()}
 		for i := range d.Sides {
 			k, used := s.stakes.get(StakeID(r.uint())), r.uint()
 			if r.failed || k == nil || k.claimIn(d.Batch) == nil {

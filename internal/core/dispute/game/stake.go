@@ -81,10 +81,9 @@ func (k *stake) claimIn(batch uint64) *claim {
 
 func (s *State) lock(owner Key, tag uint32, amount uint64) *stake {
 	s.lastStake++
-	k := &stake{Stake: Stake{
+	k := &stake{
 		ID: s.lastStake, Owner: owner, Tag: tag, Amount: amount,
-		Chartered: s.charterFree(owner), LockedAt: s.now(),
-	}}
+		Chartered: s.charterFree(owner), LockedAt: s.now()}
 	if k.Chartered {
 		s.chartered[owner] = true
 	}

@@ -86,7 +86,7 @@ func (x *Exchange) rest(o *Order) {
 	s := x.side(o.Market, o.Sell)
 	at, found := s.find(o.Price, o.Sell)
 	if !found {
-		*s = slices.Insert(*s, at, &queue{Level: Level{Price: o.Price}})
+		*s = slices.Insert(*s, at, &queue{Price: o.Price})
 		x.used.cells += s.ownCells(at)
 	}
 	x.countOrder(o.Market, 1)

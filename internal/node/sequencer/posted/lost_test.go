@@ -50,7 +50,7 @@ func (l restored) Follow(ctx context.Context, _ uint64, use func(ledgerclient.Bl
 func TestACheckpointOfBlocksThatTheLedgerHasLostIsNotUsed(t *testing.T) {
 	const tip, saved = 5, 9
 	g, stop := validatortest.Genesis(validatortest.Keys(1)), func(err error) { t.Error(err) }
-	up := restored{tipAt: tipAt{height: tip}, rollCalls: make(chan ledgerclient.Fresh), blocks: make(chan ledgerclient.Block)}
+	up := restored{height: tip, rollCalls: make(chan ledgerclient.Fresh), blocks: make(chan ledgerclient.Block)}
 	options := Options{Genesis: g, Ledger: up, Replica: backlog.NewReplica(stop),
 		Path: filepath.Join(t.TempDir(), "checkpoint"), Stop: stop, Log: slog.New(slog.DiscardHandler)}
 	base, err := ledger.New(g)

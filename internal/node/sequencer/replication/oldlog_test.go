@@ -54,7 +54,7 @@ type commands struct {
 
 func (c *commands) Apply(entry *raft.Log) any {
 	c.Fits = string(entry.Data) != "stale"
-	for _, frame := range strings.Fields(string(entry.Data)) {
+	for frame := range strings.FieldsSeq(string(entry.Data)) {
 		c.Frames = append(c.Frames, []byte(frame))
 	}
 	return nil

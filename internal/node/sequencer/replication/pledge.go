@@ -195,7 +195,7 @@ func (m *Member) startBeside(ctx context.Context, witness Report, past memory) (
 		return past, false
 	}
 	m.doubt.Store(new("this node can start with " + witness.Name + " alone, once the ledger has taken its rotation of the posting key to itself"))
-	own := pledge.Pledge{Epoch: began.Count, Standing: pledge.Standing{Key: began.Key}}
+	own := pledge.Pledge{Epoch: began.Count, Key: began.Key}
 	epoch := began
 	for ; epoch.of(own) <= own.Epoch; epoch, _ = m.Epochs.Epoch() {
 		m.Epochs.End(ctx, epoch.Count)
@@ -205,7 +205,7 @@ func (m *Member) startBeside(ctx context.Context, witness Report, past memory) (
 	}
 	past = past.with(absent.Standing, witness.Sure)
 	own = pledge.Pledge{To: witness.Name, Epoch: epoch.Count,
-		Standing: pledge.Standing{Term: past.term, End: past.floor, Sure: past.sure, Key: epoch.Key}}
+		Term: past.term, End: past.floor, Sure: past.sure, Key: epoch.Key}
 	m.word.step(func(maker *pledge.Maker) { maker.TakeUp(own) })
 	_, _ = m.ask(ctx, witness.Name, func(pledge.Pledge) pledge.Pledge { return own }) // or else keepPledge leaves it
 	m.Log.Info("starting with one peer, which holds the other's pledge", "peer", witness.Name)

@@ -39,7 +39,7 @@ func openStore(dir string, segmentBytes int, stop func(error)) (*store, error) {
 	if err := errors.Join(disk.MkdirAll(dir), disk.SyncDir(dir)); err != nil {
 		return nil, err
 	}
-	s := &store{dir: dir, stop: stop, leading: func() bool { return false }, ballot: ballot{path: filepath.Join(dir, "ballot")}}
+	s := &store{dir: dir, stop: stop, leading: func() bool { return false }, path: filepath.Join(dir, "ballot")}
 	s.syncTime = prometheus.NewHistogram(prometheus.HistogramOpts{Name: "sync_seconds",
 		Help: "Time to sync the log.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13)})
 	if err := s.load(); err != nil {

@@ -72,7 +72,7 @@ func (m *Member) succeed(ctx context.Context, link *transport, a, b string) {
 		if r := m.raft.Load(); m.called.Load() == last && r.State() == raft.Follower && m.Leader() == last.leader {
 			stoodAfter = last
 			m.Log.Warn("neither follower hears the leader, so this one stands for election", "leader", last.leader)
-			stand := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}}
+			stand := &raft.TimeoutNowRequest{ProtocolVersion: raft.ProtocolVersionMax}
 			link.forward(ctx, raft.RPC{Command: stand, RespChan: make(chan raft.RPCResponse, 1)})
 		}
 	}

@@ -161,7 +161,7 @@ type step struct {
 
 // New returns a chronicle of the batches after floor, none of which may have a frame yet.
 func New(floor uint64) *Chronicle {
-	c := &Chronicle{saved: saved{Floor: floor}}
+	c := &Chronicle{Floor: floor}
 	c.index()
 	return c
 }
@@ -260,7 +260,7 @@ func (c *Chronicle) void(p game.Params) {
 	for i, b := range c.Batches {
 		if !b.decided() {
 			c.unindex(b)
-			c.Batches[i] = &batch{Outline: Outline{Batch: b.Batch, First: b.First, Game: p}, Counts: b.Counts}
+			c.Batches[i] = &batch{Batch: b.Batch, First: b.First, Game: p, Counts: b.Counts}
 		}
 	}
 }

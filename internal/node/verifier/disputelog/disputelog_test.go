@@ -50,7 +50,7 @@ func (s *script) block(height uint64, events ...game.Event) []Outline {
 }
 
 func backing1(stake game.StakeID, root merkle.Hash, at uint64) game.Backing {
-	return game.Backing{Entry: game.Entry{Batch: 1, Parent: opening, Root: root}, Stake: stake, At: at, Opened: 10}
+	return game.Backing{Batch: 1, Parent: opening, Root: root, Stake: stake, At: at, Opened: 10}
 }
 
 func TestSafetyCountsDownToTheFirstBlockAtRisk(t *testing.T) {
@@ -66,7 +66,7 @@ func TestSafetyCountsDownToTheFirstBlockAtRisk(t *testing.T) {
 	expect("a root that is not checked", honest, unchecked, 50, 310, 0, 1)
 	expect("a valid root", honest, checked, 50, 350, 0, 0)
 
-	onLie := game.Backing{Entry: game.Entry{Batch: 2, Parent: lie, Root: second}, Stake: 3, At: 60, Opened: 60}
+	onLie := game.Backing{Batch: 2, Parent: lie, Root: second, Stake: 3, At: 60, Opened: 60}
 	expect("a root on a false parent, which cannot be decided", s.block(60, game.Backed{Backing: onLie}), checked, 70, 370, 1, 0)
 
 	contested := s.block(300, game.Backed{Backing: backing1(2, lie, 300)})
@@ -205,7 +205,7 @@ func TestALiarOfALaterBatchIsNoLoserOfThisOne(t *testing.T) {
 	for _, reason := range []game.Reason{game.ByProof, game.ByClock} {
 		s := newScript(t)
 		liar := game.Stake{ID: 1, Amount: 500, Out: reason}
-		lying := game.Backing{Entry: game.Entry{Batch: 2, Parent: first, Root: lie}, Stake: 1, At: 10, Opened: 10}
+		lying := game.Backing{Batch: 2, Parent: first, Root: lie, Stake: 1, At: 10, Opened: 10}
 		s.block(10, game.Backed{Backing: backing1(1, first, 10)}, game.Backed{Backing: lying}, game.Backed{Backing: backing1(2, first, 10)})
 		events := []game.Event{game.DuelEnded{Duel: game.Duel{ID: 7, Batch: 2}, Reason: reason, Loser: 1}, game.Out{Stake: liar, Duel: 7}}
 		if reason == game.ByProof {
@@ -256,7 +256,7 @@ func TestDroppedDuelsAreCountedButNotAllKept(t *testing.T) {
 
 func TestNoLiarsMoveCountsAsHonest(t *testing.T) {
 	s := newScript(t)
-	later := game.Backing{Entry: game.Entry{Batch: 2, Parent: first, Root: lie}, Stake: 2, At: 10, Opened: 10}
+	later := game.Backing{Batch: 2, Parent: first, Root: lie, Stake: 2, At: 10, Opened: 10}
 	s.block(10, game.Backed{Backing: backing1(1, first, 10)}, game.Backed{Backing: backing1(2, first, 10)}, game.Backed{Backing: later},
 		game.Backed{Backing: backing1(3, first, 10)}, game.Backed{Backing: backing1(4, lie, 10)})
 	for stake, waited := range map[game.StakeID]uint64{1: 3, 2: 50, 3: 90} {

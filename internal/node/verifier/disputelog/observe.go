@@ -19,7 +19,7 @@ func (c *Chronicle) Observe(e *ledger.Effects, g *game.State) (decided []*Story,
 		c.OpenCounts = append(c.OpenCounts, uint16(history.Count(placed)))
 	}
 	if e.Sealed != nil {
-		b := &batch{Outline: Outline{Batch: *e.Sealed, First: e.Sealed.Posted, Game: g.Params()}, Counts: c.OpenCounts}
+		b := &batch{Batch: *e.Sealed, First: e.Sealed.Posted, Game: g.Params(), Counts: c.OpenCounts}
 		for _, count := range b.Counts {
 			b.First -= uint64(count)
 		}
@@ -150,7 +150,7 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 	if s == nil {
 		// If the stake is gone by the end of the block, its Out event fills this in.
 		now, _ := g.Stake(e.Stake)
-		s = &stake{Facts: Facts{Stake: game.Stake{ID: e.Stake, Owner: e.Owner, Amount: now.Amount, Chartered: now.Chartered}}}
+		s = &stake{ID: e.Stake, Owner: e.Owner, Amount: now.Amount, Chartered: now.Chartered}
 		c.Stakes[e.Stake] = s
 	}
 	s.Backed = append(s.Backed, place{Batch: e.Batch, Claim: i})
