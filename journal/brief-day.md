@@ -103,3 +103,12 @@ A slow read now doubles the nodes that it asks, and one that times out moves the
 | `load` reported a gap of 492 s between blocks. It was still reading old ones, and the first bears the time of the genesis. | It catches up before it begins. |
 | With over 32 challengers, the lowest always raise `low_cover`, so `status --wait` never ends. | The alert is true, and the guide says to run the rest as watchers. |
 | Five of seven readers chose one ledger node, which sent 410 Mbit/s while others sent 60. | Left to chance, and the sizing page says so. Fifty spread evenly. |
+
+## Five minutes on edition 2
+
+On edf1d2b, once the rules ran on one core and eras were in. The whole cluster and its load had 9 and then 13 cores of one machine, whose other cores ran tests.
+
+    quayside bench cluster --accounts 3000000 --rate 40000 --duration 5m --faults --false-roots 200 --verifiers 1 --seed 437140841
+
+All 12 million were posted, and none was refused. The p99 wait was 51 ms to `accepted` and 2.27 s to `posted`. Two leading sequencers, a validator and the only verifier were each killed for 30 s.
+All 200 false roots were removed by block 300 of their window. The audit held 22 promises and did not exercise 4. This is one run.

@@ -201,7 +201,7 @@ func (s *State) readBackings(r *reader, n uint64) {
 	for range r.count() {
 		b := Backing{Stake: StakeID(r.uint()), At: r.uint(), Opened: r.uint(),
 			Late:  s.format() == openFormat && r.bool(),
-			Entry: Entry{Batch: n, Parent: r.hash(), Root: r.hash()}}
+			Batch: n, Parent: r.hash(), Root: r.hash()}
 		k := s.stakes.get(b.Stake)
 		if r.failed || k == nil || !s.canFile(k, b) {
 			r.fail()
