@@ -144,3 +144,9 @@ Now complete are `promises`, 15 tests of `e2e/jobs` that are new or changed sinc
 `gamesim` and `sim/defence` have fixed seeds, so they were left for last.
 
 No TypeScript test failed by itself. `scripted` has passed 18 times since it last changed. The others have had their runs: 20 if they take seconds, and 5 or more for `cases`, `cluster`, `trouble` and `explorer`.
+
+## A frame with a byte too many
+
+`TestThePromisesHoldAmongCheats` failed once edition 2 had extras. The load's own books showed a payment of 1,000 that no verifier had made, and the audit sided with the verifiers.
+`bad-frames` adds a byte to a signed frame, which used to make it malformed. Now the first byte of `s` can read as an extra, about half the time, and the frame is well formed with a false signature.
+The books check no signatures, and are told which frames are forged. This one was not on that list, and now is. Verifiers must still give it no effect.

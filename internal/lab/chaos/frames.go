@@ -120,6 +120,8 @@ func (s *strike) badChunk(last *ledger.Data, honest []byte) *ledger.Data {
 		s.population.SignFrame(s.chain, []uint64{firstFlooder}, theft, work), // by another's key
 		s.population.SignFrame(s.chain, []uint64{leaver, leaver}, [][]byte{theft[0], body(farAhead, 0)}, work),
 		tampered,
+		// With a byte more, the first of s may read as an extra. The frame is then well formed, and the rest is no signature.
+		reheaded(func(*frame.Header) {}, append(bytes.Clone(signed), 0)),
 	}
 	for _, data := range forged {
 		s.forgeries.frames.Store(string(data), true)
@@ -130,7 +132,6 @@ func (s *strike) badChunk(last *ledger.Data, honest []byte) *ledger.Data {
 		reheaded(func(h *frame.Header) { h.Signatures++ }, signed),
 		reheaded(func(h *frame.Header) { h.Signatures = 0 }, signed),
 		reheaded(func(*frame.Header) {}, signed[:len(signed)-1]),
-		reheaded(func(*frame.Header) {}, append(bytes.Clone(signed), 0)),
 		frame.Header{}.Append(nil),
 		nil, // noise
 	})}
