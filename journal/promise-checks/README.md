@@ -28,9 +28,12 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 8393355 | [913182772](8393355-913182772.txt) | **all 37, and each finished** | 30 min | ROOT-7 and so BRIEF-2; NODE-8; 86 held and 14 are by hand |
 | 0cacf16 | [913182772](0cacf16-913182772.txt) | nine that touch the fixes since 8393355 | 7 min | none |
 | dd883eb | [174680539](dd883eb-174680539.txt) | all 37; `decrees` was stopped by hand for lack of time, and a developer then ran it to its end | 9 min | ROOT-7 and so BRIEF-2; NODE-8; 86 held and 14 are by hand |
+| 7076eea | [950603062](7076eea-950603062.txt) | **all 51;** `rebuilt-challenger` did not finish | 9 min | ROOT-7 and so BRIEF-2; 111 held and 13 are by hand |
 
-The runs on 494f8eb, b570798, e2817a0, b917c92 and dd883eb were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
+The runs on 494f8eb, b570798, e2817a0, b917c92, dd883eb and 7076eea were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
+
+A CI run shared the machine with the start of the run on 7076eea.
 
 The run on 49524f1 had six cores. Race tests shared them for its first 16 minutes: all that it lists through `decrees`. The load average was then about 300.
 
@@ -100,6 +103,8 @@ The self-test found all 57 damages to the record of `calm` with seed 5813024, an
 | **ROOT-7** | 716344742 | **A false root was final again,** in block 937 of `window-only`, after both verifiers had stopped: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 913182772 | **A false root was final again** in `window-only`, after both verifiers had stopped: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 174680539 | **A false root was final again** in `window-only`, after both verifiers had stopped: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| **ROOT-7** | 950603062 | **A false root was final again** in `window-only`, in batch 1: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
+| `rebuilt-challenger` | 950603062 | It did not finish, by the checker's mistake. The liar was out by proof in block 25, and WATCH-1 and WATCH-2 held. But the audit came in block 292, and batch 1's window closed in 316. Since 848115c an attacked batch must be final by the audit, and this scenario does not wait for that. It was not run again. |
 | NODE-8 | 174680539 | In `upgrade`, 9 of 20 checks. In the first, `sequencer1` cut off a request that it had held for 159 ms. Each node had one SIGTERM, so it was still b792e2f, which does not drain. |
 | NODE-8 | 913182772 | In `upgrade`, 2 of 4 checks. `sequencer2` cut off requests that it had held for 165 and 166 ms. That was its only SIGTERM, so it was still b792e2f, which does not drain. |
 | **NODE-1** | 716344742 | **A validator on an empty disk was not ready in 45 s,** in 1 of 11 checks of `faults`. It had block 390 of 427, and voted 49 s after its start. It fetched about 9 blocks a second, as in [PC10](../bugs/PC10-slow-catching-up.md). The cores were probably too few: the ledger made 1.2 blocks a second where 5 were due, and the load average was about 245 on 32 cores. On an idle machine that seed held on 8393355, with 5.8 s at most, and on three cores it broke again. |
@@ -149,6 +154,8 @@ With seed 716344742, on b917c92, it found all 50.
 With seed 913182772, on 8393355, it found all 50.
 
 With seed 174680539, on dd883eb, it found all 50.
+
+With seed 950603062, on 7076eea, it found all 57 in the record of `calm`, and both in that of `early-200`.
 
 ## A second reading of the checker
 
