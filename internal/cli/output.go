@@ -9,6 +9,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"os"
 	"os/signal"
 	"sync"
 	"sync/atomic"
@@ -44,9 +45,16 @@ func (o *Output) neverWait() {
 		return
 	}
 	signal.Ignore(syscall.SIGPIPE)
-	o.queued = []*vitals.Log{vitals.NewLog(o.stdout), vitals.NewLog(o.stderr)}
+	o.queued = []*vitals.Log{vitals.NewLog(unblocked(o.stdout)), vitals.NewLog(unblocked(o.stderr))}
 	o.stdout, o.stderr = o.queued[0], o.queued[1]
 	log.SetOutput(o.stderr) // net/http and other libraries write there
+}
+
+func unblocked(stream io.Writer) io.Writer {
+	if file, ok := stream.(*os.File); ok {
+		stream, _ = vitals.Unblock(file) // one that cannot be changed still takes the log
+	}
+	return stream
 }
 
 // flush writes what neverWait has queued.

@@ -6,6 +6,8 @@ Status: fixed
 - **Cause:** the replay stage logged "the true root is final", and the write never returned. The command's last words would have hung in the same way, so it could not even exit.
 - **Fix:** nodes, `watch` and `leave` write both streams behind a queue of 1 MiB, which drops whole lines and counts them. A closed pipe no longer kills a node either. See [stalls](../stalls.md).
 - **Test:** `vitals.TestABlockedLogDropsWholeLinesAndSaysSo`, and the fault `blocked-log`, which starts each role on a full pipe.
-- **Left:** the Go runtime writes a crash straight to standard error. A node that panics while its log is blocked hangs until the log is read, and `status` shows it as not answering.
+- **A crash** was left at first: the Go runtime writes it straight to standard error, so a node that panicked on a blocked log hung, and nothing restarted it. That descriptor now never waits (`cli.TestACrashEndsTheProcessThoughNothingReadsItsLog`).
+  A pipe or terminal is opened again for this, since its flags are shared with other programs. That needs Linux, and one that the node's user owns.
+  A kernel timer that kills a silent process would also have killed one that was only paused.
 
 Second reading: the checker's `blocked-logs` also started and stopped each role on a full pipe, and held.
