@@ -44,3 +44,16 @@ That test paid twice with the new commands on rules that ignored aliases, and pa
 Second reading: those checks cannot see one that another key sends at the same moment, and both are paid. `jobs.TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce` shows it.
 The rules read no text, and cannot demand aliases without stopping every earlier program.
 Before edition 2, a spelling in capitals that landed in the middle of a check was taken for the row's own payment, and so was no doubt (`payrun.TestAVariantThatLandsDuringTheCheckIsADoubt`). It now is.
+
+## Why programs still compare exactly
+
+What is left is a program's plain `Pay`, which release 0.2.0 promises to compare exactly. In the failing test the outcome is that of the command going first, and such a `Pay` would be made a week later too.
+So the only fix is to refuse it, by aliases that the libraries add unasked or that the rules make from the text. We ran 10,000 distinct ids of one payee and amount through that rule:
+
+| ids | refused, with all aliases | with the first alone |
+| --- | --- | --- |
+| a decimal counter | 0 | 0 |
+| `ORD-7-12`, with 20 lines to an order | 441 | 0 |
+| a counter in base 62 | 6,112 | 6,112 |
+
+A transaction of 256 payments would also run out of work after 64 to 128. Programs make their ids and do not retype them, so they would lose more than they gain. Aliases that are recorded and never refuse change nothing for the payment that comes second.
