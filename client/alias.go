@@ -19,7 +19,7 @@ import (
 //
 // After is 0 unless you know that the payment is none of the chain's first so many with a reference.
 // Each alias costs as much work as the reference, so 64 such payments always fit a transaction.
-func PayUnlessSimilar(to uint64, asset uint8, amount uint64, reference string, after uint64) Op {
+func PayUnlessSimilar(to uint64, asset uint16, amount uint64, reference string, after uint64) Op {
 	op := Pay(to, asset, amount, reference)
 	if op.HasReference() {
 		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], AliasesOf(reference))), after

@@ -26,7 +26,7 @@ type Book struct {
 
 // FollowBook keeps a whole copy of a market's book, and yields it after each
 // message of its feed. The copy is good until the next turn of the loop.
-func (c *Client) FollowBook(ctx context.Context, market uint8) iter.Seq2[*Book, error] {
+func (c *Client) FollowBook(ctx context.Context, market uint16) iter.Seq2[*Book, error] {
 	return func(yield func(*Book, error) bool) {
 		first, err := c.Book(ctx, market, deepest)
 		if err == nil && first.More {

@@ -146,7 +146,7 @@ func (c *Client) findSigner(ctx context.Context, public Address, height uint64, 
 }
 
 // CancelEverything is [Signer.Cancel] for all of the account's orders in a market, or in [AllMarkets]. It returns the last transaction.
-func (s *Signer) CancelEverything(ctx context.Context, market uint8) (*api.Transaction, error) {
+func (s *Signer) CancelEverything(ctx context.Context, market uint16) (*api.Transaction, error) {
 	done, err := s.Cancel(ctx, CancelAll(market))
 	return done.Transaction, err
 }

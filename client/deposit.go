@@ -22,7 +22,7 @@ func (e *RefundError) Error() string {
 
 // Deposit moves money from payer's ledger address into an account, and waits for its outcome.
 // Money has left the payer only if the error is nil, a [*RefundError] or an [ErrUnknown].
-func (c *Client) Deposit(ctx context.Context, payer ed25519.PrivateKey, account uint64, asset uint8, amount uint64) error {
+func (c *Client) Deposit(ctx context.Context, payer ed25519.PrivateKey, account uint64, asset uint16, amount uint64) error {
 	if _, err := c.Account(ctx, account); err != nil { // else the money would take a window to come back
 		return err
 	}
@@ -32,7 +32,7 @@ func (c *Client) Deposit(ctx context.Context, payer ed25519.PrivateKey, account 
 
 // DepositTo is Deposit into the account that owner opened. If there is none, it
 // opens one. It refuses a key that was revoked in its own: see [ErrRevoked]. It returns the account that was credited.
-func (c *Client) DepositTo(ctx context.Context, payer ed25519.PrivateKey, owner Address, asset uint8, amount uint64) (uint64, error) {
+func (c *Client) DepositTo(ctx context.Context, payer ed25519.PrivateKey, owner Address, asset uint16, amount uint64) (uint64, error) {
 	key, err := c.FindKey(ctx, owner, (*api.Key).GetOpenedAccount)
 	switch {
 	case err != nil:

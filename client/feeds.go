@@ -45,7 +45,7 @@ func (c *Client) WatchOutcomes(ctx context.Context, from uint64) iter.Seq2[*api.
 
 // WatchBook follows the changes to a market's price levels: see [Client.WatchTransactions].
 // [Client.FollowBook] applies them for you.
-func (c *Client) WatchBook(ctx context.Context, from uint64, market uint8) iter.Seq2[*api.WatchBookResponse, error] {
+func (c *Client) WatchBook(ctx context.Context, from uint64, market uint16) iter.Seq2[*api.WatchBookResponse, error] {
 	return posted(ctx, c, from, verifier.WatchBook, func(from *uint64) *api.WatchBookRequest {
 		return &api.WatchBookRequest{From: from, Market: uint32(market)}
 	})

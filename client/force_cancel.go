@@ -110,7 +110,7 @@ func (c *Client) outlast(ctx context.Context, key uint64, cancel Op, posted uint
 		if err != nil {
 			return 0, false, err
 		}
-		if list.More || slices.ContainsFunc(list.Orders, func(order *api.Order) bool { return removes(cancel, uint8(order.Market), order.Id) }) {
+		if list.More || slices.ContainsFunc(list.Orders, func(order *api.Order) bool { return removes(cancel, uint16(order.Market), order.Id) }) {
 			return 0, true, nil
 		}
 		asOf = list.GetPosition().GetHeight()

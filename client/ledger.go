@@ -67,7 +67,7 @@ func readLedger[T interface{ GetHeight() uint64 }](ctx context.Context, c *Clien
 }
 
 // LedgerSend pays an address on the base ledger, and waits until that is in a block.
-func (c *Client) LedgerSend(ctx context.Context, from ed25519.PrivateKey, to Address, asset uint8, amount uint64) error {
+func (c *Client) LedgerSend(ctx context.Context, from ed25519.PrivateKey, to Address, asset uint16, amount uint64) error {
 	if err := c.checkOwner(to); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 // would refuse is found out first, since a refusal after signing leaves its fate unknown.
 type ledgerCall struct {
 	kind   byte
-	asset  uint8
+	asset  uint16
 	amount uint64 // what it takes from the signer, apart from fees
 	forces bool   // it carries a forced transaction, and no money
 	opens  bool   // it is a deposit to a key
@@ -60,7 +60,7 @@ func (c *Client) checkFunds(what ledgerCall, payer Address, balances []uint64, n
 	for asset := range need {
 		if need[asset] > have[asset] {
 			return fmt.Errorf("insufficient funds: %s needs %s on the ledger, fees included, and has %s",
-				payer.Short(), c.FormatAmount(uint8(asset), need[asset]), c.FormatAmount(uint8(asset), have[asset]))
+				payer.Short(), c.FormatAmount(uint16(asset), need[asset]), c.FormatAmount(uint16(asset), have[asset]))
 		}
 	}
 	return nil

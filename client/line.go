@@ -93,7 +93,7 @@ func covers(cancels, orders []Op) bool {
 	})
 }
 
-func removes(cancel Op, market uint8, id uint32) bool {
+func removes(cancel Op, market uint16, id uint32) bool {
 	if cancel.Kind == frame.CancelAll {
 		return cancel.Market == AllMarkets || cancel.Market == market
 	}

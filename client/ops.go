@@ -31,7 +31,7 @@ const (
 
 // Order is a limit order.
 type Order struct {
-	Market      uint8
+	Market      uint16
 	ID          uint32 // your name for it, unique among your open orders in Market
 	Side        Side
 	Price       uint64 // in ticks
@@ -40,14 +40,14 @@ type Order struct {
 }
 
 // Transfer pays an account, in the asset's smallest unit.
-func Transfer(to uint64, asset uint8, amount uint64) Op {
+func Transfer(to uint64, asset uint16, amount uint64) Op {
 	return Op{Kind: frame.Transfer, Account: to, Asset: asset, Amount: amount}
 }
 
 // Pay is a [Transfer] under a reference, such as an invoice's number. The chain makes it once,
 // whichever key or program sends it again: see [ErrRepeated]. References are public, and
 // both parties' statements show them. An empty one is none.
-func Pay(to uint64, asset uint8, amount uint64, reference string) Op {
+func Pay(to uint64, asset uint16, amount uint64, reference string) Op {
 	op := Transfer(to, asset, amount)
 	op.Reference = frame.NewReference(reference)
 	return op
@@ -74,14 +74,14 @@ func Replace(o Order) Op {
 }
 
 // Cancel cancels one order.
-func Cancel(market uint8, id uint32) Op { return Op{Kind: frame.Cancel, Market: market, OrderID: id} }
+func Cancel(market uint16, id uint32) Op { return Op{Kind: frame.Cancel, Market: market, OrderID: id} }
 
 // CancelAll cancels the account's orders in a market, or in AllMarkets. If its
 // outcome is "more", some remain: send it again.
-func CancelAll(market uint8) Op { return Op{Kind: frame.CancelAll, Market: market} }
+func CancelAll(market uint16) Op { return Op{Kind: frame.CancelAll, Market: market} }
 
 // Withdraw moves money to a ledger address. It arrives once a root that covers it is final.
-func Withdraw(to Address, asset uint8, amount uint64) Op {
+func Withdraw(to Address, asset uint16, amount uint64) Op {
 	return Op{Kind: frame.Withdraw, PublicKey: to, Asset: asset, Amount: amount}
 }
 
@@ -111,7 +111,7 @@ func AddUnlimitedKey(public Address) Op {
 
 // Limit is what a trading key may lose in one market.
 type Limit struct {
-	Market  uint8
+	Market  uint16
 	Price   uint64 // in ticks; each trade is a loss or a gain against it
 	MaxLoss uint64 // in the quote asset's smallest unit
 	MaxLots uint64 // that it may buy more than it sells, or sell more than it buys

@@ -9,7 +9,7 @@ import (
 
 // OrderName names one of an account's orders.
 type OrderName struct {
-	Market uint8
+	Market uint16
 	ID     uint32
 }
 
@@ -43,7 +43,7 @@ func (o *OpenOrders) Apply(events []*api.OrderEvent) {
 }
 
 func (o *OpenOrders) apply(e *api.OrderEvent) {
-	name := OrderName{uint8(e.Market), e.OrderId}
+	name := OrderName{uint16(e.Market), e.OrderId}
 	switch {
 	case e.Kind == "rested":
 		o.Orders[name] = OpenOrder{Side: sideOf(e.Side), Price: e.Price, Lots: e.Lots, Filled: e.Filled}
@@ -86,7 +86,7 @@ func (c *Client) FollowOrders(ctx context.Context, account uint64) iter.Seq2[*Op
 		}
 		open := &OpenOrders{Account: account, Orders: map[OrderName]OpenOrder{}}
 		for _, o := range first.Orders {
-			open.Orders[OrderName{uint8(o.Market), o.Id}] = OpenOrder{Side: sideOf(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.Filled}
+			open.Orders[OrderName{uint16(o.Market), o.Id}] = OpenOrder{Side: sideOf(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.Filled}
 		}
 		for update, err := range c.WatchOrders(ctx, first.Position.Transactions, account) {
 			if err != nil {

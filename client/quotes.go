@@ -12,7 +12,7 @@ const MaxQuotes = MaxOps - 1
 // in one transaction, so nobody trades between the two. It is a [Signer.Send]:
 // call it again without waiting. It sets each order's market and, from 1, its id.
 // Each quote has its whole size again, whatever has just traded: to change an order, use [Replace].
-func (s *Signer) ReplaceQuotes(ctx context.Context, market uint8, quotes ...Order) (*Sent, error) {
+func (s *Signer) ReplaceQuotes(ctx context.Context, market uint16, quotes ...Order) (*Sent, error) {
 	if len(quotes) > MaxQuotes {
 		return nil, fmt.Errorf("%d quotes for one market, and the limit is %d", len(quotes), MaxQuotes)
 	}

@@ -145,12 +145,12 @@ func (c *Client) Orders(ctx context.Context, account uint64) (*api.ListOrdersRes
 }
 
 // Book returns the best depth price levels on each side of a market.
-func (c *Client) Book(ctx context.Context, market uint8, depth uint32) (*api.GetBookResponse, error) {
+func (c *Client) Book(ctx context.Context, market uint16, depth uint32) (*api.GetBookResponse, error) {
 	return read(ctx, c, verifier.GetBook, &api.GetBookRequest{Market: uint32(market), Depth: depth, AtLeast: c.atLeast()})
 }
 
 // Trades returns up to limit of a market's latest trades, oldest first. Partial is set if no verifier keeps all of them.
-func (c *Client) Trades(ctx context.Context, market uint8, limit uint32) (*api.ListTradesResponse, error) {
+func (c *Client) Trades(ctx context.Context, market uint16, limit uint32) (*api.ListTradesResponse, error) {
 	return read(ctx, c, verifier.ListTrades, &api.ListTradesRequest{Market: uint32(market), Limit: limit, Partial: true, AtLeast: c.atLeast()})
 }
 

@@ -55,7 +55,7 @@ func keyOf(name string) ed25519.PrivateKey {
 }
 
 // join opens an account for name's key with a deposit.
-func (e *exchange) join(name string, asset uint8, amount uint64) *client.Signer {
+func (e *exchange) join(name string, asset uint16, amount uint64) *client.Signer {
 	e.t.Helper()
 	_, err := e.DepositTo(e.ctx, e.cluster.Faucet, client.AddressOf(keyOf(name)), asset, amount)
 	e.check(err)
@@ -64,7 +64,7 @@ func (e *exchange) join(name string, asset uint8, amount uint64) *client.Signer 
 	return signer
 }
 
-func (e *exchange) wantBalance(account uint64, asset uint8, want uint64) {
+func (e *exchange) wantBalance(account uint64, asset uint16, want uint64) {
 	e.t.Helper()
 	read, err := e.Account(e.ctx, account)
 	e.check(err)

@@ -29,13 +29,13 @@ func newModel(start *Start) *Model {
 		UsableKey: func(*[32]byte) bool { return true },
 	}
 	for _, m := range chain.Markets {
-		terms.Markets = append(terms.Markets, model.Market{Base: uint8(m.Base), Quote: uint8(m.Quote), Lot: uint64(m.Lot), Tick: uint64(m.Tick)})
+		terms.Markets = append(terms.Markets, model.Market{Base: uint16(m.Base), Quote: uint16(m.Quote), Lot: uint64(m.Lot), Tick: uint64(m.Tick)})
 	}
 	m := &Model{Exchange: model.New(terms)}
 	for range start.Accounts {
 		account := m.Open([32]byte{}) // the rules never look an account of genesis up by its key
 		for asset, amount := range start.Opening {
-			m.Fund(account, uint8(asset), uint64(amount))
+			m.Fund(account, uint16(asset), uint64(amount))
 			m.deposited[asset] += amount
 		}
 	}
@@ -61,7 +61,7 @@ func (m *Model) holdings(account Num) (h Holdings) {
 
 // levels is one side of a book, best price first.
 func (m *Model) levels(market int, side string) (levels []Level) {
-	for _, level := range m.Depth(uint8(market), side == sell) {
+	for _, level := range m.Depth(uint16(market), side == sell) {
 		levels = append(levels, Level{Price: Num(level.Price), Lots: Num(level.Lots)})
 	}
 	return levels
@@ -140,7 +140,7 @@ func (p *replay) run(frame model.Frame, forced bool) {
 }
 
 func (m *Model) credit(op Op) string {
-	d := model.Deposit{Account: uint64(op.To), Asset: uint8(op.Asset), Amount: uint64(op.Amount)}
+	d := model.Deposit{Account: uint64(op.To), Asset: uint16(op.Asset), Amount: uint64(op.Amount)}
 	if op.PublicKey != "" {
 		d.Account, d.Key = math.MaxUint64, key32(op.PublicKey)
 	}

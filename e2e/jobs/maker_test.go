@@ -35,7 +35,7 @@ func pull[T any](t *testing.T, feed iter.Seq2[T, error]) func() T {
 	}
 }
 
-func lift(market uint8, lots uint64) client.Op {
+func lift(market uint16, lots uint64) client.Op {
 	return client.Place(client.Order{Market: market, Side: client.Buy, Price: 9000, Lots: lots, TimeInForce: client.ImmediateOrCancel})
 }
 
@@ -54,7 +54,7 @@ func (w *world) marketMaker(t *testing.T) {
 	done := timed(t, fmt.Sprintf("%d times replacing %d quotes, until posted", rounds, markets*each))
 	var sent []*client.Sent
 	for round := range uint64(rounds) {
-		for market := range uint8(markets) {
+		for market := range uint16(markets) {
 			sent = append(sent, must(signer.ReplaceQuotes(w.ctx, market, quotes(2000+round)...))(t))
 		}
 	}
@@ -119,7 +119,7 @@ func (w *world) takeAndSeeProvisionally(t *testing.T, times int) (fills []string
 }
 
 // wantSameBook compares a followed book with a fresh read. Nothing may be trading.
-func (w *world) wantSameBook(t *testing.T, next func() *client.Book, market uint8) {
+func (w *world) wantSameBook(t *testing.T, next func() *client.Book, market uint16) {
 	t.Helper()
 	w.sync(t)
 	read := must(w.Book(w.ctx, market, 1000))(t)

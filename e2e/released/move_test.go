@@ -38,7 +38,7 @@ func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 
 	// In the notice, one user leaves, one withdraws, and two makers take turns at one price, with falling ids.
 	names := []string{"first", "second"}
-	for name, asset := range map[string]uint8{"first": lax, "second": lax, "taker": usd, "leaver": lax, "waiter": usd} {
+	for name, asset := range map[string]uint16{"first": lax, "second": lax, "taker": usd, "leaver": lax, "waiter": usd} {
 		c.deposit(name, asset)
 	}
 	left, paid := c.commandOf("leaver", "leave"), c.commandOf("waiter", "withdraw", "--force", "--wait", "--timeout=5m", "1 USD")

@@ -85,12 +85,12 @@ func (c *cluster) configure(role deploy.Role, setting string) {
 	}
 }
 
-func (c *cluster) deposit(name string, asset uint8) {
+func (c *cluster) deposit(name string, asset uint16) {
 	_, err := c.client.DepositTo(c.ctx, c.Faucet, addressOf(name), asset, 1_000_000)
 	c.check(err)
 }
 
-func (c *cluster) join(name string, asset uint8) *client.Signer {
+func (c *cluster) join(name string, asset uint16) *client.Signer {
 	c.deposit(name, asset)
 	return c.signer(name)
 }

@@ -143,8 +143,8 @@ func (m *maker) quote(ctx context.Context) error {
 			var ops []client.Op
 			for away := uint64(1); away <= min(*levels, middle-1); away++ {
 				ops = append(ops,
-					m.offer(client.Order{Market: uint8(market), ID: uint32(2*away - 1), Side: client.Buy, Price: middle - away}),
-					m.offer(client.Order{Market: uint8(market), ID: uint32(2 * away), Side: client.Sell, Price: middle + away}))
+					m.offer(client.Order{Market: uint16(market), ID: uint32(2*away - 1), Side: client.Buy, Price: middle - away}),
+					m.offer(client.Order{Market: uint16(market), ID: uint32(2 * away), Side: client.Sell, Price: middle + away}))
 			}
 			for some := range slices.Chunk(ops, client.MaxOps) {
 				if _, err := m.signer.Send(ctx, some...); err != nil {
@@ -207,5 +207,5 @@ func (m *maker) watchPosted(ctx context.Context) error {
 }
 
 func (m *maker) print(state string, market uint32, lots, price uint64) {
-	fmt.Printf("%-11s fill of %s at %s\n", state, m.FormatLots(uint8(market), lots), m.FormatPrice(uint8(market), price))
+	fmt.Printf("%-11s fill of %s at %s\n", state, m.FormatLots(uint16(market), lots), m.FormatPrice(uint16(market), price))
 }

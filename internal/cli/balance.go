@@ -50,9 +50,9 @@ func showAccount(ctx context.Context, out *Output, c *client.Client, number uint
 }
 
 func describeBalance(assets amount.Assets, balance *api.Balance) string {
-	line := "  " + assets.Format(uint8(balance.Asset), balance.Available)
+	line := "  " + assets.Format(uint16(balance.Asset), balance.Available)
 	if balance.Held > 0 {
-		line += fmt.Sprintf(", and %s held for orders", assets.Format(uint8(balance.Asset), balance.Held))
+		line += fmt.Sprintf(", and %s held for orders", assets.Format(uint16(balance.Asset), balance.Held))
 	}
 	return line
 }
@@ -67,7 +67,7 @@ func showLedgerAccount(ctx context.Context, out *Output, c *client.Client, addre
 	lines := []string{fmt.Sprintf("Ledger address %s, as of block %d:", shown, account.Height)}
 	for asset, units := range account.Balances {
 		if units > 0 {
-			lines = append(lines, "  "+c.FormatAmount(uint8(asset), units))
+			lines = append(lines, "  "+c.FormatAmount(uint16(asset), units))
 		}
 	}
 	return out.Result(account, "%s", orNothing(append(lines, describeStakes(c, account)...)))

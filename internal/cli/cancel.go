@@ -241,7 +241,7 @@ func (orderCancelAllCmd) Help() string {
 
 func (o orderCancelAllCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) (err error) {
-		market := uint8(client.AllMarkets)
+		market := uint16(client.AllMarkets)
 		if o.Market != "" {
 			if market, err = c.Market(o.Market); err != nil {
 				return usage(err)

@@ -46,7 +46,7 @@ func (f foundingFlags) read(out *Output, g *genesis.Genesis) (iter.Seq[exchange.
 	out.Progress("%s opens %s accounts, which hold:", f.Balances, amount.Count(balances.Len()))
 	assets := amount.Of(g.Assets)
 	for asset, total := range balances.Totals {
-		out.Progress("  %s", assets.Format(uint8(asset), total))
+		out.Progress("  %s", assets.Format(uint16(asset), total))
 	}
 	return balances.Accounts(), nil
 }

@@ -36,7 +36,7 @@ func (f limitFlags) given() bool {
 }
 
 // amountOf reads a flag's amount of one asset, or returns otherwise if the flag was not given.
-func amountOf(c *client.Client, flag, text string, asset uint8, otherwise uint64) (uint64, error) {
+func amountOf(c *client.Client, flag, text string, asset uint16, otherwise uint64) (uint64, error) {
 	if text == "" {
 		return otherwise, nil
 	}
@@ -86,7 +86,7 @@ func (f limitFlags) limits(c *client.Client) (limits []client.Limit, _ error) {
 	return limits, nil
 }
 
-func parseAt(c *client.Client, text string, quote uint8) (limit client.Limit, err error) {
+func parseAt(c *client.Client, text string, quote uint16) (limit client.Limit, err error) {
 	name, price, found := strings.Cut(text, "=")
 	if !found {
 		return limit, errors.New("give a market and its price, as in LAX-USD=25.00")
@@ -159,7 +159,7 @@ func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Clien
 	for _, g := range current.Grants {
 		named := slices.ContainsFunc(limits, func(l client.Limit) bool { return uint32(l.Market) == g.Market })
 		if !named && markets[g.Market].Quote == markets[limits[0].Market].Quote {
-			ops = append(ops, client.Grant(index, client.Limit{Market: uint8(g.Market), Price: g.Price}))
+			ops = append(ops, client.Grant(index, client.Limit{Market: uint16(g.Market), Price: g.Price}))
 		}
 	}
 	for _, l := range limits {
@@ -195,7 +195,7 @@ func describeLimits(c *client.Client, limits []client.Limit) (text string) {
 }
 
 func describeGrant(c *client.Client, g *api.Grant) string {
-	market := uint8(g.Market)
+	market := uint16(g.Market)
 	m := c.Genesis().Markets[market]
 	return fmt.Sprintf("%s, against %s: has lost %s of %s, and its orders could lose %s; may buy %s and sell %s", m.Name, c.FormatPrice(market, g.Price),
 		c.FormatAmount(m.Quote, g.Lost), c.FormatAmount(m.Quote, g.MaxLoss), c.FormatAmount(m.Quote, g.Reserved), c.FormatLots(market, g.MayBuy), c.FormatLots(market, g.MaySell))

@@ -25,11 +25,11 @@ func (m marketsCmd) Run(ctx context.Context, out *Output) error {
 		}
 		lines := []string{"Assets:"}
 		for i, asset := range g.Assets {
-			lines = append(lines, fmt.Sprintf("  %-12s in steps of %s", asset.Symbol, c.FormatAmount(uint8(i), 1)))
+			lines = append(lines, fmt.Sprintf("  %-12s in steps of %s", asset.Symbol, c.FormatAmount(uint16(i), 1)))
 		}
 		lines = append(lines, "Markets:")
 		for i, market := range g.Markets {
-			lines = append(lines, fmt.Sprintf("  %-12s lots of %s, prices in steps of %s", market.Name, c.FormatLots(uint8(i), 1), c.FormatPrice(uint8(i), 1)))
+			lines = append(lines, fmt.Sprintf("  %-12s lots of %s, prices in steps of %s", market.Name, c.FormatLots(uint16(i), 1), c.FormatPrice(uint16(i), 1)))
 		}
 		fee := func(units uint64) string { return c.FormatAmount(genesis.BondAsset, units) }
 		lines = append(lines, "Fees:",
@@ -109,7 +109,7 @@ func (t tradesCmd) Run(unhurried context.Context, out *Output) error {
 	})
 }
 
-func followTrades(ctx context.Context, out *Output, c *client.Client, market uint8, next uint64) error {
+func followTrades(ctx context.Context, out *Output, c *client.Client, market uint16, next uint64) error {
 	return followFeed(ctx, out, c.WatchTrades(ctx, next, client.Filter{Market: new(uint32(market))}), next,
 		func(update *api.WatchTradesResponse) []string { return describeTrades(c, update.Trades) })
 }
@@ -141,7 +141,7 @@ func describeTrades(c *client.Client, trades []*api.Trade) (lines []string) {
 			verb = "sold"
 		}
 		lines = append(lines, fmt.Sprintf("  block %d: account %d %s %s at %s, against account %d",
-			t.Height, t.Taker, verb, c.FormatLots(uint8(t.Market), t.Lots), c.FormatPrice(uint8(t.Market), t.Price), t.Maker))
+			t.Height, t.Taker, verb, c.FormatLots(uint16(t.Market), t.Lots), c.FormatPrice(uint16(t.Market), t.Price), t.Maker))
 	}
 	return lines
 }

@@ -21,7 +21,7 @@ type amountArg struct {
 	Amount []string `arg:"" help:"Such as 1,250.50 USD."`
 }
 
-func (a amountArg) parse(c *client.Client) (asset uint8, units uint64, err error) {
+func (a amountArg) parse(c *client.Client) (asset uint16, units uint64, err error) {
 	// Joined, "3 100 USD" would be 3,100.
 	numeric := func(arg string) bool { return strings.IndexFunc(arg, unicode.IsDigit) == 0 }
 	if len(a.Amount) > 2 || len(a.Amount) == 2 && numeric(a.Amount[0]) && numeric(a.Amount[1]) {

@@ -168,7 +168,7 @@ func (o orderListCmd) Run(ctx context.Context, out *Output) error {
 		for _, order := range list.Orders {
 			line := fmt.Sprintf("  order %d: %s", order.Id, describeOrder(c, order.Market, order.Side, order.Lots, order.Price))
 			if order.Filled > 0 {
-				line += fmt.Sprintf(", after %s has traded", c.FormatLots(uint8(order.Market), order.Filled))
+				line += fmt.Sprintf(", after %s has traded", c.FormatLots(uint16(order.Market), order.Filled))
 			}
 			lines = append(lines, line)
 		}
@@ -180,6 +180,6 @@ func (o orderListCmd) Run(ctx context.Context, out *Output) error {
 }
 
 func describeOrder(c *client.Client, market uint32, side api.OrderSide, lots, price uint64) string {
-	m := uint8(market)
+	m := uint16(market)
 	return fmt.Sprintf("%s %s at %s in %s", word(side, "ORDER_SIDE_"), c.FormatLots(m, lots), c.FormatPrice(m, price), c.Genesis().Markets[m].Name)
 }

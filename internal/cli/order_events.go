@@ -37,7 +37,7 @@ func ownEvents(tx *api.Transaction) (events []*api.OrderEvent) {
 }
 
 func describeEvent(c *client.Client, e *api.OrderEvent) string {
-	lots, price := c.FormatLots(uint8(e.Market), e.Lots), c.FormatPrice(uint8(e.Market), e.Price)
+	lots, price := c.FormatLots(uint16(e.Market), e.Lots), c.FormatPrice(uint16(e.Market), e.Price)
 	switch e.Kind {
 	case "rested":
 		return fmt.Sprintf("order %d: %s rests at %s", e.OrderId, lots, price)

@@ -117,7 +117,7 @@ func describeFile(out *Output, c *client.Client, file *payrun.File) {
 func totals(c *client.Client, file *payrun.File) (amounts []string) {
 	for asset, total := range file.Totals {
 		if total > 0 {
-			amounts = append(amounts, c.FormatAmount(uint8(asset), total))
+			amounts = append(amounts, c.FormatAmount(uint16(asset), total))
 		}
 	}
 	return amounts

@@ -126,7 +126,7 @@ func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis, know
 	}
 	lines := []string{fmt.Sprintf("%s: after block %d, account %d had", heading, proved.AsOf, proved.Account)}
 	for _, balance := range proved.Balances {
-		asset := uint8(balance.Asset)
+		asset := uint16(balance.Asset)
 		lines = append(lines, describeBalance(assets, balance))
 		balances = append(balances, map[string]string{
 			"asset": assets.Symbol(asset), "available": assets.Unit(asset).Plain(balance.Available), "held": assets.Unit(asset).Plain(balance.Held),

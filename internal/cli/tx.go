@@ -72,7 +72,7 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 	if int(op.Asset) >= len(g.Assets) {
 		return fmt.Sprintf("%s of asset %d", op.Kind, op.Asset)
 	}
-	amount, known := c.FormatAmount(uint8(op.Asset), op.Amount), int(op.Market) < len(g.Markets)
+	amount, known := c.FormatAmount(uint16(op.Asset), op.Amount), int(op.Market) < len(g.Markets)
 	switch {
 	case op.Kind == "transfer" && op.Reference != "":
 		return fmt.Sprintf("transfer of %s to account %d, for %q", amount, op.To, op.Reference)
@@ -91,7 +91,7 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 	case op.Kind == "replace" && known:
 		return fmt.Sprintf("replace order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), op.TimeInForce)
 	case op.Kind == "grant" && known:
-		m, market := g.Markets[op.Market], uint8(op.Market)
+		m, market := g.Markets[op.Market], uint16(op.Market)
 		return fmt.Sprintf("let key %d lose %s in %s, against a price of %s, with a position of up to %s",
 			op.Key, c.FormatAmount(m.Quote, op.Amount), m.Name, c.FormatPrice(market, op.Price), c.FormatLots(market, op.Lots))
 	case op.Kind == "sweep":

@@ -149,7 +149,7 @@ func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 		warnIfStale(out, state.Freshness)
 		what := ""
 		if payout := state.Withdrawal; payout.GetTo() != "" {
-			what = fmt.Sprintf(", of %s to %s,", c.FormatAmount(uint8(payout.Asset), payout.Amount), checksummed(payout.To))
+			what = fmt.Sprintf(", of %s to %s,", c.FormatAmount(uint16(payout.Asset), payout.Amount), checksummed(payout.To))
 		}
 		return out.Result(state, "Withdrawal %d%s is %s.", w.Number, what, withdrawalState(c, state))
 	})

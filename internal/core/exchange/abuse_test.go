@@ -18,7 +18,7 @@ func TestBalancesOfFurtherAssetsAreWithinTheWorstState(t *testing.T) {
 	setup, all := testSetup, make([]exchange.Holding, exchange.MaxAssets)
 	setup.Assets = exchange.MaxAssets
 	for asset := range all {
-		all[asset] = exchange.Holding{Asset: uint8(asset), Amount: funds}
+		all[asset] = exchange.Holding{Asset: uint16(asset), Amount: funds}
 	}
 	x := openWith(t, setup, append([][]exchange.Holding{all}, slices.Repeat([][]exchange.Holding{all[:1]}, accounts-1)...)...)
 	size := func() uint64 {

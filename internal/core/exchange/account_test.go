@@ -106,13 +106,13 @@ func TestKeysThatAnybodyCanSignForAreRefused(t *testing.T) { // fault E2
 func TestAnAccountHoldsAllAssetsAndProvesThem(t *testing.T) {
 	var all []exchange.Holding
 	var want []exchange.Balance
-	for asset := range uint8(exchange.MaxAssets) {
+	for asset := range uint16(exchange.MaxAssets) {
 		all = append(all, exchange.Holding{Asset: asset, Amount: 1000})
 		want = append(want, exchange.Balance{Asset: asset, Available: uint64(asset) + 1})
 	}
 	x := openWith(t, exchange.Setup{Assets: exchange.MaxAssets}, all, nil)
-	for i := range uint8(exchange.MaxAssets) {
-		asset := uint8((int(i)*37 + 5) % exchange.MaxAssets)
+	for i := range uint16(exchange.MaxAssets) {
+		asset := uint16((int(i)*37 + 5) % exchange.MaxAssets)
 		x.expect(exchange.InsufficientFunds, 1, pay(0, asset, 1))
 		x.expect(exchange.OK, 0, pay(1, asset, uint64(asset)+1))
 	}

@@ -130,7 +130,7 @@ func (x *venue) audit() {
 			orderLots += o.Lots
 		}
 		for asset := range sums {
-			b := account.Balance(uint8(asset))
+			b := account.Balance(uint16(asset))
 			require.Equal(x.t, held[asset], b.Held)
 			require.GreaterOrEqual(x.t, sums[asset]+b.Total(), max(sums[asset], b.Available), "a balance wrapped")
 			sums[asset] += b.Total()
@@ -138,7 +138,7 @@ func (x *venue) audit() {
 	}
 	sums[exchange.FeeAsset] += x.burned
 	require.Equal(x.t, x.Totals(), sums)
-	for market := range uint8(len(setup.Markets)) {
+	for market := range uint16(len(setup.Markets)) {
 		bids, asks := x.Depth(market, frame.Buy, 1<<30), x.Depth(market, frame.Sell, 1<<30)
 		require.True(x.t, len(bids) == 0 || len(asks) == 0 || bids[0].Price < asks[0].Price, "the book is crossed")
 		for _, level := range append(bids, asks...) {
@@ -148,11 +148,11 @@ func (x *venue) audit() {
 	require.Equal(x.t, orderLots, bookLots)
 }
 
-func pay(to uint64, asset uint8, amount uint64) frame.Op {
+func pay(to uint64, asset uint16, amount uint64) frame.Op {
 	return frame.Op{Kind: frame.Transfer, Account: to, Asset: asset, Amount: amount}
 }
 
-func withdraw(asset uint8, amount uint64) frame.Op {
+func withdraw(asset uint16, amount uint64) frame.Op {
 	return frame.Op{Kind: frame.Withdraw, PublicKey: goodKey(), Asset: asset, Amount: amount}
 }
 
@@ -169,14 +169,14 @@ func with(tif frame.TimeInForce, op frame.Op) frame.Op {
 	return op
 }
 
-func in(market uint8, op frame.Op) frame.Op {
+func in(market uint16, op frame.Op) frame.Op {
 	op.Market = market
 	return op
 }
 
 func cancel(id uint32) frame.Op { return frame.Op{Kind: frame.Cancel, OrderID: id} }
 
-func cancelAll(market uint8) frame.Op { return frame.Op{Kind: frame.CancelAll, Market: market} }
+func cancelAll(market uint16) frame.Op { return frame.Op{Kind: frame.CancelAll, Market: market} }
 
 func many(n int, op func(i uint32) frame.Op) []frame.Op {
 	ops := make([]frame.Op, n)

@@ -18,7 +18,7 @@ import (
 var crowd = []uint64{0, 1, 2, 1 + 1<<18, 1 + 2<<18, 1 + 1<<20, 1 + 3<<20, 1 + 1<<24, 2 + 1<<24}
 
 // crowdMarkets have their bits in an account's own cell, and outside it.
-var crowdMarkets = []uint8{0, 1, 31, 32, 254}
+var crowdMarkets = []uint16{0, 1, 31, 32, 254}
 
 func (x *venue) put(index state.Index, offset int, value uint64) {
 	cell := *x.host.State.Get(index)

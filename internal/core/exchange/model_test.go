@@ -22,7 +22,7 @@ type model struct {
 	orders  []exchange.Order
 }
 
-func (m *model) stake(o exchange.Order) (asset uint8, amount uint64) {
+func (m *model) stake(o exchange.Order) (asset uint16, amount uint64) {
 	market := m.markets[o.Market]
 	if o.Side == frame.Buy {
 		return market.Quote, o.Lots * o.Price * market.Tick
@@ -30,7 +30,7 @@ func (m *model) stake(o exchange.Order) (asset uint8, amount uint64) {
 	return market.Base, o.Lots * market.Lot
 }
 
-func (m *model) covers(account uint64, asset uint8, amount uint64) bool {
+func (m *model) covers(account uint64, asset uint16, amount uint64) bool {
 	for _, o := range m.orders {
 		if a, held := m.stake(o); o.Account == account && a == asset {
 			amount += held
@@ -39,7 +39,7 @@ func (m *model) covers(account uint64, asset uint8, amount uint64) bool {
 	return amount <= m.owned[account][asset]
 }
 
-func (m *model) move(from, to uint64, asset uint8, amount uint64) {
+func (m *model) move(from, to uint64, asset uint16, amount uint64) {
 	m.owned[from][asset] -= amount
 	m.owned[to][asset] += amount
 }
@@ -116,7 +116,7 @@ func (m *model) place(tif frame.TimeInForce, taker exchange.Order) exchange.Outc
 
 // randomOp draws prices and ids that share digits, so that the trees branch at every depth.
 func randomOp(random *rand.Rand, markets int) frame.Op {
-	market := uint8(random.IntN(markets) >> random.IntN(6))
+	market := uint16(random.IntN(markets) >> random.IntN(6))
 	id := random.Uint32N(12) << (4 * random.IntN(8))
 	switch roll := random.IntN(1000); {
 	case roll < 1:
@@ -124,7 +124,7 @@ func randomOp(random *rand.Rand, markets int) frame.Op {
 	case roll < 10:
 		return cancelAll(market)
 	case roll < 100:
-		return pay(random.Uint64N(modelAccounts), uint8(random.IntN(modelAssets)), 1+random.Uint64N(1<<random.IntN(40)))
+		return pay(random.Uint64N(modelAccounts), uint16(random.IntN(modelAssets)), 1+random.Uint64N(1<<random.IntN(40)))
 	case roll < 400:
 		return in(market, cancel(id))
 	}
@@ -160,7 +160,7 @@ func (f *feed) follow(t *testing.T, e exchange.Event) {
 
 func (m *model) compare(t *testing.T, x *venue, f *feed) {
 	levels := map[[3]uint64]uint64{}
-	for market := range uint8(len(m.markets)) {
+	for market := range uint16(len(m.markets)) {
 		for _, side := range []frame.Side{frame.Buy, frame.Sell} {
 			for _, level := range x.Depth(market, side, 1000) {
 				levels[[3]uint64{uint64(market), uint64(side), level.Price}] = level.Lots
@@ -172,10 +172,10 @@ func (m *model) compare(t *testing.T, x *venue, f *feed) {
 
 	got := []exchange.Order{}
 	for account := range uint64(modelAccounts) {
-		for asset := range uint8(modelAssets) {
+		for asset := range uint16(modelAssets) {
 			require.Equal(t, m.owned[account][asset], x.Balance(account, asset).Total())
 		}
-		for market := range uint8(len(m.markets)) {
+		for market := range uint16(len(m.markets)) {
 			got = append(got, x.Orders(account, market)...)
 		}
 	}
@@ -194,13 +194,13 @@ func (m *model) compare(t *testing.T, x *venue, f *feed) {
 func newModel(t *testing.T, random *rand.Rand) (*model, *venue) {
 	m := new(model)
 	for range 1 + random.IntN(40) {
-		base := uint8(random.IntN(modelAssets))
-		quote := (base + 1 + uint8(random.IntN(modelAssets-1))) % modelAssets
+		base := uint16(random.IntN(modelAssets))
+		quote := (base + 1 + uint16(random.IntN(modelAssets-1))) % modelAssets
 		m.markets = append(m.markets, exchange.Market{Base: base, Quote: quote, Lot: 1 + random.Uint64N(9), Tick: 1 + random.Uint64N(3)})
 	}
 	holdings := make([][]exchange.Holding, modelAccounts)
 	for account := range modelAccounts - 1 {
-		for asset := range uint8(modelAssets) {
+		for asset := range uint16(modelAssets) {
 			m.owned[account][asset] = random.Uint64N(1 << (10 + random.IntN(50)))
 			holdings[account] = append(holdings[account], exchange.Holding{Asset: asset, Amount: m.owned[account][asset]})
 		}

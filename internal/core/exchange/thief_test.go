@@ -31,7 +31,7 @@ func TestTwoStolenKeysLoseNoMoreThanTheirGrantsAndNothingOnceRevoked(t *testing.
 		x.expect(exchange.OK, 1, addKey(true), addKey(true))
 		var allowed, lost int64
 		for n := range steps {
-			market, key, before := uint8(random.IntN(2)), []uint64{bot, otherBot, thief}[random.IntN(3)], worth()
+			market, key, before := uint16(random.IntN(2)), []uint64{bot, otherBot, thief}[random.IntN(3)], worth()
 			op := with(frame.TimeInForce(random.IntN(3)), in(market, buy(random.Uint32N(8), price-2+random.Uint64N(12), 1+random.Uint64N(6))))
 			op.Side = frame.Side(random.IntN(2))
 			if (op.Side == frame.Buy) == (key == thief) { // most prices favour the thief
@@ -43,7 +43,7 @@ func TestTwoStolenKeysLoseNoMoreThanTheirGrantsAndNothingOnceRevoked(t *testing.
 				send(1, revoke(otherBot))
 				allowed = lost
 			case n < 4 || n == steps/2:
-				send(1, in(uint8(n%2), grant(bot+uint64(n/2%2), price, lots, budget)))
+				send(1, in(uint16(n%2), grant(bot+uint64(n/2%2), price, lots, budget)))
 				allowed += budget
 			case n%50 == 0:
 				send(1, in(market, buy(op.OrderID, 1, 5)))

@@ -143,7 +143,7 @@ func TestDustCannotMakeASweepUnbounded(t *testing.T) { // fault X3
 func TestADeepBookFillsAndEmptiesWithoutLeakingCells(t *testing.T) {
 	x := open(t)
 	orders := many(exchange.MaxOpenOrders, func(i uint32) frame.Op {
-		return in(uint8(i%2), sell(i*2654435761, uint64(i*40503%(1<<24)+1), 1))
+		return in(uint16(i%2), sell(i*2654435761, uint64(i*40503%(1<<24)+1), 1))
 	})
 	x.expect(exchange.OK, 1, orders...)
 	x.expect(exchange.TooManyOrders, 1, sell(7, 1<<25, 1))

@@ -24,9 +24,9 @@ func NewView(store *state.Store) View {
 }
 
 type books interface {
-	Order(account uint64, market uint8, id uint32) (Order, bool)
-	OrdersFrom(account uint64, market, fromMarket uint8, fromID uint32, limit int) []Order
-	Depth(market uint8, side frame.Side, limit int) []Level
+	Order(account uint64, market uint16, id uint32) (Order, bool)
+	OrdersFrom(account uint64, market, fromMarket uint16, fromID uint32, limit int) []Order
+	Depth(market uint16, side frame.Side, limit int) []Level
 }
 
 func (v View) books() books {
@@ -40,24 +40,24 @@ func (v View) books() books {
 func (v View) SharesBooks() bool { return v.shared.InUse() }
 
 // Order returns one open order by its name.
-func (v View) Order(account uint64, market uint8, id uint32) (Order, bool) {
+func (v View) Order(account uint64, market uint16, id uint32) (Order, bool) {
 	return v.books().Order(account, market, id)
 }
 
 // Orders returns an account's open orders in a market, or in
 // [frame.AllMarkets], by market and then id. There are at most [MaxOpenOrders].
-func (v View) Orders(account uint64, market uint8) []Order {
+func (v View) Orders(account uint64, market uint16) []Order {
 	return v.OrdersFrom(account, market, 0, 0, math.MaxInt)
 }
 
 // OrdersFrom returns up to limit of [View.Orders], from the order with a market and an id, or
 // the next after it. Unless the chain is of edition 0, it reads little more than it returns.
-func (v View) OrdersFrom(account uint64, market, fromMarket uint8, fromID uint32, limit int) []Order {
+func (v View) OrdersFrom(account uint64, market, fromMarket uint16, fromID uint32, limit int) []Order {
 	return v.books().OrdersFrom(account, market, fromMarket, fromID, limit)
 }
 
 // Depth returns up to limit levels of one side of a market, best first.
-func (v View) Depth(market uint8, side frame.Side, limit int) []Level {
+func (v View) Depth(market uint16, side frame.Side, limit int) []Level {
 	return v.books().Depth(market, side, limit)
 }
 

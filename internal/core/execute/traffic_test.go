@@ -39,7 +39,7 @@ func newVenue(tb testing.TB, setup exchange.Setup, funds []uint64) *venue {
 	var accounts []exchange.OpeningAccount
 	for _, amount := range funds {
 		account := exchange.OpeningAccount{PublicKey: goodKey}
-		for asset := range uint8(setup.Assets - 2) { // the rest come by deposit, so that wallets grow
+		for asset := range uint16(setup.Assets - 2) { // the rest come by deposit, so that wallets grow
 			account.Holdings = append(account.Holdings, exchange.Holding{Asset: asset, Amount: amount})
 		}
 		accounts = append(accounts, account)
@@ -119,7 +119,7 @@ func newTraffic(tb testing.TB, seed uint64) *traffic {
 	for range g.markets {
 		base := random.IntN(testAssets)
 		quote := (base + 1 + random.IntN(testAssets-1)) % testAssets
-		setup.Markets = append(setup.Markets, exchange.Market{Base: uint8(base), Quote: uint8(quote), Lot: 1 + random.Uint64N(9), Tick: 1})
+		setup.Markets = append(setup.Markets, exchange.Market{Base: uint16(base), Quote: uint16(quote), Lot: 1 + random.Uint64N(9), Tick: 1})
 	}
 	funds := make([]uint64, g.accounts)
 	for i := range funds {
@@ -141,7 +141,7 @@ func (g *traffic) below(n int) uint64 {
 func (g *traffic) op() frame.Op {
 	op := frame.Op{
 		Side: frame.Side(g.random.IntN(2)), TimeInForce: frame.TimeInForce(g.random.IntN(5) % 3), TradeOnly: g.random.IntN(2) == 0,
-		Asset: uint8(g.below(testAssets)), Market: uint8(g.below(g.markets) >> g.random.IntN(3)), OrderID: uint32(g.below(200)),
+		Asset: uint16(g.below(testAssets)), Market: uint16(g.below(g.markets) >> g.random.IntN(3)), OrderID: uint32(g.below(200)),
 		Account: g.below(g.accounts), Key: g.below(g.accounts + 40), Amount: g.below(500), Lots: 1 + g.below(9), PublicKey: goodKey,
 	}
 	op.Price = 20 + 12*uint64(op.Side) + g.below(16)
@@ -192,7 +192,7 @@ func (g *traffic) addFrame() {
 	var p frame.Placed
 	switch roll := g.random.IntN(200); {
 	case roll < 10:
-		item := frame.DepositItem{Account: g.below(g.accounts), Asset: uint8(g.below(testAssets)), Amount: 1 + g.below(1<<16)}
+		item := frame.DepositItem{Account: g.below(g.accounts), Asset: uint16(g.below(testAssets)), Amount: 1 + g.below(1<<16)}
 		p = frame.Placed{Kind: frame.Deposit, Bytes: item.Append(nil)}
 	case roll < 20:
 		key, _ := g.Key(g.random.Uint64N(g.KeyCount()))

@@ -19,6 +19,7 @@ const (
 	flawLastBlock
 	flawFee
 	flawAliases
+	flawWide
 )
 
 // cursor decodes from the front of data. After a flaw it yields junk but never

@@ -19,7 +19,8 @@ var noSignature = make([]byte, frame.SignatureSize)
 func anyOp(t *rapid.T) frame.Op {
 	number, small := rapid.Uint64(), rapid.Uint8()
 	key := [32]byte(rapid.SliceOfN(small, 32, 32).Draw(t, "key"))
-	a, b, c := small.Draw(t, "a"), number.Draw(t, "b"), number.Draw(t, "c")
+	subject := rapid.OneOf(rapid.Uint16(), rapid.Uint16Range(254, 256))
+	a, b, c := subject.Draw(t, "a"), number.Draw(t, "b"), number.Draw(t, "c")
 	id := rapid.Uint32().Draw(t, "id")
 	return rapid.SampledFrom([]frame.Op{
 		{Kind: frame.Transfer, Asset: a, Account: b, Amount: c},
@@ -164,9 +165,13 @@ func TestBridgeEncodings(t *testing.T) {
 	var decoded frame.DepositItem
 	require.True(t, decoded.Decode(item.Append(nil)))
 	require.Equal(t, item, decoded)
+	require.False(t, decoded.Decode(append(item.Append(nil), 0)))
+	item.Asset = 1000
+	require.True(t, decoded.Decode(item.Append(nil)))
+	require.Equal(t, item, decoded)
 	require.False(t, decoded.Decode(item.Append([]byte{0})))
 
-	for _, w := range []frame.Withdrawal{{}, {To: [32]byte{1, 31: 2}, Asset: 3, Amount: 1<<63 + 4}} {
+	for _, w := range []frame.Withdrawal{{}, {To: [32]byte{1, 31: 2}, Asset: 3, Amount: 1<<63 + 4}, {Asset: 1000}} {
 		cell := w.Cell()
 		got, ok := frame.DecodeWithdrawal(cell)
 		require.True(t, ok)

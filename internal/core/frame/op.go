@@ -45,9 +45,6 @@ const (
 	PostOnly          TimeInForce = 2 // it rests whole, or is refused if it would trade
 )
 
-// AllMarkets is the market of a CancelAll that means every market.
-const AllMarkets = 255
-
 // Op is one operation. Fields that its Kind does not use are zero when decoded
 // and ignored when encoded.
 type Op struct {
@@ -56,8 +53,8 @@ type Op struct {
 	TimeInForce TimeInForce
 	TradeOnly   bool // the added key may place and cancel orders, and nothing else
 	NoLimit     bool // and needs no grant for that
-	Asset       uint8
-	Market      uint8
+	Asset       uint16
+	Market      uint16
 	Reference   Reference // the rules refuse a second transfer from one account with the same
 	OrderID     uint32    // the client's name for an order, unique among its open orders in Market
 	Account     uint64    // the receiver
@@ -135,22 +132,22 @@ func (op *Op) tag(more bool) byte {
 }
 
 func appendOp(dst []byte, op *Op, more bool) []byte {
-	dst = append(dst, op.tag(more))
+	dst = append(appendWide(dst, op), op.tag(more))
 	switch op.Kind {
 	case Transfer:
-		dst = binary.AppendUvarint(append(dst, op.Asset), op.Account)
+		dst = binary.AppendUvarint(append(dst, byte(op.Asset)), op.Account)
 		dst = appendReference(binary.AppendUvarint(dst, op.Amount), &op.Reference)
 		dst = appendAliases(dst, &op.Aliases)
 	case PlaceOrder, Replace:
-		dst = binary.AppendUvarint(append(dst, op.Market), uint64(op.OrderID))
+		dst = binary.AppendUvarint(append(dst, byte(op.Market)), uint64(op.OrderID))
 		dst = binary.AppendUvarint(dst, op.Price)
 		dst = binary.AppendUvarint(dst, op.Lots)
 	case Cancel:
-		dst = binary.AppendUvarint(append(dst, op.Market), uint64(op.OrderID))
+		dst = binary.AppendUvarint(append(dst, byte(op.Market)), uint64(op.OrderID))
 	case CancelAll:
-		dst = append(dst, op.Market)
+		dst = append(dst, byte(op.Market))
 	case Withdraw:
-		dst = append(append(dst, op.Asset), op.PublicKey[:]...)
+		dst = append(append(dst, byte(op.Asset)), op.PublicKey[:]...)
 		dst = binary.AppendUvarint(dst, op.Amount)
 	case OpenAccount, AddKey:
 		dst = append(dst, op.PublicKey[:]...)
@@ -160,7 +157,7 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 	case RevokeKey, Sweep:
 		dst = binary.AppendUvarint(dst, op.Key)
 	case Grant:
-		dst = binary.AppendUvarint(append(dst, op.Market), op.Key)
+		dst = binary.AppendUvarint(append(dst, byte(op.Market)), op.Key)
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, op.Price), op.Lots)
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, op.Amount), op.MaxFee)
 	}
@@ -169,13 +166,17 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 
 // op decodes one operation and reports whether another follows it. It sets only the fields that the operation has.
 func (c *cursor) op(op *Op) (more bool) {
-	tag := c.byte()
+	tag, high := c.byte(), byte(0)
+	wide := tag == tagWide
+	if wide {
+		high, tag = c.byte(), c.byte()
+	}
 	flags := tag >> tagFlagsShift & tagFlags
 	op.Kind = OpKind(tag & tagKind)
 	var maxFlags byte
 	switch op.Kind {
 	case Transfer:
-		op.Asset, op.Account, op.Amount = c.byte(), c.uvarint(), c.uvarint()
+		op.Asset, op.Account, op.Amount = c.number(), c.uvarint(), c.uvarint()
 		form := flags &^ withAliases
 		if form == textReference || form == digestReference {
 			maxFlags = flags
@@ -187,16 +188,16 @@ func (c *cursor) op(op *Op) (more bool) {
 	case PlaceOrder, Replace:
 		maxFlags = byte(PostOnly)<<1 | byte(Sell)
 		op.Side, op.TimeInForce = Side(flags&1), TimeInForce(flags>>1)
-		op.Market, op.OrderID, op.Price, op.Lots = c.byte(), c.uvarint32(), c.uvarint(), c.uvarint()
+		op.Market, op.OrderID, op.Price, op.Lots = c.number(), c.uvarint32(), c.uvarint(), c.uvarint()
 		if op.Kind == Replace && op.TimeInForce == ImmediateOrCancel {
 			c.fail(flawFlags)
 		}
 	case Cancel:
-		op.Market, op.OrderID = c.byte(), c.uvarint32()
+		op.Market, op.OrderID = c.number(), c.uvarint32()
 	case CancelAll:
-		op.Market = c.byte()
+		op.Market = c.number()
 	case Withdraw:
-		op.Asset = c.byte()
+		op.Asset = c.number()
 		c.key(&op.PublicKey)
 		op.Amount = c.uvarint()
 	case OpenAccount:
@@ -214,10 +215,13 @@ func (c *cursor) op(op *Op) (more bool) {
 	case RevokeKey, Sweep:
 		op.Key = c.uvarint()
 	case Grant:
-		op.Market, op.Key, op.Price = c.byte(), c.uvarint(), c.uvarint()
+		op.Market, op.Key, op.Price = c.number(), c.uvarint(), c.uvarint()
 		op.Lots, op.Amount, op.MaxFee = c.uvarint(), c.uvarint(), c.uvarint()
 	default:
 		c.fail(flawKind)
+	}
+	if wide {
+		c.widen(op, high)
 	}
 	if op.Kind >= Replace {
 		c.edition = max(c.edition, 2)

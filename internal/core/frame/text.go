@@ -36,7 +36,8 @@ func (f flaw) String() string {
 		fmt.Sprintf("a readable reference is not 1 to %d bytes of printable ASCII", MaxReferenceText),
 		"the last block is 0",
 		"a key's highest fee is 0",
-		fmt.Sprintf("a transfer does not have 1 to %d aliases", MaxAliases))
+		fmt.Sprintf("a transfer does not have 1 to %d aliases", MaxAliases),
+		"an operation has a high byte that it does not need")
 }
 
 func (c ChainID) String() string { return hex.EncodeToString(c[:]) }

@@ -187,6 +187,8 @@ func buildVectors() vectors {
 		sign("a grant and a sweep", sequenced, 7, 6, 0,
 			frame.Op{Kind: frame.Grant, Market: 3, Key: 300, Price: 1250, Lots: 400, Amount: most, MaxFee: 20}, frame.Op{Kind: frame.Sweep, Key: 300}),
 		sign("a trading key with no limit", sequenced, 7, 6, 0, frame.Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: true, NoLimit: true}),
+		sign("numbers that need a high byte", sequenced, 7, 3, 500, frame.Op{Kind: frame.CancelAll, Market: 255},
+			frame.Op{Kind: frame.Cancel, Market: 511, OrderID: 1}, frame.Op{Kind: frame.Transfer, Asset: 1000, Account: 300, Amount: 5}),
 		sign("a forced cancel with a dated number", frame.DomainForced, 7, frame.Dated+500, 560, frame.Op{Kind: frame.CancelAll, Market: frame.AllMarkets}),
 	}
 

@@ -143,8 +143,8 @@ type Asset struct {
 // Market is an order book. Its number is its place in [Genesis.Markets].
 type Market struct {
 	Name  string `json:"name"`
-	Base  uint8  `json:"base"`
-	Quote uint8  `json:"quote"`
+	Base  uint16 `json:"base"`
+	Quote uint16 `json:"quote"`
 	// Lot is the units of Base in one unit of an order's size.
 	Lot uint64 `json:"lot"`
 	// Tick is the units of Quote, for each lot, in one unit of an order's price.
@@ -166,7 +166,7 @@ type Fees struct {
 // Balance is what one ledger address owns of one asset.
 type Balance struct {
 	Address Address `json:"address"`
-	Asset   uint8   `json:"asset"`
+	Asset   uint16  `json:"asset"`
 	Amount  uint64  `json:"amount"`
 }
 

@@ -21,7 +21,7 @@ func addCapped(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
 // holding names one address's money in one asset.
 type holding struct {
 	owner Address
-	asset uint8
+	asset uint16
 }
 
 // bank keeps each holding in a cell of its own Merkle tree, so that a block
@@ -42,6 +42,30 @@ const (
 	holdingSize = sequenceAt + 8
 )
 
+// A cell has one byte for its asset. From wideAsset on, the number is kept where the bond asset has a sequence number.
+const (
+	wideAsset    = math.MaxUint8 - 1
+	reservedByte = math.MaxUint8
+)
+
+func putAsset(cell *state.Cell, asset uint16) {
+	cell[assetAt] = byte(asset)
+	if asset >= wideAsset && asset != reservedAsset {
+		cell[assetAt] = wideAsset
+		le.PutUint16(cell[sequenceAt:], asset)
+	}
+}
+
+func assetOf(cell *state.Cell) uint16 {
+	switch cell[assetAt] {
+	case wideAsset:
+		return le.Uint16(cell[sequenceAt:])
+	case reservedByte:
+		return reservedAsset
+	}
+	return uint16(cell[assetAt])
+}
+
 func newBank() bank { return bank{cells: state.New(), index: make(map[holding]state.Index)} }
 
 func (b *bank) field(h holding, at int) uint64 {
@@ -60,7 +84,7 @@ func (b *bank) setField(h holding, at int, value uint64) {
 	}
 	cell := *b.cells.Get(i)
 	copy(cell[:], h.owner[:])
-	cell[assetAt] = h.asset
+	putAsset(&cell, h.asset)
 	le.PutUint64(cell[at:], value)
 	b.cells.Set(i, &cell)
 }

@@ -21,9 +21,9 @@ func (w *world) randomTx(r *rand.Rand, roots [2]*Payout) []byte {
 	sequence, amount := w.Sequence(addressOf(key))+r.Uint64N(2), uint64(1)<<r.IntN(51)
 	switch r.IntN(8) {
 	case 0:
-		return w.sign(key, &Send{Sequence: sequence, To: other, Asset: uint8(r.IntN(2)), Amount: amount})
+		return w.sign(key, &Send{Sequence: sequence, To: other, Asset: uint16(r.IntN(2)), Amount: amount})
 	case 1:
-		return w.sign(key, &Inbox{Sequence: sequence, Deposits: []Deposit{{Asset: uint8(r.IntN(2)), Amount: amount>>8 + 1}}})
+		return w.sign(key, &Inbox{Sequence: sequence, Deposits: []Deposit{{Asset: uint16(r.IntN(2)), Amount: amount>>8 + 1}}})
 	case 2:
 		return w.sign(key, w.forced(sequence, 1+r.IntN(3)))
 	case 3:

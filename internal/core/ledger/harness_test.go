@@ -55,7 +55,7 @@ func testGenesis() *genesis.Genesis {
 	g.Assets = []genesis.Asset{{Symbol: "USD", Supply: genesis.MaxSupply}, {Symbol: "TEU", Supply: genesis.MaxSupply}}
 	g.Opening = genesis.Opening{Root: state.EmptyRoot(), Hash: merkle.Hash{9}, Totals: []uint64{opening, opening}}
 	for _, key := range []ed25519.PrivateKey{alice, bob, carol} {
-		for asset := range uint8(2) {
+		for asset := range uint16(2) {
 			g.Balances = append(g.Balances, genesis.Balance{Address: addressOf(key), Asset: asset, Amount: wealth})
 		}
 	}

@@ -27,7 +27,7 @@ func (b *Inbox) appendTo(dst []byte) []byte { return (*wallet.Inbox)(b).Append(d
 func decodeInbox(r *reader, listed genesis.Catalog, l genesis.Limits) (Body, error) {
 	b := &Inbox{Sequence: r.u64()}
 	for range r.count(depositSize) {
-		b.Deposits = append(b.Deposits, Deposit{Account: r.u64(), PublicKey: r.hash(), Asset: r.u8(), Amount: r.u64()})
+		b.Deposits = append(b.Deposits, Deposit{Account: r.u64(), PublicKey: r.hash(), Asset: r.asset(), Amount: r.u64()})
 	}
 	for range r.count(frame.SignatureSize) {
 		b.Forced = append(b.Forced, r.bytes())

@@ -191,7 +191,7 @@ func (s *State) readBank(r *reader) (sound bool) {
 	for i := range state.Index(r.count(holdingSize)) {
 		var cell state.Cell
 		r.read(cell[:holdingSize])
-		h := holding{Address(cell[:]), cell[assetAt]}
+		h := holding{Address(cell[:]), assetOf(&cell)}
 		if _, twice := s.bank.index[h]; twice || int(h.asset) >= len(s.escrow) && h.asset != reservedAsset {
 			return false
 		}

@@ -22,7 +22,7 @@ func decodeReserve(r *reader, listed genesis.Catalog) (Body, error) {
 }
 
 // reservedAsset is how the bank names reserves. No chain has so many assets.
-const reservedAsset = 255
+const reservedAsset = 1<<16 - 1
 
 func (s *State) setAside(owner Address, amount uint64) {
 	s.bank.credit(holding{owner, reservedAsset}, amount)

@@ -16,7 +16,7 @@ func (*Send) Kind() Kind { return KindSend }
 func (b *Send) appendTo(dst []byte) []byte { return (*wallet.Send)(b).Append(dst) }
 
 func decodeSend(r *reader, listed genesis.Catalog) (Body, error) {
-	b := &Send{Sequence: r.u64(), To: r.address(), Asset: r.u8(), Amount: r.u64(), Tip: r.tip()}
+	b := &Send{Sequence: r.u64(), To: r.address(), Asset: r.asset(), Amount: r.u64(), Tip: r.tip()}
 	if err := r.done(); err != nil {
 		return nil, err
 	}
@@ -26,7 +26,7 @@ func decodeSend(r *reader, listed genesis.Catalog) (Body, error) {
 	return b, checkAmount(listed, b.Asset, b.Amount)
 }
 
-func checkAmount(listed genesis.Catalog, asset uint8, amount uint64) error {
+func checkAmount(listed genesis.Catalog, asset uint16, amount uint64) error {
 	if int(asset) >= len(listed.Assets) {
 		return fmt.Errorf("%w: asset %d, of %d", ErrMalformed, asset, len(listed.Assets))
 	}

@@ -9,9 +9,9 @@ import (
 )
 
 // bill is what a transaction takes from its signer, by asset.
-type bill map[uint8]uint64
+type bill map[uint16]uint64
 
-func (b bill) add(asset uint8, amount uint64) { b[asset] = addCapped(b[asset], amount) }
+func (b bill) add(asset uint16, amount uint64) { b[asset] = addCapped(b[asset], amount) }
 
 // OpeningFee returns what the ledger burns for each deposit to a key. Such a deposit can open an account, and
 // the rules cannot charge for that, since it may be of another asset. Editions 0 and 1 let it go free.

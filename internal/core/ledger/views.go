@@ -35,7 +35,7 @@ func (s *State) Height() uint64 { return s.height }
 func (s *State) Game() *game.State { return s.game }
 
 // Balance returns what an address owns of an asset, apart from its stakes.
-func (s *State) Balance(owner Address, asset uint8) uint64 {
+func (s *State) Balance(owner Address, asset uint16) uint64 {
 	return s.bank.balance(holding{owner, asset})
 }
 

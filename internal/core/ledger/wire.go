@@ -7,7 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
-// Every integer here has a fixed width, so each value has one encoding.
+// Every integer here but an asset has a fixed width, so each value has one encoding.
 var le = binary.LittleEndian
 
 // reader takes fields from the front of untrusted bytes. After one is missing
@@ -37,6 +37,18 @@ func (r *reader) uint(width int) uint64 {
 
 func (r *reader) u8() uint8   { return uint8(r.uint(1)) }
 func (r *reader) u64() uint64 { return r.uint(8) }
+
+// asset reads a varint of one or two bytes, in its shortest form.
+func (r *reader) asset() uint16 {
+	const more = 0x80
+	low := uint16(r.u8())
+	if low < more {
+		return low
+	}
+	high := uint16(r.u8())
+	r.short = r.short || high == 0 || high >= more
+	return high<<7 | low&^more
+}
 
 func (r *reader) hash() (h merkle.Hash) {
 	r.read(h[:])

@@ -69,7 +69,7 @@ func TestHeaviestAliasesFitTheStepLimit(t *testing.T) {
 		for _, alias := range op.Aliases.Names {
 			spelling := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, alias), op.Amount)
 			spelling = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(spelling, account), uint32(op.Account))
-			plant(nameOf(append(spelling, op.Asset)), 0)
+			plant(nameOf(append(spelling, byte(op.Asset), byte(op.Asset>>8))), 0)
 		}
 	}
 	old := uint32(forgotten * len(txs))

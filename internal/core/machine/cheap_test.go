@@ -31,7 +31,7 @@ func TestHeaviestCancelAllsAmongAllMarketsFitTheStepLimit(t *testing.T) {
 	t.Run("each order in the last market of its word", func(t *testing.T) {
 		x, txs := withAllMarkets(exchange.Edition), fill(1, always(cancelEverywhere))
 		for account := range uint64(len(txs)) {
-			for _, market := range []uint8{31, 63, 95} {
+			for _, market := range []uint16{31, 63, 95} {
 				x.forced(account, []frame.Op{{Kind: frame.PlaceOrder, Market: market, Price: spread(int(account)), Lots: 1}})
 			}
 		}

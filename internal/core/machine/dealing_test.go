@@ -195,7 +195,7 @@ func TestHeaviestSweepAmongAllMarketsFitsTheStepLimit(t *testing.T) {
 	var txs [][]frame.Op
 	for account := range uint64(fullTxs) {
 		key := x.addBot(account)
-		for market := range uint8(exchange.MaxMarkets) {
+		for market := range uint16(exchange.MaxMarkets) {
 			limit, order := grantOf(key), sell(0xeeeeeeee, 0xeeeeeeee-account<<31)
 			limit.Market, order.Market = market, market
 			x.forced(account, []frame.Op{limit})

@@ -59,7 +59,7 @@ func newExchangeWith(setup exchange.Setup, keys [][32]byte) *venue {
 	must(exchange.Open(store, setup, func(yield func(exchange.OpeningAccount) bool) {
 		for _, key := range keys {
 			account := exchange.OpeningAccount{PublicKey: key}
-			for asset := range uint8(testAssets) {
+			for asset := range uint16(testAssets) {
 				account.Holdings = append(account.Holdings, exchange.Holding{Asset: asset, Amount: math.MaxUint64 / 2 / uint64(len(keys))})
 			}
 			yield(account)

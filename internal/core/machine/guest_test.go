@@ -64,7 +64,7 @@ func (g *traffic) key() [32]byte {
 func (g *traffic) op() frame.Op {
 	op := frame.Op{
 		Kind: frame.OpKind(1 + g.rng.IntN(8)), Side: frame.Side(g.rng.IntN(2)), TimeInForce: frame.TimeInForce(g.rng.IntN(5) % 3),
-		TradeOnly: g.rng.IntN(2) == 0, Asset: uint8(g.number(testAssets)), Market: uint8(g.number(2)), OrderID: uint32(g.number(30)),
+		TradeOnly: g.rng.IntN(2) == 0, Asset: uint16(g.number(testAssets)), Market: uint16(g.number(2)), OrderID: uint32(g.number(30)),
 		Account: g.number(2 * testKeys), Key: g.number(3 * testKeys), Amount: g.number(1000), Price: g.number(40), Lots: g.number(20),
 	}
 	if g.rng.IntN(2) == 0 {
@@ -137,7 +137,7 @@ func (g *traffic) frame() frame.Placed {
 	p := frame.Placed{First: g.rng.IntN(4) == 0, Paid: g.paid}
 	switch g.rng.IntN(8) {
 	case 0:
-		deposit := frame.DepositItem{Account: g.number(2 * testKeys), PublicKey: g.key(), Asset: uint8(g.number(testAssets)), Amount: g.number(1000)}
+		deposit := frame.DepositItem{Account: g.number(2 * testKeys), PublicKey: g.key(), Asset: uint16(g.number(testAssets)), Amount: g.number(1000)}
 		if g.rng.IntN(2) == 0 {
 			deposit.Account = frame.NewAccount
 		}

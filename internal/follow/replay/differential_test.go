@@ -248,7 +248,7 @@ func (c *hostileChain) judgeStatement(v history.View, account uint64) {
 		return all
 	}
 	now, running := history.Holdings{Account: account, At: v.End().Transactions, Amounts: spread(nil)}, spread(nil)
-	for asset := range uint8(c.setup.Assets) {
+	for asset := range uint16(c.setup.Assets) {
 		now.Amounts[asset], running[asset] = c.Balance(account, asset).Total(), exchange.NewView(c.opening).Balance(account, asset).Total()
 	}
 	for from, more := uint64(0), true; more; {

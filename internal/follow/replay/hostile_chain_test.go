@@ -299,7 +299,7 @@ func (c *hostileChain) audit() {
 	owned[exchange.FeeAsset] += c.burned
 	require.Equal(c.t, owned, c.Totals())
 	require.Equal(c.t, owned, c.escrow)
-	for market := range uint8(len(c.setup.Markets)) {
+	for market := range uint16(len(c.setup.Markets)) {
 		bids, asks := c.Depth(market, frame.Buy, math.MaxInt), c.Depth(market, frame.Sell, math.MaxInt)
 		require.True(c.t, len(bids) == 0 || len(asks) == 0 || bids[0].Price < asks[0].Price, "market %d is crossed", market)
 		for side, book := range [][]exchange.Level{bids, asks} {

@@ -72,7 +72,7 @@ func newHostile(seed uint64) *hostile {
 		base := g.rng.IntN(g.setup.Assets)
 		quote := (base + 1 + g.rng.IntN(g.setup.Assets-1)) % g.setup.Assets
 		g.setup.Markets = append(g.setup.Markets, exchange.Market{
-			Base: uint8(base), Quote: uint8(quote), Lot: pick[uint64](g, 1, 1, 100, 1<<40), Tick: pick[uint64](g, 1, 1, 7, 1<<20),
+			Base: uint16(base), Quote: uint16(quote), Lot: pick[uint64](g, 1, 1, 100, 1<<40), Tick: pick[uint64](g, 1, 1, 7, 1<<20),
 		})
 	}
 	if g.deep = seed%8 >= 6; g.deep { // they are slow, so only a longer run has them
@@ -81,7 +81,7 @@ func newHostile(seed uint64) *hostile {
 	accounts := make([]exchange.OpeningAccount, pick(g, 3, 12, 12, 250, 250, 65530))
 	for n := range accounts {
 		accounts[n].PublicKey = hostileKey(uint64(n % 6))
-		for asset := range uint8(g.setup.Assets) {
+		for asset := range uint16(g.setup.Assets) {
 			if (n < 12 || n+12 > len(accounts)) && !g.oneIn(4) {
 				accounts[n].Holdings = append(accounts[n].Holdings, exchange.Holding{Asset: asset, Amount: pick[uint64](g, 500, 1<<14, 1<<30, 1<<59, 1<<59)})
 			}
@@ -136,7 +136,7 @@ func (g *hostile) op(account uint64, modern bool) frame.Op {
 	}
 	op := frame.Op{
 		Kind: frame.OpKind(1 + g.rng.IntN(8)), Side: frame.Side(g.rng.IntN(2)), TimeInForce: frame.TimeInForce(g.rng.IntN(5) % 3),
-		TradeOnly: g.oneIn(2), Asset: uint8(g.number(uint64(g.setup.Assets))), Market: uint8(g.number(uint64(len(g.setup.Markets)))),
+		TradeOnly: g.oneIn(2), Asset: uint16(g.number(uint64(g.setup.Assets))), Market: uint16(g.number(uint64(len(g.setup.Markets)))),
 		OrderID: uint32(g.number(64)), Account: g.near(g.AccountCount() + 1), Key: g.near(g.KeyCount() + 1),
 		Amount: g.number(1000), Price: g.number(40), Lots: g.number(20), PublicKey: g.public(),
 	}
@@ -245,7 +245,7 @@ func (g *hostile) frame() (p frame.Placed) {
 	case roll < 4:
 		d := frame.DepositItem{
 			Account: pick(g, g.near(g.AccountCount()+1), frame.NewAccount), PublicKey: g.public(),
-			Asset: uint8(g.number(uint64(g.setup.Assets))), Amount: g.number(1 << 30),
+			Asset: uint16(g.number(uint64(g.setup.Assets))), Amount: g.number(1 << 30),
 		}
 		p.Kind, p.Bytes = frame.Deposit, d.Append(nil)
 	case roll < 10:

@@ -67,7 +67,7 @@ func (j *judge) levelsOf(market uint32) levels {
 	book := levels{}
 	for _, sell := range [...]bool{false, true} {
 		if int(market) < len(j.genesis.Markets) {
-			for _, l := range j.exchange.Depth(uint8(market), sell) {
+			for _, l := range j.exchange.Depth(uint16(market), sell) {
 				book[level{sideOf(sell), l.Price}] = l.Lots
 			}
 		}

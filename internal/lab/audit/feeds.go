@@ -77,7 +77,7 @@ func (j *judge) checkOutcomesFeed(c Call, m *api.WatchOutcomesResponse) {
 
 func tradeOf(t *api.Trade) model.Trade {
 	return model.Trade{
-		Market: uint8(t.GetMarket()), TakerSells: t.GetTakerSide() == api.OrderSide_ORDER_SIDE_SELL, Price: t.GetPrice(), Lots: t.GetLots(),
+		Market: uint16(t.GetMarket()), TakerSells: t.GetTakerSide() == api.OrderSide_ORDER_SIDE_SELL, Price: t.GetPrice(), Lots: t.GetLots(),
 		Taker: t.GetTaker(), Maker: t.GetMaker(), TakerOrder: t.GetTakerOrder(), MakerOrder: t.GetMakerOrder(),
 	}
 }

@@ -19,7 +19,7 @@ const (
 type lists struct {
 	keys    map[[32]byte][]uint64 // the entries of each public key that was asked for
 	indexed int                   // entries of the key table looked at so far
-	trades  map[uint8][]numberedTrade
+	trades  map[uint16][]numberedTrade
 	blocks  []*api.BlockSummary // by height, with the fields that the audit knows
 }
 
@@ -29,7 +29,7 @@ type numberedTrade struct {
 }
 
 func newLists() lists {
-	return lists{keys: map[[32]byte][]uint64{}, trades: map[uint8][]numberedTrade{}, blocks: []*api.BlockSummary{nil}}
+	return lists{keys: map[[32]byte][]uint64{}, trades: map[uint16][]numberedTrade{}, blocks: []*api.BlockSummary{nil}}
 }
 
 func publicKeyIn(request *api.FindKeysRequest) (key [32]byte) {
@@ -71,7 +71,7 @@ func (j *judge) faultInTrades(market uint32, got *api.ListTradesResponse) string
 	for _, t := range got.GetTrades() {
 		told = append(told, numberedTrade{tradeOf(t), t.GetTransaction()})
 	}
-	if want := j.lists.trades[uint8(market)]; !slices.Equal(told, want) {
+	if want := j.lists.trades[uint16(market)]; !slices.Equal(told, want) {
 		return fmt.Sprintf("%d trades that are not the model's last %d", len(told), len(want))
 	}
 	return ""

@@ -89,7 +89,7 @@ func (j *judge) leftOut(request *api.WatchProvisionalRequest, r *previewReader, 
 func digestFills(tx *api.ProvisionalTransaction) (digest uint32) {
 	for _, f := range tx.GetFills() {
 		digest = digestTrade(digest, model.Trade{
-			Market: uint8(f.GetMarket()), TakerSells: !f.GetTakerBuys(), Price: f.GetPrice(), Lots: f.GetLots(),
+			Market: uint16(f.GetMarket()), TakerSells: !f.GetTakerBuys(), Price: f.GetPrice(), Lots: f.GetLots(),
 			Taker: tx.GetAccount(), Maker: f.GetMakerAccount(), TakerOrder: f.GetTakerOrder(), MakerOrder: f.GetMakerOrder(),
 		})
 	}

@@ -126,7 +126,7 @@ func (j *judge) faultInOrders(request *api.ListOrdersRequest, got *api.ListOrder
 	})
 	excused := mayLackFilled(j.exchange.Edition(), got.GetOrders())
 	for _, order := range got.GetOrders() {
-		name := model.OrderName{Market: uint8(order.GetMarket()), ID: order.GetId()}
+		name := model.OrderName{Market: uint16(order.GetMarket()), ID: order.GetId()}
 		if o := open[name]; o == nil || o.Price != order.GetPrice() || o.Lots != order.GetLots() || !excused && o.Filled != order.GetFilled() || sideOf(o.Sell) != order.GetSide() {
 			return fmt.Sprintf("the order {%v}, where the model has %+v", order, o)
 		}
@@ -148,7 +148,7 @@ func (j *judge) faultInLevels(market uint32, sell bool, got []*api.Level, more b
 		return "a market that genesis lacks"
 	}
 	var want []*api.Level
-	for _, level := range j.exchange.Depth(uint8(market), sell) {
+	for _, level := range j.exchange.Depth(uint16(market), sell) {
 		if !more || len(want) < max(len(got), 1) {
 			want = append(want, &api.Level{Price: level.Price, Lots: level.Lots})
 		}

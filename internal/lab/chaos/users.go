@@ -184,7 +184,7 @@ func (s *signer) oddOp() frame.Op {
 		market = workload.Markets()[number]
 	}
 	op := frame.Op{
-		Asset: uint8(s.edge(n(2) * uint64(market.Base))), Market: uint8(s.edge(number)), OrderID: uint32(n(orderIDs)),
+		Asset: uint16(s.edge(n(2) * uint64(market.Base))), Market: uint16(s.edge(number)), OrderID: uint32(n(orderIDs)),
 		Account: s.edge(n(users)), Amount: s.edge(1 + n(1000)), Price: s.edge(market.Mid - 5 + n(11)), Lots: s.edge(1 + n(20)),
 		Side: frame.Side(n(2)), TimeInForce: frame.TimeInForce(n(3)), TradeOnly: n(2) == 0,
 		Key: [...]uint64{s.key, n(users), uint64(s.population.Size()) + n(200)}[n(3)],

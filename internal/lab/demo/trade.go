@@ -48,7 +48,7 @@ func (s *story) trade(ctx context.Context) (err error) {
 	return nil
 }
 
-func (s *story) join(ctx context.Context, role string, asset uint8, amount uint64) (*person, error) {
+func (s *story) join(ctx context.Context, role string, asset uint16, amount uint64) (*person, error) {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func (s *story) join(ctx context.Context, role string, asset uint8, amount uint6
 		return nil, err
 	}
 	for _, balance := range account.Balances {
-		s.say("   block %d: a %s opens account %d with %s.", account.Position.Height, role, number, s.FormatAmount(uint8(balance.Asset), balance.Available))
+		s.say("   block %d: a %s opens account %d with %s.", account.Position.Height, role, number, s.FormatAmount(uint16(balance.Asset), balance.Available))
 	}
 	s.report.PostedOps++
 	p.Signer, err = s.Signer(ctx, key)

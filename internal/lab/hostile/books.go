@@ -78,9 +78,9 @@ func (o *Operator) bookTx() (signer uint64, ops []frame.Op, work uint32) {
 	m := &b.markets[number]
 	switch {
 	case !b.emptying && o.isNear() && m.anchors < o.nearPrices():
-		return o.anchor(m, uint8(number))
+		return o.anchor(m, uint16(number))
 	case !b.emptying:
-		signer, ops = o.take(&m.free), o.quotes(uint8(number))
+		signer, ops = o.take(&m.free), o.quotes(uint16(number))
 		m.quoted, m.resting = append(m.quoted, signer), m.resting+len(ops)
 		if o.isNear() {
 			return signer, ops, workOf(ops)
@@ -94,22 +94,22 @@ func (o *Operator) bookTx() (signer uint64, ops []frame.Op, work uint32) {
 			m.free, m.quoted = append(m.free, m.quoted...), nil
 		}
 		buy := frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel,
-			Market: uint8(number), OrderID: 3, Price: 1 << (4 * sweptDigits), Lots: uint64(lots)}
+			Market: uint16(number), OrderID: 3, Price: 1 << (4 * sweptDigits), Lots: uint64(lots)}
 		return o.dealer(), []frame.Op{buy}, frame.TxWork
 	}
 	signer = o.take(&m.quoted)
 	m.free, m.resting = append(m.free, signer), m.resting-o.ordersEach()
 	if o.Attack == Singles {
-		return signer, []frame.Op{{Kind: frame.Cancel, Market: uint8(number), OrderID: 1}}, exchange.CancelWork
+		return signer, []frame.Op{{Kind: frame.Cancel, Market: uint16(number), OrderID: 1}}, exchange.CancelWork
 	}
-	return signer, []frame.Op{{Kind: frame.CancelAll, Market: uint8(number)}}, exchange.BaseWork + (digits+1)*exchange.CancelWork
+	return signer, []frame.Op{{Kind: frame.CancelAll, Market: uint16(number)}}, exchange.BaseWork + (digits+1)*exchange.CancelWork
 }
 
 // dearWorkOf returns the work of orders that rest at new prices.
 func dearWorkOf(ops []frame.Op) uint32 { return workOf(ops) + uint32(len(ops))*exchange.FillWork }
 
 // anchor opens a market's next near prices.
-func (o *Operator) anchor(m *market, number uint8) (signer uint64, ops []frame.Op, work uint32) {
+func (o *Operator) anchor(m *market, number uint16) (signer uint64, ops []frame.Op, work uint32) {
 	for ; m.anchors < o.nearPrices() && len(ops) < frame.MaxOps; m.anchors++ {
 		id, price := uint32(m.anchors)<<2|2<<28|1, uint64(nearFrom+m.anchors)
 		ops = append(ops, frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, Market: number, OrderID: id, Price: price, Lots: 1})
@@ -119,7 +119,7 @@ func (o *Operator) anchor(m *market, number uint8) (signer uint64, ops []frame.O
 
 // quotes returns one maker's orders. Their ids fork at every digit. Prices are
 // scattered in their top digits, so each has a cold path, and fork at each of the rest.
-func (o *Operator) quotes(number uint8) []frame.Op {
+func (o *Operator) quotes(number uint16) []frame.Op {
 	const scattered = 3
 	forks, forked := digits-scattered, uint64(0x11111)
 	if o.Attack == Sweeps {

@@ -165,12 +165,12 @@ func (o *Operator) heavyTx() (signer uint64, ops []frame.Op, work uint32) {
 	switch o.Attack {
 	case Transfers:
 		for range frame.MaxOps {
-			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint8(o.rng.IntN(assets)), Account: o.anyone(), Amount: 1})
+			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint16(o.rng.IntN(assets)), Account: o.anyone(), Amount: 1})
 		}
 	case Dust:
 		for range min(frame.MaxOps, o.allDust()-o.dusted) {
 			asset, account := 1+o.dusted/accounts, o.dusted%accounts*scatter%accounts
-			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint8(asset), Account: uint64(account), Amount: 1})
+			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint16(asset), Account: uint64(account), Amount: 1})
 			o.dusted++
 		}
 	case Keys:
@@ -179,7 +179,7 @@ func (o *Operator) heavyTx() (signer uint64, ops []frame.Op, work uint32) {
 		}
 	case Withdrawals:
 		for range frame.TxWork / exchange.WithdrawWork {
-			ops = append(ops, frame.Op{Kind: frame.Withdraw, Asset: uint8(o.rng.IntN(assets)), PublicKey: o.Population.PublicKey(o.anyone()), Amount: 1})
+			ops = append(ops, frame.Op{Kind: frame.Withdraw, Asset: uint16(o.rng.IntN(assets)), PublicKey: o.Population.PublicKey(o.anyone()), Amount: 1})
 		}
 	case References, Aliases:
 		var aliases frame.Aliases
@@ -190,7 +190,7 @@ func (o *Operator) heavyTx() (signer uint64, ops []frame.Op, work uint32) {
 			o.referenced++
 			reference := frame.NewReference(strconv.FormatUint(o.referenced, 36))
 			aliases.Names = [frame.MaxAliases]uint64{o.rng.Uint64(), o.rng.Uint64(), o.rng.Uint64()}
-			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint8(o.rng.IntN(assets)), Account: o.anyone(), Amount: 1, Reference: reference, Aliases: aliases})
+			ops = append(ops, frame.Op{Kind: frame.Transfer, Asset: uint16(o.rng.IntN(assets)), Account: o.anyone(), Amount: 1, Reference: reference, Aliases: aliases})
 		}
 		return o.dealers[0], ops, workOf(ops)
 	case Sweeps, Cancels, Singles, Queues, Takers:

@@ -50,7 +50,7 @@ func (p *part) Claim(batch uint64) (game.Entry, bool) {
 	return p.Story.Claim(batch)
 }
 
-func newAttacker(cfg Config, up *ledgerclient.Client, w *world, money func(uint8, uint64) string) *attacker {
+func newAttacker(cfg Config, up *ledgerclient.Client, w *world, money func(uint16, uint64) string) *attacker {
 	public, _ := cfg.Key.Public().(ed25519.PublicKey)
 	a := &attacker{
 		Config: cfg, world: w, up: up, key: game.Key(public), thief: thief{[32]byte(public), money},

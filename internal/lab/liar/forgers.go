@@ -31,7 +31,7 @@ type forger func(*batch, thief) *plot
 
 type thief struct {
 	address [32]byte
-	money   func(asset uint8, units uint64) string // as people write it
+	money   func(asset uint16, units uint64) string // as people write it
 }
 
 var forgers = map[Lie]forger{

@@ -37,9 +37,9 @@ const (
 	lotUnits    = 100 // one whole credit
 )
 
-func creditOf(market uint8) uint8 { return market + 1 }
+func creditOf(market uint16) uint16 { return market + 1 }
 
-func midPrice(market uint8) uint64 { return 1000 + 250*uint64(market) }
+func midPrice(market uint16) uint64 { return 1000 + 250*uint64(market) }
 
 // Assets returns USD and a dozen freight credits.
 func Assets() []Asset {
@@ -53,7 +53,7 @@ func Assets() []Asset {
 // Markets returns one market for each credit, in lots of one credit and ticks of one cent.
 func Markets() []Market {
 	var markets []Market
-	for number := range uint8(marketCount) {
+	for number := range uint16(marketCount) {
 		markets = append(markets, Market{
 			Name: lanes[number] + "-USD",
 			Base: creditOf(number), Quote: cash, Lot: lotUnits, Tick: 1,

@@ -45,7 +45,7 @@ func (d Dealing) keyOf(account uint64) uint64 {
 func (d Dealing) Op(account uint64) frame.Op {
 	n := d.Random.Uint64N
 	op := frame.Op{
-		Kind: frame.PlaceOrder, Market: uint8(n(min(uint64(len(d.View.Setup().Markets)), 3))), OrderID: uint32(n(6) << (4 * n(8))),
+		Kind: frame.PlaceOrder, Market: uint16(n(min(uint64(len(d.View.Setup().Markets)), 3))), OrderID: uint32(n(6) << (4 * n(8))),
 		Side: frame.Side(n(2)), TimeInForce: frame.TimeInForce(n(5) % 3), Lots: 1 + n(9),
 	}
 	op.Price = 12 + 5*uint64(op.Side) + n(9)
@@ -56,7 +56,7 @@ func (d Dealing) Op(account uint64) frame.Op {
 	case roll < 3:
 		return frame.Op{Kind: frame.RevokeKey, Key: d.keyOf(account)}
 	case roll < 4:
-		return frame.Op{Kind: frame.CancelAll, Market: op.Market | uint8(n(2))*frame.AllMarkets}
+		return frame.Op{Kind: frame.CancelAll, Market: op.Market | uint16(n(2))*frame.AllMarkets}
 	case roll < 7 && modern:
 		return frame.Op{Kind: frame.Sweep, Key: d.keyOf(account)}
 	case roll < 14 && modern:

@@ -48,7 +48,7 @@ type Heavy struct {
 
 // The heavy frames trade the last market, whose credit no account keeps in its own cell.
 const (
-	heavyMarket = uint8(marketCount - 1)
+	heavyMarket = uint16(marketCount - 1)
 	heavyOrders = frame.MaxFrameWork / exchange.CancelWork
 )
 

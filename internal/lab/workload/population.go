@@ -88,7 +88,7 @@ func appendHoldings(dst []exchange.Holding, rank uint64) []exchange.Holding {
 			exchange.Holding{Asset: cash, Amount: regularFunds},
 			exchange.Holding{Asset: creditOf(homeMarket(rank)), Amount: regularFunds})
 	}
-	for asset := range uint8(1 + marketCount) {
+	for asset := range uint16(1 + marketCount) {
 		dst = append(dst, exchange.Holding{Asset: asset, Amount: dealerFunds})
 	}
 	return dst
@@ -96,9 +96,9 @@ func appendHoldings(dst []exchange.Holding, rank uint64) []exchange.Holding {
 
 func (p *Population) account(rank uint64) uint64 { return rank * p.stride % uint64(len(p.keys)) }
 
-func homeMarket(rank uint64) uint8 {
+func homeMarket(rank uint64) uint16 {
 	const fibonacci = 0x9e3779b97f4a7c15
-	return uint8(newZipf(uint64(marketCount)).at(float64(rank*fibonacci>>11) / (1 << 53)))
+	return uint16(newZipf(uint64(marketCount)).at(float64(rank*fibonacci>>11) / (1 << 53)))
 }
 
 // zipf draws from 0 to n-1, and r with a chance in proportion to log(1 + 1/(r+1)).

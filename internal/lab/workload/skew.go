@@ -65,7 +65,7 @@ func (c *Config) share() float64 {
 }
 
 // drawSender returns a sender and a market whose credit it holds.
-func (g *Generator) drawSender() (sender int, market uint8) {
+func (g *Generator) drawSender() (sender int, market uint16) {
 	if g.config.Skew == Zipf {
 		sender = g.drawOrdinary()
 		return sender, g.marketOf(sender)
@@ -95,11 +95,11 @@ func (g *Generator) drawOrdinary() int {
 	return sender
 }
 
-func (g *Generator) marketOf(sender int) uint8 {
+func (g *Generator) marketOf(sender int) uint16 {
 	if rank := g.rank(sender); rank >= dealers {
 		return homeMarket(rank)
 	}
-	return uint8(g.skew.markets.draw(g.random))
+	return uint16(g.skew.markets.draw(g.random))
 }
 
 // drawReceiver returns an account from among the busiest.

@@ -39,7 +39,7 @@ const (
 type quote struct {
 	sender  int
 	firstID uint32
-	market  uint8
+	market  uint16
 }
 
 // chooseOps fills g.ops with one transaction, and returns its sender. All its
@@ -82,7 +82,7 @@ func (g *Generator) lastBlock() uint64 {
 }
 
 // repeat draws a sender and a market, and makes each operation with next.
-func (g *Generator) repeat(next func(sender int, market uint8) frame.Op) int {
+func (g *Generator) repeat(next func(sender int, market uint16) frame.Op) int {
 	sender, market := g.drawSender()
 	for range g.config.OpsPerTx {
 		g.ops = append(g.ops, next(sender, market))
@@ -103,7 +103,7 @@ func (g *Generator) cancelQuote() int {
 func (g *Generator) between(least, most uint64) uint64 { return least + g.random.Uint64N(most-least+1) }
 
 // order is on a random side, that many ticks short of the mid; a negative distance reaches across it.
-func (g *Generator) order(sender int, market uint8, tif frame.TimeInForce, distance int, lots uint64) frame.Op {
+func (g *Generator) order(sender int, market uint16, tif frame.TimeInForce, distance int, lots uint64) frame.Op {
 	side := frame.Side(g.random.IntN(2))
 	if side == frame.Buy {
 		distance = -distance
@@ -115,15 +115,15 @@ func (g *Generator) order(sender int, market uint8, tif frame.TimeInForce, dista
 	}
 }
 
-func (g *Generator) quote(sender int, market uint8) frame.Op {
+func (g *Generator) quote(sender int, market uint16) frame.Op {
 	return g.order(sender, market, frame.PostOnly, touchLevels+1+int(g.skew.depth.draw(g.random)), g.between(20, 120))
 }
 
-func (g *Generator) offer(sender int, market uint8) frame.Op {
+func (g *Generator) offer(sender int, market uint16) frame.Op {
 	return g.order(sender, market, frame.GoodTillCancelled, 1+g.random.IntN(touchLevels), g.between(1, 9))
 }
 
-func (g *Generator) taker(sender int, market uint8) frame.Op {
+func (g *Generator) taker(sender int, market uint16) frame.Op {
 	return g.order(sender, market, frame.ImmediateOrCancel, -touchLevels-quoteLevels, g.between(1, 9))
 }
 
@@ -135,13 +135,13 @@ func (g *Generator) amount() uint64 {
 	return g.between(1, 50_000)
 }
 
-func (g *Generator) cashTransfer(int, uint8) frame.Op {
+func (g *Generator) cashTransfer(int, uint16) frame.Op {
 	to := g.drawReceiver(g.skew.receivers)
 	return frame.Op{Kind: frame.Transfer, Asset: cash, Account: to, Amount: g.amount()}
 }
 
 // transfer sends credits only to dealers, who hold them all already, so the state does not creep.
-func (g *Generator) transfer(sender int, market uint8) frame.Op {
+func (g *Generator) transfer(sender int, market uint16) frame.Op {
 	if g.config.Edition >= 1 && g.random.IntN(transfersPerReference) == 0 {
 		op := g.cashTransfer(sender, market)
 		op.Reference = frame.NewReference(fmt.Sprintf("INV-%d-%d", g.senders[sender].sequence, len(g.ops)))
@@ -154,13 +154,13 @@ func (g *Generator) transfer(sender int, market uint8) frame.Op {
 	return frame.Op{Kind: frame.Transfer, Asset: creditOf(market), Account: to, Amount: g.between(1, 20) * lotUnits}
 }
 
-func (g *Generator) withdrawal(sender int, _ uint8) frame.Op {
+func (g *Generator) withdrawal(sender int, _ uint16) frame.Op {
 	own := g.population.keys[g.population.account(g.rank(sender))]
 	return frame.Op{Kind: frame.Withdraw, Asset: cash, PublicKey: own, Amount: g.amount()}
 }
 
 // newAccount takes a nonce's point as the key: the account will never send.
-func (g *Generator) newAccount(int, uint8) frame.Op {
+func (g *Generator) newAccount(int, uint16) frame.Op {
 	_, key := g.nonces.next()
 	return frame.Op{Kind: frame.OpenAccount, PublicKey: *key}
 }

@@ -144,7 +144,7 @@ func run(t *testing.T, h *exchange.Host, shards []*workload.Generator, ops int) 
 	}
 	for market := range workload.Markets() {
 		for _, side := range []frame.Side{frame.Buy, frame.Sell} {
-			for _, level := range exchange.NewView(h.State).Depth(uint8(market), side, 1000) {
+			for _, level := range exchange.NewView(h.State).Depth(uint16(market), side, 1000) {
 				sum.resting += level.Orders
 			}
 		}

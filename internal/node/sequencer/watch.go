@@ -79,14 +79,14 @@ func (n *node) missesBlocks(earlier *posted.Head) bool {
 // filter picks the transactions that a reader wants. An empty one picks all.
 type filter struct {
 	accounts map[uint64]bool
-	markets  map[uint8]bool
+	markets  map[uint16]bool
 }
 
 func (s service) newFilter(request *api.WatchProvisionalRequest) (*filter, error) {
 	if len(request.Accounts) > maxFiltered {
 		return nil, fmt.Errorf("a feed follows at most %d accounts, not %d", maxFiltered, len(request.Accounts))
 	}
-	f := &filter{accounts: map[uint64]bool{}, markets: map[uint8]bool{}}
+	f := &filter{accounts: map[uint64]bool{}, markets: map[uint16]bool{}}
 	for _, account := range request.Accounts {
 		f.accounts[account] = true
 	}
@@ -94,7 +94,7 @@ func (s service) newFilter(request *api.WatchProvisionalRequest) (*filter, error
 		if uint64(market) >= uint64(len(s.genesis.Markets)) {
 			return nil, fmt.Errorf("there is no market %d; the chain has %d, numbered from 0", market, len(s.genesis.Markets))
 		}
-		f.markets[uint8(market)] = true
+		f.markets[uint16(market)] = true
 	}
 	return f, nil
 }

@@ -101,7 +101,7 @@ func (s *service) GetAccount(ctx context.Context, r *api.LedgerGetAccountRequest
 	state, owner := s.app.state, ledger.Address(r.Address)
 	response := &api.LedgerGetAccountResponse{Height: state.Height(), NextSequence: state.Sequence(owner)}
 	for asset := range s.genesis.Assets {
-		response.Balances = append(response.Balances, state.Balance(owner, uint8(asset)))
+		response.Balances = append(response.Balances, state.Balance(owner, uint16(asset)))
 	}
 	for _, owed := range state.OwedTo(owner) {
 		response.Stakes = append(response.Stakes, &api.LedgerStake{

@@ -113,7 +113,7 @@ func (s *service) WatchBook(ctx context.Context, r *api.WatchBookRequest, stream
 	}
 	return feed(ctx, s, stream, r.From,
 		func(v history.View, from uint64) (*api.WatchBookResponse, error) {
-			return v.Book(from, uint8(r.Market))
+			return v.Book(from, uint16(r.Market))
 		},
 		func(m *api.WatchBookResponse, f *api.Freshness) { m.Freshness = f })
 }

@@ -294,7 +294,7 @@ func (s *service) ListTrades(ctx context.Context, r *api.ListTradesRequest) (*ap
 	}
 	out := new(api.ListTradesResponse)
 	return out, s.heavy(ctx, func() (err error) {
-		if out.Trades, err = view.LatestTrades(uint8(r.Market), limit); err != nil {
+		if out.Trades, err = view.LatestTrades(uint16(r.Market), limit); err != nil {
 			return err
 		}
 		out.Position, out.Freshness = s.stamp(view.End())

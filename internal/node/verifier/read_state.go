@@ -123,9 +123,9 @@ func (s *service) FindKeys(ctx context.Context, r *api.FindKeysRequest) (*api.Fi
 // ListOrders implements the API.
 func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*api.ListOrdersResponse, error) {
 	limit, err := limitOf(r.Limit, 1000, maxListed)
-	market := uint8(frame.AllMarkets)
+	market := uint16(frame.AllMarkets)
 	if err == nil && r.Market != nil {
-		market, err = uint8(*r.Market), s.checkMarket(*r.Market)
+		market, err = uint16(*r.Market), s.checkMarket(*r.Market)
 	}
 	if err == nil {
 		_, err = s.awaitHead(ctx, r.AtLeast)
@@ -177,7 +177,7 @@ func (s *service) GetBook(ctx context.Context, r *api.GetBookRequest) (*api.GetB
 	return out, s.heavy(ctx, func() error {
 		var bids, asks []exchange.Level
 		h := s.readHead(func(v exchange.View) {
-			bids, asks = v.Depth(uint8(r.Market), frame.Buy, depth+1), v.Depth(uint8(r.Market), frame.Sell, depth+1)
+			bids, asks = v.Depth(uint16(r.Market), frame.Buy, depth+1), v.Depth(uint16(r.Market), frame.Sell, depth+1)
 		})
 		out.Bids, out.Asks = side(bids), side(asks)
 		out.Position, out.Freshness = s.stamp(h.Position)
@@ -206,7 +206,7 @@ func (s *service) ProveBalance(ctx context.Context, r *api.ProveBalanceRequest) 
 	h, err := s.atFinal(ctx, r.AtLeast, func(at replay.Checkpoint, v exchange.View) {
 		var account exchange.Account
 		account, exists = v.Account(r.Account)
-		out.Batch, out.Root, out.Balance = at.Batch, at.Root.String(), describeBalance(account.Balance(uint8(r.Asset)))
+		out.Batch, out.Root, out.Balance = at.Batch, at.Root.String(), describeBalance(account.Balance(uint16(r.Asset)))
 		proof = v.ProveAccount(r.Account)
 	})
 	if err != nil {

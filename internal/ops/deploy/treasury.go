@@ -94,12 +94,12 @@ func (t Treasury) takeRest(g *genesis.Genesis) error {
 		g.Reserves = append(g.Reserves, genesis.Reserve{Address: t.Address, Amount: idle})
 	}
 	for asset, amount := range rest {
-		give(g, t.Address, uint8(asset), amount)
+		give(g, t.Address, uint16(asset), amount)
 	}
 	return nil
 }
 
-func give(g *genesis.Genesis, to genesis.Address, asset uint8, amount uint64) {
+func give(g *genesis.Genesis, to genesis.Address, asset uint16, amount uint64) {
 	at := slices.IndexFunc(g.Balances, func(b genesis.Balance) bool { return b.Address == to && b.Asset == asset })
 	if at >= 0 {
 		g.Balances[at].Amount += amount

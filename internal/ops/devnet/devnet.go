@@ -178,7 +178,7 @@ func found(o Options) (*network.Network, error) {
 	plan.Grants = append(slices.Clone(o.Grants), deploy.Grant{Address: keyfile.Public(faucet), Bonds: o.FaucetBonds})
 	g.Devnet, g.Game = true, g.Game.Tolerating(o.Ledgers)
 	for i, asset := range g.Assets {
-		g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(faucet), Asset: uint8(i), Amount: asset.Supply / faucetShare})
+		g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(faucet), Asset: uint16(i), Amount: asset.Supply / faucetShare})
 	}
 	if plan.Nodes, err = o.nodes(); err != nil {
 		return nil, err

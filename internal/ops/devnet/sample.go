@@ -15,7 +15,7 @@ func Sample(blockTime time.Duration) *genesis.Genesis {
 	g.BlockMillis = int(blockTime.Milliseconds())
 	g.Assets = []genesis.Asset{{Symbol: "USD", Decimals: 2, Supply: supply}}
 	for _, lane := range []string{"LAX", "RTM", "SHA"} {
-		g.Markets = append(g.Markets, genesis.Market{Name: lane + "-USD", Base: uint8(len(g.Assets)), Lot: 1, Tick: 1})
+		g.Markets = append(g.Markets, genesis.Market{Name: lane + "-USD", Base: uint16(len(g.Assets)), Lot: 1, Tick: 1})
 		g.Assets = append(g.Assets, genesis.Asset{Symbol: lane, Supply: supply})
 	}
 	return g

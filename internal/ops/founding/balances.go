@@ -46,7 +46,7 @@ type (
 	holding struct {
 		amount     uint64
 		row, older uint32
-		asset      uint8
+		asset      uint16
 	}
 )
 

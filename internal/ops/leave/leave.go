@@ -180,7 +180,7 @@ func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
 			waived = waived && op.Outcome != "insufficient_fee" // each asset is let off only once
 			if payout := op.Withdrawal; payout != nil {
 				r.result.Withdrawn = append(r.result.Withdrawn, payout)
-				r.Tell("Withdrawal %d, of %s, is posted in block %d.", payout.Number, r.client.FormatAmount(uint8(payout.Asset), payout.Amount), tx.Height)
+				r.Tell("Withdrawal %d, of %s, is posted in block %d.", payout.Number, r.client.FormatAmount(uint16(payout.Asset), payout.Amount), tx.Height)
 			}
 		}
 		failed, last = client.Failure(tx), p
@@ -197,7 +197,7 @@ func (r *run) noteLeft(ctx context.Context, number uint64) error {
 	account, err := r.client.Account(ctx, number)
 	for _, b := range account.GetBalances() {
 		if all := b.Available + b.Held; all > 0 {
-			r.result.Left = append(r.result.Left, r.client.FormatAmount(uint8(b.Asset), all))
+			r.result.Left = append(r.result.Left, r.client.FormatAmount(uint16(b.Asset), all))
 		}
 	}
 	return err

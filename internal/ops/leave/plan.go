@@ -24,7 +24,7 @@ func emptying(balances []*api.Balance, to client.Address, fee uint64, waived boo
 		if all := b.Available + b.Held; b.Asset == genesis.BondAsset {
 			cash = all
 		} else if all > 0 {
-			withdrawals = append(withdrawals, client.Withdraw(to, uint8(b.Asset), all))
+			withdrawals = append(withdrawals, client.Withdraw(to, uint16(b.Asset), all))
 		}
 	}
 	for range withdrawals {

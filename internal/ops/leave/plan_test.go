@@ -12,7 +12,7 @@ import (
 func TestEmptying(t *testing.T) {
 	const usd, lax, rtm, fee = 0, 1, 2, 10
 	var to client.Address
-	out := func(asset uint8, amount uint64) client.Op { return client.Withdraw(to, asset, amount) }
+	out := func(asset uint16, amount uint64) client.Op { return client.Withdraw(to, asset, amount) }
 	for name, tc := range map[string]struct {
 		usd, lax, rtm uint64
 		waived        bool

@@ -25,23 +25,23 @@ func Of(assets []genesis.Asset) Assets {
 }
 
 // Find returns the number of the asset with this symbol, in any letter case.
-func (a Assets) Find(symbol string) (uint8, error) {
+func (a Assets) Find(symbol string) (uint16, error) {
 	for i, known := range a.symbols {
 		if strings.EqualFold(known, symbol) {
-			return uint8(i), nil
+			return uint16(i), nil
 		}
 	}
 	return 0, fmt.Errorf("there is no asset %.40q; the assets are %s", symbol, strings.Join(a.symbols, ", "))
 }
 
 // Symbol returns an asset's symbol.
-func (a Assets) Symbol(asset uint8) string { return a.symbols[asset] }
+func (a Assets) Symbol(asset uint16) string { return a.symbols[asset] }
 
 // Unit returns the step of an asset's smallest unit.
-func (a Assets) Unit(asset uint8) Step { return a.units[asset] }
+func (a Assets) Unit(asset uint16) Step { return a.units[asset] }
 
 // Format writes an amount such as "1,250.50 USD".
-func (a Assets) Format(asset uint8, units uint64) string {
+func (a Assets) Format(asset uint16, units uint64) string {
 	return a.units[asset].Format(units) + " " + a.symbols[asset]
 }
 
@@ -49,7 +49,7 @@ func (a Assets) Format(asset uint8, units uint64) string {
 var signs = map[string]string{"$": "USD", "€": "EUR", "£": "GBP"}
 
 // Cell reads a file's amount. Its asset is named by symbol, or beside the number, or both ways alike.
-func (a Assets) Cell(n *Notation, text, symbol string) (asset uint8, units uint64, err error) {
+func (a Assets) Cell(n *Notation, text, symbol string) (asset uint16, units uint64, err error) {
 	number, label := cutLabel(text)
 	if currency, isSign := signs[label]; isSign {
 		if symbol == "" { // many countries have a dollar or a pound

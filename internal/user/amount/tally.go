@@ -13,7 +13,7 @@ type Tally struct {
 
 	assets  Assets
 	checked []uint64 // Totals at each asset's last row of totals
-	last    uint8    // the asset of the last amount
+	last    uint16   // the asset of the last amount
 }
 
 // NewTally returns a tally of nothing.
@@ -22,7 +22,7 @@ func NewTally(assets Assets) *Tally {
 }
 
 // Add counts an amount.
-func (t *Tally) Add(asset uint8, units uint64) error {
+func (t *Tally) Add(asset uint16, units uint64) error {
 	total, over := bits.Add64(t.Totals[asset], units, 0)
 	if over != 0 {
 		return errors.New("the amount takes the file's total past 64 bits")

@@ -145,7 +145,7 @@ func (r *Run) checkFunds(ctx context.Context, due []*Row) error {
 		need[row.Asset] += row.Amount
 	}
 	fees, _ := r.fees(r.rules.Remembered, r.rules.Aliases, due)
-	withFees := map[uint8]string{}
+	withFees := map[uint16]string{}
 	if fees > 0 {
 		need[genesis.BondAsset] += min(fees, ^need[genesis.BondAsset])
 		withFees[genesis.BondAsset] = ", with the fee for their references"
@@ -155,7 +155,7 @@ func (r *Run) checkFunds(ctx context.Context, due []*Row) error {
 	}
 	var short []error
 	for i := range need {
-		if asset := uint8(i); need[i] > have[i] {
+		if asset := uint16(i); need[i] > have[i] {
 			short = append(short, fmt.Errorf("the unpaid rows come to %s%s, and account %d has %s available",
 				r.File.assets.Format(asset, need[i]), withFees[asset], account.Account, r.File.assets.Format(asset, have[i])))
 		}

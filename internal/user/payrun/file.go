@@ -35,7 +35,7 @@ var columns = []sheet.Column{
 // so a file can be sorted, or saved another way, between runs.
 type Payment struct {
 	Account   uint64
-	Asset     uint8
+	Asset     uint16
 	Amount    uint64
 	Reference uint64 // a hash of the reference; 0 if there is none
 	Repeat    int    // how many equal rows, with no reference, stand above it

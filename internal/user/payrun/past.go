@@ -138,7 +138,7 @@ func (r reading) readReferenced(ctx context.Context, p *past) error {
 		if err != nil {
 			return err
 		}
-		payment := Payment{Account: used.To, Asset: uint8(used.Asset), Amount: used.Amount}
+		payment := Payment{Account: used.To, Asset: uint16(used.Asset), Amount: used.Amount}
 		if equal[payment] || toAnybody[payment.sum()] {
 			p.referenced = append(p.referenced, &earlier{Payment: payment, name: used.Name, number: used.Number, aliases: used.Aliases})
 		}
@@ -203,5 +203,5 @@ func (p *past) dropOwn(f *File) {
 }
 
 func paymentIn(line *api.StatementLine) (Payment, bool) {
-	return Payment{Account: line.GetCounterparty(), Asset: uint8(line.Asset), Amount: line.Debit}, line.Reason == "transfer" && line.Debit > 0
+	return Payment{Account: line.GetCounterparty(), Asset: uint16(line.Asset), Amount: line.Debit}, line.Reason == "transfer" && line.Debit > 0
 }

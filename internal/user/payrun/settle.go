@@ -133,7 +133,7 @@ func (r *Run) readUses(ctx context.Context, rows []*Row, used uses, spell func([
 			if int(use.Index) >= len(some) || int(use.Asset) >= len(r.File.Totals) {
 				return errors.New("a verifier's answer about references does not fit the question")
 			}
-			used[some[use.Index]] = Payment{Account: use.To, Asset: uint8(use.Asset), Amount: use.Amount}
+			used[some[use.Index]] = Payment{Account: use.To, Asset: uint16(use.Asset), Amount: use.Amount}
 		}
 		return err
 	}

@@ -48,7 +48,7 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	}
 	op = row.transfer(rules)
 	for _, use := range rules.Used {
-		if (Payment{Account: use.To, Asset: uint8(use.Asset), Amount: use.Amount}) != s.Payment {
+		if (Payment{Account: use.To, Asset: uint16(use.Asset), Amount: use.Amount}) != s.Payment {
 			continue
 		} else if use.Index == 0 { // the chain itself refuses that
 			return op, nil

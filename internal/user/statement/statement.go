@@ -52,7 +52,7 @@ func Write(w io.Writer, account uint64, assets []genesis.Asset, pages iter.Seq2[
 			summary.From, summary.Next = page.From, page.From
 			out.balances = out.byAsset(page.Opening)
 			for _, opening := range page.Opening {
-				out.open(uint8(opening.Asset))
+				out.open(uint16(opening.Asset))
 			}
 		}
 		if err == nil {
@@ -65,7 +65,7 @@ func Write(w io.Writer, account uint64, assets []genesis.Asset, pages iter.Seq2[
 		summary.Next, summary.Height, summary.Freshness = page.Next, page.Position.GetHeight(), page.Freshness
 	}
 	for i, used := range out.used {
-		if asset := uint8(i); used {
+		if asset := uint16(i); used {
 			out.balanceRow("closing balance", number(summary.Height), asset)
 			summary.Closing[out.assets.Symbol(asset)] = out.assets.Unit(asset).Plain(out.balances[asset])
 		}
@@ -83,14 +83,14 @@ func (w *writer) byAsset(amounts []*api.AssetAmount) []uint64 {
 	return balances
 }
 
-func (w *writer) open(asset uint8) {
+func (w *writer) open(asset uint16) {
 	if int(asset) < len(w.used) && !w.used[asset] {
 		w.used[asset] = true
 		w.balanceRow("opening balance", "", asset)
 	}
 }
 
-func (w *writer) balanceRow(reason, block string, asset uint8) {
+func (w *writer) balanceRow(reason, block string, asset uint16) {
 	w.Row("", block, "", "", reason, "", w.assets.Symbol(asset), "", "", w.assets.Unit(asset).Plain(w.balances[asset]), "", "")
 }
 
@@ -102,7 +102,7 @@ func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
 		return wrong(from)
 	}
 	for _, line := range page.Lines {
-		asset := uint8(line.Asset)
+		asset := uint16(line.Asset)
 		if int(line.Asset) >= len(w.balances) || w.balances[asset]+line.Credit-line.Debit != line.Balance {
 			return wrong(line.Transaction)
 		}

@@ -30,6 +30,7 @@ export interface SignedTransaction {
 
 const CHAIN_ID_BYTES = 20;
 const LAST_BLOCK_TAG = 0x89;
+const WIDE_TAG = 0x80;
 const SALT_TAG = 0x8a;
 const SALT_BYTES = 8;
 const MAX_FEE = 0x20;
@@ -113,8 +114,15 @@ function encodeAliases({ reference, aliases, after }: Operation & { kind: "trans
   return [aliases.length, ...new Uint8Array(names.buffer), ...varint("after", after ?? 0)];
 }
 
+/** The low byte of an asset or a market. */
 function byte(name: string, value: number): number {
-  return Number(whole(name, value, 8));
+  return Number(whole(name, value, 16)) & 0xff;
+}
+
+/** What comes before an operation whose asset or market does not fit its byte. */
+function highByte(op: Operation): number[] {
+  const number = Number(op.kind === "transfer" || op.kind === "withdraw" ? op.asset : "market" in op ? op.market : 0);
+  return number >= 0xff && number !== ALL_MARKETS ? [WIDE_TAG, number >> 8] : [];
 }
 
 function varint(name: string, value: Whole, bits?: number): number[] {
@@ -224,7 +232,10 @@ export function encodeOperations(operations: readonly Operation[]): number[] {
   if (operations.length < 1 || operations.length > MAX_OPERATIONS) {
     throw new InputError(`a transaction has 1 to ${MAX_OPERATIONS} operations, not ${operations.length}`);
   }
-  return operations.flatMap((op, i) => encodeOperation(op, i + 1 < operations.length ? ANOTHER_FOLLOWS : 0));
+  return operations.flatMap((op, i) => [
+    ...highByte(op),
+    ...encodeOperation(op, i + 1 < operations.length ? ANOTHER_FOLLOWS : 0),
+  ]);
 }
 
 /** Puts randomness before the operations, so that no other program signs the same message. */

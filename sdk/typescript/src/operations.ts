@@ -62,7 +62,7 @@ export type Operation =
   | { kind: "sweep"; key: Whole };
 
 export const MAX_OPERATIONS = 256;
-export const ALL_MARKETS = 255;
+export const ALL_MARKETS = 65_535;
 
 /**
  * Pays an account. Under a reference, such as an invoice's number, the chain makes the payment once, whichever key

@@ -58,7 +58,7 @@ test("an operation that could be misread is refused with the cause", async () =>
     [[{ ...pay, amount: undefined }], /amount must be/],
     [[{ ...pay, amount: -1n }], /from 0 to 18446744073709551615, not -1/],
     [[{ ...pay, account: 2n ** 64n }], /account must be from 0/],
-    [[{ ...pay, asset: 256 }], /asset must be from 0 to 255/],
+    [[{ ...pay, asset: 65_536 }], /asset must be from 0 to 65535/],
     [[{ ...order, orderId: 2 ** 32 }], /orderId must be from 0 to 4294967295/],
     [[{ ...order, side: "SELL" }], /side must be buy or sell/],
     [[{ ...order, timeInForce: "fok" }], /timeInForce must be/],

@@ -21,17 +21,16 @@ type Frame struct {
 
 // packedOp is an operation in a fifth of the bytes, which have to cross between cores.
 type packedOp struct {
-	kind        frame.OpKind // 0 if it is in Frame.long, at id
-	side        frame.Side
-	timeInForce frame.TimeInForce
-	where       uint8 // the market or the asset
-	id          uint32
-	target      uint64 // the price, the payee or the key
-	size        uint64 // the lots or the amount
+	kind   frame.OpKind // 0 if it is in Frame.long, at id
+	manner uint8        // the time in force, and then a bit for the side
+	where  uint16       // the market or the asset
+	id     uint32
+	target uint64 // the price, the payee or the key
+	size   uint64 // the lots or the amount
 }
 
 func (p *packedOp) unpack(op *frame.Op) {
-	op.Kind, op.Side, op.TimeInForce, op.OrderID = p.kind, p.side, p.timeInForce, p.id
+	op.Kind, op.Side, op.TimeInForce, op.OrderID = p.kind, frame.Side(p.manner&1), frame.TimeInForce(p.manner>>1), p.id
 	op.Market, op.Asset = p.where, p.where
 	op.Price, op.Account, op.Key = p.target, p.target, p.target
 	op.Lots, op.Amount = p.size, p.size
@@ -91,7 +90,7 @@ func (f *Frame) addOps(reader *frame.OpReader) {
 			continue
 		}
 		// The fields that an operation lacks are zero.
-		p.kind, p.side, p.timeInForce, p.where, p.id = op.Kind, op.Side, op.TimeInForce, op.Market|op.Asset, op.OrderID
+		p.kind, p.manner, p.where, p.id = op.Kind, uint8(op.TimeInForce)<<1|uint8(op.Side), op.Market|op.Asset, op.OrderID
 		p.target, p.size = op.Price|op.Account|op.Key, op.Lots|op.Amount
 	}
 }

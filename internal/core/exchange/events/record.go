@@ -44,7 +44,7 @@ type Event struct {
 	Kind                  EventKind
 	Reason                Reason
 	Op                    uint8 // which operation of its transaction caused it
-	Asset, Market         uint8
+	Asset, Market         uint16
 	Side                  frame.Side
 	OrderID, OtherOrderID uint32
 	Account, Other        uint64

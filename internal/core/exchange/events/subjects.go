@@ -26,7 +26,7 @@ type Withdrawal struct {
 // Order is an open order.
 type Order struct {
 	Account    uint64
-	Market     uint8
+	Market     uint16
 	ID         uint32
 	Side       frame.Side
 	Price      uint64

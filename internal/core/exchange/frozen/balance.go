@@ -159,7 +159,7 @@ func (x *exchange) transfer(op *frame.Op) Outcome {
 		return ZeroAmount
 	case op.HasReference():
 		return x.referencedTransfer(op)
-	case !x.pay(x.account, uint32(op.Account), op.Asset, op.Amount, ByTransfer):
+	case !x.pay(x.account, uint32(op.Account), uint8(op.Asset), op.Amount, ByTransfer):
 		return InsufficientFunds
 	}
 	return OK

@@ -32,9 +32,9 @@ func (x *exchange) deposit(item *frame.DepositItem) Outcome {
 	}
 	creditable := item.Account < uint64(x.counters.usableAccounts) ||
 		byKey && (o.live || x.checkNewAccount(&item.PublicKey) == OK)
-	if !creditable || !x.addToTotal(item.Asset, item.Amount) {
+	if !creditable || !x.addToTotal(uint8(item.Asset), item.Amount) {
 		x.clearPaid()
-		x.appendWithdrawal(&item.Refund, item.Asset, item.Amount)
+		x.appendWithdrawal(&item.Refund, uint8(item.Asset), item.Amount)
 		return Refunded
 	}
 	switch {
@@ -45,7 +45,7 @@ func (x *exchange) deposit(item *frame.DepositItem) Outcome {
 	default:
 		x.account = uint32(item.Account)
 	}
-	x.credit(x.account, NoAccount, item.Asset, item.Amount, ByDeposit)
+	x.credit(x.account, NoAccount, uint8(item.Asset), item.Amount, ByDeposit)
 	return OK
 }
 
@@ -85,23 +85,23 @@ func (x *exchange) withdraw(op *frame.Op) Outcome {
 	if x.counters.withdrawals-x.counters.cleared >= uint64(x.params.room.Outbox) && !x.mayPassOutbox {
 		return StateFull
 	}
-	switch outcome := x.checkFunds(op.Asset, op.Amount, x.params.fees.Withdrawal); {
+	switch outcome := x.checkFunds(uint8(op.Asset), op.Amount, x.params.fees.Withdrawal); {
 	case outcome == OK:
 		x.burn(x.params.fees.Withdrawal)
 	case outcome != InsufficientFee || !x.waiveFee(op):
 		return outcome
 	}
 	x.mayPassOutbox = false
-	x.debit(x.account, NoAccount, op.Asset, op.Amount, ByWithdrawal)
-	x.takeFromTotal(op.Asset, op.Amount)
-	x.appendWithdrawal(&op.PublicKey, op.Asset, op.Amount)
+	x.debit(x.account, NoAccount, uint8(op.Asset), op.Amount, ByWithdrawal)
+	x.takeFromTotal(uint8(op.Asset), op.Amount)
+	x.appendWithdrawal(&op.PublicKey, uint8(op.Asset), op.Amount)
 	return OK
 }
 
 // waiveFee lets an account that cannot pay the fee leave with all that it has of
 // an asset. That is once for each asset, or the fee would price nothing.
 func (x *exchange) waiveFee(op *frame.Op) bool {
-	if x.available(x.account, FeeAsset) >= x.params.fees.Withdrawal || x.available(x.account, op.Asset) != op.Amount {
+	if x.available(x.account, FeeAsset) >= x.params.fees.Withdrawal || x.available(x.account, uint8(op.Asset)) != op.Amount {
 		return false
 	}
 	var extra annexCell
@@ -129,7 +129,7 @@ func (x *exchange) clearPaid() {
 func (x *exchange) appendWithdrawal(to *[32]byte, asset uint8, amount uint64) {
 	var encoded cell
 	var w frame.Withdrawal
-	w.To, w.Asset, w.Amount = *to, asset, amount
+	w.To, w.Asset, w.Amount = *to, uint16(asset), amount
 	w.Encode(&encoded)
 	x.host.Store(outboxRegion|x.counters.withdrawals, &encoded)
 	x.host.recordWithdrawal(x.counters.withdrawals, x.account, &w)

@@ -1,7 +1,5 @@
 package frozen
 
-import "github.com/tidewell/quayside/internal/core/frame"
-
 // An account's open orders form a digital search tree on their names. Every
 // node is an order, and sits in the first free place on the path that its name
 // spells, two bits at a time: the market's 4 digits, then the id's 16, lowest
@@ -41,7 +39,7 @@ func (x *exchange) findOrder(owner *accountCell, market uint8, id uint32, order 
 // scan: below a market's digits, every order is of that market.
 func (x *exchange) anyOrder(owner *accountCell, market uint8, order *orderCell) place {
 	var mask uint64
-	if market != frame.AllMarkets {
+	if market != allMarkets {
 		mask = 1<<(2*marketDigits) - 1
 	}
 	return x.seek(owner.orders, orderName(market, 0), mask, order)

@@ -15,20 +15,20 @@ func (x *exchange) tradeInSharedBooks(op *frame.Op) Outcome {
 	case frame.Cancel:
 		return x.cancelShared(op)
 	default:
-		return x.cancelAllShared(op.Market)
+		return x.cancelAllShared(uint8(op.Market))
 	}
 }
 
 func (x *exchange) placeShared(op *frame.Op) Outcome {
 	var b book
-	x.loadBook(&b, op.Market)
+	x.loadBook(&b, uint8(op.Market))
 	if outcome := b.checkOrder(op); outcome != OK {
 		return outcome
 	}
 	var owner accountCell
 	var order orderCell
 	x.host.Load(accountRegion|uint64(x.account), raw(&owner))
-	free := x.findOrder(&owner, op.Market, op.OrderID, &order)
+	free := x.findOrder(&owner, uint8(op.Market), op.OrderID, &order)
 	rests := op.TimeInForce != frame.ImmediateOrCancel
 	asset, stake := b.stake(op.Side, uint32(op.Price), op.Lots)
 	switch {
@@ -59,7 +59,7 @@ func (x *exchange) placeShared(op *frame.Op) Outcome {
 		lots, outcome = x.sweepShared(&b, op, &best)
 		// The sweep paid the owner, and may have removed some of its orders.
 		x.host.Load(accountRegion|uint64(x.account), raw(&owner))
-		free = x.findOrder(&owner, op.Market, op.OrderID, &order)
+		free = x.findOrder(&owner, uint8(op.Market), op.OrderID, &order)
 	}
 	if outcome == OK && lots != 0 {
 		if rests {
@@ -128,7 +128,7 @@ func (x *exchange) fill(b *book, op *frame.Op, lots uint64, level *levelCell, ma
 // rest puts an order's remainder in the book, at a free place in its owner's tree.
 func (x *exchange) rest(b *book, owner *accountCell, free place, op *frame.Op, lots uint64) {
 	var order orderCell
-	order.account, order.market, order.id = x.account, op.Market, op.OrderID
+	order.account, order.market, order.id = x.account, uint8(op.Market), op.OrderID
 	order.side, order.price = uint8(op.Side), uint32(op.Price)
 	order.lots, order.placedLots = lots, op.Lots
 	at := x.counters.orders.take(x.host, orderRegion)
@@ -175,7 +175,7 @@ func (x *exchange) cancelOrder(b *book, id uint32, why Reason) bool {
 
 func (x *exchange) cancelShared(op *frame.Op) Outcome {
 	var b book
-	x.loadBook(&b, op.Market)
+	x.loadBook(&b, uint8(op.Market))
 	if !x.cancelOrder(&b, op.OrderID, ByCancel) {
 		return NoSuchOrder
 	}

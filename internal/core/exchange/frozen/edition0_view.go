@@ -42,23 +42,23 @@ func (v SharedBooks) Extents() []state.Extent {
 
 func (o *orderCell) view() Order {
 	return Order{
-		Account: uint64(o.account), Market: o.market, ID: o.id, Side: frame.Side(o.side),
+		Account: uint64(o.account), Market: uint16(o.market), ID: o.id, Side: frame.Side(o.side),
 		Price: uint64(o.price), Lots: o.lots, PlacedLots: o.placedLots,
 	}
 }
 
 // Order returns one open order by its name.
-func (v SharedBooks) Order(account uint64, market uint8, id uint32) (Order, bool) {
+func (v SharedBooks) Order(account uint64, market uint16, id uint32) (Order, bool) {
 	x := exchange{host: NewHost(host.On(v.Store, nil))}
 	var order orderCell
-	if x.findOrder(v.account(account), market, id, &order).at == 0 {
+	if market >= allMarkets || x.findOrder(v.account(account), uint8(market), id, &order).at == 0 {
 		return Order{}, false
 	}
 	return order.view(), true
 }
 
 // OrdersFrom returns up to limit of an account's orders, by market and then id, from a name on.
-func (v SharedBooks) OrdersFrom(account uint64, market, fromMarket uint8, fromID uint32, limit int) []Order {
+func (v SharedBooks) OrdersFrom(account uint64, market, fromMarket uint16, fromID uint32, limit int) []Order {
 	var orders []Order
 	var visit func(at ref, depth int)
 	visit = func(at ref, depth int) {
@@ -66,8 +66,8 @@ func (v SharedBooks) OrdersFrom(account uint64, market, fromMarket uint8, fromID
 			return
 		}
 		order := read[orderCell](v, at.in(orderRegion))
-		wanted := market == frame.AllMarkets || order.market == market
-		if wanted && cmp.Or(cmp.Compare(order.market, fromMarket), cmp.Compare(order.id, fromID)) >= 0 {
+		wanted := market == frame.AllMarkets || uint16(order.market) == market
+		if wanted && cmp.Or(cmp.Compare(uint16(order.market), fromMarket), cmp.Compare(order.id, fromID)) >= 0 {
 			orders = append(orders, order.view())
 		}
 		for branch, child := range order.children {
@@ -84,7 +84,7 @@ func (v SharedBooks) OrdersFrom(account uint64, market, fromMarket uint8, fromID
 }
 
 // Depth returns up to limit levels of one side of a market, best first.
-func (v SharedBooks) Depth(market uint8, side frame.Side, limit int) []Level {
+func (v SharedBooks) Depth(market uint16, side frame.Side, limit int) []Level {
 	var levels []Level
 	var visit func(at ref, depth int)
 	visit = func(at ref, depth int) {

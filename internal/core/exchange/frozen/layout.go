@@ -188,3 +188,6 @@ func asIndexCell[T referenceCell | openerCell](c *T) *indexCell {
 // get and edit return a cell for one step; see package host.
 func get[T any](h *Host, index uint64) *T  { return (*T)(unsafe.Pointer(h.Get(index))) }
 func edit[T any](h *Host, index uint64) *T { return (*T)(unsafe.Pointer(h.Edit(index))) }
+
+// allMarkets is frame.AllMarkets in the one byte that these editions have for a market. They read no frame with a wider number.
+const allMarkets = math.MaxUint8

@@ -25,7 +25,7 @@ func Open(store *state.Store, setup opening.Setup, accounts iter.Seq[opening.Acc
 		x.params.version = ownBooks
 	}
 	for number, m := range setup.Markets {
-		founded := marketCell{base: m.Base, quote: m.Quote, lot: m.Lot, tick: m.Tick}
+		founded := marketCell{base: uint8(m.Base), quote: uint8(m.Quote), lot: m.Lot, tick: m.Tick}
 		if x.params.version == ownBooks {
 			founded.room = x.params.marketRoom()
 		}
@@ -40,7 +40,7 @@ func Open(store *state.Store, setup opening.Setup, accounts iter.Seq[opening.Acc
 		number := x.newAccount(&account.PublicKey)
 		for _, h := range account.Holdings {
 			if h.Amount != 0 {
-				x.adjust(number, h.Asset, h.Amount, 0)
+				x.adjust(number, uint8(h.Asset), h.Amount, 0)
 			}
 		}
 	}

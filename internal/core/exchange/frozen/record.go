@@ -13,7 +13,7 @@ func (h *Host) recordTx(tx *frame.Entry, account uint32, status Status, work uin
 }
 
 func (h *Host) recordBalance(kind EventKind, account, other uint32, asset uint8, amount, after uint64, why Reason) {
-	h.Recorder.AddBalance(kind, account, other, asset, amount, after, why)
+	h.Recorder.AddBalance(kind, account, other, uint16(asset), amount, after, why)
 }
 
 func (h *Host) recordWithdrawal(number uint64, account uint32, w *frame.Withdrawal) {
@@ -27,14 +27,14 @@ func (h *Host) recordChange(m *market, c *change) {
 	if e == nil {
 		return
 	}
-	e.Market, e.Side, e.OrderID, e.Price, e.Reason = m.number, c.side, c.id, uint64(c.price), c.why
+	e.Market, e.Side, e.OrderID, e.Price, e.Reason = uint16(m.number), c.side, c.id, uint64(c.price), c.why
 	if c.kind == Filled {
 		e.Other, e.OtherOrderID = uint64(m.taker), m.takerID
 	}
 }
 
 func setOrder(e *Event, order *orderCell) {
-	e.Market, e.Side, e.OrderID, e.Price = order.market, frame.Side(order.side), order.id, uint64(order.price)
+	e.Market, e.Side, e.OrderID, e.Price = uint16(order.market), frame.Side(order.side), order.id, uint64(order.price)
 }
 
 func (h *Host) recordFill(maker *orderCell, taker, takerID uint32, lots, levelLots uint64) {

@@ -55,22 +55,22 @@ func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 	name := referenceName(&op.Reference)
 	free := x.lookUp(referenceRegion, *root, name, asIndexCell(&used))
 	switch {
-	case free.at != 0 && uint64(used.payee) == op.Account && used.asset == op.Asset && used.amount == op.Amount:
+	case free.at != 0 && uint64(used.payee) == op.Account && used.asset == uint8(op.Asset) && used.amount == op.Amount:
 		return DuplicateReference
 	case free.at != 0:
 		return ReferenceConflict
 	case t.references-t.forgotten == uint64(t.referenceRoom):
 		return StateFull
 	}
-	if outcome := x.checkFunds(op.Asset, op.Amount, fee); outcome != OK {
+	if outcome := x.checkFunds(uint8(op.Asset), op.Amount, fee); outcome != OK {
 		return outcome
 	}
 	x.burn(fee)
-	x.pay(x.account, uint32(op.Account), op.Asset, op.Amount, ByTransfer)
+	x.pay(x.account, uint32(op.Account), uint8(op.Asset), op.Amount, ByTransfer)
 
 	var entry referenceCell
 	entry.name, entry.day = name, t.day(x.height)
-	entry.payer, entry.payee, entry.asset, entry.amount = x.account, uint32(op.Account), op.Asset, op.Amount
+	entry.payer, entry.payee, entry.asset, entry.amount = x.account, uint32(op.Account), uint8(op.Asset), op.Amount
 	at := t.referenceAt(t.references)
 	x.host.Store(at.in(referenceRegion), raw(&entry))
 	x.link(referenceRegion, root, free, at)

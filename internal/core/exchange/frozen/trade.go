@@ -39,9 +39,9 @@ func (x *exchange) trade(op *frame.Op) Outcome {
 	case x.params.version == sharedBooks:
 		return x.tradeInSharedBooks(op)
 	case op.Kind == frame.CancelAll:
-		return x.cancelAll(op.Market)
+		return x.cancelAll(uint8(op.Market))
 	}
-	return x.tradeIn(op.Market, op)
+	return x.tradeIn(uint8(op.Market), op)
 }
 
 // tradeIn is the part of an operation that belongs to one market. It reaches accounts only through admit and settle.
@@ -153,7 +153,7 @@ func (x *exchange) cancelEach(m *market) Outcome {
 func (x *exchange) cancelAll(number uint8) Outcome {
 	var op frame.Op
 	op.Kind = frame.CancelAll
-	if number != frame.AllMarkets {
+	if number != allMarkets {
 		if !x.isPresent(x.account, number) {
 			return OK
 		}

@@ -81,7 +81,7 @@ func (o *openingWriter) add(account Account) error {
 	}
 	o.block = append(append(o.block, account.PublicKey[:]...), byte(len(account.Holdings)))
 	for _, h := range account.Holdings {
-		o.block = binary.AppendUvarint(append(o.block, h.Asset), h.Amount)
+		o.block = binary.AppendUvarint(append(o.block, byte(h.Asset)), h.Amount)
 	}
 	if o.keys = append(o.keys, account.PublicKey); len(o.keys) == blockAccounts {
 		o.endBlock()
@@ -198,7 +198,7 @@ func (a *Account) decode(data []byte) int {
 		if size <= 0 {
 			return 0
 		}
-		a.Holdings = append(a.Holdings, Holding{Asset: data[at], Amount: amount})
+		a.Holdings = append(a.Holdings, Holding{Asset: uint16(data[at]), Amount: amount})
 		at += 1 + size
 	}
 	return at

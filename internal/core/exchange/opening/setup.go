@@ -33,7 +33,7 @@ func DefaultRoom() Room {
 // Market is one order book. An order for n lots at price p trades n×Lot units
 // of Base for n×p×Tick units of Quote, so nothing is ever rounded.
 type Market struct {
-	Base, Quote uint8
+	Base, Quote uint16
 	Lot, Tick   uint64
 }
 
@@ -73,7 +73,7 @@ type Account struct {
 
 // Holding is an opening balance.
 type Holding struct {
-	Asset  uint8
+	Asset  uint16
 	Amount uint64
 }
 

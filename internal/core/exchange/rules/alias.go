@@ -73,11 +73,11 @@ func (x *exchange) makeRoomForAliases(c *aliasClaim, t *terms, count uint8) (fee
 
 // hasSimilar names a transfer's aliases, and reports whether an equal payment that its payer has not ruled out holds one.
 func (x *exchange) hasSimilar(c *aliasClaim, t *terms, op *frame.Op) bool {
-	var spelling [8 + 8 + 4 + 4 + 1]byte // alias, amount, payer, payee, asset
+	var spelling [8 + 8 + 4 + 4 + 2]byte // alias, amount, payer, payee, asset
 	binary.LittleEndian.PutUint64(spelling[8:], op.Amount)
 	binary.LittleEndian.PutUint32(spelling[16:], x.account)
 	binary.LittleEndian.PutUint32(spelling[20:], uint32(op.Account))
-	spelling[24] = op.Asset
+	binary.LittleEndian.PutUint16(spelling[24:], op.Asset)
 	for i := range op.Aliases.Count {
 		var holder aliasCell
 		binary.LittleEndian.PutUint64(spelling[:], op.Aliases.Names[i])

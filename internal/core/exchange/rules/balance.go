@@ -12,16 +12,16 @@ type purse struct {
 	slot  uint8
 }
 
-func (x *exchange) findPurse(account uint32, asset uint8) purse {
+func (x *exchange) findPurse(account uint32, asset uint16) purse {
 	index := accountRegion | uint64(account)
 	if asset == 0 {
 		return purse{index, 1}
 	}
 	owner := get[accountCell](x.host, index)
 	switch {
-	case owner.assets[0] == asset:
+	case uint16(owner.assets[0]) == asset:
 		return purse{index, 2}
-	case owner.assets[1] == asset:
+	case uint16(owner.assets[1]) == asset:
 		return purse{index, 3}
 	case owner.wallet == 0:
 		return purse{}
@@ -30,16 +30,16 @@ func (x *exchange) findPurse(account uint32, asset uint8) purse {
 	if group == 0 {
 		return purse{}
 	}
-	return purse{group.in(walletRegion), asset % 4}
+	return purse{group.in(walletRegion), uint8(asset % 4)}
 }
 
 // newPurse makes room for an asset that findPurse does not find.
-func (x *exchange) newPurse(account uint32, asset uint8) purse {
+func (x *exchange) newPurse(account uint32, asset uint16) purse {
 	index := accountRegion | uint64(account)
 	owner := edit[accountCell](x.host, index)
 	for i := range uint8(len(owner.assets)) {
 		if owner.assets[i] == 0 {
-			owner.assets[i] = asset
+			owner.assets[i] = uint8(asset)
 			return purse{index, 2 + i}
 		}
 	}
@@ -48,7 +48,7 @@ func (x *exchange) newPurse(account uint32, asset uint8) purse {
 	}
 	group := x.newWalletCell()
 	edit[table](x.host, owner.wallet.in(walletRegion))[asset/4%16] = group
-	return purse{group.in(walletRegion), asset % 4}
+	return purse{group.in(walletRegion), uint8(asset % 4)}
 }
 
 func (x *exchange) newWalletCell() ref {
@@ -63,7 +63,7 @@ func (x *exchange) availableIn(p purse) uint64 {
 	return get[walletCell](x.host, p.index)[p.slot&3].available
 }
 
-func (x *exchange) available(account uint32, asset uint8) uint64 {
+func (x *exchange) available(account uint32, asset uint16) uint64 {
 	amount := x.availableIn(x.findPurse(account, asset))
 	x.host.Commit()
 	return amount
@@ -71,7 +71,7 @@ func (x *exchange) available(account uint32, asset uint8) uint64 {
 
 // adjust adds to a balance's two parts, and returns their new sum. Adding -n
 // subtracts n; the caller has checked that n is there.
-func (x *exchange) adjust(account uint32, asset uint8, available, held uint64) uint64 {
+func (x *exchange) adjust(account uint32, asset uint16, available, held uint64) uint64 {
 	p := x.findPurse(account, asset)
 	if p.index == 0 {
 		p = x.newPurse(account, asset)
@@ -89,7 +89,7 @@ func (x *exchange) adjustIn(p purse, available, held uint64) uint64 {
 }
 
 // debit takes an amount that is not 0 from an account's available balance, if there is enough.
-func (x *exchange) debit(account, other uint32, asset uint8, amount uint64, why Reason) bool {
+func (x *exchange) debit(account, other uint32, asset uint16, amount uint64, why Reason) bool {
 	p := x.findPurse(account, asset)
 	if x.availableIn(p) < amount {
 		x.host.Commit()
@@ -99,13 +99,13 @@ func (x *exchange) debit(account, other uint32, asset uint8, amount uint64, why 
 	return true
 }
 
-func (x *exchange) credit(account, other uint32, asset uint8, amount uint64, why Reason) {
+func (x *exchange) credit(account, other uint32, asset uint16, amount uint64, why Reason) {
 	after := x.adjust(account, asset, amount, 0)
 	x.host.recordBalance(Credited, account, other, asset, amount, after, why)
 }
 
 // pay moves available money, if there is enough.
-func (x *exchange) pay(from, to uint32, asset uint8, amount uint64, why Reason) bool {
+func (x *exchange) pay(from, to uint32, asset uint16, amount uint64, why Reason) bool {
 	if !x.debit(from, to, asset, amount, why) {
 		return false
 	}
@@ -114,7 +114,7 @@ func (x *exchange) pay(from, to uint32, asset uint8, amount uint64, why Reason) 
 }
 
 // checkFunds says whether the signer has an amount of an asset available, and a fee besides.
-func (x *exchange) checkFunds(asset uint8, amount, fee uint64) Outcome {
+func (x *exchange) checkFunds(asset uint16, amount, fee uint64) Outcome {
 	available := x.available(x.account, asset)
 	switch {
 	case available < amount:

@@ -51,7 +51,7 @@ func (x *exchange) deposit(item *frame.DepositItem) Outcome {
 }
 
 // addToTotal is the one overflow check that crediting needs.
-func (x *exchange) addToTotal(asset uint8, amount uint64) bool {
+func (x *exchange) addToTotal(asset uint16, amount uint64) bool {
 	var sums totals
 	x.host.Load(totalsIndex(asset), raw(&sums))
 	if sums[asset%8]+amount < amount {
@@ -62,14 +62,14 @@ func (x *exchange) addToTotal(asset uint8, amount uint64) bool {
 	return true
 }
 
-func (x *exchange) takeFromTotal(asset uint8, amount uint64) {
+func (x *exchange) takeFromTotal(asset uint16, amount uint64) {
 	var sums totals
 	x.host.Load(totalsIndex(asset), raw(&sums))
 	sums[asset%8] -= amount
 	x.host.Store(totalsIndex(asset), raw(&sums))
 }
 
-func totalsIndex(asset uint8) uint64 { return totalsStart + uint64(asset/8) }
+func totalsIndex(asset uint16) uint64 { return totalsStart + uint64(asset/8) }
 
 func (x *exchange) withdraw(op *frame.Op) Outcome {
 	switch {
@@ -127,7 +127,7 @@ func (x *exchange) clearPaid() {
 	}
 }
 
-func (x *exchange) appendWithdrawal(to *[32]byte, asset uint8, amount uint64) {
+func (x *exchange) appendWithdrawal(to *[32]byte, asset uint16, amount uint64) {
 	var encoded cell
 	var w frame.Withdrawal
 	w.To, w.Asset, w.Amount = *to, asset, amount

@@ -34,7 +34,7 @@ func (v View) Extents() []state.Extent {
 	if markets > marketsPerWord {
 		extents = append(extents, extent(presenceRegion, 0, uint64(c.accounts)/2+1))
 	}
-	for number := range uint8(markets) {
+	for number := range uint16(markets) {
 		if pooled := read[marketCell](v, marketsStart+uint64(number)).pooled; pooled != 0 {
 			extents = append(extents, extent(marketBase(number), 0, uint64(pricesAt+pooled)+1))
 		}

@@ -64,7 +64,7 @@ func (g *grantCell) allows(m *market, op *frame.Op, lots, fee uint64) Outcome {
 	worst, _ := g.against(m, op.Side, uint32(op.Price), lots)
 	left := g.maxLoss - g.lost - g.reserved
 	feesLeft := uint64(g.fees)
-	if m.quote == FeeAsset {
+	if m.quote() == FeeAsset {
 		feesLeft = left - min(left, worst)
 	}
 	if worst > left || fee > feesLeft {
@@ -94,7 +94,7 @@ func (g *grantCell) trade(m *market, side frame.Side, price uint32, lots uint64)
 }
 
 func (g *grantCell) payFee(m *market) {
-	if m.quote == FeeAsset {
+	if m.quote() == FeeAsset {
 		g.lost += m.fee
 	} else {
 		g.fees -= uint32(m.fee)
@@ -210,7 +210,7 @@ func (m *market) addGrant(index uint64, key *keyCell) ref {
 	at := m.take()
 	g := edit[grantCell](m.host, m.at(at))
 	*g = grantCell{}
-	g.key, g.older, key.grants = index, key.grants, m.number+1
+	g.key, g.older, key.grants = index, key.grants, uint8(m.number)+1
 	m.insert(&p, at)
 	m.orders++
 	m.host.Commit()

@@ -145,9 +145,9 @@ type referenceCell struct {
 	amount       uint64
 	payer, payee uint32
 	day          uint32
-	asset        uint8
+	asset        uint16
 	aliases      uint8 // how many it carried, which follow each other in their ring
-	Unused       [6]byte
+	Unused       [5]byte
 	firstAlias   ref
 }
 
@@ -167,17 +167,21 @@ type walletCell [4]balance
 type table [16]ref
 
 type marketCell struct {
-	lot, tick   uint64
-	Edition0    [4]uint32
-	base, quote uint8
+	lot, tick uint64
+	Edition0  [4]uint32
+	assets    [2]uint8 // the low bytes of the base and the quote
 
 	spares       uint16 // how many cells spare lists
 	spare        ref
 	pooled       ref    // how many cells the pool has ever had
 	front        [2]ref // the queue with the best price, by side
 	orders, room uint32
-	Unused       uint32
+	assetsHigh   [2]uint8
+	Unused       [2]byte
 }
+
+func (m *marketCell) base() uint16  { return uint16(m.assetsHigh[0])<<8 | uint16(m.assets[0]) }
+func (m *marketCell) quote() uint16 { return uint16(m.assetsHigh[1])<<8 | uint16(m.assets[1]) }
 
 // cell is what the host loads and stores.
 type cell = [64]byte

@@ -22,7 +22,9 @@ const (
 // marketCells is a little under 2^refBits. With a power of two, the hottest cells of all markets would compete for one set of the cache.
 const marketCells = 1<<refBits - 1<<19 + 67
 
-func marketBase(number uint8) uint64 { return marketRegion + uint64(number)*marketCells }
+func marketBase(number uint16) uint64 {
+	return marketRegion + uint64(min(number, MaxMarkets))*marketCells
+}
 
 func ordersOf(account uint32) slot  { return slot{ref(account % orderRoots / 16), uint8(account % 16)} }
 func pricesOf(side frame.Side) slot { return slot{pricesAt, uint8(side & 1)} }
@@ -91,7 +93,7 @@ type market struct {
 	marketCell
 	host    *Host
 	first   uint64 // of its cells
-	number  uint8
+	number  uint16
 	changed bool
 
 	taker, takerID uint32 // the incoming order
@@ -101,7 +103,7 @@ type market struct {
 	changes        [maxChanges]change
 }
 
-func (m *market) open(h *Host, number uint8) {
+func (m *market) open(h *Host, number uint16) {
 	h.Load(marketsStart+uint64(number), raw(&m.marketCell))
 	m.host, m.first, m.number, m.changed, m.count, m.placer.grant = h, marketBase(number), number, false, 0, 0
 }

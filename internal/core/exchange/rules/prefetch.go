@@ -34,7 +34,7 @@ type search struct {
 	at     *state.Cell
 	key    uint64
 	link   link // that led here
-	market uint8
+	market uint16
 	goal   goal
 	atRoot bool
 }
@@ -72,7 +72,7 @@ func (s *scout) flush() {
 	s.count = 0
 }
 
-func (h *Host) search(index uint64, g goal, market uint8, key uint64) *search {
+func (h *Host) search(index uint64, g goal, market uint16, key uint64) *search {
 	h.scout.next = append(h.scout.next, search{})
 	s := &h.scout.next[len(h.scout.next)-1]
 	s.at, s.goal, s.market, s.key = h.fetch(index), g, market, key
@@ -101,7 +101,7 @@ func (h *Host) finishScouting() {
 }
 
 // scoutBook starts the searches that an order, a cancel or a cancel-all needs in one market.
-func (h *Host) scoutBook(market uint8, account uint32, op *frame.Op) {
+func (h *Host) scoutBook(market uint16, account uint32, op *frame.Op) {
 	switch op.Kind {
 	case frame.PlaceOrder:
 		h.scoutOrder(market, account, op.OrderID, toName)
@@ -118,14 +118,14 @@ func (h *Host) scoutBook(market uint8, account uint32, op *frame.Op) {
 	}
 }
 
-func (h *Host) scoutOrder(market uint8, account, id uint32, g goal) {
+func (h *Host) scoutOrder(market uint16, account, id uint32, g goal) {
 	root := ordersOf(account)
 	s := h.search(root.cell.in(marketBase(market)), g, market, orderKey(account, id))
 	s.atRoot, s.link = true, (idBits/4+1)<<refBits // as if it forked on the account's last digit
 }
 
 // scoutPrice leaves out a price near the best one of a small book. Ordinary orders are, and the few cells on their paths stay in the cache.
-func (h *Host) scoutPrice(market uint8, side frame.Side, price uint32, g goal) {
+func (h *Host) scoutPrice(market uint16, side frame.Side, price uint32, g goal) {
 	const nearBits, smallBook = 8, 1 << 16
 	base, key := marketBase(market), uint64(rank(side, price))
 	m := as[marketCell](h.Peek(marketsStart + uint64(market)))
@@ -135,25 +135,25 @@ func (h *Host) scoutPrice(market uint8, side frame.Side, price uint32, g goal) {
 	}
 }
 
-func (h *Host) follow(l link, g goal, market uint8, key uint64) {
+func (h *Host) follow(l link, g goal, market uint16, key uint64) {
 	if l != 0 {
 		h.search(l.ref().in(marketBase(market)), g, market, key).link = l
 	}
 }
 
 // scoutBalance starts the search for an account's balance of an asset.
-func (h *Host) scoutBalance(account uint64, asset uint8) { h.scoutBalances(account, asset, asset) }
+func (h *Host) scoutBalance(account uint64, asset uint16) { h.scoutBalances(account, asset, asset) }
 
-func (h *Host) scoutBalances(account uint64, one, other uint8) {
+func (h *Host) scoutBalances(account uint64, one, other uint16) {
 	if one|other == 0 {
 		h.fetch(accountIndex(account))
 	} else {
-		h.search(accountIndex(account), toPurse, 0, uint64(one)<<8|uint64(other))
+		h.search(accountIndex(account), toPurse, 0, uint64(one)<<16|uint64(other))
 	}
 }
 
-func (a *accountCell) keepsInWallet(asset uint8) bool {
-	return a.wallet != 0 && asset != 0 && a.assets[0] != asset && a.assets[1] != asset
+func (a *accountCell) keepsInWallet(asset uint16) bool {
+	return a.wallet != 0 && asset != 0 && uint16(a.assets[0]) != asset && uint16(a.assets[1]) != asset
 }
 
 func (h *Host) advance(s *search) {
@@ -177,25 +177,25 @@ func (h *Host) advance(s *search) {
 		h.fetch(sweepIndex(order.account))
 		h.fetchGrant(s.market, order)
 	case toPurse:
-		if owner := as[accountCell](s.at); owner.keepsInWallet(uint8(s.key>>8)) || owner.keepsInWallet(uint8(s.key)) {
+		if owner := as[accountCell](s.at); owner.keepsInWallet(uint16(s.key>>16)) || owner.keepsInWallet(uint16(s.key)) {
 			h.search(owner.wallet.in(walletRegion), toWallet, 0, s.key)
 		}
 	case toWallet:
-		h.fetch(as[table](s.at)[s.key>>8/4%16].in(walletRegion))
+		h.fetch(as[table](s.at)[s.key>>16/4%16].in(walletRegion))
 		h.fetch(as[table](s.at)[s.key/4%16].in(walletRegion))
 	case toPresence:
 		h.advanceAtOwner(s, uint32(as[accountCell](s.at).orders))
 	}
 }
 
-func (h *Host) fetchGrant(market uint8, order *restingCell) {
+func (h *Host) fetchGrant(market uint16, order *restingCell) {
 	if order.by.grant != 0 {
 		h.fetch(order.by.grant.in(marketBase(market)))
 	}
 }
 
 // scoutGrant starts the search for a key's grant.
-func (h *Host) scoutGrant(market uint8, key uint64) {
+func (h *Host) scoutGrant(market uint16, key uint64) {
 	root := grantsRoot()
 	h.follow(as[fork](h.Peek(root.cell.in(marketBase(market))))[root.entry], toLeaf, market, key)
 }
@@ -220,7 +220,7 @@ func (h *Host) advanceAtFork(s *search, next link) {
 // advanceAtOwner starts a cancel-all's searches, in the markets whose bits are in the account's own cell.
 func (h *Host) advanceAtOwner(s *search, present uint32) {
 	account := uint32(s.key)
-	for market := uint8(0); present != 0 && h.scout.branches > 0; market, present = market+1, present>>1 {
+	for market := uint16(0); present != 0 && h.scout.branches > 0; market, present = market+1, present>>1 {
 		if present&1 != 0 && (s.market == market || s.market == frame.AllMarkets) {
 			h.scout.branches--
 			h.scoutOrder(market, account, 0, toAll)
@@ -234,9 +234,9 @@ func (h *Host) advanceAtOwner(s *search, present uint32) {
 }
 
 // scoutStakes starts the searches for both of an account's balances that a market trades.
-func (h *Host) scoutStakes(market uint8, account uint32) {
+func (h *Host) scoutStakes(market uint16, account uint32) {
 	m := as[marketCell](h.Peek(marketsStart + uint64(market)))
-	h.scoutBalances(uint64(account), m.base, m.quote)
+	h.scoutBalances(uint64(account), m.base(), m.quote())
 }
 
 // scoutOps operations are fetched for at a time. With many more, the first ones' pages would have left the TLB by their turn.
@@ -360,7 +360,7 @@ func (h *Host) prefetchOwners(m *market) {
 		return
 	}
 	for i := range m.count {
-		h.scoutBalances(uint64(m.changes[i].account), m.base, m.quote)
+		h.scoutBalances(uint64(m.changes[i].account), m.base(), m.quote())
 	}
 	h.finishScouting()
 }

@@ -10,7 +10,7 @@ type presenceCell [2][(MaxMarkets + 1) / marketsPerWord]uint32
 func presenceIndex(account uint32) uint64 { return presenceRegion | uint64(account/2) }
 
 // presence returns the word that has a market's bit.
-func (x *exchange) presence(account uint32, market uint8) (word uint32) {
+func (x *exchange) presence(account uint32, market uint16) (word uint32) {
 	if market < marketsPerWord {
 		word = uint32(get[accountCell](x.host, accountRegion|uint64(account)).orders)
 	} else {
@@ -20,31 +20,31 @@ func (x *exchange) presence(account uint32, market uint8) (word uint32) {
 	return word
 }
 
-func (x *exchange) isPresent(account uint32, market uint8) bool {
+func (x *exchange) isPresent(account uint32, market uint16) bool {
 	return x.presence(account, market)>>(market%marketsPerWord)&1 != 0
 }
 
 // presentFrom returns the first market from a number on in which the signer has orders.
-func (x *exchange) presentFrom(market uint64) (_ uint8, found bool) {
+func (x *exchange) presentFrom(market uint64) (_ uint16, found bool) {
 	for ; market < x.params.markets; market += marketsPerWord - market%marketsPerWord {
-		if present := x.presence(x.account, uint8(market)) >> (market % marketsPerWord); present != 0 {
+		if present := x.presence(x.account, uint16(market)) >> (market % marketsPerWord); present != 0 {
 			for ; present&1 == 0; present >>= 1 {
 				market++
 			}
-			return uint8(market), true
+			return uint16(market), true
 		}
 	}
 	return 0, false
 }
 
-func (x *exchange) editPresence(owner *accountCell, account uint32, market uint8) *uint32 {
+func (x *exchange) editPresence(owner *accountCell, account uint32, market uint16) *uint32 {
 	if market < marketsPerWord {
 		return (*uint32)(&owner.orders)
 	}
 	return &edit[presenceCell](x.host, presenceIndex(account))[account%2][market/marketsPerWord]
 }
 
-func (x *exchange) countOrder(account uint32, market uint8) {
+func (x *exchange) countOrder(account uint32, market uint16) {
 	owner := edit[accountCell](x.host, accountRegion|uint64(account))
 	owner.openOrders++
 	*x.editPresence(owner, account, market) |= 1 << (market % marketsPerWord)
@@ -52,7 +52,7 @@ func (x *exchange) countOrder(account uint32, market uint8) {
 }
 
 // discountOrder undoes countOrder. Last says that the account has no other order in the market.
-func (x *exchange) discountOrder(account uint32, market uint8, last bool) {
+func (x *exchange) discountOrder(account uint32, market uint16, last bool) {
 	owner := edit[accountCell](x.host, accountRegion|uint64(account))
 	owner.openOrders--
 	if last {

@@ -16,7 +16,7 @@ func (h *Host) recordTx(tx *frame.Entry, account uint32, status Status, work uin
 	h.Recorder.EndTx(tx, account, status, work)
 }
 
-func (h *Host) recordBalance(kind EventKind, account, other uint32, asset uint8, amount, after uint64, why Reason) {
+func (h *Host) recordBalance(kind EventKind, account, other uint32, asset uint16, amount, after uint64, why Reason) {
 	h.Recorder.AddBalance(kind, account, other, asset, amount, after, why)
 }
 

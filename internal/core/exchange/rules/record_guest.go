@@ -9,15 +9,15 @@ import (
 
 // The guest keeps no record and has no cache to warm.
 
-func (*Host) prefetch(*Scratch)                                                      {}
-func (*Host) prefetchSpares(*market)                                                 {}
-func (*Host) prefetchOwners(*market)                                                 {}
-func (*Host) prefetchMakers(*market, frame.Side)                                     {}
-func (*Host) recordChange(*market, *change)                                          {}
-func (*Host) recordDropped(*market, *frame.Op, uint64)                               {}
-func (*Host) recordFrame(Verdict)                                                    {}
-func (*Host) recordTx(*frame.Entry, uint32, Status, uint32)                          {}
-func (*Host) recordOutcome(Outcome)                                                  {}
-func (*Host) recordBalance(EventKind, uint32, uint32, uint8, uint64, uint64, Reason) {}
-func (*Host) recordWithdrawal(uint64, uint32, *frame.Withdrawal)                     {}
-func (*Host) recordKey(uint64, *keyCell)                                             {}
+func (*Host) prefetch(*Scratch)                                                       {}
+func (*Host) prefetchSpares(*market)                                                  {}
+func (*Host) prefetchOwners(*market)                                                  {}
+func (*Host) prefetchMakers(*market, frame.Side)                                      {}
+func (*Host) recordChange(*market, *change)                                           {}
+func (*Host) recordDropped(*market, *frame.Op, uint64)                                {}
+func (*Host) recordFrame(Verdict)                                                     {}
+func (*Host) recordTx(*frame.Entry, uint32, Status, uint32)                           {}
+func (*Host) recordOutcome(Outcome)                                                   {}
+func (*Host) recordBalance(EventKind, uint32, uint32, uint16, uint64, uint64, Reason) {}
+func (*Host) recordWithdrawal(uint64, uint32, *frame.Withdrawal)                      {}
+func (*Host) recordKey(uint64, *keyCell)                                              {}

@@ -5,7 +5,7 @@ import . "github.com/tidewell/quayside/internal/core/exchange/events"
 // need is what an order asks of its owner's account.
 type need struct {
 	amount, fee uint64
-	asset       uint8
+	asset       uint16
 	rests       bool // it may become an open order
 	full        bool // and its market has no room
 }
@@ -54,7 +54,7 @@ func (x *exchange) settle(m *market) {
 }
 
 // move is one of the four parts of a trade.
-func (x *exchange) move(kind EventKind, account, other uint32, asset uint8, available, held uint64) {
+func (x *exchange) move(kind EventKind, account, other uint32, asset uint16, available, held uint64) {
 	amount := available + held
 	if kind == Debited {
 		amount = -amount

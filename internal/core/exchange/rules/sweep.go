@@ -21,10 +21,9 @@ type placer struct {
 // sweepState is empty unless the account's sweep is under way.
 type sweepState struct {
 	id       uint32 // with market, the first name that it has not passed
-	market   uint8
+	market   uint16
 	underWay bool
 	keyless  Reason // why the orders that name no key have ended, if they have
-	Unused   uint8
 }
 
 const sweepsPerCell = 8
@@ -95,7 +94,7 @@ func (x *exchange) sweepFor(index uint64, key *keyCell) Outcome {
 		if !x.work.fill() {
 			return More
 		}
-		m.open(x.host, key.grants-1)
+		m.open(x.host, uint16(key.grants)-1)
 		m.removeGrant(index, key)
 		m.close()
 		x.host.Store(keyRegion|index, raw(key))

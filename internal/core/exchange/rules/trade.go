@@ -9,11 +9,11 @@ import (
 
 // stake returns what an order must hold: the quote that it would pay, or the
 // base that it would give. checkOrder has ruled out overflow.
-func (m *marketCell) stake(side frame.Side, price uint32, lots uint64) (asset uint8, amount uint64) {
+func (m *marketCell) stake(side frame.Side, price uint32, lots uint64) (asset uint16, amount uint64) {
 	if side == frame.Buy {
-		return m.quote, lots * uint64(price) * m.tick
+		return m.quote(), lots * uint64(price) * m.tick
 	}
-	return m.base, lots * m.lot
+	return m.base(), lots * m.lot
 }
 
 func (m *marketCell) checkOrder(op *frame.Op) Outcome {
@@ -43,7 +43,7 @@ func (x *exchange) trade(op *frame.Op) Outcome {
 }
 
 // tradeIn is the part of an operation that belongs to one market. It reaches accounts only through admit and settle.
-func (x *exchange) tradeIn(number uint8, op *frame.Op) (outcome Outcome) {
+func (x *exchange) tradeIn(number uint16, op *frame.Op) (outcome Outcome) {
 	m := &x.host.market
 	m.open(x.host, number)
 	switch op.Kind {
@@ -168,7 +168,7 @@ func (x *exchange) cancelEach(m *market) Outcome {
 }
 
 // cancelAll visits only the markets in which the signer has orders, since one unit of work could not pay for a search.
-func (x *exchange) cancelAll(number uint8) Outcome {
+func (x *exchange) cancelAll(number uint16) Outcome {
 	var op frame.Op
 	op.Kind = frame.CancelAll
 	if number != frame.AllMarkets {
@@ -186,7 +186,7 @@ func (x *exchange) cancelAll(number uint8) Outcome {
 }
 
 // cancelAllIn does not search for an order that it could not pay to remove.
-func (x *exchange) cancelAllIn(market uint8, op *frame.Op) Outcome {
+func (x *exchange) cancelAllIn(market uint16, op *frame.Op) Outcome {
 	if !x.work.affordsRemoval() {
 		return More
 	}

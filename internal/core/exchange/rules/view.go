@@ -44,7 +44,7 @@ func (v View) Setup() opening.Setup {
 	setup := opening.Setup{Assets: int(p.assets), Fees: p.fees, Edition: p.edition}
 	for number := range p.markets {
 		m := read[marketCell](v, marketsStart+number)
-		setup.Markets = append(setup.Markets, opening.Market{Base: m.base, Quote: m.quote, Lot: m.lot, Tick: m.tick})
+		setup.Markets = append(setup.Markets, opening.Market{Base: m.base(), Quote: m.quote(), Lot: m.lot, Tick: m.tick})
 	}
 	return setup
 }
@@ -78,7 +78,7 @@ func (v View) keysInUse() uint32 { return v.counters().keys - read[terms](v, ter
 func (v View) Totals() []uint64 {
 	sums := make([]uint64, read[params](v, paramsIndex).assets)
 	for asset := range sums {
-		sums[asset] = read[totals](v, totalsIndex(uint8(asset)))[asset%8]
+		sums[asset] = read[totals](v, totalsIndex(uint16(asset)))[asset%8]
 	}
 	return sums
 }
@@ -153,7 +153,7 @@ type Account struct {
 
 // Balance is what an account owns of one asset.
 type Balance struct {
-	Asset     uint8
+	Asset     uint16
 	Available uint64
 	Held      uint64 // for open orders
 }
@@ -162,7 +162,7 @@ type Balance struct {
 func (b Balance) Total() uint64 { return b.Available + b.Held }
 
 // Balance returns the account's balance of an asset.
-func (a Account) Balance(asset uint8) Balance {
+func (a Account) Balance(asset uint16) Balance {
 	for _, b := range a.Balances {
 		if b.Asset == asset {
 			return b
@@ -175,7 +175,7 @@ func (a Account) Balance(asset uint8) Balance {
 func (v View) Account(number uint64) (Account, bool) { return readAccount(number, v.store.Get) }
 
 // Balance returns one balance of an account. It is zero if the account does not exist.
-func (v View) Balance(account uint64, asset uint8) Balance {
+func (v View) Balance(account uint64, asset uint16) Balance {
 	a, _ := v.Account(account)
 	return a.Balance(asset)
 }
@@ -185,14 +185,14 @@ func readAccount(number uint64, get func(state.Index) *state.Cell) (Account, boo
 	var owner accountCell
 	*raw(&owner) = *get(state.Index(accountIndex(number)))
 	account := Account{Number: number, OpenOrders: int(owner.openOrders)}
-	add := func(asset uint8, b balance) {
+	add := func(asset uint16, b balance) {
 		if b != (balance{}) {
 			account.Balances = append(account.Balances, Balance{Asset: asset, Available: b.available, Held: b.held})
 		}
 	}
 	add(0, owner.balances[0])
 	for i, asset := range owner.assets {
-		add(asset, owner.balances[1+i])
+		add(uint16(asset), owner.balances[1+i])
 	}
 	var directory table
 	if owner.wallet != 0 {
@@ -205,7 +205,7 @@ func readAccount(number uint64, get func(state.Index) *state.Cell) (Account, boo
 		var wallet walletCell
 		*raw(&wallet) = *get(state.Index(at.in(walletRegion)))
 		for i, b := range wallet {
-			add(uint8(group*len(wallet)+i), b)
+			add(uint16(group*len(wallet)+i), b)
 		}
 	}
 	slices.SortFunc(account.Balances, func(a, b Balance) int { return cmp.Compare(a.Asset, b.Asset) })

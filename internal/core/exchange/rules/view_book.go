@@ -8,7 +8,7 @@ import (
 )
 
 // Order returns one open order by its name.
-func (v View) Order(account uint64, market uint8, id uint32) (Order, bool) {
+func (v View) Order(account uint64, market uint16, id uint32) (Order, bool) {
 	if market == frame.AllMarkets {
 		return Order{}, false
 	}
@@ -21,8 +21,8 @@ func (v View) Order(account uint64, market uint8, id uint32) (Order, bool) {
 
 // OrdersFrom returns up to limit of an account's open orders in a market, or in [frame.AllMarkets], by market
 // and then id. It starts from the order with a market and an id, or the next after it, and reads little more than it returns.
-func (v View) OrdersFrom(account uint64, market, fromMarket uint8, fromID uint32, limit int) (orders []Order) {
-	for number := range uint8(read[params](v, paramsIndex).markets) {
+func (v View) OrdersFrom(account uint64, market, fromMarket uint16, fromID uint32, limit int) (orders []Order) {
+	for number := range uint16(read[params](v, paramsIndex).markets) {
 		switch {
 		case number < fromMarket || market != frame.AllMarkets && market != number:
 		case number == fromMarket:
@@ -35,7 +35,7 @@ func (v View) OrdersFrom(account uint64, market, fromMarket uint8, fromID uint32
 }
 
 // appendOrders adds an account's orders in a market from an id on, until there are limit in all.
-func (v View) appendOrders(orders []Order, account uint64, market uint8, fromID uint32, limit int) []Order {
+func (v View) appendOrders(orders []Order, account uint64, market uint16, fromID uint32, limit int) []Order {
 	if account >= MaxAccounts || len(orders) >= limit {
 		return orders
 	}
@@ -53,7 +53,7 @@ func (v View) appendOrders(orders []Order, account uint64, market uint8, fromID 
 }
 
 // Depth returns up to limit levels of one side of a market, best first.
-func (v View) Depth(market uint8, side frame.Side, limit int) (levels []Level) {
+func (v View) Depth(market uint16, side frame.Side, limit int) (levels []Level) {
 	if limit <= 0 {
 		return nil
 	}
@@ -66,7 +66,7 @@ func (v View) Depth(market uint8, side frame.Side, limit int) (levels []Level) {
 }
 
 // visit yields the leaves of a trie whose keys are from or higher, in rising order, until yield returns false.
-func (v View) visit(market uint8, root slot, from uint64, yield func(index uint64) bool) {
+func (v View) visit(market uint16, root slot, from uint64, yield func(index uint64) bool) {
 	base := marketBase(market)
 	// Below a link that is past, every key is known to be high enough.
 	var below func(l link, past bool) bool

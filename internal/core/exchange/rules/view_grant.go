@@ -11,7 +11,7 @@ import (
 
 // Grant is what a trading key may lose in one market, and what is left of that.
 type Grant struct {
-	Market                  uint8
+	Market                  uint16
 	Price                   uint64
 	MaxLoss, Lost, Reserved uint64
 	MayBuy, MaySell         uint64
@@ -22,7 +22,7 @@ type Grant struct {
 func (v View) Grants(index uint64) (grants []Grant) {
 	key := read[keyCell](v, keyRegion|index%MaxKeys)
 	for next := key.grants; next != 0 && !key.revoked; {
-		market := next - 1
+		market := uint16(next) - 1
 		next = 0
 		v.visit(market, grantsRoot(), index, func(at uint64) bool {
 			g := read[grantCell](v, at)

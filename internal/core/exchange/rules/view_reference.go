@@ -15,7 +15,7 @@ import (
 // Payment is the transfer that used a reference.
 type Payment struct {
 	To     uint64
-	Asset  uint8
+	Asset  uint16
 	Amount uint64
 }
 

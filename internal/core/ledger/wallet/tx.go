@@ -23,7 +23,7 @@ var le = binary.LittleEndian
 type Send struct {
 	Sequence uint64 // the signer's next, from 0
 	To       genesis.Address
-	Asset    uint8
+	Asset    uint16
 	Amount   uint64
 	Tip      uint64 // added to the fee, for an earlier place in the pools
 }
@@ -31,7 +31,7 @@ type Send struct {
 // Append appends the body.
 func (b *Send) Append(dst []byte) []byte {
 	dst = append(le.AppendUint64(dst, b.Sequence), b.To[:]...)
-	return AppendTip(le.AppendUint64(append(dst, b.Asset), b.Amount), b.Tip)
+	return AppendTip(le.AppendUint64(AppendAsset(dst, b.Asset), b.Amount), b.Tip)
 }
 
 // Inbox puts deposits, and then forced transactions, into the exchange with no
@@ -48,7 +48,7 @@ type Inbox struct {
 type Deposit struct {
 	Account   uint64   // an account number, or frame.NewAccount
 	PublicKey [32]byte // the new account's first key
-	Asset     uint8
+	Asset     uint16
 	Amount    uint64
 }
 
@@ -57,7 +57,7 @@ func (b *Inbox) Append(dst []byte) []byte {
 	dst = le.AppendUint32(le.AppendUint64(dst, b.Sequence), uint32(len(b.Deposits)))
 	for _, d := range b.Deposits {
 		dst = append(le.AppendUint64(dst, d.Account), d.PublicKey[:]...)
-		dst = le.AppendUint64(append(dst, d.Asset), d.Amount)
+		dst = le.AppendUint64(AppendAsset(dst, d.Asset), d.Amount)
 	}
 	dst = le.AppendUint32(dst, uint32(len(b.Forced)))
 	for _, forced := range b.Forced {
@@ -78,6 +78,9 @@ type Reserve struct {
 func (b *Reserve) Append(dst []byte) []byte {
 	return AppendTip(le.AppendUint64(le.AppendUint64(dst, b.Sequence), b.Amount), b.Tip)
 }
+
+// AppendAsset appends an asset's number as a varint, which for those of a genesis is one byte.
+func AppendAsset(dst []byte, asset uint16) []byte { return binary.AppendUvarint(dst, uint64(asset)) }
 
 // AppendTip leaves out a tip of 0, and so each transaction has one encoding.
 func AppendTip(dst []byte, tip uint64) []byte {

@@ -12,7 +12,7 @@ const maxOpenOrders = 65_535
 
 // OrderName names an order within its account.
 type OrderName struct {
-	Market uint8
+	Market uint16
 	ID     uint32
 }
 
@@ -31,7 +31,7 @@ type Order struct {
 
 // Trade is one fill, at the maker's price.
 type Trade struct {
-	Market                 uint8
+	Market                 uint16
 	TakerSells             bool
 	Price, Lots            uint64
 	Taker, Maker           uint64
@@ -49,7 +49,7 @@ type queue struct {
 // side holds one side's queues, best price first.
 type side []*queue
 
-func (x *Exchange) side(market uint8, sell bool) *side {
+func (x *Exchange) side(market uint16, sell bool) *side {
 	if sell {
 		return &x.books[market][1]
 	}
@@ -66,7 +66,7 @@ func (s side) find(price uint64, sell bool) (int, bool) {
 }
 
 // Depth returns one side of a market's book, best price first.
-func (x *Exchange) Depth(market uint8, sell bool) (levels []Level) {
+func (x *Exchange) Depth(market uint16, sell bool) (levels []Level) {
 	for _, q := range *x.side(market, sell) {
 		levels = append(levels, q.Level)
 	}
@@ -74,7 +74,7 @@ func (x *Exchange) Depth(market uint8, sell bool) (levels []Level) {
 }
 
 // cost returns what an order must hold for that many of its lots.
-func (x *Exchange) cost(o *Order, lots uint64) (asset uint8, amount uint64) {
+func (x *Exchange) cost(o *Order, lots uint64) (asset uint16, amount uint64) {
 	m := x.terms.Markets[o.Market]
 	if o.Sell {
 		return m.Base, lots * m.Lot
@@ -283,7 +283,7 @@ func (x *Exchange) cancel(account uint64, o *op) string {
 	return outcomeOK
 }
 
-func (x *Exchange) cancelAll(account uint64, market uint8) string {
+func (x *Exchange) cancelAll(account uint64, market uint16) string {
 	var orders []*Order
 	for _, order := range x.Accounts[account].Orders {
 		if market == allMarkets || order.Market == market {

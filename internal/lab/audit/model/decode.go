@@ -32,6 +32,7 @@ const (
 	aliasFlag     = 0x40
 	maxFeeFlag    = 0x20
 	noLimitFlag   = 0x40
+	wideTag       = 0x80
 	lastBlockTag  = 0x89
 	saltTag       = 0x8a
 
@@ -44,13 +45,14 @@ const (
 	maxFrameWork    = 8192
 	headerBytes     = 8
 	depositBytes    = 81
-	allMarkets      = 255
+	allMarkets      = 65_535
 	newAccount      = math.MaxUint64
 )
 
 type op struct {
 	kind, flags   byte
-	asset, market byte
+	asset, market uint16
+	wide          bool
 	target        uint64 // an account, a key or an order's id
 	amount        uint64 // of an asset, or of lots, or the most that a key may cost
 	price         uint64
@@ -83,6 +85,7 @@ type Frame struct {
 type reader struct {
 	rest []byte
 	bad  bool
+	high []byte // of the next operation's asset or market, until that is read
 }
 
 func (r *reader) take(n int) []byte {
@@ -105,13 +108,27 @@ func (r *reader) varint() uint64 {
 	return value
 }
 
+func (r *reader) number(o *op) uint16 {
+	number := uint16(r.take(1)[0])
+	if o.wide {
+		number, r.high = number+256*uint16(r.high[0]), nil
+		r.bad = r.bad || number < 255 || number == allMarkets
+	} else if number == 255 {
+		return allMarkets
+	}
+	return number
+}
+
 func (r *reader) op() (o op, more bool) {
 	tag := r.take(1)[0]
+	if tag == wideTag {
+		o.wide, r.high, tag = true, r.take(1), r.take(1)[0]
+	}
 	o.kind, o.flags = tag&0x0f, tag&0x70
 	allowed := byte(0)
 	switch o.kind {
 	case transfer:
-		o.asset, o.target, o.amount = r.take(1)[0], r.varint(), r.varint()
+		o.asset, o.target, o.amount = r.number(&o), r.varint(), r.varint()
 		switch o.flags &^ aliasFlag {
 		case textFlag:
 			o.reference, allowed = string(r.take(int(r.take(1)[0]))), textFlag
@@ -125,22 +142,22 @@ func (r *reader) op() (o op, more bool) {
 			r.aliases(&o)
 		}
 	case placeOrder:
-		o.market, o.target, o.price, o.amount = r.take(1)[0], r.varint(), r.varint(), r.varint()
+		o.market, o.target, o.price, o.amount = r.number(&o), r.varint(), r.varint(), r.varint()
 		if allowed = sellFlag | iocFlag; o.flags&iocFlag == 0 {
 			allowed |= postOnlyFlag
 		}
 	case replace:
-		o.market, o.target, o.price, o.amount = r.take(1)[0], r.varint(), r.varint(), r.varint()
+		o.market, o.target, o.price, o.amount = r.number(&o), r.varint(), r.varint(), r.varint()
 		allowed = sellFlag | postOnlyFlag
 	case grant:
-		o.market, o.target, o.price, o.amount = r.take(1)[0], r.varint(), r.varint(), r.varint()
+		o.market, o.target, o.price, o.amount = r.number(&o), r.varint(), r.varint(), r.varint()
 		o.loss, o.fees = r.varint(), r.varint()
 	case cancel:
-		o.market, o.target = r.take(1)[0], r.varint()
+		o.market, o.target = r.number(&o), r.varint()
 	case cancelAll:
-		o.market = r.take(1)[0]
+		o.market = r.number(&o)
 	case withdraw:
-		o.asset, o.key, o.amount = r.take(1)[0], [32]byte(r.take(32)), r.varint()
+		o.asset, o.key, o.amount = r.number(&o), [32]byte(r.take(32)), r.varint()
 	case openAccount:
 		o.key = [32]byte(r.take(32))
 	case addKey:
@@ -157,7 +174,7 @@ func (r *reader) op() (o op, more bool) {
 	default:
 		r.bad = true
 	}
-	if o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == replace || o.kind == cancel) && o.target > math.MaxUint32 {
+	if r.high != nil || o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == replace || o.kind == cancel) && o.target > math.MaxUint32 {
 		r.bad = true
 	}
 	return o, tag&moreFlag != 0
@@ -222,17 +239,21 @@ func DecodeSequenced(data []byte) Frame {
 type Deposit struct {
 	Account     uint64
 	Key, Refund [32]byte
-	Asset       uint8
+	Asset       uint16
 	Amount      uint64
 }
 
 // DecodeDeposit reads a deposit frame, which only the ledger can make.
 func DecodeDeposit(data []byte) (Deposit, bool) {
+	var high uint16
+	if len(data) == depositBytes+1 && data[depositBytes] != 0 {
+		high, data = uint16(data[depositBytes]), data[:depositBytes]
+	}
 	if len(data) != depositBytes {
 		return Deposit{}, false
 	}
 	return Deposit{
 		Account: binary.LittleEndian.Uint64(data), Key: [32]byte(data[8:]), Refund: [32]byte(data[40:]),
-		Asset: data[72], Amount: binary.LittleEndian.Uint64(data[73:]),
+		Asset: 256*high + uint16(data[72]), Amount: binary.LittleEndian.Uint64(data[73:]),
 	}, true
 }

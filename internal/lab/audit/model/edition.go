@@ -29,7 +29,7 @@ type referenceName struct {
 
 type payment struct {
 	to, amount uint64
-	asset      uint8
+	asset      uint16
 }
 
 type usedReference struct {
@@ -39,7 +39,7 @@ type usedReference struct {
 
 type exit struct {
 	account uint64
-	asset   uint8
+	asset   uint16
 }
 
 // Edition returns the edition of the rules in force.
@@ -73,7 +73,7 @@ func (x *Exchange) Reads(f Frame) bool {
 }
 
 func needsEdition2(o op) bool {
-	return o.kind >= replace || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0
+	return o.wide || o.kind >= replace || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0
 }
 
 // Affords reports whether a frame declares the work that its young keys cost, and from edition 2 all that it must keep. If not, it is skipped.

@@ -9,14 +9,14 @@ import (
 
 // Grant is what a trading key may lose in one market.
 type Grant struct {
-	Market               uint8
+	Market               uint16
 	Price, Lots, MaxLoss uint64
 	Lost, Fees           uint64
 	Bought, Sold         uint64 // lots, modulo 2^64
 }
 
 // grantIn returns the position of the grant for a market among the key's, or -1.
-func (k *Key) grantIn(market uint8) int {
+func (k *Key) grantIn(market uint16) int {
 	return slices.IndexFunc(k.Grants, func(g *Grant) bool { return g.Market == market })
 }
 

@@ -38,13 +38,13 @@ type Terms struct {
 
 // Market trades lots of Base for ticks of Quote.
 type Market struct {
-	Base, Quote uint8
+	Base, Quote uint16
 	Lot, Tick   uint64
 }
 
 // Balance is what an account has of one asset.
 type Balance struct {
-	Asset           uint8
+	Asset           uint16
 	Available, Held uint64
 }
 
@@ -75,7 +75,7 @@ type Key struct {
 // Withdrawal is money that the ledger owes.
 type Withdrawal struct {
 	To     [32]byte
-	Asset  uint8
+	Asset  uint16
 	Amount uint64
 }
 
@@ -138,7 +138,7 @@ func (x *Exchange) Open(key [32]byte) uint64 {
 }
 
 // Fund brings money in from outside.
-func (x *Exchange) Fund(account uint64, asset uint8, amount uint64) {
+func (x *Exchange) Fund(account uint64, asset uint16, amount uint64) {
 	x.totals[asset] += amount
 	x.changed(account)
 	x.balance(account, asset).Available += amount
@@ -169,7 +169,7 @@ func (x *Exchange) Signer(key uint64) *[32]byte {
 }
 
 // balance returns a pointer that is good until the next call.
-func (x *Exchange) balance(account uint64, asset uint8) *Balance {
+func (x *Exchange) balance(account uint64, asset uint16) *Balance {
 	a := &x.Accounts[account]
 	for i := range a.Balances {
 		if a.Balances[i].Asset == asset {
@@ -286,7 +286,7 @@ func (x *Exchange) run(signer uint64, o *op) string {
 	return x.register(key.Account, o)
 }
 
-func (x *Exchange) move(from, to uint64, asset uint8, amount uint64) bool {
+func (x *Exchange) move(from, to uint64, asset uint16, amount uint64) bool {
 	source := x.balance(from, asset)
 	if source.Available < amount {
 		return false

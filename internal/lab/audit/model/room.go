@@ -51,14 +51,14 @@ func (x *Exchange) shareOut() {
 }
 
 // bookRoom returns the room that a market's orders take from.
-func (x *Exchange) bookRoom(market uint8) share {
+func (x *Exchange) bookRoom(market uint16) share {
 	if x.used.markets != nil {
 		return x.used.markets[market]
 	}
 	return share{max(x.used.orders, x.used.cells), x.terms.Room.Orders}
 }
 
-func (x *Exchange) countOrder(market uint8, change int) {
+func (x *Exchange) countOrder(market uint16, change int) {
 	x.used.orders += uint64(change)
 	if x.used.markets != nil {
 		x.used.markets[market].orders += uint64(change)
@@ -89,7 +89,7 @@ func (x *Exchange) keyFee() (fee uint64, spare bool) {
 	return max(x.terms.AddKeyFee, 1) << (taken / lot), true
 }
 
-func (x *Exchange) roomForOrder(market uint8) bool {
+func (x *Exchange) roomForOrder(market uint16) bool {
 	room := x.bookRoom(market)
 	return fits(room.orders < room.limit, &x.Crowded.Books)
 }
@@ -114,7 +114,7 @@ func (s side) ownCells(at int) uint64 {
 	return uint64(1 + priceDigits - shared)
 }
 
-func (x *Exchange) crowdFee(market uint8, ioc bool) uint64 {
+func (x *Exchange) crowdFee(market uint16, ioc bool) uint64 {
 	if room := x.bookRoom(market); ioc || room.orders <= room.limit/2 {
 		return 0
 	}
@@ -122,7 +122,7 @@ func (x *Exchange) crowdFee(market uint8, ioc bool) uint64 {
 }
 
 // checkFunds says whether an account has an amount available, and a fee beside it.
-func (x *Exchange) checkFunds(account uint64, asset uint8, amount, fee uint64) string {
+func (x *Exchange) checkFunds(account uint64, asset uint16, amount, fee uint64) string {
 	if x.balance(account, asset).Available < amount {
 		return outcomeFunds
 	}

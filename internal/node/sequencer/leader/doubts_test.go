@@ -73,7 +73,7 @@ func mislead(t *testing.T, edition int, life uint64) (rests bool) {
 	const user, victim, payee, orders = 1, 2, 3, 200
 	r, sign := doubtRig(t, edition, 1<<14)
 	market := workload.Markets()[0]
-	balance := func(account uint64, asset uint8) (b exchange.Balance) {
+	balance := func(account uint64, asset uint16) (b exchange.Balance) {
 		r.leader.view.Read(func(posted exchange.View) { b = posted.Balance(account, asset) })
 		return b
 	}

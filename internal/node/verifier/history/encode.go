@@ -176,10 +176,10 @@ func appendEvent(dst []byte, tx byte, v *exchange.Event) []byte {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, v.Other), uint64(v.OtherOrderID))
 		fallthrough
 	case exchange.Rested, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
-		dst = binary.AppendUvarint(append(dst, v.Market, byte(v.Side)), v.Price)
+		dst = binary.AppendUvarint(append(dst, byte(v.Market), byte(v.Market>>8)<<1|byte(v.Side)), v.Price)
 		return binary.AppendUvarint(dst, uint64(v.OrderID))
 	default:
-		return binary.AppendUvarint(append(dst, v.Asset), v.Other)
+		return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(v.Asset)), v.Other)
 	}
 }
 

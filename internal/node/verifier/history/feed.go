@@ -120,7 +120,7 @@ func (v View) Trades(from uint64, market *uint32, account *uint64) (*api.WatchTr
 }
 
 // Book returns the levels of a market that changed, each as it was left.
-func (v View) Book(from uint64, market uint8) (*api.WatchBookResponse, error) {
+func (v View) Book(from uint64, market uint16) (*api.WatchBookResponse, error) {
 	type level struct {
 		side  frame.Side
 		price uint64

@@ -151,7 +151,7 @@ func TestStatementAddsUpAfterOldHistoryIsDropped(t *testing.T) {
 	statement := must(view.Statement(holdings, from, 1<<30))
 	sums := map[uint32]uint64{}
 	for _, a := range statement.Opening {
-		if sums[a.Asset] = a.Amount; a.Amount != owned[from].Balance(uint8(a.Asset)).Total() {
+		if sums[a.Asset] = a.Amount; a.Amount != owned[from].Balance(uint16(a.Asset)).Total() {
 			t.Errorf("it opens with %v, and the account had %v", a, owned[from])
 		}
 	}

@@ -92,7 +92,7 @@ func (v View) Withdrawal(number uint64) (*api.Payout, uint64, error) {
 }
 
 // LatestTrades returns up to limit of a market's newest trades, oldest first.
-func (v View) LatestTrades(market uint8, limit int) (trades []*api.Trade, _ error) {
+func (v View) LatestTrades(market uint16, limit int) (trades []*api.Trade, _ error) {
 	term := tradedMarkets.term(uint64(market))
 	for p, err := range pages(v.FindNewest(term, term)) {
 		if err != nil {

@@ -132,7 +132,7 @@ func (p *page) tradesFrom(from uint64) (trades uint32) {
 		case exchange.Rested, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
 			in.skip(3, 2, 2)
 		default:
-			in.skip(3, 1, 1)
+			in.skipVarints(5)
 		}
 	}
 	return trades
@@ -245,9 +245,10 @@ func (c *cursor) event(v *event) {
 		v.Other, v.OtherOrderID = c.uvarint(), uint32(c.uvarint())
 		fallthrough
 	case exchange.Rested, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
-		v.Market, v.Side, v.Price, v.OrderID = c.byte(), frame.Side(c.byte()), c.uvarint(), uint32(c.uvarint())
+		low, high := c.byte(), c.byte() // the second has the side in its lowest bit
+		v.Market, v.Side, v.Price, v.OrderID = uint16(high>>1)<<8|uint16(low), frame.Side(high&1), c.uvarint(), uint32(c.uvarint())
 	default:
-		v.Asset, v.Other = c.byte(), c.uvarint()
+		v.Asset, v.Other = uint16(c.uvarint()), c.uvarint()
 	}
 }
 

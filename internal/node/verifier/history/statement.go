@@ -1,6 +1,8 @@
 package history
 
 import (
+	"slices"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 )
@@ -19,7 +21,7 @@ func (v View) Statement(h Holdings, from uint64, limit int) (*api.GetStatementRe
 	from = min(from, h.At)
 	out := &api.GetStatementResponse{From: from, Next: h.At}
 	var last decodedTx
-	err := v.balanceEvents(h.Account, 0, exchange.MaxAssets-1, from, func(p *page, e *event) bool {
+	err := v.balanceEvents(h.Account, 0, assetSlots-1, from, func(p *page, e *event) bool {
 		if p.number(e) >= h.At {
 			return false
 		}
@@ -41,7 +43,7 @@ func (v View) Statement(h Holdings, from uint64, limit int) (*api.GetStatementRe
 
 // StartOfLatest returns the transaction number from which the account has its last limit lines before h.At.
 func (v View) StartOfLatest(h Holdings, limit int) (uint64, error) {
-	for p, err := range pages(v.FindNewest(accountTerm(h.Account, 0), accountTerm(h.Account, exchange.MaxAssets-1))) {
+	for p, err := range pages(v.FindNewest(accountTerm(h.Account, 0), accountTerm(h.Account, assetSlots-1))) {
 		if err != nil {
 			return 0, err
 		}
@@ -59,18 +61,13 @@ func (v View) StartOfLatest(h Holdings, limit int) (uint64, error) {
 // amountsAt returns what the account owned before transaction number. Of each
 // asset, that is what its next line started from, or if it has none, what it owns still.
 func (v View) amountsAt(h Holdings, number uint64) (amounts []*api.AssetAmount, _ error) {
-	for asset, amount := range h.Amounts {
-		if number < h.At {
-			err := v.balanceEvents(h.Account, uint8(asset), uint8(asset), number, func(_ *page, e *event) bool {
-				if amount = e.After + e.Amount; e.Kind == exchange.Credited {
-					amount = e.After - e.Amount
-				}
-				return false
-			})
-			if err != nil {
-				return nil, err
-			}
+	owned := slices.Clone(h.Amounts)
+	for slot := 0; number < h.At && slot < min(assetSlots, len(owned)); slot++ {
+		if err := v.windBack(h, uint8(slot), number, owned); err != nil {
+			return nil, err
 		}
+	}
+	for asset, amount := range owned {
 		if amount > 0 {
 			amounts = append(amounts, &api.AssetAmount{Asset: uint32(asset), Amount: amount})
 		}
@@ -78,7 +75,24 @@ func (v View) amountsAt(h Holdings, number uint64) (amounts []*api.AssetAmount, 
 	return amounts, nil
 }
 
-// balanceEvents visits the changes to an account's assets low to high, in order, until visit returns false.
+// windBack takes the amounts of one slot's assets back to before transaction number.
+func (v View) windBack(h Holdings, slot uint8, number uint64, owned []uint64) error {
+	met, sharing := map[uint16]bool{}, (len(owned)-1-int(slot))/assetSlots+1
+	return v.balanceEvents(h.Account, slot, slot, number, func(p *page, e *event) bool {
+		if p.number(e) >= h.At {
+			return false
+		}
+		if !met[e.Asset] {
+			met[e.Asset], owned[e.Asset] = true, e.After+e.Amount
+			if e.Kind == exchange.Credited {
+				owned[e.Asset] = e.After - e.Amount
+			}
+		}
+		return len(met) < sharing
+	})
+}
+
+// balanceEvents visits the changes to an account's assets in slots low to high, in order, until visit returns false.
 func (v View) balanceEvents(account uint64, low, high uint8, from uint64, visit func(*page, *event) bool) error {
 	for p, err := range pages(v.Find(accountTerm(account, low), accountTerm(account, high), from)) {
 		if err != nil {
@@ -87,7 +101,7 @@ func (v View) balanceEvents(account uint64, low, high uint8, from uint64, visit 
 		events := p.eventsFrom(from)
 		for i := range events {
 			e := &events[i]
-			if e.changesBalance() && e.Account == account && low <= e.Asset && e.Asset <= high && !visit(p, e) {
+			if e.changesBalance() && e.Account == account && low <= slotOf(e.Asset) && slotOf(e.Asset) <= high && !visit(p, e) {
 				return nil
 			}
 		}

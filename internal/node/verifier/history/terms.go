@@ -17,14 +17,16 @@ import (
 const (
 	valueBits = segmentlog.TermBits - 2
 
-	accountTerms  segmentlog.Term = 0 << valueBits // account ‖ 7 bits: an asset, or signerSlot
+	accountTerms  segmentlog.Term = 0 << valueBits // account ‖ 7 bits: an asset's slot, or signerSlot
 	idTerms       segmentlog.Term = 1 << valueBits // the start of an id
 	sequenceTerms segmentlog.Term = 2 << valueBits // a hash of a key and a sequence number that was used up
 	numberTerms   segmentlog.Term = 3 << valueBits // a series ‖ 32 bits of a number in it
 
 	slotBits = 7
+	// assetSlots are shared by the assets whose numbers agree in 6 bits.
+	assetSlots = 64
 	// signerSlot follows the assets, so that one range holds all of an account's terms.
-	signerSlot = exchange.MaxAssets
+	signerSlot = assetSlots
 )
 
 // series is a kind of number that records are looked up by.
@@ -47,6 +49,8 @@ func (s series) term(number uint64) segmentlog.Term {
 func accountTerm(account uint64, slot uint8) segmentlog.Term {
 	return accountTerms | segmentlog.Term(account<<slotBits|uint64(slot))&(1<<valueBits-1)
 }
+
+func slotOf(asset uint16) uint8 { return uint8(asset % assetSlots) }
 
 func idTerm(id merkle.Hash) segmentlog.Term {
 	return idTerms | segmentlog.Term(binary.BigEndian.Uint64(id[:])>>(64-valueBits))
@@ -125,7 +129,7 @@ func (x *indexer) pageTerms(dst []segmentlog.Term) []segmentlog.Term {
 	for i := range x.page.events {
 		switch v := &x.page.events[i]; v.Kind {
 		case exchange.Credited, exchange.Debited:
-			once(accountTerm(v.Account, v.Asset))
+			once(accountTerm(v.Account, slotOf(v.Asset)))
 		case exchange.Filled:
 			once(tradedMarkets.term(uint64(v.Market)))
 		case exchange.Cancelled:

@@ -41,7 +41,7 @@ const (
 // operator makes the frame that touches the most cells, in a market of its own.
 type operator struct {
 	workload.Script
-	market uint8
+	market uint16
 }
 
 func (o *operator) sell(id uint32, price uint64) frame.Op {
@@ -83,7 +83,7 @@ func (o *operator) strike() (frames []frame.Placed) {
 
 func fullWindow(t testing.TB, dir string) *replay.Engine {
 	population, store, setup := workload.NewPopulation(1, fullAccounts), state.New(), workload.Setup()
-	o := &operator{workload.Script{Population: population, Chain: testChain}, uint8(len(setup.Markets))}
+	o := &operator{workload.Script{Population: population, Chain: testChain}, uint16(len(setup.Markets))}
 	setup.Markets = append(setup.Markets, exchange.Market{Base: 6, Quote: 3, Lot: 1, Tick: 1})
 	const reserved = (takers + makers) * accountsApart
 	_, err := exchange.Open(store, setup, func(yield func(exchange.OpeningAccount) bool) {
