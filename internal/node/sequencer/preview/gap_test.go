@@ -66,3 +66,27 @@ func TestTheFeedShowsNothingPastASkippedFrameUntilItIsRebuilt(t *testing.T) { //
 	inStep.confirm(emptyBlock, height+1, new(backlog.Log))
 	require.False(t, inStep.stale)
 }
+
+// A log from an old disk can hold a number as unposted that the ledger has long had, and lack those after it.
+func TestWhatIsPostedAgainIsShownWithNoOutcome(t *testing.T) { // POST-7
+	people, store := workload.NewPopulation(1, 2), state.New()
+	_, err := exchange.Open(store, workload.Setup(), people.Opening())
+	require.NoError(t, err)
+	feed := new(Feed)
+	_, leave := feed.Open()
+	defer leave()
+	r := &run{Runner: posted.NewRunner(store), feed: feed}
+	pay := func(sequences ...uint64) (outcomes [][]exchange.Outcome) {
+		var txs [][]byte
+		for _, sequence := range sequences {
+			txs = append(txs, frame.Sign(people.PrivateKey(1), frame.ChainID{}, frame.DomainSequenced, 1, sequence, []frame.Op{{Kind: frame.Transfer, Amount: 1}}))
+		}
+		step := backlog.Step{Ticket: 1, Frame: frame.AppendFrame(nil, txs, new([frame.ScalarSize]byte), frame.TxWork)}
+		for _, tx := range r.take([]backlog.Step{step}, new(posted.Head))[0].Txs {
+			outcomes = append(outcomes, tx.Outcomes)
+		}
+		return outcomes
+	}
+	pay(0, 1, 2)
+	require.Equal(t, [][]exchange.Outcome{{}, {exchange.OK}}, pay(0, 3))
+}
