@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
@@ -18,12 +19,17 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 // honestFunds are a few bonds.
 const honestFunds = 1 << 38
+
+// honestLag is the most blocks that the ledger may be ahead of the honest player. Its clock of 159
+// blocks is only 4 s here, so without a limit a busy machine would make it lose on time.
+const honestLag = 4
 
 // A stage is a real one-validator ledger with an operator and an honest player.
 type stage struct {
@@ -33,6 +39,9 @@ type stage struct {
 	traffic *workload.Generator
 
 	waits bool // the honest player backs nothing until the liar has
+
+	answered atomic.Int64 // the last block that the honest player has done with
+	answers  clock.Signal
 
 	stepped []game.Stepped
 	out     []game.Out
@@ -61,12 +70,25 @@ func newStage(t *testing.T) *stage {
 		t.Fatal(err)
 	}
 	g.Opening = genesis.Opening{Root: store.Root(), Hash: sha256.Sum256(opening.Bytes()), Accounts: summary.Accounts, Totals: summary.Totals}
-	cluster := validatortest.Start(t, g, keys, opening.Bytes())
+	cluster := validatortest.New(t, g, keys, opening.Bytes())
 	s := &stage{t: t, up: cluster.Client(), config: Config{Genesis: g, Ledgers: cluster.Addresses, Key: validatortest.Key("rich"), Dir: t.TempDir()}}
+	cluster.Nodes[0].Hooks.Signed = func(height int64, _ int32, _ int) { s.awaitAnswer(height - honestLag) }
+	cluster.StartAll()
 	if s.traffic, err = people.NewGenerator(workload.Config{Chain: g.ID(), Mix: workload.Exchange}); err != nil {
 		t.Fatal(err)
 	}
 	return s
+}
+
+// awaitAnswer waits until the honest player has done with a block, or the test has ended.
+func (s *stage) awaitAnswer(height int64) {
+	for next := s.answers.Next(); s.answered.Load() < height; next = s.answers.Next() {
+		select {
+		case <-next:
+		case <-s.t.Context().Done():
+			return
+		}
+	}
 }
 
 // defend posts chunks for a while, and plays the honest strategy until ctx ends.
@@ -106,6 +128,8 @@ func (s *stage) defend(ctx context.Context) error {
 			txs = append(txs, ledger.Sign(key, id, &ledger.Play{Tx: move}))
 		}
 		s.up.SubmitEach(ctx, txs...)
+		s.answered.Store(int64(effects.Height))
+		s.answers.Notify()
 		return nil
 	})
 }
