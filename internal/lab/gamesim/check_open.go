@@ -132,9 +132,9 @@ func bit(set bool) uint64 {
 // checkRivals requires two live backers whose chains first part at the duel's batch.
 func checkRivals(s *game.State, d game.Duel) error {
 	a, b := s.BackingsOf(d.Sides[0].Stake), s.BackingsOf(d.Sides[1].Stake)
-	at := int(d.Batch - s.Final().Batch - 1)
+	at := slices.IndexFunc(a, func(x game.Backing) bool { return x.Batch == d.Batch })
 	agree := func(x, y game.Backing) bool { return x.Entry == y.Entry }
-	if len(a) <= at || len(b) <= at || a[at].Late || b[at].Late || a[at].Root == b[at].Root || !slices.EqualFunc(a[:at], b[:at], agree) {
+	if at < 0 || len(b) <= at || a[at].Late || b[at].Late || a[at].Root == b[at].Root || !slices.EqualFunc(a[:at], b[:at], agree) {
 		return fmt.Errorf("R4: duel %d is not between live rivals of one fork", d.ID)
 	}
 	return nil
@@ -143,10 +143,6 @@ func checkRivals(s *game.State, d game.Duel) error {
 // loadOf returns each stake's duels, and the most load that their moves can add up to.
 // A proof puts a stake out, so there are no more proofs than stakes: in each batch, and in all.
 func loadOf(s *game.State) (own map[game.StakeID]int, load int) {
-	type seat struct {
-		batch uint64
-		stake game.StakeID
-	}
 	own = map[game.StakeID]int{}
 	seated, duels, stakes := map[seat]bool{}, map[uint64]int{}, map[uint64]int{}
 	for d := range s.Duels() {
@@ -171,7 +167,7 @@ func loadOf(s *game.State) (own map[game.StakeID]int, load int) {
 func (c *checker) checkOvertaking(s *game.State, events []game.Event, sound bool) error {
 	now, oldest := s.Height(), s.Height()
 	for d := range s.Duels() {
-		if d.Mover().Owner == verifierKey(0) && now >= d.Since+game.Reaction && !c.Verifiers[0].down(now) {
+		if d.Mover().Owner == verifierKey(0) && now >= d.Since+game.Reaction && !c.outages.down(now) {
 			oldest = min(oldest, d.Since)
 		}
 	}
@@ -202,6 +198,28 @@ func (c *checker) checkOvertaking(s *game.State, events []game.Event, sound bool
 	return nil
 }
 
+func (c *checker) checkLoad(s *game.State) error {
+	own, load := loadOf(s)
+	p, t := c.Params, c.Params.Tables
+	limit := t.Seats*(t.Seats-1)/2 + 3*t.Seats + (p.Open-1)*4*t.SideDuels
+	ownLimit := t.Duels + (p.Open-1)*t.SideDuels
+	if p.IsLong() {
+		limit, ownLimit = t.Seats*(t.Seats-1)/2+(p.Open+3)*t.Stakes, t.Stakes-1
+	}
+	if load > limit {
+		return fmt.Errorf("GAME-6: the duels have a load of %d, and the limit is %d", load, limit)
+	}
+	for id, duels := range own {
+		if duels > ownLimit {
+			return fmt.Errorf("GAME-6: stake %d has %d duels", id, duels)
+		}
+	}
+	for _, stake := range s.StakesOf(verifierKey(0)) {
+		c.result.HonestDuels = max(c.result.HonestDuels, own[stake.ID])
+	}
+	return nil
+}
+
 func (c *checker) openBlock(s *game.State) error {
 	p, now := c.Params, s.Height()
 	for batch, since := range c.sentSince {
@@ -209,29 +227,21 @@ func (c *checker) openBlock(s *game.State) error {
 			return fmt.Errorf("GAME-1: the honest backing of batch %d has waited over %d blocks", batch, limit)
 		}
 	}
-	own, load := loadOf(s)
-	t := p.Tables
-	limit := t.Seats*(t.Seats-1)/2 + 3*t.Seats + (p.Open-1)*4*t.SideDuels
-	if load > limit {
-		return fmt.Errorf("GAME-6: the duels have a load of %d, and the limit is %d", load, limit)
-	}
-	for id, duels := range own {
-		if duels > t.Duels+(p.Open-1)*t.SideDuels {
-			return fmt.Errorf("GAME-6: stake %d has %d duels", id, duels)
-		}
-	}
-	for _, stake := range s.StakesOf(verifierKey(0)) {
-		c.result.HonestDuels = max(c.result.HonestDuels, own[stake.ID])
-	}
-	next, backed := s.Fork(s.Final().Batch+1, s.Final().Root)
+	next, backed := s.Fork(c.next(), s.Final().Root)
 	if !backed || next.LiveRoots == 0 {
 		return nil
 	}
 	if next.LiveRoots > 1 && next.Duels == 0 {
 		return errors.New("R4: the next batch is contested and has no duel")
 	}
+	if p.IsLong() {
+		if now > max(next.Opened, c.finalAt)+p.WindowBound() {
+			return fmt.Errorf("GAME-5: period %d has taken more than %d blocks", next.Batch, p.WindowBound())
+		}
+		return nil
+	}
 	rounds := p.Rounds()
-	if c.result.Stakes <= t.Seats {
+	if c.result.Stakes <= p.Tables.Seats {
 		rounds = 1
 	}
 	if last, closed := c.closes(next.Opened, now); closed && now > max(last+1, c.finalAt)+rounds*2*p.Clock {

@@ -26,8 +26,11 @@ func (c *checker) onTrueFork(stake game.StakeID, batch uint64) bool {
 	return cmp.Or(c.firstLie[stake], batch) >= batch
 }
 
+// next returns the period that is to be decided next.
+func (c *checker) next() uint64 { return c.periodOf(c.decided + 1) }
+
 func (c *checker) mayRestart(batch uint64) bool {
-	return batch > c.decided+1 || c.restarts < c.Params.Tables.Seats-1
+	return batch > c.next() || c.restarts < c.Params.Tables.Seats-1
 }
 
 // firstLive returns a batch's oldest live backer, if it has one, and whether that came early in its window.
@@ -42,7 +45,7 @@ func (c *checker) owedRestart(batch uint64) bool {
 }
 
 func (c *checker) openWindow(batch, now uint64) {
-	if c.window[batch] != 0 && batch == c.decided+1 && c.mayRestart(batch) {
+	if c.window[batch] != 0 && batch == c.next() && c.mayRestart(batch) {
 		c.restarts++
 	}
 	c.window[batch] = now
@@ -94,11 +97,11 @@ func (c *checker) checkRestarts(s *game.State) error {
 	if left := c.Params.Tables.Seats - 1 - c.restarts; s.RestartsLeft() != uint64(left) {
 		return fmt.Errorf("R3: the next batch has %d restarts left, not %d", left, s.RestartsLeft())
 	}
-	if c.mayRestart(c.decided + 1) {
+	if c.mayRestart(c.next()) {
 		return nil
 	}
 	for d := range s.Duels() {
-		if d.Batch > c.decided+1 {
+		if d.Batch > c.next() {
 			return fmt.Errorf("R4: batch %d has a duel, and the next has no restart left", d.Batch)
 		}
 	}

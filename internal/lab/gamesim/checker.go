@@ -7,6 +7,7 @@ import (
 	"maps"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
 // Result is what happened in a run. Honest figures are the first verifier's.
@@ -25,6 +26,9 @@ type Result struct {
 	BackingWait uint64 // most blocks from an honest entry's sending to its landing
 	Load        int    // of the fullest block's moves
 	Capped      int    // batches decided with no early backer, since no restart was left
+	Rows        int    // deals in rows
+	Lost        uint64 // blocks in which it was down or cut off
+	Spent       uint64 // most of an allowance that it lacked at a deal
 	Pace        PaceResult
 }
 
@@ -44,25 +48,31 @@ type checker struct {
 	finalAt, finalBatch uint64
 	fines               map[game.Key]uint64
 	result              Result
+	outages             outages
 	openChecker
+	longChecker
 }
 
 func newChecker(sc Scenario, toy Toy, balances map[game.Key]uint64) *checker {
 	return &checker{
 		Scenario: sc, toy: toy, balances: balances, opening: maps.Clone(balances),
 		opened: map[uint64]uint64{}, liars: map[game.StakeID]bool{}, duels: map[game.DuelID]bool{},
-		fines: map[game.Key]uint64{}, openChecker: newOpenChecker(),
+		fines: map[game.Key]uint64{}, openChecker: newOpenChecker(), longChecker: newLongChecker(), outages: outages{total: []uint64{0}},
 	}
 }
 
+func (c *checker) trueParent(period uint64) merkle.Hash {
+	return c.toy.Root((period - 1) / c.periodBatches() * c.periodBatches())
+}
+
 func (c *checker) isTrue(e game.Entry) bool {
-	return e.Parent == c.toy.Root(e.Batch-1) && e.Root == c.toy.Root(e.Batch)
+	return e.Parent == c.trueParent(e.Batch) && e.Root == c.toy.Root(e.Batch)
 }
 
 // onTrueChain reports whether a new backing is in the fork that the honest stake joins.
 func (c *checker) onTrueChain(b game.Backing) bool {
 	_, lied := c.liars[b.Stake]
-	return b.Parent == c.toy.Root(b.Batch-1) && !lied
+	return b.Parent == c.trueParent(b.Batch) && !lied
 }
 
 // sent notes that the first verifier has sent a backing for block now.
@@ -85,6 +95,11 @@ func (c *checker) block(s *game.State, lane []game.Signed, events []game.Event, 
 		if err := errors.Join(c.restartEvent(e, s.Height()), c.openEvent(s, e)); err != nil {
 			return err
 		}
+		if c.Params.IsLong() {
+			if err := c.longEvent(e, s.Height()); err != nil {
+				return err
+			}
+		}
 	}
 	if c.backingSent && sound && !c.crowded[s.Height()] {
 		return errors.New("GAME-1: a sound block left out the honest backing")
@@ -101,7 +116,7 @@ func (c *checker) block(s *game.State, lane []game.Signed, events []game.Event, 
 		return fmt.Errorf("GAME-5: the run does not end: batch %d is final, with %+v", next-1, s.Counts())
 	}
 	if len(events) > 0 {
-		if err := c.checkRestarts(s); err != nil {
+		if err := errors.Join(c.checkRestarts(s), c.checkLoad(s), c.longBlock()); err != nil {
 			return err
 		}
 	}
@@ -135,7 +150,7 @@ func (c *checker) moved(by game.Side, waited, uncounted uint64) error {
 	c.result.HonestMoves++
 	c.result.HonestWait = max(c.result.HonestWait, waited)
 	c.result.HonestClock = max(c.result.HonestClock, by.Used+uncounted)
-	if limit := game.Reaction + c.Params.MaxWait(c.Ledger) + c.Verifiers[0].DownFor; waited > limit {
+	if limit := game.Reaction + c.Params.MaxWait(c.Ledger) + c.outages.lost(c.result.Blocks-waited, c.result.Blocks); waited > limit {
 		return fmt.Errorf("GAME-2: an honest move took %d blocks, over the bound of %d", waited, limit)
 	}
 	return nil
@@ -218,7 +233,7 @@ func (c *checker) checkDuels(s *game.State) error {
 	p, count := c.Params, 0
 	for d := range s.Duels() {
 		count++
-		if s.Height() >= d.Started+2*p.Clock {
+		if s.Height() >= d.Started+max(2*p.Clock, p.Long.Round) {
 			return fmt.Errorf("GAME-6: duel %d began in block %d and goes on", d.ID, d.Started)
 		}
 	}

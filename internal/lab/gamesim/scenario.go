@@ -26,6 +26,7 @@ type Scenario struct {
 	SiegeLies bool // with false roots
 	Relay     int  // restarts of batch 1 that liars use up before anybody else starts
 	Pace      *Pace
+	Cuts      Cuts
 }
 
 // Verifier is an honest player.

@@ -114,11 +114,12 @@ func newSim(sc Scenario) *sim {
 		at := pick(r, []uint64{0, m.toy.Real - 1, min(m.toy.Real, steps-1), steps - 1, r.Uint64N(steps), r.Uint64N(steps)})
 		lie := cast.Divergence{Story: truth, Steps: steps, At: at, Salt: salt}
 		if sc.Chained {
-			lie.Orphans = sc.Attack.Batch + 1
+			lie.Orphans = sc.periodOf(sc.Attack.Batch) + 1
 		}
 		return lie
 	})
 	m.check = newChecker(sc, m.toy, m.balances)
+	m.planOutage()
 	return m
 }
 
@@ -215,10 +216,10 @@ func (m *sim) block() error {
 			landed, events = append(landed, signed), m.settle(events, effects)
 		}
 	}
-	if next := m.state.Sealed() + 1; next <= uint64(m.Batches) && now == m.sealedAt(next) {
-		m.state.Seal()
+	if next := m.periodOf(m.state.Sealed() + 1); next <= uint64(m.Batches) && now == m.sealedAt(next) {
+		m.state.EndPeriod(next)
 		if m.twin != nil {
-			m.twin.Seal()
+			m.twin.EndPeriod(next)
 		}
 	}
 	events = m.settle(events, m.state.EndBlock())
@@ -233,6 +234,7 @@ func (m *sim) block() error {
 	if err := cmp.Or(m.check.block(m.state, landed, events, sound), m.checkTwin()); err != nil {
 		return err
 	}
+	m.planOutage()
 	if m.random.IntN(64) == 0 {
 		return m.restart()
 	}
@@ -304,7 +306,7 @@ func (m *sim) restart() error {
 	}
 	m.twin = restored
 	// A pool that loses a backing while its sender is down is a further fault.
-	if !m.Verifiers[0].down(m.state.Height()+1) && (len(m.pools) > 1 || !m.Siege) {
+	if !m.check.outages.down(m.state.Height()+1) && (len(m.pools) > 1 || !m.Siege) {
 		m.pools[m.state.Height()%uint64(len(m.pools))] = newPool()
 	}
 	return nil
@@ -327,8 +329,8 @@ func (m *sim) playLiars() error {
 	for _, back := range m.gang.Backings(m.state) {
 		_ = m.send(gangKey, back)
 	}
-	for _, turn := range m.gang.Turns(m.state) {
-		if turn.Now && !m.pooled(turn.Duel) {
+	for _, turn := range m.gang.TurnsNow(m.state) {
+		if !m.pooled(turn.Duel) {
 			if move, err := m.gang.Answer(m.Params, turn); err == nil {
 				_ = m.send(gangKey, move)
 			}
@@ -356,7 +358,7 @@ func (m *sim) playVerifier(i int) error {
 		m.besiege(back != nil)
 	}
 	m.retire(key)
-	if v.down(now) {
+	if v.down(now) || i == 0 && m.check.outages.down(now) {
 		return nil
 	}
 	if back != nil {

@@ -17,42 +17,45 @@ var (
 	large     = flag.Bool("large", false, "also run the attacks and searches that take half a minute or more")
 )
 
-// playSeeds runs the scenario of each seed, and returns the liars put out for each reason.
-func playSeeds(t *testing.T, draw func(uint64) Scenario, production game.Params) (out [game.ByParent + 1]int) {
+// playSeeds runs the scenario of each of so many seeds, shows its result to seen, and returns the liars put out for each reason.
+func playSeeds(t *testing.T, count uint64, draw func(uint64) Scenario, seen func(Scenario, Result)) (out [game.ByParent + 1]int) {
 	var next atomic.Uint64
 	var workers sync.WaitGroup
 	var mu sync.Mutex
-	var full Result
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1); n <= *seeds && !t.Failed(); n = next.Add(1) {
+			for n := next.Add(1); n <= count && !t.Failed(); n = next.Add(1) {
 				sc := draw(*firstSeed + n - 1)
 				result, err := Run(sc)
 				// Small open games have few open batches, so that those run out too.
-				spaced := sc.Ledger
-				spaced.BatchBlocks = sc.Params.Window + sc.Params.Grace()
-				if err = cmp.Or(err, sc.Params.Validate(spaced)); err != nil {
+				p, spaced := sc.Params, sc.Ledger
+				spaced.BatchBlocks = p.Window + p.Grace()
+				p.Long.Period = p.Long.Period / sc.Ledger.BatchBlocks * spaced.BatchBlocks
+				if err = cmp.Or(err, p.Validate(spaced)); err != nil {
 					t.Errorf("%v\n%+v", err, sc)
 				}
 				mu.Lock()
 				for why, count := range result.Out {
 					out[why] += count
 				}
-				if sc.Params == production {
-					full.Decided, full.HonestClock = max(full.Decided, result.Decided), max(full.HonestClock, result.HonestClock)
-				}
+				seen(sc, result)
 				mu.Unlock()
 			}
 		})
 	}
 	workers.Wait()
-	t.Logf("liars out by proof, clock, rank and parent: %v; the production game took at most %d blocks, and %d of the honest clock",
-		out[1:], full.Decided, full.HonestClock)
+	t.Logf("liars out by proof, clock, rank and parent: %v", out[1:])
 	return out
 }
 
 func TestRandom(t *testing.T) {
-	out := playSeeds(t, Random, game.DefaultParams())
+	var full Result
+	out := playSeeds(t, *seeds, Random, func(sc Scenario, r Result) {
+		if sc.Params == game.DefaultParams() {
+			full.Decided, full.HonestClock = max(full.Decided, r.Decided), max(full.HonestClock, r.HonestClock)
+		}
+	})
+	t.Logf("the production game took at most %d blocks, and %d of the honest clock", full.Decided, full.HonestClock)
 	if out[game.ByRank] > 0 || *seeds >= 1000 && min(out[game.ByProof], out[game.ByClock]) == 0 {
 		t.Error("a stake lost by rank, or some way of losing was never reached")
 	}

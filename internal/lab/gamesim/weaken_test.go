@@ -60,12 +60,30 @@ var relayWeakenings = []weakening{
 	{"R4: later batches keep their rooms", "game/rooms.go", "if s.RestartsLeft() == 0 {", "if false {", "R4"},
 }
 
+var longWeakenings = []weakening{
+	{"R14: padding changes the hash", "game/period.go", "post = pre\n", "post = merkle.Hash{}\n", "GAME-[37]"},
+	{"R14: every step is of the last batch", "game/period.go", "env.Step(batch, step", "env.Step(d.Batch, step", "GAME-[37]"},
+	{"R15: a clock has no allowance", "game/duel.go", "p.Clock + mover.Allowance - mover.Used", "p.Clock - mover.Used", "R15|GAME-2"},
+	{"R15: a late backer has a full allowance", "game/long.go", "p.Long.Early-min(age, p.Long.Early)", "p.Long.Early", "R15"},
+	{"R16: a round has no end", "game/rounds.go", "\ts.endRounds()\n", "", "GAME-6"},
+	{"R16: stalling is free", "game/rounds.go", "s.params.Clock+side.Allowance-side.Used", "side.Allowance", "R16"},
+	{"R16: each stalled duel is paid for", "game/rounds.go", "s.params.Clock+side.Allowance-side.Used", "max(s.params.Clock+b.allowance, side.Used)-side.Used", "GAME-10|R16"},
+	{"R16: a charge is not hashed", "game/rounds.go", "s.batch(d.Batch).forgetDigest()", "", "differs after saving"},
+	{"R16: only the next period plays", "game/rounds.go", "if s.RestartsLeft() == 0 {", "if true {", "R16"},
+	{"R16: all periods play to the end", "game/rounds.go", "if s.RestartsLeft() == 0 {", "if false {", "R4"},
+	{"R16: a newcomer ends the round", "game/rounds.go", "!d.dropped && ", "!d.dropped && d.fork.last != s.now() && ", "GAME-11"},
+	{"R17: all weigh the same", "game/long.go", "return (u + allowance%u) << (allowance / u)", "return u", "GAME-11"},
+	{"R17: a heavy root is cut in half", "game/rows.go", "if 2*heaviest <= total {", "if true {", "R4"},
+	{"R17: everyone meets", "game/rounds.go", "\tif few {", "\tif true {", "GAME-6"},
+	{"R17: a few are dealt in rows too", "game/rounds.go", "\tif few {", "\tif false {", "R17"},
+}
+
 // The simulator can fail: with any one rule weakened, its random attacks do.
 func TestEachWeakenedRuleIsCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("compiles the simulator once for each rule")
 	}
-	for test, list := range map[string][]weakening{"TestRandom": weakenings, "TestRandomRelay": relayWeakenings} {
+	for test, list := range map[string][]weakening{"TestRandom": weakenings, "TestRandomRelay": relayWeakenings, "TestRandomLong": longWeakenings} {
 		for _, w := range list {
 			t.Run(test+"/"+w.name, func(t *testing.T) {
 				t.Parallel()

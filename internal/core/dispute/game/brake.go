@@ -59,8 +59,8 @@ func (s *State) checkBrake(env Env, signer Key, tx *Brake) (verdict, error) {
 		return verdict{}, fmt.Errorf("%w: this chain has no floor to brake to", ErrOtherGame)
 	case tx.Through <= braked:
 		return verdict{}, fmt.Errorf("%w: it is through block %d, and must pass block %d", ErrBraked, tx.Through, braked)
-	case tx.Through > s.now()+s.params.Window:
-		return verdict{}, fmt.Errorf("%w: it is through block %d, and can reach block %d", ErrBrakeSpan, tx.Through, s.now()+s.params.Window)
+	case tx.Through > s.now()+s.params.PaceWindow():
+		return verdict{}, fmt.Errorf("%w: it is through block %d, and can reach block %d", ErrBrakeSpan, tx.Through, s.now()+s.params.PaceWindow())
 	}
 	var oldest *stake
 	for _, k := range s.stakes.byOwner[signer] {

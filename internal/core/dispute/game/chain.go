@@ -13,10 +13,11 @@ import (
 // follow returns the root that stake k must build on in batch n, and the fork
 // that it would join there, which may be nil. It fails if k's chain stops short.
 func (s *State) follow(k *stake, n uint64) (parent merkle.Hash, f *fork, ok bool) {
-	if n == s.final.Batch+1 {
+	before := s.PeriodOf(n).First - 1
+	if before == s.final.Batch {
 		return s.final.Root, s.batch(n).forks[s.final.Root], true
 	}
-	if c := k.claimIn(n - 1); c != nil {
+	if c := k.claimIn(before); c != nil {
 		return c.root, c.next, true
 	}
 	return merkle.Hash{}, nil, false
@@ -26,7 +27,7 @@ func (s open) countFresh(k *stake, entries []Entry) (fresh int, err error) {
 	var parent merkle.Hash
 	var f *fork
 	for i, e := range entries {
-		if i > 0 && e.Batch != entries[i-1].Batch+1 {
+		if i > 0 && !s.follows(entries[i-1].Batch, e.Batch) {
 			return 0, fmt.Errorf("%w: batch %d follows batch %d", ErrMalformed, e.Batch, entries[i-1].Batch)
 		}
 		if e.Batch <= s.final.Batch {
@@ -36,10 +37,10 @@ func (s open) countFresh(k *stake, entries []Entry) (fresh int, err error) {
 		if in == nil {
 			return 0, s.errBatch(e.Batch)
 		}
-		if i == 0 || e.Batch == s.final.Batch+1 {
+		if i == 0 || e.Batch == s.Next() {
 			var linked bool
 			if parent, f, linked = s.follow(k, e.Batch); !linked {
-				return 0, fmt.Errorf("%w: the stake must back batch %d before batch %d", ErrParent, e.Batch-1, e.Batch)
+				return 0, fmt.Errorf("%w: the stake must back batch %d before batch %d", ErrParent, in.First-1, e.Batch)
 			}
 		}
 		own := k.backingOf(e.Batch)
@@ -54,6 +55,14 @@ func (s open) countFresh(k *stake, entries []Entry) (fresh int, err error) {
 		parent, f = e.Root, in.after(f, e.Root)
 	}
 	return fresh, nil
+}
+
+// follows reports whether period n can be the one after period before. Where decided ones ended is not kept.
+func (s *State) follows(before, n uint64) bool {
+	if n <= s.final.Batch && s.params.IsLong() {
+		return before < n
+	}
+	return s.PeriodOf(n).First == before+1
 }
 
 // after returns the fork that follows a root of f, if there is one.

@@ -30,7 +30,7 @@ func (s *State) decide() bool {
 		}
 	}
 	heir := top.stake.Owner
-	s.emit(Finalized{Entry: top.claim.entry(), Opened: f.opened, Stake: top.stake.ID, ByRank: f.liveRoots > 1})
+	s.emit(Finalized{Entry: top.claim.entry(), Earlier: decided.earlier(), Opened: f.opened, Stake: top.stake.ID, ByRank: f.liveRoots > 1})
 	s.final = Final{Batch: f.batch, Root: top.claim.root, Height: s.now()}
 	s.restarts = 0
 	for _, b := range decided.log {
@@ -47,6 +47,9 @@ func (s *State) decide() bool {
 	}
 	s.payRewards(top.stake)
 	s.batches = slices.Delete(s.batches, 0, 1)
+	if s.params.IsLong() {
+		s.ends = s.ends[1:]
+	}
 	s.rules().removeOrphans(heir)
 	for _, later := range s.batches {
 		if !later.prune() {

@@ -6,6 +6,9 @@
 // another out. The bond is tied to the supply, so every stake that could exist
 // gets in. That is the open game.
 //
+// Under a [Long] window, stakes back a [Period] of many batches at a time, which goes by the
+// number of its last. Each backing then has an allowance of time for outages, and the deal is in rows.
+//
 // Chains of the first releases played the ranked game, which is kept in ranked.go
 // to replay their blocks. Nothing here or elsewhere plays it.
 //

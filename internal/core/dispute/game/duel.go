@@ -14,13 +14,16 @@ type Side struct {
 	Owner Key
 	Root  merkle.Hash // that it backed
 	Used  uint64      // blocks of its clock, not counting a turn in progress
+	// Allowance is what its backing had when the duel began, and is added to its clock.
+	Allowance uint64
 }
 
 // Duel is two stakes narrowing their disagreement down to one step. It holds
 // all that a player needs to make the next move.
 type Duel struct {
 	ID      DuelID
-	Batch   uint64
+	Batch   uint64 // the last of its period
+	Earlier uint64 // the period's batches before that one
 	Parent  merkle.Hash
 	Sides   [2]Side // the first to split, and its rival
 	Started uint64
@@ -44,7 +47,19 @@ func (d Duel) Splitter() Side { return d.Sides[1-d.Depth%2] }
 func (d Duel) Position(i int) uint64 { return d.Start + uint64(i)*d.Span }
 
 // Deadline returns the last block in which the move that is due can land.
-func (d Duel) Deadline(p Params) uint64 { return d.Since + p.Clock - d.Mover().Used }
+func (d Duel) Deadline(p Params) uint64 {
+	mover := &d.Sides[d.Depth%2]
+	return d.Since + p.Clock + mover.Allowance - mover.Used
+}
+
+// ClockLeft returns the blocks that a side has left after the block at height, with its allowance.
+func (d Duel) ClockLeft(p Params, side int, height uint64) uint64 {
+	whole, used := p.Clock+d.Sides[side].Allowance, d.Sides[side].Used
+	if side == d.Depth%2 {
+		used += height - min(height, d.Since)
+	}
+	return whole - min(used, whole)
+}
 
 type pair = [2]*stake // the first to split, and its rival
 
@@ -77,7 +92,7 @@ func (s *State) begin(first, second *backing) *duel {
 	s.lastDuel++
 	d := &duel{
 		ID: s.lastDuel, Batch: first.batch(), Started: s.now(), Since: s.now(),
-		Span: s.params.Steps(), Cuts: []merkle.Hash{first.claim.fork.parent, second.claim.root}}
+		Span: s.params.duelSteps(), Cuts: []merkle.Hash{first.claim.fork.parent, second.claim.root}}
 	d.seat(0, first)
 	d.seat(1, second)
 	s.duels = append(s.duels, d)
@@ -87,7 +102,8 @@ func (s *State) begin(first, second *backing) *duel {
 
 func (d *duel) seat(side int, b *backing) {
 	d.stakes[side], d.fork, d.Parent = b.stake, b.claim.fork, b.claim.fork.parent
-	d.Sides[side] = Side{Stake: b.stake.ID, Owner: b.stake.Owner, Root: b.claim.root}
+	d.Earlier = d.fork.earlier
+	d.Sides[side] = Side{Stake: b.stake.ID, Owner: b.stake.Owner, Root: b.claim.root, Allowance: b.allowance}
 	b.stake.duels++
 }
 
@@ -136,8 +152,8 @@ func (s *State) checkMove(env Env, signer Key, tx *Move) (verdict, error) {
 		return verdict{}, fmt.Errorf("%w: %d hashes and %d bytes; a last move has only a proof, of up to %d bytes",
 			ErrProof, len(tx.Hashes), len(tx.Proof), MaxProof)
 	}
-	if v.post, err = env.Step(d.Batch, d.Position(tx.Pick), d.Cuts[tx.Pick], tx.Proof); err != nil {
-		return verdict{}, fmt.Errorf("%w: batch %d, step %d: %w", ErrProof, d.Batch, d.Position(tx.Pick), err)
+	if v.post, err = s.step(env, d, d.Position(tx.Pick), d.Cuts[tx.Pick], tx.Proof); err != nil {
+		return verdict{}, err
 	}
 	if v.loser = d.stakes[1-d.Depth%2]; v.post == d.Cuts[tx.Pick+1] {
 		v.loser = v.stake

@@ -39,7 +39,7 @@ type Backed struct {
 }
 
 // Dealt reports a new round in one fork. The duels that it
-// starts come next. Duels also counts those that go on from the last round.
+// starts come next. Duels also counts those that go on from the last round. A deal in rows has no Tables.
 type Dealt struct {
 	Batch                        uint64
 	Parent                       merkle.Hash
@@ -72,7 +72,7 @@ type Stepped struct {
 // DuelEnded reports the end of a duel; every duel gets exactly one. Reason is
 // ByProof or ByClock if the duel itself put Loser out. Otherwise it is NotOut:
 // the duel was dropped, because Loser went out elsewhere or, if Loser is 0,
-// because the two no longer meet.
+// because the two no longer meet or their round is over.
 type DuelEnded struct {
 	Duel   Duel
 	Reason Reason
@@ -97,9 +97,10 @@ type Forfeited struct {
 // Finalized reports a batch's final root. The removals that follow from it come next.
 type Finalized struct {
 	Entry
-	Opened uint64  // when its fork's window last opened
-	Stake  StakeID // its oldest live backer
-	ByRank bool    // in the ranked game: rival roots still had backers
+	Earlier uint64  // the period's batches before Batch, which are final with it
+	Opened  uint64  // when its fork's window last opened
+	Stake   StakeID // its oldest live backer
+	ByRank  bool    // in the ranked game: rival roots still had backers
 }
 
 // Removed reports a backing thrown out by a decision: of its own batch, or of

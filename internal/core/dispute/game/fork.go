@@ -1,6 +1,7 @@
 package game
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,11 +16,14 @@ type Backing struct {
 	At     uint64 // the block that it landed in
 	Opened uint64 // when the window that it landed in had opened
 	Late   bool   // its window had closed, so it is only a link in its stake's chain
+	// Allowance is what it has left, as of the start of any round under way (R15).
+	Allowance uint64
 }
 
-// A batch holds its backings twice: as a log, which is what is hashed and
+// A batch is an open period. It holds its backings twice: as a log, which is what is hashed and
 // saved, and grouped by fork and root.
 type batch struct {
+	Period
 	log    []*backing
 	order  []*fork               // by their first backing
 	forks  map[merkle.Hash]*fork // the first with each parent
@@ -31,6 +35,7 @@ type batch struct {
 // A fork is the backings of one batch on one parent root, by stakes that also agree on every earlier batch.
 type fork struct {
 	batch        uint64
+	earlier      uint64 // the period's batches before that one
 	parent       merkle.Hash
 	opened, last uint64
 	backings     []*backing // but for late ones
@@ -59,6 +64,7 @@ type backing struct {
 	stake      *stake
 	claim      *claim
 	at, opened uint64
+	allowance  uint64
 	late       bool
 	replaced   bool // it was late, and has been sent again in time
 }
@@ -70,7 +76,7 @@ func (b *backing) batch() uint64 { return b.claim.fork.batch }
 func (c *claim) entry() Entry { return Entry{Batch: c.fork.batch, Parent: c.fork.parent, Root: c.root} }
 
 func (b *backing) view() Backing {
-	return Backing{Entry: b.claim.entry(), Stake: b.stake.ID, At: b.at, Opened: b.opened, Late: b.late}
+	return Backing{Entry: b.claim.entry(), Stake: b.stake.ID, At: b.at, Opened: b.opened, Late: b.late, Allowance: b.allowance}
 }
 
 func (c *claim) addLive(n int) {
@@ -80,24 +86,33 @@ func (c *claim) addLive(n int) {
 	c.fork.liveRoots += min(c.live, 1) - min(was, 1)
 }
 
-// openBatches lets in sealed batches, up to the first Open that are undecided.
+// openBatches lets in periods that have ended, up to the first Open that are undecided.
 func (s *State) openBatches() {
-	for s.now() >= s.backingFrom && uint64(len(s.batches)) < min(s.sealed-s.final.Batch, uint64(s.params.Open)) {
-		s.batches = append(s.batches, &batch{forks: map[merkle.Hash]*fork{}, claims: map[claimName]*claim{}})
+	for s.now() >= s.backingFrom && len(s.batches) < s.params.Open && s.LastOpen() < s.sealed {
+		s.batches = append(s.batches, &batch{Period: s.PeriodOf(s.LastOpen() + 1), forks: map[merkle.Hash]*fork{}, claims: map[claimName]*claim{}})
 	}
 }
 
 // batch returns nil unless batch n can be backed.
 func (s *State) batch(n uint64) *batch {
-	if n <= s.final.Batch || n-s.final.Batch > uint64(len(s.batches)) {
+	at, open := slices.BinarySearchFunc(s.batches, n, func(in *batch, n uint64) int { return cmp.Compare(in.Last, n) })
+	if !open {
 		return nil
 	}
-	return s.batches[n-s.final.Batch-1]
+	return s.batches[at]
 }
+
+func (in *batch) earlier() uint64 { return in.Last - in.First }
+
+// forgetDigest follows a change to the log, other than at its end.
+func (in *batch) forgetDigest() { in.digest, in.hashed = merkle.Hash{}, 0 }
 
 func (s *State) errBatch(n uint64) error {
 	if s.now() < s.backingFrom {
 		return fmt.Errorf("%w: the chain has been moved to the open game, which takes backings from block %d", ErrBatch, s.backingFrom)
+	}
+	if last := s.PeriodOf(n).Last; n > s.final.Batch && last != n {
+		return fmt.Errorf("%w: batch %d is inside a period, which is backed by its last, %d", ErrBatch, n, last)
 	}
 	return fmt.Errorf("%w: batch %d; %d is final, %d is the last sealed, and %d can be open at once",
 		ErrBatch, n, s.final.Batch, s.sealed, s.params.Open)
@@ -112,7 +127,7 @@ func (s *State) CanBack(n uint64, parent merkle.Hash) error {
 	if b == nil {
 		return s.errBatch(n)
 	}
-	if n == s.final.Batch+1 && parent != s.final.Root {
+	if n == s.Next() && parent != s.final.Root {
 		return fmt.Errorf("%w: batch %d must build on %s, not %s", ErrParent, n, s.final.Root, parent)
 	}
 	if f := b.forks[parent]; !s.takes(f) {
@@ -173,6 +188,7 @@ func (s *State) back(k *stake, signer Key, tx *Back) {
 		} else if f != nil {
 			s.spendRestart(f) // it opens even if none is left, or the batch could never be decided
 		}
+		b.Allowance = s.params.AllowanceAt(b.At - b.Opened)
 		s.insert(k, b)
 		s.rank(k)
 		s.emit(Backed{Backing: b, Owner: k.Owner})
@@ -186,7 +202,7 @@ func (s *State) back(k *stake, signer Key, tx *Back) {
 func (s *State) insert(k *stake, from Backing) {
 	in, f := s.batch(from.Batch), s.rules().forkFor(k, from.Entry)
 	if f == nil {
-		f = &fork{batch: from.Batch, parent: from.Parent}
+		f = &fork{batch: from.Batch, earlier: in.earlier(), parent: from.Parent}
 		in.addFork(f)
 		s.rules().forked(k, f)
 	}
@@ -195,7 +211,7 @@ func (s *State) insert(k *stake, from Backing) {
 		c = &claim{fork: f, root: from.Root}
 		in.claims[claimName{f, from.Root}] = c
 	}
-	b := &backing{stake: k, claim: c, at: from.At, opened: from.Opened, late: from.Late}
+	b := &backing{stake: k, claim: c, at: from.At, opened: from.Opened, late: from.Late, allowance: from.Allowance}
 	in.log = append(in.log, b)
 	if at, again := k.find(from.Batch); again {
 		k.backings[at].replaced, k.backings[at] = true, b
@@ -235,7 +251,8 @@ func (in *batch) prune() bool {
 	in.log = slices.DeleteFunc(in.log, func(b *backing) bool { return b.claim.fork.lost })
 	maps.DeleteFunc(in.claims, func(name claimName, _ *claim) bool { return name.fork.lost })
 	forks := in.order
-	in.order, in.forks, in.digest, in.hashed = nil, map[merkle.Hash]*fork{}, merkle.Hash{}, 0
+	in.order, in.forks = nil, map[merkle.Hash]*fork{}
+	in.forgetDigest()
 	for _, f := range forks {
 		if !f.lost {
 			in.addFork(f)

@@ -39,7 +39,7 @@ func (s *State) appendHeader(b []byte) []byte {
 	if s.format() == openFormat {
 		b = appendInts(b, s.crowdedAt, s.calmAt, s.brakedThrough, s.restarts)
 	}
-	return appendHashes(b, s.final.Root)
+	return appendInts(appendHashes(b, s.final.Root), s.ends...)
 }
 
 func (k *stake) append(b []byte, f format) []byte {
@@ -50,12 +50,16 @@ func (k *stake) append(b []byte, f format) []byte {
 	return appendHashes(b, merkle.Hash(k.Owner), merkle.Hash(k.BeatenBy))
 }
 
-func (b *backing) append(to []byte, f format) []byte {
+func (b *backing) append(to []byte, p *Params) []byte {
 	to = appendInts(to, uint64(b.stake.ID), b.at, b.opened)
-	if f == openFormat {
+	if !p.Ranked() {
 		to = appendInts(to, bit(b.late))
 	}
-	return appendHashes(to, b.claim.fork.parent, b.claim.root)
+	to = appendHashes(to, b.claim.fork.parent, b.claim.root)
+	if p.IsLong() {
+		to = appendInts(to, b.allowance)
+	}
+	return to
 }
 
 func (d *duel) append(b []byte) []byte {
@@ -77,7 +81,7 @@ func (s *State) Hash() merkle.Hash {
 	var scratch []byte
 	for _, in := range s.batches {
 		for ; in.hashed < len(in.log); in.hashed++ {
-			scratch = in.log[in.hashed].append(appendHashes(scratch[:0], in.digest), s.format())
+			scratch = in.log[in.hashed].append(appendHashes(scratch[:0], in.digest), &s.params)
 			in.digest = sha256.Sum256(scratch)
 		}
 		if b = appendHashes(b, in.digest); s.format() == openFormat {
@@ -107,7 +111,7 @@ func (s *State) Marshal() []byte {
 	for _, in := range s.batches {
 		b = appendInts(b, uint64(len(in.log)))
 		for _, backing := range in.log {
-			b = backing.append(b, s.format())
+			b = backing.append(b, &s.params)
 		}
 		if s.format() == openFormat {
 			b = in.appendRestarts(b)
@@ -141,10 +145,13 @@ func Unmarshal(cfg Config, b []byte) (*State, error) {
 	if s.sealed < s.final.Batch {
 		r.fail()
 	}
+	if s.params.IsLong() {
+		s.readEnds(r)
+	}
 	s.openBatches()
 	s.readStakes(r)
-	for i, in := range s.batches {
-		if s.readBackings(r, s.final.Batch+1+uint64(i)); s.format() == openFormat {
+	for _, in := range s.batches {
+		if s.readBackings(r, in.Last); s.format() == openFormat {
 			in.readRestarts(r)
 		}
 	}
@@ -202,6 +209,9 @@ func (s *State) readBackings(r *reader, n uint64) {
 		b := Backing{Stake: StakeID(r.uint()), At: r.uint(), Opened: r.uint(),
 			Late:  s.format() == openFormat && r.bool(),
 			Batch: n, Parent: r.hash(), Root: r.hash()}
+		if s.params.IsLong() {
+			b.Allowance = r.upTo(s.params.Long.Allowance)
+		}
 		k := s.stakes.get(b.Stake)
 		if r.failed || k == nil || !s.canFile(k, b) {
 			r.fail()

@@ -31,14 +31,18 @@ type Params struct {
 	Cover   int    `json:"cover,omitempty"` // N: the top stakes, which get all their duels
 	Heard   int    `json:"heard,omitempty"` // M: the top stakes, which may get a duel
 	Parts   int    `json:"parts"`           // k: parts in a split
-	Splits  int    `json:"splits"`          // splits in a duel; a trace has Parts^Splits steps
-	Open    int    `json:"open"`            // undecided batches that can be backed
+	Splits  int    `json:"splits"`          // splits in a duel; its trace has Parts^Splits steps
+	Open    int    `json:"open"`            // undecided periods that can be backed
 	MinBond uint64 `json:"min_bond"`        // every stake
 	Tables  Tables `json:"tables,omitzero"`
+	Long    Long   `json:"long,omitzero"`
 }
 
 // Steps returns the length of a batch's trace, or 0 if that overflows.
-func (p Params) Steps() uint64 {
+func (p Params) Steps() uint64 { return p.duelSteps() / p.periodBatches() }
+
+// duelSteps is [Params.Steps] for a period.
+func (p Params) duelSteps() uint64 {
 	steps := uint64(1)
 	for range p.Splits {
 		over, product := bits.Mul64(steps, uint64(p.Parts))
@@ -51,7 +55,7 @@ func (p Params) Steps() uint64 {
 }
 
 // Grace returns G, which is longer than any duel.
-func (p Params) Grace() uint64 { return 2*p.Clock + 2 }
+func (p Params) Grace() uint64 { return max(2*p.Clock, p.Long.Round) + 2 }
 
 // LongestDispute returns the most blocks for which a batch can have a final parent and a live root,
 // and be undecided, whoever plays (GAME-5).
@@ -66,6 +70,9 @@ func (p Params) WindowBound() uint64 {
 	if p.Ranked() {
 		return p.Window + p.Grace()
 	}
+	if p.IsLong() {
+		return p.longBound()
+	}
 	return p.LongestWindow() + p.Rounds()*2*p.Clock
 }
 
@@ -76,6 +83,9 @@ func (p Params) MovesPerSide() int { return p.Splits/2 + 1 }
 func (p Params) MaxDuels() int {
 	if p.Ranked() {
 		return p.mostRankedDuels()
+	}
+	if p.IsLong() { // the forks in which all meet fit one room, and rows give a stake one duel in a period
+		return mostDuels(p.Tables.largeRoom()) + p.Open*p.Tables.Stakes
 	}
 	return mostDuels(p.Tables.largeRoom()) + (p.Open-1)*mostDuels(p.Tables.sideRoom())
 }
@@ -120,11 +130,16 @@ func (p Params) Validate(l Ledger) error {
 		return refuse("%d validators, a batch every %d blocks, window %d or clock %d is out of range",
 			l.Validators, l.BatchBlocks, p.Window, p.Clock)
 	}
-	if p.Ranked() {
+	if p.Ranked() && !p.IsLong() {
 		return p.validateRanks()
 	}
 	if err := p.validateTables(l); err != nil {
 		return err
+	}
+	if p.IsLong() {
+		if err := p.validateLong(l); err != nil {
+			return err
+		}
 	}
 	if need := p.ClockNeeded(l); need > p.Clock {
 		return refuse("%d moves, each taking %d blocks to make and waiting up to %d, need a clock of %d, not %d",
@@ -133,7 +148,7 @@ func (p Params) Validate(l Ledger) error {
 	if need := uint64(Reaction + l.faulty()); p.Window <= need {
 		return refuse("a backing can take %d blocks to land, and the window is %d", need, p.Window)
 	}
-	if span, wait := uint64(p.Open)*l.BatchBlocks, p.Window+p.Grace(); span <= wait {
+	if span, wait := uint64(p.Open)*max(l.BatchBlocks, p.Long.Period), p.Window+p.Grace(); span <= wait {
 		return refuse("%d open batches span %d blocks, and a window and one duel can take %d", p.Open, span, wait)
 	}
 	return nil

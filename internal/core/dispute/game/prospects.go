@@ -23,7 +23,7 @@ func (s *State) Prospects(roots func(batch uint64) (merkle.Hash, bool)) iter.Seq
 		var f *fork
 		parent := s.final.Root
 		for i, in := range s.batches {
-			p := Prospect{Batch: s.final.Batch + 1 + uint64(i), Opened: s.now()}
+			p := Prospect{Batch: in.Last, Opened: s.now()}
 			root, known := roots(p.Batch)
 			if !known {
 				return

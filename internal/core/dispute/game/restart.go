@@ -26,6 +26,9 @@ func (p Params) Early() uint64 {
 	if p.Ranked() {
 		return p.Window
 	}
+	if p.IsLong() {
+		return p.Long.Early
+	}
 	worst := Ledger{Validators: 3*int(p.Tables.Calm-1) + 1}
 	if duel := p.Clock + p.ClockNeeded(worst); p.Window > duel+Reaction+p.Tables.Calm {
 		return p.Window - duel - 1
@@ -47,7 +50,7 @@ func (s *State) RestartsLeft() uint64 { return s.params.MaxRestarts() - s.restar
 
 // spendRestart counts a new window of f, and reports whether one was left. Later batches need no limit, since they wait anyway.
 func (s *State) spendRestart(f *fork) bool {
-	if f.batch > s.final.Batch+1 {
+	if f.batch > s.Next() {
 		return true
 	}
 	if s.RestartsLeft() == 0 {

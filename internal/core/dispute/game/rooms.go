@@ -71,16 +71,7 @@ func (s *State) dealAll() {
 	for _, r := range rooms {
 		housed[r.fork] = true
 	}
-	for _, d := range s.duels {
-		d.fork.duels = nil
-	}
-	for _, d := range s.duels {
-		if d.running() && housed[d.fork] {
-			d.fork.duels = append(d.fork.duels, d)
-		} else {
-			s.drop(d)
-		}
-	}
+	s.keepDuels(func(d *duel) bool { return housed[d.fork] })
 	for _, r := range rooms {
 		if f := r.fork; len(f.duels) == 0 || f.last == s.now() || f.room != r.load {
 			f.room = r.load
@@ -88,6 +79,20 @@ func (s *State) dealAll() {
 		}
 	}
 	s.duels = slices.DeleteFunc(s.duels, func(d *duel) bool { return d.dropped })
+}
+
+// keepDuels leaves each fork those of its running duels that are wanted, and drops the others.
+func (s *State) keepDuels(wanted func(*duel) bool) {
+	for _, d := range s.duels {
+		d.fork.duels = nil
+	}
+	for _, d := range s.duels {
+		if d.running() && wanted(d) {
+			d.fork.duels = append(d.fork.duels, d)
+		} else {
+			s.drop(d)
+		}
+	}
 }
 
 // dealFork begins a round. Two who meet again go on with their duel.

@@ -28,6 +28,9 @@ func (s *State) rules() rules {
 	if s.params.Ranked() {
 		return ranked{s}
 	}
+	if s.params.IsLong() {
+		return long{open{s}}
+	}
 	return open{s}
 }
 
@@ -51,7 +54,7 @@ func (s open) forkFor(k *stake, e Entry) *fork {
 }
 
 func (open) forked(k *stake, f *fork) {
-	if before := k.claimIn(f.batch - 1); before != nil {
+	if before := k.claimIn(f.batch - f.earlier - 1); before != nil {
 		before.next = f
 	}
 }

@@ -11,12 +11,15 @@ func (s *State) MaxSize() int {
 		backing       = 6*integer + 2*hash // with a restart of its fork
 		duel          = 12 * integer
 	)
-	size := header + s.stakes.count*stake
+	size := header + len(s.ends)*integer + s.stakes.count*stake
 	if rewards := len(s.rewards.byLoser); rewards > 0 {
 		size += integer + rewards*4*integer
 	}
 	for _, in := range s.batches {
 		size += 2*integer + len(in.log)*backing
+		if s.params.IsLong() {
+			size += len(in.log) * integer
+		}
 	}
 	for _, d := range s.duels {
 		size += duel + len(d.Cuts)*hash

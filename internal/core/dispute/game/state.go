@@ -47,12 +47,13 @@ type State struct {
 
 	height    uint64 // blocks ended
 	final     Final
-	sealed    uint64
+	sealed    uint64   // the last batch of the last period that has ended
+	ends      []uint64 // under a long window, that of each undecided period
 	lastStake StakeID
 	lastDuel  DuelID
 	stakes    stakeTable
 	rewards   rewardTable
-	batches   []*batch // the undecided that can be backed: final.Batch+1 and on
+	batches   []*batch // the undecided that can be backed, in order
 	duels     []*duel  // by ID
 	crowdedAt uint64   // the last block that was crowded
 	calmAt    uint64   // the last block that ended a run of Tables.Calm that were not
@@ -133,12 +134,6 @@ func (s *State) Apply(env Env, signer Key, tx Tx) (Effects, error) {
 		s.brake(v.stake, signer, tx)
 	}
 	return s.takeEffects(), nil
-}
-
-// Seal records that the next batch's data is whole, so that it can be backed.
-func (s *State) Seal() {
-	s.sealed++
-	s.openBatches()
 }
 
 // EndBlock ends the block in progress: first the clocks, then restarts, then

@@ -49,10 +49,18 @@ func (t Tables) largeRoom() int { return pairsOf(t.Seats) + (ProofLoad-1)*t.Seat
 func (t Tables) sideRoom() int { return ProofLoad * t.SideDuels }
 
 // maxLoad returns the load of all rooms together.
-func (p Params) maxLoad() int { return p.Tables.largeRoom() + (p.Open-1)*p.Tables.sideRoom() }
+func (p Params) maxLoad() int {
+	if p.IsLong() {
+		return p.MaxDuels() + (ProofLoad-1)*p.Tables.Stakes
+	}
+	return p.Tables.largeRoom() + (p.Open-1)*p.Tables.sideRoom()
+}
 
 // MaxOwnDuels returns the most duels that one stake has at once.
 func (p Params) MaxOwnDuels() int {
+	if p.IsLong() { // two chains part only once
+		return p.Tables.Stakes - 1
+	}
 	return p.Tables.Duels + (p.Open-1)*p.Tables.SideDuels
 }
 

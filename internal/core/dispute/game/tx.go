@@ -55,7 +55,7 @@ func (p Params) LoadSize(envelope int) int {
 	return max(envelope+moveHead+32*p.Parts, ceilDiv(envelope+moveHead+MaxProof, ProofLoad))
 }
 
-// Entry claims that running Batch from the root Parent gives Root.
+// Entry claims that running the period that ends with Batch from the root Parent gives Root.
 type Entry struct {
 	Batch  uint64      `json:"batch"`
 	Parent merkle.Hash `json:"parent"`

@@ -20,11 +20,16 @@ func (s *State) Height() uint64 { return s.height }
 // Final returns the last final root. It is batch 0's until a batch is decided.
 func (s *State) Final() Final { return s.final }
 
-// Sealed returns the number of the last sealed batch.
+// Sealed returns the last period that has ended.
 func (s *State) Sealed() uint64 { return s.sealed }
 
-// LastOpen returns the last batch that can be backed; the first is Final().Batch+1.
-func (s *State) LastOpen() uint64 { return s.final.Batch + uint64(len(s.batches)) }
+// LastOpen returns the last period that can be backed, or else the final one. The first is [State.Next].
+func (s *State) LastOpen() uint64 {
+	if len(s.batches) == 0 {
+		return s.final.Batch
+	}
+	return s.batches[len(s.batches)-1].Last
+}
 
 // Held returns the sum of the stakes that are locked and not forfeited, and of the rewards that wait for a decision.
 func (s *State) Held() uint64 { return s.held }
@@ -156,7 +161,7 @@ func (s *State) ForkOf(id StakeID, n uint64) (Fork, bool) {
 // Overtime returns the next batch's fork, if it has a live root and is undecided after
 // a whole window. Duels have not left one root, or the window has restarted, or a crowd holds it open.
 func (s *State) Overtime() (Fork, bool) {
-	f, ok := s.Fork(s.final.Batch+1, s.final.Root)
+	f, ok := s.Fork(s.Next(), s.final.Root)
 	return f, ok && f.LiveRoots > 0 && s.height >= f.First+s.params.Window
 }
 

@@ -24,6 +24,11 @@ var ErrNoDispute = errors.New("trace agrees with the rival's split")
 // end is false. That part's start is true, so its own hashes for the part are
 // all true, and so is the machine that the last step starts from (GAME-3).
 func Answer(p game.Params, d game.Duel, trace Trace) (*game.Move, error) {
+	return AnswerFrom(p, d, Across(p, d, trace))
+}
+
+// AnswerFrom is [Answer] for a trace whose positions are the duel's own, as from [Across].
+func AnswerFrom(p game.Params, d game.Duel, trace Trace) (*game.Move, error) {
 	ends, err := hashesAfter(trace, d.Batch, d.Start, d.Span, len(d.Cuts)-1)
 	if err != nil {
 		return nil, fmt.Errorf("duel %d: checking the split: %w", d.ID, err)

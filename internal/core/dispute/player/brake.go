@@ -23,7 +23,7 @@ const (
 )
 
 // MaxArrears is the most that a player lets wait without braking: 80 blocks, with a window of 300.
-func MaxArrears(p game.Params) uint64 { return p.Window * 4 / 15 }
+func MaxArrears(p game.Params) uint64 { return p.PaceWindow() * 4 / 15 }
 
 // MaxSlip is how far it lets them grow from their least. One that loses that much is not catching up.
 func MaxSlip(p game.Params) uint64 { return MaxArrears(p) / 2 }
@@ -32,7 +32,7 @@ func MaxSlip(p game.Params) uint64 { return MaxArrears(p) / 2 }
 func caughtUp(p game.Params) uint64 { return MaxArrears(p) / 4 }
 
 // HeartbeatLife is how many blocks a standby's word is good for.
-func HeartbeatLife(p game.Params) uint64 { return max(p.Window/30, game.Reaction) }
+func HeartbeatLife(p game.Params) uint64 { return max(p.PaceWindow()/30, game.Reaction) }
 
 // Pace is how far a player's replay is behind the ledger. It needs no game state, so that
 // a player can brake before it has caught up with the game, or has loaded it.
@@ -97,7 +97,7 @@ func (b *Braker) Step(p game.Params, pace Pace) *game.Brake {
 		return nil
 	}
 	through := pace.Tip + brakeSpan + brakeStep - 1
-	return &game.Brake{Through: min(through-through%brakeStep, pace.Tip+p.Window)}
+	return &game.Brake{Through: min(through-through%brakeStep, pace.Tip+p.PaceWindow())}
 }
 
 // limit returns the arrears at which to begin. A standby excuses those of an outage, while they are being

@@ -139,7 +139,7 @@ func lastHope(s *game.State, roots Roots, tip uint64) uint64 {
 			last = p.Batch
 		case doubtful || p.Backed:
 		case p.Closed:
-			last, doubtful = p.Batch-1, true
+			last, doubtful = s.PeriodOf(p.Batch).First-1, true
 		case unsure && p.Opened+s.Params().Window <= tip+1:
 			last, doubtful = p.Batch, true
 		}
@@ -167,11 +167,11 @@ func Entries(s *game.State, key game.Key, tag uint32, roots Roots) []game.Entry 
 
 // chain returns the player's roots from the first batch that it does not back live.
 func chain(s *game.State, backed []game.Backing, roots Roots) (entries []game.Entry) {
-	batch, parent := s.Final().Batch+1, s.Final().Root
+	batch, parent := s.Next(), s.Final().Root
 	for ; len(backed) > 0 && !backed[0].Late; backed = backed[1:] {
-		batch, parent = batch+1, backed[0].Root
+		batch, parent = s.After(batch), backed[0].Root
 	}
-	for ; batch <= s.LastOpen(); batch++ {
+	for ; batch <= s.LastOpen(); batch = s.After(batch) {
 		root, known := roots(batch)
 		if !known {
 			break

@@ -6,9 +6,12 @@ import "github.com/tidewell/quayside/internal/core/dispute/game"
 // batch before the one that it is after. A liar backs the true roots of those.
 func (g *Gang) chain(s *game.State, m *member, backed []game.Backing) (entries []game.Entry, done bool) {
 	first, last := g.attack.Span(m.index)
+	if last > s.Final().Batch {
+		last = s.PeriodOf(last).Last
+	}
 	done = last <= s.LastOpen() && m.style != Churn
 	parent, astray, wanted := s.Final().Root, false, 0
-	for batch := s.Final().Batch + 1; batch <= min(last, s.LastOpen()); batch++ {
+	for batch := s.Next(); batch <= min(last, s.LastOpen()); batch = s.After(batch) {
 		truth, known := g.truth.Claim(batch)
 		if len(backed) > 0 {
 			parent, backed = backed[0].Root, backed[1:]

@@ -17,9 +17,10 @@ type Attack struct {
 	Count   int     // liars, each with a stake
 	Styles  []Style // dealt out in turn; none means Prompt
 	Arrival Arrival // none means First
-	Batch   uint64  // the first batch that they back
+	Batch   uint64  // the first batch that they lie about; they back its whole period
 	Batches int     // how many, from that one on; 0 means 1
 	Spread  bool    // each liar backs just one of those batches, in turn
+	Step    uint64  // from one liar's batch to the next's, if they spread; 0 means 1
 	// Lead is how many blocks early a timed transaction is sent. With 1, the
 	// least, it must make the very next block.
 	Lead uint64
@@ -36,7 +37,8 @@ func (a Attack) style(i int) Style {
 func (a Attack) Span(i int) (first, last uint64) {
 	batches := uint64(max(a.Batches, 1))
 	if a.Spread {
-		return a.Batch + uint64(i)%batches, a.Batch + uint64(i)%batches
+		own := a.Batch + uint64(i)*max(a.Step, 1)%batches
+		return own, own
 	}
 	return a.Batch, a.Batch + batches - 1
 }
@@ -154,7 +156,12 @@ type Turn struct {
 }
 
 // Turns returns the duels in which a liar will move, now or later, the nearest deadline first.
-func (g *Gang) Turns(s *game.State) []Turn {
+func (g *Gang) Turns(s *game.State) []Turn { return g.turns(s, true) }
+
+// TurnsNow returns those of [Gang.Turns] whose moves are wanted now.
+func (g *Gang) TurnsNow(s *game.State) []Turn { return g.turns(s, false) }
+
+func (g *Gang) turns(s *game.State, later bool) []Turn {
 	t := turn{params: s.Params(), lead: g.attack.Lead, lands: s.Height() + g.attack.Lead}
 	for d := range s.Duels() {
 		t.outsider = d.Mover().Owner != g.key
@@ -163,7 +170,10 @@ func (g *Gang) Turns(s *game.State) []Turn {
 		}
 	}
 	var turns []Turn
-	for _, d := range player.Due(s, g.key) {
+	for d := range s.Duels() {
+		if d.Mover().Owner != g.key {
+			continue
+		}
 		stake, _ := s.Stake(d.Mover().Stake)
 		if stake.Tag < g.firstTag {
 			continue
@@ -172,10 +182,13 @@ func (g *Gang) Turns(s *game.State) []Turn {
 		t.duel, t.inside = d, d.Splitter().Owner == g.key
 		ever := t
 		ever.lands = d.Deadline(t.params)
-		if m.style.movesNow(ever) {
-			turns = append(turns, Turn{Duel: d, Now: m.style.movesNow(t), member: m})
+		if now := m.style.movesNow(t); (now || later) && m.style.movesNow(ever) {
+			turns = append(turns, Turn{Duel: d, Now: now, member: m})
 		}
 	}
+	slices.SortStableFunc(turns, func(a, b Turn) int {
+		return cmp.Compare(player.LandBy(t.params, a.Duel), player.LandBy(t.params, b.Duel))
+	})
 	return turns
 }
 
@@ -183,13 +196,14 @@ func (g *Gang) Turns(s *game.State) []Turn {
 // a corner, such as a step that it cannot prove.
 func (g *Gang) Answer(p game.Params, t Turn) (*game.Move, error) {
 	// A liar backs true roots on the way to its batch, and must defend them to get there.
-	if first, _ := g.attack.Span(t.member.index); t.Batch < first {
+	first, _ := g.attack.Span(t.member.index)
+	if t.Batch < first {
 		return player.Answer(p, t.Duel, g.truth)
 	}
 	if t.member.style != Copy && t.member.style != Wild {
-		return player.Answer(p, t.Duel, t.member.story)
+		return player.Answer(p, t.Duel, turncoat{g.truth, t.member.story, first})
 	}
-	noise := Divergence{Story: g.truth, Salt: uint64(t.ID), Orphans: 1}
+	noise := Divergence{Story: Truth{Trace: player.Across(p, t.Duel, g.truth)}, Salt: uint64(t.ID), Orphans: 1}
 	pick := int(noise.noise(t.Batch, uint64(t.Depth))[0]) % (len(t.Cuts) - 1)
 	if t.member.style == Copy {
 		noise.At, noise.Orphans = t.Position(pick+1)-1, 0
@@ -204,7 +218,7 @@ func (g *Gang) Answer(p game.Params, t Turn) (*game.Move, error) {
 // answerPart is the honest answer if only that part of the split had been wrong.
 func answerPart(p game.Params, d game.Duel, pick int, trace player.Trace) (*game.Move, error) {
 	d.Start, d.Cuts = d.Position(pick), make([]merkle.Hash, 2)
-	move, err := player.Answer(p, d, trace)
+	move, err := player.AnswerFrom(p, d, trace)
 	if err == nil {
 		move.Pick = pick
 	}

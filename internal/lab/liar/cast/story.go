@@ -82,3 +82,24 @@ func (d Divergence) Hashes(batch uint64, positions []uint64) ([]merkle.Hash, err
 	}
 	return hashes, nil
 }
+
+// A turncoat tells the truth about a period's batches before one, and its own story from that one on.
+type turncoat struct {
+	truth, own player.Trace
+	from       uint64
+}
+
+func (t turncoat) of(batch uint64) player.Trace {
+	if batch < t.from {
+		return t.truth
+	}
+	return t.own
+}
+
+func (t turncoat) Hashes(batch uint64, positions []uint64) ([]merkle.Hash, error) {
+	return t.of(batch).Hashes(batch, positions)
+}
+
+func (t turncoat) Prove(batch, position uint64) ([]byte, error) {
+	return t.of(batch).Prove(batch, position)
+}

@@ -11,6 +11,7 @@ const (
 	Silent Style = "silent" // never moves
 	Slow   Style = "slow"   // spreads its whole clock over its moves
 	Stall  Style = "stall"  // makes each move in the last block that leaves time for the rest
+	Thrift Style = "thrift" // uses all of each clock that is free, and none of its allowance
 	Jam    Style = "jam"    // keeps duels with its own gang busy and never ends them; slow against others
 	Ambush Style = "ambush" // like Jam, but saves those moves for when an outsider's is waiting
 	Throw  Style = "throw"  // backs the true root at once, and never defends it
@@ -23,7 +24,7 @@ const (
 	Crowd  Style = "crowd"  // backs true roots one batch at a time, to hold the open game's windows open
 )
 
-// Styles lists every style.
+// Styles lists every style but Thrift, which is Stall unless the window is long.
 func Styles() []Style {
 	return []Style{Prompt, Silent, Slow, Stall, Jam, Ambush, Throw, Copy, Wild, Cheat, Replay, Flood, Churn, Crowd}
 }
@@ -57,6 +58,8 @@ func (s Style) movesNow(t turn) bool {
 		return paced
 	case Stall:
 		return stalled
+	case Thrift:
+		return t.lands+(movesLeft-1)*t.lead+t.duel.Mover().Allowance >= deadline
 	case Jam, Ambush, Churn:
 		if !t.inside {
 			return paced && !last
