@@ -76,9 +76,9 @@ func TestTutorial(t *testing.T) {
 	}
 	t.Logf("%.7000s", transcript)
 	for _, want := range []string{
-		"Deposited 10.00 USD into account 3.", "traded 30 LAX at 25.50 USD", "sell 10 LAX at 25.00 USD in LAX-USD",
+		"Deposited 10.00 USD into account 3E.", "traded 30 LAX at 25.50 USD", "sell 10 LAX at 25.00 USD in LAX-USD",
 		"all orders are cancelled", "paid 12.50 USD", "2 of 2 rows are paid, 2 of them before",
-		`transfer of 1,250.50 USD to account 3, for "invoice 1001": ok`, "closing balance,,USD,,,2038.00",
+		`transfer of 1,250.50 USD to account 3E, for "invoice 1001": ok`, "closing balance,,USD,,,2038.00",
 		"left until it is final", "The ledger has paid 1,000.00 USD", "\n  1,000.00 USD\n", "account 3 had\n  1,037.90 USD\n  10 LAX\n",
 		"Sent 20.00 USD", `"available":"103280"`,
 	} {

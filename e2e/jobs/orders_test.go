@@ -71,7 +71,7 @@ func (w *world) selfTrade(t *testing.T) {
 	w.run(t, 5, "order place --key 1.key sell 1 LAX-USD --price 1 --type ioc", "order 770011: to buy 500 LAX at 1.00 USD in LAX-USD, is cancelled", "1 LAX is dropped")
 	w.run(t, 0, "order place --key 1.key buy 500 LAX-USD --price 1 --id 770022")
 	w.run(t, 0, "order place --key 1.key sell 1 LAX-USD --price 1 --id 3", "order 770022", "order 3: 1 LAX rests at 1.00 USD")
-	w.run(t, 0, fmt.Sprint("tx ", w.now(t)-2), "account 1's order 770022", "same account met it")
+	w.run(t, 0, fmt.Sprint("tx ", w.now(t)-2), "account 1C's order 770022", "same account met it")
 	w.run(t, 0, "order cancel-all --key 1.key", "order 3: to sell 1 LAX")
 
 	watch := w.command("order watch --account 1 --from 0")

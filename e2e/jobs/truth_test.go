@@ -70,14 +70,14 @@ func (w *world) depositsForOtherKeys(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrRevoked)
 
 	t.Setenv("QUAYSIDE_ACCOUNT", "2")
-	w.run(t, 0, deposit+"trader.key", "into account 2.")
-	w.run(t, 0, "balance --key trader.key", "Account 2,")
-	w.run(t, 0, "balance --key 3.key --account 1", "Account 1,")
+	w.run(t, 0, deposit+"trader.key", "into account 2D.")
+	w.run(t, 0, "balance --key trader.key", "Account 2D,")
+	w.run(t, 0, "balance --key 3.key --account 1", "Account 1C,")
 	w.run(t, 8, "statement --key 3.key", "QUAYSIDE_ACCOUNT is set")
 	t.Setenv("QUAYSIDE_KEY", "3.key")
-	w.run(t, 0, "balance", "Account 2,")
+	w.run(t, 0, "balance", "Account 2D,")
 	check(t, os.Unsetenv("QUAYSIDE_ACCOUNT"))
-	w.run(t, 0, deposit+"trader.key --open", fmt.Sprintf("into account %d.", w.accounts))
+	w.run(t, 0, deposit+"trader.key --open", fmt.Sprintf("into account %s.", client.FormatAccount(uint64(w.accounts))))
 }
 
 func (w *world) additionsToAProof(t *testing.T) {

@@ -36,7 +36,7 @@ func (w *world) carrier(t *testing.T) {
 func (w *world) accountant(t *testing.T) {
 	id := w.json(t, "transfer --key 3.key --to 4 12.50 USD")["id"].(string)
 	done := timed(t, "tx")
-	w.run(t, 0, "tx "+strings.ToUpper(id), "transfer of 12.50 USD to account 4: ok", "left until it is final")
+	w.run(t, 0, "tx "+strings.ToUpper(id), "transfer of 12.50 USD to account 4F: ok", "left until it is final")
 	done()
 	w.run(t, 8, "tx "+strings.Repeat("0", 64), "no such transaction is posted as of block")
 

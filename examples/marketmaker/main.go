@@ -41,7 +41,11 @@ var (
 // decimalFlag is flag.Uint64, which would read account 010 as 8.
 func decimalFlag(name string, value uint64, usage string) *uint64 {
 	flag.Func(name, fmt.Sprintf("%s (default %d)", usage, value), func(text string) (err error) {
-		value, err = strconv.ParseUint(text, 10, 64)
+		if name == "account" {
+			value, err = client.ParseAccount(text)
+		} else {
+			value, err = strconv.ParseUint(text, 10, 64)
+		}
 		return err
 	})
 	return &value

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
@@ -36,7 +35,7 @@ func transfer(network, keyFile, account, amount, reference string) error {
 	if err != nil {
 		return err
 	}
-	to, err := strconv.ParseUint(account, 10, 64)
+	to, err := client.ParseAccount(account)
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func showAccount(ctx context.Context, out *Output, c *client.Client, number uint
 		return err
 	}
 	warnIfStale(out, account.Freshness)
-	lines := []string{fmt.Sprintf("Account %d, as of block %d:", number, account.Position.Height)}
+	lines := []string{fmt.Sprintf("Account %s, as of block %d:", client.FormatAccount(number), account.Position.Height)}
 	for _, balance := range account.Balances {
 		lines = append(lines, describeBalance(amount.Of(c.Genesis().Assets), balance))
 	}

@@ -141,7 +141,7 @@ func (f cancelFlags) checkSigner(ctx context.Context, c *client.Client, index ui
 		return fmt.Errorf("%w: %w", client.ErrUnknown, err)
 	}
 	if f.Account != nil && found.Key.Account != *f.Account || f.Account == nil && f.KeyNumber == nil && !found.Key.OpenedAccount {
-		return fmt.Errorf("%w: it ran in account %d, since a wrong number was given for the key; give the command again", client.ErrUnknown, found.Key.Account)
+		return fmt.Errorf("%w: it ran in account %s, since a wrong number was given for the key; give the command again", client.ErrUnknown, client.FormatAccount(found.Key.Account))
 	}
 	return nil
 }

@@ -77,7 +77,7 @@ func usage(err error) error {
 type accountFlags struct {
 	clusterFlags
 	Key     string  `env:"QUAYSIDE_KEY" type:"path" help:"The account that this key opened."`
-	Account *uint64 `env:"QUAYSIDE_ACCOUNT" help:"The account with this number."`
+	Account *uint64 `env:"QUAYSIDE_ACCOUNT" type:"account" help:"The account with this number."`
 
 	onlyKeyTyped bool // so any Account is the environment's
 }

@@ -103,8 +103,8 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		heading := fmt.Sprintf("Key %s has %s. Use it with --account %d.%s",
-			public.Short(), rights(&api.Key{TradeOnly: !k.FullRights, Limited: limits != nil}), account, describeLimits(c, limits))
+		heading := fmt.Sprintf("Key %s has %s. Use it with --account %s.%s",
+			public.Short(), rights(&api.Key{TradeOnly: !k.FullRights, Limited: limits != nil}), client.FormatAccount(account), describeLimits(c, limits))
 		return out.Result(done.Transaction, "%s", withEvents(c, heading, done.Events))
 	})
 }
@@ -206,8 +206,8 @@ func (k keyAddCmd) checkRights(ctx context.Context, c *client.Client, public cli
 	if other == nil {
 		return err
 	}
-	return usage(fmt.Errorf("in account %d, key %s already has %s; to change that, end it with `quayside key revoke`, and then add it",
-		account, public.Short(), rights(other)))
+	return usage(fmt.Errorf("in account %s, key %s already has %s; to change that, end it with `quayside key revoke`, and then add it",
+		client.FormatAccount(account), public.Short(), rights(other)))
 }
 
 func rights(key *api.Key) string {
@@ -252,7 +252,7 @@ func (k keyListCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		warnIfStale(out, account.Freshness)
-		lines := []string{fmt.Sprintf("Account %d's keys, as of block %d:", number, account.Position.Height)}
+		lines := []string{fmt.Sprintf("Account %s's keys, as of block %d:", client.FormatAccount(number), account.Position.Height)}
 		for _, key := range account.Keys {
 			described, err := describeKey(ctx, c, key)
 			if err != nil {

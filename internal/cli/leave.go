@@ -48,8 +48,8 @@ func (l leaveCmd) Run(unhurried context.Context, out *Output) error {
 		if len(result.Left) > 0 {
 			left = strings.Join(result.Left, " and ")
 		}
-		return out.Result(result, "The ledger has paid all of account %d's withdrawals up to block %d, and %s is left in it. See `quayside balance --address %s`.",
-			result.Account, result.PaidAsOf, left, cfg.To.Checksummed())
+		return out.Result(result, "The ledger has paid all of account %s's withdrawals up to block %d, and %s is left in it. See `quayside balance --address %s`.",
+			client.FormatAccount(result.Account), result.PaidAsOf, left, cfg.To.Checksummed())
 	})
 }
 

@@ -24,6 +24,7 @@ func TestWholeNumbersAreDecimal(t *testing.T) {
 		want any
 	}{
 		{"transfer --key k --to 00042 1 USD", func(r *root) any { return r.Transfer.To }, 42},
+		{"transfer --key k --to 1234y 1 USD", func(r *root) any { return r.Transfer.To }, 1234},
 		{"deposit --key k --account 0100 1 USD", func(r *root) any { return *r.Deposit.Account }, 100},
 		{"statement --account=089 --from 010", func(r *root) any { return *r.Statement.Account + *r.Statement.From }, 99},
 		{"order cancel --key k LAX-USD 017", func(r *root) any { return r.Order.Cancel.ID }, 17},

@@ -140,8 +140,8 @@ func describeTrades(c *client.Client, trades []*api.Trade) (lines []string) {
 		if t.TakerSide == api.OrderSide_ORDER_SIDE_SELL {
 			verb = "sold"
 		}
-		lines = append(lines, fmt.Sprintf("  block %d: account %d %s %s at %s, against account %d",
-			t.Height, t.Taker, verb, c.FormatLots(uint16(t.Market), t.Lots), c.FormatPrice(uint16(t.Market), t.Price), t.Maker))
+		lines = append(lines, fmt.Sprintf("  block %d: account %s %s %s at %s, against account %s",
+			t.Height, client.FormatAccount(t.Taker), verb, c.FormatLots(uint16(t.Market), t.Lots), c.FormatPrice(uint16(t.Market), t.Price), client.FormatAccount(t.Maker)))
 	}
 	return lines
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"unicode"
 
@@ -55,7 +54,7 @@ type depositCmd struct {
 	amountArg
 	Key     string  `required:"" env:"QUAYSIDE_KEY" type:"path" help:"Your key file."`
 	From    string  `type:"path" help:"The key file whose ledger address pays. By default, your own."`
-	Account *uint64 `help:"The account to credit. By default, $$QUAYSIDE_ACCOUNT if your key is in it, or the one that your key opened, or else a new one."`
+	Account *uint64 `type:"account" help:"The account to credit. By default, $$QUAYSIDE_ACCOUNT if your key is in it, or the one that your key opened, or else a new one."`
 	// It lets a key that a stranger has added to an account open its own; that was not measured. It is off because
 	// a trading key would get full rights over the money. Use it only for a key that is yours alone. See journal/bugs/U4-deposit-for-the-wrong-owner.md.
 	Open bool `help:"Open an account for the key although it has been added to another. The key then has full rights over this money."`
@@ -109,7 +108,7 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		amount := c.FormatAmount(asset, units)
-		return out.Result(map[string]any{"account": account, "amount": amount}, "Deposited %s into account %d.", amount, account)
+		return out.Result(map[string]any{"account": account, "amount": amount}, "Deposited %s into account %s.", amount, client.FormatAccount(account))
 	})
 }
 
@@ -126,8 +125,8 @@ func (d depositCmd) checkOwner(ctx context.Context, c *client.Client, public cli
 	if added == nil {
 		return err
 	}
-	return usage(fmt.Errorf("nothing was sent: key %s has no account of its own, and was once added to account %d. If you know that account to be yours, "+
-		"give --account %[2]d. To open one that the key fully controls, add --open", public.Short(), added.Account))
+	return usage(fmt.Errorf("nothing was sent: key %s has no account of its own, and was once added to account %s. If you know that account to be yours, "+
+		"give --account %[2]s. To open one that the key fully controls, add --open", public.Short(), client.FormatAccount(added.Account)))
 }
 
 // accountFromEnvironment returns the account that the key's other commands act for, or nil if none is set.
@@ -137,9 +136,9 @@ func accountFromEnvironment(ctx context.Context, c *client.Client, public client
 	if text == "" {
 		return nil, nil
 	}
-	account, err := strconv.ParseUint(text, 10, 64)
+	account, err := client.ParseAccount(text)
 	if err != nil {
-		return nil, usage(fmt.Errorf("QUAYSIDE_ACCOUNT is %q, which is no account's number", text))
+		return nil, usage(fmt.Errorf("QUAYSIDE_ACCOUNT: %w", err))
 	}
 	if _, err := findEntry(ctx, c, public, &account); err != nil {
 		return nil, fmt.Errorf("QUAYSIDE_ACCOUNT is set, but %w; unset it, or give --account", err)
@@ -150,7 +149,7 @@ func accountFromEnvironment(ctx context.Context, c *client.Client, public client
 type transferCmd struct {
 	signerFlags
 	amountArg
-	To        uint64  `required:"" help:"The account to pay."`
+	To        uint64  `required:"" type:"account" help:"The account to pay. Give its check letter too, as in 1234Y, to catch a typing error."`
 	Reference *string `help:"Such as an invoice's number. It is public, both statements show it, and your account can pay under it only once."`
 	// It lets a payment go on where the command would stop to ask. It is off because a wrong
 	// answer pays twice. Give it only when transfer asks for it. See journal/aliases.md.
@@ -158,7 +157,7 @@ type transferCmd struct {
 }
 
 func (transferCmd) Help() string {
-	return "Example:\n\n  quayside transfer --key shipper.key --to 2 1,250.50 USD --reference INV-1001"
+	return "Example:\n\n  quayside transfer --key shipper.key --to 2D 1,250.50 USD --reference INV-1001"
 }
 
 func (t transferCmd) Run(ctx context.Context, out *Output) error {
@@ -184,7 +183,7 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		return out.Result(tx, "Paid %s to account %d, posted in block %d.", c.FormatAmount(asset, units), t.To, tx.Height)
+		return out.Result(tx, "Paid %s to account %s, posted in block %d.", c.FormatAmount(asset, units), client.FormatAccount(t.To), tx.Height)
 	})
 }
 

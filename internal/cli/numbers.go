@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tidewell/quayside/client"
 )
 
 // decimalNumbers makes every whole number in a flag, an argument or the environment decimal.
@@ -15,7 +17,22 @@ func decimalNumbers() (options []kong.Option) {
 	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
 		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decodeDecimal)))
 	}
-	return options
+	return append(options, kong.NamedMapper("account", kong.MapperFunc(decodeAccount)))
+}
+
+// decodeAccount reads an account's number into a uint64, or a pointer to one.
+func decodeAccount(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("account")
+	if err != nil {
+		return err
+	}
+	account, err := client.ParseAccount(strings.ReplaceAll(token.String(), "_", ""))
+	if target.CanUint() {
+		target.SetUint(account)
+	} else {
+		target.Set(reflect.ValueOf(&account))
+	}
+	return err
 }
 
 func decodeDecimal(ctx *kong.DecodeContext, target reflect.Value) error {

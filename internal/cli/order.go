@@ -164,7 +164,7 @@ func (o orderListCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		warnIfStale(out, list.Freshness)
-		lines := []string{fmt.Sprintf("Account %d's open orders, as of block %d:", account, list.Position.Height)}
+		lines := []string{fmt.Sprintf("Account %s's open orders, as of block %d:", client.FormatAccount(account), list.Position.Height)}
 		for _, order := range list.Orders {
 			line := fmt.Sprintf("  order %d: %s", order.Id, describeOrder(c, order.Market, order.Side, order.Lots, order.Price))
 			if order.Filled > 0 {

@@ -36,6 +36,6 @@ func TestARefundedDepositNamesNoAccount(t *testing.T) {
 	require.NoError(t, err)
 	defer c.Close()
 	deposit := &api.Operation{Kind: "deposit", Amount: 700}
-	require.Equal(t, "deposit of 7.00 USD into account 3", describeOperation(c, &api.Transaction{Account: 3}, deposit))
+	require.Equal(t, "deposit of 7.00 USD into account 3E", describeOperation(c, &api.Transaction{Account: 3}, deposit))
 	require.Equal(t, "deposit of 7.00 USD", describeOperation(c, &api.Transaction{Account: exchange.NoAccount}, deposit))
 }

@@ -22,7 +22,7 @@ import (
 type keyFlags struct {
 	clusterFlags
 	Key     string  `required:"" env:"QUAYSIDE_KEY" type:"path" help:"Your key file."`
-	Account *uint64 `env:"QUAYSIDE_ACCOUNT" help:"The account to act for, if the key was added to it. By default, the one that the key opened."`
+	Account *uint64 `env:"QUAYSIDE_ACCOUNT" type:"account" help:"The account to act for, if the key was added to it. By default, the one that the key opened."`
 }
 
 // signerFlags say who signs a transaction, and how it travels.

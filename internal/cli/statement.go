@@ -58,8 +58,8 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		if s.Out == "" {
 			return nil
 		}
-		return out.Result(summary, "%s has account %d's %s entries up to block %d, and adds up. The next statement starts with --from %d.",
-			s.Out, account, amount.Count(summary.Lines), summary.Height, summary.Next)
+		return out.Result(summary, "%s has account %s's %s entries up to block %d, and adds up. The next statement starts with --from %d.",
+			s.Out, client.FormatAccount(account), amount.Count(summary.Lines), summary.Height, summary.Next)
 	})
 }
 

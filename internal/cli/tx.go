@@ -46,7 +46,7 @@ func (t txCmd) Run(ctx context.Context, out *Output) error {
 			fmt.Sprintf("Transaction %d, in block %d, is %s.", tx.Number, tx.Height, describeState(c, found.State, found.BlocksToFinal)),
 		}
 		if tx.Id != "" {
-			lines = append(lines, fmt.Sprintf("  id %s, %s, signed by key %d of account %d", tx.Id, word(tx.Route, "ROUTE_"), tx.Key, tx.Account))
+			lines = append(lines, fmt.Sprintf("  id %s, %s, signed by key %d of account %s", tx.Id, word(tx.Route, "ROUTE_"), tx.Key, client.FormatAccount(tx.Account)))
 		}
 		if tx.Effect != api.Effect_EFFECT_APPLIED {
 			lines = append(lines, "  it changed nothing: "+word(tx.Effect, "EFFECT_"))
@@ -58,7 +58,7 @@ func (t txCmd) Run(ctx context.Context, out *Output) error {
 			}
 			for _, e := range op.OrderEvents {
 				if e.Kind != "filled" {
-					lines = append(lines, fmt.Sprintf("    account %d's %s", e.Account, describeEvent(c, e)))
+					lines = append(lines, fmt.Sprintf("    account %s's %s", client.FormatAccount(e.Account), describeEvent(c, e)))
 				}
 			}
 		}
@@ -75,13 +75,13 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 	amount, known := c.FormatAmount(uint16(op.Asset), op.Amount), int(op.Market) < len(g.Markets)
 	switch {
 	case op.Kind == "transfer" && op.Reference != "":
-		return fmt.Sprintf("transfer of %s to account %d, for %q", amount, op.To, op.Reference)
+		return fmt.Sprintf("transfer of %s to account %s, for %q", amount, client.FormatAccount(op.To), op.Reference)
 	case op.Kind == "transfer":
-		return fmt.Sprintf("transfer of %s to account %d", amount, op.To)
+		return fmt.Sprintf("transfer of %s to account %s", amount, client.FormatAccount(op.To))
 	case op.Kind == "deposit" && tx.Account == exchange.NoAccount:
 		return "deposit of " + amount
 	case op.Kind == "deposit":
-		return fmt.Sprintf("deposit of %s into account %d", amount, tx.Account)
+		return fmt.Sprintf("deposit of %s into account %s", amount, client.FormatAccount(tx.Account))
 	case op.Kind == "withdraw" && op.Withdrawal != nil:
 		return fmt.Sprintf("withdrawal %d, of %s to %s", op.Withdrawal.Number, amount, checksummed(op.PublicKey))
 	case op.Kind == "withdraw":

@@ -14,7 +14,7 @@ import { Transaction, Transactions } from "./pages/transactions.js";
 import { Withdrawal } from "./pages/withdrawal.js";
 import { Loaded, Notice, Nothing } from "./parts/states.js";
 import { type Polled, usePoll } from "./poll.js";
-import { hash32, href, useRoute, wholeNumber } from "./route.js";
+import { accountIn, hash32, href, useRoute, wholeNumber } from "./route.js";
 import "./styles/index.css";
 
 type Status = verifier.GetVerifierStatusResponse;
@@ -31,6 +31,7 @@ const TABS = [
 
 function page([name, first = "", second]: string[]): ComponentChildren {
   const n = wholeNumber(first);
+  const account = accountIn(first);
   const transaction = hash32(first) ?? n;
   const pages: Record<string, ComponentChildren> = {
     "": <Overview />,
@@ -39,7 +40,7 @@ function page([name, first = "", second]: string[]): ComponentChildren {
     batch: n !== undefined && <Dispute batch={n} stake={wholeNumber(second)} />,
     transactions: <Transactions from={n} />,
     tx: transaction !== undefined && <Transaction which={transaction} />,
-    account: n !== undefined && <Account account={n} />,
+    account: account !== undefined && <Account account={account} />,
     withdrawal: n !== undefined && <Withdrawal which={n} />,
     markets: <Markets />,
     market: <Market name={first} />,

@@ -1,3 +1,4 @@
+import { parseAccount } from "@tidewell/quayside";
 import { useEffect, useState } from "preact/hooks";
 
 /** Returns the fragment that leads to a page, such as #/batch/12. */
@@ -34,4 +35,13 @@ export function wholeNumber(text = ""): bigint | undefined {
 /** Reads an id, a key or a root. */
 export function hash32(text = ""): string | undefined {
   return /^(?:0x)?([\da-f]{64})$/i.exec(text)?.[1]?.toLowerCase();
+}
+
+/** Reads an account's number, unless it has a check letter that is wrong. */
+export function accountIn(text = ""): bigint | undefined {
+  try {
+    return wholeNumber(text) ?? parseAccount(text);
+  } catch {
+    return undefined;
+  }
 }

@@ -108,6 +108,10 @@ test("accounts, transactions and markets are found by the search box, and show w
   await see("4 LAX at 25.50 USD");
   await search("1");
   await see("Account 1", "Transaction #1");
+  await search("1D");
+  await see("has a typing error");
+  await search("1c");
+  await see("Account 1C");
   await search("account 2");
   await card("Keys").waitFor();
 });

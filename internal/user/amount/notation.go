@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/tidewell/quayside/internal/user/accountno"
 )
 
 // Mark is a decimal mark. The zero value means that nobody has said which.
@@ -79,8 +81,11 @@ func (n *Notation) Parse(text string, step Step) (uint64, error) {
 
 var one = Unit(0)
 
-// Account reads an account's number, which a spreadsheet may have formatted as it does amounts.
+// Account reads an account's number. A spreadsheet may have formatted one that has no check letter as it does amounts.
 func (n *Notation) Account(text string) (uint64, error) {
+	if accountno.HasLetter(text) {
+		return accountno.Parse(text)
+	}
 	account, err := n.Parse(text, one)
 	if err != nil {
 		return 0, fmt.Errorf("account: %w", err)

@@ -10,6 +10,7 @@
  *
  * @module
  */
+export { formatAccount, parseAccount } from "./account.js";
 export { formatAddress, parseAddress, parseChecksummed } from "./address.js";
 export { aliasesOf } from "./aliases.js";
 export type { Book } from "./book.js";

@@ -1,4 +1,4 @@
-import type { verifier } from "@tidewell/quayside";
+import { formatAccount, type verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
 import { bare, counted, moment, number } from "../format.js";
 import { Badge, Card, Hash, Table, Title } from "../parts/layout.js";
@@ -19,7 +19,7 @@ export function Account({ account }: { account: bigint }) {
   );
   return (
     <>
-      <Title text={`Account ${account}`} />
+      <Title text={`Account ${formatAccount(account)}`} />
       <Loaded from={polled}>
         {([{ balances, keys, moreKeys, openOrders, position }, { orders, more }]) => (
           <>

@@ -1,11 +1,11 @@
-import { type CallOptions, isDropped, isNotFound, type Reader, type verifier } from "@tidewell/quayside";
+import { type CallOptions, formatAccount, isDropped, isNotFound, type Reader, type verifier } from "@tidewell/quayside";
 import { useEffect } from "preact/hooks";
 import { useChain } from "../chain.js";
 import { counted, number } from "../format.js";
 import { Card, Table, Title } from "../parts/layout.js";
 import { Loaded, Nothing } from "../parts/states.js";
 import { usePoll } from "../poll.js";
-import { hash32, href, wholeNumber } from "../route.js";
+import { accountIn, hash32, href, wholeNumber } from "../route.js";
 
 interface Match {
   name: string;
@@ -25,6 +25,8 @@ const LISTED_MATCHES = 50;
 /** A search that has found nothing looks again this often, in blocks. */
 const RETRY_BLOCKS = 2;
 const RECENT_RETRY_BLOCKS = 30;
+/** An account's number with a check letter. */
+const LETTERED = /^(?:account)?\s*#?(\d+[ -]?[a-z])$/i;
 
 async function stakes(reader: Reader, wanted: (rival: verifier.Rival) => boolean, call: CallOptions): Promise<Match[]> {
   const lists = await Promise.all([
@@ -76,7 +78,7 @@ function byNumber(reader: Reader, kind: string, n: bigint, call: CallOptions): P
   const lookups = {
     account: async () => {
       const { openOrders } = await reader.account(n, call);
-      return [{ name: `Account ${n}`, to: href("account", n), detail: counted(openOrders, "open order") }];
+      return [{ name: `Account ${formatAccount(n)}`, to: href("account", n), detail: counted(openOrders, "open order") }];
     },
     batch: async () => {
       const { batch } = await reader.dispute(n, { ...call, limit: 1 });
@@ -99,7 +101,7 @@ function byNumber(reader: Reader, kind: string, n: bigint, call: CallOptions): P
 function byHash(reader: Reader, hash: string, call: CallOptions): Promise<Match[]>[] {
   const keys = reader.findKeys(hash, call).then(({ keys }) =>
     keys.map((key) => ({
-      name: `Account ${key.account}`,
+      name: `Account ${formatAccount(key.account)}`,
       to: href("account", key.account),
       detail: `has this public key, as key ${key.index}`,
     })),
@@ -124,6 +126,10 @@ async function search(reader: Reader, query: string, call: CallOptions) {
   const [, kind = "", digits] = /^([a-z]*)\s*#?([\d,]+)$/.exec(query.toLowerCase()) ?? [];
   const [n, hash] = [wholeNumber(digits), hash32(query)];
   const lookups = hash ? byHash(reader, hash, call) : n !== undefined ? byNumber(reader, kind, n, call) : [];
+  const account = accountIn(LETTERED.exec(query)?.[1]);
+  if (!hash && account !== undefined) {
+    lookups.push(...byNumber(reader, "account", account, call));
+  }
   const markets = reader.chain.markets
     .filter(({ name }) => name.toUpperCase().includes(query.toUpperCase().replace("/", "-")))
     .map(({ name }) => ({ name, to: href("market", name), detail: "market" }));
@@ -149,6 +155,14 @@ function NoMatch({ query, dropped }: { query: string; dropped: boolean }) {
     return (
       <Nothing title="This verifier cannot say">
         It does not keep all of the history, and “{query}” is not in what it has. Ask one that keeps more.
+      </Nothing>
+    );
+  }
+  const typed = LETTERED.exec(query)?.[1];
+  if (typed && !hash32(query) && accountIn(typed) === undefined) {
+    return (
+      <Nothing title={`“${typed}” has a typing error`}>
+        The last letter of an account’s number is a check, which does not match. Copy it again.
       </Nothing>
     );
   }

@@ -1,12 +1,12 @@
 /** The exchange's things, each always shown in the same way. */
-import { verifier } from "@tidewell/quayside";
+import { formatAccount, verifier } from "@tidewell/quayside";
 import { number, spaced } from "../format.js";
 import { href } from "../route.js";
 import { Badge } from "./layout.js";
 
 const { OrderSide, PostedState, Verdict } = verifier;
 
-export const AccountLink = ({ to }: { to: bigint }) => <a href={href("account", to)}>account {to}</a>;
+export const AccountLink = ({ to }: { to: bigint }) => <a href={href("account", to)}>account {formatAccount(to)}</a>;
 export const BatchLink = ({ to }: { to: bigint }) => <a href={href("batch", to)}>batch {to}</a>;
 export const TransactionLink = ({ to }: { to: bigint }) => <a href={href("tx", to)}>#{number(to)}</a>;
 
