@@ -31,21 +31,19 @@ import (
 var (
 	network  = flag.String("network", ".quayside", "the cluster's network.toml, or its folder")
 	keyFile  = flag.String("key", "trader.key", "the trading key")
-	account  = decimalFlag("account", 0, "the account that the key was added to")
-	start    = decimalFlag("price", 2500, "the price to start from, in ticks")
-	levels   = decimalFlag("levels", 5, "quotes on each side")
+	account  = numberFlag("account", 0, client.ParseAccount, "the account that the key was added to")
+	start    = numberFlag("price", 2500, decimal, "the price to start from, in ticks")
+	levels   = numberFlag("levels", 5, decimal, "quotes on each side")
 	every    = flag.Duration("every", 200*time.Millisecond, "how often to replace the quotes")
 	duration = flag.Duration("for", time.Hour, "how long to run")
 )
 
-// decimalFlag is flag.Uint64, which would read account 010 as 8.
-func decimalFlag(name string, value uint64, usage string) *uint64 {
+// decimal reads 010 as 10, where flag.Uint64 would read 8.
+func decimal(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) }
+
+func numberFlag(name string, value uint64, parse func(string) (uint64, error), usage string) *uint64 {
 	flag.Func(name, fmt.Sprintf("%s (default %d)", usage, value), func(text string) (err error) {
-		if name == "account" {
-			value, err = client.ParseAccount(text)
-		} else {
-			value, err = strconv.ParseUint(text, 10, 64)
-		}
+		value, err = parse(text)
 		return err
 	})
 	return &value
