@@ -903,9 +903,15 @@ type Challenger struct {
 	// What its stake owes for braking the ledger. It is burned when the stake is paid out.
 	Debt uint64 `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
 	// Its `stake` setting: the most that it may lock as one stake. 0 if that is not set.
-	StakeLimit    uint64 `protobuf:"varint,11,opt,name=stake_limit,json=stakeLimit,proto3" json:"stake_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StakeLimit uint64 `protobuf:"varint,11,opt,name=stake_limit,json=stakeLimit,proto3" json:"stake_limit,omitempty"`
+	// Under a long window, for how many blocks it can still be cut off: the least allowance that it has in any period.
+	AllowanceBlocks uint64 `protobuf:"varint,12,opt,name=allowance_blocks,json=allowanceBlocks,proto3" json:"allowance_blocks,omitempty"`
+	// The most that this can be. 0 unless the window is long.
+	FullAllowanceBlocks uint64 `protobuf:"varint,13,opt,name=full_allowance_blocks,json=fullAllowanceBlocks,proto3" json:"full_allowance_blocks,omitempty"`
+	// The last batch of the period in which it has the least. 0 if it has a full allowance in each.
+	AllowanceBatch uint64 `protobuf:"varint,14,opt,name=allowance_batch,json=allowanceBatch,proto3" json:"allowance_batch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Challenger) Reset() {
@@ -990,6 +996,27 @@ func (x *Challenger) GetDebt() uint64 {
 func (x *Challenger) GetStakeLimit() uint64 {
 	if x != nil {
 		return x.StakeLimit
+	}
+	return 0
+}
+
+func (x *Challenger) GetAllowanceBlocks() uint64 {
+	if x != nil {
+		return x.AllowanceBlocks
+	}
+	return 0
+}
+
+func (x *Challenger) GetFullAllowanceBlocks() uint64 {
+	if x != nil {
+		return x.FullAllowanceBlocks
+	}
+	return 0
+}
+
+func (x *Challenger) GetAllowanceBatch() uint64 {
+	if x != nil {
+		return x.AllowanceBatch
 	}
 	return 0
 }
@@ -1171,6 +1198,9 @@ type GetChainResponse struct {
 	LedgerFee       uint64 `protobuf:"varint,42,opt,name=ledger_fee,json=ledgerFee,proto3" json:"ledger_fee,omitempty"`
 	InboxItemFee    uint64 `protobuf:"varint,43,opt,name=inbox_item_fee,json=inboxItemFee,proto3" json:"inbox_item_fee,omitempty"`
 	DepositToKeyFee uint64 `protobuf:"varint,44,opt,name=deposit_to_key_fee,json=depositToKeyFee,proto3" json:"deposit_to_key_fee,omitempty"`
+	// Under a long window, how often a period of batches ends and can be backed, and a full allowance. Otherwise 0.
+	PeriodBlocks    uint64 `protobuf:"varint,60,opt,name=period_blocks,json=periodBlocks,proto3" json:"period_blocks,omitempty"`
+	AllowanceBlocks uint64 `protobuf:"varint,61,opt,name=allowance_blocks,json=allowanceBlocks,proto3" json:"allowance_blocks,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1369,6 +1399,20 @@ func (x *GetChainResponse) GetInboxItemFee() uint64 {
 func (x *GetChainResponse) GetDepositToKeyFee() uint64 {
 	if x != nil {
 		return x.DepositToKeyFee
+	}
+	return 0
+}
+
+func (x *GetChainResponse) GetPeriodBlocks() uint64 {
+	if x != nil {
+		return x.PeriodBlocks
+	}
+	return 0
+}
+
+func (x *GetChainResponse) GetAllowanceBlocks() uint64 {
+	if x != nil {
+		return x.AllowanceBlocks
 	}
 	return 0
 }
@@ -5388,7 +5432,9 @@ type ListBatchesRequest struct {
 	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
 	// That gain was not measured. It is off so that a short history never passes for a whole one.
 	// Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
-	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Only the last batch of each period, which is the one that has roots. Unless the window is long, that is every batch.
+	Periods       bool `protobuf:"varint,6,opt,name=periods,proto3" json:"periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5454,6 +5500,13 @@ func (x *ListBatchesRequest) GetDisputed() bool {
 func (x *ListBatchesRequest) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *ListBatchesRequest) GetPeriods() bool {
+	if x != nil {
+		return x.Periods
 	}
 	return false
 }
@@ -5563,7 +5616,13 @@ type Batch struct {
 	FinalHeight uint64 `protobuf:"varint,14,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	FinalRoot   string `protobuf:"bytes,15,opt,name=final_root,json=finalRoot,proto3" json:"final_root,omitempty"`
 	// Set while it waits for a dispute that has outlasted its window: its own, or an earlier batch's.
-	Overtime      *Overtime `protobuf:"bytes,16,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	Overtime *Overtime `protobuf:"bytes,16,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	// Under a long window, the batches that are backed and decided together. Only the last has `roots`
+	// and a `final_root`, and GetDispute tells of that one. Otherwise both are 0.
+	PeriodFirst uint64 `protobuf:"varint,17,opt,name=period_first,json=periodFirst,proto3" json:"period_first,omitempty"`
+	PeriodLast  uint64 `protobuf:"varint,18,opt,name=period_last,json=periodLast,proto3" json:"period_last,omitempty"`
+	// Later batches may still join the period, so no root can be backed yet.
+	PeriodOpen    bool `protobuf:"varint,19,opt,name=period_open,json=periodOpen,proto3" json:"period_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5708,6 +5767,27 @@ func (x *Batch) GetOvertime() *Overtime {
 		return x.Overtime
 	}
 	return nil
+}
+
+func (x *Batch) GetPeriodFirst() uint64 {
+	if x != nil {
+		return x.PeriodFirst
+	}
+	return 0
+}
+
+func (x *Batch) GetPeriodLast() uint64 {
+	if x != nil {
+		return x.PeriodLast
+	}
+	return 0
+}
+
+func (x *Batch) GetPeriodOpen() bool {
+	if x != nil {
+		return x.PeriodOpen
+	}
+	return false
 }
 
 type RootClaim struct {
@@ -5905,7 +5985,9 @@ type GetDisputeResponse struct {
 	// The sum of the fines of stakes that had only true roots and lost on time.
 	Fined uint64 `protobuf:"varint,19,opt,name=fined,proto3" json:"fined,omitempty"`
 	// Blocks that each side had for all its moves in a duel.
-	ClockBlocks   uint64 `protobuf:"varint,20,opt,name=clock_blocks,json=clockBlocks,proto3" json:"clock_blocks,omitempty"`
+	ClockBlocks uint64 `protobuf:"varint,20,opt,name=clock_blocks,json=clockBlocks,proto3" json:"clock_blocks,omitempty"`
+	// Under a long window, the blocks after which a round's duels are dropped. Otherwise 0.
+	RoundBlocks   uint64 `protobuf:"varint,21,opt,name=round_blocks,json=roundBlocks,proto3" json:"round_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6080,6 +6162,13 @@ func (x *GetDisputeResponse) GetClockBlocks() uint64 {
 	return 0
 }
 
+func (x *GetDisputeResponse) GetRoundBlocks() uint64 {
+	if x != nil {
+		return x.RoundBlocks
+	}
+	return 0
+}
+
 // In each round the open game seats a batch's live stakes at tables, where every two who disagree
 // have a duel. The next begins when the last duel ends, or when a stake joins.
 type Round struct {
@@ -6088,7 +6177,8 @@ type Round struct {
 	Number        uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	StartedHeight uint64 `protobuf:"varint,2,opt,name=started_height,json=startedHeight,proto3" json:"started_height,omitempty"`
 	Stakes        uint32 `protobuf:"varint,3,opt,name=stakes,proto3" json:"stakes,omitempty"`
-	Tables        uint32 `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
+	// 0 if the stakes were dealt in two rows.
+	Tables uint32 `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
 	// With those that go on from the round before.
 	Duels         uint32 `protobuf:"varint,5,opt,name=duels,proto3" json:"duels,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6336,9 +6426,12 @@ type Duel struct {
 	// Set if a step proof ended it.
 	Step *DecidingStep `protobuf:"bytes,14,opt,name=step,proto3" json:"step,omitempty"`
 	// In the open game, the round in which it began.
-	Round         uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Round uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
+	// Under a long window, the allowance that each side began with. It is part of its clock.
+	HigherAllowance uint64 `protobuf:"varint,16,opt,name=higher_allowance,json=higherAllowance,proto3" json:"higher_allowance,omitempty"`
+	LowerAllowance  uint64 `protobuf:"varint,17,opt,name=lower_allowance,json=lowerAllowance,proto3" json:"lower_allowance,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Duel) Reset() {
@@ -6476,6 +6569,20 @@ func (x *Duel) GetRound() uint32 {
 	return 0
 }
 
+func (x *Duel) GetHigherAllowance() uint64 {
+	if x != nil {
+		return x.HigherAllowance
+	}
+	return 0
+}
+
+func (x *Duel) GetLowerAllowance() uint64 {
+	if x != nil {
+		return x.LowerAllowance
+	}
+	return 0
+}
+
 // One move. After it, the two sides agree at position `start` and disagree `steps` later.
 type Narrowing struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -6570,7 +6677,10 @@ type DecidingStep struct {
 	Result  string `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
 	Claimed string `protobuf:"bytes,9,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	// What it works on, such as `a1 = 5, a2 = 7`.
-	Detail        string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Under a long window, the batch that `frame` is in. `position` then counts through the whole period, 2^42 steps to a batch.
+	// It is 0 for a step past the period's last batch.
+	Batch         uint64 `protobuf:"varint,11,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6673,6 +6783,13 @@ func (x *DecidingStep) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *DecidingStep) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
 }
 
 type GetEscrowRequest struct {
@@ -7764,7 +7881,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fhistory_note\x18\x16 \x01(\tR\vhistoryNote\x121\n" +
 	"\bovertime\x18\x18 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12\x16\n" +
 	"\x06slowed\x18\x19 \x01(\tR\x06slowed\x12!\n" +
-	"\fbacking_from\x18\x1a \x01(\x04R\vbackingFromJ\x04\b\x17\x10\x18\"\xf5\x01\n" +
+	"\fbacking_from\x18\x1a \x01(\x04R\vbackingFromJ\x04\b\x17\x10\x18\"\xfd\x02\n" +
 	"\n" +
 	"Challenger\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
@@ -7776,7 +7893,10 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04debt\x18\n" +
 	" \x01(\x04R\x04debt\x12\x1f\n" +
 	"\vstake_limit\x18\v \x01(\x04R\n" +
-	"stakeLimitJ\x04\b\x03\x10\x06\"\xdd\x01\n" +
+	"stakeLimit\x12)\n" +
+	"\x10allowance_blocks\x18\f \x01(\x04R\x0fallowanceBlocks\x122\n" +
+	"\x15full_allowance_blocks\x18\r \x01(\x04R\x13fullAllowanceBlocks\x12'\n" +
+	"\x0fallowance_batch\x18\x0e \x01(\x04R\x0eallowanceBatchJ\x04\b\x03\x10\x06\"\xdd\x01\n" +
 	"\bOvertime\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12!\n" +
 	"\fsince_height\x18\x02 \x01(\x04R\vsinceHeight\x12\x1d\n" +
@@ -7787,7 +7907,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05duels\x18\x05 \x01(\rR\x05duels\x12*\n" +
 	"\x11decided_by_height\x18\x06 \x01(\x04R\x0fdecidedByHeight\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\"\x11\n" +
-	"\x0fGetChainRequest\"\xf7\x06\n" +
+	"\x0fGetChainRequest\"\xc7\a\n" +
 	"\x10GetChainResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1d\n" +
 	"\n" +
@@ -7816,7 +7936,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"ledger_fee\x18* \x01(\x04R\tledgerFee\x12$\n" +
 	"\x0einbox_item_fee\x18+ \x01(\x04R\finboxItemFee\x12+\n" +
-	"\x12deposit_to_key_fee\x18, \x01(\x04R\x0fdepositToKeyFeeJ\x04\b\n" +
+	"\x12deposit_to_key_fee\x18, \x01(\x04R\x0fdepositToKeyFee\x12#\n" +
+	"\rperiod_blocks\x18< \x01(\x04R\fperiodBlocks\x12)\n" +
+	"\x10allowance_blocks\x18= \x01(\x04R\x0fallowanceBlocksJ\x04\b\n" +
 	"\x10\v\"K\n" +
 	"\x05Asset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
@@ -8185,20 +8307,21 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"lag_blocks\x18\x11 \x01(\x04R\tlagBlocks\x12\x1b\n" +
 	"\treplay_ms\x18\x12 \x01(\rR\breplayMs\x12!\n" +
-	"\finbox_placed\x18\x1e \x01(\x04R\vinboxPlaced\"\xa6\x01\n" +
+	"\finbox_placed\x18\x1e \x01(\x04R\vinboxPlaced\"\xc0\x01\n" +
 	"\x12ListBatchesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x120\n" +
 	"\bat_least\x18\x03 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1a\n" +
 	"\bdisputed\x18\x04 \x01(\bR\bdisputed\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"\xe7\x01\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\x12\x18\n" +
+	"\aperiods\x18\x06 \x01(\bR\aperiods\"\xe7\x01\n" +
 	"\x13ListBatchesResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12,\n" +
 	"\abatches\x18\x03 \x03(\v2\x12.quayside.v1.BatchR\abatches\x12\x1f\n" +
 	"\vfinal_batch\x18\x04 \x01(\x04R\n" +
 	"finalBatch\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"\xd3\x04\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\xb8\x05\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.quayside.v1.PostedStateR\x05state\x12#\n" +
@@ -8218,7 +8341,12 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\ffinal_height\x18\x0e \x01(\x04R\vfinalHeight\x12\x1d\n" +
 	"\n" +
 	"final_root\x18\x0f \x01(\tR\tfinalRoot\x121\n" +
-	"\bovertime\x18\x10 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\"\xfe\x01\n" +
+	"\bovertime\x18\x10 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12!\n" +
+	"\fperiod_first\x18\x11 \x01(\x04R\vperiodFirst\x12\x1f\n" +
+	"\vperiod_last\x18\x12 \x01(\x04R\n" +
+	"periodLast\x12\x1f\n" +
+	"\vperiod_open\x18\x13 \x01(\bR\n" +
+	"periodOpen\"\xfe\x01\n" +
 	"\tRootClaim\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12.\n" +
@@ -8232,7 +8360,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x19\n" +
 	"\x05stake\x18\x04 \x01(\x04H\x00R\x05stake\x88\x01\x01B\b\n" +
-	"\x06_stake\"\x84\x06\n" +
+	"\x06_stake\"\xa7\x06\n" +
 	"\x12GetDisputeResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12(\n" +
@@ -8260,7 +8388,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\vround_count\x18\x12 \x01(\rR\n" +
 	"roundCount\x12\x14\n" +
 	"\x05fined\x18\x13 \x01(\x04R\x05fined\x12!\n" +
-	"\fclock_blocks\x18\x14 \x01(\x04R\vclockBlocks\"\x8c\x01\n" +
+	"\fclock_blocks\x18\x14 \x01(\x04R\vclockBlocks\x12!\n" +
+	"\fround_blocks\x18\x15 \x01(\x04R\vroundBlocks\"\x8c\x01\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
 	"\x0estarted_height\x18\x02 \x01(\x04R\rstartedHeight\x12\x16\n" +
@@ -8284,7 +8413,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\apaid_to\x18\f \x01(\tR\x06paidTo\x12\x12\n" +
 	"\x04fine\x18\r \x01(\x04R\x04fine\x12 \n" +
 	"\fout_in_batch\x18\x0e \x01(\x04R\n" +
-	"outInBatch\"\xda\x03\n" +
+	"outInBatch\"\xae\x04\n" +
 	"\x04Duel\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06higher\x18\x02 \x01(\x04R\x06higher\x12\x14\n" +
@@ -8303,13 +8432,15 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x06winner\x18\f \x01(\x04R\x06winner\x12\x14\n" +
 	"\x05loser\x18\r \x01(\x04R\x05loser\x12-\n" +
 	"\x04step\x18\x0e \x01(\v2\x19.quayside.v1.DecidingStepR\x04step\x12\x14\n" +
-	"\x05round\x18\x0f \x01(\rR\x05round\"\x8a\x01\n" +
+	"\x05round\x18\x0f \x01(\rR\x05round\x12)\n" +
+	"\x10higher_allowance\x18\x10 \x01(\x04R\x0fhigherAllowance\x12'\n" +
+	"\x0flower_allowance\x18\x11 \x01(\x04R\x0elowerAllowance\"\x8a\x01\n" +
 	"\tNarrowing\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05stake\x18\x02 \x01(\x04R\x05stake\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05steps\x18\x04 \x01(\x04R\x05steps\x12#\n" +
-	"\rwaited_blocks\x18\x05 \x01(\x04R\fwaitedBlocks\"\xb4\x02\n" +
+	"\rwaited_blocks\x18\x05 \x01(\x04R\fwaitedBlocks\"\xca\x02\n" +
 	"\fDecidingStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05frame\x18\x02 \x01(\rR\x05frame\x12\x12\n" +
@@ -8322,7 +8453,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x06result\x18\b \x01(\tR\x06result\x12\x18\n" +
 	"\aclaimed\x18\t \x01(\tR\aclaimed\x12\x16\n" +
 	"\x06detail\x18\n" +
-	" \x01(\tR\x06detailB\x0e\n" +
+	" \x01(\tR\x06detail\x12\x14\n" +
+	"\x05batch\x18\v \x01(\x04R\x05batchB\x0e\n" +
 	"\f_transaction\"D\n" +
 	"\x10GetEscrowRequest\x120\n" +
 	"\bat_least\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xa3\x02\n" +
