@@ -5,7 +5,7 @@ import { parseOwner } from "./address.js";
 import { InputError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 import { checkNames } from "./names.js";
-import { MAX_OPERATIONS, type Operation, type Whole } from "./operations.js";
+import { ALL_MARKETS, MAX_OPERATIONS, type Operation, type Whole } from "./operations.js";
 
 /** `T` for the sequencer, `F` for a transaction forced through the ledger's inbox. */
 export type Domain = "T" | "F";
