@@ -178,6 +178,57 @@ func (OrderSide) EnumDescriptor() ([]byte, []int) {
 	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{2}
 }
 
+type MarketStatus int32
+
+const (
+	MarketStatus_MARKET_STATUS_OPEN MarketStatus = 0
+	// It takes no order. Those that rest stay, and can be cancelled.
+	MarketStatus_MARKET_STATUS_HALTED MarketStatus = 1
+	// It never takes an order again.
+	MarketStatus_MARKET_STATUS_CLOSED MarketStatus = 2
+)
+
+// Enum value maps for MarketStatus.
+var (
+	MarketStatus_name = map[int32]string{
+		0: "MARKET_STATUS_OPEN",
+		1: "MARKET_STATUS_HALTED",
+		2: "MARKET_STATUS_CLOSED",
+	}
+	MarketStatus_value = map[string]int32{
+		"MARKET_STATUS_OPEN":   0,
+		"MARKET_STATUS_HALTED": 1,
+		"MARKET_STATUS_CLOSED": 2,
+	}
+)
+
+func (x MarketStatus) Enum() *MarketStatus {
+	p := new(MarketStatus)
+	*p = x
+	return p
+}
+
+func (x MarketStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MarketStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_quayside_v1_verifier_proto_enumTypes[3].Descriptor()
+}
+
+func (MarketStatus) Type() protoreflect.EnumType {
+	return &file_quayside_v1_verifier_proto_enumTypes[3]
+}
+
+func (x MarketStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MarketStatus.Descriptor instead.
+func (MarketStatus) EnumDescriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{3}
+}
+
 // How a transaction reached the ledger.
 type Route int32
 
@@ -188,6 +239,8 @@ const (
 	Route_ROUTE_FORCED      Route = 3
 	// The ledger's mark where an upgrade's rules begin. It has no operations.
 	Route_ROUTE_UPGRADE Route = 4
+	// The admin's change of the catalog. Its one operation is list_asset, list_market, halt_market, reopen_market, close_market or set_fees.
+	Route_ROUTE_LISTING Route = 5
 )
 
 // Enum value maps for Route.
@@ -198,6 +251,7 @@ var (
 		2: "ROUTE_DEPOSIT",
 		3: "ROUTE_FORCED",
 		4: "ROUTE_UPGRADE",
+		5: "ROUTE_LISTING",
 	}
 	Route_value = map[string]int32{
 		"ROUTE_UNSPECIFIED": 0,
@@ -205,6 +259,7 @@ var (
 		"ROUTE_DEPOSIT":     2,
 		"ROUTE_FORCED":      3,
 		"ROUTE_UPGRADE":     4,
+		"ROUTE_LISTING":     5,
 	}
 )
 
@@ -219,11 +274,11 @@ func (x Route) String() string {
 }
 
 func (Route) Descriptor() protoreflect.EnumDescriptor {
-	return file_quayside_v1_verifier_proto_enumTypes[3].Descriptor()
+	return file_quayside_v1_verifier_proto_enumTypes[4].Descriptor()
 }
 
 func (Route) Type() protoreflect.EnumType {
-	return &file_quayside_v1_verifier_proto_enumTypes[3]
+	return &file_quayside_v1_verifier_proto_enumTypes[4]
 }
 
 func (x Route) Number() protoreflect.EnumNumber {
@@ -232,7 +287,7 @@ func (x Route) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Route.Descriptor instead.
 func (Route) EnumDescriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{3}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{4}
 }
 
 // Whether a posted transaction ran. With an honest operator, every sequenced one does.
@@ -272,11 +327,11 @@ func (x Effect) String() string {
 }
 
 func (Effect) Descriptor() protoreflect.EnumDescriptor {
-	return file_quayside_v1_verifier_proto_enumTypes[4].Descriptor()
+	return file_quayside_v1_verifier_proto_enumTypes[5].Descriptor()
 }
 
 func (Effect) Type() protoreflect.EnumType {
-	return &file_quayside_v1_verifier_proto_enumTypes[4]
+	return &file_quayside_v1_verifier_proto_enumTypes[5]
 }
 
 func (x Effect) Number() protoreflect.EnumNumber {
@@ -285,7 +340,7 @@ func (x Effect) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Effect.Descriptor instead.
 func (Effect) EnumDescriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{4}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{5}
 }
 
 // Where a root stands on the ledger.
@@ -331,11 +386,11 @@ func (x Standing) String() string {
 }
 
 func (Standing) Descriptor() protoreflect.EnumDescriptor {
-	return file_quayside_v1_verifier_proto_enumTypes[5].Descriptor()
+	return file_quayside_v1_verifier_proto_enumTypes[6].Descriptor()
 }
 
 func (Standing) Type() protoreflect.EnumType {
-	return &file_quayside_v1_verifier_proto_enumTypes[5]
+	return &file_quayside_v1_verifier_proto_enumTypes[6]
 }
 
 func (x Standing) Number() protoreflect.EnumNumber {
@@ -344,7 +399,7 @@ func (x Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standing.Descriptor instead.
 func (Standing) EnumDescriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{5}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{6}
 }
 
 // How a stake was put out, or a duel ended.
@@ -396,11 +451,11 @@ func (x Defeat) String() string {
 }
 
 func (Defeat) Descriptor() protoreflect.EnumDescriptor {
-	return file_quayside_v1_verifier_proto_enumTypes[6].Descriptor()
+	return file_quayside_v1_verifier_proto_enumTypes[7].Descriptor()
 }
 
 func (Defeat) Type() protoreflect.EnumType {
-	return &file_quayside_v1_verifier_proto_enumTypes[6]
+	return &file_quayside_v1_verifier_proto_enumTypes[7]
 }
 
 func (x Defeat) Number() protoreflect.EnumNumber {
@@ -409,7 +464,7 @@ func (x Defeat) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Defeat.Descriptor instead.
 func (Defeat) EnumDescriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{6}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{7}
 }
 
 // A prefix of the posted order: everything in the ledger's blocks up to a height.
@@ -538,9 +593,11 @@ type Freshness struct {
 	// Blocks from the answer's position to the highest that the node knows of.
 	BlocksBehind uint64 `protobuf:"varint,2,opt,name=blocks_behind,json=blocksBehind,proto3" json:"blocks_behind,omitempty"`
 	// Why the answer is stale, in words. Empty if it is not.
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The answer names no asset or market that GetChain lacks at this catalog_revision.
+	CatalogRevision uint64 `protobuf:"varint,4,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Freshness) Reset() {
@@ -592,6 +649,13 @@ func (x *Freshness) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Freshness) GetCatalogRevision() uint64 {
+	if x != nil {
+		return x.CatalogRevision
+	}
+	return 0
 }
 
 type GetVerifierStatusRequest struct {
@@ -1165,6 +1229,8 @@ type GetChainResponse struct {
 	SigningId string    `protobuf:"bytes,30,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	Assets    []*Asset  `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
 	Markets   []*Market `protobuf:"bytes,3,rep,name=markets,proto3" json:"markets,omitempty"`
+	// It rises whenever those two lists change.
+	CatalogRevision uint64 `protobuf:"varint,75,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
 	// The names of the codes in WatchOutcomesResponse.outcomes, by code.
 	OutcomeNames []string `protobuf:"bytes,4,rep,name=outcome_names,json=outcomeNames,proto3" json:"outcome_names,omitempty"`
 	BlockTimeMs  uint64   `protobuf:"varint,5,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
@@ -1261,6 +1327,13 @@ func (x *GetChainResponse) GetMarkets() []*Market {
 		return x.Markets
 	}
 	return nil
+}
+
+func (x *GetChainResponse) GetCatalogRevision() uint64 {
+	if x != nil {
+		return x.CatalogRevision
+	}
+	return 0
 }
 
 func (x *GetChainResponse) GetOutcomeNames() []string {
@@ -1422,7 +1495,11 @@ type Asset struct {
 	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Symbol string                 `protobuf:"bytes,2,opt,name=symbol,proto3" json:"symbol,omitempty"`
 	// A written amount of 1 is 10^decimals units.
-	Decimals      uint32 `protobuf:"varint,3,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	Decimals uint32 `protobuf:"varint,3,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	// The most units that can be outstanding.
+	Supply uint64 `protobuf:"varint,4,opt,name=supply,proto3" json:"supply,omitempty"`
+	// The ledger address that issues and redeems it, if any.
+	Issuer        string `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1478,6 +1555,20 @@ func (x *Asset) GetDecimals() uint32 {
 	return 0
 }
 
+func (x *Asset) GetSupply() uint64 {
+	if x != nil {
+		return x.Supply
+	}
+	return 0
+}
+
+func (x *Asset) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
 // A lot is `lot` units of the base asset. At price p it costs p * tick units of the quote asset.
 type Market struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1487,6 +1578,7 @@ type Market struct {
 	Quote         uint32                 `protobuf:"varint,4,opt,name=quote,proto3" json:"quote,omitempty"`
 	Lot           uint64                 `protobuf:"varint,5,opt,name=lot,proto3" json:"lot,omitempty"`
 	Tick          uint64                 `protobuf:"varint,6,opt,name=tick,proto3" json:"tick,omitempty"`
+	Status        MarketStatus           `protobuf:"varint,20,opt,name=status,proto3,enum=quayside.v1.MarketStatus" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1653,13 @@ func (x *Market) GetTick() uint64 {
 		return x.Tick
 	}
 	return 0
+}
+
+func (x *Market) GetStatus() MarketStatus {
+	if x != nil {
+		return x.Status
+	}
+	return MarketStatus_MARKET_STATUS_OPEN
 }
 
 type GetAccountRequest struct {
@@ -3642,7 +3741,9 @@ type ProveBalanceResponse struct {
 	Root    string   `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
 	Balance *Balance `protobuf:"bytes,5,opt,name=balance,proto3" json:"balance,omitempty"`
 	// The cells that the balance is read from.
-	Cells         []*CellProof `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
+	Cells []*CellProof `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
+	// Those for assets that were listed after genesis, and their symbols: the one asked for, and up to 1,024 others.
+	ListedCells   []*CellProof `protobuf:"bytes,7,rep,name=listed_cells,json=listedCells,proto3" json:"listed_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3715,6 +3816,13 @@ func (x *ProveBalanceResponse) GetBalance() *Balance {
 func (x *ProveBalanceResponse) GetCells() []*CellProof {
 	if x != nil {
 		return x.Cells
+	}
+	return nil
+}
+
+func (x *ProveBalanceResponse) GetListedCells() []*CellProof {
+	if x != nil {
+		return x.ListedCells
 	}
 	return nil
 }
@@ -4075,7 +4183,7 @@ type Transaction struct {
 	// The first 4 bytes of its signature. Two programs that sign the same operations
 	// under one number get one id. If their signatures are random, this tells whose ran.
 	SignatureTag string `protobuf:"bytes,20,opt,name=signature_tag,json=signatureTag,proto3" json:"signature_tag,omitempty"`
-	// A deposit's number in the ledger's inbox, from 1.
+	// A deposit's or a listing's number in the ledger's inbox, from 1.
 	InboxNumber   uint64 `protobuf:"varint,21,opt,name=inbox_number,json=inboxNumber,proto3" json:"inbox_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7843,11 +7951,12 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fHistoryRange\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\x02to\x12\x1c\n" +
-	"\trefilling\x18\x03 \x01(\bR\trefilling\"^\n" +
+	"\trefilling\x18\x03 \x01(\bR\trefilling\"\x89\x01\n" +
 	"\tFreshness\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12#\n" +
 	"\rblocks_behind\x18\x02 \x01(\x04R\fblocksBehind\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x1a\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
+	"\x10catalog_revision\x18\x04 \x01(\x04R\x0fcatalogRevision\"\x1a\n" +
 	"\x18GetVerifierStatusRequest\"\xd1\a\n" +
 	"\x19GetVerifierStatusResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
@@ -7907,13 +8016,14 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05duels\x18\x05 \x01(\rR\x05duels\x12*\n" +
 	"\x11decided_by_height\x18\x06 \x01(\x04R\x0fdecidedByHeight\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\"\x11\n" +
-	"\x0fGetChainRequest\"\xc7\a\n" +
+	"\x0fGetChainRequest\"\xf2\a\n" +
 	"\x10GetChainResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1d\n" +
 	"\n" +
 	"signing_id\x18\x1e \x01(\tR\tsigningId\x12*\n" +
 	"\x06assets\x18\x02 \x03(\v2\x12.quayside.v1.AssetR\x06assets\x12-\n" +
-	"\amarkets\x18\x03 \x03(\v2\x13.quayside.v1.MarketR\amarkets\x12#\n" +
+	"\amarkets\x18\x03 \x03(\v2\x13.quayside.v1.MarketR\amarkets\x12)\n" +
+	"\x10catalog_revision\x18K \x01(\x04R\x0fcatalogRevision\x12#\n" +
 	"\routcome_names\x18\x04 \x03(\tR\foutcomeNames\x12\"\n" +
 	"\rblock_time_ms\x18\x05 \x01(\x04R\vblockTimeMs\x12\x1f\n" +
 	"\vblock_slots\x18\x06 \x01(\rR\n" +
@@ -7939,18 +8049,21 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x12deposit_to_key_fee\x18, \x01(\x04R\x0fdepositToKeyFee\x12#\n" +
 	"\rperiod_blocks\x18< \x01(\x04R\fperiodBlocks\x12)\n" +
 	"\x10allowance_blocks\x18= \x01(\x04R\x0fallowanceBlocksJ\x04\b\n" +
-	"\x10\v\"K\n" +
+	"\x10\v\"{\n" +
 	"\x05Asset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +
-	"\bdecimals\x18\x03 \x01(\rR\bdecimals\"|\n" +
+	"\bdecimals\x18\x03 \x01(\rR\bdecimals\x12\x16\n" +
+	"\x06supply\x18\x04 \x01(\x04R\x06supply\x12\x16\n" +
+	"\x06issuer\x18\x05 \x01(\tR\x06issuer\"\xaf\x01\n" +
 	"\x06Market\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\rR\x04base\x12\x14\n" +
 	"\x05quote\x18\x04 \x01(\rR\x05quote\x12\x10\n" +
 	"\x03lot\x18\x05 \x01(\x04R\x03lot\x12\x12\n" +
-	"\x04tick\x18\x06 \x01(\x04R\x04tick\"\x95\x01\n" +
+	"\x04tick\x18\x06 \x01(\x04R\x04tick\x121\n" +
+	"\x06status\x18\x14 \x01(\x0e2\x19.quayside.v1.MarketStatusR\x06status\"\x95\x01\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12$\n" +
@@ -8129,14 +8242,15 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x13ProveBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\rR\x05asset\x120\n" +
-	"\bat_least\x18\x03 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\x87\x02\n" +
+	"\bat_least\x18\x03 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xc2\x02\n" +
 	"\x14ProveBalanceResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x14\n" +
 	"\x05batch\x18\x03 \x01(\x04R\x05batch\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\tR\x04root\x12.\n" +
 	"\abalance\x18\x05 \x01(\v2\x14.quayside.v1.BalanceR\abalance\x12,\n" +
-	"\x05cells\x18\x06 \x03(\v2\x16.quayside.v1.CellProofR\x05cells\"Q\n" +
+	"\x05cells\x18\x06 \x03(\v2\x16.quayside.v1.CellProofR\x05cells\x129\n" +
+	"\flisted_cells\x18\a \x03(\v2\x16.quayside.v1.CellProofR\vlistedCells\"Q\n" +
 	"\tCellProof\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
@@ -8550,13 +8664,18 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\tOrderSide\x12\x1a\n" +
 	"\x16ORDER_SIDE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORDER_SIDE_BUY\x10\x01\x12\x13\n" +
-	"\x0fORDER_SIDE_SELL\x10\x02*k\n" +
+	"\x0fORDER_SIDE_SELL\x10\x02*Z\n" +
+	"\fMarketStatus\x12\x16\n" +
+	"\x12MARKET_STATUS_OPEN\x10\x00\x12\x18\n" +
+	"\x14MARKET_STATUS_HALTED\x10\x01\x12\x18\n" +
+	"\x14MARKET_STATUS_CLOSED\x10\x02*~\n" +
 	"\x05Route\x12\x15\n" +
 	"\x11ROUTE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROUTE_SEQUENCED\x10\x01\x12\x11\n" +
 	"\rROUTE_DEPOSIT\x10\x02\x12\x10\n" +
 	"\fROUTE_FORCED\x10\x03\x12\x11\n" +
-	"\rROUTE_UPGRADE\x10\x04*K\n" +
+	"\rROUTE_UPGRADE\x10\x04\x12\x11\n" +
+	"\rROUTE_LISTING\x10\x05*K\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x0eEFFECT_APPLIED\x10\x00\x12\x19\n" +
 	"\x15EFFECT_WRONG_SEQUENCE\x10\x01\x12\x12\n" +
@@ -8618,269 +8737,272 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 	return file_quayside_v1_verifier_proto_rawDescData
 }
 
-var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
 var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
 	(OrderSide)(0),                    // 2: quayside.v1.OrderSide
-	(Route)(0),                        // 3: quayside.v1.Route
-	(Effect)(0),                       // 4: quayside.v1.Effect
-	(Standing)(0),                     // 5: quayside.v1.Standing
-	(Defeat)(0),                       // 6: quayside.v1.Defeat
-	(*Position)(nil),                  // 7: quayside.v1.Position
-	(*HistoryRange)(nil),              // 8: quayside.v1.HistoryRange
-	(*Freshness)(nil),                 // 9: quayside.v1.Freshness
-	(*GetVerifierStatusRequest)(nil),  // 10: quayside.v1.GetVerifierStatusRequest
-	(*GetVerifierStatusResponse)(nil), // 11: quayside.v1.GetVerifierStatusResponse
-	(*Challenger)(nil),                // 12: quayside.v1.Challenger
-	(*Overtime)(nil),                  // 13: quayside.v1.Overtime
-	(*GetChainRequest)(nil),           // 14: quayside.v1.GetChainRequest
-	(*GetChainResponse)(nil),          // 15: quayside.v1.GetChainResponse
-	(*Asset)(nil),                     // 16: quayside.v1.Asset
-	(*Market)(nil),                    // 17: quayside.v1.Market
-	(*GetAccountRequest)(nil),         // 18: quayside.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),        // 19: quayside.v1.GetAccountResponse
-	(*Balance)(nil),                   // 20: quayside.v1.Balance
-	(*Key)(nil),                       // 21: quayside.v1.Key
-	(*Grant)(nil),                     // 22: quayside.v1.Grant
-	(*GetKeyRequest)(nil),             // 23: quayside.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),            // 24: quayside.v1.GetKeyResponse
-	(*FindKeysRequest)(nil),           // 25: quayside.v1.FindKeysRequest
-	(*FindKeysResponse)(nil),          // 26: quayside.v1.FindKeysResponse
-	(*FindReferencesRequest)(nil),     // 27: quayside.v1.FindReferencesRequest
-	(*FindReferencesResponse)(nil),    // 28: quayside.v1.FindReferencesResponse
-	(*UsedReference)(nil),             // 29: quayside.v1.UsedReference
-	(*ListReferencesRequest)(nil),     // 30: quayside.v1.ListReferencesRequest
-	(*ListReferencesResponse)(nil),    // 31: quayside.v1.ListReferencesResponse
-	(*RememberedReference)(nil),       // 32: quayside.v1.RememberedReference
-	(*ListOrdersRequest)(nil),         // 33: quayside.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),        // 34: quayside.v1.ListOrdersResponse
-	(*Order)(nil),                     // 35: quayside.v1.Order
-	(*OrderEvent)(nil),                // 36: quayside.v1.OrderEvent
-	(*GetBookRequest)(nil),            // 37: quayside.v1.GetBookRequest
-	(*GetBookResponse)(nil),           // 38: quayside.v1.GetBookResponse
-	(*Level)(nil),                     // 39: quayside.v1.Level
-	(*GetWithdrawalRequest)(nil),      // 40: quayside.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),     // 41: quayside.v1.GetWithdrawalResponse
-	(*Payout)(nil),                    // 42: quayside.v1.Payout
-	(*ProveBalanceRequest)(nil),       // 43: quayside.v1.ProveBalanceRequest
-	(*ProveBalanceResponse)(nil),      // 44: quayside.v1.ProveBalanceResponse
-	(*CellProof)(nil),                 // 45: quayside.v1.CellProof
-	(*GetTransactionRequest)(nil),     // 46: quayside.v1.GetTransactionRequest
-	(*KeySequence)(nil),               // 47: quayside.v1.KeySequence
-	(*GetTransactionResponse)(nil),    // 48: quayside.v1.GetTransactionResponse
-	(*Transaction)(nil),               // 49: quayside.v1.Transaction
-	(*Operation)(nil),                 // 50: quayside.v1.Operation
-	(*Trade)(nil),                     // 51: quayside.v1.Trade
-	(*GetStatementRequest)(nil),       // 52: quayside.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 53: quayside.v1.GetStatementResponse
-	(*AssetAmount)(nil),               // 54: quayside.v1.AssetAmount
-	(*StatementLine)(nil),             // 55: quayside.v1.StatementLine
-	(*ListTradesRequest)(nil),         // 56: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 57: quayside.v1.ListTradesResponse
-	(*ListBlocksRequest)(nil),         // 58: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 59: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 60: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 61: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 62: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 63: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 64: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 65: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 66: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 67: quayside.v1.Round
-	(*Rival)(nil),                     // 68: quayside.v1.Rival
-	(*Duel)(nil),                      // 69: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 70: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 71: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 72: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 73: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 74: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 75: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 76: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 77: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 78: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 79: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 80: quayside.v1.WatchTradesResponse
-	(*WatchOrdersRequest)(nil),        // 81: quayside.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),       // 82: quayside.v1.WatchOrdersResponse
-	(*WatchBookRequest)(nil),          // 83: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 84: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 85: quayside.v1.LevelChange
-	(*DownloadSnapshotRequest)(nil),   // 86: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 87: quayside.v1.DownloadSnapshotResponse
+	(MarketStatus)(0),                 // 3: quayside.v1.MarketStatus
+	(Route)(0),                        // 4: quayside.v1.Route
+	(Effect)(0),                       // 5: quayside.v1.Effect
+	(Standing)(0),                     // 6: quayside.v1.Standing
+	(Defeat)(0),                       // 7: quayside.v1.Defeat
+	(*Position)(nil),                  // 8: quayside.v1.Position
+	(*HistoryRange)(nil),              // 9: quayside.v1.HistoryRange
+	(*Freshness)(nil),                 // 10: quayside.v1.Freshness
+	(*GetVerifierStatusRequest)(nil),  // 11: quayside.v1.GetVerifierStatusRequest
+	(*GetVerifierStatusResponse)(nil), // 12: quayside.v1.GetVerifierStatusResponse
+	(*Challenger)(nil),                // 13: quayside.v1.Challenger
+	(*Overtime)(nil),                  // 14: quayside.v1.Overtime
+	(*GetChainRequest)(nil),           // 15: quayside.v1.GetChainRequest
+	(*GetChainResponse)(nil),          // 16: quayside.v1.GetChainResponse
+	(*Asset)(nil),                     // 17: quayside.v1.Asset
+	(*Market)(nil),                    // 18: quayside.v1.Market
+	(*GetAccountRequest)(nil),         // 19: quayside.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),        // 20: quayside.v1.GetAccountResponse
+	(*Balance)(nil),                   // 21: quayside.v1.Balance
+	(*Key)(nil),                       // 22: quayside.v1.Key
+	(*Grant)(nil),                     // 23: quayside.v1.Grant
+	(*GetKeyRequest)(nil),             // 24: quayside.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),            // 25: quayside.v1.GetKeyResponse
+	(*FindKeysRequest)(nil),           // 26: quayside.v1.FindKeysRequest
+	(*FindKeysResponse)(nil),          // 27: quayside.v1.FindKeysResponse
+	(*FindReferencesRequest)(nil),     // 28: quayside.v1.FindReferencesRequest
+	(*FindReferencesResponse)(nil),    // 29: quayside.v1.FindReferencesResponse
+	(*UsedReference)(nil),             // 30: quayside.v1.UsedReference
+	(*ListReferencesRequest)(nil),     // 31: quayside.v1.ListReferencesRequest
+	(*ListReferencesResponse)(nil),    // 32: quayside.v1.ListReferencesResponse
+	(*RememberedReference)(nil),       // 33: quayside.v1.RememberedReference
+	(*ListOrdersRequest)(nil),         // 34: quayside.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),        // 35: quayside.v1.ListOrdersResponse
+	(*Order)(nil),                     // 36: quayside.v1.Order
+	(*OrderEvent)(nil),                // 37: quayside.v1.OrderEvent
+	(*GetBookRequest)(nil),            // 38: quayside.v1.GetBookRequest
+	(*GetBookResponse)(nil),           // 39: quayside.v1.GetBookResponse
+	(*Level)(nil),                     // 40: quayside.v1.Level
+	(*GetWithdrawalRequest)(nil),      // 41: quayside.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),     // 42: quayside.v1.GetWithdrawalResponse
+	(*Payout)(nil),                    // 43: quayside.v1.Payout
+	(*ProveBalanceRequest)(nil),       // 44: quayside.v1.ProveBalanceRequest
+	(*ProveBalanceResponse)(nil),      // 45: quayside.v1.ProveBalanceResponse
+	(*CellProof)(nil),                 // 46: quayside.v1.CellProof
+	(*GetTransactionRequest)(nil),     // 47: quayside.v1.GetTransactionRequest
+	(*KeySequence)(nil),               // 48: quayside.v1.KeySequence
+	(*GetTransactionResponse)(nil),    // 49: quayside.v1.GetTransactionResponse
+	(*Transaction)(nil),               // 50: quayside.v1.Transaction
+	(*Operation)(nil),                 // 51: quayside.v1.Operation
+	(*Trade)(nil),                     // 52: quayside.v1.Trade
+	(*GetStatementRequest)(nil),       // 53: quayside.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 54: quayside.v1.GetStatementResponse
+	(*AssetAmount)(nil),               // 55: quayside.v1.AssetAmount
+	(*StatementLine)(nil),             // 56: quayside.v1.StatementLine
+	(*ListTradesRequest)(nil),         // 57: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 58: quayside.v1.ListTradesResponse
+	(*ListBlocksRequest)(nil),         // 59: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 60: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 61: quayside.v1.BlockSummary
+	(*ListBatchesRequest)(nil),        // 62: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 63: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 64: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 65: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 66: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 67: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 68: quayside.v1.Round
+	(*Rival)(nil),                     // 69: quayside.v1.Rival
+	(*Duel)(nil),                      // 70: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 71: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 72: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 73: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 74: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 75: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 76: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 77: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 78: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 79: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 80: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 81: quayside.v1.WatchTradesResponse
+	(*WatchOrdersRequest)(nil),        // 82: quayside.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),       // 83: quayside.v1.WatchOrdersResponse
+	(*WatchBookRequest)(nil),          // 84: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 85: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 86: quayside.v1.LevelChange
+	(*DownloadSnapshotRequest)(nil),   // 87: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 88: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
-	7,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
-	7,   // 1: quayside.v1.HistoryRange.to:type_name -> quayside.v1.Position
-	7,   // 2: quayside.v1.GetVerifierStatusResponse.position:type_name -> quayside.v1.Position
-	9,   // 3: quayside.v1.GetVerifierStatusResponse.freshness:type_name -> quayside.v1.Freshness
-	12,  // 4: quayside.v1.GetVerifierStatusResponse.challenger:type_name -> quayside.v1.Challenger
-	7,   // 5: quayside.v1.GetVerifierStatusResponse.history_from:type_name -> quayside.v1.Position
-	7,   // 6: quayside.v1.GetVerifierStatusResponse.history_to:type_name -> quayside.v1.Position
-	13,  // 7: quayside.v1.GetVerifierStatusResponse.overtime:type_name -> quayside.v1.Overtime
-	16,  // 8: quayside.v1.GetChainResponse.assets:type_name -> quayside.v1.Asset
-	17,  // 9: quayside.v1.GetChainResponse.markets:type_name -> quayside.v1.Market
-	7,   // 10: quayside.v1.GetAccountRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 11: quayside.v1.GetAccountResponse.position:type_name -> quayside.v1.Position
-	9,   // 12: quayside.v1.GetAccountResponse.freshness:type_name -> quayside.v1.Freshness
-	20,  // 13: quayside.v1.GetAccountResponse.balances:type_name -> quayside.v1.Balance
-	21,  // 14: quayside.v1.GetAccountResponse.keys:type_name -> quayside.v1.Key
-	7,   // 15: quayside.v1.GetKeyRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 16: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
-	9,   // 17: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
-	21,  // 18: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
-	22,  // 19: quayside.v1.GetKeyResponse.grants:type_name -> quayside.v1.Grant
-	7,   // 20: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 21: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
-	9,   // 22: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
-	21,  // 23: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
-	7,   // 24: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 25: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
-	9,   // 26: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	29,  // 27: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
-	7,   // 28: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 29: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
-	9,   // 30: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	32,  // 31: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
-	7,   // 32: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 33: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
-	9,   // 34: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	35,  // 35: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
-	2,   // 36: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
-	2,   // 37: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
-	7,   // 38: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 39: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
-	9,   // 40: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
-	39,  // 41: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
-	39,  // 42: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	7,   // 43: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 44: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	9,   // 45: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	42,  // 46: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 47: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	13,  // 48: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	7,   // 49: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 50: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	9,   // 51: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	20,  // 52: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	45,  // 53: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	47,  // 54: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	7,   // 55: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 56: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	9,   // 57: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	49,  // 58: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 59: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	3,   // 60: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	4,   // 61: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	50,  // 62: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 63: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	51,  // 64: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	36,  // 65: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
-	42,  // 66: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 67: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	7,   // 68: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 69: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	9,   // 70: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	54,  // 71: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	54,  // 72: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	55,  // 73: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	7,   // 74: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 75: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	9,   // 76: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	51,  // 77: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	7,   // 78: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 79: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	9,   // 80: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	60,  // 81: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	7,   // 82: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 83: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	9,   // 84: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	63,  // 85: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 86: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	64,  // 87: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	13,  // 88: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 89: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	5,   // 90: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	7,   // 91: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 92: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	9,   // 93: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	63,  // 94: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	68,  // 95: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	69,  // 96: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	67,  // 97: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 98: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	6,   // 99: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	70,  // 100: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	6,   // 101: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	71,  // 102: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	7,   // 103: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	7,   // 104: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	9,   // 105: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	74,  // 106: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	9,   // 107: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	49,  // 108: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	9,   // 109: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	9,   // 110: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	51,  // 111: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	9,   // 112: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	36,  // 113: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	9,   // 114: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	85,  // 115: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 116: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	10,  // 117: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	14,  // 118: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	18,  // 119: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	23,  // 120: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	25,  // 121: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	27,  // 122: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	30,  // 123: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	33,  // 124: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	37,  // 125: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	40,  // 126: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	43,  // 127: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	46,  // 128: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	52,  // 129: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	56,  // 130: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	58,  // 131: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	61,  // 132: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	65,  // 133: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	72,  // 134: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	75,  // 135: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	77,  // 136: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	79,  // 137: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	81,  // 138: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	83,  // 139: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	86,  // 140: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	11,  // 141: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	15,  // 142: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	19,  // 143: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	24,  // 144: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	26,  // 145: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	28,  // 146: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	31,  // 147: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	34,  // 148: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	38,  // 149: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	41,  // 150: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	44,  // 151: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	48,  // 152: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	53,  // 153: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	57,  // 154: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	59,  // 155: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	62,  // 156: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	66,  // 157: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	73,  // 158: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	76,  // 159: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	78,  // 160: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	80,  // 161: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	82,  // 162: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	84,  // 163: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	87,  // 164: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	141, // [141:165] is the sub-list for method output_type
-	117, // [117:141] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	8,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
+	8,   // 1: quayside.v1.HistoryRange.to:type_name -> quayside.v1.Position
+	8,   // 2: quayside.v1.GetVerifierStatusResponse.position:type_name -> quayside.v1.Position
+	10,  // 3: quayside.v1.GetVerifierStatusResponse.freshness:type_name -> quayside.v1.Freshness
+	13,  // 4: quayside.v1.GetVerifierStatusResponse.challenger:type_name -> quayside.v1.Challenger
+	8,   // 5: quayside.v1.GetVerifierStatusResponse.history_from:type_name -> quayside.v1.Position
+	8,   // 6: quayside.v1.GetVerifierStatusResponse.history_to:type_name -> quayside.v1.Position
+	14,  // 7: quayside.v1.GetVerifierStatusResponse.overtime:type_name -> quayside.v1.Overtime
+	17,  // 8: quayside.v1.GetChainResponse.assets:type_name -> quayside.v1.Asset
+	18,  // 9: quayside.v1.GetChainResponse.markets:type_name -> quayside.v1.Market
+	3,   // 10: quayside.v1.Market.status:type_name -> quayside.v1.MarketStatus
+	8,   // 11: quayside.v1.GetAccountRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 12: quayside.v1.GetAccountResponse.position:type_name -> quayside.v1.Position
+	10,  // 13: quayside.v1.GetAccountResponse.freshness:type_name -> quayside.v1.Freshness
+	21,  // 14: quayside.v1.GetAccountResponse.balances:type_name -> quayside.v1.Balance
+	22,  // 15: quayside.v1.GetAccountResponse.keys:type_name -> quayside.v1.Key
+	8,   // 16: quayside.v1.GetKeyRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 17: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
+	10,  // 18: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
+	22,  // 19: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
+	23,  // 20: quayside.v1.GetKeyResponse.grants:type_name -> quayside.v1.Grant
+	8,   // 21: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 22: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
+	10,  // 23: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
+	22,  // 24: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
+	8,   // 25: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 26: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
+	10,  // 27: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	30,  // 28: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
+	8,   // 29: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 30: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
+	10,  // 31: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	33,  // 32: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
+	8,   // 33: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 34: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
+	10,  // 35: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	36,  // 36: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
+	2,   // 37: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
+	2,   // 38: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
+	8,   // 39: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 40: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
+	10,  // 41: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
+	40,  // 42: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
+	40,  // 43: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
+	8,   // 44: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 45: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 46: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	43,  // 47: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 48: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	14,  // 49: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	8,   // 50: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 51: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	10,  // 52: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	21,  // 53: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	46,  // 54: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	46,  // 55: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
+	48,  // 56: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	8,   // 57: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 58: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	10,  // 59: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	50,  // 60: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 61: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	4,   // 62: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	5,   // 63: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	51,  // 64: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 65: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	52,  // 66: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	37,  // 67: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
+	43,  // 68: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 69: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	8,   // 70: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 71: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	10,  // 72: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	55,  // 73: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	55,  // 74: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	56,  // 75: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	8,   // 76: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 77: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	10,  // 78: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	52,  // 79: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	8,   // 80: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 81: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	10,  // 82: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	61,  // 83: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	8,   // 84: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 85: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 86: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	64,  // 87: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 88: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	65,  // 89: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 90: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 91: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 92: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 93: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 94: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 95: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	64,  // 96: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	69,  // 97: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	70,  // 98: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	68,  // 99: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 100: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 101: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	71,  // 102: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 103: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	72,  // 104: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 105: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 106: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 107: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	75,  // 108: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 109: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	50,  // 110: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 111: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 112: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	52,  // 113: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 114: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 115: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 116: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	86,  // 117: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 118: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	11,  // 119: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 120: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 121: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	24,  // 122: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	26,  // 123: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	28,  // 124: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	31,  // 125: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	34,  // 126: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	38,  // 127: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	41,  // 128: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	44,  // 129: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	47,  // 130: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	53,  // 131: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	57,  // 132: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	59,  // 133: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	62,  // 134: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	66,  // 135: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	73,  // 136: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	76,  // 137: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	78,  // 138: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	80,  // 139: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	82,  // 140: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	84,  // 141: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	87,  // 142: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 143: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 144: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 145: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	25,  // 146: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	27,  // 147: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	29,  // 148: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	32,  // 149: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	35,  // 150: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	39,  // 151: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	42,  // 152: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	45,  // 153: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	49,  // 154: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	54,  // 155: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	58,  // 156: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	60,  // 157: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	63,  // 158: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	67,  // 159: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	74,  // 160: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	77,  // 161: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	79,  // 162: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	81,  // 163: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	83,  // 164: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	85,  // 165: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	88,  // 166: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	143, // [143:167] is the sub-list for method output_type
+	119, // [119:143] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -8911,7 +9033,7 @@ func file_quayside_v1_verifier_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      8,
 			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
