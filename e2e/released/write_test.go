@@ -64,7 +64,7 @@ func TestWriteAnArchive(t *testing.T) {
 	<-lost
 	for _, pattern := range []string{
 		"ledger1/data/checkpoint", "sequencer0/data/posted.checkpoint", "sequencer2/data/posted.checkpoint",
-		"verifier0/data/history/*.meta", "verifier0/data/replay/*.part", "verifier0/data/replay/*.roots",
+		"verifier0/data/history/*.meta", "verifier0/data/replay/*/*.journal", "verifier0/data/replay/*/*.survey",
 	} {
 		if found, _ := filepath.Glob(filepath.Join(dir, pattern)); len(found) == 0 {
 			t.Errorf("the cluster has no %s", pattern)

@@ -55,28 +55,21 @@ func (*Executor) Useful(cores int) int { return min(cores, 2) }
 // to recorder, which may be nil. An executor from [NewLaned] returns the change, in pieces
 // that the caller must append to a journal or discard. A cell may be in several.
 func (x *Executor) Run(frames []frame.Placed, authentic []bool, recorder *exchange.Recorder) (pieces []*state.Wave) {
-	return x.RunWaves(frames, authentic, []int{len(frames)}, recorder)[0]
+	x.host.Recorder = recorder
+	for first := 0; first < len(frames); first += stageFrames {
+		some, authentic := frames[first:min(first+stageFrames, len(frames))], authentic[first:]
+		decode := func(i int) { x.frames[i].Decode(&some[i], authentic[i]) }
+		x.perform(len(some), weightOf(some), decode, func(i int) { x.host.ApplyDecoded(&x.frames[i], &some[i], authentic[i]) })
+		pieces = x.cut(pieces)
+	}
+	return pieces
 }
 
-// RunWaves is [Executor.Run] for several waves, which have so many frames each. It returns the pieces of each.
-func (x *Executor) RunWaves(frames []frame.Placed, authentic []bool, counts []int, recorder *exchange.Recorder) [][]*state.Wave {
-	x.host.Recorder = recorder
-	waves, waveOf := make([][]*state.Wave, len(counts)), make([]int, 0, len(frames))
-	for wave, count := range counts {
-		for range count {
-			waveOf = append(waveOf, wave)
-		}
+func (x *Executor) cut(pieces []*state.Wave) []*state.Wave {
+	if piece := x.writer.Cut(); !piece.IsEmpty() {
+		return append(pieces, piece)
 	}
-	for first := 0; first < len(frames); first += stageFrames {
-		some, authentic, waveOf := frames[first:min(first+stageFrames, len(frames))], authentic[first:], waveOf[first:]
-		decode := func(i int) { x.frames[i].Decode(&some[i], authentic[i]) }
-		x.perform(len(some), weightOf(some), decode, func(i int) {
-			x.writer.Enter(waveOf[i] - waveOf[0])
-			x.host.ApplyDecoded(&x.frames[i], &some[i], authentic[i])
-		})
-		x.writer.CutWaves(waves[waveOf[0]:])
-	}
-	return waves
+	return pieces
 }
 
 // weightOf returns about how long frames take, in units of work.
@@ -95,7 +88,6 @@ func weightOf(frames []frame.Placed) int {
 // least the work that its transactions used. It returns what [Executor.Run] does.
 func (x *Executor) Try(txs []frame.Tx, height, paid uint64, recorder *exchange.Recorder) (pieces []*state.Wave) {
 	x.host.Recorder = recorder
-	x.writer.Enter(0)
 	x.host.NewBlock()
 	for stage := range slices.Chunk(txs, stageFrames*frame.MaxSignatures) {
 		groups, weight := slices.Collect(slices.Chunk(stage, frame.MaxSignatures)), 0
@@ -105,9 +97,7 @@ func (x *Executor) Try(txs []frame.Tx, height, paid uint64, recorder *exchange.R
 		decode := func(i int) { x.frames[i].DecodeTxs(groups[i]) }
 		x.perform(len(groups), weight, decode, func(i int) { x.host.TryDecoded(&x.frames[i], groups[i], height, paid) })
 	}
-	var waves [1][]*state.Wave
-	x.writer.CutWaves(waves[:])
-	return waves[0]
+	return x.cut(nil)
 }
 
 // perform decodes and runs up to stageFrames frames. Only the caller's goroutine runs them.

@@ -53,11 +53,12 @@ func (x *twin) requireSame(tb testing.TB, v *venue) {
 	require.Equal(tb, v.host.State.Root(), x.patched.Root())
 }
 
-// catchUp runs the venue's frames that it has not yet, as one call, and checks the root after each of their waves.
+// catchUp runs the venue's frames that it has not yet, and checks the root after each of their waves.
 func (x *twin) catchUp(tb testing.TB, v *venue) {
 	v.endWave()
-	for i, pieces := range x.RunWaves(v.frames, v.authentic, v.counts, &x.record) {
-		x.follow(tb, pieces)
+	for i, count := range v.counts {
+		x.follow(tb, x.Run(v.frames[:count], v.authentic, &x.record))
+		v.frames, v.authentic = v.frames[count:], v.authentic[count:]
 		require.Equal(tb, v.roots[i], x.patched.Root(), "wave %d", i)
 	}
 	v.forget()

@@ -16,8 +16,8 @@
 // frame. The rules edit a store in place through a [Writer], which can cut what it has
 // changed into a [Wave], and that into a [Journal] of old XOR new. Applying a journal
 // twice cancels out, so it moves any copy of the state forward or backward, and gives
-// the root after each wave without running it again. Such a copy can be a
-// [Store.Branch], which holds only how it differs.
+// the root after each wave without running it again. An [Image] is a store's cells and
+// hashes at one moment, from which any other store can start.
 package state
 
 import (

@@ -52,8 +52,8 @@ type chunk struct {
 	// cells, looking a page up would be a cache miss before the cell's own.
 	slab  *slab
 	pages [chunkPages]*page
-	// dirty marks the cells written since the last Root, Clone or Rebase. Such a cell is
-	// in a page of this store's alone, and is kept for any branches, so Set needs only one test.
+	// dirty marks the cells written since the last Root or Clone. Such a cell is
+	// in a page of this store's alone, so Set needs only one test.
 	dirty [chunkCells / 64]uint64
 	// stale marks the groups that must be hashed, beside those with a dirty cell.
 	stale   [chunkPages]uint64
@@ -64,10 +64,8 @@ type chunk struct {
 	changed bool // some page is dirty or stale
 	soiled  bool // some cell may be dirty
 
-	unmarked bool    // lanes write it, and mark nothing
-	cloned   bool    // its pages may be shared
-	fork     *fork   // nil unless the store has or is a branch
-	deltas   *deltas // a branch has these, and no pages
+	unmarked bool // lanes write it, and mark nothing
+	cloned   bool // its pages may be shared
 }
 
 func (c *chunk) at(cell uint16) *Cell {
@@ -79,11 +77,7 @@ func (c *chunk) at(cell uint16) *Cell {
 
 // read copies out the cells from first on, which lie in one page.
 func (c *chunk) read(first uint16, cells []Cell) {
-	if c.deltas != nil {
-		c.fork.read(c.deltas, first, cells)
-	} else {
-		copy(cells, unsafe.Slice(c.at(first), len(cells)))
-	}
+	copy(cells, unsafe.Slice(c.at(first), len(cells)))
 }
 
 func (s *Store) addChunk(i Index) *chunk {
@@ -92,10 +86,10 @@ func (s *Store) addChunk(i Index) *chunk {
 	for p := range c.pages {
 		c.pages[p] = &zeroPage
 	}
-	if !s.isBranch && c.first > 0 && c.first < Outbox && s.isLarge() && s.chunkAt(c.first-1).full() { // a large region is growing
+	if c.first > 0 && c.first < Outbox && s.isLarge() && s.chunkAt(c.first-1).full() { // a large region is growing
 		c.slab = reservedSlab()
 	}
-	if c.slab == nil && !s.isBranch && s.lanes == nil && c.first > 0 && s.chunkAt(c.first-1).full() {
+	if c.slab == nil && s.lanes == nil && c.first > 0 && s.chunkAt(c.first-1).full() {
 		c.slab = newSlab(true)
 	}
 	if c.slab != nil {
@@ -110,16 +104,14 @@ func (s *Store) addChunk(i Index) *chunk {
 			go enlargePages(c.slab)
 		}
 	}
-	if s.insert(c); s.family != nil {
-		s.join(c)
-	}
+	s.insert(c)
 	return c
 }
 
 // newChunk allocates a large store's tables many at a time, so that huge pages can back them too.
 func (s *Store) newChunk() *chunk {
 	const perBlock = slabBytes / int(unsafe.Sizeof(chunk{}))
-	if !s.isLarge() || s.isBranch {
+	if !s.isLarge() {
 		return new(chunk)
 	}
 	if len(s.spare) == 0 {
@@ -161,7 +153,7 @@ func (s *Store) insert(c *chunk) {
 	s.chunks = append(s.chunks, c)
 }
 
-// edit returns a cell that is safe to write. The chunk is not a branch's.
+// edit returns a cell that is safe to write.
 func (c *chunk) edit(i Index) *Cell {
 	if c.isClean(i) {
 		c.soil(i)
@@ -173,13 +165,6 @@ func (c *chunk) isClean(i Index) bool { return c.dirty[uint16(i)/64]>>(i%64)&1 =
 
 // soil makes a cell dirty.
 func (c *chunk) soil(i Index) {
-	if k := c.fork; k != nil {
-		k.writing.Lock()
-		defer k.writing.Unlock()
-	}
-	if k := c.fork; k != nil && k.family.branched.Load() {
-		k.kept.add(uint16(i), c.at(uint16(i)))
-	}
 	marks := &c.dirty[uint16(i)/64]
 	if *marks == 0 {
 		c.own(uint8(i >> pageLevel))
@@ -216,13 +201,6 @@ func (c *chunk) markAll() {
 	c.changed = true
 }
 
-func (c *chunk) copyHashes(from *chunk) {
-	c.nodes = duplicate(from.nodes)
-	for p, tree := range &from.trees {
-		c.trees[p] = duplicate(tree)
-	}
-}
-
 // own makes page p safe to write.
 func (c *chunk) own(p uint8) {
 	c.changed = true
@@ -248,10 +226,6 @@ func (c *chunk) reclaim(i Index) {
 func (c *chunk) freeIfEmpty(p uint8) {
 	if c.unmarked || *c.pages[p] != zeroPage {
 		return
-	}
-	if c.fork != nil {
-		c.fork.writing.Lock()
-		defer c.fork.writing.Unlock()
 	}
 	c.slab, c.pages[p], c.stale[p], c.changed = nil, &zeroPage, allGroups, true // its tree goes when it is next hashed
 	clear(c.dirty[int(p)*pageCells/64:][:pageCells/64])

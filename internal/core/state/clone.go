@@ -24,9 +24,9 @@ func duplicate[T any](original *T) *T {
 
 // Clone returns an independent copy, which shares pages with s until either
 // writes to them. It is cheapest to take the Root first, so both have the hashes.
-// The clone of a branch, or of a store with lanes, shares nothing and has no hashes.
+// The clone of a store with lanes shares nothing and has no hashes.
 func (s *Store) Clone() *Store {
-	if s.isBranch || s.lanes != nil {
+	if s.lanes != nil {
 		return s.CopyCells()
 	}
 	s.hashing.Lock()
@@ -47,7 +47,7 @@ func (s *Store) Clone() *Store {
 		c.cloned = true
 		copied := twin.newChunk()
 		*copied = *c
-		copied.nodes, copied.fork = duplicate(c.nodes), nil
+		copied.nodes = duplicate(c.nodes)
 		for p, cells := range &c.pages {
 			if cells == &zeroPage { // it has no sharers to guard a tree
 				copied.trees[p] = duplicate(c.trees[p])
@@ -93,7 +93,7 @@ func (c *chunk) copyCells(from *chunk, large bool) {
 // every page now, on all cores, so that neither writer has to.
 func (s *Store) Copy() *Store {
 	twin := s.Clone()
-	if s.isBranch || s.lanes != nil {
+	if s.lanes != nil {
 		return twin
 	}
 	s.spread(len(twin.chunks), func(i int) {
@@ -115,19 +115,14 @@ func (s *Store) Copy() *Store {
 }
 
 // Release empties the store, so that its clones can write to the pages that
-// they shared with it without copying them. Leaving it out only costs copies,
-// except that a branch grows with its trunk's changes until it is released.
+// they shared with it without copying them. Leaving it out only costs copies.
 func (s *Store) Release() {
-	if s.isBranch {
-		s.family.leave(s)
-	} else if s.family == nil || !s.family.branched.Load() { // or else its branches still read the pages
-		for _, c := range s.chunks {
-			for _, sharers := range &c.sharers {
-				if sharers != nil {
-					sharers.Add(-1)
-				}
+	for _, c := range s.chunks {
+		for _, sharers := range &c.sharers {
+			if sharers != nil {
+				sharers.Add(-1)
 			}
 		}
 	}
-	s.regions, s.chunks, s.spare, s.upper, s.family, s.isBranch, s.lanes = [Regions][]*chunk{}, nil, nil, nil, nil, false, nil
+	s.regions, s.chunks, s.spare, s.upper, s.lanes = [Regions][]*chunk{}, nil, nil, nil, nil
 }

@@ -10,8 +10,8 @@ import (
 const (
 	cellWords          = CellBytes / 8
 	sectionHeaderBytes = 6
-	// maxEntryBytes is a gap, a mask, and eight words that each have a mask.
-	maxEntryBytes = 3 + 1 + cellWords*9
+	entryHeaderBytes   = 3
+	maxEntryBytes      = entryHeaderBytes + cellWords + CellBytes
 )
 
 // ErrJournal means that some bytes are not a journal.
@@ -21,7 +21,7 @@ var ErrJournal = errors.New("malformed journal")
 // not zero. It is a run of sections, so two journals end to end are one.
 //
 //	section   u24 chunk | u24 length | entries, for rising cells of that chunk
-//	entry     uvarint cells skipped | mask of words | for each: mask of bytes | those bytes
+//	entry     u16 cell | mask of words | each one's mask of bytes | all those bytes
 type Journal []byte
 
 // journalWriter appends the changes of rising cells.
@@ -29,7 +29,6 @@ type journalWriter struct {
 	out     Journal
 	section int   // where the open one's entries start, or 0
 	first   Index // of its chunk
-	next    Index // after its last cell
 }
 
 func (w *journalWriter) add(i Index, xor *Cell) {
@@ -47,23 +46,23 @@ func (w *journalWriter) add(i Index, xor *Cell) {
 	start := len(w.out)
 	w.out = slices.Grow(w.out, maxEntryBytes)
 	entry := (*[maxEntryBytes]byte)(w.out[start : start+maxEntryBytes])
-	at := binary.PutUvarint(entry[:], uint64(i-w.next))
-	entry[at] = words
-	for at++; words != 0; words &= words - 1 {
+	entry[0], entry[1], entry[2] = byte(i), byte(i>>8), words
+	at := entryHeaderBytes + bits.OnesCount8(words)
+	for masks := entryHeaderBytes; words != 0; words, masks = words&(words-1), masks+1 {
 		x := binary.LittleEndian.Uint64(xor[bits.TrailingZeros8(words)%cellWords*8:])
 		mask := nonzeroBytes(x)
-		entry[at] = mask
-		binary.LittleEndian.PutUint64(entry[at+1:], packings[mask].pack(x))
-		at += 1 + bits.OnesCount8(mask)
+		entry[masks] = mask
+		binary.LittleEndian.PutUint64(entry[at:], packings[mask].pack(x))
+		at += bits.OnesCount8(mask)
 	}
-	w.out, w.next = w.out[:start+at], i+1
+	w.out = w.out[:start+at]
 }
 
 func (w *journalWriter) open(i Index) {
 	w.close()
 	w.first = i &^ (chunkCells - 1)
 	w.out = append(w.out, byte(i>>16), byte(i>>24), byte(i>>32), 0, 0, 0)
-	w.section, w.next = len(w.out), w.first
+	w.section = len(w.out)
 }
 
 func (w *journalWriter) close() Journal {
@@ -128,27 +127,22 @@ func (s *section) appendTo(changes []change, end int) (_ []change, ok bool) {
 		} else {
 			copy(padded[:], entries)
 		}
-		// Gaps of one byte and of two are about as common, so those take no branch.
-		long := int(entry[0] >> 7)
-		gap, at := int(entry[0]&0x7f)|int(entry[1])<<7&-long, 1+long
-		if gap >= 0x4000 {
-			gap, at = gap&0x3fff|int(entry[2])<<14, 3
-		}
-		words := entry[at]
-		if next+gap >= chunkCells || words == 0 {
+		cell, words := int(binary.LittleEndian.Uint16(entry[:])), entry[2]
+		if cell < next || words == 0 {
 			return nil, false
-		} else if next+gap >= end {
+		} else if cell >= end {
 			break
 		}
-		next += gap
-		for at++; words != 0; words &= words - 1 {
-			mask, to := entry[at], &changes[n]
+		next = cell
+		at := entryHeaderBytes + bits.OnesCount8(words)
+		for masks := entryHeaderBytes; words != 0; words, masks = words&(words-1), masks+1 {
+			mask, to := entry[masks], &changes[n]
 			if mask == 0 {
 				return nil, false
 			}
-			to.xor = packings[mask].unpack(binary.LittleEndian.Uint64(entry[at+1:]))
+			to.xor = packings[mask].unpack(binary.LittleEndian.Uint64(entry[at:]))
 			to.journal, to.cell, to.word = journal, uint16(next), uint8(bits.TrailingZeros8(words))
-			n, at = n+1, at+1+bits.OnesCount8(mask)
+			n, at = n+1, at+bits.OnesCount8(mask)
 		}
 		if at > len(entries) {
 			return nil, false

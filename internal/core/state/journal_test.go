@@ -28,9 +28,6 @@ func TestATrialChangesNothingAndGivesItsChanges(t *testing.T) {
 	var trial Trial
 	for seed := range uint64(4) {
 		rng, s, m := filled(seed, 200)
-		if seed%2 == 0 {
-			s = s.Branch()
-		}
 		after, w := maps.Clone(m), trial.Start(s)
 		scribble(rng, w.Store(), after, 1000*int(seed))
 		agree(t, s, m)

@@ -26,6 +26,7 @@ type Partial struct {
 // outline is the part of a witness that never changes, and that clones share.
 type outline struct {
 	members cellSet // gives each cell's place in cells
+	indexes []Index // of the cells
 	leaves  []int32 // each cell's slot
 	parents []int32 // the slot above each pair
 }
@@ -103,8 +104,7 @@ func (s *Store) innerPairsAt(h *hasher, to []merkle.Hash, lefts []node, places [
 // draft is a witness that still lacks its cells and hashes.
 type draft struct {
 	*Partial
-	indexes []Index
-	lefts   []node // the first node of each pair
+	lefts []node // the first node of each pair
 }
 
 func newDraft(members cellSet) draft {
@@ -124,8 +124,8 @@ func newDraft(members cellSet) draft {
 		}
 		leaves[n] = path[0]
 	}
-	return draft{indexes: indexes, lefts: lefts, Partial: &Partial{
-		outline: &outline{members, leaves, parents},
+	return draft{lefts: lefts, Partial: &Partial{
+		outline: &outline{members, indexes, leaves, parents},
 		cells:   make([]Cell, len(indexes)), dirtyCells: make([]bool, len(indexes)),
 		hashes: make([]merkle.Hash, 2*pairs), dirtyPairs: make([]bool, pairs),
 	}}
@@ -173,7 +173,7 @@ func (p *Partial) Len() int { return len(p.cells) }
 
 // Bytes returns about how much memory the witness takes.
 func (p *Partial) Bytes() int {
-	const perCell, perPair, perSpan = CellBytes + 5, 2*32 + 5, 24
+	const perCell, perPair, perSpan = CellBytes + 13, 2*32 + 5, 24
 	return perCell*len(p.cells) + perPair*len(p.parents) + perSpan*len(p.members.spans)
 }
 

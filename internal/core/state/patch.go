@@ -16,16 +16,11 @@ func (s *Store) Patch(journals ...Journal) error {
 		return err
 	}
 	defer freeShares(shares)
-	if s.family != nil && !s.isBranch {
-		s.family.mu.Lock()
-		defer s.family.mu.Unlock()
-	}
 	return s.forShares(shares, (*climber).patch)
 }
 
 func (c *climber) patch(share *share) error {
-	// A branch is slow to change a page, and so takes all of a page's changes at once.
-	return c.forTiles(share, share.chunk.deltas != nil, share.chunk.apply)
+	return c.forTiles(share, false, share.chunk.apply)
 }
 
 // tileBytes of journal, once decoded and sorted, still fit the second-level cache.
@@ -75,25 +70,7 @@ func (c *climber) sortByGroup(first, groups int) []change {
 }
 
 func (c *chunk) apply(changes []change) {
-	if c.deltas != nil {
-		for i := range changes {
-			c.markStale(changes[i].cell)
-			c.changed = true
-		}
-		c.fork.apply(c.deltas, changes)
-		return
-	}
-	if k := c.fork; k != nil && k.family.branched.Load() {
-		c.rebase()
-		for some := range slices.Chunk(changes, maxLockedChanges) {
-			k.moveAnchor(func() {
-				c.applyInPlace(some)
-				k.moved.add(some)
-			})
-		}
-	} else {
-		c.applyInPlace(changes)
-	}
+	c.applyInPlace(changes)
 	for i := 0; c.first >= Outbox && i < len(changes); i++ {
 		c.reclaim(Index(changes[i].cell))
 	}

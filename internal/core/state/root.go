@@ -146,11 +146,16 @@ func (c *chunk) rehash() {
 		}
 		h.flushPairs()
 	}
+	c.rehashAbove(h, pages)
+}
+
+// rehashAbove takes the new hashes of some rising pages up to the chunk's top. It overwrites the list.
+func (c *chunk) rehashAbove(h *hasher, pages []int) {
 	for i, p := range pages {
 		c.nodes[chunkPages+p], pages[i] = c.trees[p][1], chunkPages+p
 		c.dropTreeIfEmpty(p)
 	}
-	for pages[0] > 1 {
+	for len(pages) > 0 && pages[0] > 1 {
 		for i := range pages {
 			pages[i] /= 2
 		}
@@ -167,7 +172,7 @@ const groupsAhead = 4
 
 // fetchGroup asks the cache for the group that starts at a cell.
 func (c *chunk) fetchGroup(first uint16) {
-	if c == nil || c.deltas != nil {
+	if c == nil {
 		return
 	}
 	var cells [groupCells]*Cell

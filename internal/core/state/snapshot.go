@@ -24,7 +24,7 @@ var ErrSnapshot = errors.New("malformed state snapshot")
 
 // WriteSnapshot writes every cell to w. Equal states give equal bytes. The
 // caller adds a version and a checksum. To go on writing to a store
-// meanwhile, take the snapshot from [Store.BranchCells].
+// meanwhile, take the snapshot from an [Image].
 func (s *Store) WriteSnapshot(w io.Writer) error {
 	var buffer []byte
 	for _, c := range s.sortedChunks() {
@@ -42,15 +42,7 @@ func (s *Store) sortedChunks() []*chunk {
 }
 
 func (c *chunk) appendPages(dst []byte) []byte {
-	var copied *page
-	if c.deltas != nil {
-		copied = new(page)
-	}
 	for p, cells := range &c.pages {
-		if copied != nil {
-			c.read(uint16(p*pageCells), copied[:])
-			cells = copied
-		}
 		if cells == &zeroPage || *cells == zeroPage {
 			continue
 		}

@@ -94,7 +94,7 @@ func TestClonesAgreeWithTheModelAndNotWithEachOther(t *testing.T) {
 		for range 80 {
 			switch i := rng.IntN(len(stores)); rng.IntN(8) {
 			case 0:
-				twin := []func() *Store{stores[i].Clone, stores[i].Copy, stores[i].Branch, stores[i].BranchCells, stores[i].CopyCells}[rng.IntN(5)]()
+				twin := []func() *Store{stores[i].Clone, stores[i].Copy, stores[i].CopyCells}[rng.IntN(3)]()
 				stores, models = append(stores, twin), append(models, maps.Clone(models[i]))
 			case 1:
 				agree(t, stores[i], models[i])
@@ -104,7 +104,11 @@ func TestClonesAgreeWithTheModelAndNotWithEachOther(t *testing.T) {
 					stores, models = slices.Delete(stores, i, i+1), slices.Delete(models, i, i+1)
 				}
 			case 3:
-				stores[i].Rebase()
+				from := rng.IntN(len(stores))
+				if err := stores[i].LoadImage(imageOf(t, stores[from])); err != nil {
+					t.Fatal(err)
+				}
+				models[i] = maps.Clone(models[from])
 			default:
 				scribble(rng, stores[i], models[i], rng.IntN(20))
 			}
@@ -141,14 +145,12 @@ func TestJournalsMoveAStateBothWays(t *testing.T) {
 		}
 		before, follower, byLevel := maps.Clone(m), s.Clone(), s.Clone()
 		if seed%3 == 0 {
-			follower, byLevel = s.BranchCells(), s.Branch()
+			follower, byLevel = s.CopyCells(), s.Copy()
 		}
 		journals, want := make([]Journal, 40), make([]merkle.Hash, 40)
 		for i := range journals {
 			journals[i] = record(s, func(s *Store) { scribble(rng, s, m, rng.IntN(3)*rng.IntN(30)) })
-			if want[i] = s.Root(); i%16 == 15 {
-				s.Rebase()
-			}
+			want[i] = s.Root()
 		}
 		early, _ := byLevel.PatchRoots(journals[:25])
 		late, err := byLevel.PatchRoots(journals[25:])
@@ -337,7 +339,7 @@ func FuzzPatch(f *testing.F) {
 // Many journals over few cells make several tiles, and more versions of a group than one flush holds.
 func TestSurveyOfABusyChunk(t *testing.T) {
 	rng, s, _ := filled(7, 100)
-	followers := []*Store{s.Clone(), s.Branch()}
+	followers := []*Store{s.Clone(), s.Copy()}
 	journals, want := make([]Journal, 400), make([]merkle.Hash, 400)
 	for n := range journals {
 		journals[n] = record(s, func(s *Store) {
@@ -350,6 +352,29 @@ func TestSurveyOfABusyChunk(t *testing.T) {
 	for _, follower := range followers {
 		if roots, err := follower.PatchRoots(journals); err != nil || !slices.Equal(roots, want) {
 			t.Errorf("the roots are wrong, or %v", err)
+		}
+	}
+}
+
+// A page that is empty in passing, or at the end, is freed, and its hashes must not be lost with it.
+func TestPagesThatEmptyKeepTheirRoots(t *testing.T) {
+	for _, last := range []Cell{{}, {8: 1}} {
+		const end = Outbox + pageCells - 1
+		leader, m := New(), model{end: {1}, Outbox: {3}}
+		leader.Set(end, &Cell{1})
+		leader.Set(Outbox, &Cell{3})
+		followers := []*Store{leader.Clone(), leader.Copy()}
+		first, between := record(leader, func(s *Store) { s.Set(Outbox, new(Cell)) }), leader.Root()
+		second := record(leader, func(s *Store) { s.Set(end, &last) })
+		agree(t, followers[1].Clone(), m)
+		for _, s := range append(followers, leader.Clone(), leader) {
+			if s.Get(Outbox)[0] != 0 {
+				if roots, err := s.PatchRoots([]Journal{first, second}); err != nil || roots[0] != between {
+					t.Fatalf("the root between is wrong, or %v", err)
+				}
+			}
+			s.Set(Outbox, &Cell{2})
+			agree(t, s, model{Outbox: {2}, end: last})
 		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 // Store is a whole state in memory. The zero value is the empty state.
 //
 // Any number of goroutines may read a store at once. Set, Patch and Release
-// need it to themselves. Root, Clone and the proofs count as reads. Clones and
-// branches count as separate stores.
+// need it to themselves. Root, Clone and the proofs count as reads. Clones
+// count as separate stores.
 type Store struct {
 	regions  [Regions][]*chunk
 	watch    func(Index)
@@ -21,9 +21,7 @@ type Store struct {
 	trial *Trial
 	via   *Writer
 
-	lanes    *lanes // nil until it has one
-	family   *family
-	isBranch bool
+	lanes *lanes // nil until it has one
 
 	// hashing guards what reads may change: marks, sharers and hashes.
 	hashing sync.Mutex
@@ -46,7 +44,7 @@ func (s *Store) Get(i Index) *Cell {
 
 // Load copies out the cell at i. Execution calls it dozens of times for an operation, so it usually calls nothing.
 func (s *Store) Load(i Index, to *Cell) {
-	if c := s.chunkAt(i); c != nil && !s.isBranch && s.watch == nil {
+	if c := s.chunkAt(i); c != nil && s.watch == nil {
 		copyCell(to, c.at(uint16(i)))
 	} else if s.via != nil {
 		copyCell(to, s.via.Get(i))
@@ -87,10 +85,6 @@ func (s *Store) cell(i Index) *Cell {
 		return s.via.Get(i)
 	case c == nil:
 		return &zeroPage[0]
-	case s.isBranch:
-		var copied [1]Cell
-		c.read(uint16(i), copied[:])
-		return &copied[0]
 	}
 	return c.at(uint16(i))
 }
@@ -112,15 +106,13 @@ func (s *Store) Unwritten(i Index) uint64 {
 }
 
 // Edit returns the cell at i, for the caller to change in place. The pointer is
-// good through any other calls of Get and Edit. A branch cannot be edited.
+// good through any other calls of Get and Edit.
 func (s *Store) Edit(i Index) *Cell {
 	if s.watch != nil {
 		s.watch(i)
 	}
 	c := s.chunkAt(i)
 	switch {
-	case s.isBranch:
-		panic("state: a branch cannot be edited in place")
 	case c == nil && s.trial != nil:
 		return s.trial.cell(i)
 	case c == nil && s.via != nil:
@@ -133,19 +125,14 @@ func (s *Store) Edit(i Index) *Cell {
 
 // Set copies value into the cell at i.
 func (s *Store) Set(i Index, value *Cell) {
-	switch {
-	case s.via != nil:
+	if s.via != nil {
 		s.via.Set(i, value)
-	case s.isBranch:
-		s.setInBranch(i, value)
-	default:
-		if copyCell(s.Edit(i), value); i >= Outbox && s.trial == nil {
-			s.chunkAt(i).reclaim(i)
-		}
+	} else if copyCell(s.Edit(i), value); i >= Outbox && s.trial == nil {
+		s.chunkAt(i).reclaim(i)
 	}
 }
 
-// Bytes returns the most memory that the cells take, in a store that is not a branch.
+// Bytes returns the most memory that the cells take.
 func (s *Store) Bytes() int { return len(s.chunks) * slabBytes }
 
 // Watch makes every Get and Set report its index to f, until Watch(nil).

@@ -10,15 +10,14 @@ import (
 // placeBits is what a sort key has left beside an index.
 const placeBits = 64 - Depth
 
-// Wave is what some writers changed between two cuts, as they left it. Any
+// Wave is what a writer changed between two cuts, as it left it. Any
 // goroutine may turn it into a journal, which is most of the work.
-type Wave struct{ parts []part }
-
-// part is a run of one writer's edits. No cell is in two parts of a wave. Of two entries for a cell, the first counts.
-type part struct {
-	*edits
-	first, end int
+type Wave struct {
+	edits *edits // of two entries for a cell, the first counts
 }
+
+// IsEmpty reports whether nothing was edited.
+func (w *Wave) IsEmpty() bool { return w.edits == nil }
 
 func xorCell(to, from *Cell) {
 	t, f := (*[cellWords]uint64)(unsafe.Pointer(to)), (*[cellWords]uint64)(unsafe.Pointer(from))
@@ -34,51 +33,44 @@ func xorCell(to, from *Cell) {
 
 // Discard frees a wave that is not wanted.
 func (w *Wave) Discard() {
-	for _, p := range w.parts {
-		p.release()
+	if w.edits != nil {
+		w.edits.release()
 	}
-	w.parts = nil
+	w.edits = nil
 }
 
 // AppendTo adds the wave's net change to a journal, and frees the wave.
 func (w *Wave) AppendTo(j Journal) Journal {
+	if w.IsEmpty() {
+		return j
+	}
 	defer w.Discard()
 	s := keySorters.Get().(*keySorter)
 	defer keySorters.Put(s)
-	s.indexes, s.cells = s.indexes[:0], s.cells[:0]
-	for _, p := range w.parts {
-		s.indexes = append(s.indexes, p.indexes[p.first:p.end]...)
-		for n := p.first; n < p.end; n++ {
-			s.cells = append(s.cells, &p.cells[n])
-		}
-	}
-	if len(s.cells) > 1<<placeBits {
+	cells := w.edits.cells
+	if len(cells) > 1<<placeBits {
 		panic("state: a wave has over 2^24 cells")
 	}
 	const ahead = 16
-	out, last, keys := journalWriter{out: j}, Index(Cells), s.sort(s.indexes)
+	out, last, keys := journalWriter{out: j}, Index(Cells), s.sort(w.edits.indexes)
 	var wanted [ahead]*Cell
 	for n, key := range keys {
 		if n%ahead == 0 && n+2*ahead <= len(keys) {
 			for k, later := range keys[n+ahead:][:ahead] {
-				wanted[k] = s.cells[later%(1<<placeBits)]
+				wanted[k] = &cells[later%(1<<placeBits)]
 			}
 			prefetch(wanted[:])
 		}
 		if i := Index(key >> placeBits); last != i {
 			last = i
-			out.add(i, s.cells[key%(1<<placeBits)])
+			out.add(i, &cells[key%(1<<placeBits)])
 		}
 	}
 	return out.close()
 }
 
 // keySorter is the working memory of a radix sort.
-type keySorter struct {
-	indexes     []Index
-	cells       []*Cell
-	keys, spare []uint64
-}
+type keySorter struct{ keys, spare []uint64 }
 
 var keySorters = sync.Pool{New: func() any { return new(keySorter) }}
 

@@ -20,11 +20,10 @@ type Writer struct {
 	slabs  directory // empty, unless this is a lane
 	store  *Store
 	isLane bool
-	// These are nil unless it records. recent holds the tags of some cells that the open part of edits has kept.
+	// These are nil unless it records. recent holds the tags of some cells that edits has kept.
 	edits  *edits
 	recent *[recentCells]uint32
 	spare  chan *edits
-	wave   int // that its edits now belong to
 }
 
 // directory finds a cell with no lock: by region, and then by chunk.
@@ -48,20 +47,20 @@ func (s *Store) Writer() *Writer {
 func (w *Writer) Store() *Store { return &Store{via: w} }
 
 // Lane returns a writer that goes straight to the cells, and records waves. It
-// counts as a write to the store, which must not be a branch or have one.
+// counts as a write to the store.
 //
 // The lanes of a store may run at once. One may read a cell that another has
 // written only after the two have synchronised, and may write it only after the
 // other's next [Writer.Cut]. The store's own methods need all lanes to be still,
 // and those that write need them cut.
 //
-// Lanes mark nothing, so from now on Root hashes every cell, and Clone and Branch
-// copy every cell. It is cheaper to [Store.Patch] a second store with the waves.
+// Lanes mark nothing, so from now on Root hashes every cell, and Clone
+// copies every cell. It is cheaper to [Store.Patch] a second store with the waves.
 func (s *Store) Lane() *Writer {
 	return s.asLane(s.Recorder())
 }
 
-// UnrecordedLane is [Store.Lane] for a caller that has no use for waves. Its Cut returns nil.
+// UnrecordedLane is [Store.Lane] for a caller that has no use for waves. Its waves are empty.
 func (s *Store) UnrecordedLane() *Writer { return s.asLane(&Writer{store: s}) }
 
 func (s *Store) asLane(w *Writer) *Writer {
@@ -72,7 +71,7 @@ func (s *Store) asLane(w *Writer) *Writer {
 	return w
 }
 
-// Recorder returns a writer that goes through the store's own methods, and records waves. The store must not be a branch.
+// Recorder returns a writer that goes through the store's own methods, and records waves.
 func (s *Store) Recorder() *Writer {
 	w := &Writer{store: s, recent: new([recentCells]uint32), spare: make(chan *edits, spareEdits)}
 	w.renew()
@@ -80,10 +79,10 @@ func (s *Store) Recorder() *Writer {
 }
 
 func (s *Store) openToLanes() {
-	if s.isBranch || s.trial != nil || s.family != nil && s.family.branched.Load() {
-		panic("state: a store with lanes cannot be a branch or have one")
+	if s.trial != nil {
+		panic("state: a trial cannot have lanes")
 	}
-	s.lanes, s.family = new(lanes), nil
+	s.lanes = new(lanes)
 	s.lanes.slabs.Store(new(directory))
 	parallel.For(len(s.chunks), func(n int) { s.chunks[n].open(s.isLarge()) })
 	for _, c := range s.chunks {
@@ -93,7 +92,7 @@ func (s *Store) openToLanes() {
 
 // open gives a chunk cells of its own, in one piece. The outbox is left in pages, which are freed as it is cleared.
 func (c *chunk) open(large bool) {
-	if c.fork = nil; c.first >= Outbox {
+	if c.first >= Outbox {
 		return
 	}
 	if c.slab == nil || c.cloned {

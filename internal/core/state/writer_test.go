@@ -47,7 +47,7 @@ func TestLanesAndTheirWavesEqualWritingInOrder(t *testing.T) {
 		}
 		require.NoError(t, follower.Patch(journal))
 		journals = append(journals, journal)
-		for _, s := range []*Store{store, follower, store.Clone(), store.Branch()} {
+		for _, s := range []*Store{store, follower, store.Clone()} {
 			require.Equal(t, model.Root(), s.Root())
 		}
 	}

@@ -33,11 +33,9 @@ type Block struct {
 
 	// These are from [Engine.Run].
 	batch   uint64
-	first   int // the place of its first frame in the batch
+	first   uint32 // the place of its first frame in the batch
 	waves   []*wave
 	packing sync.WaitGroup
-
-	unfinished atomic.Int32 // see [Engine.finishWith]
 
 	turn      uint64 // its place among the blocks that have been started
 	signingID frame.ChainID

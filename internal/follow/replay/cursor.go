@@ -2,155 +2,148 @@ package replay
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"sync"
 
-	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-// readAhead is how many parts are read, checked and decompressed at once, beside the one in use.
-func readAhead() int { return max(4, parallel.Cores()/2) }
+const (
+	// readAhead is how many journals' files a cursor has open at most.
+	readAhead = 8
+	// pileBytes of journal change most pages of a busy state many times, so that they share the cost of reaching one.
+	pileBytes = 64 << 20
+)
 
-// position is the moment before a frame of a batch. A state rests only where a wave starts.
-type position struct {
-	batch uint64
-	frame int
-}
-
-func startOf(batch uint64) position { return position{batch: batch} }
-
-func (p position) compare(q position) int {
-	return cmp.Or(cmp.Compare(p.batch, q.batch), cmp.Compare(p.frame, q.frame))
-}
-
-// cursor is a state that journals move through the sealed batches.
+// cursor is a whole state that moves through the sealed batches: the final state, or a probe.
 type cursor struct {
 	store *state.Store
-	at    position
+	at    position // nowhere while it is between two, or after a failure there
+	trial state.Trial
 }
 
-func (c *cursor) release() {
-	if c.store != nil {
-		c.store.Release()
-	}
-	*c = cursor{}
+func (e *Engine) newCursor() *cursor {
+	c := &cursor{store: state.New()}
+	c.store.Throttle(e.spread)
+	return c
 }
 
-// span is the frames from first up to end of one part, whose frame 0 is the batch's offset.
-type span struct {
-	batch              *batch
-	part               int
-	offset, first, end int
+// stateAt takes a cursor to a position, and mends any damaged file on the way.
+func (e *Engine) stateAt(c *cursor, to position) error {
+	return e.mending(c, func() error { return e.seek(c, to, false) })
 }
 
-// spans lists the frames between two positions, whichever is the earlier.
-func (e *Engine) spans(from, to position) (spans []span) {
-	if from.compare(to) > 0 {
-		from, to = to, from
+// stateAfter is [Engine.stateAt] for the end of a batch, and checks the root there.
+func (e *Engine) stateAfter(c *cursor, number uint64) error {
+	b, _ := e.catalog.batch(number)
+	if err := e.stateAt(c, endOf(number)); err != nil {
+		return err
 	}
-	for n := from.batch; startOf(n).compare(to) < 0; n++ {
-		b, offset := e.batch(n), 0
-		for i, info := range b.parts {
-			s := span{batch: b, part: i, offset: offset, end: int(info.Frames)}
-			if n == from.batch {
-				s.first = max(0, from.frame-offset)
-			}
-			if n == to.batch {
-				s.end = min(s.end, to.frame-offset)
-			}
-			if s.first < s.end {
-				spans = append(spans, s)
-			}
-			offset += int(info.Frames)
-		}
-	}
-	return spans
+	return e.expectRoot(c.store.Root(), b.Root, number, b.Frames)
 }
 
-// visit calls use with the part of each span, in order. The part is good only during the call.
-func (e *Engine) visit(spans []span, use func(span, *part) error) error {
-	type result struct {
-		part *part
-		err  error
-	}
-	reads := make([]chan result, 0, len(spans))
-	for i, s := range spans {
-		for len(reads) < min(len(spans), i+1+readAhead()) {
-			next, done := spans[len(reads)], make(chan result, 1)
-			reads = append(reads, done)
-			go func() {
-				defer e.cores.lend(1)()
-				if p := e.scribe.unwritten(partKey{next.batch.Batch, next.part}); p != nil {
-					done <- result{part: p}
-					return
-				}
-				p, err := e.disk.readPart(next.batch, next.part)
-				done <- result{p, err}
-			}()
-		}
-		read := <-reads[i]
-		if err := cmp.Or(e.Err(), read.err); err != nil {
-			return err
-		}
-		if err := use(s, read.part); err != nil {
-			return err
-		}
-		read.part.recycle()
+func (e *Engine) expectRoot(root, want merkle.Hash, batch uint64, frames uint32) error {
+	if root != want {
+		return fmt.Errorf("%s: %w: after %d frames of batch %d it is %v, and should be %v", e.disk.Dir, ErrWrongRoot, frames, batch, root, want)
 	}
 	return nil
 }
 
-// move takes the cursor to a position. XOR does not care about order, so going
-// back is the same work as going forward.
-func (e *Engine) move(c *cursor, to position) error {
-	spans := e.spans(c.at, to)
+// seek takes a cursor to a position, from where it is or from the image before or after, whichever costs least.
+func (e *Engine) seek(c *cursor, to position, forward bool) error {
+	r := e.catalog.route(c.at, to, forward)
+	if r.from == (position{}) {
+		if to.batch <= e.catalog.marks().first {
+			return notHeld(to.batch)
+		}
+		return fmt.Errorf("%s: %w: no image leads to batch %d", e.disk.Dir, disk.ErrDamaged, to.batch)
+	}
+	if r.loads {
+		c.at = position{}
+		if err := e.loadImage(c.store, r.from.batch-1); err != nil {
+			return err
+		}
+		c.at = r.from
+	}
+	spans, listed := e.catalog.spans(c.at, to)
+	if !listed { // pruned just now
+		return e.seek(c, to, forward)
+	}
+	if err := e.cross(c, spans); err != nil {
+		return err
+	}
 	c.at = to
-	pile := pile{store: c.store}
-	if err := e.visit(spans, func(s span, p *part) error { return pile.add(p.between(s.first, s.end)) }); err != nil {
-		return err
-	}
-	return pile.apply()
+	return nil
 }
 
-// pileBytes of journal change most pages of a busy state many times, so that they share the cost of reaching one.
-const pileBytes = 64 << 20
+// Buffers are used again, since at full speed they would be most of the garbage.
+var fileBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// pile gathers the journals of several parts for one patch.
-type pile struct {
-	store           *state.Store
-	journals, spare []state.Journal
-	bytes           int
+// spanRead is the journals of a span, and the memory that they are in.
+type spanRead struct {
+	journals []state.Journal
+	buffer   *[]byte
+	err      error
 }
 
-// add takes the journals away from some waves that were read, and leaves them other memory to read into.
-func (p *pile) add(waves []*wave) error {
-	for _, w := range waves {
-		p.journals, p.bytes, w.journal = append(p.journals, w.journal), p.bytes+len(w.journal), nil
-		if last := len(p.spare) - 1; last >= 0 {
-			w.journal, p.spare = p.spare[last], p.spare[:last]
+func (e *Engine) readSpan(s span) <-chan spanRead {
+	done := make(chan spanRead, 1)
+	go func() {
+		r := spanRead{buffer: fileBuffers.Get().(*[]byte)}
+		r.err = e.scribe.read(e.disk.journalFile(s.batch, s.part), r.buffer, func(body []byte) (ok bool) {
+			r.journals, ok = decodeJournals(body, s.first, s.end)
+			return ok
+		})
+		done <- r
+	}()
+	return done
+}
+
+// cross applies the journals of some spans, a pile at a time. XOR does not care about order, so going back is the same work as going forward.
+func (e *Engine) cross(c *cursor, spans []span) error {
+	var (
+		reads    []<-chan spanRead
+		journals []state.Journal
+		buffers  []*[]byte
+		bytes    int
+	)
+	for i := range spans {
+		for len(reads) < min(len(spans), i+readAhead) {
+			reads = append(reads, e.readSpan(spans[len(reads)]))
 		}
-	}
-	if p.bytes < pileBytes {
-		return nil
-	}
-	return p.apply()
-}
-
-func (p *pile) apply() error {
-	err := p.store.Patch(p.journals...)
-	p.spare = append(p.spare, p.journals...)
-	p.journals, p.bytes = p.journals[:0], 0
-	return err
-}
-
-// moveToEnd takes the cursor to the end of a batch, and checks its root there.
-func (e *Engine) moveToEnd(c *cursor, batch uint64) error {
-	if err := e.move(c, startOf(batch+1)); err != nil {
-		return err
-	}
-	if err := checkRoot(c.store, e.batch(batch).Checkpoint); err != nil {
-		return fmt.Errorf("%s: %w: %w", e.disk.Dir, disk.ErrDamaged, err)
+		r := <-reads[i]
+		if err := cmp.Or(e.Err(), r.err); err != nil {
+			return err
+		}
+		journals, buffers, bytes = append(journals, r.journals...), append(buffers, r.buffer), bytes+len(*r.buffer)
+		if bytes < pileBytes && i < len(spans)-1 {
+			continue
+		}
+		c.at = position{}
+		if err := c.store.Patch(journals...); err != nil {
+			return errors.Join(disk.ErrDamaged, err)
+		}
+		for _, buffer := range buffers {
+			fileBuffers.Put(buffer)
+		}
+		journals, buffers, bytes = journals[:0], buffers[:0], 0
 	}
 	return nil
+}
+
+// try runs a wave's frames over the cursor's state, which it leaves as it is. It returns the change that each so many make.
+func (c *cursor) try(w *wave, each int) (journals []state.Journal) {
+	writer := c.trial.Start(c.store)
+	host := exchange.NewHostOn(writer.Store(), writer)
+	for i, f := range w.frames {
+		host.Apply(f, w.authentic[i])
+		if (i+1)%each == 0 || i+1 == len(w.frames) {
+			journals = append(journals, writer.Cut().AppendTo(nil))
+		}
+	}
+	return journals
 }

@@ -63,8 +63,8 @@ func TestEveryJudgeAgreesOnHostileChains(t *testing.T) {
 // judgeEngine replays the chain through restarts, imports and disputes, and returns what each block did.
 func (c *hostileChain) judgeEngine(seen *tally) []*exchange.Recorder {
 	t := c.t
-	cfg := Config{Dir: t.TempDir(), Chain: testChain, partBytes: 1 << (12 + c.rng.IntN(8)), snapshotBatches: 1 + c.rng.Uint64N(4)}
-	cfg.stretchFrames, cfg.maxWholeBytes = pick(c.hostile, 0, 5), pick(c.hostile, 0, 1)
+	cfg := Config{Dir: t.TempDir(), Chain: testChain, partWeight: 1 << (14 + c.rng.IntN(8)), imageBatches: 1 + c.rng.Uint64N(4)}
+	cfg.stretchFrames, cfg.shelfBatches = pick[uint32](c.hostile, 0, 4), pick[uint64](c.hostile, 0, 2)
 	var current atomic.Pointer[Engine]
 	var e *Engine
 	use := func(next *Engine) {

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
@@ -26,49 +27,48 @@ type Witness struct {
 func notHeld(batch uint64) error { return fmt.Errorf("%w: %d", ErrNotHeld, batch) }
 
 // undecided returns a batch that is sealed and not final.
-func (e *Engine) undecided(number uint64) (*batch, error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if b := e.batches[number]; b != nil && number > e.decided {
-		return b, nil
+func (e *Engine) undecided(number uint64) (batch, error) {
+	b, listed := e.catalog.batch(number)
+	if !listed || number <= e.catalog.marks().decided {
+		return batch{}, notHeld(number)
 	}
-	return nil, notHeld(number)
+	return b, nil
 }
 
-// undecidedBytes is the size of the sealed batches that are not final.
-func (e *Engine) undecidedBytes() (bytes int) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for n := e.decided + 1; e.batches[n] != nil; n++ {
-		bytes += e.batches[n].bytes()
+// holding returns an undecided batch that would have all of some frames, if it had a few more.
+func (e *Engine) holding(number uint64, frames []uint32, more uint32) (batch, error) {
+	b, err := e.undecided(number)
+	if err == nil && len(frames) > 0 && slices.Max(frames) >= b.Frames+more {
+		err = fmt.Errorf("batch %d has %d frames, so there is no frame %d", number, b.Frames, slices.Max(frames))
 	}
-	return bytes
-}
-
-// WitnessRoom returns how much more memory than usual is worth spending so as not to ask for a witness
-// twice. That would cost a pass, so it grows with the undecided batches, until every duel's witness fits.
-func (e *Engine) WitnessRoom() int {
-	const quickPassBytes, mostBytes = 8 << 30, 5 << 30
-	return min(max(0, e.undecidedBytes()-quickPassBytes)/4, mostBytes)
+	return b, cmp.Or(e.Err(), err)
 }
 
 // End returns how many frames an undecided batch has, and the root after them.
 func (e *Engine) End(number uint64) (frames uint32, root merkle.Hash, err error) {
 	b, err := e.undecided(number)
-	if err != nil {
-		return 0, root, err
-	}
-	return uint32(b.frames()), b.Root, nil
+	return b.Frames, b.Root, err
 }
 
-// KnownRoot returns the root before a frame of an undecided batch, if that needs no work.
+// KnownRoot returns the root before a frame of an undecided batch, if that needs no probe.
 func (e *Engine) KnownRoot(number uint64, frame uint32) (root merkle.Hash, ok bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if b := e.batches[number]; b != nil && e.Err() == nil {
-		root, ok = b.roots[frame]
+	b, listed := e.catalog.batch(number)
+	switch stretch := e.disk.stretch(); {
+	case !listed || frame > b.Frames || e.Err() != nil:
+	case frame == b.Frames:
+		return b.Root, true
+	case frame == 0:
+		return e.Root(number - 1)
+	case frame%stretch == 0:
+		if s, err := e.surveyOf(b); err == nil {
+			return s[frame/stretch].root, true
+		}
+	default:
+		if roots := e.answers.rootsFrom(number, frame-frame%stretch); int(frame%stretch) < len(roots) {
+			return roots[frame%stretch], true
+		}
 	}
-	return root, ok
+	return root, false
 }
 
 // FrameRoots returns the root before each of the given frames of an undecided batch,
@@ -76,114 +76,194 @@ func (e *Engine) KnownRoot(number uint64, frame uint32) (root merkle.Hash, ok bo
 // usually known. The others cost as much as [Engine.Witnesses], and the rest of their stretch is then known too.
 func (e *Engine) FrameRoots(number uint64, frames []uint32) ([]merkle.Hash, error) {
 	b, err := e.holding(number, frames, 1)
-	if err == nil && len(e.unknown(b, frames)) > 0 {
-		err = e.inquire(b, func(a *archivist) error { return a.frameRoots(b, frames) })
-	}
 	if err != nil {
 		return nil, err
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	roots := make([]merkle.Hash, len(frames))
-	for i, f := range frames {
-		roots[i] = b.roots[f]
-	}
-	return roots, nil
+	known := func(f uint32) (merkle.Hash, bool) { return e.KnownRoot(number, f) }
+	return answerEach(e, b, frames, known, (*visit).rootBefore)
 }
 
-// holding returns an undecided batch that would have all of some frames, if it had a few more.
-func (e *Engine) holding(number uint64, frames []uint32, more int) (*batch, error) {
-	b, err := e.undecided(number)
-	if err == nil && b.lean {
-		return nil, lean(b)
-	}
-	if err == nil && len(frames) > 0 && int(slices.Max(frames)) >= b.frames()+more {
-		err = fmt.Errorf("batch %d has %d frames, so there is no frame %d", number, b.frames(), slices.Max(frames))
-	}
-	return b, err
+// HasWitness reports whether [Engine.Witnesses] would need no probe for a frame.
+func (e *Engine) HasWitness(number uint64, frame uint32) bool {
+	return e.answers.has(answerKey{number, frame, witnessKind})
 }
 
-func (e *Engine) unknown(b *batch, frames []uint32) []uint32 {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(frames), func(f uint32) bool {
-		_, known := b.roots[f]
-		return known
-	})
-}
-
-func (a *archivist) frameRoots(b *batch, frames []uint32) error {
-	stretch := uint32(a.disk.stretch())
-	needsSurvey := slices.ContainsFunc(a.unknown(b, frames), func(f uint32) bool { return f%stretch == 0 })
-	for needsSurvey && len(b.gaps) > 0 {
-		if err := a.survey(b, len(b.parts)); err != nil {
-			return err
-		}
-	}
-	var wanted []uint32
-	for _, f := range slices.Sorted(slices.Values(a.unknown(b, frames))) {
-		if len(wanted) > 0 && f <= wanted[len(wanted)-1] {
-			continue
-		}
-		for n := f - f%stretch; n < min(f-f%stretch+stretch, uint32(b.frames())); n++ {
-			wanted = append(wanted, n)
-		}
-	}
-	if wanted = a.unknown(b, wanted); len(wanted) == 0 {
-		return nil
-	}
-	return a.findRoots(b, wanted)
-}
-
-// Witnesses returns a witness for each of the given frames of an undecided
-// batch. It moves a state through the journal to each in turn, from where the
-// last call left it, so calls are best made in rising order. It needs no survey.
+// Witnesses returns a witness for each of the given frames of an undecided batch. Those
+// that it has not saved take a probe, which goes to each in turn and rehashes what has changed on the way.
 func (e *Engine) Witnesses(number uint64, frames []uint32) ([]Witness, error) {
 	b, err := e.holding(number, frames, 0)
 	if err != nil {
 		return nil, err
 	}
-	witnesses := make([]Witness, len(frames))
-	if err := e.inquire(b, func(a *archivist) error { return a.witnesses(b, frames, witnesses) }); err != nil {
-		return nil, err
+	saved := func(f uint32) (Witness, bool) {
+		w, ok := e.answers.witnessOf(number, f)
+		root, _ := e.KnownRoot(number, f)
+		return w, ok && w.State.Root() == root
 	}
-	return witnesses, nil
+	return answerEach(e, b, frames, saved, (*visit).witness)
 }
 
-func (a *archivist) witnesses(b *batch, frames []uint32, witnesses []Witness) error {
-	order := make([]int, len(frames))
-	for i := range order {
-		order[i] = i
+// answerEach has one probe find, in rising order, the answers for some frames that are not known.
+func answerEach[T any](e *Engine, b batch, frames []uint32, known func(uint32) (T, bool), find func(*visit, uint32) (T, error)) ([]T, error) {
+	answers := make([]T, len(frames))
+	var open []int
+	for i, f := range frames {
+		var ok bool
+		if answers[i], ok = known(f); !ok {
+			open = append(open, i)
+		}
 	}
-	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(frames[i], frames[j]) })
-	if err := a.list(b); err != nil || len(frames) == 0 {
-		return err
+	if len(open) == 0 {
+		return answers, nil
 	}
-	err := a.findWitnesses(b, slices.Sorted(slices.Values(frames)), func(f frame.Placed, before *state.Partial) {
-		witnesses[order[0]], order = Witness{State: before, Frame: f}, order[1:]
+	slices.SortFunc(open, func(i, j int) int { return cmp.Compare(frames[i], frames[j]) })
+	v := &visit{Engine: e, batch: b}
+	v.survey, _ = e.surveyOf(b) // without one, any probe will do
+	err := e.withProbe(v.startOf(frames[open[0]]), func(probe *cursor) error {
+		v.probe = probe
+		return e.mending(probe, func() (err error) {
+			v.survey, err = e.surveyOf(b)
+			for len(open) > 0 && err == nil {
+				if answers[open[0]], err = find(v, frames[open[0]]); err == nil {
+					open = open[1:]
+				}
+			}
+			if _, decided := e.undecided(b.number); err != nil && decided != nil { // and so its files may have gone
+				return decided
+			}
+			return err
+		})
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if b.tree == nil {
-		b.tree = merkle.NewTree(b.leaves)
-	}
-	for i, f := range frames {
-		witnesses[i].Path, witnesses[i].Frames, witnesses[i].Count = b.tree.Prove(int(f)), b.tree.Root(), uint32(b.tree.Len())
-	}
-	return nil
+	return answers, nil
 }
 
-// list finds the leaves of a batch's frames, if they were not kept.
-func (a *archivist) list(b *batch) error {
-	if len(b.leaves) == b.frames() {
-		return nil
+// visit is a probe's work in one batch.
+type visit struct {
+	*Engine
+	probe  *cursor
+	batch  batch
+	survey survey
+	tree   *merkle.Tree // over the stretches, once it is needed
+}
+
+// startOf returns the start of a frame's stretch, or past the last stretch the batch's end.
+func (v *visit) startOf(frame uint32) position {
+	stretch := v.disk.stretch()
+	if n := frame / stretch; int(n) < len(v.survey) {
+		return position{v.batch.number, n * stretch, v.survey[n].part, v.survey[n].offset}
 	}
-	return a.visit(a.spans(startOf(b.Batch), startOf(b.Batch+1)), func(_ span, p *part) error {
-		parallel.For(len(p.waves), func(i int) { p.waves[i].hashFrames() })
-		for _, w := range p.waves {
-			b.leaves = append(b.leaves, w.leaves...)
+	return endOf(v.batch.number)
+}
+
+// enter puts the probe at the start of a stretch, and returns its frames.
+func (v *visit) enter(at position) (stretch *wave, _ error) {
+	buffer := fileBuffers.Get().(*[]byte)
+	defer fileBuffers.Put(buffer)
+	err := v.scribe.read(v.disk.framesFile(at.batch, at.part), buffer, func(body []byte) bool {
+		part, first, ok := decodeFrames(body)
+		end := min(at.frame+v.disk.stretch(), v.batch.Frames)
+		if !ok || first > at.frame || int(end-first) > len(part.frames) {
+			return false
 		}
-		return nil
+		stretch = part.cut(at.frame-first, end-first)
+		for i := range stretch.frames {
+			stretch.frames[i].Bytes = slices.Clone(stretch.frames[i].Bytes)
+		}
+		return true
 	})
+	if err != nil {
+		return nil, err
+	}
+	return stretch, v.seek(v.probe, at, false)
+}
+
+// rootBefore runs a frame's whole stretch if it must, and leaves the probe after that.
+func (v *visit) rootBefore(f uint32) (root merkle.Hash, _ error) {
+	if root, ok := v.KnownRoot(v.batch.number, f); ok {
+		return root, nil
+	}
+	p, at, next := v.probe, v.startOf(f), v.startOf(f+v.disk.stretch())
+	stretch, err := v.enter(at)
+	if err != nil {
+		return root, err
+	}
+	var hashing sync.WaitGroup
+	hashing.Go(func() { root = p.store.Root() })
+	journals := p.try(stretch, 1)
+	hashing.Wait()
+	p.at = position{}
+	after, err := p.store.PatchRoots(journals)
+	if err != nil {
+		return root, err
+	}
+	want := v.batch.Root
+	if next.batch == at.batch {
+		want = v.survey[next.frame/v.disk.stretch()].root
+	}
+	last := len(after) - 1 // which is known, and vouches for the rest
+	if err := v.expectRoot(after[last], want, at.batch, at.frame+uint32(len(after))); err != nil {
+		return root, err
+	}
+	p.at = next
+	roots := append([]merkle.Hash{root}, after[:last]...)
+	v.answers.saveRoots(at.batch, at.frame, roots)
+	return roots[f-at.frame], nil
+}
+
+// witness leaves the probe at the start of the frame's stretch.
+func (v *visit) witness(f uint32) (w Witness, _ error) {
+	want, err := v.rootBefore(f)
+	if err != nil {
+		return w, err
+	}
+	p, at := v.probe, v.startOf(f)
+	stretch, err := v.enter(at)
+	if err != nil {
+		return w, err
+	}
+	passed := p.try(stretch.cut(0, f-at.frame), len(stretch.frames))
+	p.at = position{}
+	if err := p.store.Patch(passed...); err != nil {
+		return w, err
+	}
+	var hashing sync.WaitGroup
+	hashing.Go(func() { p.store.Root() })
+	w = v.place(stretch, f)
+	touchAll(p.trial.Start(p.store).Store(), w.Frame)
+	hashing.Wait()
+	w.State = p.store.Witness(p.trial.Used())
+	if err := cmp.Or(v.expectRoot(w.State.Root(), want, at.batch, f), p.store.Patch(passed...)); err != nil {
+		return w, err
+	}
+	p.at = at
+	v.answers.saveWitness(at.batch, f, w)
+	return w, nil
+}
+
+// place returns a witness that has all but its state.
+func (v *visit) place(stretch *wave, f uint32) Witness {
+	if v.tree == nil {
+		tops := make([]merkle.Hash, len(v.survey))
+		for i := range tops {
+			tops[i] = v.survey[i].frames
+		}
+		v.tree = merkle.NewTree(tops)
+	}
+	stretch.hashFrames()
+	n, within := int(f/v.disk.stretch()), int(f%v.disk.stretch())
+	path := append(merkle.NewTree(stretch.leaves).Prove(within), v.tree.Prove(n)...)
+	return Witness{Frame: stretch.frames[within], Path: path, Frames: v.tree.RootOver(int(v.batch.Frames)), Count: v.batch.Frames}
+}
+
+// touchAll runs a frame as if it were authentic, which touches all that a skipped frame would.
+func touchAll(store *state.Store, f frame.Placed) {
+	var key [32]byte
+	host, reader := exchange.NewHost(store), frame.NewReader(f.Kind, f.Bytes)
+	for tx := (frame.Entry{}); reader.Next(&tx); {
+		exchange.SignerKey(host, f.First, tx.Key, &key)
+	}
+	host.Apply(f, true)
 }

@@ -11,21 +11,24 @@
 //	Checkpoint       each batch, later   a restart will resume from here
 //	Finalize         when the ledger has decided
 //
-// A wave's journal holds old XOR new, so the same bytes move a state
-// forward or backward. With batch 7 final, 8 to 10 undecided and 11 open:
+// A wave's journal holds old XOR new, so the same bytes move a state forward or backward.
+// Once the journals since the last image are a few times its size, the next batch's end gets
+// one: the whole state, with its hashes. With batch 7 final, 8 to 12 undecided and 13 open:
 //
-//	batch    7        8        9        10       11
-//	      ───────┼────────┼────────┼────────┼──────▶
-//	           final           ▲         snapshot  head, mirror
-//	                      cursor, probe
+//	batch   6      7      8      9      10     11     12     13
+//	     ──────┼──────┼──────┼──────┼──────┼──────┼──────┼─────▶
+//	         image  final         image ▲        image        head, mirror
+//	                                  probe
 //
 // The head is the only state that runs whole batches, and does nothing else. The mirror
-// takes its journals a block at a time. It serves reads, and surveys each block for the
-// root after every wave. Three more are branches of the mirror, which hold how they differ.
-// The final state serves proofs. The cursor surveys the blocks that the mirror
-// did not. In a dispute the probe goes to whichever wave is in question, and runs it again.
+// takes its journals a block at a time. It serves reads, surveys each block for the
+// root after every wave, and is what images are copied from.
 //
-// A restart loads the latest snapshot, redoes the few batches after it, and is
-// ready; the final state is then rebuilt in the background by undoing. The roots
-// of all but the head are compared with the recorded ones as they move.
+// Every other state is a cursor. It gets to any stretch of 64 frames from where it is, or from the
+// image on either side. So what that costs depends on the state's size, and not on the window.
+// One cursor is the final state, which serves proofs. In a dispute a few more are probes, which
+// go to the stretch in question and run it again. A restart takes one to the last checkpoint.
+// Each one's root is compared with the recorded one wherever it stops.
+//
+// A cursor that meets a damaged file runs that batch again, from the image before, and writes its files anew.
 package replay

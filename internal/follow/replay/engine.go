@@ -1,24 +1,21 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
-)
-
-const (
-	// partBytes is about how much of a batch goes in one file, and so how much
-	// of one is in memory when it is written or read.
-	partBytes = 16 << 20
 )
 
 var (
@@ -32,77 +29,64 @@ var (
 type Config struct {
 	Dir   string // the engine's alone
 	Chain frame.ChainID
-	// Watcher says that the caller will not duel. The engine then saves
-	// time by not working out the roots within a batch before they are asked for.
+	// Watcher says that the caller does not expect to duel. The engine then
+	// makes no surveys, and keeps few files. A duel would first run its batch again.
 	Watcher bool
 	// Held is as if [Engine.Hold] were called before all else.
 	Held bool
+	// Refetch, if set, lets the engine mend lost frames and checkpoints too.
+	Refetch Refetch
+	// Spare returns how many more bytes of memory the process could take. It is [memory.Spare] if nil.
+	Spare func() (uint64, error)
+	Log   *slog.Logger // may be nil
 
 	// Tests set these to reach every path with little data.
-	partBytes       int
-	maxWholeBytes   int
-	watcherBytes    int
-	stretchFrames   int
-	snapshotBatches uint64
-	finalRest       time.Duration // the least, while it is held
-}
-
-// Checkpoint is the end of a batch. Batch 0 is the opening state.
-type Checkpoint struct {
-	Batch  uint64
-	Height uint64 // of the last ledger block applied before the batch was sealed
-	Root   merkle.Hash
-	Blob   []byte // the caller's own state at that point
+	partWeight, probes         int
+	watcherBytes               int64
+	stretchFrames              uint32 // a power of two
+	imageBatches, shelfBatches uint64
+	finalRest                  time.Duration // the least, while it is held
 }
 
 // Engine replays the posted order, and can answer for any frame of any
 // undecided batch. One goroutine calls Run, and one Publish and Seal; the rest are safe from any.
 //
-// A failed write or a damaged file stops the engine for good. Done is then
+// A failed write, or damage that it cannot mend, stops the engine for good. Done is then
 // closed, and every method that can fail returns the cause. [Engine.Salvage] gives what is left.
 type Engine struct {
 	head    *executor
 	mirror  mirror
 	disk    folder
 	resumed Checkpoint
-	// unapplied is the latest block given to Prepare, until it is published and surveyed. While it is nil, replay is idle.
+	// unapplied is the latest block given to Prepare, until it is published.
 	unapplied atomic.Pointer[Block]
 	pace      pace
 	cores     *cores
-	offering  atomic.Bool // a cursor is being made for the archivist
 
 	unsurveyedThrough atomic.Uint64 // see [Engine.SkipSurveysThrough]
 
-	cutter waveCutter // belongs to the goroutine that calls Run
+	ran  position // the next frame; it belongs to the goroutine that calls Run
+	open *filing  // belongs to the goroutine that calls Publish and Seal
 
-	// These belong to the goroutine that calls Publish and Seal.
-	open          *batch
-	part          *part
-	snapshotAt    uint64
-	sinceSnapshot int // bytes of parts
-
-	scribe    *scribe
-	snapshots chan *snapshot
-	wake      chan struct{} // tells the archivist that there may be work
-	stopped   context.Context
-	stop      context.CancelCauseFunc
-	workers   sync.WaitGroup
+	catalog catalog
+	scribe  *scribe
+	images  chan takenImage
+	imaging atomic.Bool // one is taken and not yet written
+	unsaved sync.Map    // for each sealed batch with no checkpoint, a channel that is closed once its other files are written
 
 	checkpointing sync.Mutex
 	blobs         blobWriter
 
-	mu            sync.Mutex
-	batches       map[uint64]*batch // the sealed ones still on disk
-	saved         *batch            // the latest checkpoint
-	decided       uint64            // the latest batch given to Finalize
-	onDisk        uint64            // the batch of the snapshot on disk
-	snapshotBytes int               // its size
-	snapshot      *snapshot         // one that is taken and not yet written
-	inquiries     []*inquiry
-	hasCursor     bool // the archivist has one, or one is offered
-	offered       cursor
+	final    finalState
+	probes   probes
+	answers  *answers
+	surveys  *lru.Cache[uint64, survey]
+	remaking singleflight.Group // by batch
+	recheck  chan struct{}      // has the files scrubbed again
 
-	final finalState
+	stopped context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
 }
 
 // Resumed returns the checkpoint at which the engine started. The first block
@@ -136,20 +120,18 @@ func (e *Engine) Prepare(height uint64, frames []frame.Placed) *Block {
 // what happened to recorder, which may be nil. Blocks must be run in order, but that may be on
 // another goroutine than Publish and Seal, and ahead of them. Other cores pack each wave while the next runs.
 func (e *Engine) Run(b *Block, batch uint64, recorder *exchange.Recorder) {
-	if batch != e.cutter.batch {
-		e.cutter = waveCutter{batch: batch}
+	if batch != e.ran.batch {
+		e.ran = position{batch: batch}
 	}
-	b.batch, b.first = batch, e.cutter.frames
-	cut := func(frames []frame.Placed) []int { return e.cutter.nextStretch(frames, e.disk.stretch()) }
-	e.head.apply(b, recorder, cut, func(waves []*wave, pieces [][]*state.Wave) {
-		b.waves = append(b.waves, waves...)
+	b.batch, b.first = batch, e.ran.frame
+	e.ran.frame += uint32(len(b.Frames))
+	e.head.apply(b, recorder, e.disk.stretch(), func(w *wave, pieces []*state.Wave) {
+		b.waves = append(b.waves, w)
 		b.packing.Go(func() {
 			e.cores.await(now)
 			defer e.cores.release()
-			for i, w := range waves {
-				if w.pack(pieces[i]); !e.disk.Watcher {
-					w.hashFrames()
-				}
+			if w.pack(pieces); !e.disk.Watcher {
+				w.hashFrames()
 			}
 		})
 	})
@@ -161,10 +143,9 @@ func (e *Engine) Publish(b *Block, publish func()) error {
 	if err := e.Err(); err != nil {
 		return err
 	}
-	if b.batch != e.open.Batch {
-		return fmt.Errorf("cannot publish block %d: it was run in batch %d, and the open batch is %d", b.Height, b.batch, e.open.Batch)
+	if b.batch != e.open.number {
+		return fmt.Errorf("cannot publish block %d: it was run in batch %d, and the open batch is %d", b.Height, b.batch, e.open.number)
 	}
-	b.unfinished.Add(1)
 	b.packing.Wait()
 	waves := b.waves
 	b.waves = nil
@@ -172,27 +153,14 @@ func (e *Engine) Publish(b *Block, publish func()) error {
 		e.stop(err)
 		return err
 	}
-	drops := len(waves) > 0 && e.dropsFrames()
-	e.open.lean = e.open.lean || drops
+	e.open.dropsFrames = e.dropsFrames()
 	for _, w := range waves { // only now, since a slow disk must not keep the block from readers
-		if drops {
-			w.dropFrames()
-		}
-		e.open.leaves = append(e.open.leaves, w.leaves...)
-		if e.part.add(w); int(e.part.info.Bytes) >= cmp.Or(e.disk.partBytes, partBytes) {
-			e.queuePart()
+		if err := e.open.add(w); err != nil {
+			return err
 		}
 	}
-	e.finishWith(b)
+	e.unapplied.CompareAndSwap(b, nil)
 	return e.Err()
-}
-
-// finishWith is called once a block is published, and once more if it is being surveyed. Only
-// after that is replay idle, since the archivist's work would take the survey's cores.
-func (e *Engine) finishWith(b *Block) {
-	if b.unfinished.Add(-1) == 0 && e.unapplied.CompareAndSwap(b, nil) {
-		e.wakeArchivist()
-	}
 }
 
 // Apply is [Engine.Run] and then [Engine.Publish], for a caller that has one goroutine for both.
@@ -200,102 +168,59 @@ func (e *Engine) Apply(b *Block, recorder *exchange.Recorder, publish func()) er
 	if err := e.Err(); err != nil {
 		return err
 	}
-	e.Run(b, e.open.Batch, recorder)
+	e.Run(b, e.open.number, recorder)
 	return e.Publish(b, publish)
 }
 
-func (e *Engine) queuePart() {
-	p, batch, number := e.part, e.open.Batch, len(e.open.parts)
-	e.part, e.open.parts = new(part), append(e.open.parts, p.info)
-	e.sinceSnapshot += int(p.info.Bytes)
-	e.scribe.queuePart(e.stopped, partKey{batch, number}, p, func() error { return e.disk.writePart(batch, number, p, e.spread) })
-}
-
 // Seal ends the open batch, whose number is given, and returns its root.
-func (e *Engine) Seal(number uint64) (merkle.Hash, error) {
-	b := e.open
-	if number != b.Batch {
-		return merkle.Hash{}, fmt.Errorf("cannot seal batch %d: the open batch is %d", number, b.Batch)
+func (e *Engine) Seal(number uint64) (merkle.Hash, error) { return e.seal(number, false) }
+
+// SealInside is [Engine.Seal] for a batch that does not end a period, and so will
+// not be given to Finalize. A watcher then keeps no way to the state after it.
+func (e *Engine) SealInside(number uint64) (merkle.Hash, error) { return e.seal(number, true) }
+
+func (e *Engine) seal(number uint64, inside bool) (merkle.Hash, error) {
+	f := e.open
+	if number != f.number {
+		return merkle.Hash{}, fmt.Errorf("cannot seal batch %d: the open batch is %d", number, f.number)
 	}
-	if len(e.part.waves) > 0 {
-		e.queuePart()
+	e.mirror.surveying.Wait()
+	if err := e.Err(); err != nil {
+		return merkle.Hash{}, err
 	}
-	e.mirror.following.Wait()
-	b.Height, b.Root = e.mirror.height, e.mirror.store.Root()
-	e.learnRoot(b, b.frames(), b.Root)
-	if len(b.gaps) == 0 && !e.disk.Watcher {
-		e.saveSurvey(b)
+	f.Height, f.Root, f.Lean = e.mirror.height, e.mirror.store.Root(), f.Lean || e.disk.Watcher
+	if err := f.end(); err != nil {
+		return merkle.Hash{}, err
 	}
+	written := make(chan struct{})
 	e.scribe.queue(func() error {
-		close(b.written)
+		close(written)
 		return nil
 	})
-	e.takeSnapshotIfDue(b)
-	e.offerCursor(b)
-	e.open = newBatch(number + 1)
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.batches[number] = b
-	e.wakeArchivist()
-	return b.Root, e.Err()
-}
-
-// Checkpoint returns once a restart would resume from the end of the sealed
-// batch, with blob. It must be called for every batch, in order, and does not
-// hold up Publish if another goroutine calls it.
-func (e *Engine) Checkpoint(number uint64, blob []byte) error {
-	e.checkpointing.Lock()
-	defer e.checkpointing.Unlock()
-	e.mu.Lock()
-	b, last, decided := e.batches[number], e.saved.Batch, e.decided
-	e.mu.Unlock()
-	if b == nil || number != last+1 {
-		return fmt.Errorf("cannot save batch %d: it must be sealed, and follow batch %d", number, last)
+	e.catalog.add(number, f.record, inside)
+	e.unsaved.Store(number, written)
+	if e.imageIsDue(number) {
+		e.takeImage(number, e.mirror.store)
 	}
-	select {
-	case <-b.written:
-	case <-e.Done():
-	}
-	if err := e.Err(); err != nil {
-		return err
-	}
-	b.final = min(decided, number)
-	if err := e.disk.writeBatch(b, blob, &e.blobs); err != nil {
-		e.stop(err)
-		return err
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.saved = b; e.snapshot != nil && e.snapshot.batch == number {
-		e.snapshots <- e.snapshot // there is one at a time, so there is room
-	}
-	e.wakeArchivist()
-	return nil
+	e.open = e.newFiling(number + 1)
+	return f.Root, e.Err()
 }
 
 // Finalize says that the ledger has made every batch up to number final, and
 // returns at once. The final state follows as far as there are checkpoints.
 func (e *Engine) Finalize(number uint64) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if number > e.decided {
-		e.decided = number
-		e.wakeArchivist()
-	}
+	e.catalog.with(func() {
+		if number > e.catalog.decided {
+			e.catalog.decided = number
+			signal(e.final.wake)
+		}
+	})
 }
 
 // Root returns the true root of a sealed batch that is undecided, or the last final one.
 func (e *Engine) Root(number uint64) (root merkle.Hash, ok bool) {
-	if b := e.batch(number); b != nil {
-		return b.Root, true
-	}
-	return root, false
-}
-
-func (e *Engine) batch(number uint64) *batch {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.batches[number]
+	b, ok := e.catalog.batch(number)
+	return b.Root, ok
 }
 
 // Done is closed when the engine has failed or been closed.
@@ -331,8 +256,6 @@ func serve[T any](e *Engine, queue <-chan T, work func(T) error) {
 		}
 	})
 }
-
-func (e *Engine) wakeArchivist() { signal(e.wake) }
 
 // signal is for a channel with room for one, whose receiver looks at what has changed.
 func signal(to chan<- struct{}) {

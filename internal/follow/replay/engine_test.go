@@ -5,12 +5,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"maps"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,10 +17,8 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/workload"
-	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
 )
 
@@ -113,9 +110,9 @@ func newStory(batches int) *story {
 
 var shared = sync.OnceValue(func() *story { return newStory(24) })
 
-// small makes a batch span several parts, and a snapshot due every few batches.
+// small makes a batch span several parts, and an image and a shelf due every few batches.
 func small(dir string) Config {
-	return Config{Dir: dir, Chain: testChain, partBytes: 3000, stretchFrames: 5, snapshotBatches: 3}
+	return Config{Dir: dir, Chain: testChain, partWeight: 100_000, stretchFrames: 4, imageBatches: 3, shelfBatches: 4, probes: 2}
 }
 
 func (s *story) create(t *testing.T, cfg Config) *Engine {
@@ -226,7 +223,7 @@ func TestDisputesInEveryBatchWhileReplayGoesOn(t *testing.T) {
 		cfg := small(t.TempDir())
 		cfg.Watcher = watcher
 		disputeEveryBatch(t, cfg)
-		cfg.Dir, cfg.maxWholeBytes = t.TempDir(), 1
+		cfg.Dir, cfg.probes = t.TempDir(), 1
 		disputeEveryBatch(t, cfg)
 	}
 }
@@ -256,23 +253,6 @@ func disputeEveryBatch(t *testing.T, cfg Config) {
 		t.Error("got a witness for a frame that does not exist")
 	}
 	check(t, e.Close())
-}
-
-func TestFrameRootsAreReadyBeforeTheyAreNeeded(t *testing.T) {
-	s := shared()
-	e := s.create(t, small(t.TempDir()))
-	s.play(t, e, 1, 3, true)
-	eventually(t, "the frame roots", func() bool { return e.isSurveyed(e.batch(3)) })
-	check(t, e.Close())
-	cfg := Config(e.disk)
-	cfg.Watcher = true // so only what was saved can be ready
-	e = must(Open(cfg))
-	defer e.Close()
-	for batch := uint64(1); batch <= 3; batch++ {
-		if roots, err := e.allRoots(batch); err != nil || !e.isSurveyed(e.batch(3)) || !slices.Equal(roots, s.batches[batch].roots) {
-			t.Errorf("batch %d has the wrong frame roots, or gave %v", batch, err)
-		}
-	}
 }
 
 func TestReadsSeeWholeBlocks(t *testing.T) {
@@ -320,31 +300,56 @@ func TestAuthenticateNamesTheValidFrames(t *testing.T) {
 
 type directory map[string][]byte
 
+// readDirectory leaves out the files that vanish meanwhile.
 func readDirectory(dir string) directory {
-	files := directory{}
-	for _, entry := range must(os.ReadDir(dir)) {
-		if content, err := os.ReadFile(filepath.Join(dir, entry.Name())); err == nil {
-			files[entry.Name()] = content
+	files, tree := directory{}, os.DirFS(dir)
+	_ = fs.WalkDir(tree, ".", func(name string, _ fs.DirEntry, _ error) error {
+		if content, err := fs.ReadFile(tree, name); err == nil {
+			files[name] = content
+		}
+		return nil
+	})
+	return files
+}
+
+// bytes adds up the files of some kinds.
+func (d directory) bytes(kinds ...string) (total int) {
+	for name, content := range d {
+		if slices.Contains(kinds, filepath.Ext(name)) {
+			total += len(content)
 		}
 	}
-	return files
+	return total
 }
 
 func (d directory) write(t *testing.T) string {
 	dir := t.TempDir()
 	for name, content := range d {
+		check(t, os.MkdirAll(filepath.Join(dir, filepath.Dir(name)), 0o700))
 		check(t, os.WriteFile(filepath.Join(dir, name), content, 0o600))
 	}
 	return dir
 }
 
-// settle waits until the snapshot that is due has been written.
+// settle waits until all that the engine has queued has been written.
 func settle(t *testing.T, e *Engine) {
-	eventually(t, "the snapshot", func() bool {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		return e.snapshot == nil
-	})
+	eventually(t, "the image", func() bool { return !e.imaging.Load() })
+	for _, s := range []*scribe{e.scribe, e.answers.scribe} {
+		written := make(chan struct{})
+		s.queue(func() error {
+			close(written)
+			return nil
+		})
+		<-written
+	}
+}
+
+// playSlowly leaves time for every image that is due.
+func (s *story) playSlowly(t *testing.T, e *Engine, first, last uint64) {
+	for batch := first; batch <= last; batch++ {
+		s.play(t, e, batch, batch, true)
+		settle(t, e)
+	}
 }
 
 func (s *story) resume(t *testing.T, dir string, want uint64) {
@@ -360,117 +365,27 @@ func (s *story) resume(t *testing.T, dir string, want uint64) {
 	s.finalize(t, e, want+1)
 }
 
-// A batch's files appear in a fixed order, each whole or as a temporary file,
-// and old ones are deleted in any order. This stops at each of those points.
-func TestCrashAtEveryWrite(t *testing.T) { // faults R1 and R2
-	t.Parallel()
-	s, dir := shared(), t.TempDir()
-	e := s.create(t, small(dir))
-	crashed := readDirectory(dir)
-	for batch := uint64(1); batch <= 7; batch++ {
-		s.finalize(t, e, max(batch, 3)-3)
-		s.play(t, e, batch, batch, true)
-		settle(t, e)
-		after, saved := readDirectory(dir), batch-1
-		for _, name := range slices.Sorted(maps.Keys(after)) { // parts, checkpoint, snapshot
-			if bytes.Equal(crashed[name], after[name]) {
-				continue
-			}
-			crashed[name+".tmp"] = after[name][:len(after[name])/2]
-			s.resume(t, crashed.write(t), saved)
-			delete(crashed, name+".tmp")
-			if crashed[name] = after[name]; strings.HasSuffix(name, ".batch") {
-				saved = batch
-			}
-		}
-		s.resume(t, crashed.write(t), batch)
-		for name := range crashed {
-			if after[name] == nil && name[len(name)-6]%2 == 0 {
-				delete(crashed, name) // a power loss undoes some deletions and not others
-			}
-		}
-		s.resume(t, crashed.write(t), batch)
-	}
-}
-
 func TestCrashDuringCreateLeavesAnEmptyDirectory(t *testing.T) { // fault R3
 	s, dir := shared(), t.TempDir()
 	check(t, s.create(t, small(dir)).Close())
 	if _, err := Create(small(dir), s.opening.Clone(), Checkpoint{Root: s.root(0)}); err == nil {
 		t.Error("Create overwrote an engine")
 	}
-	check(t, os.Rename(filepath.Join(dir, snapshotName), filepath.Join(dir, snapshotName+".tmp")))
+	check(t, os.Rename(filepath.Join(dir, "first"), filepath.Join(dir, "first.tmp")))
 	if _, err := Open(small(dir)); !errors.Is(err, ErrEmpty) {
 		t.Errorf("Open = %v, want %v", err, ErrEmpty)
 	}
 	s.play(t, s.create(t, small(dir)), 1, 1, true)
 }
 
-func TestDamageIsNamed(t *testing.T) {
-	t.Parallel()
-	s, dir := shared(), t.TempDir()
-	e := s.create(t, small(dir))
-	s.play(t, e, 1, 4, true)
-	settle(t, e)
-	eventually(t, "the surveys", func() bool { return e.isSurveyed(e.batch(4)) })
-	check(t, e.Close())
-	sound := readDirectory(dir)
-	for name, content := range sound {
-		flipped := slices.Clone(content)
-		flipped[len(flipped)/2] ^= 1
-		other := sound[fmt.Sprintf("%010d-0.part", 1+int(name[len(name)/2+1])%2)]
-		for how, damaged := range map[string][]byte{"flipped": flipped, "cut": content[:len(content)-9], "swapped": other, "missing": nil} {
-			if bytes.Equal(damaged, content) || how == "missing" && (name == snapshotName || name == "0000000004.batch" || filepath.Ext(name) == ".roots") {
-				continue // those are an empty directory, an older one, and work to do again
-			}
-			files := maps.Clone(sound)
-			if files[name] = damaged; damaged == nil {
-				delete(files, name)
-			}
-			e, err := Open(small(files.write(t)))
-			if err == nil {
-				err = e.ReadFinal(func(Checkpoint, *state.Store) {})
-				for batch := uint64(1); err == nil && batch <= 4; batch++ {
-					err = s.dispute(e, batch)
-				}
-				_ = e.Close()
-			}
-			if filepath.Ext(name) == ".roots" {
-				check(t, err) // they are worked out again
-			} else if !errors.Is(err, disk.ErrDamaged) || !strings.Contains(err.Error(), name) {
-				t.Errorf("%s %s: got %v", how, name, err)
-			}
-		}
-	}
-	if _, err := Open(Config{Dir: dir}); err == nil || !strings.Contains(err.Error(), "belongs to chain") {
-		t.Errorf("opening for another chain gave %v", err)
-	}
-}
-
 func TestFailedWriteStopsTheEngine(t *testing.T) {
 	s, dir := shared(), t.TempDir()
 	e := s.create(t, Config{Dir: dir, Chain: testChain})
-	check(t, os.Mkdir(folder{Dir: dir}.partPath(1, 0)+".tmp", 0o700))
+	check(t, os.Mkdir(e.disk.journalFile(1, 0).path+".tmp", 0o700))
 	check(t, e.Apply(e.Prepare(1, s.blocks[0]), nil, nil))
 	_, _ = e.Seal(1) // the write may or may not have failed yet
 	if err := e.Checkpoint(1, nil); err == nil || !errors.Is(e.Close(), err) {
 		t.Errorf("Checkpoint = %v, and Close = %v", err, e.Close())
-	}
-}
-
-func TestFilesAndBatchesStayFew(t *testing.T) {
-	s, dir := shared(), t.TempDir()
-	e := s.create(t, small(dir))
-	for batch := uint64(1); batch <= 24; batch++ {
-		s.finalize(t, e, max(batch, 2)-2)
-		s.play(t, e, batch, batch, true)
-		settle(t, e)
-	}
-	eventually(t, "old batches to go", func() bool {
-		return e.batch(21) == nil && slices.Min(slices.Collect(maps.Values(must(e.disk.files())))) == 22
-	})
-	if root, ok := e.Root(23); !ok || root != s.root(23) {
-		t.Errorf("Root(23) = %v, %v", root, ok)
 	}
 }
 
@@ -512,22 +427,28 @@ func TestImportChecksTheRoot(t *testing.T) { // fault V2
 	s.resume(t, dir, 4)
 }
 
-func FuzzDecodePart(f *testing.F) {
-	var seed bytes.Buffer
+func FuzzDecodeFiles(f *testing.F) {
+	for _, content := range readDirectory("testdata/released") {
+		f.Add(content[min(len(content), 16+labelBytes):len(content)-4], uint32(7))
+	}
 	lone := &wave{frames: []frame.Placed{{Bytes: []byte{1}}}, authentic: []bool{true}, journal: state.Journal{2}}
-	must(0, (&part{waves: []*wave{lone}}).encode(&seed, parallel.For))
-	f.Add(seed.Bytes(), uint32(1))
-	f.Add(make([]byte, 18), uint32(1))
+	filed := &filing{Lean: true, write: func(_ file, pieces ...[]byte) error {
+		f.Add(slices.Concat(pieces...), uint32(1))
+		return nil
+	}}
+	must(0, errors.Join(filed.add(lone), filed.end()))
 	f.Fuzz(func(t *testing.T, data []byte, frames uint32) {
-		for _, decode := range []func(*part, []byte, partInfo) error{(*part).decode, (*part).decodeReleased} {
-			p, sum := new(part), new(part)
-			if decode(p, data, partInfo{Frames: frames, Bytes: uint32(len(data))}) != nil {
-				continue
+		decodeJournals(data, 0, frames)
+		decodeFrames(data)
+		convertJournal2(data)
+		new(Witness).decode(data, frames)
+		for _, decode := range []func([]byte, uint32) ([]*wave, bool){decodePart1, decodePart2} {
+			waves, ok := decode(data, frames)
+			left := int(frames)
+			for _, w := range waves {
+				left -= len(w.frames)
 			}
-			for _, w := range p.between(0, int(frames)) {
-				sum.add(w)
-			}
-			if sum.info.Frames != frames {
+			if ok && left != 0 {
 				t.Error("the waves do not cover the frames")
 			}
 		}

@@ -21,9 +21,8 @@ func newExecutor(chain frame.ChainID, cores *cores, store *state.Store) *executo
 	return x
 }
 
-// apply runs a block's frames, each stretch once it has its verdicts. cut says how many of those left
-// make each wave of the next stretch, and ran is given those waves, with what each changed.
-func (x *executor) apply(b *Block, recorder *exchange.Recorder, cut func([]frame.Placed) []int, ran func([]*wave, [][]*state.Wave)) {
+// apply runs a block's frames, each wave once it has its verdicts. ran is given each, with what it changed.
+func (x *executor) apply(b *Block, recorder *exchange.Recorder, stretch uint32, ran func(*wave, []*state.Wave)) {
 	cores, checked := x.authenticator.cores, x.finishChecks(b)
 	x.rules.Cores = x.rules.Useful(cores.begin(b.turn))
 	giveBack := cores.lend(x.rules.Cores)
@@ -33,10 +32,9 @@ func (x *executor) apply(b *Block, recorder *exchange.Recorder, cut func([]frame
 			x.learnKeys()
 			checked = x.finishChecks(b)
 		}
-		counts := cut(b.Frames[first:])
-		waves := make([]*wave, len(counts))
-		for i, count := range counts {
-			waves[i], end = &wave{frames: b.Frames[end:][:count], authentic: verdicts[end:][:count]}, end+count
+		end = first + 1
+		for end < len(b.Frames) && (b.first+uint32(end))%stretch != 0 && !b.Frames[end].First {
+			end++
 		}
 		if b.firstUnchecked(first, end) < end {
 			giveBack()
@@ -49,7 +47,8 @@ func (x *executor) apply(b *Block, recorder *exchange.Recorder, cut func([]frame
 		for i := first; i < end; i++ {
 			verdicts[i] = b.verdict(i) == authentic
 		}
-		ran(waves, x.rules.RunWaves(b.Frames[first:end], verdicts[first:end], counts, recorder))
+		w := &wave{frames: b.Frames[first:end], authentic: verdicts[first:end]}
+		ran(w, x.rules.Run(w.frames, w.authentic, recorder))
 	}
 	giveBack()
 	<-checked

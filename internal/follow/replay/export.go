@@ -2,6 +2,7 @@ package replay
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -54,16 +55,16 @@ var exportName = [12]byte([]byte("qs-snapshot\x00"))
 // writer holds up nothing else.
 func (e *Engine) Export(w io.Writer) error {
 	var at Checkpoint
-	var store *state.Store
+	var cells *state.Image
+	var lostBlob error
 	var size sizeProof
 	err := e.ReadFinal(func(c Checkpoint, s *state.Store) {
-		at, store = c, s.BranchCells()
+		at, cells, lostBlob = c, s.Image(), e.final.lostBlob
 		size = sizeProof{*s.Get(exchange.CountersCell), [state.Depth]merkle.Hash(s.Prove(exchange.CountersCell))}
 	})
-	if err != nil {
+	if err := cmp.Or(err, lostBlob); err != nil {
 		return err
 	}
-	defer store.Release()
 	buffered, sum := bufio.NewWriterSize(w, exportBufferBytes), crc32.NewIEEE()
 	header := exportHeader{exportName, exportVersion, e.disk.Chain, at.Batch, at.Height, uint64(len(at.Blob)), at.Root}
 	if err := put(io.MultiWriter(buffered, sum), header, at.Blob); err != nil {
@@ -72,7 +73,7 @@ func (e *Engine) Export(w io.Writer) error {
 	if err := put(buffered, sum.Sum32(), size); err != nil {
 		return err
 	}
-	if err := store.WriteSnapshot(buffered); err != nil {
+	if err := cells.DrainSnapshot(buffered); err != nil {
 		return err
 	}
 	return buffered.Flush()
@@ -131,4 +132,20 @@ func readExportHeader(r io.Reader, chain frame.ChainID) (at Checkpoint, err erro
 		return at, fmt.Errorf("%w: its checksum does not match", disk.ErrDamaged)
 	}
 	return Checkpoint{Batch: header.Batch, Height: header.Height, Root: header.Root, Blob: blob}, nil
+}
+
+func put(w io.Writer, values ...any) error {
+	for _, value := range values {
+		if err := binary.Write(w, binary.LittleEndian, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func get(r io.Reader, value any) error {
+	if err := binary.Read(r, binary.LittleEndian, value); err != nil {
+		return fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+	}
+	return nil
 }

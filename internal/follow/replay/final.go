@@ -7,18 +7,24 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
-// finalState is the state at the last final root. Only the archivist changes it.
-type finalState struct {
-	ready chan struct{} // closed once there is a store
+// finalRestFactor is how many times as long as a step of the final state took the next must wait, while
+// the engine is held. Moves then share the cores for a fifth of the time at most, and no liar can stop proofs and payouts.
+const finalRestFactor = 4
 
-	mu    sync.RWMutex
-	store *state.Store
-	at    Checkpoint
+// finalState is the state at the last final root. Only [Engine.keepFinal] changes it.
+type finalState struct {
+	ready chan struct{} // closed once there is a state
+	wake  chan struct{} // is sent to when it may have work
+
+	mu sync.RWMutex
+	*cursor
+	checkpoint Checkpoint
+	lostBlob   error // why the checkpoint has none, if so
 }
 
 // ReadFinal calls read with the latest final state that the engine has reached,
 // which can make proofs against at.Root. After a restart it first waits for
-// that state to be rebuilt. Read should be quick, and must not keep or write store.
+// that state to be loaded. Read should be quick, and must not keep or write store.
 func (e *Engine) ReadFinal(read func(at Checkpoint, store *state.Store)) error {
 	select {
 	case <-e.final.ready:
@@ -29,70 +35,53 @@ func (e *Engine) ReadFinal(read func(at Checkpoint, store *state.Store)) error {
 	if err := e.Err(); err != nil {
 		return err
 	}
-	read(e.final.at, e.final.store)
+	read(e.final.checkpoint, e.final.store)
 	return nil
 }
 
-func (a *archivist) finalTarget() uint64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return min(a.decided, a.saved.Batch)
+// keepFinal moves the final state as batches become final, and has what it leaves behind deleted.
+func (e *Engine) keepFinal() {
+	f, rested, sweeper := &e.final, time.Now().Add(e.disk.finalRest), e.newSweeper()
+	for e.Err() == nil {
+		m, loaded := e.catalog.marks(), f.at != position{}
+		target := min(m.decided, m.saved)
+		var wait <-chan time.Time
+		if f.at != endOf(target) {
+			if began := time.Now(); !e.pace.held.Load() || !began.Before(rested) {
+				e.moveFinal(target)
+				rested = time.Now().Add(max(finalRestFactor*time.Since(began), e.disk.finalRest))
+				continue
+			}
+			wait = time.After(time.Until(rested))
+		}
+		if loaded {
+			if _, ok := e.catalog.imageBy(f.checkpoint.Batch); !ok {
+				e.takeImage(f.checkpoint.Batch, f.store)
+			}
+			sweeper.sweep(f.checkpoint.Batch)
+		}
+		select {
+		case <-f.wake:
+		case <-wait:
+		case <-e.Done():
+		}
+	}
 }
 
-// rebuildFinal takes the cursor, a branch of the head, one batch back towards the
-// last final one. That also reads every undecided batch, so damage shows soon
-// after the start and not in the middle of a later dispute.
-func (a *archivist) rebuildFinal() (err error) {
-	target := a.finalTarget()
-	if before := a.cursor.at.batch - 1; before > target+1 {
-		return a.move(&a.cursor, startOf(before))
+func (e *Engine) moveFinal(target uint64) {
+	f := &e.final
+	b, _ := e.catalog.batch(target)
+	saved, lostBlob := e.disk.readCheckpoint(target)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	loaded := f.at != position{}
+	if err := e.stateAfter(f.cursor, target); err != nil {
+		f.at = position{}
+		e.stop(err) // before any reader sees a state that is half moved
+		return
 	}
-	if err := a.moveToEnd(&a.cursor, target); err != nil {
-		return err
+	f.checkpoint, f.lostBlob = Checkpoint{target, b.Height, b.Root, saved.Blob}, lostBlob
+	if !loaded {
+		close(f.ready)
 	}
-	if a.final.at, err = a.disk.readCheckpoint(target); err != nil {
-		return err
-	}
-	a.final.store, a.cursor = a.cursor.store, cursor{}
-	close(a.final.ready)
-	return nil
-}
-
-func (a *archivist) advanceFinal() (err error) {
-	target := a.finalTarget()
-	if a.pace.held.Load() {
-		target = a.final.at.Batch + 1
-	}
-	a.final.mu.Lock()
-	defer a.final.mu.Unlock()
-	if err = a.moveToEnd(&cursor{a.final.store, startOf(a.final.at.Batch + 1)}, target); err == nil {
-		a.final.at, err = a.disk.readCheckpoint(target)
-	}
-	if err != nil {
-		a.stop(err) // before any reader sees a state that is half moved
-	}
-	return err
-}
-
-// finalRestFactor is how many times as long as a step of the final state took the next must wait, while
-// the engine is held. Moves then lose a fifth of the archivist at most, and no liar can stop proofs and payouts.
-const finalRestFactor = 4
-
-// finalWait returns how long the final state's next step must wait, if it has one to take.
-func (a *archivist) finalWait() (wait time.Duration, due bool) {
-	if a.pace.held.Load() {
-		wait = max(0, time.Until(a.finalRested))
-	}
-	return wait, a.final.store == nil || a.finalTarget() > a.final.at.Batch
-}
-
-// stepFinal takes the final state nearer to the last final batch.
-func (a *archivist) stepFinal() error {
-	began, step := time.Now(), a.advanceFinal
-	if a.final.store == nil {
-		step = a.rebuildFinal
-	}
-	err := step()
-	a.finalRested = time.Now().Add(max(finalRestFactor*time.Since(began), a.disk.finalRest))
-	return err
 }

@@ -2,19 +2,21 @@ package replay
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
 // mirror is the head as readers see it: a second whole state, which stays at the end of
-// the last block while the next one runs. It has the hashes and the branches, so that
-// execution pays for neither. Readers wait only while it takes a block's journals.
+// the last block while the next one runs. It has the hashes, so that
+// execution does not pay for those. Readers wait only while it takes a block's journals.
 type mirror struct {
 	mu     sync.RWMutex
 	store  *state.Store
 	height uint64
-	// following is what is left to do of the last block: its survey, and the branches' share.
-	following sync.WaitGroup
+	bytes  atomic.Int64 // of the store's cells
+	// surveying is what is left to do of the last block.
+	surveying sync.WaitGroup
 }
 
 // Read calls read with the state after the ledger block at height. The next
@@ -27,13 +29,14 @@ func (e *Engine) Read(read func(height uint64, store *state.Store)) {
 
 // advance takes the mirror through the waves of a block that the head has run.
 func (e *Engine) advance(b *Block, waves []*wave, publish func()) error {
-	m, first, journals := &e.mirror, b.first, journalsOf(waves)
-	m.following.Wait()
-	surveys := len(waves) > 0 && e.surveys(b.batch)
+	m, open, journals := &e.mirror, e.open, journalsOf(waves)
+	m.surveying.Wait()
+	open.Lean = open.Lean || len(waves) > 0 && (e.disk.Watcher || b.batch <= e.unsurveyedThrough.Load())
+	surveys := len(waves) > 0 && !open.Lean
 	if surveys {
-		e.learnRoot(e.open, first, m.store.Root())
-	} else if len(waves) > 0 {
-		e.open.skip(first, first+len(b.Frames))
+		if root := m.store.Root(); b.first == 0 {
+			open.roots = append(open.roots, root)
+		}
 	}
 
 	m.mu.Lock()
@@ -41,22 +44,26 @@ func (e *Engine) advance(b *Block, waves []*wave, publish func()) error {
 	if err := m.store.Patch(journals...); err != nil {
 		return err
 	}
-	tasks := m.store.Rebase()
-	if m.height = b.Height; publish != nil {
+	m.height = b.Height
+	m.bytes.Store(int64(m.store.Bytes()))
+	if publish != nil {
 		publish()
 	}
-	if open := e.open; surveys {
-		survey := m.store.Survey(journals)
-		b.unfinished.Add(1)
-		m.following.Go(func() {
-			defer e.finishWith(b)
-			roots, err := survey()
-			if err != nil {
-				e.stop(err)
-			}
-			e.learnRoots(open, first, waves, roots)
-		})
+	if !surveys {
+		return nil
 	}
-	m.following.Go(func() { e.spread(len(tasks), func(i int) { tasks[i]() }) })
+	survey, frames := m.store.Survey(journals), b.first
+	m.surveying.Go(func() {
+		roots, err := survey()
+		if err != nil {
+			e.stop(err)
+		}
+		for i, root := range roots {
+			frames += uint32(len(waves[i].frames))
+			if frames%e.disk.stretch() == 0 {
+				open.roots = append(open.roots, root)
+			}
+		}
+	})
 	return nil
 }

@@ -1,13 +1,18 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/memory"
 )
 
 var (
@@ -23,130 +28,157 @@ func Create(cfg Config, store *state.Store, at Checkpoint) (*Engine, error) {
 	if err := checkRoot(store, at); err != nil {
 		return nil, err
 	}
-	d := folder(cfg)
-	if err := disk.MkdirAll(d.Dir); err != nil {
+	e := newEngine(cfg)
+	if err := e.disk.clear(); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(d.snapshotPath()); err == nil {
-		return nil, fmt.Errorf("%s already holds a replayed state", d.Dir)
-	}
-	if err := d.keepOnly(0, 0); err != nil {
-		return nil, err
-	}
-	first := newBatch(at.Batch)
-	first.Height, first.Root, first.final = at.Height, at.Root, at.Batch
-	close(first.written)
-	var blobs blobWriter
-	if err := d.writeBatch(first, at.Blob, &blobs); err != nil {
-		return nil, err
-	}
-	size, err := d.writeSnapshot(&snapshot{batch: at.Batch, cells: store})
-	if err != nil {
-		return nil, err
-	}
-	e := newEngine(d, map[uint64]*batch{at.Batch: first}, at, at.Batch, size)
+	first := record{Height: at.Height, Final: at.Batch, Root: at.Root, Lean: cfg.Watcher}
+	e.catalog.add(at.Batch, first, false)
+	e.catalog.saved, e.catalog.decided = at.Batch, at.Batch
 	store.Throttle(e.spread)
-	e.final.store, e.final.at, e.blobs = store.Branch(), at, blobs
+	if err := e.disk.writeCheckpoint(at.Batch, first, at.Blob, &e.blobs); err != nil {
+		return nil, err
+	}
+	if err := e.writeImage(takenImage{at.Batch, store.Image()}); err != nil {
+		return nil, err
+	}
+	if err := e.disk.writeFirst(at.Batch); err != nil {
+		return nil, err
+	}
+	e.final.cursor, e.final.checkpoint = &cursor{store: store.Copy(), at: endOf(at.Batch)}, at
 	close(e.final.ready)
-	e.start(store, cursor{})
+	e.startWriting()
+	e.start(store, at)
 	return e, nil
+}
+
+// clear makes a directory that counts as empty, and deletes what an earlier engine left in it.
+func (d folder) clear() error {
+	for _, path := range []string{d.firstPath(), d.releasedSnapshotPath()} {
+		if _, err := os.Stat(path); err == nil {
+			return fmt.Errorf("%s already holds a replayed state", d.Dir)
+		}
+	}
+	if err := disk.MkdirAll(d.Dir); err != nil {
+		return err
+	}
+	return errors.Join(removeIf(d.Dir, func(entry) bool { return true }), disk.RemoveAll(d.imagesDir()), disk.RemoveAll(d.answersDir()), disk.SyncDir(d.Dir))
+}
+
+func (d folder) writeFirst(batch uint64) error {
+	return file{firstFormat, d.firstPath(), label{Chain: d.Chain, Batch: batch}}.write()
 }
 
 // Remove empties a directory that no engine is using. After a crash it is as before, or counts as empty.
 func Remove(cfg Config) error {
-	err := disk.Remove(folder(cfg).snapshotPath())
-	if errors.Is(err, os.ErrNotExist) {
-		return nil // and Create deletes the rest
-	} else if err != nil {
-		return err
+	for _, path := range []string{folder(cfg).releasedSnapshotPath(), folder(cfg).firstPath()} { // Create deletes the rest
+		if err := unlessMissing(disk.Remove(path)); err != nil {
+			return err
+		}
 	}
-	return disk.SyncDir(cfg.Dir)
+	return unlessMissing(disk.SyncDir(cfg.Dir))
 }
 
 // Open resumes from the directory's last checkpoint, or returns [ErrEmpty].
 func Open(cfg Config) (*Engine, error) {
-	d := folder(cfg)
-	info, err := os.Stat(d.snapshotPath())
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", d.Dir, ErrEmpty)
-	} else if err != nil {
+	e := newEngine(cfg)
+	if err := e.disk.convertReleased(); err != nil {
 		return nil, err
 	}
-	onDisk, store, err := d.readSnapshot()
+	at, err := e.recover()
 	if err != nil {
 		return nil, err
 	}
-	batches, last, err := d.recover(onDisk)
-	if err != nil {
-		return nil, err
+	e.startWriting()
+	head := e.newCursor()
+	if err := e.stateAfter(head, at.Batch); err != nil {
+		e.stop(err)
+		return nil, e.Close()
 	}
-	e := newEngine(d, batches, last, onDisk, int(info.Size()))
-	for n := onDisk + 1; n <= last.Batch; n++ {
-		e.sinceSnapshot += batches[n].bytes()
-	}
-	store.Throttle(e.spread)
-	head := cursor{store: store, at: startOf(onDisk + 1)}
-	if err := e.moveToEnd(&head, last.Batch); err != nil {
-		return nil, err
-	}
-	e.start(store, cursor{store: store.Branch(), at: head.at})
+	e.start(head.store, at)
 	return e, nil
 }
 
-// recover reads the checkpoints that are still needed, and deletes what a crash left half done.
-func (d folder) recover(onDisk uint64) (map[uint64]*batch, Checkpoint, error) {
-	number, err := d.lastCheckpoint()
-	if err != nil {
-		return nil, Checkpoint{}, err
+// recover lists what the directory holds, deletes what a crash left half done, and returns the last checkpoint.
+func (e *Engine) recover() (at Checkpoint, _ error) {
+	d := e.disk
+	first, _, err := d.readLabelled(firstFormat, d.firstPath())
+	if errors.Is(err, os.ErrNotExist) {
+		return at, fmt.Errorf("%s: %w", d.Dir, ErrEmpty)
+	} else if err != nil {
+		return at, err
 	}
-	last, blob, err := d.readBatch(max(number, onDisk))
-	if err != nil {
-		return nil, Checkpoint{}, err
+	if err := e.readCatalog(first); err != nil {
+		return at, err
 	}
-	batches, oldest := map[uint64]*batch{last.Batch: last}, min(last.final, onDisk)
-	for n := oldest; n < last.Batch; n++ {
-		if batches[n], _, err = d.readBatch(n); err != nil {
-			return nil, Checkpoint{}, err
-		}
-	}
-	for n := last.final + 1; n <= last.Batch; n++ {
-		if batches[n].lean && !d.Watcher {
-			return nil, Checkpoint{}, lean(batches[n])
-		}
-		d.readSurvey(batches[n])
-	}
-	at := last.Checkpoint
-	if at.Blob, err = d.readBlob(blob); err != nil {
-		return nil, Checkpoint{}, err
+	if at, err = d.readCheckpoint(e.catalog.saved); err != nil {
+		return at, err
 	}
 	// A kill may have come between a rename and its sync, and deleting relies on both.
-	if err := disk.SyncDir(d.Dir); err != nil {
-		return nil, Checkpoint{}, err
+	for _, dir := range []string{d.Dir, d.shelfDir(at.Batch), d.imagesDir()} {
+		if err := unlessMissing(disk.SyncDir(dir)); err != nil {
+			return at, err
+		}
 	}
-	return batches, at, d.keepOnly(oldest, last.Batch+1)
+	return at, errors.Join(d.removeAfter(at.Batch), e.answers.recall())
 }
 
-func newEngine(d folder, batches map[uint64]*batch, at Checkpoint, onDisk uint64, snapshotBytes int) *Engine {
-	e := &Engine{
-		disk: d, resumed: at, cores: newCores(), open: newBatch(at.Batch + 1), part: new(part),
-		snapshotAt: onDisk, snapshotBytes: snapshotBytes,
-		scribe: newScribe(), snapshots: make(chan *snapshot, 1), wake: make(chan struct{}, 1),
-		batches: batches, saved: batches[at.Batch], decided: batches[at.Batch].final, onDisk: onDisk,
+// readCatalog lists the batches from first on, and their images. After an error it has those that it could read.
+func (e *Engine) readCatalog(first uint64) error {
+	c := &e.catalog
+	last, err := e.disk.lastCheckpoint()
+	if err != nil {
+		return err
 	}
-	e.final.ready = make(chan struct{})
-	e.pace.held.Store(d.Held)
+	unread := e.disk.readRecords(c, first, max(first, last))
+	if len(c.batches) == 0 {
+		return unread
+	}
+	latest := c.batches[len(c.batches)-1]
+	c.saved, c.decided = latest.number, max(first, latest.Final)
+	images, err := listKind(e.disk.imagesDir(), ".image")
+	for _, found := range images {
+		if info, err := os.Stat(found.path); err == nil && c.find(found.batch) != nil {
+			c.images = append(c.images, image{found.batch, info.Size()})
+		}
+	}
+	return cmp.Or(unread, err)
+}
+
+func newEngine(cfg Config) *Engine {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if cfg.Spare == nil {
+		cfg.Spare = memory.Spare
+	}
+	e := &Engine{
+		disk: folder(cfg), cores: newCores(), scribe: newScribe(maxUnwrittenBytes), answers: newAnswers(folder(cfg)),
+		images: make(chan takenImage, 1), recheck: make(chan struct{}, 1),
+	}
+	e.surveys, _ = lru.New[uint64, survey](cachedSurveys) // it fails only for a size below 1
+	e.final.ready, e.final.wake, e.final.cursor = make(chan struct{}), make(chan struct{}, 1), e.newCursor()
+	e.probes.wanted, e.probes.freed.L = make(chan struct{}, 1), &e.probes.mu
+	e.pace.held.Store(cfg.Held)
 	e.stopped, e.stop = context.WithCancelCause(context.Background())
 	return e
 }
 
-// start begins the background work. If there is no final state yet, the
-// archivist makes it from spare.
-func (e *Engine) start(store *state.Store, spare cursor) {
+func (e *Engine) startWriting() {
+	e.employ(e.scribe)
+	e.employ(e.answers.scribe)
+	serve(e, e.images, e.writeImage)
+}
+
+// start takes the state at the last checkpoint, and begins the rest of the background work.
+func (e *Engine) start(store *state.Store, at Checkpoint) {
+	e.resumed, e.open = at, e.newFiling(at.Batch+1)
 	e.head = newExecutor(e.disk.Chain, e.cores, store.CopyCells())
-	e.mirror.store, e.mirror.height = store, e.resumed.Height
-	serve(e, e.scribe.more, func(struct{}) error { return e.scribe.work(e.stopped) })
-	serve(e, e.snapshots, e.writeSnapshot)
-	e.workers.Go(func() { e.stop((&archivist{Engine: e, cursor: spare}).run()) })
+	e.mirror.store, e.mirror.height = store, at.Height
+	e.mirror.bytes.Store(int64(store.Bytes()))
+	e.workers.Go(e.keepFinal)
+	e.workers.Go(e.tendProbes)
+	if !e.disk.Watcher {
+		e.workers.Go(e.scrub)
+	}
 }
 
 func checkRoot(store *state.Store, want Checkpoint) error {

@@ -1,149 +1,139 @@
 package replay
 
 import (
+	"cmp"
 	"encoding/binary"
-	"io"
-	"slices"
-	"sync"
 
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/state"
 )
 
-// part is the waves of a batch that share a file. Encoded, each is
+// A part is the whole stretches of a batch that share two files:
 //
-//	u32 frames ‖ u32 length of the journal
-//	for each frame: u8 authentic ‖ u32 length ‖ its tag ‖ its bytes
-//	the journal, compressed
-type part struct {
-	waves []*wave
-	info  partInfo
-	// What a decoded part points into.
-	encoded []byte
-	spare   []*wave
-}
-
-// partInfo has a part's size before it is compressed.
-type partInfo struct{ Frames, Bytes uint32 }
-
+//	frames    u32 first frame ‖ for each: u8 authentic ‖ u32 length ‖ its tag ‖ its bytes
+//	journal   for each wave: u32 first frame ‖ u32 length ‖ its journal
+//
+// Where a part ends depends only on the frames. So a batch that is run again has the same
+// parts, and each of its files can be replaced while others read the rest.
 const (
+	// partWeight bounds how much of a batch is in memory when it is written or read.
+	partWeight = 32 << 20
+	// workWeight is about the most bytes of journal that a unit of work makes.
+	workWeight = 8
+
 	waveHeaderBytes  = 8
 	frameHeaderBytes = 5
 )
 
-func (p *part) add(w *wave) {
-	size := len(w.journal)
-	for _, f := range w.frames {
-		size += frameHeaderBytes + frame.MaxTagSize + len(f.Bytes)
-	}
-	p.waves = append(p.waves, w)
-	p.info = partInfo{p.info.Frames + uint32(len(w.frames)), p.info.Bytes + uint32(size)}
+// filing turns the waves of one batch into its files.
+type filing struct {
+	record
+	number uint64
+	disk   folder
+	write  func(file, ...[]byte) error
+	// roots has the one before each stretch, unless the batch is lean. Another goroutine than add's may append to it.
+	roots []merkle.Hash
+	// dropsFrames leaves them out of the parts that end from now on.
+	dropsFrames bool
+
+	survey survey
+	leaves []merkle.Hash // of the open stretch
+	// These are of the open part.
+	frames, journal [][]byte
+	weight          int
 }
 
-// between returns the waves that start from the part's frame first up to end.
-func (p *part) between(first, end int) []*wave {
-	skipped, taken, at := 0, 0, 0
-	for _, w := range p.waves {
-		if at < first {
-			skipped++
-		} else if at < end {
-			taken++
+func (e *Engine) newFiling(number uint64) *filing {
+	return &filing{number: number, disk: e.disk, write: func(f file, pieces ...[]byte) error { return e.scribe.write(e.stopped, f, pieces...) }}
+}
+
+// add takes the next wave, which must have its leaves unless the batch is lean.
+func (f *filing) add(w *wave) error {
+	stretch := f.disk.stretch()
+	if f.Frames%stretch == 0 {
+		f.survey = append(f.survey, surveyed{part: f.Parts, offset: f.JournalBytes})
+	}
+	first := binary.LittleEndian.AppendUint32(nil, f.Frames)
+	if len(f.frames) == 0 {
+		f.frames = append(f.frames, first)
+	}
+	f.journal = append(f.journal, first, binary.LittleEndian.AppendUint32(nil, uint32(len(w.journal))), w.journal)
+	headers := make([]byte, 0, len(w.frames)*(frameHeaderBytes+frame.MaxTagSize))
+	for i := range w.frames {
+		placed, start, verdict := &w.frames[i], len(headers), byte(0)
+		if w.authentic[i] {
+			verdict = 1
 		}
-		at += len(w.frames)
+		headers = placed.AppendTag(binary.LittleEndian.AppendUint32(append(headers, verdict), uint32(len(placed.Bytes))))
+		_, work := frame.Cost(placed.Kind, placed.Bytes)
+		f.frames = append(f.frames, headers[start:], placed.Bytes)
+		f.weight += len(placed.Bytes) + workWeight*int(min(work, frame.MaxFrameWork))
 	}
-	return p.waves[skipped:][:taken]
+	f.Frames, f.JournalBytes, f.leaves = f.Frames+uint32(len(w.frames)), f.JournalBytes+int64(len(w.journal)), append(f.leaves, w.leaves...)
+	if f.Frames%stretch != 0 {
+		return nil
+	}
+	f.endStretch()
+	if f.weight < cmp.Or(f.disk.partWeight, partWeight) {
+		return nil
+	}
+	return f.endPart()
 }
 
-// encodeTasks take about a millisecond each, for a full part.
-const encodeTasks = 32
-
-// encode gives the compressing to spread.
-func (p *part) encode(out io.Writer, spread func(int, func(int))) error {
-	buffer, size := compressedBuffers.Get().(*[]byte), 0
-	defer compressedBuffers.Put(buffer)
-	for _, w := range p.waves {
-		size += maxCompressed(len(w.journal))
+func (f *filing) endStretch() {
+	if len(f.leaves) > 0 {
+		f.survey[len(f.survey)-1].frames, f.leaves = merkle.NewTree(f.leaves).Top(), f.leaves[:0]
 	}
-	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	compressed, rest := make([][]byte, len(p.waves)), *buffer
-	for i, w := range p.waves {
-		room := maxCompressed(len(w.journal))
-		compressed[i], rest = rest[:0:room], rest[room:]
-	}
-	tasks := min(len(p.waves), encodeTasks)
-	spread(tasks, func(task int) {
-		for i := task; i < len(p.waves); i += tasks {
-			compressed[i] = appendCompressed(compressed[i], p.waves[i].journal)
-		}
-	})
-	var header []byte
-	var err error
-	write := func(data []byte) {
-		if err == nil {
-			_, err = out.Write(data)
-		}
-	}
-	for i, w := range p.waves {
-		header = binary.LittleEndian.AppendUint32(header[:0], uint32(len(w.frames)))
-		write(binary.LittleEndian.AppendUint32(header, uint32(len(compressed[i]))))
-		for n, f := range w.frames {
-			if header = append(header[:0], 0); w.authentic[n] {
-				header[0] = 1
-			}
-			header = f.AppendTag(binary.LittleEndian.AppendUint32(header, uint32(len(f.Bytes))))
-			write(header)
-			write(f.Bytes)
-		}
-		write(compressed[i])
-	}
-	return err
 }
 
-// Buffers are used again, since at full speed they would be most of the garbage.
-var (
-	compressedBuffers = sync.Pool{New: func() any { return new([]byte) }}
-	readParts         = sync.Pool{New: func() any { return new(part) }}
-)
-
-// recycle frees a part that was read.
-func (p *part) recycle() {
-	p.waves, p.spare = nil, append(p.spare, p.waves...)
-	readParts.Put(p)
-}
-
-func (p *part) emptyWave() *wave {
-	if len(p.spare) == 0 {
-		return new(wave)
+func (f *filing) endPart() error {
+	part, frames, journal := f.Parts, f.frames, f.journal
+	if len(journal) == 0 {
+		return nil
 	}
-	w := p.spare[len(p.spare)-1]
-	p.spare, w.frames, w.authentic = p.spare[:len(p.spare)-1], w.frames[:0], w.authentic[:0]
-	return w
+	f.Parts, f.frames, f.journal, f.weight = part+1, nil, nil, 0
+	if err := f.write(f.disk.journalFile(f.number, part), journal...); err != nil || f.dropsFrames {
+		return err
+	}
+	f.FrameBytes += sizeOf(frames)
+	return f.write(f.disk.framesFile(f.number, part), frames...)
 }
 
-func (p *part) decode(rest []byte, info partInfo) error {
-	frames := 0
+// end writes what is left, and last of all the survey.
+func (f *filing) end() error {
+	f.endStretch()
+	if err := f.endPart(); err != nil || f.Lean {
+		return err
+	}
+	for i := range f.survey {
+		f.survey[i].root = f.roots[i]
+	}
+	return f.write(f.disk.surveyFile(f.number), f.survey.encode())
+}
+
+// decodeJournals returns those of a part's waves that start from frame first up to end.
+func decodeJournals(rest []byte, first, end uint32) (journals []state.Journal, ok bool) {
 	for len(rest) >= waveHeaderBytes {
-		w, count, length := p.emptyWave(), binary.LittleEndian.Uint32(rest), int(binary.LittleEndian.Uint32(rest[4:]))
-		rest = rest[waveHeaderBytes:]
-		for range count {
-			var ok bool
-			if rest, ok = w.decodeFrame(rest); !ok {
-				return disk.ErrDamaged
-			}
+		at, size := binary.LittleEndian.Uint32(rest), waveHeaderBytes+int(binary.LittleEndian.Uint32(rest[4:]))
+		if size > len(rest) {
+			break
 		}
-		if count == 0 || length > len(rest) {
-			return disk.ErrDamaged
+		if first <= at && at < end {
+			journals = append(journals, rest[waveHeaderBytes:size])
 		}
-		var whole bool
-		if w.journal, whole = appendDecompressed(w.journal[:0], rest[:length]); !whole {
-			return disk.ErrDamaged
-		}
-		p.waves, frames, rest = append(p.waves, w), frames+len(w.frames), rest[length:]
+		rest = rest[size:]
 	}
-	if len(rest) > 0 || frames != int(info.Frames) {
-		return disk.ErrDamaged
+	return journals, len(rest) == 0
+}
+
+// decodeFrames returns all of a part's frames as one wave, and the place of the first in its batch.
+func decodeFrames(rest []byte) (w *wave, first uint32, ok bool) {
+	w, ok = new(wave), take(&rest, &first)
+	for ok && len(rest) > 0 {
+		rest, ok = w.decodeFrame(rest)
 	}
-	return nil
+	return w, first, ok
 }
 
 func (w *wave) decodeFrame(data []byte) (rest []byte, ok bool) {

@@ -2,13 +2,11 @@ package replay
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/core/state"
-	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
@@ -23,33 +21,53 @@ func TestARemovedFolderStaysEmptyThroughAPowerLoss(t *testing.T) {
 	require.ErrorIs(t, err, ErrEmpty)
 }
 
-// A kill leaves the last checkpoint renamed and not synced. The restart deletes what that one does not need.
-func TestARestartSyncsTheCheckpointThatItDeletesBy(t *testing.T) {
-	s, played := shared(), t.TempDir()
-	first := small(played)
-	first.finalRest = time.Hour
-	e := s.create(t, first)
-	s.play(t, e, 1, 4, true)
-	settle(t, e)
-	e.Hold(true) // so that it deletes nothing itself
-	e.Finalize(3)
-	s.play(t, e, 5, 5, true)
-	check(t, e.Close())
-	for seed := range uint64(8) {
-		files := readDirectory(played)
-		files["0000000005.batch.tmp"] = files["0000000005.batch"]
-		delete(files, "0000000005.batch")
-		cfg := small(files.write(t))
-		d, path := disktest.Mount(t, cfg.Dir), folder(cfg).batchPath(5)
-		check(t, disk.Rename(path+".tmp", path))
-		cfg.Held, cfg.finalRest = true, time.Hour
-		check(t, must(Open(cfg)).Close())
-		d.PowerOff()
-		d.PowerOn(rand.New(rand.NewPCG(seed, 0)))
+// playUntilItFails returns the last batch that was confirmed as saved.
+func (s *story) playUntilItFails(e *Engine, last uint64) (saved uint64) {
+	for saved = e.Resumed().Batch; saved < last; saved++ {
+		e.Finalize(max(saved, 2) - 2)
+		for height := saved*batchBlocks + 1; height <= (saved+1)*batchBlocks; height++ {
+			_ = e.Apply(e.Prepare(height, s.blocks[height-1]), nil, nil) // Seal fails too
+		}
+		if second(e.Seal(saved+1)) != nil || second(e.Witnesses(saved+1, []uint32{5})) != nil || e.Checkpoint(saved+1, blobOf(saved+1)) != nil {
+			break
+		}
+	}
+	return saved
+}
 
-		e, err := Open(small(cfg.Dir))
-		require.NoError(t, err, "seed %d", seed)
-		check(t, e.ReadFinal(func(Checkpoint, *state.Store) {}))
-		check(t, e.Close())
+// The first failure is a kill, which keeps all that was written but syncs nothing. The power goes during the next life.
+func TestAKillAndAPowerLossAtAnyWriteLoseNothingAndDamageNothing(t *testing.T) { // faults R1 and R2
+	t.Parallel()
+	const last = 6
+	s := shared()
+	for changes, saved := 0, uint64(0); saved < last; changes++ {
+		t.Run(strconv.Itoa(changes), func(t *testing.T) {
+			cfg, luck := small(t.TempDir()), rand.New(rand.NewPCG(uint64(changes), 0))
+			d, log := disktest.Mount(t, cfg.Dir), logTo(&cfg)
+			e := s.create(t, cfg)
+			d.PowerOffAfter(changes)
+			saved = s.playUntilItFails(e, last)
+			_ = e.Close()
+			confirmed := saved
+			d.PowerOffAfter(luck.IntN(2) * luck.IntN(40))
+			if e, err := Open(cfg); err == nil {
+				confirmed = s.playUntilItFails(e, last)
+				_ = e.Close()
+			}
+			d.PowerOff()
+			d.PowerOn(luck)
+
+			e = must(Open(cfg))
+			defer e.Close()
+			at := e.Resumed()
+			require.GreaterOrEqual(t, at.Batch, confirmed)
+			require.Equal(t, Checkpoint{at.Batch, at.Batch * batchBlocks, s.root(at.Batch), blobOf(at.Batch)}, at)
+			s.play(t, e, at.Batch+1, at.Batch+1, true)
+			for batch := e.catalog.marks().decided + 1; batch <= at.Batch; batch++ {
+				require.Equal(t, s.batches[batch].roots, must(e.allRoots(batch)))
+			}
+			s.finalize(t, e, at.Batch+1)
+			require.Empty(t, log())
+		})
 	}
 }

@@ -2,167 +2,121 @@ package replay
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
-	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-// probeLife is how long the probe is kept after the last sign of a duel. It
-// outlasts a rival who uses all its clock, with the default blocks and game.
-const probeLife = 5 * time.Minute
+const (
+	// probeLife is how long probes are kept after the last sign of a duel. It
+	// outlasts a rival who uses all its clock, with the default blocks and game.
+	probeLife = 5 * time.Minute
+	// A probe loads, crosses and hashes on all cores, but runs frames on one. So there is one for every coresPerProbe.
+	coresPerProbe, maxProbes = 3, 8
+)
 
-// probe is the state that witnesses and the roots within a wave come from. It exists only during a dispute.
-type probe struct {
-	cursor
-	trial   state.Trial
-	expired <-chan time.Time // nil while there is no dispute
+// probes are the cursors that witnesses and the roots within a stretch come from. They exist only during a dispute.
+type probes struct {
+	limit  atomic.Int64
+	wanted chan struct{} // is sent to at each sign of a duel
+
+	mu    sync.Mutex
+	freed sync.Cond
+	idle  []*cursor
+	// count is all of them. Those that are fresh may have yet to take their memory.
+	count, fresh int
 }
 
-func (p *probe) release() {
-	p.cursor.release()
-	*p = probe{}
+// Probes returns how many calls of [Engine.FrameRoots] and [Engine.Witnesses] can be at work at once. More wait.
+func (e *Engine) Probes() int { return max(1, int(e.probes.limit.Load())) }
+
+// DuelBytes returns about how much more memory the engine needs in a dispute. It takes more if that is spare.
+func (e *Engine) DuelBytes() int { return int(e.mirror.bytes.Load()) / 8 * 9 }
+
+// limitProbes needs their lock. It leaves the memory of two spare, for an image and for garbage.
+func (e *Engine) limitProbes() int {
+	p := &e.probes
+	spare, _ := e.disk.Spare() // or else none
+	fitting := p.count - p.fresh + int(spare/uint64(e.DuelBytes()+pileBytes*readAhead)) - 2
+	p.limit.Store(int64(min(fitting, cmp.Or(e.disk.probes, (parallel.Cores()+coresPerProbe-1)/coresPerProbe), maxProbes)))
+	return e.Probes()
 }
 
-// DuelBytes returns about how much more memory the engine takes in a dispute.
-func (e *Engine) DuelBytes() (bytes int) {
-	e.Read(func(_ uint64, store *state.Store) { bytes = store.Bytes() })
-	hashes := bytes / 8
-	if bytes > e.disk.wholeBytes() {
-		bytes /= 4 // a branch: the words that a window has changed
+// withProbe lends work the idle probe that is nearest to a position. Damage that it cannot mend stops the engine.
+func (e *Engine) withProbe(to position, work func(*cursor) error) error {
+	c, giveBack := e.takeProbe(to)
+	defer giveBack()
+	err := work(c)
+	if errors.Is(err, disk.ErrDamaged) || errors.Is(err, ErrWrongRoot) {
+		e.stop(err)
 	}
-	return bytes + hashes + e.WitnessRoom()
+	return cmp.Or(err, e.Err())
 }
 
-// ExpectDuel says that witnesses may soon be wanted, and returns at once. The engine
-// then makes the probe, which can take a second, and keeps it for some minutes.
-func (e *Engine) ExpectDuel() {
-	if !e.pace.expected.Swap(true) {
-		e.wakeArchivist()
+func (e *Engine) takeProbe(to position) (c *cursor, giveBack func()) {
+	p, fresh := &e.probes, 0
+	e.pace.hurry()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.idle) == 0 && p.count >= e.limitProbes() {
+		p.freed.Wait()
 	}
-}
-
-func (a *archivist) readyProbe() {
-	if a.probe.expired = time.After(probeLife); a.probe.store == nil {
-		a.shortcut(&a.probe.cursor, a.base().at)
-	}
-}
-
-// approach puts the probe at or before a frame of an undecided batch.
-func (a *archivist) approach(b *batch, frame int) error {
-	p, to := &a.probe, position{b.Batch, frame}
-	p.expired = time.After(probeLife)
-	if a.shortcut(&p.cursor, to); p.at.compare(to) <= 0 {
-		return nil
-	}
-	// Only its part says where the frame's wave starts.
-	return a.move(&p.cursor, position{b.Batch, a.spans(to, position{b.Batch, frame + 1})[0].offset})
-}
-
-// sweep takes the probe to the start of each wave that has any of some rising frames of a batch, and
-// leaves it at the last. There it calls stop with those frames, counted within the wave. stop must put the probe back.
-func (a *archivist) sweep(b *batch, frames []uint32, stop func(w *wave, frames []int) error) error {
-	p := &a.probe
-	if err := a.approach(b, int(frames[0])); err != nil {
-		return err
-	}
-	pile := pile{store: p.store}
-	return a.visit(a.spans(p.at, position{b.Batch, int(frames[len(frames)-1]) + 1}), func(s span, part *part) error {
-		waves, passed, first := part.between(s.first, s.end), 0, s.offset+s.first
-		for n, w := range waves {
-			var wanted []int
-			for ; s.batch == b && len(frames) > 0 && int(frames[0]) < first+len(w.frames); frames = frames[1:] {
-				wanted = append(wanted, int(frames[0])-first)
-			}
-			if len(wanted) > 0 {
-				if err := cmp.Or(pile.add(waves[passed:n]), pile.apply()); err != nil {
-					return err
-				}
-				passed, p.at = n, position{b.Batch, first}
-				if err := stop(w, wanted); err != nil || len(frames) == 0 {
-					return err
-				}
-			}
-			first += len(w.frames)
-		}
-		return pile.add(waves[passed:])
-	})
-}
-
-// rerun takes the probe's cells through a wave's frames from first up to end, and returns the change that each made.
-func (p *probe) rerun(w *wave, first, end int) ([]state.Journal, error) {
-	if len(w.frames) == 1 {
-		journals := []state.Journal{w.journal}[first:end]
-		return journals, p.store.Patch(journals...)
-	}
-	var writer *state.Writer
-	if p.store.IsBranch() { // it cannot be edited in place
-		writer = p.trial.Start(p.store)
+	if len(p.idle) > 0 {
+		cost := func(c *cursor) int64 { return e.catalog.route(c.at, to, false).cost }
+		c = slices.MinFunc(p.idle, func(a, b *cursor) int { return cmp.Compare(cost(a), cost(b)) })
+		p.idle = slices.DeleteFunc(p.idle, func(other *cursor) bool { return other == c })
 	} else {
-		writer = p.store.Recorder()
+		c, fresh = e.newCursor(), 1
 	}
-	host, journals := exchange.NewHostOn(writer.Store(), writer), make([]state.Journal, 0, end-first)
-	for i := first; i < end; i++ {
-		host.Apply(w.frames[i], w.authentic[i])
-		journals = append(journals, writer.Cut().AppendTo(nil))
+	p.count, p.fresh = p.count+fresh, p.fresh+fresh
+	return c, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.fresh -= fresh
+		if p.count > e.limitProbes() {
+			p.count--
+		} else {
+			p.idle = append(p.idle, c)
+		}
+		p.freed.Broadcast()
+		signal(p.wanted)
 	}
-	if p.store.IsBranch() {
-		return journals, p.store.Patch(journals...)
-	}
-	return journals, nil
 }
 
-// findRoots learns the root before each of some rising frames, and all the others of their waves.
-func (a *archivist) findRoots(b *batch, frames []uint32) error {
-	p := &a.probe
-	return a.sweep(b, frames, func(w *wave, _ []int) error {
-		a.learnRoot(b, p.at.frame, p.store.Root())
-		journals, err := p.rerun(w, 0, len(w.frames))
-		if err != nil {
-			return err
-		}
-		roots, err := p.store.Survey(journals)()
-		if err != nil {
-			return err
-		}
-		for i := len(roots) - 1; i >= 0 && a.Err() == nil; i-- { // the last is known, and vouches for the rest
-			a.learnRoot(b, p.at.frame+i+1, roots[i])
-		}
-		return p.store.Patch(w.journal)
-	})
-}
+// ExpectDuel says that witnesses may soon be wanted, and returns at once. The engine then makes
+// a probe, since memory can take seconds at its first use, and keeps it for some minutes.
+func (e *Engine) ExpectDuel() { signal(e.probes.wanted) }
 
-// findWitnesses calls found with each of some rising frames, and its witness.
-func (a *archivist) findWitnesses(b *batch, frames []uint32, found func(frame.Placed, *state.Partial)) error {
-	p := &a.probe
-	return a.sweep(b, frames, func(w *wave, wanted []int) error {
-		var passed []state.Journal
-		for _, next := range wanted {
-			journals, err := p.rerun(w, len(passed), next)
-			if err != nil {
-				return err
+// tendProbes makes the first probe of a dispute, and frees them all after it.
+func (e *Engine) tendProbes() {
+	p := &e.probes
+	var expired <-chan time.Time
+	for {
+		select {
+		case <-p.wanted:
+			if m, ok := e.catalog.imageBy(e.catalog.marks().sealed); ok && e.probeCount() == 0 {
+				c, giveBack := e.takeProbe(position{})
+				_ = e.seek(c, endOf(m.batch), false) // a move would meet the same failure, and deal with it
+				giveBack()
 			}
-			f := w.frames[next]
-			passed, f.Bytes = append(passed, journals...), slices.Clone(f.Bytes)
-			var running sync.WaitGroup
-			running.Go(func() { touchAll(p.trial.Start(p.store).Store(), f) })
-			a.learnRoot(b, p.at.frame+next, p.store.Root())
-			running.Wait()
-			found(f, p.store.Witness(p.trial.Used()))
+			expired = time.After(probeLife)
+		case <-expired:
+			p.mu.Lock()
+			p.count, p.idle = p.count-len(p.idle), nil
+			p.mu.Unlock()
+		case <-e.Done():
+			return
 		}
-		return p.store.Patch(passed...)
-	})
+	}
 }
 
-// touchAll runs a frame as if it were authentic, which touches all that a skipped frame would.
-func touchAll(store *state.Store, f frame.Placed) {
-	var key [32]byte
-	host, reader := exchange.NewHost(store), frame.NewReader(f.Kind, f.Bytes)
-	for tx := (frame.Entry{}); reader.Next(&tx); {
-		exchange.SignerKey(host, f.First, tx.Key, &key)
-	}
-	host.Apply(f, true)
+func (e *Engine) probeCount() int {
+	e.probes.mu.Lock()
+	defer e.probes.mu.Unlock()
+	return e.probes.count
 }

@@ -1,23 +1,23 @@
 package replay
 
 import (
+	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
-func (e *Engine) hasProbe(t *testing.T) (held bool) {
-	check(t, e.inquire(e.batch(1), func(a *archivist) error {
-		held = a.probe.store != nil
-		return nil
-	}))
-	return held
+func (e *Engine) hasProbe() bool {
+	synctest.Wait()
+	return e.probeCount() > 0
 }
 
 func TestTheProbeLivesOnlyDuringADispute(t *testing.T) {
@@ -25,18 +25,18 @@ func TestTheProbeLivesOnlyDuringADispute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := s.create(t, small(t.TempDir()))
 		s.play(t, e, 1, 2, true)
-		require.False(t, e.hasProbe(t))
+		require.False(t, e.hasProbe())
 		for range 3 {
 			e.ExpectDuel()
 			time.Sleep(probeLife - time.Second)
-			require.True(t, e.hasProbe(t))
+			require.True(t, e.hasProbe())
 		}
 		time.Sleep(2 * time.Second)
-		require.False(t, e.hasProbe(t))
+		require.False(t, e.hasProbe())
 
 		check(t, s.dispute(e, 2))
 		time.Sleep(probeLife + time.Second)
-		require.False(t, e.hasProbe(t))
+		require.False(t, e.hasProbe())
 	})
 }
 
@@ -62,24 +62,97 @@ func TestTheProbeGoesAnywhereFromAnywhere(t *testing.T) {
 	}
 }
 
-// A duel's clock pays for two passes of the probe. Liars can hold more undecided than one window, but not much more.
-func TestNoPassIsLongerThanTheDrillLeavesTimeFor(t *testing.T) {
-	partsCrossed := func(undecided uint64) (parts int) {
-		s := shared()
-		e := s.create(t, small(t.TempDir()))
-		s.play(t, e, 1, undecided, true)
-		must(e.Witnesses(1, []uint32{0}))
-		check(t, e.inquire(e.batch(undecided), func(a *archivist) error {
-			last := position{undecided, e.batch(undecided).frames() - 1}
-			a.shortcut(&a.probe.cursor, last)
-			parts = len(a.spans(a.probe.at, last))
-			return nil
-		}))
-		return parts
+// batchOf returns the batch in a file's name, or false.
+func batchOf(name string) (uint64, bool) {
+	base := filepath.Base(name)
+	batch, err := strconv.ParseUint(base[:min(len(base), numberDigits)], 10, 64)
+	return batch, err == nil
+}
+
+func TestARestartAndAMoveReadOnlyTheFilesBetweenTwoImages(t *testing.T) {
+	const last, final = 23, 4
+	s, dir := shared(), t.TempDir()
+	e := s.create(t, small(dir))
+	e.Finalize(final)
+	s.playSlowly(t, e, 1, last)
+	check(t, e.Close())
+	for disputed := uint64(final + 1); disputed <= last; disputed++ {
+		files := readDirectory(dir)
+		maps.DeleteFunc(files, func(name string, _ []byte) bool {
+			batch, numbered := batchOf(name)
+			near := func(to uint64) bool { return batch-(to-1)/3*3 <= 3 }
+			return numbered && !near(disputed) && !near(final) && !near(last)
+		})
+		cfg := small(files.write(t))
+		cfg.Held = true // so that it does not look for what is missing
+		log := logTo(&cfg)
+		e := must(Open(cfg))
+		check(t, s.dispute(e, last))
+		check(t, s.dispute(e, disputed))
+		s.finalize(t, e, final)
+		check(t, e.Close())
+		require.Empty(t, log())
 	}
-	const window = 6 // batches of this story
-	terms := genesis.Default().Terms()
-	disputable := min(uint64(terms.Game.Open)*terms.Limits.BatchBlocks, ledger.MostBacklog(terms))
-	// A drill that passes has used at most two thirds of the clock.
-	require.LessOrEqual(t, partsCrossed(window*disputable/terms.Game.Window), partsCrossed(window)*3/2, "the longest pass does not fit the clock")
+}
+
+func TestProbesAreAsManyAsMemoryAllows(t *testing.T) {
+	s, cfg := shared(), small(t.TempDir())
+	spare := uint64(1 << 40)
+	cfg.probes, cfg.Spare = 3, func() (uint64, error) { return spare, nil }
+	e := s.create(t, cfg)
+	var giveBack [3]func()
+	for i := range giveBack {
+		_, giveBack[i] = e.takeProbe(endOf(0))
+	}
+	require.Equal(t, 3, e.Probes())
+	spare = 0
+	for _, give := range giveBack {
+		give()
+	}
+	require.Equal(t, 1, e.Probes())
+	require.Equal(t, 1, e.probeCount())
+}
+
+func TestARestartLosesNoAnswerAndTheyGoWithTheirBatch(t *testing.T) {
+	s, cfg := shared(), small(t.TempDir())
+	e := s.create(t, cfg)
+	s.play(t, e, 1, 3, true)
+	check(t, s.dispute(e, 2))
+	settle(t, e)
+	check(t, e.Close())
+	e = must(Open(cfg))
+	defer e.Close()
+	check(t, s.dispute(e, 2))
+	require.Zero(t, e.probeCount())
+
+	for _, saved := range must(list(e.disk.answersDir())) {
+		check(t, os.Truncate(saved.path, 30))
+	}
+	check(t, s.dispute(e, 2))
+	e.Finalize(2)
+	s.play(t, e, 4, 4, true)
+	eventually(t, "the answers to go", func() bool { return len(must(list(e.disk.answersDir()))) == 0 })
+}
+
+func TestDuelsGoOnWhileTheDiskIsFrozen(t *testing.T) {
+	s, cfg := shared(), small(t.TempDir())
+	freezer := disktest.Freezable(t, cfg.Dir)
+	e := s.create(t, cfg)
+	s.play(t, e, 1, 2, true)
+	defer freezer.Freeze()()
+	s.play(t, e, 3, 10, false)
+	for _, batch := range []uint64{10, 1, 6} {
+		check(t, s.dispute(e, batch))
+	}
+}
+
+func TestDuelsGoOnThoughNoAnswerCanBeSaved(t *testing.T) {
+	s := shared()
+	e := s.create(t, small(t.TempDir()))
+	check(t, os.WriteFile(e.disk.answersDir(), nil, 0o600))
+	s.play(t, e, 1, 1, true)
+	for range 2 {
+		check(t, s.dispute(e, 1))
+		settle(t, e)
+	}
 }

@@ -2,13 +2,16 @@ package replay
 
 import (
 	"maps"
+	"math/rand/v2"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
 // The released engine wrote testdata/released: three undecided batches, and a snapshot of the second.
@@ -24,7 +27,7 @@ func TestAReleasedFolderOpensAndDuels(t *testing.T) {
 		e := must(Open(cfg))
 		require.Equal(t, blobOf(3), e.Resumed().Blob)
 		for batch := uint64(1); batch <= 3; batch++ {
-			require.Equal(t, !surveyed, e.NeedsSurvey(batch))
+			require.Equal(t, surveyed, e.Unsurveyed(0) == 0)
 			roots := must(e.allRoots(batch))
 			if surveyed {
 				saved[batch] = roots
@@ -42,9 +45,32 @@ func TestAReleasedFolderOpensAndDuels(t *testing.T) {
 		check(t, e.Checkpoint(4, nil))
 		check(t, e.Close())
 
-		e = must(Open(small(dir))) // with files of both kinds
+		e = must(Open(small(dir)))
 		require.Equal(t, root, e.Resumed().Root)
 		check(t, e.ReadFinal(func(_ Checkpoint, store *state.Store) { require.Equal(t, saved[1][0], store.Root()) }))
+		eventually(t, "the old files to go", func() bool { return readDirectory(dir).bytes(".part") == 0 })
 		check(t, e.Close())
+	}
+}
+
+func TestAPowerLossAtAnyWriteOfAConversionLosesNothing(t *testing.T) {
+	files := readDirectory("testdata/released")
+	for changes, converted := 0, false; !converted; changes++ {
+		t.Run(strconv.Itoa(changes), func(t *testing.T) {
+			cfg := small(files.write(t))
+			d, log := disktest.Mount(t, cfg.Dir), logTo(&cfg)
+			d.PowerOffAfter(changes)
+			if e, err := Open(cfg); err == nil {
+				converted, _ = true, e.Close()
+			}
+			d.PowerOff()
+			d.PowerOn(rand.New(rand.NewPCG(uint64(changes), 0)))
+			e := must(Open(cfg))
+			defer e.Close()
+			for batch := uint64(1); batch <= 3; batch++ {
+				must(e.allRoots(batch))
+			}
+			require.Empty(t, log())
+		})
 	}
 }

@@ -1,9 +1,9 @@
 package replay
 
 import (
+	"errors"
 	"fmt"
-	"io"
-	"path/filepath"
+	"math"
 
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -11,76 +11,73 @@ import (
 
 // Salvage returns the latest state of a final batch that a damaged directory
 // still leads to. A new engine can start there, and be given the later blocks again.
-func Salvage(cfg Config) (*state.Store, Checkpoint, error) { return folder(cfg).salvage(0) }
+func Salvage(cfg Config) (*state.Store, Checkpoint, error) { return salvage(cfg, 0) }
 
 // Salvage is like the function [Salvage], for an engine that has been closed. It
 // knows more, and needs no file if its final state is whole.
 func (e *Engine) Salvage() (*state.Store, Checkpoint, error) {
-	e.final.mu.Lock()
-	defer e.final.mu.Unlock()
-	if e.final.store != nil && checkRoot(e.final.store, e.final.at) == nil {
-		return e.final.store.Clone(), e.final.at, nil
+	f := &e.final
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.at == endOf(f.checkpoint.Batch) && f.lostBlob == nil {
+		return f.store.Copy(), f.checkpoint, nil
 	}
-	return e.disk.salvage(min(e.decided, e.saved.Batch))
+	return salvage(Config(e.disk), e.catalog.marks().decided)
 }
 
-// salvage takes the snapshot towards the last batch that is known to be final.
-func (d folder) salvage(final uint64) (*state.Store, Checkpoint, error) {
-	onDisk, store, err := d.readSnapshot()
-	if err != nil {
-		return nil, Checkpoint{}, err
-	}
-	files, err := d.files()
-	if err != nil {
-		return nil, Checkpoint{}, err
-	}
-	batches := map[uint64]*batch{}
-	for name, number := range files {
-		if path := d.finalPath(number); name == filepath.Base(path) && d.read(finalFormat, path, number, 0, readNothing) == nil {
-			final = max(final, number)
-		}
-		if filepath.Ext(name) != ".batch" {
-			continue
-		}
-		if b, _, err := d.readBatch(number); err == nil {
-			batches[number], final = b, max(final, b.final)
-		}
-	}
-	target := final
-	for n := min(onDisk, final) + 1; n <= max(onDisk, final); n++ {
-		if d.isWhole(batches[n]) {
-			continue
-		} else if n <= onDisk {
-			return nil, Checkpoint{}, fmt.Errorf("%s: %w: batch %d cannot be undone", d.Dir, disk.ErrDamaged, n)
-		}
-		target = n - 1
-		break
-	}
-	at, err := d.readCheckpoint(target)
-	for err != nil && target > onDisk {
-		target--
-		at, err = d.readCheckpoint(target)
-	}
-	if err != nil {
-		return nil, at, err
-	}
-	e := newEngine(d, batches, at, onDisk, 0)
+// salvage goes as near as it can to the last batch that is known to be final. It changes no file.
+func salvage(cfg Config, decided uint64) (*state.Store, Checkpoint, error) {
+	e := newEngine(cfg)
 	defer e.stop(ErrClosed)
-	return store, at, e.moveToEnd(&cursor{store: store, at: startOf(onDisk + 1)}, target)
+	first, err := e.disk.oldestFinal()
+	if err != nil {
+		return nil, Checkpoint{}, err
+	}
+	if err := e.readCatalog(first); len(e.catalog.batches) == 0 {
+		return nil, Checkpoint{}, err
+	}
+	c := e.newCursor()
+	for target := min(max(decided, e.catalog.decided), e.catalog.saved); ; {
+		at, err := e.disk.readCheckpoint(target)
+		if err == nil {
+			err = e.seek(c, endOf(target), false)
+		}
+		damage, damaged := errors.AsType[*damageError](err)
+		switch {
+		case err == nil:
+			return c.store, at, checkRoot(c.store, at)
+		case !damaged:
+			return nil, at, err
+		case damage.file.format == imageFormat:
+			e.catalog.dropImages(damage.file.Batch, damage.file.Batch+1)
+		case damage.file.Batch > target:
+			e.catalog.dropImages(damage.file.Batch, math.MaxUint64)
+			c.at = position{}
+		case damage.file.Batch > first:
+			target = damage.file.Batch - 1
+		default:
+			return nil, at, err
+		}
+	}
 }
 
-func readNothing(io.Reader) error { return nil }
-
-func (d folder) isWhole(b *batch) bool {
-	if b == nil {
-		return false
+// oldestFinal returns the batch that the file first names. If that is damaged, the last checkpoint shows which images are final.
+func (d folder) oldestFinal() (uint64, error) {
+	first, _, err := d.readLabelled(firstFormat, d.firstPath())
+	if !errors.Is(err, disk.ErrDamaged) {
+		return first, err
 	}
-	for i := range b.parts {
-		p, err := d.readPart(b, i)
-		if err != nil {
-			return false
-		}
-		p.recycle()
+	last, err := d.lastCheckpoint()
+	if err != nil {
+		return 0, err
 	}
-	return true
+	latest, _, err := d.readBatch(last)
+	if err != nil {
+		return 0, err
+	}
+	images, err := listKind(d.imagesDir(), ".image")
+	if len(images) == 0 {
+		return 0, errors.Join(fmt.Errorf("%s: %w: it has no image", d.Dir, disk.ErrDamaged), err)
+	}
+	return min(images[0].batch, latest.Final), nil
 }

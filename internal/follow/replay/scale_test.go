@@ -62,7 +62,7 @@ func (c *fullChain) advance() {
 			must(0, c.Checkpoint(batch, nil))
 		}
 	})
-	c.mirror.following.Wait()
+	c.mirror.surveying.Wait()
 	c.slowest, c.wall, c.cpu = max(c.slowest, time.Since(start)), c.wall+time.Since(start), c.cpu+cpuTime()-cpu
 }
 
@@ -81,7 +81,7 @@ func BenchmarkFullWindow(b *testing.B) {
 	b.ReportMetric(c.slowest.Seconds(), "s/slowest-block")
 	b.ReportMetric(c.wall.Seconds()/float64(c.height), "s/block")
 	b.ReportMetric(float64(c.cpu)/float64(c.txs), "cpu-ns/tx")
-	b.ReportMetric(float64(bytesOfFiles(cfg.Dir, "0*"))/float64(c.txs), "disk-B/tx")
+	b.ReportMetric(float64(bytesOfFiles(cfg.Dir, "0*/*"))/float64(c.txs), "disk-B/tx")
 	timed := func(what string, work func()) {
 		start := time.Now()
 		pprof.Do(context.Background(), pprof.Labels("stage", what), func(context.Context) { work() })
@@ -97,7 +97,8 @@ func BenchmarkFullWindow(b *testing.B) {
 	frames, roots := map[uint64][]uint32{}, map[uint64][]merkle.Hash{}
 	timed("third-splits", func() {
 		for batch := uint64(1); batch <= *fullBatches; batch++ {
-			random, stretches := rand.New(rand.NewPCG(batch, 0)), c.batch(batch).frames()/StretchFrames
+			b, _ := c.catalog.batch(batch)
+			random, stretches := rand.New(rand.NewPCG(batch, 0)), int(b.Frames)/StretchFrames
 			for _, stretch := range random.Perm(stretches)[:min(stretches, *fullDuels/int(*fullBatches)+1)] {
 				frames[batch] = append(frames[batch], uint32(stretch*StretchFrames+1+random.IntN(StretchFrames-1)))
 			}

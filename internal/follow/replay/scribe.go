@@ -8,78 +8,87 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// maxUnwrittenBytes of parts may wait for the disk before Publish does: over five minutes at 40,000 transactions a second.
+// maxUnwrittenBytes of frames and journals may wait for the disk before Publish does: over five minutes at 40,000 transactions a second.
 const maxUnwrittenBytes = 1 << 30
 
-// scribe makes the engine's small writes, in order, behind those who ask for them. A part can be read
-// from memory until it is written. So a frozen disk holds up no move, and replay only once the room is used.
+// scribe changes files, in order, behind those who ask for that. A file can be read from
+// memory until it is written. So a frozen disk holds up no move, and replay only once the room is used.
 type scribe struct {
-	room  *semaphore.Weighted
-	parts sync.Map // each unwritten *part, by its partKey
-	more  chan struct{}
+	room      *semaphore.Weighted
+	roomBytes int64
+	unwritten sync.Map // each file's *[][]byte, by its path
+	more      chan struct{}
 
-	mu     sync.Mutex
-	writes []func() error // a few for each batch, besides the parts
+	mu    sync.Mutex
+	tasks []func() error // a few for each batch, besides those that take room
 }
 
-type partKey struct {
-	batch  uint64
-	number int
-}
-
-func newScribe() *scribe {
-	return &scribe{room: semaphore.NewWeighted(maxUnwrittenBytes), more: make(chan struct{}, 1)}
+func newScribe(roomBytes int64) *scribe {
+	return &scribe{room: semaphore.NewWeighted(roomBytes), roomBytes: roomBytes, more: make(chan struct{}, 1)}
 }
 
 // queue never waits.
-func (s *scribe) queue(write func() error) {
+func (s *scribe) queue(task func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.writes = append(s.writes, write)
+	s.tasks = append(s.tasks, task)
 	signal(s.more)
 }
 
-// queuePart waits for room, until ctx ends.
-func (s *scribe) queuePart(ctx context.Context, key partKey, p *part, write func() error) {
-	bytes := min(int64(p.info.Bytes), maxUnwrittenBytes)
-	if s.room.Acquire(ctx, bytes) != nil {
-		return
+func sizeOf(pieces [][]byte) (bytes int64) {
+	for _, piece := range pieces {
+		bytes += int64(len(piece))
 	}
-	s.parts.Store(key, p)
+	return bytes
+}
+
+// write queues a file. It waits for room, until ctx ends.
+func (s *scribe) write(ctx context.Context, f file, pieces ...[]byte) error {
+	bytes := min(sizeOf(pieces), s.roomBytes)
+	if s.room.Acquire(ctx, bytes) != nil {
+		return context.Cause(ctx)
+	}
+	s.hold(f, pieces, bytes, func() error { return f.write(pieces...) })
+	return nil
+}
+
+// hold keeps a file, for which the caller has taken that much room, until write has had its turn.
+func (s *scribe) hold(f file, pieces [][]byte, bytes int64, write func() error) {
+	s.unwritten.Store(f.path, &pieces)
 	s.queue(func() error {
 		if err := write(); err != nil {
 			return err
 		}
-		s.parts.Delete(key)
+		s.unwritten.CompareAndDelete(f.path, &pieces)
 		s.room.Release(bytes)
 		return nil
 	})
 }
 
-// unwritten returns a copy of a part that is not on disk yet, or nil. A reader takes the journals of its part, and uses its memory again.
-func (s *scribe) unwritten(key partKey) *part {
-	waiting, found := s.parts.Load(key)
-	if !found {
-		return nil
+// read is [file.read], for a file that may not be written yet.
+func (s *scribe) read(f file, buffer *[]byte, decode func([]byte) bool) error {
+	if pieces, waits := s.unwritten.Load(f.path); waits {
+		return f.decode(slices.Concat(*pieces.(*[][]byte)...), decode)
 	}
-	copied := new(part)
-	for _, w := range waiting.(*part).waves {
-		copied.add(&wave{frames: slices.Clone(w.frames), authentic: slices.Clone(w.authentic), journal: slices.Clone(w.journal)})
-	}
-	return copied
+	return f.read(buffer, decode)
 }
 
-// work makes the writes that wait, until one fails or ctx ends.
+// work does the tasks that wait, until one fails or ctx ends.
 func (s *scribe) work(ctx context.Context) error {
 	s.mu.Lock()
-	writes := s.writes
-	s.writes = nil
+	tasks := s.tasks
+	s.tasks = nil
 	s.mu.Unlock()
-	for i := 0; i < len(writes) && ctx.Err() == nil; i++ {
-		if err := writes[i](); err != nil {
+	for i := 0; i < len(tasks) && ctx.Err() == nil; i++ {
+		if err := tasks[i](); err != nil {
 			return err
 		}
-		writes[i] = nil // and with it the part
+		tasks[i] = nil // and with it the file
 	}
 	return nil
+}
+
+// employ runs a scribe until the engine stops.
+func (e *Engine) employ(s *scribe) {
+	serve(e, s.more, func(struct{}) error { return s.work(e.stopped) })
 }

@@ -4,27 +4,46 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
+func TestEveryStretchHasItsRootWithNoProbeAlsoAfterARestart(t *testing.T) {
+	s, cfg := shared(), small(t.TempDir())
+	e := s.create(t, cfg)
+	s.play(t, e, 1, 5, true)
+	for range 2 {
+		for batch := uint64(1); batch <= 5; batch++ {
+			for f := 0; f < len(s.batches[batch].roots); f += int(cfg.stretchFrames) {
+				root, _ := e.KnownRoot(batch, uint32(f))
+				require.Equal(t, s.batches[batch].roots[f], root)
+			}
+		}
+		require.Zero(t, e.probeCount())
+		check(t, e.Close())
+		e = must(Open(cfg))
+	}
+	check(t, e.Close())
+}
+
 // One move now and then must not leave a window of batches unsurveyed.
-func TestSurveysGoOnBetweenMovesAndNotDuringThem(t *testing.T) {
-	s := shared()
-	e := s.create(t, small(t.TempDir()))
-	e.Hold(true)
-	e.SkipSurveysThrough(6)
+func TestAWatcherThatIsGivenAKeySurveysBetweenMovesAndNotDuringThem(t *testing.T) {
+	s, cfg := shared(), small(t.TempDir())
+	cfg.Watcher = true
+	e := s.create(t, cfg)
 	s.play(t, e, 1, 6, true)
+	check(t, e.Close())
+	cfg.Watcher, cfg.Held = false, true
+	e = must(Open(cfg))
+	defer e.Close()
 	check(t, s.dispute(e, 1))
 	check(t, s.dispute(e, 4))
-	for batch := uint64(1); batch <= 7; batch++ {
-		if want := batch != 1 && batch != 4 && batch != 7; e.NeedsSurvey(batch) != want {
-			t.Errorf("NeedsSurvey(%d) is not %v", batch, want)
-		}
-	}
+	require.Equal(t, 4, e.Unsurveyed(0))
 	e.Hold(false)
 	eventually(t, "the surveys", func() bool {
 		check(t, s.dispute(e, 1))
-		return !e.NeedsSurvey(6)
+		return e.Unsurveyed(0) == 0
 	})
 	for batch := uint64(1); batch <= 6; batch++ {
 		check(t, s.dispute(e, batch))
@@ -50,8 +69,7 @@ func TestTheFinalStateWaitsForMoves(t *testing.T) {
 	check(t, s.dispute(e, 4))
 }
 
-// Going back over a window of batches takes one core half a minute.
-func TestARestartAnswersBeforeItRebuildsTheFinalState(t *testing.T) {
+func TestARestartAnswersBeforeItLoadsTheFinalState(t *testing.T) {
 	s, dir := shared(), t.TempDir()
 	e := s.create(t, small(dir))
 	s.play(t, e, 1, 8, true)
@@ -74,7 +92,7 @@ func TestARestartAnswersBeforeItRebuildsTheFinalState(t *testing.T) {
 		t.Error("the final state went ahead of the moves")
 	default:
 	}
-	e.Finalize(11) // beyond where the cursor was left
+	e.Finalize(11)
 	e.Hold(false)
 	s.finalize(t, e, 11)
 	check(t, s.dispute(e, 12))
@@ -105,4 +123,24 @@ func TestTheFinalStateAdvancesThoughMovesNeverCease(t *testing.T) {
 	defer e.Close()
 	e.Finalize(5)
 	reaches(5)
+}
+
+// Work that was put off would be paid for from a duel's clock, and no lag would show it.
+func TestAnEngineThatIsBehindOrDuellingPutsOffNoSurvey(t *testing.T) {
+	for _, duelling := range []bool{false, true} {
+		s := shared()
+		e := s.create(t, small(t.TempDir()))
+		e.Hold(duelling)
+		e.SkipSurveysThrough(1)
+		next := e.Prepare(1, s.blocks[0])
+		for height := uint64(1); height <= 6*batchBlocks; height++ {
+			b := next
+			next = e.Prepare(height+1, s.blocks[height])
+			if check(t, e.Apply(b, nil, nil)); height%batchBlocks == 0 {
+				must(e.Seal(height / batchBlocks))
+			}
+		}
+		require.Equal(t, 1, e.Unsurveyed(0))
+		require.Zero(t, e.Unsurveyed(1))
+	}
 }

@@ -10,16 +10,11 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
-const (
-	// StretchFrames is the width of a part of the game's second split. No wave crosses
-	// a multiple of it, so a survey has every root that the first two splits need.
-	StretchFrames = 64
-	// sharedWork is how much of a stretch's work may be in frames that share a wave.
-	// The third split has to run those again, and this bounds what an operator can make that cost.
-	sharedWork = 12 * frame.MaxFrameWork
-)
+// StretchFrames is the width of a part of the game's second split. No wave crosses
+// a multiple of it, so a survey has every root that the first two splits need.
+const StretchFrames = 64
 
-// wave is a run of frames of one block, with their net change.
+// wave is a run of frames, with their net change. Replay makes one of each stretch, and cuts it where a block ends.
 type wave struct {
 	frames    []frame.Placed
 	authentic []bool
@@ -27,40 +22,12 @@ type wave struct {
 	leaves    []merkle.Hash // of the frames, if the engine has just run them and may duel
 }
 
-// waveCutter decides where the waves of a batch end.
-type waveCutter struct {
-	batch  uint64
-	frames int    // so far
-	shared uint32 // of the present stretch's work
+// cut returns the frames from first up to end.
+func (w *wave) cut(first, end uint32) *wave {
+	return &wave{frames: w.frames[first:end], authentic: w.authentic[first:end]}
 }
 
-// nextStretch returns how many frames are in each of a block's next waves, as far as the stretch or the ledger's block goes.
-func (c *waveCutter) nextStretch(frames []frame.Placed, stretch int) (counts []int) {
-	for len(counts) == 0 || len(frames) > 0 && c.frames%stretch != 0 && !frames[0].First {
-		count := c.next(frames, stretch)
-		counts, frames = append(counts, count), frames[count:]
-	}
-	return counts
-}
-
-// next returns how many of a block's remaining frames make the next wave.
-func (c *waveCutter) next(frames []frame.Placed, stretch int) (count int) {
-	if c.frames%stretch == 0 {
-		c.shared = 0
-	}
-	for _, f := range frames[:min(len(frames), stretch-c.frames%stretch)] {
-		_, work := frame.Cost(f.Kind, f.Bytes)
-		if c.shared+work > sharedWork || count > 0 && f.First {
-			break
-		}
-		count, c.shared = count+1, c.shared+work
-	}
-	count = max(count, 1)
-	c.frames += count
-	return count
-}
-
-func (d folder) stretch() int { return cmp.Or(d.stretchFrames, StretchFrames) }
+func (d folder) stretch() uint32 { return cmp.Or(d.stretchFrames, StretchFrames) }
 
 var journalBuffers = sync.Pool{New: func() any { return new(state.Journal) }}
 

@@ -87,7 +87,7 @@ func (b *brakeman) swapHeartbeats(ctx context.Context, params game.Params, pace 
 
 func (b *brakeman) canDefend() bool {
 	h, view := b.head.get(), b.ledger.get()
-	if h == nil || h.diverged() || view.challenger == nil || b.unsurveyed(h, view) > 0 {
+	if h == nil || h.diverged() || view.challenger == nil || b.engine.Unsurveyed(view.final.Batch) > 0 {
 		return false
 	}
 	return cmp.Or(view.challenger.Trouble, view.challenger.Shortage, view.challenger.Delay) == ""

@@ -134,7 +134,7 @@ func TestDamageToAnyFileIsMended(t *testing.T) {
 	damaged := map[string]*peer{}
 	for _, pattern := range []string{
 		"checkpoint-*", "history/chain", "history/00000000.meta", "history/00000000.log", "history/00000000.index", "history/*.log",
-		"replay/snapshot", "replay/*.batch", "replay/*.part",
+		"replay/first", "replay/images/*", "replay/*/*.batch", "replay/*/*.journal",
 	} {
 		twin := w.watcher()
 		twin.config.HistoryMiB = p.config.HistoryMiB

@@ -28,8 +28,11 @@ func (n *node) diskReserve() int64 {
 	return reserveBytes + reserveBytesPerAccount*int64(n.genesis.Opening.Accounts)
 }
 
-func (n *node) engineConfig() replay.Config {
-	return replay.Config{Dir: filepath.Join(n.data, "replay"), Chain: n.id, Watcher: n.key == nil, Held: n.startHeld}
+func (n *node) engineConfig(ctx context.Context) replay.Config {
+	return replay.Config{
+		Dir: filepath.Join(n.data, "replay"), Chain: n.id, Watcher: n.key == nil, Held: n.startHeld,
+		Refetch: follow.Refetcher(ctx, n.genesis, n.up), Spare: n.spareMemory, Log: n.log,
+	}
 }
 
 func (n *node) historyDir() string { return filepath.Join(n.data, "history") }
@@ -43,7 +46,7 @@ func isDamage(err error) bool {
 // Resume implements [follow.Machine]. If the node's files are damaged, it goes back to what is left of them.
 func (f *follower) Resume(ctx context.Context) (*ledger.State, error) {
 	if f.rebuild == nil {
-		engine, err := replay.Open(f.engineConfig())
+		engine, err := replay.Open(f.engineConfig(ctx))
 		if errors.Is(err, replay.ErrEmpty) {
 			return nil, follow.ErrEmpty
 		} else if err == nil {
@@ -52,15 +55,11 @@ func (f *follower) Resume(ctx context.Context) (*ledger.State, error) {
 				return base, nil
 			}
 		}
-		switch {
-		case errors.Is(err, replay.ErrLean):
-			f.log.Warn("replaying the undecided batches again, so that this node can defend them", "reason", err)
-		case isDamage(err):
-			f.log.Warn("a file is damaged; going back to the last final state", "error", err)
-		default:
+		if !isDamage(err) {
 			return nil, err
 		}
-		f.rebuild = &rebuild{start: f.salvaged(replay.Salvage(f.engineConfig()))}
+		f.log.Warn("a file is damaged; going back to the last final state", "error", err)
+		f.rebuild = &rebuild{start: f.salvaged(replay.Salvage(f.engineConfig(ctx)))}
 	}
 	start := f.rebuild.start
 	f.rebuild = nil
@@ -84,14 +83,14 @@ func (n *node) salvaged(cells *state.Store, at replay.Checkpoint, err error) *fo
 }
 
 // Adopt implements [follow.Machine].
-func (f *follower) Adopt(_ context.Context, start follow.Start) error {
+func (f *follower) Adopt(ctx context.Context, start follow.Start) error {
 	if f.engine != nil {
 		return &rebuild{start: &start}
 	}
 	if chain, err := historyChainFormat.ReadBytes(f.historyChainPath()); err == nil && string(chain) != string(f.id[:]) {
 		return fmt.Errorf("%s is of another chain: delete it", f.historyDir())
 	}
-	if err := replay.Remove(f.engineConfig()); err != nil {
+	if err := replay.Remove(f.engineConfig(ctx)); err != nil {
 		return err
 	}
 	trustedBefore, unknown := f.readTrust()
@@ -104,7 +103,7 @@ func (f *follower) Adopt(_ context.Context, start follow.Start) error {
 		return err
 	}
 	at := replay.Checkpoint{Batch: start.Batch, Height: start.Ledger.Height(), Root: start.Root, Blob: start.Ledger.Marshal()}
-	engine, err := replay.Create(f.engineConfig(), start.Cells, at)
+	engine, err := replay.Create(f.engineConfig(ctx), start.Cells, at)
 	if err == nil {
 		_, err = f.open(engine)
 	}

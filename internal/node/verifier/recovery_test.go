@@ -66,7 +66,7 @@ func TestAnOldDiskComesBackOnALedgerThatPrunes(t *testing.T) {
 	require.Equal(t, first.Number, must(p.GetTransaction(t.Context(), byID(first.Id))).Transaction.Number, "what it had is kept")
 }
 
-func TestALoneDefenderWinsThoughItsJournalIsDamaged(t *testing.T) {
+func TestALoneDefenderWinsThoughItsFramesAreDamaged(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{genesis: slower})
 	honest := w.challenger()
@@ -75,14 +75,15 @@ func TestALoneDefenderWinsThoughItsJournalIsDamaged(t *testing.T) {
 	honest.start()
 	report := w.attack(liar.MovedCent, cast.Attack{Batch: 1})
 	at := w.trade(3)
-	journal := filepath.Join(honest.home, "data", "replay", "0000000001-0.part")
+	frames := filepath.Join(honest.home, "data", "replay", "0000000000", "0000000001-0.frames")
 	honest.until("it must move", func(s *status) bool {
-		return s.Challenger.GetMovesDue() > 0 && len(must(filepath.Glob(journal))) > 0
+		return s.Challenger.GetMovesDue() > 0 && len(must(filepath.Glob(frames))) > 0
 	})
-	damage(t, journal)
+	damage(t, frames)
 	moves.open()
 	report()
 	honest.settle(at)
 	requireWon(t, honest.dispute(1), 1)
-	require.Contains(t, honest.log(), "a file is damaged")
+	require.Contains(t, honest.log(), "a file is damaged; running its batch again")
+	require.NotContains(t, honest.log(), "going back")
 }

@@ -128,7 +128,7 @@ func TestQuietChainRestartsFromARecentBlock(t *testing.T) {
 	w.until("the checkpoint has been renewed", func() bool { return saves.Load() >= 3 })
 	p.stop()
 	stopped := &node{data: filepath.Join(p.home, "data"), id: w.g.ID()}
-	engine := must(replay.Open(stopped.engineConfig()))
+	engine := must(replay.Open(stopped.engineConfig(t.Context())))
 	saved := must(stopped.readCheckpoint(engine.Resumed()))
 	check(t, engine.Close())
 	if height := must(ledger.Unmarshal(w.g, saved.Chain)).Height(); height < at.Height+min(quietBlocks, w.g.Game.Window) {

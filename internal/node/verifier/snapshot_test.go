@@ -47,7 +47,7 @@ func TestAMissingStateFileDoesNotCostHistory(t *testing.T) {
 	end := p.reach(source.settle(w.trade(3)))
 	must(source.ProveBalance(t.Context(), &api.ProveBalanceRequest{}))
 	p.stop()
-	check(t, os.Remove(filepath.Join(p.home, "data", "replay", "snapshot")))
+	check(t, os.Remove(filepath.Join(p.home, "data", "replay", "first")))
 	p.config.Snapshot = []string{source.config.Listen}
 	p.gateAt("refill").shut(t)
 	p.start()
@@ -98,7 +98,7 @@ func TestABatchThatWasDecidedBeforeAReturnToTheFinalStateIsNotLeftOutOfHistory(t
 	w.post(w.traffic.Frame(1))
 	data := filepath.Join(p.home, "data")
 	w.until("a third checkpoint says that the second batch is final", func() bool {
-		return len(must(filepath.Glob(filepath.Join(data, "replay", "*03.batch")))) > 0
+		return len(must(filepath.Glob(filepath.Join(data, "replay", "*", "*03.batch")))) > 0
 	})
 	p.stop()
 
@@ -149,7 +149,7 @@ func TestAWatcherThatIsGivenAKeySaysWhatItHasNotSurveyed(t *testing.T) {
 	w.trade(1)
 	p.until("it has checked a batch", func(s *status) bool { return s.CheckedBatch >= 1 })
 	w.until("it has saved it", func() bool {
-		return len(must(filepath.Glob(filepath.Join(p.home, "data", "replay", "*1.batch")))) > 0
+		return len(must(filepath.Glob(filepath.Join(p.home, "data", "replay", "*", "*1.batch")))) > 0
 	})
 	p.stop()
 

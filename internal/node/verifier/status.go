@@ -139,7 +139,7 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 		add(c.Spare != "", "no_spare_bond", "%s", c.Spare)
 		add(c.BarredFrom != 0, "barred", "a decree bars this node's stake from braking after block %d; it then needs a second bond to brake", c.BarredFrom)
 		add(c.Shortage != "", "low_memory", "%s", c.Shortage)
-		owed := n.unsurveyed(a.head, a.view)
+		owed := n.engine.Unsurveyed(a.view.final.Batch)
 		add(owed > 0, "unsurveyed", "%d undecided batches still need their survey, which a duel would pay for from its clock", owed)
 		// The challenger speaks only after a block, so it cannot say that none comes.
 		unseen := n.contact.unseen()
@@ -153,16 +153,6 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 		add(current && c.Duels > 0 && left < params.Clock/4, "low_clock", "a duel's clock may have only %d blocks left", left)
 	}
 	return alerts
-}
-
-// unsurveyed counts the undecided batches that were replayed with no key, or whose surveys were lost.
-func (n *node) unsurveyed(h *head, view *ledgerView) (count int) {
-	for batch := view.final.Batch + 1; batch <= h.truth.Last(); batch++ {
-		if n.engine.NeedsSurvey(batch) {
-			count++
-		}
-	}
-	return count
 }
 
 // reportAlerts logs and counts each alert when it starts, and logs when it ends.

@@ -121,6 +121,27 @@ func (f Format) ReadInto(buffer []byte, path string) ([]byte, error) {
 	return buffer, nil
 }
 
+// ReadParts passes read the body of a file whose parts have checksums of their own. It checks only the header.
+func (f Format) ReadParts(path string, read func(*io.SectionReader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	header, size := make([]byte, headerBytes), info.Size()-headerBytes-checksumBytes
+	if _, err := file.ReadAt(header, 0); err != nil || size < 0 || !bytes.Equal(header, f.header()) {
+		return f.Read(path, func(*bufio.Reader) error { return ErrDamaged }) // which says what is wrong
+	}
+	if err := read(io.NewSectionReader(file, headerBytes, size)); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
 // CheckSum reads a file of that size, in any [Format], and reports whether it is what was written.
 func CheckSum(file io.Reader, size int64) error {
 	if size < headerBytes+checksumBytes {

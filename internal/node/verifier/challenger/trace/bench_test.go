@@ -135,7 +135,6 @@ func benchmarkDuels(b *testing.B, engine *replay.Engine) {
 	for batch := uint64(1); batch <= fullBatches; batch++ {
 		count, _, err := engine.End(batch)
 		require.NoError(b, err)
-		require.Eventually(b, func() bool { return !engine.NeedsSurvey(batch) }, time.Hour, time.Millisecond)
 		frames[batch] = int(count)
 	}
 	// A duel's earlier moves have made the engine load its probe.

@@ -9,7 +9,7 @@ import (
 const (
 	// maxCachedRuns is twice the duels that one stake can be in.
 	maxCachedRuns = 2560
-	// maxCachedBytes holds 350 ordinary frames, but only some of the heaviest.
+	// maxCachedBytes holds 350 ordinary frames, but only some of the heaviest. The source saves the others.
 	maxCachedBytes = 1 << 30
 )
 
@@ -22,7 +22,6 @@ type runKey struct {
 type runCache struct {
 	runs         *simplelru.LRU[runKey, *machine.Run]
 	bytes, limit int
-	extra        int // beyond the limit, while passes are slow
 }
 
 func newRunCache(limit int) *runCache {
@@ -40,7 +39,7 @@ func (c *runCache) get(key runKey) *machine.Run {
 func (c *runCache) add(key runKey, run *machine.Run) {
 	c.runs.Remove(key)
 	c.runs.Add(key, run)
-	for c.bytes += run.Bytes(); c.bytes > c.limit+c.extra; {
+	for c.bytes += run.Bytes(); c.bytes > c.limit; {
 		c.runs.RemoveOldest()
 	}
 }

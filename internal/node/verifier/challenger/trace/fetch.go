@@ -15,8 +15,8 @@ import (
 const (
 	// gatherTime lets the moves that one block made due join the same sweep.
 	gatherTime = 5 * time.Millisecond
-	// maxFetch bounds the witnesses of one pass. Outside the cache, two passes' are in memory at
-	// most, and the heaviest takes 12 MB.
+	// maxFetch bounds the witnesses of one pass. Outside the cache, those of each probe's pass and one
+	// more are in memory at most, and the heaviest takes 12 MB.
 	maxFetch = 32
 )
 
@@ -28,7 +28,7 @@ type request struct {
 	root      merkle.Hash
 	run       *machine.Run
 	fetched   bool       // its run came from a pass, and not from the cache
-	done      chan error // unless it wants a root, nil means that run is set and that the caller holds a core
+	done      chan error // unless it wants a root, nil means that the caller holds a core, and that run is set or needs no pass
 }
 
 // needsSurvey says that it costs as much as a hundred other requests.
@@ -49,12 +49,12 @@ func (t *Trace) await(r *request) error {
 	if r.run == nil && !r.wantsRoot {
 		r.run = t.runs.get(r.key)
 	}
-	if r.run != nil {
+	if r.run != nil || !r.wantsRoot && t.source.HasWitness(r.key.batch, r.key.index) {
 		t.ready = append(t.ready, r)
 		t.dispatch()
-	} else if t.waiting = append(t.waiting, r); !t.fetching {
-		t.fetching = true
-		go t.fetch()
+	} else {
+		t.waiting = append(t.waiting, r)
+		t.addFetcher()
 	}
 	t.mu.Unlock()
 	err := <-r.done
@@ -84,7 +84,7 @@ func (t *Trace) dispatch() {
 		t.ready = slices.DeleteFunc(t.ready, func(r *request) bool { return r == first })
 		first.done <- nil
 	}
-	t.dispatched.Signal()
+	t.dispatched.Broadcast()
 }
 
 func dropAbandoned(requests []*request) []*request {
@@ -97,25 +97,25 @@ func dropAbandoned(requests []*request) []*request {
 	})
 }
 
+// addFetcher needs the lock.
+func (t *Trace) addFetcher() {
+	if len(t.waiting) > 0 && t.fetchers < t.source.Probes() {
+		t.fetchers++
+		go t.fetch()
+	}
+}
+
 // fetch serves the waiting requests until there are none.
 func (t *Trace) fetch() {
 	time.Sleep(gatherTime)
-	for from := uint64(0); ; {
-		batch, requests := t.next(from)
-		if requests == nil {
-			return
-		}
+	for batch, requests := t.next(); requests != nil; batch, requests = t.next() {
 		t.handOut(requests, t.load(batch, requests))
-		from = batch
-		if len(requests) < maxFetch { // or else the batch may have more
-			from++
-		}
 	}
 }
 
 // next takes the requests for the next pass. That overlaps the last one's
 // emulation and goes no further ahead, so witnesses cannot pile up.
-func (t *Trace) next(from uint64) (batch uint64, requests []*request) {
+func (t *Trace) next() (batch uint64, requests []*request) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for t.unusedWitnesses() > maxFetch {
@@ -123,12 +123,15 @@ func (t *Trace) next(from uint64) (batch uint64, requests []*request) {
 	}
 	t.waiting = dropAbandoned(t.waiting)
 	if len(t.waiting) == 0 {
-		t.fetching = false
+		t.sweptTo = 0
+	}
+	if len(t.waiting) == 0 || t.fetchers > t.source.Probes() {
+		t.fetchers--
 		return 0, nil
 	}
 	slices.SortFunc(t.waiting, byUrgency)
 	pressing := t.waiting[:countPressing(t.waiting, time.Now())]
-	batch = nextBatch(pressing, from)
+	batch = nextBatch(pressing, t.sweptTo)
 	// If they need several passes, each goes on from where the last stopped.
 	slices.SortStableFunc(pressing, func(a, b *request) int { return cmp.Compare(a.key.index, b.key.index) })
 	// Other witnesses are on the way and cost little, which a survey does not.
@@ -143,6 +146,11 @@ func (t *Trace) next(from uint64) (batch uint64, requests []*request) {
 		}
 		return taken
 	})
+	t.sweptTo = batch
+	if len(requests) < maxFetch { // or else the batch may have more
+		t.sweptTo++
+	}
+	t.addFetcher()
 	return batch, requests
 }
 
@@ -204,7 +212,6 @@ func (t *Trace) load(batch uint64, requests []*request) error {
 	if err != nil {
 		return err
 	}
-	extra := t.source.WitnessRoom()
 	for i, index := range indexes {
 		run, err := t.newRun(batch, index, &witnesses[i])
 		if err != nil {
@@ -214,7 +221,6 @@ func (t *Trace) load(batch uint64, requests []*request) error {
 			r.run, r.fetched = run, true
 		}
 		t.mu.Lock()
-		t.runs.extra = extra
 		t.runs.add(runKey{batch, index}, run)
 		t.mu.Unlock()
 	}

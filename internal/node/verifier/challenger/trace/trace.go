@@ -6,8 +6,8 @@
 // of the first two at hand, and runs 64 frames again for the third. The
 // rest fall inside one frame, which is emulated from a witness of the state.
 //
-// Fetching a witness, or the third split, costs a pass over the batch, however many frames are
-// asked for. So callers should ask for all their duels at once, each through a
+// Fetching a witness, or the third split, costs a pass: a probe goes to the batch, and through it to
+// each frame that is asked for. So callers should ask for all their duels at once, each through a
 // [Job] of its own: requests that wait together share a pass, and the package
 // limits the cores and the memory that they use.
 //
@@ -38,7 +38,8 @@ type Source interface {
 	KnownRoot(batch uint64, frame uint32) (root merkle.Hash, ok bool)
 	FrameRoots(batch uint64, frames []uint32) ([]merkle.Hash, error)
 	Witnesses(batch uint64, frames []uint32) ([]replay.Witness, error)
-	WitnessRoom() int
+	HasWitness(batch uint64, frame uint32) bool
+	Probes() int
 	Hold(on bool)
 	ExpectDuel()
 }
@@ -55,8 +56,9 @@ type Trace struct {
 	restored map[uint64]frame.ChainID
 	// Requests wait for a pass, and are then ready for a core. Their callers block, which bounds them.
 	waiting, ready []*request
-	busy           int // requests that have not finished
-	fetching       bool
+	busy           int    // requests that have not finished
+	fetchers       int    // goroutines that make passes, one for each of the source's probes at most
+	sweptTo        uint64 // the next pass is over this batch, or the first after it
 	// freeCores counts the emulations that may still start. A quarter of the
 	// cores are left out, or replay and the engine's passes would queue behind them.
 	freeCores  int
@@ -234,8 +236,13 @@ func (j *Job) withRun(batch uint64, index uint32, use func(*machine.Run) error) 
 		r.run = j.run
 	}
 	if err = t.await(r); err == nil {
-		j.key, j.run = r.key, r.run
-		err = use(r.run)
+		if r.run == nil { // the source has saved its witness
+			err = t.load(batch, []*request{r})
+		}
+		if err == nil {
+			j.key, j.run = r.key, r.run
+			err = use(r.run)
+		}
 		t.finish(1)
 	}
 	if err != nil {

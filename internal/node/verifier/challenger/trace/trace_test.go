@@ -31,6 +31,7 @@ var (
 type rollup struct {
 	*replay.Engine
 	batches map[uint64]machine.Batch
+	probes  int
 	passes  atomic.Int64
 	gate    func() error // called at the start of each pass, if set
 }
@@ -44,6 +45,8 @@ func (r *rollup) Witnesses(batch uint64, frames []uint32) ([]replay.Witness, err
 	}
 	return r.Engine.Witnesses(batch, frames)
 }
+
+func (r *rollup) Probes() int { return max(1, r.probes) }
 
 func newRollup(t testing.TB, accounts, batches, frames, txsPerFrame int, options ...func(*replay.Engine)) *rollup {
 	population, store := workload.NewPopulation(1, accounts), state.New()
@@ -70,13 +73,6 @@ func newRollup(t testing.TB, accounts, batches, frames, txsPerFrame int, options
 		r.batches[batch] = machine.Batch{Chain: testChain, Frames: merkle.Root(leaves), Count: uint32(frames)}
 	}
 	return r
-}
-
-func (r *rollup) survey(t testing.TB) {
-	for batch := range uint64(len(r.batches)) {
-		_, err := r.FrameRoots(batch+1, []uint32{0})
-		require.NoError(t, err)
-	}
 }
 
 var errDisagree = errors.New("the ledger's step does not give the trace's hash")
@@ -150,8 +146,7 @@ func TestEachBatchIsTracedUnderItsOwnSigningID(t *testing.T) {
 	}
 }
 
-// After a start on an empty disk, that would be most of the work.
-func TestMovesInsideAFrameNeedNoSurvey(t *testing.T) {
+func TestMovesInABatchThatHadNoSurvey(t *testing.T) {
 	r := newRollup(t, 100, 2, 3, 5, held)
 	trace, split := New(unreleased{r}, testChain), make([]uint64, 64)
 	for i := range split {
@@ -162,10 +157,8 @@ func TestMovesInsideAFrameNeedNoSurvey(t *testing.T) {
 	require.NoError(t, r.step(trace, 2, split[63]-1))
 	require.NoError(t, r.step(trace, 1, machine.Position(2, 700)))
 	require.NoError(t, r.step(trace, 1, machine.BatchSteps-1))
-	require.True(t, r.NeedsSurvey(1) && r.NeedsSurvey(2))
 
-	r.survey(t)
-	surveyed, err := trace.Hashes(2, split)
+	surveyed, err := New(newRollup(t, 100, 2, 3, 5), testChain).Hashes(2, split)
 	require.NoError(t, err)
 	require.Equal(t, surveyed, hashes)
 }
@@ -210,7 +203,6 @@ func (t *Trace) queued() int {
 func TestWaitingRequestsShareAPass(t *testing.T) {
 	const batches, frames = 3, maxFetch + 10
 	r := newRollup(t, 100, batches, frames, 1)
-	r.survey(t)
 	trace := New(r, testChain)
 	began, release := make(chan struct{}), make(chan struct{})
 	r.gate = sync.OnceValue(func() error {
@@ -240,6 +232,7 @@ func TestWaitingRequestsShareAPass(t *testing.T) {
 func TestAFullCacheCostsOnlyTime(t *testing.T) {
 	const frames, limit = 40, 1 << 20
 	r := newRollup(t, 100, 2, frames, 4)
+	r.probes = 3
 	trace := New(r, testChain)
 	trace.runs.limit = limit
 	var duels errgroup.Group
@@ -256,17 +249,17 @@ func TestAFullCacheCostsOnlyTime(t *testing.T) {
 	require.LessOrEqual(t, trace.runs.bytes, limit)
 }
 
-// busy is a rollup whose passes would be slow.
-type busy struct{ *rollup }
-
-func (busy) WitnessRoom() int { return 1 << 30 }
-
-func TestSlowPassesAreNotRepeatedForWantOfCache(t *testing.T) {
+func TestADuelNeedsNoSecondPassForWantOfCache(t *testing.T) {
 	r := newRollup(t, 100, 1, 3, 4)
-	trace := New(busy{r}, testChain)
+	trace := New(r, testChain)
 	trace.runs.limit = 1
-	for move := range uint32(9) {
+	for index := range uint32(3) {
+		require.NoError(t, r.step(trace, 1, machine.Position(index, 100)))
+	}
+	trace.mu.Lock()
+	trace.fetchers += 100 // so no pass can start
+	trace.mu.Unlock()
+	for move := range uint32(6) {
 		require.NoError(t, r.step(trace, 1, machine.Position(move%3, 100)))
 	}
-	require.EqualValues(t, 3, r.passes.Load())
 }
