@@ -23,6 +23,9 @@ const plainProof, proofVersion = 1, 2
 // ErrBadProof means that a proof does not show what it claims.
 var ErrBadProof = errors.New("the proof is wrong")
 
+// ErrProofUnconfirmed means that the ledger could not say whether it has a proof's block.
+var ErrProofUnconfirmed = errors.New("the ledger did not confirm the proof")
+
 // BalanceProof shows all of an account's balances at a final root. It can be
 // saved as JSON and checked anywhere, with nothing but the genesis:
 //
@@ -56,6 +59,8 @@ type Proved struct {
 	Signed   time.Time // when the validators signed that it was the newest final root
 	// Retired means that so many of the signers have since been replaced that their old keys could have forged the proof.
 	Retired bool
+	// Confirmed means that the ledger has the signed block now, so the proof is neither forged nor of a lost history. Only [Client.CheckProof] sets it.
+	Confirmed bool
 }
 
 // ProveBalance returns a checked proof of an account's balances at the last final root.
@@ -125,7 +130,7 @@ func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 	} else if id := g.ID().String(); p.Version < plainProof || p.ChainID != id {
 		return nil, fmt.Errorf("%w: it is for chain %.40q, and the genesis is that of %s", ErrBadProof, p.ChainID, id)
 	}
-	if p.Account >= exchange.MaxAccounts { // its cell's index would be that of something else
+	if p.Account >= exchange.MaxAccountNumber { // its cell's index would be that of something else
 		return nil, fmt.Errorf("%w: no account has the number %d", ErrBadProof, p.Account)
 	}
 	header, err := hex.DecodeString(p.SignedHeader)
@@ -167,6 +172,32 @@ func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 	for _, b := range account.Balances {
 		proved.Balances = append(proved.Balances, &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held})
 	}
+	return proved, nil
+}
+
+// CheckProof is [BalanceProof.Check] with all that the ledger knows now. It also refuses a proof whose block is not the ledger's, such as one that
+// retired keys have forged. If too few nodes answer, or they have pruned that block, it returns what was signed, and the error wraps [ErrProofUnconfirmed].
+func (c *Client) CheckProof(ctx context.Context, p *BalanceProof) (*Proved, error) {
+	tip := c.ledger.Tip(ctx) // and any newer eras
+	proved, err := p.Check(c.genesis, c.ledger.Eras.List().Handovers()...)
+	if err != nil {
+		return nil, err
+	}
+	eras, _ := p.eras(c.genesis, c.ledger.Eras.List().Handovers()) // Check has passed all three
+	encoded, _ := hex.DecodeString(p.SignedHeader)
+	header, _ := eras.Header(encoded)
+	kept, unknown := c.ledger.BlockHash(ctx, header.Height)
+	switch {
+	case unknown != nil && tip != 0 && tip < header.Height:
+		return proved, fmt.Errorf("%w: it names block %d, and the nodes show %d", ErrProofUnconfirmed, header.Height, tip)
+	case unknown != nil:
+		return proved, fmt.Errorf("%w: %w", ErrProofUnconfirmed, unknown)
+	case kept != header.Hash:
+		return nil, fmt.Errorf("%w: the ledger has another block %d, so this one was forged with validators' keys, or was lost", ErrBadProof, header.Height)
+	case !c.ledger.OutnumbersLiars():
+		return proved, fmt.Errorf("%w: the network lists too few ledger nodes", ErrProofUnconfirmed)
+	}
+	proved.Confirmed = true
 	return proved, nil
 }
 

@@ -3,7 +3,10 @@ package main
 // Acts, as the validators' owners make them by docs/operating.md.
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -15,11 +18,12 @@ import (
 type Act struct {
 	Cut  Num `json:"cut"`
 	Skip Num `json:"skip,omitzero"` // the next account's number, after one that loses blocks
+
+	file string
 }
 
 var (
 	actCut     = regexp.MustCompile(`"cut":\s*\{\s*"height":\s*(\d+)`)
-	actSkip    = regexp.MustCompile(`"skip":\s*(\d+)`)
 	mustFinish = regexp.MustCompile(`--finish (\d+)`)
 )
 
@@ -41,7 +45,7 @@ func (r *Run) tryAct(signers []*Node, flags ...string) (act Act, refusal *Comman
 		}
 	}
 	text := readFile(file)
-	return Act{lastNumber(actCut, text), lastNumber(actSkip, text)}, nil
+	return Act{Cut: lastNumber(actCut, text), file: text}, nil
 }
 
 func (r *Run) act(promise string, signers []*Node, flags ...string) Act {
@@ -50,6 +54,40 @@ func (r *Run) act(promise string, signers []*Node, flags ...string) Act {
 		abort("no act was signed")
 	}
 	return act
+}
+
+// skipOf works out a restore's first account number, by "Account numbers" in docs/ledger-rules.md. Only the votes in its block count.
+func (r *Run) skipOf(act Act) Num {
+	var genesis struct{ Created time.Time }
+	var draft struct {
+		Acts []struct {
+			Validators []string
+			Votes      []struct {
+				Date      int64
+				Signature string
+			}
+		}
+	}
+	must(json.Unmarshal([]byte(readFile(filepath.Join(r.Dir, "genesis.json"))), &genesis))
+	must(json.Unmarshal([]byte(act.file), &draft))
+	signed := draft.Acts[len(draft.Acts)-1]
+	for _, n := range r.ledgers() {
+		var told struct{ Handovers [][]byte }
+		r.api.call(n, "LedgerService/ListHandovers", 2*time.Second, struct{}{}, &told)
+		var dates []int64
+		for _, vote := range signed.Votes {
+			signature, _ := hex.DecodeString(vote.Signature)
+			if bytes.Contains(bytes.Join(told.Handovers, nil), signature) {
+				dates = append(dates, vote.Date)
+			}
+		}
+		if liars := (len(signed.Validators) - 1) / 3; len(dates) > liars {
+			slices.Sort(dates)
+			return Num(250_000_001 + (dates[len(dates)-1-liars]-genesis.Created.UnixMilli())/400)
+		}
+	}
+	abort("no ledger node has the handover of the restore")
+	return 0
 }
 
 // stopFurthestFirst stops some validators, and returns them with the one that has most blocks first.

@@ -43,7 +43,7 @@ func (open openOrders) apply(events []OrderEvent) {
 func (m *Model) openOrders(accounts ...Num) openOrders {
 	open := openOrders{}
 	for _, account := range accounts {
-		for _, o := range m.Accounts[account].Orders {
+		for _, o := range m.Account(uint64(account)).Orders {
 			order := Resting{buy, Num(o.Price), Num(o.Lots)}
 			if o.Sell {
 				order.Side = sell

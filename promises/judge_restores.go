@@ -35,9 +35,9 @@ func (j *Judge) judgeRestores(lostSigners map[Num]Num) {
 
 // skipAt is the next number that the last restore before a block gave.
 func (j *Judge) skipAt(height Num) (skip Num) {
-	for _, e := range j.restores {
-		if e.Restore.Cut < height {
-			skip = e.Restore.Skip
+	for _, e := range j.events {
+		if e.Skipped != nil && e.Skipped.Cut < height {
+			skip = e.Skipped.Skip
 		}
 	}
 	return skip

@@ -53,7 +53,7 @@ func (h Holdings) total() (sum Amounts) {
 }
 
 func (m *Model) holdings(account Num) (h Holdings) {
-	for _, b := range m.Accounts[account].Balances {
+	for _, b := range m.Account(uint64(account)).Balances {
 		h.Available[b.Asset], h.Held[b.Asset] = Num(b.Available), Num(b.Held)
 	}
 	return h

@@ -52,6 +52,8 @@ func (r *Run) goOnAfterLoss(act Act) {
 	if !r.check("DATA-4", "the ledger goes on under a new signing id", changed, r.ledgers()[0].lastWords()) {
 		abort("the act did not take effect")
 	}
+	act.Skip = r.skipOf(act)
+	r.rec.add(Event{Skipped: &act})
 	// A node that has yet to hear of the act may still say that it is ready.
 	until(rejoinLimit, func() bool {
 		return !slices.ContainsFunc(r.verifiers(), func(n *Node) bool {

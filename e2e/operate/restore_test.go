@@ -80,6 +80,12 @@ func (s *site) newAccount(key, usd string) uint64 {
 	return uint64(number)
 }
 
+func (s *site) addKey(owner, file string) (public string) {
+	public = s.run("key", "new", file)
+	s.run("key", "add", "--key", owner, "--full-rights", public)
+	return public
+}
+
 // copyBlocks returns what any stranger can keep of the blocks after a height: their transactions, and their chunks as they are uploaded.
 func (s *site) copyBlocks(after uint64) (txs, uploads [][]byte) {
 	up := s.ledger()
@@ -152,13 +158,26 @@ func TestNothingOfTheLostBlocksCountsAfterARestore(t *testing.T) { // OP32
 	require.EqualValues(t, 100_000, s.cents(s.client, payer))
 	require.Equal(t, posting, s.settle().Operator)
 
+	lostKey := s.addKey("payer.key", "lost.key")
+
 	t.Log("every ledger machine is lost, with its record of that restore, and the same backup is restored again")
 	for _, n := range s.Of(deploy.Ledger) {
 		require.NoError(t, n.Wipe())
 	}
 	s.shell("rm machines/ledger?/handovers.bin")
 	s.afterAct("Restore", "")
-	require.Greater(t, s.newAccount("second.key", "1"), stranger)
+	second := s.newAccount("second.key", "1")
+	require.Greater(t, second, stranger)
+	s.run("transfer", "--key", "payer.key", "--to", fmt.Sprint(second), "7", "USD", "--reference", "INV-2")
+	require.Contains(t, s.run("statement", "--key", "second.key"), "INV-2")
+
+	t.Log("a lost key's number has gone to another key of its account, and is still in the commands' cache")
+	s.addKey("payer.key", "kept.key")
+	s.node("verifier0").Stop()
+	_, _, code = s.try("key", "revoke", "--force", "--timeout", "15s", "--key", "payer.key", lostKey)
+	require.NotZero(t, code)
+	s.start(s.node("verifier0"))
+	s.run("transfer", "--key", "kept.key", "--account", fmt.Sprint(payer), "--to", fmt.Sprint(second), "1", "USD")
 }
 
 func TestALedgerThatWaitsForALostKeyGoesOnAndLosesNothing(t *testing.T) {

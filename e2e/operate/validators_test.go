@@ -69,6 +69,8 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 	s.shell("mkdir founding; cp cluster/genesis.json cluster/ca.pem founding")
 	require.Empty(t, s.saveProof("before.json").Handovers)
 	founders, others := s.Of(deploy.Ledger), slices.Clone(s.Nodes)
+	outsider := []string{"watch", "--genesis", "founding/genesis.json", "--ledger", strings.Join(s.Ledger, ","), "--dir", "outsider", "--listen", s.freeAddress()}
+	watching := s.spawn(s.binary, outsider...)
 
 	newcomers := s.reconfigure("--add-ledger", hosts(t, len(founders)))
 	s.run("decree", "validator", "early.json", "--add", s.keyOf(newcomers[0]))
@@ -117,6 +119,18 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 	t.Log("a stranger with only the genesis checks proofs, and follows the chain from the new validators alone")
 	s.wantAStrangerConvinced(len(founders))
 
+	t.Log("a watcher that lists only the founders restarts with a key, and defends the chain alone") // UP85
+	watching.stop()
+	s.run("key", "new", "outsider.key")
+	s.run("send", "--key", "cluster/faucet.key", "--to", s.run("key", "show", "outsider.key"), fmt.Sprint(s.Genesis.Game.MinBond/100+1), "USD")
+	watching = s.spawn(s.binary, append(outsider, "--key", "outsider.key")...)
+	s.hear(watching, "In step with the ledger")
+	traffic = s.pay()
+	s.node("verifier0").Stop()
+	s.beatLiar(s.reader(outsider[len(outsider)-1], 0))
+	s.start(s.node("verifier0"))
+	traffic.finish()
+
 	t.Log("the new validators govern")
 	s.run("key", "new", "next.key")
 	s.shell("for home in machines/sequencer*; do cp -p next.key $home/operator.next.key; done")
@@ -140,6 +154,8 @@ func (s *site) wantAStrangerConvinced(changes int) {
 		s.run("proof", "check", "before.json", "--genesis", genesis)
 		s.run("proof", "check", "after.json", "--genesis", genesis)
 	}
+	require.Contains(s.t, s.run("proof", "check", "before.json", "--genesis", "cluster/genesis.json"), "not proved")
+	require.Contains(s.t, s.run("proof", "check", "before.json"), "The ledger has that block now")
 	address := s.freeAddress()
 	watcher := s.spawn(s.binary, "watch", "--genesis", "founding/genesis.json", "--ledger", strings.Join(s.Ledger, ","), "--dir", "watcher", "--listen", address)
 	s.hear(watcher, "In step with the ledger")

@@ -29,12 +29,11 @@ type actCmd struct {
 
 	FromGenesis bool `help:"Accept that every block is lost. With no backup, the chain starts again from its genesis."`
 
-	Replace     map[string]string `placeholder:"OLD=NEW" help:"Give a validator's seat and addresses to a new key, which must sign too."`
-	Add         []genesis.Address `placeholder:"HEX" help:"Make this key a validator. It must sign too."`
-	Remove      []genesis.Address `placeholder:"HEX" help:"Remove this validator."`
-	PostingKey  genesis.Address   `placeholder:"HEX" help:"The key that posts from now on. A backup may name one that has since been replaced."`
-	NextAccount uint64            `placeholder:"N" help:"Number new accounts from N, if no disk remembers an earlier restore that went past the default."`
-	Challenger  []string          `placeholder:"ADDRESS" help:"A challenger that the ledger may wait for after a restore, beside those in node.toml."`
+	Replace    map[string]string `placeholder:"OLD=NEW" help:"Give a validator's seat and addresses to a new key, which must sign too."`
+	Add        []genesis.Address `placeholder:"HEX" help:"Make this key a validator. It must sign too."`
+	Remove     []genesis.Address `placeholder:"HEX" help:"Remove this validator."`
+	PostingKey genesis.Address   `placeholder:"HEX" help:"The key that posts from now on. A backup may name one that has since been replaced."`
+	Challenger []string          `placeholder:"ADDRESS" help:"A challenger that the ledger may wait for after a restore, beside those in node.toml."`
 
 	Verifier []genesis.Address `group:"A chain from before 0.2.0" placeholder:"HEX" help:"The ledger address of a challenger that you trust. With --all, those of the folder's verifiers."`
 	Treasury string            `group:"A chain from before 0.2.0" type:"path" placeholder:"KEY" help:"The drafter's key file that gives each of them two bonds."`
@@ -52,7 +51,7 @@ func (actCmd) Help() string {
 
 func (c actCmd) options(out *Output) (act.Options, error) {
 	o := act.Options{
-		Lossy: c.Lossy, FromGenesis: c.FromGenesis, Backup: c.Backup, Input: os.Stdin, Add: c.Add, Remove: c.Remove, PostingKey: c.PostingKey, NextAccount: c.NextAccount,
+		Lossy: c.Lossy, FromGenesis: c.FromGenesis, Backup: c.Backup, Input: os.Stdin, Add: c.Add, Remove: c.Remove, PostingKey: c.PostingKey,
 		Challengers: c.Challenger, Replace: map[genesis.Address]genesis.Address{}, Say: out.Progress,
 	}
 	for old, fresh := range c.Replace {

@@ -53,7 +53,8 @@ func (f cancelFlags) take(ctx context.Context, out *Output, c *client.Client) (*
 	if f.KeyNumber != nil {
 		key.entry, err = numberedEntry(ctx, c, public, *f.KeyNumber, f.Account)
 	} else {
-		key.entry, err = f.findToCancel(ctx, c, public, f.Account)
+		noted, _ := notedEntry(c, public, f.Account)
+		key.entry, err = f.findToCancel(ctx, c, public, f.Account, noted)
 	}
 	if err != nil {
 		key.release()
@@ -92,8 +93,8 @@ func numberedEntry(ctx context.Context, c *client.Client, public client.Address,
 }
 
 // findToCancel is findEntry with no need of a verifier. A forced cancel guards against the sequencers, so it prefers a noted number to their word.
-func (f cancelFlags) findToCancel(ctx context.Context, c *client.Client, public client.Address, account *uint64) (entry *api.Key, err error) {
-	if noted := notedEntry(c, public, account); noted != nil && f.Force {
+func (f cancelFlags) findToCancel(ctx context.Context, c *client.Client, public client.Address, account *uint64, noted *api.Key) (entry *api.Key, err error) {
+	if noted != nil && f.Force {
 		err = c.Briefly(ctx, func(ctx context.Context) (err error) {
 			entry, err = c.FindKey(ctx, public, client.Signs(account))
 			return err
@@ -334,7 +335,7 @@ func (k keyRevokeCmd) revoke(ctx context.Context, out *Output, c *client.Client,
 // revokeEach revokes a public key's entries. It can be added twice, and is not revoked while any of them works.
 func (k keyRevokeCmd) revokeEach(ctx context.Context, out *Output, c *client.Client, key *heldKey, public client.Address) (all client.Cancelled, _ error) {
 	account := key.entry.Account
-	entry, err := k.findToCancel(ctx, c, public, &account)
+	entry, err := k.findToCancel(ctx, c, public, &account, k.notedTarget(ctx, c, public, account))
 	if err != nil {
 		return all, err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,22 +26,34 @@ func numberFile(c *client.Client, public string, account *uint64) (string, error
 // noteNumber does its best, and says nothing if it cannot: --key-number does the same job.
 func noteNumber(c *client.Client, entry *api.Key, account *uint64) {
 	path, err := numberFile(c, entry.PublicKey, account)
-	note := fmt.Sprintln(entry.Index, entry.Account)
+	note := fmt.Sprintln(entry.Index, entry.Account, c.SeenSigningID())
 	old, _ := os.ReadFile(path)
 	if err == nil && string(old) != note && os.MkdirAll(filepath.Dir(path), 0o700) == nil {
 		_ = disk.ReplaceBytes(path, 0o600, []byte(note))
 	}
 }
 
-// notedEntry returns what noteNumber was last given, or nil.
-func notedEntry(c *client.Client, public client.Address, account *uint64) *api.Key {
+// notedEntry returns what noteNumber was last given, or nil, and the signing id of that time.
+func notedEntry(c *client.Client, public client.Address, account *uint64) (_ *api.Key, signingID string) {
 	path, err := numberFile(c, public.String(), account)
 	if err != nil {
-		return nil
+		return nil, ""
 	}
 	note, _ := os.ReadFile(path)
 	entry := &api.Key{PublicKey: public.String()}
-	if _, err := fmt.Sscan(string(note), &entry.Index, &entry.Account); err != nil {
+	if _, err := fmt.Sscan(string(note), &entry.Index, &entry.Account, &signingID); err != nil {
+		return nil, ""
+	}
+	return entry, signingID
+}
+
+// notedTarget is notedEntry for a key that does not sign. No signature would show that a restore has given its number to another key.
+func (f cancelFlags) notedTarget(ctx context.Context, c *client.Client, public client.Address, account uint64) *api.Key {
+	entry, then := notedEntry(c, public, &account)
+	if entry == nil || !f.Force {
+		return nil
+	}
+	if now, err := c.SigningID(ctx); err != nil || now.String() != then {
 		return nil
 	}
 	return entry

@@ -19,7 +19,7 @@ import (
 
 type proofCmd struct {
 	Get   proofGetCmd   `cmd:"" help:"Save a proof of an account's balances at the last final root."`
-	Check proofCheckCmd `cmd:"" help:"Check a saved proof against the validators' signatures, with no network."`
+	Check proofCheckCmd `cmd:"" help:"Check a saved proof against the validators' signatures and the ledger."`
 }
 
 type proofGetCmd struct {
@@ -51,18 +51,19 @@ func (p proofGetCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		return showProof(out, proof, c.Genesis())
+		proved, err := c.CheckProof(ctx, proof)
+		return showProof(out, c.Genesis(), proved, err)
 	})
 }
 
 type proofCheckCmd struct {
 	File    string `arg:"" help:"The proof."`
-	Genesis string `help:"The chain's genesis.json, which names the first validators. It is all that you trust, with any handovers.bin beside it. By default, that of --network."`
+	Genesis string `help:"Check the signatures alone, with no network. This genesis.json is then all that you trust, with any handovers.bin beside it."`
 	networkFlag
 }
 
 func (proofCheckCmd) Help() string {
-	return "Example:\n\n  quayside proof check proof.json --genesis genesis.json"
+	return "Example:\n\n  quayside proof check proof.json --network cluster"
 }
 
 func (p proofCheckCmd) trusted() (*client.Network, error) {
@@ -80,7 +81,7 @@ func (p proofCheckCmd) trusted() (*client.Network, error) {
 	return n, nil
 }
 
-func (p proofCheckCmd) Run(out *Output) error {
+func (p proofCheckCmd) Run(ctx context.Context, out *Output) error {
 	n, err := p.trusted()
 	if err != nil {
 		return err
@@ -94,7 +95,17 @@ func (p proofCheckCmd) Run(out *Output) error {
 	if err != nil {
 		return exitError{fmt.Errorf("%s is not a proof that this release can read: %w", p.File, err), exitBadProof}
 	}
-	return showProof(out, proof, n.Genesis, n.Handovers...)
+	if p.Genesis != "" {
+		proved, err := proof.Check(n.Genesis, n.Handovers...)
+		return showProof(out, n.Genesis, proved, err)
+	}
+	c, err := client.New(n)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	proved, err := c.CheckProof(ctx, proof)
+	return showProof(out, n.Genesis, proved, err)
 }
 
 // maxProofBytes is far more than the proof of an account with every asset takes.
@@ -112,17 +123,22 @@ func readProof(file io.Reader) (*client.BalanceProof, error) {
 	return proof, genesis.DecodeFile(text, proof)
 }
 
-func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis, known ...client.Handover) error {
-	proved, err := proof.Check(g, known...)
+// showProof prints what a check returned.
+func showProof(out *Output, g *genesis.Genesis, proved *client.Proved, err error) error {
 	if errors.Is(err, client.ErrBadProof) {
 		return exitError{err, exitBadProof}
-	} else if err != nil {
+	} else if proved == nil {
 		return err
+	} else if err != nil && proved.Retired {
+		return fmt.Errorf("its signers have retired, so their keys could have forged it, and %w. Ask for a new proof, or check the signatures alone with --genesis", err)
 	}
 	assets, balances := amount.Of(g.Assets), []map[string]string{}
 	heading := "Proved"
+	if proved.Retired && !proved.Confirmed {
+		heading = "Signed by retired validators, and not proved"
+	}
 	if g.Devnet {
-		heading = "Proved on a devnet, whose money is not real"
+		heading += " on a devnet, whose money is not real"
 	}
 	lines := []string{fmt.Sprintf("%s: after block %d, account %d had", heading, proved.AsOf, proved.Account)}
 	for _, balance := range proved.Balances {
@@ -132,13 +148,23 @@ func showProof(out *Output, proof *client.BalanceProof, g *genesis.Genesis, know
 			"asset": assets.Symbol(asset), "available": assets.Unit(asset).Plain(balance.Available), "held": assets.Unit(asset).Plain(balance.Held),
 		})
 	}
-	caveat := ""
-	if proved.Retired {
-		caveat = "\nMost of them have retired since, and whoever has their old keys could have forged this. Unless you had it before then, ask for a new proof."
-	}
 	return out.Result(map[string]any{
-		"chain_id": proof.ChainID, "devnet": g.Devnet, "account": proved.Account, "balances": balances,
-		"batch": proved.Batch, "root": proved.Root, "as_of_height": proved.AsOf, "signed": proved.Signed, "signers_retired": proved.Retired,
-	}, "%s\nThe validators of chain %s signed at %s that batch %d's root, %.16s, was the newest final one.%s",
-		orNothing(lines), proof.ChainID, proved.Signed.Format(time.RFC3339), proved.Batch, proved.Root, caveat)
+		"chain_id": g.ID().String(), "devnet": g.Devnet, "account": proved.Account, "balances": balances,
+		"batch": proved.Batch, "root": proved.Root, "as_of_height": proved.AsOf, "signed": proved.Signed, "signers_retired": proved.Retired, "confirmed": proved.Confirmed,
+	}, "%s\nThe validators of chain %s signed at %s that batch %d's root, %.16s, was the newest final one.\n%s",
+		orNothing(lines), g.ID().String(), proved.Signed.Format(time.RFC3339), proved.Batch, proved.Root, standingOf(proved, err))
+}
+
+// standingOf says what the signatures alone leave open.
+func standingOf(proved *client.Proved, unconfirmed error) string {
+	const open = "So this holds only if they have not retired since, and no restore has lost their block."
+	switch {
+	case proved.Confirmed:
+		return "The ledger has that block now."
+	case proved.Retired:
+		return "Whoever has their old keys could have forged this. Unless you had it before they retired, check it with --network, or ask for a new proof."
+	case unconfirmed != nil:
+		return fmt.Sprintf("But %v.\n%s", unconfirmed, open)
+	}
+	return "The ledger was not asked. " + open
 }

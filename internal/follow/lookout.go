@@ -190,7 +190,8 @@ func (l *Lookout) Run(ctx context.Context) error {
 	defer chores.Wait()
 	defer stop()
 	chores.Go(func() { l.keepSaved(ctx) })
-	chores.Go(func() { l.keepFurthest(ctx) })
+	chores.Go(func() { l.keepAdverts(ctx) })
+	chores.Go(func() { l.FindValidators(ctx) })
 	chores.Go(func() { l.keepShown(ctx) })
 	for {
 		changed := l.Eras.Changed()

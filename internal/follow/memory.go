@@ -78,6 +78,7 @@ func OpenLookout(ctx context.Context, g *genesis.Genesis, up *ledgerclient.Clien
 	if err := l.recall(g); err != nil {
 		return nil, err
 	}
+	l.recallAdverts()
 	own, aside, err := l.contents()
 	if err != nil {
 		return nil, err

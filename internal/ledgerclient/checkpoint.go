@@ -116,9 +116,9 @@ func (c *Client) downloadCheckpoint(ctx context.Context, n *node, slack int, vou
 func (c *Client) checkpointOffers(ctx context.Context, height uint64) []int {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	sizes := make([]int, len(c.nodes))
+	sizes := make([]int, len(c.listed))
 	var calls sync.WaitGroup
-	for i, n := range c.nodes {
+	for i, n := range c.listed {
 		calls.Go(func() {
 			if status, _ := c.status(ctx, n); status.GetHeight() <= height {
 				return

@@ -45,7 +45,7 @@ const (
 )
 
 // Nodes returns how many nodes the client has. They are numbered in the order of their addresses.
-func (c *Client) Nodes() int { return len(c.nodes) }
+func (c *Client) Nodes() int { return len(c.listed) }
 
 // Offer asks one node which of these chunks it wants.
 func (c *Client) Offer(ctx context.Context, node int, labels []ledger.Label) ([]Answer, error) {
@@ -56,9 +56,9 @@ func (c *Client) Offer(ctx context.Context, node int, labels []ledger.Label) ([]
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var answers []Answer
-	err := c.postFor(ctx, c.nodes[node], "/v1/offers", bytes.NewReader(body), len(body), &answers)
+	err := c.postFor(ctx, c.listed[node], "/v1/offers", bytes.NewReader(body), len(body), &answers)
 	if err == nil && len(answers) != len(labels) {
-		return nil, fmt.Errorf("%s: it gave %d answers for %d chunks", c.nodes[node].url, len(answers), len(labels))
+		return nil, fmt.Errorf("%s: it gave %d answers for %d chunks", c.listed[node].url, len(answers), len(labels))
 	}
 	return answers, err
 }
@@ -69,7 +69,7 @@ func (c *Client) Upload(ctx context.Context, node int, label ledger.Label, data 
 	defer cancel()
 	body := append(net.Buffers{label.Append(nil)}, data.Pieces()...)
 	var answer Answer
-	err := c.postFor(ctx, c.nodes[node], "/v1/chunks", &body, ledger.LabelSize+data.Bytes, &answer)
+	err := c.postFor(ctx, c.listed[node], "/v1/chunks", &body, ledger.LabelSize+data.Bytes, &answer)
 	return answer, err
 }
 
@@ -92,7 +92,7 @@ func (c *Client) postFor(ctx context.Context, n *node, path string, body io.Read
 
 // ChunkFrom fetches a chunk from one node, and checks it.
 func (c *Client) ChunkFrom(ctx context.Context, node int, of ledger.Summary) (*ledger.Data, error) {
-	return c.chunkFrom(ctx, c.nodes[node], of, c.chunkTimeout)
+	return c.chunkFrom(ctx, c.listed[node], of, c.chunkTimeout)
 }
 
 func (c *Client) chunkFrom(ctx context.Context, n *node, of ledger.Summary, timeout time.Duration) (*ledger.Data, error) {

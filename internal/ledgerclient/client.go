@@ -21,7 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +57,9 @@ type Client struct {
 	signers  signers
 	http     *http.Client
 	identity identity
-	nodes    []*node
+	listed   []*node
+	roster   atomic.Pointer[roster]
+	meeting  sync.Mutex // keeps the roster and the ranking in step
 	ranking  *ranking
 	tip      tipTracker
 	inBlocks held
@@ -78,6 +80,12 @@ type node struct {
 	api    apiconnect.LedgerServiceClient
 	outbox outbox
 	held   held
+
+	answers, timing atomic.Bool // it gave its last status; watchTip is asking for one
+}
+
+func (c *Client) newNode(url string) *node {
+	return &node{url: url, api: apiconnect.NewLedgerServiceClient(c.http, url, call.Bounded(maxAnswerBytes)), held: newHeld()}
 }
 
 // New returns a client for the nodes at addresses, each "host:port" or a URL.
@@ -85,7 +93,8 @@ type node struct {
 func New(g *genesis.Genesis, addresses []string) (*Client, error) {
 	c := &Client{genesis: g, chain: g.ID(), signers: signers{genesis: g}, http: call.NewClient(), inBlocks: newHeld()}
 	c.fetching, c.blockTimeout, c.chunkTimeout = semaphore.NewWeighted(fetchingBytes), pollTimeout, ChunkTimeout
-	c.identity.Transport, c.http.Transport = c.http.Transport.(*http.Transport), &c.identity
+	c.identity.init(c.http.Transport.(*http.Transport), c.chain)
+	c.http.Transport = &c.identity
 	var err error
 	if c.Client, err = light.New(g, c.http, addresses); err != nil {
 		return nil, err
@@ -96,17 +105,16 @@ func New(g *genesis.Genesis, addresses []string) (*Client, error) {
 		if c.NodeAt(address) >= 0 {
 			continue // or a liar that is listed twice would vouch for itself
 		}
-		url := call.URL(address)
-		api := apiconnect.NewLedgerServiceClient(c.http, url, call.Bounded(maxAnswerBytes))
-		c.nodes = append(c.nodes, &node{url: url, api: api, held: newHeld()})
+		c.listed = append(c.listed, c.newNode(call.URL(address)))
 	}
-	c.ranking = newRanking(len(c.nodes), g.BlockTime())
+	c.roster.Store(&roster{all: c.listed})
+	c.ranking = newRanking(len(c.listed), g.BlockTime())
 	return c, nil
 }
 
 // NodeAt returns the number of the node at address, or -1. One that is listed twice has one number.
 func (c *Client) NodeAt(address string) int {
-	return slices.IndexFunc(c.nodes, func(n *node) bool { return n.url == call.URL(address) })
+	return indexOf(c.listed, call.URL(address))
 }
 
 // Close abandons the transactions that have not gone out, and frees the connections.
@@ -127,32 +135,32 @@ func first[T any](ctx context.Context, c *Client, hedge func(context.Context) <-
 		value T
 		err   error
 	}
+	nodes, order := c.ranked()
 	var (
 		none     T
 		failures []error
-		answers  = make(chan answer, len(c.nodes))
-		order    = c.ranking.order(time.Now())
+		answers  = make(chan answer, len(nodes))
 	)
-	for asked := 0; len(failures) < len(c.nodes); {
+	for asked := 0; len(failures) < len(nodes); {
 		var impatient <-chan struct{}
-		if asked < len(c.nodes) {
-			i := order[asked]
+		if asked < len(nodes) {
+			i := asked
 			go func() {
-				value, err := ask(ctx, c.nodes[i])
+				value, err := ask(ctx, nodes[i])
 				answers <- answer{i, value, err}
 			}()
 			asked++
-			if asked < len(c.nodes) {
+			if asked < len(nodes) {
 				impatient = hedge(ctx)
 			}
 		}
 		select {
 		case a := <-answers:
 			if a.err == nil {
-				c.ranking.replace(order[0], a.from, time.Now())
+				c.ranking.replace(order[0], order[a.from], time.Now())
 				return a.value, nil
 			}
-			failures = append(failures, fmt.Errorf("%s: %w", c.nodes[a.from].url, a.err))
+			failures = append(failures, fmt.Errorf("%s: %w", nodes[a.from].url, a.err))
 		case <-impatient:
 		case <-ctx.Done():
 			return none, ctx.Err()

@@ -65,7 +65,7 @@ func (c *Client) Show(ctx context.Context, header []byte) {
 		request.Handovers = append(request.Handovers, h.Encode())
 	}
 	var calls sync.WaitGroup
-	for _, n := range c.nodes {
+	for _, n := range c.nodes() {
 		calls.Go(func() { // a node that is down is shown it the next time
 			if header != nil {
 				_, _ = n.api.ShowHeader(ctx, request)

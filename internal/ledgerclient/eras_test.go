@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func storyGenesis() *genesis.Genesis { return validatortest.Genesis(storytest.Keys[:4]) }
@@ -149,6 +150,7 @@ func TestTheTipFallsToTheRestoredLedgers(t *testing.T) {
 
 // Their blocks from before the change pass every check, so only the handover shows that these are not the newest.
 func TestRetiredValidatorsCannotPassOffEarlierBlocksAsTheTip(t *testing.T) {
+	t.Parallel()
 	g := storyGenesis()
 	honest, retired := storytest.New(t, g), storytest.New(t, g)
 	honest.Grow(20)
@@ -161,10 +163,40 @@ func TestRetiredValidatorsCannotPassOffEarlierBlocksAsTheTip(t *testing.T) {
 	require.NoError(t, err)
 	_, err = up.FinalRoot(t.Context())
 	require.NoError(t, err)
+	_, err = up.Cursors(t.Context())
+	require.NoError(t, err)
 
 	require.NoError(t, up.Eras.Learn(honest.Handovers...))
+	require.Zero(t, up.Client.Tip(t.Context()))
+	_, err = up.Cursors(t.Context())
+	require.ErrorContains(t, err, "a handover proves block 27")
 	_, err = up.FreshHeight(t.Context())
 	require.ErrorContains(t, err, "a handover proves block 27")
 	_, err = up.FinalRoot(t.Context())
 	require.ErrorContains(t, err, "a handover proves block 27")
+}
+
+func TestOneHonestNodeExposesRetiredValidatorsToANewReader(t *testing.T) {
+	g := storyGenesis()
+	honest, retired := storytest.New(t, g), storytest.New(t, g)
+	honest.Grow(2)
+	honest.ReplaceAll()
+	retired.Grow(50)
+	up := reader(t, retired, honest)
+	up.Statuses(t.Context())
+	require.EqualValues(t, 10, up.Tip().Height)
+}
+
+func TestANewReaderThatReachesOnlyRetiredValidatorsIsNotMisled(t *testing.T) {
+	const symptom = "it takes their blocks for the present"
+	knownbug.Expect(t, knownbug.Bug{ID: "UP84", Symptom: symptom}, func(t *testing.T) {
+		retired := storytest.New(t, storyGenesis())
+		retired.Grow(2)
+		retired.ReplaceAll()
+		retired.Forget(2)
+		retired.Era.Number = 0
+		retired.Grow(50)
+		_, err := reader(t, retired).FreshHeight(t.Context())
+		require.Error(t, err, symptom)
+	})
 }

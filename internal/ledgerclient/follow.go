@@ -212,7 +212,7 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 		}
 		return download(ctx, n)
 	})
-	if err != nil && int(cutShort.Load()) >= min(len(c.nodes), c.faulty()+1) { // more than faulty nodes can explain
+	if err != nil && int(cutShort.Load()) >= min(len(c.panel()), c.faulty()+1) { // more than faulty nodes can explain
 		return Block{}, errThinLink
 	} else if err != nil {
 		return Block{}, c.orPruned(err, height, int(gone.Load()))
@@ -230,7 +230,7 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 
 // orPruned believes that a block is gone once no node has given it, and more have said so than may lie.
 func (c *Client) orPruned(err error, height uint64, saidGone int) error {
-	if errors.Is(err, ErrUnreachable) && saidGone >= min(len(c.nodes), c.faulty()+1) {
+	if errors.Is(err, ErrUnreachable) && saidGone >= min(len(c.panel()), c.faulty()+1) {
 		return fmt.Errorf("block %d: %w", height, ErrPruned)
 	}
 	return err

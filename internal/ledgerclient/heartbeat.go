@@ -41,9 +41,10 @@ func (h Heartbeat) Authentic() bool { return ed25519.Verify(h.Key[:], h.message(
 // have of that key, or 0, and whether most of the honest ones answered. It waits for a silent node until ctx ends.
 func (c *Client) SwapHeartbeat(ctx context.Context, own Heartbeat) (newest uint64, reached bool) {
 	request := &api.LedgerSwapHeartbeatRequest{Key: own.Key[:], Height: own.Height, Signature: own.Signature}
-	answers := make([]*api.LedgerSwapHeartbeatResponse, len(c.nodes))
+	nodes := c.panel()
+	answers := make([]*api.LedgerSwapHeartbeatResponse, len(nodes))
 	var calls sync.WaitGroup
-	for i, n := range c.nodes {
+	for i, n := range nodes {
 		calls.Go(func() { answers[i], _ = n.api.SwapHeartbeat(ctx, request) }) // a node that is down tells nothing
 	}
 	calls.Wait()

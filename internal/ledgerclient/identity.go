@@ -6,8 +6,11 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 	"github.com/tidewell/quayside/internal/sys/net/pass"
@@ -16,14 +19,8 @@ import (
 // Identify proves key to the nodes from now on. If it is a validator's, the
 // operator's or a staker's, they give this client room that strangers cannot take.
 func (c *Client) Identify(key ed25519.PrivateKey) {
-	passes := map[string]string{}
-	for _, n := range c.nodes {
-		if request, err := http.NewRequest(http.MethodGet, n.url, nil); err == nil {
-			passes[request.Host] = pass.Sign(key, c.chain, request.Host)
-		}
-	}
-	c.identity.passes.Store(&passes)
 	c.identity.key.Store(&key)
+	c.identity.passes.Purge()
 }
 
 // Identified returns a client that proves the same key, if there is one, to any node of the chain.
@@ -44,14 +41,30 @@ func (i identified) Do(request *http.Request) (*http.Response, error) {
 // identity is a transport that shows each node its pass.
 type identity struct {
 	*http.Transport
-	passes atomic.Pointer[map[string]string] // by host
+	chain  frame.ChainID
+	passes *lru.Cache[string, string] // by host
 	key    atomic.Pointer[ed25519.PrivateKey]
 }
 
+func (i *identity) init(inner *http.Transport, chain frame.ChainID) {
+	i.Transport, i.chain = inner, chain
+	i.passes, _ = lru.New[string, string](2 * genesis.MaxValidators) // it fails only for a size of 0
+}
+
+func (i *identity) is(public genesis.Address) bool {
+	key := i.key.Load()
+	return key != nil && genesis.Address(key.Public().(ed25519.PublicKey)) == public
+}
+
 func (i *identity) RoundTrip(request *http.Request) (*http.Response, error) {
-	if passes := i.passes.Load(); passes != nil {
+	if key := i.key.Load(); key != nil {
+		shown, signed := i.passes.Get(request.Host)
+		if !signed {
+			shown = pass.Sign(*key, i.chain, request.Host)
+			i.passes.Add(request.Host, shown)
+		}
 		request = request.Clone(request.Context())
-		request.Header.Set(pass.Header, (*passes)[request.URL.Host])
+		request.Header.Set(pass.Header, shown)
 	}
 	return i.Transport.RoundTrip(request)
 }

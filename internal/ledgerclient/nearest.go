@@ -36,6 +36,15 @@ func newRanking(nodes int, blockTime time.Duration) *ranking {
 	return &ranking{shunFor: shunBlocks * blockTime, favourite: rand.N(nodes), nodes: make([]standing, nodes)}
 }
 
+// resize makes room for nodes that have been advertised, or drops it. A node that changes place is soon timed again.
+func (r *ranking) resize(count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	nodes := make([]standing, count)
+	copy(nodes, r.nodes)
+	r.nodes, r.favourite = nodes, r.favourite%count
+}
+
 // order returns every node: the favourite, then the near ones, then the rest.
 // The last to have been slow come last, so that rotating reaches them all.
 func (r *ranking) order(now time.Time) []int {
@@ -71,6 +80,9 @@ func (r *ranking) split(now time.Time) (near, far []int) {
 func (r *ranking) timed(node int, trip time.Duration, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if node >= len(r.nodes) {
+		return
+	}
 	r.nodes[node].trip = trip
 	if near, _ := r.split(now); node == r.favourite && len(near) > 0 && !slices.Contains(near, node) {
 		r.favourite = near[rand.N(len(near))]
@@ -81,7 +93,7 @@ func (r *ranking) timed(node int, trip time.Duration, now time.Time) {
 func (r *ranking) replace(slow, fast int, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if slow != fast && slow == r.favourite {
+	if slow != fast && slow == r.favourite && fast < len(r.nodes) {
 		r.favourite, r.nodes[slow].shunned = fast, now.Add(r.shunFor)
 	}
 }

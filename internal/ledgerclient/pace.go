@@ -17,9 +17,10 @@ type Pace struct {
 
 // Pace asks every node at once, and waits for a silent one until ctx ends. It reports whether any answered.
 func (c *Client) Pace(ctx context.Context) (Pace, bool) {
-	answers := make([]*api.LedgerGetCursorsResponse, len(c.nodes))
+	nodes := c.panel()
+	answers := make([]*api.LedgerGetCursorsResponse, len(nodes))
 	var calls sync.WaitGroup
-	for i, n := range c.nodes {
+	for i, n := range nodes {
 		calls.Go(func() { answers[i], _ = n.api.GetCursors(ctx, new(api.LedgerGetCursorsRequest)) }) // a node that is down tells nothing
 	}
 	calls.Wait()

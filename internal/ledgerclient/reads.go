@@ -17,18 +17,21 @@ type NodeStatus struct {
 	Err     error
 }
 
-// Statuses asks every node at once, and refreshes [Client.Tip].
+// Statuses asks every node at once, and refreshes [Client.Tip]. It returns the answers of
+// the listed nodes, or of the advertised ones if more of those answer: see [Client.FindValidators].
 func (c *Client) Statuses(ctx context.Context) []NodeStatus {
-	statuses := make([]NodeStatus, len(c.nodes))
+	r := c.roster.Load()
+	statuses := make([]NodeStatus, len(r.all))
 	var calls sync.WaitGroup
-	for i, n := range c.nodes {
+	for i, n := range r.all {
 		calls.Go(func() {
 			status, err := c.status(ctx, n)
 			statuses[i] = NodeStatus{Address: n.url, Status: status, Err: err}
 		})
 	}
 	calls.Wait()
-	return statuses
+	panel := c.panelOf(r)
+	return slices.DeleteFunc(statuses, func(s NodeStatus) bool { return indexOf(panel, s.Address) < 0 })
 }
 
 // Pruning is what the nodes say of a block.

@@ -22,7 +22,7 @@ const maxRestoresBytes = 16 << 20
 type Restores struct {
 	// SigningID is that of the history in which its last block is. It is zero while the verifier starts.
 	SigningID frame.ChainID `json:"signing_id"`
-	// Eras is an [era.List] that leads through the restore which has skipped furthest, of all that it has seen. A later one may have dropped that.
+	// Eras is the newest [era.List] that it has seen.
 	Eras []byte `json:"eras"`
 }
 
@@ -46,14 +46,4 @@ func AskRestores(ctx context.Context, client *http.Client, g *genesis.Genesis, v
 // DecodeEras is [era.DecodeList] for the client's chain.
 func (c *Client) DecodeEras(encoded []byte) (era.List, error) {
 	return era.DecodeList(c.genesis, encoded)
-}
-
-// FurthestRestore returns the first act of a list with the highest skip. That is 0 if the chain was never restored.
-func FurthestRestore(list era.List) (furthest era.Act) {
-	for _, a := range list.Acts() {
-		if a.Skip > furthest.Skip {
-			furthest = a
-		}
-	}
-	return furthest
 }

@@ -53,12 +53,12 @@ func (c *Client) Submit(ctx context.Context, txs ...[]byte) error {
 
 // SubmitEach is [Client.Submit] with one result for each transaction.
 func (c *Client) SubmitEach(ctx context.Context, txs ...[]byte) []error {
-	parcels := cut(txs)
-	due := len(parcels) * len(c.nodes)
+	parcels, nodes := cut(txs), c.nodes()
+	due := len(parcels) * len(nodes)
 	receipts := make(chan receipt, due)
 	for _, p := range parcels {
 		p.receipts = receipts
-		for _, n := range c.nodes {
+		for _, n := range nodes {
 			c.post(n, p)
 		}
 	}

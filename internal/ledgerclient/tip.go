@@ -3,7 +3,6 @@ package ledgerclient
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewell/quayside/api"
@@ -91,13 +90,12 @@ func (t *tipTracker) await(ctx context.Context, height uint64) error {
 func (c *Client) watchTip(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	asking := make([]atomic.Bool, len(c.nodes))
-	ask := func(i int) {
-		if asking[i].CompareAndSwap(false, true) {
+	ask := func(i int, n *node) {
+		if n.timing.CompareAndSwap(false, true) {
 			calls.Go(func() {
-				defer asking[i].Store(false)
+				defer n.timing.Store(false)
 				began, trip := time.Now(), time.Duration(0)
-				status, _ := c.status(ctx, c.nodes[i]) // a node that is down tells nothing, and the next is asked
+				status, _ := c.status(ctx, n) // a node that is down tells nothing, and the next is asked
 				if status != nil && status.Condition != api.LedgerCondition_LEDGER_CONDITION_BEHIND {
 					trip = time.Since(began)
 				}
@@ -105,11 +103,12 @@ func (c *Client) watchTip(ctx context.Context) {
 			})
 		}
 	}
-	for i := range c.nodes {
-		ask(i)
+	for i, n := range c.nodes() {
+		ask(i, n)
 	}
 	for turn := 0; clock.Sleep(ctx, max(c.genesis.BlockTime()/4, minTipInterval)); turn++ {
-		ask(turn % len(c.nodes))
+		nodes := c.nodes()
+		ask(turn%len(nodes), nodes[turn%len(nodes)])
 	}
 }
 
@@ -118,10 +117,11 @@ func (c *Client) status(ctx context.Context, n *node) (*api.LedgerGetStatusRespo
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	status, err := n.api.GetStatus(ctx, &api.LedgerGetStatusRequest{})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = c.sameChain(status.ChainId)
 	}
-	if err := c.sameChain(status.ChainId); err != nil {
+	n.answers.Store(err == nil)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.Eras.KeepUp(ctx, n.api, status); err != nil {

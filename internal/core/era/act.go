@@ -70,7 +70,6 @@ type Act struct {
 	// A [Change] has none of these.
 	Cut      Cut             `json:"cut,omitzero"`
 	Operator genesis.Address `json:"operator,omitzero"` // the key that posts chunks
-	Skip     uint64          `json:"skip,omitzero"`     // in a [Restore]: the next account and key number, which no lost block reached
 	Move     []byte          `json:"move,omitempty"`    // how the ledger leaves the first releases' rules
 
 	Votes []Vote `json:"votes,omitempty"` // in any order
@@ -86,7 +85,9 @@ type Cut struct {
 // Vote is one validator's signature on an act.
 type Vote struct {
 	Validator genesis.Address `json:"validator"`
-	Signature Signature       `json:"signature"`
+	// Date is the signer's clock, in milliseconds since 1970. It is 0 in a [Change].
+	Date      uint64    `json:"date,omitzero"`
+	Signature Signature `json:"signature"`
 }
 
 // Signature is an Ed25519 signature. As text it is 128 hex digits.
@@ -110,21 +111,32 @@ func (a *Act) Hash() merkle.Hash { return merkle.Leaf(a.appendText([]byte{ballot
 // ballotKind starts what a validator signs for an act. No ledger transaction, receipt or other vote has it.
 const ballotKind = 253
 
-func (a *Act) ballot() []byte {
+func (a *Act) ballot(date uint64) []byte {
 	hash := a.Hash()
-	return frame.AppendMessage(nil, a.Chain, frame.DomainLedger, append([]byte{ballotKind}, hash[:]...))
+	return frame.AppendMessage(nil, a.Chain, frame.DomainLedger, le.AppendUint64(append([]byte{ballotKind}, hash[:]...), date))
 }
 
 // Vote returns key's vote for the act, to be added to its Votes.
-func (a *Act) Vote(key ed25519.PrivateKey) Vote {
-	return Vote{genesis.Address(key.Public().(ed25519.PublicKey)), Signature(ed25519.Sign(key, a.ballot()))}
+func (a *Act) Vote(key ed25519.PrivateKey, date uint64) Vote {
+	return Vote{genesis.Address(key.Public().(ed25519.PublicKey)), date, Signature(ed25519.Sign(key, a.ballot(date)))}
 }
 
 // Counts reports whether a vote is for this act. It does not ask whose it is.
-func (a *Act) Counts(v Vote) bool { return v.holds(a.ballot()) }
+func (a *Act) Counts(v Vote) bool {
+	return v.Validator.Usable() && sig.Verify(v.Validator[:], a.ballot(v.Date), v.Signature[:])
+}
 
-func (v Vote) holds(ballot []byte) bool {
-	return v.Validator.Usable() && sig.Verify(v.Validator[:], ballot, v.Signature[:])
+// Date returns when the new set signed the act, as in a [Vote]. It passes over as many of the
+// latest dates as there may be liars. So once the act has enough votes, it lies between two honest clocks.
+func (a *Act) Date() uint64 {
+	dates := make([]uint64, len(a.Validators))
+	for _, vote := range a.Votes {
+		if seat := a.Validators.Index(vote.Validator); seat >= 0 {
+			dates[seat] = vote.Date
+		}
+	}
+	slices.Sort(dates)
+	return dates[len(dates)-1-a.Validators.Faulty()]
 }
 
 // Opens returns the era that the act opens after from, and checks nothing. The act
@@ -168,8 +180,6 @@ func (a *Act) checkForm() error {
 		return fmt.Errorf("its number %d or its cut %d is 2^48 or more", a.Number, a.Cut.Height)
 	case len(a.Move) > MaxMove:
 		return fmt.Errorf("its move has %d bytes, and may have %d", len(a.Move), MaxMove)
-	case a.Kind != Restore && a.Skip != 0:
-		return fmt.Errorf("a %v skips no numbers", a.Kind)
 	case a.Kind == Change && (a.Cut != Cut{} || a.Operator != genesis.Address{} || len(a.Move) > 0):
 		return fmt.Errorf("a %v names only the validators", a.Kind)
 	case a.Kind != Change && !a.Operator.Usable():
@@ -195,12 +205,11 @@ func (a *Act) Check(from Era) error {
 		return err
 	}
 	var voters Set
-	ballot := a.ballot()
 	for _, vote := range a.Votes {
 		if voters.Has(vote.Validator) || !from.Validators.Has(vote.Validator) && !a.Validators.Has(vote.Validator) {
 			return fmt.Errorf("%w: %s is no validator, or votes twice", ErrVotes, vote.Validator)
 		}
-		if !vote.holds(ballot) {
+		if !a.Counts(vote) {
 			return fmt.Errorf("%w: the vote of %s is not for this act", ErrVotes, vote.Validator.Short())
 		}
 		voters = append(voters, vote.Validator)

@@ -11,8 +11,8 @@ import (
 // Integers are little-endian, and a list or a string of bytes starts with its length as a u32.
 //
 //	text     = u8 kind ‖ chain ‖ u64 number ‖ parent ‖ nonce ‖ u64 cut ‖ block ‖ state ‖ operator ‖
-//	           u64 skip ‖ list of validators ‖ bytes move
-//	acts     = list of (text ‖ list of (validator ‖ signature))
+//	           list of validators ‖ bytes move
+//	acts     = list of (text ‖ list of (validator ‖ u64 date ‖ signature))
 //	handover = acts ‖ bytes header
 var le = binary.LittleEndian
 
@@ -24,7 +24,6 @@ type head struct {
 	Parent, Nonce [32]byte
 	Cut           Cut
 	Operator      genesis.Address
-	Skip          uint64
 }
 
 func appendValue(dst []byte, value any) []byte {
@@ -40,7 +39,7 @@ func appendList[T any](dst []byte, list []T) []byte {
 }
 
 func (a *Act) appendText(dst []byte) []byte {
-	dst = appendValue(dst, head{a.Kind, a.Chain, a.Number, a.Parent, a.Nonce, a.Cut, a.Operator, a.Skip})
+	dst = appendValue(dst, head{a.Kind, a.Chain, a.Number, a.Parent, a.Nonce, a.Cut, a.Operator})
 	return appendList(appendList(dst, a.Validators), a.Move)
 }
 
@@ -132,7 +131,7 @@ func (r *reader) acts() (acts []Act) {
 	for range r.count(MaxActs) {
 		var h head
 		r.value(&h)
-		a := Act{Kind: h.Kind, Chain: h.Chain, Number: h.Number, Parent: h.Parent, Nonce: h.Nonce, Cut: h.Cut, Operator: h.Operator, Skip: h.Skip}
+		a := Act{Kind: h.Kind, Chain: h.Chain, Number: h.Number, Parent: h.Parent, Nonce: h.Nonce, Cut: h.Cut, Operator: h.Operator}
 		a.Validators = readList[genesis.Address](r, genesis.MaxValidators)
 		a.Move = readList[byte](r, MaxMove)
 		a.Votes = readList[Vote](r, 2*genesis.MaxValidators)

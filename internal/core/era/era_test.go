@@ -87,7 +87,7 @@ func TestAnActNeedsTheOldQuorumEveryNewKeyAndANewQuorum(t *testing.T) {
 func TestAVoteCoversEveryByteOfItsAct(t *testing.T) {
 	from := era.First(founded(1))
 	act := restart(era.Restore, from, 9, keys[:1])
-	act.Skip, act.Move = 3, []byte("move")
+	act.Move = []byte("move")
 	encoded := era.Encode([]era.Act{eratest.Voted(act, keys[0])})
 	follow := func(data []byte) error {
 		acts, err := era.Decode(data)

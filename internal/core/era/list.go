@@ -98,6 +98,46 @@ func (l List) Extend(h Handover) (List, error) {
 	return List{append(l.eras[:kept:kept], next), append(l.handovers[:kept-1:kept-1], h)}, nil
 }
 
+// Learn returns the list with as many of the handovers as follow on from it, and why it could not take the next.
+//
+// Validators that have lost an era with their disks go on without it, and the list refuses that. Nothing that they sign later
+// follows on from it either. So it takes their whole run of handovers in place of its own, once that outranks it.
+func (l List) Learn(handovers ...Handover) (List, error) {
+	next, err := l.extendAll(handovers)
+	if err == nil {
+		return next, nil
+	}
+	if rival, refused := l.Founding().extendAll(handovers); rival.outranks(next.Newest()) {
+		return rival, refused
+	}
+	return next, err
+}
+
+func (l List) extendAll(handovers []Handover) (_ List, err error) {
+	for _, h := range handovers {
+		if l, err = l.Extend(h); err != nil {
+			break
+		}
+	}
+	return l, err
+}
+
+// Founding returns the list that knows only the genesis.
+func (l List) Founding() List { return List{eras: l.eras[:1:1]} }
+
+// outranks reports whether the list has a restore that is later than an era, and a quorum of that era has voted for it or for an act after it.
+func (l List) outranks(e Era) bool {
+	declared := false
+	for _, h := range l.After(e.Number) {
+		act := &h.Acts[len(h.Acts)-1]
+		declared = declared || act.Kind == Restore
+		if declared && len(e.Validators.Within(act.Voters())) >= e.Validators.Quorum() {
+			return true
+		}
+	}
+	return false
+}
+
 // open returns the era that h proves to follow e.
 func (e Era) open(h Handover) (Era, error) {
 	next, err := e.Follow(h.Acts)

@@ -14,8 +14,8 @@ func (x *venue) change(c frame.Changes) {
 	require.Equal(x.t, exchange.Applied, x.log.Frames[0].Verdict)
 }
 
-// A skipped key's cell reads as a key of account 0 for which anybody can sign.
-func TestNobodyCanSignForASkippedKey(t *testing.T) {
+// An unused key's cell reads as a key of account 0 for which anybody can sign.
+func TestASkipMakesNoEmptyKeyUsable(t *testing.T) {
 	x := open(t)
 	x.change(frame.Changes{NextNumber: 1000})
 	x.host.NewBlock()
@@ -42,33 +42,47 @@ func TestASkippedAccountTakesNoMoney(t *testing.T) {
 	require.Equal(t, []exchange.Outcome{exchange.Refunded}, x.deposit(frame.DepositItem{Account: 500, Amount: 900, Refund: goodKey()}))
 	require.False(t, x.HasAccount(500))
 
+	x.height++
 	x.expect(exchange.OK, 1, openAccount())
 	x.expect(exchange.OK, 1, pay(1000, usd, 900))
-	x.expect(exchange.OK, 1000, pay(1, usd, 900))
+	x.expect(exchange.OK, 4, pay(1, usd, 900))
 	x.change(frame.Changes{NextNumber: 1000})
-	require.Equal(t, []uint64{1001, 1001}, []uint64{x.AccountCount(), x.KeyCount()}, "a repeated frame skips no more")
+	require.Equal(t, []uint64{1001, 5}, []uint64{x.AccountCount(), x.KeyCount()}, "a repeated frame skips no more")
 }
 
-func TestASkipTakesNoRoomAndPassesEveryNumber(t *testing.T) {
-	setup := testSetup
-	setup.Room = exchange.Room{NewKeys: 3, Orders: 10, Outbox: 1}
-	restore := func(next uint64) *venue {
+func TestASkipTakesNoRoomAndTheLastNumberEndsIt(t *testing.T) {
+	for next, room := range map[uint64]uint32{exchange.MaxAccounts + 1: 3, exchange.MaxAccountNumber - 3: 10} {
+		setup := testSetup
+		setup.Room = exchange.Room{NewKeys: room, Orders: 10, Outbox: 1}
 		x := openWith(t, setup, []exchange.Holding{{Asset: usd, Amount: funds}})
 		x.change(frame.Changes{NextNumber: next})
+		x.height += 1000
 		x.expect(exchange.OK, 0, openAccount(), openAccount(), openAccount())
 		x.expect(exchange.StateFull, 0, openAccount())
+		x.expect(exchange.OK, 0, pay(next+2, usd, 1))
 		keys, _, _ := x.Room()
-		require.Equal(t, exchange.Usage{Used: 4, Limit: 4}, keys)
-		return x
-	}
-	for next := uint64(0); next < 20; { // one backup is restored again and again
-		lost := restore(next)
-		next = exchange.NumberPast(next, 1, setup.Room)
-		require.Equal(t, lost.KeyCount(), next)
+		require.Equal(t, exchange.Usage{Used: 4, Limit: 1 + uint64(room)}, keys)
 	}
 }
 
-func TestSpareKeysAreBelowTheNumberPastThem(t *testing.T) {
+func TestAfterASkipOneAccountOpensForEachSecondWhateverTheRoom(t *testing.T) { // ER86
+	setup := testSetup
+	setup.DayBlocks = 43_200
+	x := openWith(t, setup, []exchange.Holding{{Asset: usd, Amount: funds}})
+	x.height = 500
+	for _, next := range []uint64{1000, 2000} {
+		x.change(frame.Changes{NextNumber: next})
+		x.expect(exchange.StateFull, 0, openAccount())
+		x.expect(exchange.OK, 0, addKeyFor(0))
+		x.height += 2
+		x.change(frame.Changes{NextNumber: next, Keys: exchange.MaxAccounts})
+		x.expect(exchange.OK, 0, openAccount(), openAccount(), openAccount(), openAccount())
+		x.expect(exchange.StateFull, 0, openAccount())
+		x.height += 100 // which the next skip does not inherit
+	}
+}
+
+func TestMostKeysCountsTheSpareOnes(t *testing.T) {
 	x := fillKeys(t, exchange.Edition)
 	x.deposit(frame.DepositItem{Account: 0, Amount: 1 << 40})
 	for x.do(0, addKeyFor(1<<32))[0] == exchange.OK {
@@ -76,7 +90,7 @@ func TestSpareKeysAreBelowTheNumberPastThem(t *testing.T) {
 	}
 	keys, _, _ := x.Room()
 	require.Greater(t, keys.Used, keys.Limit)
-	require.Equal(t, x.KeyCount(), exchange.NumberPast(0, keys.Limit-100, exchange.Room{NewKeys: 100}))
+	require.Equal(t, x.KeyCount(), exchange.MostKeys(keys.Limit-100, exchange.Room{NewKeys: 100}))
 }
 
 func TestTheLedgerChangesFeesAndRaisesRooms(t *testing.T) {

@@ -118,6 +118,7 @@ const (
 	MaxMarkets           = opening.MaxMarkets
 	MaxRoom              = opening.MaxRoom
 	MaxAccounts          = opening.MaxAccounts
+	MaxAccountNumber     = opening.MaxAccountNumber
 )
 
 // From package opening.
@@ -173,7 +174,7 @@ var (
 	VerifyAccount = rules.VerifyAccount
 	ErrBadProof   = rules.ErrBadProof
 	NameOf        = rules.NameOf
-	NumberPast    = rules.NumberPast
+	MostKeys      = rules.MostKeys
 	ReferenceFee  = rules.ReferenceFee
 )
 

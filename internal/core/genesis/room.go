@@ -40,7 +40,7 @@ func (g *Genesis) WorstCells(room exchange.Room) uint64 {
 		marketCells = 16_385 // its head, and the top of its books
 		ringCells   = 3      // a reference, and room for two aliases
 	)
-	keys := exchange.NumberPast(0, g.Opening.Accounts, room) // the spare ones too
+	keys := exchange.MostKeys(g.Opening.Accounts, room)
 	accounts := g.Opening.Accounts + uint64(room.NewKeys)
 	// In quarters of a cell: the account, its annex, its opening key's index, its presence and its balances.
 	quarters := 13 + 4*uint64((len(g.Assets)+3)/4)

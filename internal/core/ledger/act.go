@@ -56,9 +56,6 @@ func (s *State) DraftAct(kind era.Kind, number uint64, nonce, block merkle.Hash,
 	}
 	draft := &run[len(run)-1]
 	draft.Parent, draft.Validators = from.ID, slices.Clone(from.Validators)
-	if kind == era.Restore {
-		draft.Skip = s.leastSkip(run)
-	}
 	return run, nil
 }
 
@@ -88,9 +85,6 @@ func (s *State) CheckAct(run []era.Act) error {
 			ErrOtherHistory, a.Cut.Height, a.Cut.State.Short(), s.height, s.Hash().Short())
 	case !slices.Equal(era.Encode(run[:s.countKnown(run)]), era.Encode(unproved)):
 		return fmt.Errorf("%w: the act must come after those of the eras that have no block, and after no other", ErrMalformed)
-	}
-	if err := s.checkSkip(run); err != nil {
-		return err
 	}
 	if err := s.checkSet(a.Validators, from.Validators); err != nil {
 		return err
@@ -132,7 +126,7 @@ func (s *State) commitAct(b *Act, e *Effects) {
 		s.setOperator(a.Operator)
 	}
 	if a.Kind == era.Restore {
-		s.skip = a.Skip
+		s.skip = skip{To: s.skipOf(b.Run), Height: e.Height}
 		s.settle(s.game.Void(), e)
 	}
 	s.move(a, e)

@@ -11,7 +11,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/era/eratest"
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/machine/retired"
@@ -169,33 +168,6 @@ func TestARestoreVoidsTheGameAndItCanBePlayedAgain(t *testing.T) {
 	require.GreaterOrEqual(t, w.height, backed+w.game.Params().Window)
 }
 
-func TestTheSkipGoesAheadOfWaitingDepositsAndForcedTransactionsAreVoid(t *testing.T) {
-	w := newWorld(t)
-	w.block(w.sign(alice, depositToKey(0)), w.sign(bob, w.forced(0, 2)))
-	for w.InboxWaiting()[0].Due > w.height+1 {
-		w.block()
-	}
-	require.Empty(t, w.act(era.Restore).Frames)
-	e := w.block(w.chunk(0, testFrame(60, 1, 1)))
-	require.Equal(t, []frame.Kind{frame.Upgrade, frame.Sequenced, frame.Deposit}, kindsOf(e.Frames))
-	require.GreaterOrEqual(t, ownFrameOf(t, e.Frames[0]).NextNumber, uint64(w.genesis.Room.NewKeys))
-	require.Empty(t, w.InboxWaiting())
-}
-
-func TestASecondRestoreOfOneBackupSkipsPastTheFirst(t *testing.T) {
-	w := newWorld(t)
-	w.block()
-	again := w.backup()
-	w.act(era.Restore)
-
-	short := again.draft(era.Restore, w.Acts()...)
-	short[1].Skip = w.skip
-	again.rejects(ErrTerms, voted(short))
-	again.act(era.Restore, w.Acts()...)
-	require.GreaterOrEqual(t, again.skip, w.skip+uint64(w.genesis.Room.NewKeys))
-	require.NotEqual(t, w.SigningID(), again.SigningID())
-}
-
 func TestABadActIsRefused(t *testing.T) {
 	w := newWorld(t)
 	w.block()
@@ -207,8 +179,6 @@ func TestABadActIsRefused(t *testing.T) {
 		{ErrOtherHistory, func(a *era.Act) { a.Cut.State[0]++ }},
 		{ErrStale, func(a *era.Act) { a.Parent[0]++ }},
 		{ErrStale, func(a *era.Act) { a.Number = 0 }},
-		{ErrTerms, func(a *era.Act) { a.Skip-- }},
-		{ErrTerms, func(a *era.Act) { a.Skip = exchange.MaxAccounts + 1 }},
 		{ErrTerms, func(a *era.Act) { a.Validators = a.Validators[:4] }},
 		{ErrMalformed, func(a *era.Act) { a.Operator = Address{} }},
 		{ErrQuorum, func(a *era.Act) { a.Validators = w.setOf(3, 4, 5, 6, 7, 8, 9) }},
@@ -247,10 +217,8 @@ func TestARestoreUnderEdition1OpensNoAccountBeforeEdition2(t *testing.T) {
 	chunk := w.chunk(0, testFrame(60, 1, 1))
 	w.rejects(ErrPaused, chunk)
 	w.refuses(ErrPaused, w.sign(alice, depositToKey(1)))
-	for _, kind := range []frame.OpKind{frame.OpenAccount, frame.AddKey} {
-		ops := []frame.Op{{Kind: frame.CancelAll, Market: frame.AllMarkets}, {Kind: kind, PublicKey: addressOf(carol)}}
-		w.refuses(ErrPaused, w.sign(bob, &Inbox{Forced: [][]byte{frame.Sign(bob, w.SigningID(), frame.DomainForced, 1, 0, ops)}}))
-	}
+	ops := []frame.Op{{Kind: frame.CancelAll, Market: frame.AllMarkets}, {Kind: frame.OpenAccount, PublicKey: addressOf(carol)}}
+	w.refuses(ErrPaused, w.sign(bob, &Inbox{Forced: [][]byte{frame.Sign(bob, w.SigningID(), frame.DomainForced, 1, 0, ops)}}))
 	require.Len(t, w.block(w.sign(alice, deposits(1, 1)), w.sign(bob, w.forced(0, 1))).Inbox, 2, "users can still cancel and leave")
 
 	w.runUntil(func() bool { return w.InboxPlaced() == w.InboxAdded() && w.OpenFrames() == 0 })

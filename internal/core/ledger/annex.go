@@ -21,7 +21,7 @@ type annex struct {
 	// Era 0 has none of these.
 	Era      *era.Era    `json:"era,omitempty"`
 	Acts     merkle.Hash `json:"acts,omitzero"`
-	Skip     uint64      `json:"skip,omitempty"`
+	Skip     skip        `json:"skip,omitzero"`
 	Signings []signing   `json:"signings,omitempty"`
 	Moved    moved       `json:"moved,omitzero"`
 }

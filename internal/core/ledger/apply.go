@@ -72,6 +72,7 @@ func (s *State) commit(tx *Tx, e *Effects) {
 		s.collect(tx)
 		s.shieldQuotes(b, e)
 		s.takeIn(tx.Signer, b, e)
+		s.skip.count(b)
 	case *Reserve:
 		s.collect(tx)
 		s.setAside(tx.Signer, b.Amount)

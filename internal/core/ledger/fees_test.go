@@ -8,7 +8,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestADepositOpensAnAccountForNoLessThanItsFee(t *testing.T) {
@@ -62,20 +61,17 @@ func TestADecreeChangesFeesAndRaisesRooms(t *testing.T) {
 	}, ownFrameOf(t, e.Frames[0]).Changes)
 
 	restored.act(era.Restore)
-	require.Greater(t, restored.skip, uint64(a.Room.NewKeys), "the lost blocks had the larger room")
+	require.Greater(t, restored.skip.To, uint64(a.Room.NewKeys), "the lost blocks had the larger room")
 	w.refuses(ErrTerms, w.amend(Amendment{Height: w.height + 700, Terms: w.genesis.Terms()}))
 }
 
-func TestARestoreSkipsPastARoomThatALostDecreeRaised(t *testing.T) {
-	const symptom = "the lost blocks had room for later numbers"
-	knownbug.Expect(t, knownbug.Bug{ID: "ER86", Symptom: symptom}, func(t *testing.T) {
-		w := newWorld(t)
-		restored, a := w.backup(), w.roomier()
-		w.block(w.amend(a))
-		w.runUntil(func() bool { return w.Terms() == a.Terms })
-		restored.act(era.Restore)
-		require.Greater(t, restored.skip, uint64(w.Room().NewKeys), symptom)
-	})
+func TestARestoreSkipsPastARoomThatALostDecreeRaised(t *testing.T) { // ER86
+	w := newWorld(t)
+	restored, a := w.backup(), w.roomier()
+	w.block(w.amend(a))
+	w.runUntil(func() bool { return w.Terms() == a.Terms })
+	restored.act(era.Restore)
+	require.Greater(t, restored.skip.To, uint64(w.Room().NewKeys), "the lost blocks had room for later numbers")
 }
 
 func TestUnsafeFeesAndRoomsAreRefused(t *testing.T) {

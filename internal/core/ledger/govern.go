@@ -93,7 +93,7 @@ func (*Decree) Kind() Kind { return KindDecree }
 func (b *Decree) Vote(validator ed25519.PrivateKey, signingID frame.ChainID) Vote {
 	if b.Action == ChangeValidators {
 		act := b.Act(signingID)
-		vote := act.Vote(validator)
+		vote := act.Vote(validator, 0)
 		return Vote{vote.Validator, vote.Signature}
 	}
 	return Vote{

@@ -82,7 +82,7 @@ func (q *payingQueue) add(tx *Tx) error {
 
 func (q *payingQueue) admit(tx *Tx) error {
 	if inbox, ok := tx.Body.(*Inbox); ok {
-		if err := q.s.checkInbox(inbox); err != nil {
+		if err := cmp.Or(q.s.checkInbox(inbox), q.checkPace(inbox)); err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,7 @@ type plan struct {
 	load      Load   // of the chunks, and of the room kept for the inbox
 	placeable uint64 // the last inbox item that this room holds
 	intake    intake
+	openings  uint64
 
 	caps       Load
 	chunkBytes int // the most
@@ -109,10 +110,14 @@ func (p *plan) addInbox(tx *Tx, b *Inbox) error {
 	if !total.within(p.s.Limits()) {
 		return fmt.Errorf("%w: the inbox can take no more in it", ErrBlockFull)
 	}
+	if err := p.s.checkPace(p.openings+b.openings(), ErrBlockFull); err != nil {
+		return err
+	}
 	if err := p.money.pay(tx); err != nil {
 		return err
 	}
 	p.intake = total
+	p.openings += b.openings()
 	return nil
 }
 

@@ -18,7 +18,7 @@ func (s *State) ownFrame() []byte {
 		DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom,
 	}
 	if s.Edition() >= skippingEdition {
-		item.NextNumber = s.skip
+		item.NextNumber = s.skip.To
 	}
 	if s.Terms().ChangesExchange() {
 		fees, room := s.Fees(), s.Room()

@@ -64,7 +64,7 @@ func TestCancelsGoFirstAfterEveryStop(t *testing.T) {
 		e := w.block(w.chunk(0, testFrame(60, 1, 1)))
 		require.Equal(t, []frame.Kind{frame.Upgrade, frame.Sequenced}, kindsOf(e.Frames), name)
 		item := ownFrameOf(t, e.Frames[0])
-		require.Equal(t, []uint64{e.Height + w.Limits().ReopeningBlocks(), w.skip}, []uint64{item.TradesFrom, item.NextNumber}, name)
+		require.Equal(t, []uint64{e.Height + w.Limits().ReopeningBlocks(), w.skip.To}, []uint64{item.TradesFrom, item.NextNumber}, name)
 		require.Empty(t, w.block().Frames, name)
 	}
 }

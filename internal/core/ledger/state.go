@@ -42,7 +42,7 @@ type State struct {
 
 	era  atomic.Pointer[era.Era]
 	acts []era.Act // that opened the era
-	skip uint64    // of the last restore
+	skip skip
 
 	inForce   atomic.Pointer[genesis.Terms]
 	amendment *Amendment

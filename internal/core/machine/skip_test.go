@@ -11,9 +11,9 @@ import (
 	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
 )
 
-// A skipped key's cell reads as a key of account 0 that has small order, so the identity and a scalar of 0 sign anything for it.
+// An unused key's cell reads as a key of account 0 that has small order, so the identity and a scalar of 0 sign anything for it.
 func TestGuestAndNativeAgreeThatNobodySignsForOrPaysASkippedNumber(t *testing.T) {
-	const next = 2_400_000
+	const next = 4_000_000_000
 	x := withOneKey(2)
 	add := func(kind frame.Kind, data []byte) {
 		x.add(frame.Placed{Kind: kind, First: true, Height: 1, Bytes: data}, true)
@@ -32,6 +32,11 @@ func TestGuestAndNativeAgreeThatNobodySignsForOrPaysASkippedNumber(t *testing.T)
 		}))
 		add(frame.Deposit, (&frame.DepositItem{Account: skipped, Amount: 1}).Append(nil))
 		want = append(want, exchange.NoSuchAccount, exchange.NoSuchAccount, exchange.NoSuchKey, exchange.NoSuchKey, exchange.NoSuchKey, exchange.Refunded)
+	}
+	for n, op := range []frame.Op{{Kind: frame.OpenAccount, PublicKey: [32]byte(seeded.PrivateKey(1, 9)[32:])}, {Kind: frame.Transfer, Account: next, Amount: 1}} {
+		tx := frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, 0, uint64(3+n), []frame.Op{op})
+		x.add(frame.Placed{Kind: frame.Forced, First: true, Height: 2, Bytes: tx}, true)
+		want = append(want, exchange.OK)
 	}
 	runs, did := x.replay(t)
 	require.Equal(t, want, did.Outcomes)

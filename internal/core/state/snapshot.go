@@ -71,7 +71,23 @@ func (p *page) pack(out []byte) (size int) {
 }
 
 // Extent is the run of cells from First up to, and not including, End.
-type Extent struct{ First, End Index }
+type Extent struct {
+	First, End Index
+	pages      uint64 // the most that hold anything, or 0 if all may
+}
+
+// Sparse returns the extent, of which only so many cells are in use, in so many unbroken runs.
+func (e Extent) Sparse(cells, runs uint64) Extent {
+	e.pages = cells/pageCells + 2*runs
+	return e
+}
+
+// takePage counts a page that meets the extent, which closes once it has had all.
+func (e *Extent) takePage() {
+	if e.pages--; e.pages == 0 {
+		e.End = e.First
+	}
+}
 
 // ReadSnapshot reads what [Store.WriteSnapshot] wrote, and no further. The
 // result deserves no trust until its Root has been compared with a known one.
@@ -81,7 +97,7 @@ func ReadSnapshot(r io.Reader) (*Store, error) { return ReadSnapshotWithin(r, Ce
 // hundred can take a whole page of memory. Once it has read the cells below head, it
 // asks size where the others may be, and stops at a page that meets no such extent.
 func ReadSnapshotWithin(r io.Reader, head Index, size func(head *Store) ([]Extent, error)) (*Store, error) {
-	s, extents := New(), []Extent{{0, head}}
+	s, extents := New(), []Extent{{End: head}}
 	buffer := make([]byte, maxPageBytes)
 	for next, pages := Index(0), 0; ; pages++ {
 		if _, err := io.ReadFull(r, buffer[:8]); err != nil {
@@ -100,9 +116,11 @@ func ReadSnapshotWithin(r io.Reader, head Index, size func(head *Store) ([]Exten
 				return nil, err
 			}
 		}
-		if !slices.ContainsFunc(extents, func(e Extent) bool { return max(first, e.First) < min(first+pageCells, e.End) }) {
+		at := slices.IndexFunc(extents, func(e Extent) bool { return max(first, e.First) < min(first+pageCells, e.End) })
+		if at < 0 {
 			return nil, fmt.Errorf("%w: page %d starts at cell %#x, where the state has nothing", ErrSnapshot, pages, uint64(first))
 		}
+		extents[at].takePage()
 		if err := s.readPage(r, first, buffer[8:]); err != nil {
 			return nil, fmt.Errorf("%w: page %d: %w", ErrSnapshot, pages, err)
 		}

@@ -97,14 +97,6 @@ func (s *Store) chunkAt(i Index) *chunk {
 	return nil
 }
 
-// Unwritten returns how many cells from i on are known to be empty without reading them. More may be.
-func (s *Store) Unwritten(i Index) uint64 {
-	if s.chunkAt(i) != nil || s.trial != nil || s.via != nil {
-		return 0
-	}
-	return 1<<chunkLevel - uint64(i)%(1<<chunkLevel)
-}
-
 // Edit returns the cell at i, for the caller to change in place. The pointer is
 // good through any other calls of Get and Edit.
 func (s *Store) Edit(i Index) *Cell {

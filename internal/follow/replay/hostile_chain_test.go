@@ -254,7 +254,7 @@ func (c *hostileChain) upgrade(to *machine.Image) {
 func (c *hostileChain) changes() frame.Changes {
 	maybe := func(value uint64) uint64 { return pick(c.hostile, 0, value) }
 	return frame.Changes{
-		NextNumber:     maybe(c.KeyCount() + pick[uint64](c.hostile, 0, 1, 3, 140_000)),
+		NextNumber:     maybe(c.AccountCount() + pick[uint64](c.hostile, 0, 1, 3, 140_000)),
 		OpenAccountFee: maybe(c.rng.Uint64N(50)), AddKeyFee: maybe(c.rng.Uint64N(50)), WithdrawalFee: maybe(c.rng.Uint64N(50)), CrowdFee: maybe(c.rng.Uint64N(50)),
 		Keys: maybe(c.rng.Uint64N(300)), Orders: maybe(c.rng.Uint64N(500)), Outbox: maybe(c.rng.Uint64N(100)),
 	}
@@ -312,8 +312,8 @@ func (c *hostileChain) audit() {
 }
 
 func (c *hostileChain) modelBalances(account uint64) []model.Balance {
-	if c.model.Lost {
+	if c.model.Lost || !c.model.HasAccount(account) {
 		return nil
 	}
-	return c.model.Accounts[account].Balances
+	return c.model.Account(account).Balances
 }

@@ -49,7 +49,7 @@ func (j *judge) faultInFoundKeys(request *api.FindKeysRequest, got *api.FindKeys
 	l := &j.lists
 	for ; l.indexed < len(j.exchange.Keys); l.indexed++ {
 		public := j.exchange.Keys[l.indexed].Public
-		if entries, asked := l.keys[public]; asked && j.exchange.HasKey(uint64(l.indexed)) {
+		if entries, asked := l.keys[public]; asked {
 			l.keys[public] = append(entries, uint64(l.indexed))
 		}
 	}

@@ -80,7 +80,7 @@ func differ[T proto.Message](got, want []T) string {
 const noSuchAccount = "an account that the model lacks"
 
 func (j *judge) balances(account uint64) (balances []*api.Balance) {
-	for _, b := range j.exchange.Accounts[account].Balances {
+	for _, b := range j.exchange.Account(account).Balances {
 		if b.Available > 0 || b.Held > 0 {
 			balances = append(balances, &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held})
 		}
@@ -104,7 +104,7 @@ func (j *judge) faultInAccount(account uint64, got *api.GetAccountResponse) stri
 	if !j.exchange.HasAccount(account) {
 		return noSuchAccount
 	}
-	if open := len(j.exchange.Accounts[account].Orders); got.GetOpenOrders() != uint64(open) {
+	if open := len(j.exchange.Account(account).Orders); got.GetOpenOrders() != uint64(open) {
 		return fmt.Sprintf("%d open orders, where the model has %d", got.GetOpenOrders(), open)
 	}
 	var keys []*api.Key
@@ -120,7 +120,7 @@ func (j *judge) faultInOrders(request *api.ListOrdersRequest, got *api.ListOrder
 	if !j.exchange.HasAccount(request.GetAccount()) {
 		return noSuchAccount
 	}
-	open := maps.Clone(j.exchange.Accounts[request.GetAccount()].Orders)
+	open := maps.Clone(j.exchange.Account(request.GetAccount()).Orders)
 	maps.DeleteFunc(open, func(name model.OrderName, _ *model.Order) bool {
 		return request.Market != nil && uint32(name.Market) != request.GetMarket()
 	})

@@ -8,9 +8,11 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
@@ -19,7 +21,7 @@ import (
 // give them than may lie (or all, if the client knows fewer). The answer may be
 // a block or two old.
 func (c *Client) Account(ctx context.Context, address genesis.Address) (*api.LedgerGetAccountResponse, error) {
-	return agreed(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetAccountResponse, error) {
+	return present(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetAccountResponse, error) {
 		return n.pinned.GetAccount(ctx, &api.LedgerGetAccountRequest{Address: address[:]})
 	})
 }
@@ -27,14 +29,14 @@ func (c *Client) Account(ctx context.Context, address genesis.Address) (*api.Led
 // Cursors says how far chunks, the inbox, batches and payouts have come. Nodes
 // must agree on it as for [Client.Account].
 func (c *Client) Cursors(ctx context.Context) (*api.LedgerGetCursorsResponse, error) {
-	return agreed(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetCursorsResponse, error) {
+	return present(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetCursorsResponse, error) {
 		return n.pinned.GetCursors(ctx, &api.LedgerGetCursorsRequest{})
 	})
 }
 
 // Forced returns the transactions in the inbox that name a key. Nodes must agree on it as for [Client.Account].
 func (c *Client) Forced(ctx context.Context, key uint64) (*api.LedgerListForcedResponse, error) {
-	return agreed(ctx, c, func(ctx context.Context, n node) (*api.LedgerListForcedResponse, error) {
+	return present(ctx, c, func(ctx context.Context, n node) (*api.LedgerListForcedResponse, error) {
 		return n.pinned.ListForced(ctx, &api.LedgerListForcedRequest{Key: key})
 	})
 }
@@ -50,6 +52,31 @@ func (c *Client) Outline(ctx context.Context, height uint64) (Outline, error) {
 		return &api.LedgerGetOutlineResponse{Hashes: told.GetHashes(), InboxItems: told.GetInboxItems()}, err
 	})
 	return Outline{told}, err
+}
+
+// BlockHash returns that of a block which the ledger has made. Nodes must agree on it as for [Client.Account],
+// so it holds even if the block's signers have retired, and their keys have signed another.
+func (c *Client) BlockHash(ctx context.Context, height uint64) (merkle.Hash, error) {
+	told, err := agreed(ctx, c, func(ctx context.Context, n node) (*wrapperspb.BytesValue, error) {
+		told, err := n.signed.GetOutline(ctx, &api.LedgerGetOutlineRequest{Height: height})
+		if err != nil {
+			return nil, err
+		}
+		header, err := c.Eras.Header(ctx, n.signed, told.SignedHeader)
+		return wrapperspb.Bytes(header.Hash[:]), err
+	})
+	return toHash(told.GetValue()), err
+}
+
+// present is [agreed] for an answer about the ledger as it is now, which no block from before the newest era can give.
+func present[T interface {
+	proto.Message
+	GetHeight() uint64
+}](ctx context.Context, c *Client, ask func(context.Context, node) (T, error)) (T, error) {
+	return agreed(ctx, c, func(ctx context.Context, n node) (T, error) {
+		told, err := ask(ctx, n)
+		return told, cmp.Or(err, c.Eras.CheckRecent(told.GetHeight()))
+	})
 }
 
 // agreed asks every node, again and again for up to callTimeout, until enough of

@@ -44,27 +44,35 @@ func (e *Eras) CheckRecent(height uint64) error {
 	return nil
 }
 
-// Learn takes handovers, oldest first, up to the first that is false. It passes over those that are not news.
+// Learn takes handovers, oldest first, as [era.List.Learn] does.
 func (e *Eras) Learn(handovers ...era.Handover) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for _, h := range handovers {
-		next, err := e.list.Extend(h)
-		if err != nil {
-			return err
-		}
-		if next.Newest().Number != e.list.Newest().Number {
-			e.list = next
-			e.changed.Notify()
-		}
+	next, err := e.list.Learn(handovers...)
+	if next.Newest().Number != e.list.Newest().Number {
+		e.list = next
+		e.changed.Notify()
 	}
-	return nil
+	return err
 }
 
 // LearnFrom takes all the newer handovers that a node has. Any node will do, since each handover proves itself.
+// If they do not follow on from the reader's, it weighs the node's whole list.
 func (e *Eras) LearnFrom(ctx context.Context, node apiconnect.LedgerServiceClient) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	refused := e.fetch(ctx, node)
+	if refused == nil {
+		return nil
+	}
+	theirs := Eras{list: e.List().Founding()}
+	if theirs.fetch(ctx, node) != nil {
+		return refused
+	}
+	return e.Learn(theirs.list.Handovers()...)
+}
+
+func (e *Eras) fetch(ctx context.Context, node apiconnect.LedgerServiceClient) error {
 	for {
 		known := e.List().Newest().Number
 		page, err := node.ListHandovers(ctx, &api.LedgerListHandoversRequest{After: known})

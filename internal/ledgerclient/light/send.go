@@ -37,6 +37,9 @@ func (c *Client) Tip(ctx context.Context) (height uint64) {
 		signed, _ := c.Eras.List().Commit(commit) // a false one shows no block
 		height = max(height, signed)
 	}
+	if c.Eras.CheckRecent(height) != nil {
+		return 0
+	}
 	return height
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
 // Node is a ledger node whose blocks a test signs, with any keys and in any era.
@@ -51,16 +52,24 @@ var Keys = eratest.Keys(12)
 // New starts a node with no block, for a chain whose validators are the first four [Keys].
 func New(t *testing.T, g *genesis.Genesis) *Node {
 	s := &Node{Genesis: g, Era: era.First(g), keys: Keys[:4]}
+	s.Address = s.Listen(t)
+	return s
+}
+
+// Listen serves the story at one more address, as another node would.
+func (s *Node) Listen(t *testing.T) string {
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewLedgerServiceHandler(s))
 	mux.HandleFunc("GET /v1/blocks/{height}", s.serveBlock)
-	server := httptest.NewUnstartedServer(mux)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(call.ChainHeader, s.Genesis.ID().String())
+		mux.ServeHTTP(w, r)
+	}))
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
 	t.Cleanup(server.Close)
-	s.Address = server.URL
-	return s
+	return server.URL
 }
 
 func (s *Node) record(height uint64) *signed.Record {
@@ -104,6 +113,13 @@ func (s *Node) GetFinalRoot(context.Context, *api.LedgerGetFinalRootRequest) (*a
 		told.Path = append(told.Path, sibling[:])
 	}
 	return told, nil
+}
+
+// GetCursors gives the height alone.
+func (s *Node) GetCursors(context.Context, *api.LedgerGetCursorsRequest) (*api.LedgerGetCursorsResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &api.LedgerGetCursorsResponse{Height: uint64(len(s.blocks))}, nil
 }
 
 // GetOutline implements the API.
@@ -187,6 +203,15 @@ func (s *Node) RollBack(cut uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.blocks = s.blocks[:cut]
+}
+
+// Forget goes back to a block of era 0, and loses every handover. Its next act is still numbered above them, as by a clock.
+func (s *Node) Forget(cut uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	number := s.Era.Number
+	s.Era, s.keys, s.Handovers, s.blocks = era.First(s.Genesis), Keys[:4], nil, s.blocks[:cut]
+	s.Era.Number = number
 }
 
 // ShowHeader implements the API.

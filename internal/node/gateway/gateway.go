@@ -217,13 +217,13 @@ func (n *node) Signers(txs []job.Tx, signers []intake.Signer) {
 		return job.CatchingUp
 	}
 	for i := range txs {
-		switch key := o.keys.key(txs[i].Key); {
-		case key == [keySize]byte{}:
+		switch {
+		case txs[i].Key >= uint64(len(o.keys)) || o.keys[txs[i].Key] == [keySize]byte{}: // or it was skipped
 			signers[i].Refusal = unlessBehind(job.UnknownKey)
 		case txs[i].Edition > o.edition:
 			signers[i].Refusal = unlessBehind(job.OldRules)
 		default:
-			signers[i].Key = key
+			signers[i].Key = o.keys[txs[i].Key]
 		}
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
@@ -11,6 +12,8 @@ import (
 // freshFor is how long a report is believed. A sequencer sends fifty a second.
 const freshFor = time.Second
 
+const keySize = 32
+
 // outlook is what a gateway has been told. It is never changed, and its slices are only appended to.
 type outlook struct {
 	heard map[string]heard // by sequencer
@@ -18,7 +21,7 @@ type outlook struct {
 	leader string
 	lead   heard
 	// Under one log these only grow, whoever tells of them.
-	keys    keyTable
+	keys    [][keySize]byte
 	height  uint64
 	edition uint32
 
@@ -37,7 +40,7 @@ func newOutlook() *outlook {
 }
 
 func (o *outlook) ask() news.Ask {
-	return news.Ask{Keys: o.keys.count, LogID: o.log.ID, Posted: o.log.Posted().Ticket}
+	return news.Ask{Keys: uint64(len(o.keys)), LogID: o.log.ID, Posted: o.log.Posted().Ticket}
 }
 
 // with returns the outlook after a sequencer's answer to ask.
@@ -52,10 +55,10 @@ func (o *outlook) with(name string, ask news.Ask, r *news.Report, now time.Time)
 	case r.LogID == o.log.ID:
 		next.log = o.log.WithMarks(r.Marks)
 		next.height, next.edition = max(o.height, r.Height), max(o.edition, r.Edition)
-		next.keys.add(ask.Keys, r.Skipped, r.Keys)
+		next.addKeys(ask.Keys, r.Keys)
 	case leads && r.LogID != ask.LogID: // so it has sent all the marks that it has
 		// The ledger may have been restored too, and may give its last indexes to other keys.
-		next.log, next.keys = (&backlog.Log{ID: r.LogID}).WithMarks(r.Marks), keyTable{}
+		next.log, next.keys = (&backlog.Log{ID: r.LogID}).WithMarks(r.Marks), nil
 		next.height, next.edition = r.Height, r.Edition
 	default:
 		leads = false
@@ -64,6 +67,16 @@ func (o *outlook) with(name string, ask news.Ask, r *news.Report, now time.Time)
 		next.leader, next.lead = name, heard{r, now}
 	}
 	return &next
+}
+
+// addKeys takes keys from the index first on. Another link may have brought some of them meanwhile.
+func (o *outlook) addKeys(first uint64, keys []byte) {
+	for key := range slices.Chunk(keys, keySize) {
+		if first == uint64(len(o.keys)) && len(key) == keySize {
+			o.keys = append(o.keys, [keySize]byte(key))
+		}
+		first++
+	}
 }
 
 // leading returns the name of the sequencer that takes jobs now, if one is known.
@@ -76,5 +89,5 @@ func (o *outlook) leading(now time.Time) string {
 
 // hasAllKeys reports whether a key that is not here is in no block that the leader has run.
 func (o *outlook) hasAllKeys(now time.Time) bool {
-	return o.lead.fresh(now) && o.lead.Current && o.keys.count >= o.lead.KeyCount
+	return o.lead.fresh(now) && o.lead.Current && uint64(len(o.keys)) >= o.lead.KeyCount
 }

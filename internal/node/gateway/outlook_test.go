@@ -28,9 +28,9 @@ func TestKeysFromSeveralLinksKeepTheirPlaces(t *testing.T) {
 	o = o.with("b", early, &news.Report{LogID: 1, Keys: keys(0, 5)}, start)
 	o = o.with("c", early, &news.Report{LogID: 1, Keys: keys(0, 2)}, start)
 	o = o.with("a", later, &news.Report{LogID: 1, Keys: keys(3, 7), KeyCount: 8, Leading: true, Current: true}, start)
-	require.EqualValues(t, 7, o.keys.count)
-	for index := range o.keys.count {
-		require.Equal(t, byte(index), o.keys.key(index)[0])
+	require.Len(t, o.keys, 7)
+	for index, key := range o.keys {
+		require.Equal(t, byte(index), key[0])
 	}
 	require.False(t, o.hasAllKeys(start))
 	o = o.with("b", o.ask(), &news.Report{LogID: 1, Keys: keys(7, 8)}, start)
@@ -41,25 +41,7 @@ func TestKeysFromSeveralLinksKeepTheirPlaces(t *testing.T) {
 	o = o.with("a", o.ask(), &news.Report{LogID: 2, Leading: true}, start)
 	o = o.with("b", late, &news.Report{LogID: 1, Keys: keys(8, 9)}, start)
 	o = o.with("c", early, &news.Report{LogID: 1, Keys: keys(0, 9)}, start)
-	require.Zero(t, o.keys, "no key of the old log outlives it")
-}
-
-func TestSkippedIndexesTakeNoRoom(t *testing.T) { // ER81
-	const far, farther = 100_000_000, 200_000_000
-	var table keyTable
-	table.add(0, 0, keys(1, 3))
-	early := table
-	table.add(2, far-2, nil)
-	table.add(2, far-2, keys(3, 4))
-	table.add(far, 0, keys(3, 5))
-	table.add(far+9, 1, keys(9, 10)) // an answer about another log
-	table.add(far+2, 5, nil)
-	table.add(far+2, farther-far-2, keys(5, 6))
-	require.Equal(t, []uint64{farther + 1, 5}, []uint64{table.count, uint64(len(table.keys))})
-	for index, want := range map[uint64]byte{0: 1, 1: 2, 2: 0, far - 1: 0, far: 3, far + 1: 4, far + 2: 0, far + 7: 0, farther: 5, farther + 1: 0, 1<<64 - 1: 0} {
-		require.Equal(t, want, table.key(index)[0], index)
-	}
-	require.Zero(t, early.key(far))
+	require.Empty(t, o.keys, "no key of the old log outlives it")
 }
 
 func TestADeposedLeaderIsNotBelieved(t *testing.T) {

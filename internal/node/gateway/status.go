@@ -40,9 +40,9 @@ func (n *node) problems() (problems []string, ready bool) {
 	for _, problem := range o.lead.Problems {
 		note("the leader, %s: %s", leader, problem)
 	}
-	loading := o.keys.count+news.MaxKeys <= o.lead.KeyCount
+	loading := uint64(len(o.keys))+news.MaxKeys <= o.lead.KeyCount
 	if loading {
-		note("loading the keys: %d of %d", o.keys.count, o.lead.KeyCount)
+		note("loading the keys: %d of %d", len(o.keys), o.lead.KeyCount)
 	}
 	switch {
 	case n.gate.LeaderIsSlow():
@@ -67,7 +67,7 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 		ChainId: s.node.chain[:], Name: s.node.cfg.Name, Role: "gateway", Leader: o.leading(time.Now()), Term: o.lead.Term,
 		AcceptedTicket: max(o.lead.Tickets, o.log.Posted().Ticket), Posted: front.PostedMark(o.log, o.log.Posted()),
 		UnpostedBytes: o.lead.Unposted.Bytes, UnpostedChunks: o.lead.Unposted.Chunks, Pressure: s.node.gate.Pressure(),
-		LedgerHeight: o.height, Keys: o.keys.count, RulesEdition: o.edition,
+		LedgerHeight: o.height, Keys: uint64(len(o.keys)), RulesEdition: o.edition,
 	}
 	if id, known := s.node.knownSigningID(); known {
 		status.SigningId = id[:]
@@ -83,6 +83,6 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 func (n *node) registerMetrics(registry prometheus.Registerer) prometheus.Registerer {
 	registry = prometheus.WrapRegistererWithPrefix("quayside_gateway_", registry)
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "keys", Help: "Public keys that the node has."},
-		func() float64 { return float64(n.outlook.Load().keys.count) })
+		func() float64 { return float64(len(n.outlook.Load().keys)) })
 	return registry
 }

@@ -34,7 +34,6 @@ type Index struct {
 	// Each entry is 32 bits of a public key's hash, and then its index.
 	entries []uint64
 	sorted  int
-	next    uint64 // the first index that has not been looked at
 }
 
 func keyEntry(public *[32]byte, index uint64) uint64 {
@@ -73,15 +72,14 @@ func (x *Index) find(read func(func(exchange.View)), public [32]byte, from uint6
 	for found := false; !found; {
 		var current bool
 		read(func(v exchange.View) {
-			if x.next > v.KeyCount() { // the node has gone back to an earlier state
-				x.entries, x.sorted, x.next = nil, 0, 0
+			if uint64(len(x.entries)) > v.KeyCount() { // the node has gone back to an earlier state
+				x.entries, x.sorted = nil, 0
 			}
-			x.next = v.NextKey(x.next)
-			for n := 0; n < keysPerVisit && x.next < v.KeyCount(); n++ {
-				x.entries = append(x.entries, keyEntry(v.PublicKey(x.next), x.next))
-				x.next = v.NextKey(x.next + 1)
+			first := uint64(len(x.entries))
+			for index := first; index < min(v.KeyCount(), first+keysPerVisit); index++ {
+				x.entries = append(x.entries, keyEntry(v.PublicKey(index), index))
 			}
-			current = x.next == v.KeyCount()
+			current = uint64(len(x.entries)) == v.KeyCount()
 			found = current && len(x.entries)-x.sorted <= maxUnsortedKeys
 			if found {
 				keys = x.search(v, public, min(from, exchange.MaxKeys), limit)

@@ -54,7 +54,7 @@ func barred(key *exchange.Key, tx *job.Tx) bool {
 // report answers a gateway at once if it lacks keys or marks, and otherwise after a while.
 func (n *node) report(ask news.Ask) *news.Report {
 	marked := n.replica.Marked.Next()
-	if r := n.reportNow(ask); len(r.Keys) > 0 || r.Skipped > 0 || r.Leading && len(r.Marks) > 0 {
+	if r := n.reportNow(ask); len(r.Keys) > 0 || r.Leading && len(r.Marks) > 0 {
 		return r
 	}
 	select {
@@ -87,12 +87,7 @@ func (n *node) reportNow(ask news.Ask) *news.Report {
 	r.Current, r.Height = n.view.Synced() && !n.ledgerSilent(), n.view.Head().Height
 	n.view.Read(func(posted exchange.View) {
 		r.Edition, r.KeyCount = posted.Edition(), posted.KeyCount()
-		if !sameLog || ask.Keys >= r.KeyCount {
-			return
-		}
-		first := posted.NextKey(ask.Keys)
-		r.Skipped = first - ask.Keys
-		for index := first; index < min(r.KeyCount, first+news.MaxKeys) && posted.HasKey(index); index++ {
+		for index := ask.Keys; sameLog && index < r.KeyCount && index-ask.Keys < news.MaxKeys; index++ {
 			r.Keys = append(r.Keys, posted.PublicKey(index)[:]...)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/data"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
@@ -17,6 +18,7 @@ import (
 type Config struct {
 	serve.Config
 	PeerListen string `toml:"peer_listen" comment:"Address on which the other validators connect."`
+	Advertise  string `toml:"advertise,omitempty" comment:"The client port as everyone reaches it. Verifiers learn it once the validators have changed."`
 	// Pruning stops the disk growing by 6.4 GB an hour at 40,000 a second. It is off because only old
 	// blocks let anyone check the chain from genesis, or refill a history. Turn it on for a node whose
 	// disk would fill, and leave two unpruned. See journal/an-hour.md and journal/one-follower.md.
@@ -58,6 +60,9 @@ type Hooks struct {
 func (c Config) validate() error {
 	if _, _, err := net.SplitHostPort(c.PeerListen); err != nil {
 		return fmt.Errorf("peer_listen must be host:port: %w", err)
+	}
+	if err := ledgerclient.CheckAdvertised(c.Advertise); err != nil && c.Advertise != "" {
+		return fmt.Errorf("advertise: %w", err)
 	}
 	for _, peer := range c.Peers {
 		if _, _, err := net.SplitHostPort(peer.Address); err != nil {

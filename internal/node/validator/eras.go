@@ -54,7 +54,7 @@ func (n *node) openEras() error {
 	if err := n.learn(pinned...); diskFailed(err) {
 		return err
 	}
-	if kept, _ := extend(era.NewList(n.genesis), pinned); kept.Newest().Number < n.eras.list().Newest().Number { // an older copy has been installed
+	if kept, _ := era.NewList(n.genesis).Learn(pinned...); kept.Newest().Number < n.eras.list().Newest().Number { // an older copy has been installed
 		if err := home.SaveHandovers(n.disk.home(), n.eras.list()); err != nil {
 			return err
 		}
@@ -88,16 +88,6 @@ func (d storage) saveEras(list era.List) error {
 
 func (d storage) home() string { return filepath.Dir(string(d)) }
 
-// extend returns the list with as many of the handovers as follow on from it, and why it could not take the next.
-func extend(list era.List, handovers []era.Handover) (_ era.List, err error) {
-	for _, h := range handovers {
-		if list, err = list.Extend(h); err != nil {
-			break
-		}
-	}
-	return list, err
-}
-
 func decodeHandovers(encoded [][]byte) (handovers []era.Handover, _ error) {
 	for _, one := range encoded {
 		h, err := era.DecodeHandover(one)
@@ -124,12 +114,12 @@ func encodeHandovers(handovers []era.Handover, room int) (encoded [][]byte) {
 // learn keeps the handovers that are new and true. It fails for a false one, or else for the disk.
 func (n *node) learn(handovers ...era.Handover) error {
 	before := n.eras.list().Newest().Number
-	if checked, refused := extend(n.eras.list(), handovers); checked.Newest().Number == before { // so that junk takes no lock
+	if checked, refused := n.eras.list().Learn(handovers...); checked.Newest().Number == before { // so that junk takes no lock
 		return refused
 	}
 	n.eras.writing.Lock()
 	defer n.eras.writing.Unlock()
-	list, refused := extend(n.eras.list(), handovers)
+	list, refused := n.eras.list().Learn(handovers...)
 	return cmp.Or(n.keepEras(list), refused)
 }
 
@@ -152,7 +142,7 @@ func (n *node) overrule(own era.Handover, first uint64) error {
 	heard := n.eras.list()
 	all := heard.Handovers()
 	lost := n.verify(&api.LedgerShowHeaderRequest{SignedHeader: all[len(all)-1].Header, Handovers: encodeHandovers(all, maxRequestBytes/2)})
-	list, err := extend(era.NewList(n.genesis), append(handoversUpTo(heard, first-1), own))
+	list, err := heard.Founding().Learn(append(handoversUpTo(heard, first-1), own)...)
 	if err == nil {
 		err = n.weigh(lost)
 	}

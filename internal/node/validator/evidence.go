@@ -135,7 +135,7 @@ func (n *node) verify(shown *api.LedgerShowHeaderRequest) *finding {
 		return f
 	}
 	handovers, _ := decodeHandovers(shown.Handovers[:min(len(shown.Handovers), maxShownHandovers)])
-	theirs, _ := extend(era.NewList(n.genesis), handovers) // what follows a false one proves nothing
+	theirs, _ := era.NewList(n.genesis).Learn(handovers...) // what follows a false one proves nothing
 	return signedIn(theirs.Newest())
 }
 

@@ -41,6 +41,7 @@ func (n *node) mount(server *serve.Server) {
 		n.seated(w, r, func() { n.sendCheckpoint(w) })
 	})
 	server.Mux.HandleFunc("GET /v1/act", n.serveVotes)
+	server.Mux.HandleFunc("GET "+ledgerclient.AdvertsPath, n.advertise())
 	server.Mux.HandleFunc("GET /v1/genesis", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeContent(w, r, genesis.FileName, time.Time{}, bytes.NewReader(n.genesisText))
 	})

@@ -149,7 +149,6 @@ type node struct {
 	held     atomic.Bool   // see [node.hold]
 	guarded  atomic.Uint64 // the era whose first block a challenger has
 	disputed atomic.Uint64 // the era whose act a listed verifier cannot accept
-	reuses   atomic.Uint64 // the era whose act would give out an earlier restore's numbers again
 }
 
 func (n *node) run(outer context.Context) error {
@@ -192,7 +191,7 @@ func (n *node) run(outer context.Context) error {
 	tasks.start(func(ctx context.Context) error { return server.Run(ctx, n.cfg.Config) })
 	stop(n.runTerms(ctx, network, func() {
 		n.log.Info("ledger node started", "validator", n.self.Short(), "height", n.store.Height(), "listen", n.cfg.Listen)
-		tasks.start(n.saveCheckpoints, n.hold, n.awaitChallenger, n.scout, n.fillGap)
+		tasks.start(n.saveCheckpoints, n.hold, n.awaitChallenger, n.scout, n.findValidators, n.fillGap)
 	}))
 	tasks.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(outer)) {

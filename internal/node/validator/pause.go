@@ -40,8 +40,6 @@ func (n *node) pauseAt(e era.Era, height uint64) string {
 		return fmt.Sprintf("this node has finished block %d, and %s", height-1, ledgerclient.AwaitsAct)
 	case e.Number == 0 && n.app.progress.Load().mustMove:
 		return ledgerclient.AwaitsMove
-	case e.Kind == era.Restore && height == e.First+1 && n.reuses.Load() == e.Number:
-		return "a verifier has seen an earlier restore, whose account numbers this one would give out again; " + ledgerclient.RolledBack
 	case e.Kind == era.Restore && height == e.First+1 && n.guarded.Load() != e.Number && n.needsChallenger():
 		if n.disputed.Load() == e.Number {
 			return ledgerclient.Disputed

@@ -169,19 +169,15 @@ func (n *node) replayed(ctx context.Context, client *http.Client) (replayed, ast
 }
 
 // sharesHistory reports whether a verifier has replayed past the last restore. Otherwise it may stand at a
-// lost block of the same height. It also notes if that one knows of a restore whose numbers
-// would come round, or of a change of validators that keeps it from following this one.
+// lost block of the same height. It also notes if that one knows of
+// a change of validators that keeps it from following this one.
 func (n *node) sharesHistory(ctx context.Context, client *http.Client, verifier string) bool {
 	e := n.app.state.Era()
 	if e.SigningID == n.id {
 		return true
 	}
 	signingID, theirs, err := ledgerclient.AskRestores(ctx, client, n.genesis, verifier)
-	if acts, seen := n.actsOf(e), ledgerclient.FurthestRestore(theirs); e.Kind == era.Restore && len(acts) > 0 &&
-		seen.Number < e.Number && seen.Skip >= acts[len(acts)-1].Skip {
-		n.reuses.Store(e.Number)
-	}
-	if _, refused := extend(theirs, n.eras.list().Handovers()); errors.Is(refused, era.ErrVotes) {
+	if _, refused := theirs.Learn(n.eras.list().Handovers()...); errors.Is(refused, era.ErrVotes) {
 		n.disputed.Store(e.Number)
 	}
 	return err == nil && signingID == e.SigningID

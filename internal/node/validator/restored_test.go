@@ -199,24 +199,6 @@ func TestBackupsThatWerePutInBesideTheRecordsOfVotesAskForAnAct(t *testing.T) {
 	awaitProblem(t, w.Cluster, ledgerclient.FromBackup)
 }
 
-// The verifier was down when the act was signed.
-func TestARestoreThatWouldGiveOutAnEarlierOnesNumbersMakesNoSecondBlock(t *testing.T) {
-	t.Parallel()
-	c, verifier := guardedLedger(t)
-	act := c.Act(era.Restore, nil)
-	earlier := *act
-	earlier.Number--
-	keys := validatortest.Keys(5)
-	seen := must(era.NewList(c.Genesis).Extend(eratest.Handover([]era.Act{eratest.Voted(earlier, keys...)}, act.Cut.Height+1, keys...)))
-	verifier.eras.Store(&seen)
-	verifier.sees(act)
-	verifier.status.Store(&api.GetVerifierStatusResponse{
-		ChainId: c.Genesis.ID().String(), Challenger: &api.Challenger{Staked: 1}, Position: &api.Position{Height: act.Cut.Height + 1},
-	})
-	restartAll(c)
-	require.Equal(t, act.Cut.Height+1, awaitProblem(t, c, "would give out again"))
-}
-
 func TestARestoreThatUndidAChangeOfValidatorsSaysWhyNoChallengerComes(t *testing.T) { // ER85
 	t.Parallel()
 	c, verifier := guardedLedger(t)

@@ -85,6 +85,9 @@ func (s *Stopped) State() *ledger.State { return s.n.app.state }
 // Last returns the height and the date of the node's last block.
 func (s *Stopped) Last() (uint64, time.Time) { return uint64(s.n.store.Height()), s.n.lastDate() }
 
+// Now returns the date that the home's vote would have.
+func (s *Stopped) Now() time.Time { return s.n.hooks.Now() }
+
 // Handovers returns those that the home has.
 func (s *Stopped) Handovers() []era.Handover { return s.n.eras.list().Handovers() }
 
@@ -281,7 +284,7 @@ func (s *Stopped) checkCut(c Checked) error {
 func (s *Stopped) Sign(c Checked, challengers []string) error {
 	a := c.Act()
 	p := &pledge{Acts: slices.Clone(c.Acts), Signers: c.Signers, Opens: a.Opens(c.Signers)}
-	votes := append(slices.Clip(a.Votes), a.Vote(s.n.key))
+	votes := append(slices.Clip(a.Votes), a.Vote(s.n.key, uint64(s.Now().UnixMilli())))
 	if c.Signed {
 		p = s.n.eras.pledged.Load()
 	} else {

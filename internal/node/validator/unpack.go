@@ -78,7 +78,7 @@ func (d storage) checkKept(g *genesis.Genesis, backup storage, last uint64) erro
 	if err != nil {
 		return err
 	}
-	known, _ = extend(known, pinned)
+	known, _ = known.Learn(pinned...)
 	for _, e := range known.All() {
 		if e.Kind == era.Restore && e.Number > theirs.Newest().Number && e.First <= last {
 			return fmt.Errorf("it ends at block %d, and act %d gave up the blocks after %d; use a backup from before that block, or from since the act", last, e.Number, e.First-1)

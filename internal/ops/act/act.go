@@ -35,9 +35,7 @@ type Options struct {
 	Add, Remove []genesis.Address
 	// PostingKey is the key that posts chunks from then on. If zero, it stays.
 	PostingKey genesis.Address
-	// NextAccount raises the first number that a restored chain gives out.
-	NextAccount uint64
-	Move        Move
+	Move       Move
 
 	// Challengers are client ports. The second block after a restore waits for one of these, or of those in node.toml.
 	Challengers []string
@@ -264,9 +262,6 @@ func (s *signer) draft(o Options, mayLose error) (*validator.Draft, error) {
 	}
 	if o.PostingKey != (genesis.Address{}) {
 		a.Operator = o.PostingKey
-	}
-	if kind == era.Restore {
-		a.Skip = max(s.leastSkip(a.Skip), o.NextAccount)
 	}
 	a.Move, err = o.Move.draft(s.State())
 	return d, err

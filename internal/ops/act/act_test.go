@@ -22,7 +22,6 @@ import (
 	"github.com/tidewell/quayside/internal/ops/act"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
@@ -129,7 +128,6 @@ func TestASignerTrustsNothingOfTheDrafter(t *testing.T) {
 		"--add " + stranger.Short():         func(d *validator.Draft) { d.Act().Validators[4] = stranger },
 		"--remove":                          func(d *validator.Draft) { d.Act().Validators = d.Act().Validators[:4] },
 		"--posting-key " + stranger.Short(): func(d *validator.Draft) { d.Act().Operator = stranger },
-		"--next-account":                    func(d *validator.Draft) { d.Act().Skip++ },
 		"past this machine's clock":         func(d *validator.Draft) { d.Act().Number += uint64(25 * time.Hour.Milliseconds()) },
 		"does not prove":                    func(d *validator.Draft) { d.Act().Cut.Height += 100 },
 		"signed its block":                  func(d *validator.Draft) { d.Act().Cut.Block[0]++ },
@@ -192,14 +190,14 @@ func TestAKeySignsOneActForANumberAndNoneTwice(t *testing.T) {
 
 func TestOneBackupThatIsRestoredTwiceGivesOutNoNumberTwice(t *testing.T) { restoreTwice(t, false) }
 
-func TestASecondRestoreThatNobodyRemembersGivesOutNoNumberTwice(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "OP60", Symptom: "numbers come round"}, func(t *testing.T) { restoreTwice(t, true) })
+func TestASecondRestoreThatNobodyRemembersGivesOutNoNumberTwice(t *testing.T) { // OP60
+	restoreTwice(t, true)
 }
 
 func restoreTwice(t *testing.T, newMachines bool) {
 	s := stopped(t)
 	backup := s.backUp(0)
-	restore := func() *era.Act {
+	restore := func() (era.Cut, uint64, time.Duration) {
 		for i := range s.Nodes {
 			if s.Wipe(i); newMachines {
 				require.NoError(t, os.RemoveAll(filepath.Join(s.homes[i], home.HandoversFile)))
@@ -208,11 +206,15 @@ func restoreTwice(t *testing.T, newMachines bool) {
 		a, err := act.All(t.Context(), s.homes, act.Options{Backup: backup})
 		require.NoError(t, err)
 		s.runOn()
-		return a
+		node := s.Open(s.furthest()[0])
+		defer node.Close()
+		return a.Cut, node.State().FirstAccount(), time.Duration(node.State().Height()-a.Cut.Height-1) * s.Genesis.BlockTime()
 	}
-	first, second := restore(), restore()
-	require.Equal(t, first.Cut, second.Cut)
-	require.Greater(t, second.Skip, first.Skip, "numbers come round")
+	cut, first, ran := restore()
+	sameCut, second, _ := restore()
+	require.Equal(t, cut, sameCut)
+	require.Greater(t, second, first, "numbers come round")
+	require.GreaterOrEqual(t, second, first+2*uint64(ran/time.Second))
 }
 
 func TestAllLosesNothingUnlessItIsToldThatItMay(t *testing.T) {

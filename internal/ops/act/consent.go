@@ -99,15 +99,6 @@ func (s *signer) demands(c validator.Checked, o Options) (demands []demand, _ er
 	if a.Kind != era.Restore {
 		return demands, nil
 	}
-	for _, lost := range c.Acts[:len(c.Acts)-1] { // their votes have been checked
-		s.skipped = max(s.skipped, lost.Skip)
-	}
-	own, err := s.Draft(era.Restore)
-	if a.Skip <= s.skipped {
-		return nil, errors.New("an earlier restore has skipped as far as this one would; remove the file, and draft on this validator instead")
-	} else if (err != nil || a.Skip > s.leastSkip(own.Act().Skip)) && a.Skip != o.NextAccount {
-		demands = append(demands, demand{"The draft skips more account numbers than this node would. Type the next one", fmt.Sprint(a.Skip), fmt.Sprint("--next-account ", a.Skip)})
-	}
 	if s.KeepsNothing(a.Cut) && !o.FromGenesis {
 		const all = "It gives up the whole chain, since the disks have been emptied. Restore a backup instead, if there is one. Otherwise type genesis"
 		demands = append(demands, demand{all, "genesis", "--from-genesis (it gives up the whole chain, since the disks have been emptied; if there is a backup, give --backup instead)"})
@@ -129,7 +120,8 @@ func (s *signer) describe(c validator.Checked, o Options) {
 	} else {
 		o.say("  It gives up any later blocks, with their trades, payments, deposits, payouts, new accounts, revocations and decrees.")
 		o.say("  No disk or backup that has those blocks can be used afterwards.")
-		o.say("  Nothing that was signed before it counts again. New accounts are numbered from %d.", a.Skip)
+		o.say("  Nothing that was signed before it counts again. New accounts get numbers that no lost block can have reached.")
+		o.say("  Those follow from the signers' clocks. This machine's says %s.", date(s.Now()))
 		o.say("  Undecided roots must be backed again, so their withdrawals wait one more window.")
 	}
 	for _, k := range c.Signers.Validators.Without(a.Validators) {

@@ -41,8 +41,6 @@ type signer struct {
 	*validator.Stopped
 	home   string
 	config validator.Config
-	// skipped is the furthest that any restore has skipped to, of those that the verifiers have seen.
-	skipped uint64
 }
 
 // open puts any backup in place, and says what the home then holds.
@@ -180,14 +178,10 @@ func (s *signer) askVerifiers(ctx context.Context, o Options) (err error) {
 	}
 	calls.Wait()
 	for _, eras := range seen {
-		s.skipped = max(s.skipped, ledgerclient.FurthestRestore(eras).Skip)
 		err = errors.Join(err, s.Learn(eras.Handovers()...))
 	}
 	return err
 }
-
-// leastSkip returns how far a restore must skip, given how far the home's own records would have it.
-func (s *signer) leastSkip(own uint64) uint64 { return max(own, s.State().SkipPast(s.skipped)) }
 
 // readDraft returns nil if there is no file.
 func readDraft(path string) (*validator.Draft, error) {

@@ -92,6 +92,7 @@ func addressClientPort(node *Node, config *serve.Config) {
 func (p Plan) addressLedger(node *Node, config *validator.Config) {
 	addressClientPort(node, &config.Config)
 	config.PeerListen, config.Peers = node.Peer.Listen, nil
+	config.Advertise = node.Client.Address
 	if p.Services { // only a lasting cluster is restored from a backup
 		config.Verifiers = p.reach(node, Verifier)
 	}

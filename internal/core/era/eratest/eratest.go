@@ -32,11 +32,15 @@ func SetOf(keys ...ed25519.PrivateKey) (set era.Set) {
 	return set
 }
 
-// Voted returns the act with exactly these keys' votes.
+// Voted returns the act with exactly these keys' votes. If they need a date, that is the act's number.
 func Voted(a era.Act, keys ...ed25519.PrivateKey) era.Act {
+	var date uint64
+	if a.Kind != era.Change {
+		date = a.Number
+	}
 	a.Votes = nil
 	for _, key := range keys {
-		a.Votes = append(a.Votes, a.Vote(key))
+		a.Votes = append(a.Votes, a.Vote(key, date))
 	}
 	return a
 }

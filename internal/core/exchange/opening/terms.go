@@ -8,6 +8,8 @@ const (
 
 	// MaxAccounts lets every account hold every asset, in 17 more cells, before a 32-bit offset runs out.
 	MaxAccounts = 250_000_000
+	// MaxAccountNumber is past every account's. Only a restore takes the numbers past MaxAccounts.
+	MaxAccountNumber = 1<<32 - 2
 	// MaxRoom, of any kind, keeps every count of cells within 32 bits.
 	MaxRoom = 1 << 30
 )

@@ -8,7 +8,7 @@ import (
 // checkNewAccount says whether a public key can open an account.
 func (x *exchange) checkNewAccount(public *[32]byte) Outcome {
 	switch {
-	case x.keysInUse() >= x.params.room.NewKeys || x.counters.accounts >= MaxAccounts:
+	case !x.roomForAccount():
 		return StateFull
 	case !x.host.UsableKey(public):
 		return BadKey
@@ -17,12 +17,16 @@ func (x *exchange) checkNewAccount(public *[32]byte) Outcome {
 }
 
 func (x *exchange) openAccount(public *[32]byte) Outcome {
+	if x.tooSoon() {
+		return StateFull
+	}
 	if outcome := x.checkNewAccount(public); outcome != OK {
 		return outcome
 	}
 	if !x.burn(x.params.fees.OpenAccount) {
 		return InsufficientFee
 	}
+	x.useSecond()
 	var o opener
 	x.findOpener(&o, public)
 	x.openFor(&o, public)
@@ -49,7 +53,7 @@ func (p *params) keyFee(inUse uint32) (fee uint64, room bool) {
 
 // addKey finds no room at a price above both the usual one and what the signer has agreed to.
 func (x *exchange) addKey(op *frame.Op) Outcome {
-	switch fee, room := x.params.keyFee(x.keysInUse()); {
+	switch fee, room := x.params.keyFee(x.counters.keys); {
 	case !room || fee > max(x.params.fees.AddKey, op.MaxFee):
 		return StateFull
 	case !x.host.UsableKey(&op.PublicKey):

@@ -16,23 +16,28 @@ func (v View) Extents() []state.Extent {
 	extent := func(region, first, end uint64) state.Extent {
 		return state.Extent{First: state.Index(region + first), End: state.Index(region + end)}
 	}
+	// Every account has a key, and each skip begins another run of them.
+	runs := uint64(read[terms](v, termsIndex).skips) + 1
+	byAccount := func(region, perCell uint64) state.Extent {
+		return extent(region, 0, uint64(c.accounts)/perCell+1).Sparse(uint64(c.keys)/perCell+2*runs, runs)
+	}
 	extents := []state.Extent{
 		extent(0, 0, marketsStart+MaxMarkets),
 		extent(keyRegion, 0, uint64(c.keys)),
-		extent(accountRegion, 0, uint64(c.accounts)),
+		byAccount(accountRegion, 1),
 		extent(walletRegion, 1, uint64(c.wallets)+1),
 		extent(referenceRegion, 1, uint64(c.references)+1),
-		extent(annexRegion, 0, uint64(c.accounts)/annexesPerCell+1),
+		byAccount(annexRegion, annexesPerCell),
 		extent(openerRegion, 1, uint64(c.keys)+1),
 		extent(outboxRegion, c.cleared, c.withdrawals),
 	}
 	if read[params](v, paramsIndex).edition >= Edition {
-		extents = append(extents, extent(sweepRegion, 0, uint64(c.accounts)/sweepsPerCell+1),
+		extents = append(extents, byAccount(sweepRegion, sweepsPerCell),
 			extent(aliasRegion, 1, min(read[aliasRing](v, aliasRingIndex).aliases, read[terms](v, termsIndex).aliasRoom())+1))
 	}
 	markets := read[params](v, paramsIndex).markets
 	if markets > marketsPerWord {
-		extents = append(extents, extent(presenceRegion, 0, uint64(c.accounts)/2+1))
+		extents = append(extents, byAccount(presenceRegion, 2))
 	}
 	for number := range uint16(markets) {
 		if pooled := read[marketCell](v, marketsStart+uint64(number)).pooled; pooled != 0 {

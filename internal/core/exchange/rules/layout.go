@@ -9,10 +9,11 @@ import (
 
 // Limits of the state.
 const (
-	MaxAssets   = opening.MaxAssets
-	MaxMarkets  = opening.MaxMarkets
-	MaxAccounts = opening.MaxAccounts
-	MaxKeys     = 1 << 31
+	MaxAssets        = opening.MaxAssets
+	MaxMarkets       = opening.MaxMarkets
+	MaxAccounts      = opening.MaxAccounts
+	MaxAccountNumber = opening.MaxAccountNumber
+	MaxKeys          = 1 << 31
 	// MaxOpenOrders is for one account, over all markets.
 	MaxOpenOrders = math.MaxUint16
 	// MaxPrice is in ticks.
@@ -86,8 +87,9 @@ type terms struct {
 	openers                  ref    // the root of their index
 	oldKeys                  uint32 // the keys below this are not young
 	reopens                  uint64 // the first block in which orders may trade after the last pause
-	skippedKeys              uint32
-	Unused                   [3]uint32
+	skips                    uint32 // how often account numbers have been skipped
+	Unused                   uint32
+	opened                   uint64 // the time that open_account has used up, in 86,400ths of a block; see [exchange.tooSoon]
 }
 
 // marketRoom is one market's share of the room for orders.

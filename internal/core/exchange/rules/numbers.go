@@ -1,22 +1,17 @@
 package rules
 
-import (
-	"unsafe"
+import "github.com/tidewell/quayside/internal/core/exchange/opening"
 
-	"github.com/tidewell/quayside/internal/core/exchange/opening"
-)
+// Accounts are numbered in the order of their making. After blocks have been lost, the ledger has the rules skip
+// to a number that follows from the date, so that no payee's number comes round to a new owner. A skipped
+// number's cell stays empty, and such an account does not exist. From then on the count must not overtake
+// the clock, so open_account succeeds once for each second's blocks. The ledger does the same for deposits.
+//
+// Keys are not skipped. A key's number is of no use without its private half, and only its own account can name it.
 
-// Accounts and keys are numbered in the order of their making. After blocks have been lost, the ledger has
-// the rules skip every number that those may have given out, so that none comes round to a new owner.
-// A skipped number's cell stays empty, and such an account or key does not exist.
+const daySeconds = 86_400
 
 func (a *accountCell) exists() bool { return a.newestKey != 0 }
-
-// exists guards against an empty cell, which reads as a key of account 0 for which anybody can sign.
-func (k *keyCell) exists() bool {
-	words := (*[4]uint64)(unsafe.Pointer(&k.public))
-	return words[0]|words[1]|words[2]|words[3]|uint64(k.account) != 0
-}
 
 // hasAccount reports whether this block may name an account.
 func (x *exchange) hasAccount(number uint64) bool {
@@ -26,34 +21,43 @@ func (x *exchange) hasAccount(number uint64) bool {
 }
 
 // hasKey reports whether this block may name a key.
-func (x *exchange) hasKey(index uint64) bool {
-	has := index < uint64(x.counters.usableKeys) && (x.host.skippedKeys() == 0 || get[keyCell](x.host, keyRegion|index).exists())
-	x.host.Commit()
-	return has
-}
+func (x *exchange) hasKey(index uint64) bool { return index < uint64(x.counters.usableKeys) }
 
-func (h *Host) skippedKeys() uint32 {
-	skipped := get[terms](h, termsIndex).skippedKeys
-	h.Commit()
-	return skipped
+// roomForAccount bounds how many exist by the keys too, since the count of accounts includes skipped ones.
+func (x *exchange) roomForAccount() bool {
+	c := &x.counters
+	return c.keys < x.params.room.NewKeys && min(c.accounts, c.keys) < MaxAccounts && c.accounts < MaxAccountNumber
 }
-
-// keysInUse is what counts against the room, so a skip takes none.
-func (x *exchange) keysInUse() uint32 { return x.counters.keys - x.host.skippedKeys() }
 
 func (x *exchange) skipTo(number uint64) {
-	next := uint32(min(number, MaxAccounts))
-	x.counters.accounts = max(x.counters.accounts, next)
-	if next > x.counters.keys {
-		edit[terms](x.host, termsIndex).skippedKeys += next - x.counters.keys
-		x.host.Commit()
-		x.counters.keys = next
+	next := uint32(min(number, MaxAccountNumber))
+	if next <= x.counters.accounts {
+		return
 	}
+	x.counters.accounts = next
+	t := edit[terms](x.host, termsIndex)
+	t.skips++
+	t.opened = x.height * daySeconds
+	x.host.Commit()
 }
 
-// NumberPast returns a number that no account or key of a chain can have reached. Last is the highest that it
-// may have skipped to, or 0, and room the largest that it may have had.
-func NumberPast(last, openingAccounts uint64, room opening.Room) uint64 {
-	spare := (openingAccounts + uint64(room.NewKeys)) / perKeys * spareKeys * feeDoublings
-	return max(last, openingAccounts) + uint64(room.NewKeys) + spare
+// tooSoon reports whether open_account has used up every second since the last skip.
+func (x *exchange) tooSoon() bool {
+	t := get[terms](x.host, termsIndex)
+	soon := t.skips != 0 && t.opened+uint64(t.dayBlocks) > x.height*daySeconds
+	x.host.Commit()
+	return soon
+}
+
+func (x *exchange) useSecond() {
+	if t := edit[terms](x.host, termsIndex); t.skips != 0 {
+		t.opened += uint64(t.dayBlocks)
+	}
+	x.host.Commit()
+}
+
+// MostKeys returns how many keys a chain with that room can have, with the opening and the spare ones.
+func MostKeys(openingAccounts uint64, room opening.Room) uint64 {
+	table := openingAccounts + uint64(room.NewKeys)
+	return table + table/perKeys*spareKeys*feeDoublings
 }

@@ -14,9 +14,9 @@ import "unsafe"
 // has fewer forks than leaves, and a change writes at most two. A leaf is any
 // cell whose first 8 bytes are its key.
 
-// maxForks is the longest path: the 8 digits of an order's id, and the 3 in which
+// maxForks is the longest path: the 8 digits of an order's id, and the 4 in which
 // the accounts that share a root can differ.
-const maxForks = 11
+const maxForks = 12
 
 // link is 0 for none, or a leaf's ref, or a fork's with 1 + its digit's number in the top 4 bits.
 type link uint32

@@ -32,7 +32,7 @@ func (v View) HasAccount(number uint64) bool { return v.account(number).exists()
 // AccountCount returns the number of the next account. Those below it exist, unless they were skipped.
 func (v View) AccountCount() uint64 { return uint64(v.counters().accounts) }
 
-// KeyCount returns the index of the next key. Those below it exist, unless they were skipped.
+// KeyCount returns the index of the next key.
 func (v View) KeyCount() uint64 { return uint64(v.counters().keys) }
 
 // UsableKeys returns the first index that is too new for the block in progress.
@@ -62,17 +62,15 @@ func (v View) Room() (keys, books, outbox Usage) {
 			books = Usage{uint64(m.orders), uint64(m.room)}
 		}
 	}
-	return Usage{uint64(v.keysInUse()), uint64(p.room.NewKeys)}, books, Usage{c.withdrawals - c.cleared, uint64(p.room.Outbox)}
+	return Usage{uint64(v.counters().keys), uint64(p.room.NewKeys)}, books, Usage{c.withdrawals - c.cleared, uint64(p.room.Outbox)}
 }
 
 // KeyFee returns what the next add_key costs. With no room for it, that is the usual fee, and nothing is paid.
 func (v View) KeyFee() uint64 {
 	p := read[params](v, paramsIndex)
-	fee, _ := p.keyFee(v.keysInUse())
+	fee, _ := p.keyFee(v.counters().keys)
 	return max(fee, p.fees.AddKey)
 }
-
-func (v View) keysInUse() uint32 { return v.counters().keys - read[terms](v, termsIndex).skippedKeys }
 
 // Totals returns, for each asset, all that the accounts own, held or not, and the fees burned.
 func (v View) Totals() []uint64 {
@@ -90,28 +88,15 @@ func (k *keyCell) view(index uint64) Key {
 	}
 }
 
-// HasKey reports whether there is a key at index.
-func (v View) HasKey(index uint64) bool {
-	return index < v.KeyCount() && read[keyCell](v, keyRegion|index).exists()
-}
-
-// NextKey returns the first index from one on that has a key, or else KeyCount. Its cost does not grow with a skip.
-func (v View) NextKey(index uint64) uint64 {
-	for count := v.KeyCount(); index < count && !v.HasKey(index); {
-		index += max(1, v.store.Unwritten(state.Index(keyRegion|index)))
-	}
-	return min(index, v.KeyCount())
-}
-
 // Key returns the key at index, if there is one.
 func (v View) Key(index uint64) (Key, bool) {
-	if !v.HasKey(index) {
+	if index >= v.KeyCount() {
 		return Key{}, false
 	}
 	return read[keyCell](v, keyRegion|index).view(index), true
 }
 
-// PublicKey returns the bytes of a key below KeyCount, in place, and zeros for a skipped one. They are good
+// PublicKey returns the bytes of a key below KeyCount, in place. They are good
 // until the store is next written.
 func (v View) PublicKey(index uint64) *[32]byte {
 	return &read[keyCell](v, keyRegion|index%MaxKeys).public
@@ -142,7 +127,7 @@ func (v View) account(number uint64) *accountCell {
 	return read[accountCell](v, accountIndex(number))
 }
 
-func accountIndex(number uint64) uint64 { return accountRegion | min(number, MaxAccounts) }
+func accountIndex(number uint64) uint64 { return accountRegion | min(number, MaxAccountNumber) }
 
 // Account is what an account owns.
 type Account struct {

@@ -36,7 +36,7 @@ func (v View) OrdersFrom(account uint64, market, fromMarket uint16, fromID uint3
 
 // appendOrders adds an account's orders in a market from an id on, until there are limit in all.
 func (v View) appendOrders(orders []Order, account uint64, market uint16, fromID uint32, limit int) []Order {
-	if account >= MaxAccounts || len(orders) >= limit {
+	if account >= MaxAccountNumber || len(orders) >= limit {
 		return orders
 	}
 	v.visit(market, ordersOf(uint32(account)), orderKey(uint32(account), fromID), func(index uint64) bool {

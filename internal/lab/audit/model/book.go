@@ -92,7 +92,7 @@ func (x *Exchange) rest(o *Order) {
 	x.countOrder(o.Market, 1)
 	(*s)[at].Lots += o.Lots
 	o.place = (*s)[at].orders.PushBack(o)
-	account := &x.Accounts[o.Account]
+	account := x.Account(o.Account)
 	if account.Orders == nil {
 		account.Orders = map[OrderName]*Order{}
 	}
@@ -114,7 +114,7 @@ func (x *Exchange) release(o *Order, lots uint64) {
 	if o.Lots -= lots; o.Lots > 0 {
 		return
 	}
-	delete(x.Accounts[o.Account].Orders, o.OrderName)
+	delete(x.Account(o.Account).Orders, o.OrderName)
 	x.countOrder(o.Market, -1)
 	if q.orders.Remove(o.place); q.orders.Len() == 0 {
 		x.used.cells -= s.ownCells(at)
@@ -170,7 +170,7 @@ func (x *Exchange) checkCrossing(o *Order, p *op) string {
 
 func (x *Exchange) place(signer uint64, p *op) string {
 	account := x.Keys[signer].Account
-	o, open, ioc := newOrder(account, p), x.Accounts[account].Orders, p.flags&iocFlag != 0
+	o, open, ioc := newOrder(account, p), x.Account(account).Orders, p.flags&iocFlag != 0
 	asset, amount := x.cost(o, o.Lots)
 	fee := x.crowdFee(o.Market, ioc)
 	numbers, permit := x.checkNumbers(o), x.permit(signer, o, fee, nil)
@@ -227,7 +227,7 @@ func (x *Exchange) match(o *Order) bool {
 
 func (x *Exchange) replace(signer uint64, p *op) string {
 	o := newOrder(x.Keys[signer].Account, p)
-	old := x.Accounts[o.Account].Orders[o.OrderName]
+	old := x.Account(o.Account).Orders[o.OrderName]
 	if outcome := x.checkNumbers(o); outcome != outcomeOK {
 		return outcome
 	}
@@ -275,7 +275,7 @@ func (x *Exchange) fill(taker, maker *Order) {
 }
 
 func (x *Exchange) cancel(account uint64, o *op) string {
-	order := x.Accounts[account].Orders[OrderName{o.market, uint32(o.target)}]
+	order := x.Account(account).Orders[OrderName{o.market, uint32(o.target)}]
 	if order == nil {
 		return "no_such_order"
 	}
@@ -285,7 +285,7 @@ func (x *Exchange) cancel(account uint64, o *op) string {
 
 func (x *Exchange) cancelAll(account uint64, market uint16) string {
 	var orders []*Order
-	for _, order := range x.Accounts[account].Orders {
+	for _, order := range x.Account(account).Orders {
 		if market == allMarkets || order.Market == market {
 			orders = append(orders, order)
 		}

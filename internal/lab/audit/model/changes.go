@@ -23,16 +23,6 @@ const (
 
 const maxRoom = 1 << 30
 
-// HasAccount reports whether an account exists.
-func (x *Exchange) HasAccount(number uint64) bool {
-	return number < uint64(len(x.Accounts)) && !x.Accounts[number].skipped
-}
-
-// HasKey reports whether a key exists.
-func (x *Exchange) HasKey(index uint64) bool {
-	return index < uint64(len(x.Keys)) && !x.Keys[index].skipped
-}
-
 func (x *Exchange) change(changes []byte) {
 	room := &x.terms.Room
 	for change := range slices.Chunk(changes, changeBytes) {
@@ -48,7 +38,7 @@ func (x *Exchange) change(changes []byte) {
 		case crowdFee:
 			room.CrowdFee = min(value, math.MaxUint32)
 		case keyRoom:
-			opening := uint64(len(x.Keys)) - x.used.skippedKeys - x.used.newKeys
+			opening := uint64(len(x.Keys)) - x.used.newKeys
 			room.NewKeys = max(room.NewKeys, value-min(value, opening))
 		case orderRoom:
 			room.Orders = max(room.Orders, min(value, maxRoom))
@@ -59,15 +49,5 @@ func (x *Exchange) change(changes []byte) {
 	for i := range x.used.markets {
 		m := &x.used.markets[i]
 		m.limit = max(m.limit, min(room.Orders/uint64(len(x.books)), maxShare))
-	}
-}
-
-func (x *Exchange) skipTo(next uint64) {
-	for uint64(len(x.Accounts)) < next {
-		x.Accounts = append(x.Accounts, Account{skipped: true})
-	}
-	for uint64(len(x.Keys)) < next {
-		x.Keys = append(x.Keys, Key{skipped: true})
-		x.used.skippedKeys++
 	}
 }

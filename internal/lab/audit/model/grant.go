@@ -36,7 +36,7 @@ func (x *Exchange) Left(account uint64, g *Grant, sell bool, apart *Order) (lots
 	if sell {
 		lots = g.Lots + g.Bought - g.Sold
 	}
-	for _, o := range x.Accounts[account].Orders {
+	for _, o := range x.Account(account).Orders {
 		if o.grant == g && o != apart {
 			worst, _ := x.against(g, o.Sell, o.Price, o.Lots)
 			reserved += worst
@@ -114,7 +114,7 @@ func (x *Exchange) grant(account uint64, o *op) string {
 	at, endsOrders := key.grantIn(o.market), !key.Limited
 	switch {
 	case at >= 0:
-		for _, order := range x.Accounts[account].Orders {
+		for _, order := range x.Account(account).Orders {
 			endsOrders = endsOrders || order.grant == key.Grants[at]
 		}
 		key.Grants[at] = g
@@ -140,7 +140,7 @@ func (x *Exchange) ownsKey(account, key uint64) bool {
 // endOrders marks a key's orders, other than those under the grants that it has now, and starts its account's sweep again.
 func (x *Exchange) endOrders(index uint64) {
 	key := &x.Keys[index]
-	account := &x.Accounts[key.Account]
+	account := x.Account(key.Account)
 	for _, o := range account.Orders {
 		if o.key == nil && !key.named || o.key != nil && *o.key == index && (key.Revoked || !slices.Contains(key.Grants, o.grant)) {
 			o.ended = true
@@ -157,7 +157,7 @@ func (x *Exchange) sweep(number, index uint64) string {
 	if !x.ownsKey(number, index) {
 		return "no_such_key"
 	}
-	if account := &x.Accounts[number]; account.sweepFrom != nil {
+	if account := x.Account(number); account.sweepFrom != nil {
 		for _, name := range slices.SortedFunc(maps.Keys(account.Orders), compareNames) {
 			if compareNames(name, *account.sweepFrom) < 0 {
 				continue

@@ -50,7 +50,6 @@ type Balance struct {
 
 // Account is an account's money and open orders.
 type Account struct {
-	skipped  bool
 	Balances []Balance // in no order, and some may be empty
 	Orders   map[OrderName]*Order
 
@@ -59,7 +58,6 @@ type Account struct {
 
 // Key is an entry of the key table.
 type Key struct {
-	skipped            bool
 	Public             [32]byte
 	Account            uint64
 	TradeOnly, Revoked bool
@@ -105,7 +103,8 @@ type Exchange struct {
 	usableAccounts, usableKeys uint64
 	oldKeys                    uint64
 
-	used usage
+	used  usage
+	skips []skip
 
 	height, tradesFrom uint64
 	references         map[referenceName]payment
@@ -132,7 +131,7 @@ func New(terms Terms) *Exchange {
 
 // Open adds an account with its first key, and returns its number.
 func (x *Exchange) Open(key [32]byte) uint64 {
-	number := uint64(len(x.Accounts))
+	number := x.nextAccount()
 	x.Accounts, x.Keys = append(x.Accounts, Account{}), append(x.Keys, Key{Public: key, Account: number, First: true})
 	return number
 }
@@ -157,12 +156,12 @@ func (x *Exchange) BeginBlock(height, paid uint64) {
 	if x.oldKeys == 0 { // it is the first block
 		x.oldKeys = uint64(len(x.Keys))
 	}
-	x.usableAccounts, x.usableKeys = uint64(len(x.Accounts)), uint64(len(x.Keys))
+	x.usableAccounts, x.usableKeys = x.nextAccount(), uint64(len(x.Keys))
 }
 
 // Signer returns the public key that may sign under this number in this block, or nil.
 func (x *Exchange) Signer(key uint64) *[32]byte {
-	if key >= x.usableKeys || x.Keys[key].skipped {
+	if key >= x.usableKeys {
 		return nil
 	}
 	return &x.Keys[key].Public
@@ -170,7 +169,7 @@ func (x *Exchange) Signer(key uint64) *[32]byte {
 
 // balance returns a pointer that is good until the next call.
 func (x *Exchange) balance(account uint64, asset uint16) *Balance {
-	a := &x.Accounts[account]
+	a := x.Account(account)
 	for i := range a.Balances {
 		if a.Balances[i].Asset == asset {
 			return &a.Balances[i]
@@ -343,6 +342,8 @@ func (x *Exchange) register(payer uint64, o *op) string {
 		fee, spare = x.keyFee()
 	}
 	switch {
+	case o.kind == openAccount && !x.onPace():
+		return outcomeFull
 	case !spare && !x.roomForKey(), spare && !fits(fee <= x.terms.AddKeyFee || fee <= o.amount, &x.Crowded.Keys):
 		return outcomeFull
 	case !x.terms.UsableKey(&o.key):
@@ -350,6 +351,7 @@ func (x *Exchange) register(payer uint64, o *op) string {
 	case !x.payForRoom(payer, fee):
 		return x.lacksFee()
 	case o.kind == openAccount:
+		x.countOpening()
 		x.openLater(o.key)
 	default:
 		named := x.terms.Edition >= 2

@@ -45,7 +45,7 @@ func TestATradeWorkedByHand(t *testing.T) {
 			}
 		})
 	}
-	buyer, seller := x.Accounts[0].Balances, x.Accounts[1].Balances
+	buyer, seller := x.Account(0).Balances, x.Account(1).Balances
 	if !slices.Equal(buyer, []Balance{{0, 1250, 0}, {1, 300, 0}}) || !slices.Equal(seller, []Balance{{1, 0, 200}, {0, 3750, 0}}) {
 		t.Errorf("the buyer has %v and the seller %v", buyer, seller)
 	}

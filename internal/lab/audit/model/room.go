@@ -26,7 +26,6 @@ type Crowded struct {
 // usage is how much room is taken.
 type usage struct {
 	newKeys, orders uint64
-	skippedKeys     uint64
 	cells           uint64  // of the books
 	markets         []share // nil while the books have their room in common
 	cleared, paid   uint64  // withdrawals
@@ -82,7 +81,7 @@ func (x *Exchange) keyFee() (fee uint64, spare bool) {
 		return x.terms.AddKeyFee, false
 	}
 	taken := x.used.newKeys - x.terms.Room.NewKeys
-	lot := (uint64(len(x.Keys)) - x.used.skippedKeys - taken) / 65_536 * 256
+	lot := (uint64(len(x.Keys)) - taken) / 65_536 * 256
 	if taken >= feeSteps*lot || x.terms.AddKeyFee >= 1<<48 {
 		return 0, false
 	}

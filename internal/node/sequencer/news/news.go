@@ -58,10 +58,8 @@ type Report struct {
 	Height   uint64
 	Edition  uint32
 	KeyCount uint64
-	// Keys are 32 bytes each. They follow the first index that the gateway lacked, and then
-	// Skipped indexes that have no key. Both are sent only under the log that it asked about.
-	Keys    []byte
-	Skipped uint64
+	// Keys are 32 bytes each, from the first that the gateway lacked. They are sent only under the log that it asked about.
+	Keys []byte
 }
 
 // Serve answers a gateway until it or ctx ends. Report may wait up to [Every] for something to say.

@@ -59,7 +59,7 @@ func (c *Cluster) Act(kind era.Kind, change func(*era.Act), signers ...int) *era
 func (c *Cluster) Join(key ed25519.PrivateKey) int {
 	c.t.Helper()
 	address := c.freeAddress()
-	n := &Node{Home: c.t.TempDir(), Config: validator.Config{Config: serve.Config{Listen: address}, PeerListen: c.freeAddress()}}
+	n := &Node{Home: c.t.TempDir(), Config: validator.Config{Config: serve.Config{Listen: address}, PeerListen: c.freeAddress(), Advertise: address}}
 	for _, name := range []string{genesis.FileName, home.OpeningFile} {
 		c.must(os.Link(filepath.Join(c.Nodes[0].Home, name), filepath.Join(n.Home, name)))
 	}

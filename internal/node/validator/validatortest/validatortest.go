@@ -113,7 +113,7 @@ func New(t testing.TB, g *genesis.Genesis, validators []ed25519.PrivateKey, open
 	var peers []validator.Peer
 	for _, key := range validators {
 		peer := validator.Peer{Key: keyfile.Public(key), Address: c.freeAddress(), API: c.freeAddress()}
-		n := &Node{Home: t.TempDir(), Config: validator.Config{Config: serve.Config{Listen: peer.API}, PeerListen: peer.Address}}
+		n := &Node{Home: t.TempDir(), Config: validator.Config{Config: serve.Config{Listen: peer.API}, PeerListen: peer.Address, Advertise: peer.API}}
 		c.must(os.WriteFile(filepath.Join(n.Home, genesis.FileName), text, 0o600))
 		c.must(os.WriteFile(filepath.Join(n.Home, home.OpeningFile), opening, 0o600))
 		c.must(keyfile.Write(filepath.Join(n.Home, home.KeyFile), key))

@@ -29,6 +29,16 @@ type SigningPin struct {
 	kept bool
 }
 
+// Seen returns the newest id that an answer has named, or else the chain's.
+func (p *SigningPin) Seen() frame.ChainID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.id == nil {
+		return p.Chain
+	}
+	return *p.id
+}
+
 // Keep says that the caller now relies on an answer. It reports whether the pin has an id to keep.
 func (p *SigningPin) Keep() bool {
 	p.mu.Lock()
