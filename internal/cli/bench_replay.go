@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -23,9 +25,11 @@ type benchReplayCmd struct {
 	Skew     workload.Skew  `default:"zipf" enum:"zipf,hot" help:"With hot, one market takes 70% of orders, one account sends 40%, and one receives 90% of payments."`
 	OpsPerTx int            `default:"1" help:"Operations under each signature."`
 	Edition  *uint32        `placeholder:"N" help:"The edition of the rules. By default, this release's."`
-	Attack   hostile.Attack `group:"A hostile operator" default:"" enum:",signatures,transfers,keys,withdrawals,references,aliases,dust,young,sweeps,cancels,singles,queues,takers" help:"Replay its full blocks instead. docs/replay.md describes each of: ${enum}."`
+	Attack   hostile.Attack `group:"A hostile operator" help:"Replay its full blocks instead, such as queues. docs/replay.md lists the attacks."`
 	hostileFlags
-	Caps    string            `group:"A hostile operator" default:"floor" enum:"floor,high" help:"Fill a new chain's floor, or its high caps."`
+	Swell   int               `group:"A hostile operator" placeholder:"PERCENT" help:"First use up this much of the state's room."`
+	Blocks  int               `group:"A hostile operator" default:"16" help:"Blocks to replay."`
+	Caps    string            `group:"A hostile operator" default:"floor" help:"Fill a new chain's floor, its high caps, or the floor of named caps: 110k, 400k or 1m."`
 	Set     map[string]uint64 `group:"A hostile operator" mapsep:"," placeholder:"NAME=N" help:"Change one of those limits, such as limits.floor.work=2800000."`
 	Vector  bool              `default:"true" negatable:"" help:"Use AVX-512 IFMA or AVX2 kernels if the processor can."`
 	Seed    *uint64           `help:"Seed of the keys and traffic. Without it, one is drawn."`
@@ -33,13 +37,28 @@ type benchReplayCmd struct {
 }
 
 type hostileFlags struct {
-	ForgedEvery int  `group:"A hostile operator" default:"1" help:"Forge one frame in this many of those that only fill the block."`
+	ForgedEvery int  `group:"A hostile operator" placeholder:"N" help:"Forge one frame in this many of those that only fill the block. By default, all."`
 	FreshKeys   bool `group:"A hostile operator" help:"Have each forged frame name a key from the block before."`
 	Padding     bool `group:"A hostile operator" help:"Fill the block's bytes with operations that no work pays for."`
+	Decoys      bool `group:"A hostile operator" help:"Begin each working frame with expired transactions."`
+	Echoes      bool `group:"A hostile operator" help:"Send each cancel_all three times."`
+	Twins       bool `group:"A hostile operator" help:"Send two slight transactions before each heavy one."`
+	Burst       bool `group:"A hostile operator" help:"Keep to one market at a time."`
 }
 
-func (f hostileFlags) config(attack hostile.Attack) hostile.Config {
-	return hostile.Config{Attack: attack, ForgedEvery: f.ForgedEvery, FreshKeys: f.FreshKeys, Padding: f.Padding}
+func (f hostileFlags) config(attack hostile.Attack, swell int) hostile.Config {
+	f.ForgedEvery = cmp.Or(f.ForgedEvery, 1)
+	return hostile.Config{Attack: attack, Tricks: hostile.Tricks(f), Swell: swell}
+}
+
+// useCaps gives a benchmark's chain the caps of that name, drilled or not.
+func useCaps(g *genesis.Genesis, name string) error {
+	size, err := genesis.SizeNamed(name)
+	if err != nil {
+		return usage(err)
+	}
+	g.Limits.UseSize(size)
+	return nil
 }
 
 func setParameters(g *genesis.Genesis, values map[string]uint64) error {
@@ -60,7 +79,15 @@ func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
 	if err := outfile.Check(c.Profile); err != nil {
 		return usage(err)
 	}
+	if c.Blocks < 1 {
+		return usage(errors.New("--blocks must be at least 1"))
+	}
 	g := genesis.Default()
+	if c.Caps != "floor" && c.Caps != "high" {
+		if err := useCaps(g, c.Caps); err != nil {
+			return err
+		}
+	}
 	if err := setParameters(g, c.Set); err != nil {
 		return err
 	}
@@ -75,7 +102,7 @@ func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
 	r, err := bench.Replay(ctx, bench.ReplayConfig{
 		Edition:  edition,
 		Accounts: c.Accounts, Txs: c.Txs, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Skew: c.Skew, Seed: seed, Profile: c.Profile, Progress: out.Progress,
-		Hostile: c.config(c.Attack), Block: block, BlockBytes: bytes,
+		Hostile: c.config(c.Attack, c.Swell), Blocks: c.Blocks, Block: block, BlockBytes: bytes,
 	})
 	if err != nil {
 		return err

@@ -6,21 +6,26 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"time"
+	"runtime/debug"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/hostile"
-	"github.com/tidewell/quayside/internal/lab/liar/cast"
+	"github.com/tidewell/quayside/internal/lab/siege"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/node/verifier"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
@@ -28,6 +33,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/user/amount"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
@@ -36,53 +42,49 @@ const drillHistoryMiB = 512
 
 // DrillConfig describes a run of [Drill].
 type DrillConfig struct {
-	Hostile    hostile.Config
-	FalseRoots int // the operator's and the liars'
-	Arrival    cast.Arrival
-	Batches    int    // over which the liars are spread
-	Delay      uint64 // as in [liar.Config]
-	// Overtime holds every window open until the backlog is full, and only then do the liars come, spread over all of it.
+	Hostile hostile.Config
+	Liars   siege.Plan
+	// Overtime holds every window open until the backlog is full, and only then does the crowd come, spread over all of it.
 	Overtime bool
+	MemoryGB int // that the verifier may use; by default, what its caps are stated for
 	Seed     uint64
 	Progress func(format string, args ...any)
 
 	// Network, if set, is a cluster that is running already, with one challenger, no sequencer
 	// and no frame posted yet. Whoever runs it restarts the verifier. The rest is for a cluster of the drill's own.
-	Network         *network.Network
-	Operator, Liars ed25519.PrivateKey
+	Network           *network.Network
+	Operator, LiarKey ed25519.PrivateKey
 
 	Genesis           *genesis.Genesis
 	Accounts, Ledgers int
 	VerifierCPUs      string // as for taskset
+	NoAVX512          bool   // for the verifier
+	Disk              string // a folder on the disk that the verifier is to use; by default, the cluster's
 	Binary            string // the quayside command; by default, this process's own
 	Keep              string // a folder for the cluster, kept afterwards; by default, a temporary one
 }
 
-// Drill tests that a chain's caps are safe. The operator fills every block with hostile work for a whole window
-// and backs a false root, liars join in, and the one verifier is restarted meanwhile. If there are figures it returns them, even beside an error.
-func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
-	attack := NewAttack(c.FalseRoots, c.Seed, c.Progress)
-	attack.Batch, attack.Batches, attack.Spread, attack.Arrival = 1, max(c.Batches, 1), c.Batches > 1, c.Arrival
-	attack.Dir, attack.Frugal, attack.Delay = os.TempDir(), true, c.Delay
-	if c.Network != nil {
-		attack.Key, attack.Genesis = c.Liars, c.Network.Genesis
-		if c.Overtime && attack.Genesis.Game != withCrowd(attack.Genesis.Game) {
-			return nil, fmt.Errorf("overtime needs a chain founded with game.tables.backings=1,game.tables.calm=%d", withCrowd(attack.Genesis.Game).Tables.Calm)
-		}
-		if err := attack.Check(); err != nil {
-			return nil, err
-		}
-		population := workload.NewPopulation(c.Seed, int(attack.Genesis.Opening.Accounts))
-		return c.run(ctx, &devnet.Cluster{Network: c.Network}, population, attack)
-	}
+// WholeDrill returns the operator and the liars that a chain's caps must bear.
+func WholeDrill() (hostile.Config, siege.Plan) {
+	return hostile.Config{Attack: hostile.Queues, Tricks: hostile.Tricks{ForgedEvery: 16, Decoys: true}, Swell: 100},
+		siege.Plan{Mob: game.DefaultParams().MaxOwnDuels(), Apart: 200, Crowd: 201, Batches: 18, Delay: 280}
+}
 
+// Drill tests that a chain's caps are safe. The operator fills every block with hostile work for over a window, liars come
+// in the waves of package siege, and the one verifier is restarted meanwhile. If there are figures it returns them, even beside an error.
+func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
+	if c.Network != nil {
+		return c.attach(ctx)
+	}
 	if c.Accounts < 1 || c.Ledgers < 1 {
 		return nil, errors.New("a drill needs at least one account and one ledger node")
 	}
-	if attack.Genesis = c.Genesis; c.Overtime {
+	if c.Overtime {
 		c.Genesis.Game = withCrowd(c.Genesis.Game)
 	}
-	if err := errors.Join(attack.Check(), checkCPUs(c.VerifierCPUs)); err != nil {
+	// Under the usual terms, only 64 contested batches can give a stake its most duels, and data has stopped long before that.
+	c.Genesis.Game.Tables.Duels = max(c.Genesis.Game.Tables.Duels, c.Liars.Mob)
+	if err := errors.Join(c.checkLiars(c.Genesis.Game), checkCPUs(c.VerifierCPUs)); err != nil {
 		return nil, err
 	}
 	dir := c.Keep
@@ -95,26 +97,63 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 	} else if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty, and a drill needs a new chain", dir)
 	}
-	c.Progress("Seed %d. Founding a chain of %d accounts, and starting its nodes.", c.Seed, c.Accounts)
-	population := workload.NewPopulation(c.Seed, c.Accounts)
-	options := devnet.Options{
-		Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Sequencers: 1, Verifiers: 1, Genesis: c.Genesis, Accounts: population.Opening(),
-		Command: (&DisputeConfig{VerifierCPUs: c.VerifierCPUs}).limitVerifier,
+	w := &drillWatch{DrillConfig: &c}
+	if c.Disk != "" {
+		var err error
+		if w.files, err = os.MkdirTemp(c.Disk, "quayside-drill-"); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(w.files)
 	}
-	attack.Fund(&options)
-	cluster, err := devnet.Open(ctx, options)
-	if err != nil {
+	if err := w.found(ctx, dir); err != nil {
 		return nil, err
 	}
-	defer cluster.Close()
-	if err := startForDrill(cluster); err != nil {
+	defer w.cluster.Close()
+	if err := w.start(); err != nil {
 		return nil, err
 	}
-	if c.Operator, err = cluster.Operator(); err != nil {
+	result, err := w.run(w.cluster.Context())
+	return result, cmp.Or(context.Cause(w.cluster.Context()), err) // a node that crashed explains any other error
+}
+
+func (c *DrillConfig) checkLiars(p game.Params) error {
+	switch l := c.Liars; {
+	case min(l.Mob, l.Apart, l.Crowd) < 0 || l.Mob+l.Crowd == 0 || l.Batches < 1:
+		return errors.New("a drill needs a mob or a crowd of false roots, and at least one batch for them")
+	case max(l.Apart, l.Crowd) >= p.Tables.Seats:
+		return fmt.Errorf("at most %d liars with roots of their own all meet the verifier; put more in the mob", p.Tables.Seats-1)
+	case l.Mob > p.Tables.Duels:
+		return fmt.Errorf("that mob needs a chain founded with game.tables.duels=%d", l.Mob)
+	case l.Stakes() > p.Tables.Stakes-exchangeBonds:
+		return fmt.Errorf("the liars need %d bonds, and the supply has room for %d", l.Stakes(), p.Tables.Stakes-exchangeBonds)
+	case c.Overtime && p != withCrowd(p):
+		return fmt.Errorf("overtime needs a chain founded with game.tables.backings=1,game.tables.calm=%d", withCrowd(p).Tables.Calm)
+	}
+	return nil
+}
+
+func (c *DrillConfig) attach(ctx context.Context) (*DrillResult, error) {
+	g := c.Network.Genesis
+	if err := c.checkLiars(g.Game); err != nil {
 		return nil, err
 	}
-	result, err := c.run(cluster.Context(), cluster, population, attack)
-	return result, cmp.Or(context.Cause(cluster.Context()), err) // a node that crashed explains any other error
+	if !g.Devnet {
+		return nil, errors.New("a drill loses its stakes, so it runs only on a devnet, and this genesis is not one")
+	}
+	if c.Hostile.Swell > 0 || c.Hostile.Attack.NeedsPreparing() {
+		return nil, errors.New("only the drill's own chain can open with a swollen state or with grants: give --swell 0, and an attack that needs no grant")
+	}
+	w := &drillWatch{DrillConfig: c, cluster: &devnet.Cluster{Network: c.Network}, opening: state.New()}
+	if err := w.hire(g, int(g.Opening.Accounts)); err != nil {
+		return nil, err
+	}
+	if _, err := exchange.Open(w.opening, g.Setup(), w.operator.Population.Opening()); err != nil {
+		return nil, err
+	}
+	if w.opening.Root() != g.Opening.Root {
+		return nil, fmt.Errorf("the chain was not founded with the accounts of seed %d", c.Seed)
+	}
+	return w.run(ctx)
 }
 
 // withCrowd returns a game in which the verifier's own backings hold the windows open, for as long as batches are sealed.
@@ -124,25 +163,83 @@ func withCrowd(p game.Params) game.Params {
 	return p
 }
 
-func startForDrill(cluster *devnet.Cluster) error {
-	path := filepath.Join(cluster.Of(deploy.Verifier)[0].Home, home.ConfigFile)
-	var config verifier.Config
-	if err := network.ReadTOML(path, &config); err != nil {
+// hire makes the operator.
+func (w *drillWatch) hire(g *genesis.Genesis, accounts int) (err error) {
+	h := w.Hostile
+	h.Population, h.Setup, h.Seed, h.Resting = workload.NewPopulation(w.Seed, accounts), g.Setup(), w.Seed, math.MaxInt
+	w.operator = new(drillOperator)
+	w.operator.Operator, err = hostile.New(h)
+	return err
+}
+
+func (w *drillWatch) found(ctx context.Context, dir string) (err error) {
+	w.Progress("Seed %d. Founding a chain of %d accounts, with %d%% of its room used.", w.Seed, w.Accounts, w.Hostile.Swell)
+	if err := w.hire(w.Genesis, w.Accounts); err != nil {
 		return err
 	}
-	config.HistoryMiB = drillHistoryMiB
-	if err := network.WriteTOML(path, config); err != nil {
+	w.LiarKey = benchKey(w.Seed, 0)
+	w.cluster, err = devnet.Open(ctx, devnet.Options{
+		Dir: dir, Binary: w.Binary, Ledgers: w.Ledgers, Sequencers: 1, Verifiers: 1, VerifierBonds: 1,
+		Genesis: w.Genesis, Accounts: w.operator.Population.Opening(), Command: w.limitVerifier,
+		Grants: []deploy.Grant{{Address: keyfile.Public(w.LiarKey), Bonds: w.Liars.Stakes()}},
+		Prepare: func(store *state.Store) error {
+			w.opening = store
+			return w.operator.Prepare(ctx, store)
+		},
+	})
+	return err
+}
+
+func (c *DrillConfig) limitVerifier(node *devnet.Node, cmd *exec.Cmd) {
+	(&DisputeConfig{VerifierCPUs: c.VerifierCPUs}).limitVerifier(node, cmd)
+	if c.NoAVX512 && node.Role == deploy.Verifier {
+		cmd.Env = append(cmd.Environ(), "GODEBUG=cpu.avx512f=off,cpu.avx512vl=off,cpu.avx512bw=off")
+	}
+}
+
+// start gives the verifier the opening state, and starts it and the ledger.
+func (w *drillWatch) start() (err error) {
+	if w.Operator, err = w.cluster.Operator(); err != nil {
 		return err
 	}
-	for _, node := range cluster.Nodes {
-		if node.Role == deploy.Sequencer {
-			continue
+	defender := w.cluster.Of(deploy.Verifier)[0]
+	if w.files == "" {
+		w.files = defender.DataDir()
+	} else if err := os.Symlink(w.files, defender.DataDir()); err != nil {
+		return err
+	}
+	config, err := configure(defender, func(c *verifier.Config) { c.HistoryMiB = drillHistoryMiB })
+	if err != nil {
+		return err
+	}
+	given := w.opening
+	w.opening = given.CopyCells()
+	if err := verifier.Prime(w.cluster.Context(), defender.Home, config, given); err != nil {
+		return err
+	}
+	debug.FreeOSMemory()
+	for _, node := range w.cluster.Of(deploy.Ledger) {
+		if _, err := configure(node, func(c *validator.Config) { c.KeepBlocks = 1 }); err != nil {
+			return err
 		}
 		if err := node.Start(); err != nil {
 			return err
 		}
 	}
-	return cluster.Of(deploy.Verifier)[0].WaitReady(cluster.Context())
+	if err := defender.Start(); err != nil {
+		return err
+	}
+	w.opening.Root()
+	return defender.WaitReady(w.cluster.Context())
+}
+
+func configure[T any](node *devnet.Node, change func(*T)) (config T, _ error) {
+	path := filepath.Join(node.Home, home.ConfigFile)
+	if err := network.ReadTOML(path, &config); err != nil {
+		return config, err
+	}
+	change(&config)
+	return config, network.WriteTOML(path, config)
 }
 
 // awaitBond allows a few blocks, since a verifier that has just started reports its money only once it has seen one.
@@ -161,8 +258,8 @@ func awaitBond(ctx context.Context, defender apiconnect.VerifierServiceClient, g
 	return fmt.Errorf("it must be ready, follow chain %s, and have a bond", g.ID())
 }
 
-func (c *DrillConfig) run(ctx context.Context, cluster *devnet.Cluster, population *workload.Population, attack *Attack) (*DrillResult, error) {
-	g := cluster.Genesis
+func (w *drillWatch) run(ctx context.Context) (*DrillResult, error) {
+	cluster, g := w.cluster, w.cluster.Genesis
 	up, err := ledgerclient.New(g, cluster.Ledger)
 	if err != nil {
 		return nil, err
@@ -176,45 +273,40 @@ func (c *DrillConfig) run(ctx context.Context, cluster *devnet.Cluster, populati
 		return nil, errors.New("a drill needs the address of the chain's verifier")
 	case at.NextChunk > 1 || at.InboxAdded > 0:
 		return nil, errors.New("a drill needs a chain on which nothing has been posted: start no sequencer")
-	case genesis.Address(at.Operator) != keyfile.Public(c.Operator):
-		return nil, fmt.Errorf("the chain's posting key is %x, and the one given is %s", at.Operator, keyfile.Public(c.Operator))
+	case genesis.Address(at.Operator) != keyfile.Public(w.Operator):
+		return nil, fmt.Errorf("the chain's posting key is %x, and the one given is %s", at.Operator, keyfile.Public(w.Operator))
 	}
 	defender := apiconnect.NewVerifierServiceClient(metricsClient(), serve.URL(cluster.Verifiers[0]))
 	if err := awaitBond(ctx, defender, g); err != nil {
 		return nil, fmt.Errorf("the verifier at %s: %w", cluster.Verifiers[0], err)
 	}
-	c.Hostile.Chain, c.Hostile.Population, c.Hostile.Seed, c.Hostile.Resting = g.ID(), population, c.Seed, int(g.Room.Orders)
-	c.Hostile.Edition = g.Setup().Edition
-	operator := &drillOperator{key: c.Operator}
-	if operator.Operator, err = hostile.New(c.Hostile); err != nil {
-		return nil, err
+	w.operator.key, w.operator.Chain = w.Operator, g.ID()
+	// The first batch is to be full, and the operator needs a few blocks to get ahead.
+	every, ready := g.Limits.BatchBlocks, at.Height+drillAhead
+	from := ready - ready%every + every + 1
+	if w.Overtime {
+		w.Liars.Batches = min(max(w.Liars.Batches, int(ledger.BacklogLimit(g.Terms())/every)), g.Game.Open)
+		w.Liars.Delay = uint64(w.Liars.Batches-1) * every
+		w.result.Overtime = new(Overtime)
 	}
-	// The first batch is to be full, and the liars need time to load the opening state.
-	every, ready := g.Limits.BatchBlocks, at.Height+uint64(time.Duration(population.Size())*5*time.Microsecond/g.BlockTime())+2
-	from := ready - ready%every + every + 2
-	c.Progress("Filling every block from %d on with %s, and bringing %d false roots.", from, c.Hostile.Attack, c.FalseRoots)
+	w.describe()
+	w.Progress("The state has %d cells. Filling every block from %d on with %s, and bringing %d liars.", w.result.Cells, from, w.Hostile.Attack, w.Liars.Stakes())
 
-	tasks, ctx := errgroup.WithContext(ctx)
-	ctx, stop := context.WithCancel(ctx)
-	posting, rest := context.WithCancel(ctx)
-	defer rest()
-	w := &drillWatch{ctx: ctx, tasks: tasks, cluster: cluster, operator: operator, delay: c.Delay, progress: c.Progress}
-	if c.Overtime {
-		attack.Batches = min(max(attack.Batches, int(ledger.BacklogLimit(g.Terms())/every)), g.Game.Open)
-		attack.Spread, attack.Together = true, true
-		w.delay, w.rest, w.Overtime = uint64(attack.Batches)*every, rest, new(Overtime)
-	}
-	w.Seed, w.Attack, w.Caps, w.Floor = c.Seed, c.Hostile.Attack, g.Limits.AtCaps(), g.Limits.AtFloor()
-	attack.eachStep = w.block
-	tasks.Go(func() error {
-		operator.run(posting, up, g.BlockTime(), from)
+	w.tasks, ctx = errgroup.WithContext(ctx)
+	w.ctx, w.stop = context.WithCancelCause(ctx)
+	defer w.stop(nil)
+	w.up, w.gang = up, siege.NewGang(game.Key(keyfile.Public(w.LiarKey)), w.Liars, every, w.Seed)
+	r := newReferee(&Attack{Key: w.LiarKey, Genesis: g, Batch: 1, Batches: math.MaxInt32, Progress: w.Progress, eachStep: w.block})
+	r.assets = amount.Of(g.Assets)
+	w.tasks.Go(func() error {
+		w.operator.run(w.ctx, up, g.BlockTime(), from)
 		return nil
 	})
-	tasks.Go(func() (err error) {
-		defer stop()
-		w.DisputeFigures, err = attack.Run(ctx, cluster)
-		return err
-	})
-	err = tasks.Wait()
-	return &w.DrillResult, errors.Join(err, w.err(g.Game.Clock))
+	w.tasks.Go(func() error { return w.shadow(r) })
+	w.tasks.Go(func() error { return r.follow(w.ctx, cluster.Ledger) })
+	if err = w.tasks.Wait(); errors.Is(context.Cause(w.ctx), errJudged) {
+		err = nil
+	}
+	w.finish(r)
+	return &w.result, errors.Join(err, r.err(), w.result.err(g.Game.Clock))
 }

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// The operator cuts a block's caps into this many chunks at most, and keeps so many blocks of them ready.
-	drillChunks, drillAhead = 32, 3
+	// A chunk takes at most one of drillParts of any cap. Work comes before signatures, so a block has up to twice as many chunks.
+	drillParts = 22
+	// drillAhead blocks' chunks are kept ready.
+	drillAhead = 2
 	// referenceBytes is more than a block is charged for naming a chunk.
 	referenceBytes = 2 << 10
 )
@@ -35,11 +37,12 @@ type nextBlock struct {
 	height, lastChunk uint64
 	caps              ledger.Load
 	bytes, chunkBytes int
+	backlogged        bool // it takes nothing
 }
 
 // observe takes the state after a block, and the bytes of its other lanes. Data may have all that they leave.
 func (o *drillOperator) observe(s *ledger.State, others int) {
-	next := &nextBlock{height: s.Height() + 1, chunkBytes: s.Limits().LargestChunk()}
+	next := &nextBlock{height: s.Height() + 1, chunkBytes: s.Limits().LargestChunk(), backlogged: s.Backlogged()}
 	next.lastChunk, _ = s.LastChunk()
 	next.caps, next.bytes = s.NextCaps()
 	next.bytes = min(next.bytes, s.Limits().BlockBytes-others)
@@ -54,9 +57,11 @@ func (o *drillOperator) run(ctx context.Context, up *ledgerclient.Client, blockT
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
 	feeding.Go(func() { feeder.Run(ctx) })
+	drafted, made := make(chan draftedBlock), make(chan []data.Posting)
+	feeding.Go(func() { o.draft(ctx, drafted) })
+	feeding.Go(func() { o.sign(ctx, drafted, made) })
 
 	var waiting []data.Posting
-	var last ledger.Summary
 	for ctx.Err() == nil {
 		changed, next := o.changed.Next(), o.next.Load()
 		if next != nil {
@@ -67,28 +72,71 @@ func (o *drillOperator) run(ctx context.Context, up *ledgerclient.Client, blockT
 				feeder.Post(waiting)
 			}
 		}
+		more := made
 		if next == nil || next.blocksOf(waiting) >= drillAhead {
+			more = nil
+		}
+		select {
+		case chunks := <-more:
+			waiting = append(waiting, chunks...)
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+type draftedBlock struct {
+	*nextBlock
+	sign func() [][]byte
+}
+
+// draft makes a whole block at a time, so that its working frames lie together. The heaviest stretches are the slowest to dispute.
+func (o *drillOperator) draft(ctx context.Context, drafted chan<- draftedBlock) {
+	defer close(drafted)
+	for ctx.Err() == nil {
+		changed, next := o.changed.Next(), o.next.Load()
+		if next == nil {
 			select {
 			case <-changed:
 			case <-ctx.Done():
 			}
 			continue
 		}
-		chunk := &ledger.Chunk{Number: last.Number + 1, Prev: last.Hash}
-		for _, f := range o.Next(next.chunk()) {
-			chunk.Frames = append(chunk.Frames, f.Bytes)
-		}
-		made := chunk.Data()
-		last, waiting = made.Summary, append(waiting, data.Posting{Label: made.Sign(o.key, o.Chain), Data: made, Since: time.Now()})
+		drafted <- draftedBlock{next, o.Draft(next.caps, next.bytes-2*drillParts*referenceBytes)}
 	}
 }
 
-// chunk returns the size of one. With small caps there are fewer to a block, since the last transaction that does not fit is a waste.
-func (n *nextBlock) chunk() (ledger.Load, int) {
-	const leastTxs = 16
-	parts := max(min(drillChunks, int(n.caps.Work/(leastTxs*frame.TxWork))), 4)
-	load := ledger.Load{Frames: n.caps.Frames / parts, Signatures: n.caps.Signatures / parts, Work: n.caps.Work / uint64(parts)}
-	return load, min(n.bytes/parts, n.chunkBytes) - referenceBytes
+func (o *drillOperator) sign(ctx context.Context, drafted <-chan draftedBlock, made chan<- []data.Posting) {
+	var last ledger.Summary
+	for block := range drafted {
+		var chunks []data.Posting
+		for _, frames := range block.cut(block.sign()) {
+			chunk := (&ledger.Chunk{Number: last.Number + 1, Prev: last.Hash, Frames: frames}).Data()
+			last = chunk.Summary
+			chunks = append(chunks, data.Posting{Label: chunk.Sign(o.key, o.Chain), Data: chunk, Since: time.Now()})
+		}
+		select {
+		case made <- chunks:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// cut divides a block's frames into chunks. They are small, since a block loses the room that its next chunk does not fit.
+func (n *nextBlock) cut(frames [][]byte) (chunks [][][]byte) {
+	most := ledger.Load{Frames: n.caps.Frames / drillParts, Signatures: n.caps.Signatures / drillParts, Work: n.caps.Work / drillParts}
+	mostBytes := min(n.bytes/drillParts, n.chunkBytes-referenceBytes)
+	var load ledger.Load
+	var bytes int
+	for _, f := range frames {
+		own := ledger.LoadOf(frame.Sequenced, f)
+		load, bytes = load.Plus(own), bytes+len(f)
+		if len(chunks) == 0 || !load.Within(most) || bytes > mostBytes {
+			chunks, load, bytes = append(chunks, nil), own, len(f)
+		}
+		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], f)
+	}
+	return chunks
 }
 
 func (n *nextBlock) blocksOf(chunks []data.Posting) float64 {

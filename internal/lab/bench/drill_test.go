@@ -10,7 +10,12 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/lab/load"
+	"github.com/tidewell/quayside/internal/lab/siege"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
 // lateVerifier reports no challenger in its first answers.
@@ -38,25 +43,69 @@ func TestADrillWaitsForItsVerifiersFirstBlock(t *testing.T) {
 }
 
 func TestADrillFailsWithUnderAThirdOfTheClockToSpare(t *testing.T) {
-	r := DrillResult{DisputeFigures: &DisputeFigures{HonestClockMaxBlocks: 106}, Fill: 1, Restarts: 1}
+	r := passed()
+	r.CensoredClockBlocks = 106
 	require.NoError(t, r.err(159))
-	r.HonestClockMaxBlocks++
-	require.ErrorContains(t, r.err(159), "used 107 blocks")
+	r.CensoredClockBlocks++
+	require.ErrorContains(t, r.err(159), "107 blocks")
 }
 
 func TestADrillInOvertimeFailsUnlessTheBacklogWasFull(t *testing.T) {
-	r := DrillResult{Overtime: &Overtime{Backlog: 350, Full: 360}, Fill: 1, Restarts: 1}
+	r := passed()
+	r.Overtime = &Overtime{Backlog: 350, Full: 360}
 	require.NoError(t, r.err(159))
 	for _, *r.Overtime = range []Overtime{{Backlog: 300, Full: 360}, {Backlog: 350}} {
 		require.ErrorContains(t, r.err(159), "before the backlog was full")
 	}
 }
 
-func TestADrillKillsItsVerifierOnlyOnceTheLiarsHaveCome(t *testing.T) {
-	p, w := game.DefaultParams(), &drillWatch{delay: 280}
-	w.elapsed = 290
-	require.False(t, w.timeToKill(0, p))
-	require.True(t, w.timeToKill(p.Splits-1, p))
-	w.elapsed = 280 + 250
-	require.True(t, w.timeToKill(0, p))
+func passed() DrillResult {
+	return DrillResult{
+		Fill: 1, WorkUsed: 1, Restarts: 1, MemoryGB: 32, VerifierRSSMB: 30_000, LagMaxBlocks: 100, LagEndBlocks: 50, Pace: 0.9,
+		Waves: []*WaveFigures{{Wave: "mob", Liars: 10, OnTarget: 10, Moves: 40, MovesWanted: 40}},
+	}
+}
+
+func TestADrillFailsOnEachOfItsLimits(t *testing.T) {
+	for want, spoil := range map[string]func(*DrillResult){
+		"fell 101 blocks behind": func(r *DrillResult) { r.LagMaxBlocks++ },
+		"was not catching up":    func(r *DrillResult) { r.Pace = 0.97 },
+		"may use 32 GB":          func(r *DrillResult) { r.VerifierRSSMB = 31_000 },
+		"only 89% full":          func(r *DrillResult) { r.Fill = 0.89 },
+		"only 50% of the work":   func(r *DrillResult) { r.WorkUsed = 0.5 },
+		"only 30 of 40 moves":    func(r *DrillResult) { r.Waves[0].Moves = 30 },
+		"only 8 of 10 duels":     func(r *DrillResult) { r.Waves[0].OnTarget = 8 },
+		"not restarted":          func(r *DrillResult) { r.Restarts = 0 },
+	} {
+		r := passed()
+		spoil(&r)
+		require.ErrorContains(t, r.err(159), want)
+	}
+}
+
+func TestCensorsAddTheirLongestWaitToEachMove(t *testing.T) {
+	require.EqualValues(t, 4*13, censorsDelay(game.DefaultParams(), 1))
+}
+
+// The verifier's speed is not judged here, so the drill's own verdict is left aside.
+func TestEveryLiarOfADrillLeadsTheVerifierToItsFrameAndLosesByProof(t *testing.T) {
+	g := load.Genesis(2 * devnettest.BlockTime)
+	l := &g.Limits
+	l.BlockFrames, l.BlockSignatures, l.BlockWork, l.InboxItems, l.InboxWork = 320, 1000, 20_000, 16, frame.TxWork
+	g.Room, g.ReferenceRoom = exchange.Room{NewKeys: 1000, Orders: 10_000, CrowdFee: 100, Outbox: 100}, 1000
+	operator, _ := WholeDrill()
+	r, err := Drill(t.Context(), DrillConfig{
+		Hostile: operator, Liars: siege.Plan{Mob: 4, Apart: 1, Crowd: 3, Batches: 3}, Seed: 1, Progress: t.Logf,
+		Genesis: g, Accounts: 1000, Ledgers: 1, Disk: t.TempDir(), NoAVX512: true, Binary: devnettest.Binary(t),
+	})
+	require.NotNil(t, r, err)
+	require.Empty(t, r.Broken)
+	require.Len(t, r.Waves, 3, err)
+	for i, liars := range []int{4, 1, 3} {
+		w := r.Waves[i]
+		require.Equal(t, []int{liars, liars, 4 * liars}, []int{w.Liars, w.OnTarget, w.Moves}, w.Wave)
+	}
+	require.Equal(t, []int{5, 5, 8, 2}, []int{r.FalseRootsAdmitted, r.FalseRootsRemoved, r.OutByProof, r.Restarts})
+	require.GreaterOrEqual(t, r.RootsChecked, 3)
+	require.Contains(t, r.Eased, "there were fewer liars")
 }

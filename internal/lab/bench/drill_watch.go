@@ -1,9 +1,8 @@
 package bench
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"regexp"
 	"sync"
 	"time"
@@ -11,144 +10,103 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/hostile"
+	"github.com/tidewell/quayside/internal/lab/siege"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 )
 
 const (
-	// To pass, the verifier must keep within drillMaxLag blocks, and the blocks must be drillMinFill full.
-	// It must also leave a third of each clock.
-	drillMaxLag, drillMinFill = 100, 0.9
-	drillReportBlocks         = 15
+	drillReportBlocks = 15
+	// After the last liar the verifier is watched for drillAfterBlocks, and for twice that if it is still behind.
+	drillAfterBlocks = 15
+	// The whole drill has this many accounts and this block time.
+	drillAccounts, drillBlockTime = 3_000_000, 2 * time.Second
 )
 
 var (
 	heightMetric  = regexp.MustCompile(`(?m)^quayside_verifier_height (\S+)$`)
 	startedMetric = regexp.MustCompile(`(?m)^process_start_time_seconds (\S+)$`)
 	rssMetric     = regexp.MustCompile(`(?m)^process_resident_memory_bytes (\S+)$`)
+	coresMetric   = regexp.MustCompile(`(?m)^go_sched_gomaxprocs_threads (\S+)$`)
 )
-
-// DrillResult is what [Drill] measured, from the first full block until the attack was decided.
-type DrillResult struct {
-	Seed   uint64         `json:"seed"`
-	Attack hostile.Attack `json:"attack"`
-	Caps   genesis.Floor  `json:"caps"`
-	Floor  genesis.Floor  `json:"floor"`
-	*DisputeFigures
-	Overtime *Overtime `json:"overtime,omitempty"`
-
-	Blocks     int `json:"blocks"`
-	HighBlocks int `json:"high_blocks"`
-	// The mean shares that blocks took of the caps that they had.
-	WorkFill      float64 `json:"work_fill"`
-	SignatureFill float64 `json:"signature_fill"`
-	Fill          float64 `json:"fill"` // of whichever cap each block came nearest
-
-	Brakes       int    `json:"brakes"`
-	BrakedBlocks uint64 `json:"braked_blocks"`
-	Debt         uint64 `json:"debt"`
-	// LagMaxBlocks is the most that replay was behind the ledger. A verifier that is down stays where it was.
-	LagMaxBlocks   uint64 `json:"lag_max_blocks"`
-	Restarts       int    `json:"verifier_restarts"`
-	VerifierRSSMB  int64  `json:"verifier_peak_rss_mb"`
-	VerifierDiskMB int64  `json:"verifier_peak_disk_mb,omitempty"`
-}
-
-// Overtime is how much was undecided.
-type Overtime struct {
-	Backlog uint64 `json:"backlog"` // its weight, when the first false root came
-	Full    uint64 `json:"full"`    // and when the ledger would take no more, or no more batches could be backed
-}
-
-func (r *DrillResult) String() string {
-	return fmt.Sprintf("%v\n%d blocks of %s, %.0f%% full; %d were above the floor, and the verifier braked for %d, owing %d\n"+
-		"it was restarted %d times, fell at most %d blocks behind, and took %d MB of memory and %d MB of disk",
-		r.DisputeFigures, r.Blocks, r.Attack, 100*r.Fill, r.HighBlocks, r.BrakedBlocks, r.Debt,
-		r.Restarts, r.LagMaxBlocks, r.VerifierRSSMB, r.VerifierDiskMB)
-}
-
-func (r *DrillResult) err(clock uint64) error {
-	var failures []error
-	if most := clock * 2 / 3; r.DisputeFigures != nil && r.HonestClockMaxBlocks > most {
-		failures = append(failures, fmt.Errorf("the verifier used %d blocks of a clock of %d, and may use %d", r.HonestClockMaxBlocks, clock, most))
-	}
-	if r.LagMaxBlocks > drillMaxLag {
-		failures = append(failures, fmt.Errorf("the verifier fell %d blocks behind, and must keep within %d", r.LagMaxBlocks, drillMaxLag))
-	}
-	if r.Fill < drillMinFill {
-		failures = append(failures, fmt.Errorf("the drill proves nothing, since blocks were only %.0f%% full: give the operator and the ledger more cores", 100*r.Fill))
-	}
-	if o := r.Overtime; o != nil && (o.Full == 0 || float64(o.Backlog) < drillMinFill*float64(o.Full)) {
-		failures = append(failures, errors.New("the drill proves nothing, since the liars came before the backlog was full: raise --batches"))
-	}
-	if r.Restarts == 0 {
-		failures = append(failures, errors.New("the drill proves nothing, since the verifier was not restarted"))
-	}
-	return errors.Join(failures...)
-}
 
 // drillWatch acts after each block that the referee has seen, and leaves all waiting to tasks.
 type drillWatch struct {
-	ctx      context.Context
-	tasks    *errgroup.Group
+	*DrillConfig
 	cluster  *devnet.Cluster // with no nodes, if they are not the drill's own
+	files    string          // the verifier's, if it is the drill's own
+	opening  *state.Store
 	operator *drillOperator
-	delay    uint64 // of the liars
-	rest     func() // stops the operator, so that overtime can end
-	progress func(format string, args ...any)
 
-	killed  bool
-	elapsed uint64     // blocks since the first full one
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	tasks *errgroup.Group
+	up    *ledgerclient.Client
+
 	mu      sync.Mutex // guards the rest
-	height  uint64     // the verifier's, when it last answered
+	gang    *siege.Gang
+	wave    *WaveFigures           // that is under way
+	backed  map[uint64]merkle.Hash // the verifier's roots that are not checked yet
+	beaten  int                    // false roots of undecided batches whose backers are all out
+	height  uint64                 // the verifier's, when it last answered
+	rssMB   int64
 	started float64
 	excess  uint64 // the ledger's
-	DrillResult
+	// The ledger's height and the verifier's when the last liar went out.
+	overAt, overHeight uint64
+	result             DrillResult
+}
+
+func (w *drillWatch) describe() {
+	g, r := w.cluster.Genesis, &w.result
+	r.Seed, r.Attack, r.Tricks = w.Seed, w.Hostile.Attack, w.Hostile.Tricks
+	r.Caps, r.Floor, r.Cells = g.Limits.AtCaps(), g.Limits.AtFloor(), hostile.Cells(w.opening)
+	r.MemoryGB = cmp.Or(w.MemoryGB, g.Limits.Size().MemoryGB)
+	w.backed = map[uint64]merkle.Hash{}
 }
 
 func (w *drillWatch) block(r *referee, v *ledgerView) {
 	had, now := w.operator.next.Load(), v.effects.Height
 	w.operator.observe(v.State, v.effects.Lanes[ledger.GameLane].Bytes+v.effects.Lanes[ledger.OrdinaryLane].Bytes)
-	if r.decided(v.Game()) {
-		return
-	}
 	w.tasks.Go(w.sample)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.Blocks == 0 && len(v.effects.Frames) == 0 {
+	if w.result.Blocks == 0 && len(v.effects.Frames) == 0 {
 		return
 	}
-	if w.Overtime == nil || w.Overtime.Full == 0 {
+	if !had.backlogged {
 		w.measure(v, had)
 	}
-	if w.Overtime != nil {
-		w.measureOvertime(r, v)
-	}
-	w.elapsed++
 	lag := now - min(now, w.height)
-	w.LagMaxBlocks = max(w.LagMaxBlocks, lag)
+	w.result.LagMaxBlocks, w.result.LagEndBlocks = max(w.result.LagMaxBlocks, lag), lag
 	if now%drillReportBlocks == 0 {
-		w.progress("Block %d: blocks are %.0f%% full, and %d were high. The verifier is %d behind, has braked through %d, and has used %d of its clock.",
-			now, 100*w.Fill, w.HighBlocks, lag, v.Game().BrakedThrough(), r.HonestClockMaxBlocks)
+		w.Progress("Block %d: blocks are %.0f%% full. The verifier is %d behind, holds %d MB, has braked through %d, and has used %d of its clock.",
+			now, 100*w.result.Fill, lag, w.rssMB, v.Game().BrakedThrough(), r.HonestClockMaxBlocks)
 	}
-	if !w.killed && w.timeToKill(r.deepest, v.Game().Params()) {
-		w.killed = true
-		if nodes := w.cluster.Of(deploy.Verifier); len(nodes) > 0 {
-			w.progress("Block %d: killing the verifier, %d moves into %d duels.", now, r.HonestMoves, r.HonestDuelsMax)
-			w.tasks.Go(func() error { return w.restart(nodes[0]) })
-		} else if w.Restarts == 0 {
-			w.progress("Block %d: kill the verifier now, and start it again.", now)
-		}
+	w.checkRoots(r, v)
+	over := w.lie(r, v, lag)
+	if w.Overtime {
+		w.measureOvertime(v)
+	}
+	if over && w.hasSettled(now, lag) || len(r.Broken) > 0 {
+		w.countBeaten(r, v.Game())
+		w.stop(errJudged)
 	}
 }
 
-// timeToKill waits until duels are inside their frames, so that the verifier must rebuild
-// every witness. If the liars never go so deep, it waits for most of a window after they come.
-func (w *drillWatch) timeToKill(deepest int, p game.Params) bool {
-	return deepest >= p.Splits-1 || w.elapsed >= w.delay+p.Window*5/6
+// hasSettled times the verifier once it has only blocks to replay. A bounded lag would not show one that is slowly losing ground.
+func (w *drillWatch) hasSettled(now, lag uint64) bool {
+	if w.overAt == 0 {
+		w.overAt, w.overHeight = now, w.height
+	}
+	blocks := now - w.overAt
+	w.result.Pace = float64(blocks) / max(float64(w.height)-float64(w.overHeight), 1)
+	return blocks >= 2*drillAfterBlocks || blocks >= drillAfterBlocks && lag <= drillInStep
 }
 
 func (w *drillWatch) measure(v *ledgerView, had *nextBlock) {
@@ -156,31 +114,32 @@ func (w *drillWatch) measure(v *ledgerView, had *nextBlock) {
 	for _, f := range v.effects.Frames {
 		load = load.Plus(ledger.LoadOf(f.Kind, f.Bytes))
 	}
-	w.Blocks++
-	mean := func(of *float64, share float64) { *of += (share - *of) / float64(w.Blocks) }
+	r := &w.result
+	r.Blocks++
+	mean := func(of *float64, share float64) { *of += (share - *of) / float64(r.Blocks) }
 	work, signatures := float64(load.Work)/float64(had.caps.Work), float64(load.Signatures)/float64(had.caps.Signatures)
-	mean(&w.WorkFill, work)
-	mean(&w.SignatureFill, signatures)
-	mean(&w.Fill, max(work, signatures, float64(v.effects.Lanes[ledger.DataLane].Bytes)/float64(had.bytes)))
+	mean(&r.WorkFill, work)
+	mean(&r.SignatureFill, signatures)
+	mean(&r.Fill, max(work, signatures, float64(v.effects.Lanes[ledger.DataLane].Bytes)/float64(had.bytes)))
 	if v.Excess() > w.excess {
-		w.HighBlocks, w.excess = w.HighBlocks+1, v.Excess()
+		r.HighBlocks, w.excess = r.HighBlocks+1, v.Excess()
 	}
 	for _, event := range v.effects.Game {
 		if braked, ok := event.(game.Braked); ok {
-			w.Brakes, w.BrakedBlocks, w.Debt = w.Brakes+1, w.BrakedBlocks+braked.Blocks, braked.Stake.Debt
+			r.Brakes, r.BrakedBlocks, r.Debt = r.Brakes+1, r.BrakedBlocks+braked.Blocks, braked.Stake.Debt
 		}
 	}
 }
 
-func (w *drillWatch) measureOvertime(r *referee, v *ledgerView) {
+func (w *drillWatch) measureOvertime(v *ledgerView) {
 	weight, _ := v.Backlog()
-	if w.Overtime.Backlog == 0 && r.FalseRootsAdmitted > 0 {
-		w.Overtime.Backlog = weight
+	o := w.result.Overtime
+	if o.Backlog == 0 && w.wave != nil && w.wave.Wave == siege.Crowd {
+		o.Backlog = weight
 	}
-	if w.Overtime.Full == 0 && (v.Backlogged() || v.Game().Sealed() >= uint64(v.Game().Params().Open)) {
-		w.Overtime.Full = weight
-		w.progress("Block %d: the backlog is full, at a weight of %d.", v.effects.Height, weight)
-		w.rest()
+	if o.Full == 0 && (v.Backlogged() || v.Game().Sealed() >= uint64(v.Game().Params().Open)) {
+		o.Full = weight
+		w.Progress("Block %d: the backlog is full, at a weight of %d.", v.effects.Height, weight)
 	}
 }
 
@@ -193,26 +152,63 @@ func (w *drillWatch) restart(node *devnet.Node) error {
 	return node.Start()
 }
 
+// sample also chills the verifier's files, so that it reads from the disk all that it has not kept in its own memory.
 func (w *drillWatch) sample() error {
 	text, _ := metricsOf(w.ctx, w.cluster.Verifiers[0]) // the verifier may have been killed
-	var disk int64
-	for _, node := range w.cluster.Of(deploy.Verifier) {
-		disk = bytesUnder(node.DataDir())
+	w.read(text)
+	if w.files == "" {
+		return nil
 	}
+	chill(w.files)
+	disk := bytesUnder(w.files) >> 20
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.VerifierDiskMB = max(w.VerifierDiskMB, disk>>20)
-	for _, height := range numbersIn(text, heightMetric) {
+	w.result.VerifierDiskMB = max(w.result.VerifierDiskMB, disk)
+	return nil
+}
+
+func (w *drillWatch) read(metrics string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := &w.result
+	for _, height := range numbersIn(metrics, heightMetric) {
 		w.height = uint64(height[0])
 	}
-	for _, rss := range numbersIn(text, rssMetric) {
-		w.VerifierRSSMB = max(w.VerifierRSSMB, int64(rss[0])>>20)
+	for _, rss := range numbersIn(metrics, rssMetric) {
+		w.rssMB = int64(rss[0]) >> 20
+		r.VerifierRSSMB = max(r.VerifierRSSMB, w.rssMB)
 	}
-	for _, started := range numbersIn(text, startedMetric) {
-		if w.started != 0 && started[0] > w.started && w.Blocks > 0 {
-			w.Restarts++
+	for _, cores := range numbersIn(metrics, coresMetric) {
+		r.VerifierCores = int(cores[0])
+	}
+	for _, started := range numbersIn(metrics, startedMetric) {
+		if w.started != 0 && started[0] > w.started && r.Blocks > 0 {
+			r.Restarts++
 		}
 		w.started = max(w.started, started[0])
 	}
-	return nil
+}
+
+func (w *drillWatch) finish(referee *referee) {
+	g, r := w.cluster.Genesis, &w.result
+	r.DisputeFigures = &referee.DisputeFigures
+	r.FalseRootsRemoved += w.beaten
+	r.CensoredClockBlocks = r.HonestClockMaxBlocks + censorsDelay(g.Game, len(g.Validators))
+	for _, node := range w.cluster.Of(deploy.Verifier) {
+		r.VerifierRSSMB = max(r.VerifierRSSMB, node.PeakRSS()>>20)
+	}
+	operator, liars := WholeDrill()
+	r.Eased = []string{}
+	ease := func(when bool, how string) {
+		if when {
+			r.Eased = append(r.Eased, how)
+		}
+	}
+	ease(w.Hostile.Attack != operator.Attack || w.Hostile.Tricks != operator.Tricks, "the attack was not the slowest known")
+	ease(w.Hostile.Swell < operator.Swell || g.Opening.Accounts < drillAccounts, "the state was smaller")
+	ease(w.Liars.Mob < liars.Mob || w.Liars.Apart < liars.Apart || w.Liars.Crowd < liars.Crowd, "there were fewer liars")
+	ease(w.Liars.Batches < liars.Batches || w.Liars.Delay < liars.Delay, "the liars did not span a window")
+	ease(g.BlockTime() > drillBlockTime, "blocks came more slowly")
+	ease(w.files == "" || !canChill(w.files), "the verifier's files stayed in memory")
+	ease(r.VerifierCores > g.Limits.Size().Cores, "the verifier had more cores than its caps are stated for")
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/core/vector"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/lab/hostile"
@@ -34,6 +33,7 @@ type ReplayConfig struct {
 	Hostile    hostile.Config
 	Block      ledger.Load
 	BlockBytes int
+	Blocks     int // by default, 16
 	Seed       uint64
 	Profile    string // a file for the CPU profile of the timed part, or empty
 	Progress   func(format string, args ...any)
@@ -43,7 +43,7 @@ type ReplayConfig struct {
 type ReplayResult struct {
 	TxPerS     float64 `json:"tx_per_s"`
 	CPUUsPerTx float64 `json:"cpu_us_per_tx"`
-	PeakRSSMB  int64   `json:"peak_rss_mb"` // also holds the traffic, made beforehand
+	PeakRSSMB  int64   `json:"peak_rss_mb"` // also holds the traffic and the opening state, made beforehand
 
 	Txs     int     `json:"txs"`
 	OpsPerS float64 `json:"ops_per_s"`
@@ -82,18 +82,8 @@ func Replay(ctx context.Context, cfg ReplayConfig) (ReplayResult, error) {
 	return result, posted.checkRoot(result.Root)
 }
 
-func (d *postedData) openingState() (*state.Store, error) {
-	store, setup := state.New(), workload.Setup()
-	setup.Edition = d.edition
-	_, err := exchange.Open(store, setup, d.population.Opening())
-	return store, err
-}
-
 func (d *postedData) timeReplay(ctx context.Context, profile string) (result ReplayResult, err error) {
-	store, err := d.openingState()
-	if err != nil {
-		return result, err
-	}
+	store := d.opening.CopyCells()
 	dir, err := os.MkdirTemp("", "quayside-replay-")
 	if err != nil {
 		return result, err
@@ -215,15 +205,11 @@ func (t *replayTally) publish(engine *replay.Engine, ran <-chan ranBlock, lastHe
 }
 
 func (d *postedData) checkRoot(root merkle.Hash) error {
-	runtime.GC() // the engine's two states make room for this one
-	store, err := d.openingState()
-	if err != nil {
-		return err
-	}
+	store := d.opening
 	host := exchange.NewHost(store)
 	for _, block := range d.blocks {
 		for _, f := range block {
-			host.Apply(f, !d.forged[&f.Bytes[0]])
+			host.Apply(f, !workload.IsForged(f.Bytes))
 		}
 	}
 	if want := store.Root(); root != want {

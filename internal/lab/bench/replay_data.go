@@ -1,17 +1,21 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/hostile"
 	"github.com/tidewell/quayside/internal/lab/workload"
 )
 
 const (
 	postedBatchBlocks = 15
-	// attackBlocks is enough to fill the books and empty them, twice.
+	// attackBlocks is about enough to fill the books and empty them.
 	attackBlocks   = 16
 	postedBlockTxs = 80_000 // 40,000 a second, in blocks of 2 s
 )
@@ -20,17 +24,20 @@ const (
 type postedData struct {
 	chain      frame.ChainID
 	population *workload.Population
-	edition    uint32
+	setup      exchange.Setup
+	opening    *state.Store
 	blocks     [][]frame.Placed
-
-	forged map[*byte]bool // frames whose signatures are false, by their first byte
 
 	txs, bytes int
 	blockTxs   int // in the last block
 }
 
 func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
-	d := &postedData{population: workload.NewPopulation(cfg.Seed, cfg.Accounts), edition: cfg.Edition}
+	d := &postedData{population: workload.NewPopulation(cfg.Seed, cfg.Accounts), setup: workload.Setup(), opening: state.New()}
+	d.setup.Edition = cfg.Edition
+	if _, err := exchange.Open(d.opening, d.setup, d.population.Opening()); err != nil {
+		return nil, err
+	}
 	binary.LittleEndian.PutUint64(d.chain[:], cfg.Seed)
 	if cfg.Hostile.Attack != "" {
 		return d, d.addAttack(ctx, cfg)
@@ -50,18 +57,19 @@ func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
 
 func (d *postedData) addAttack(ctx context.Context, cfg ReplayConfig) error {
 	attack := cfg.Hostile
-	attack.Chain, attack.Population, attack.Seed, attack.Resting = d.chain, d.population, cfg.Seed, int(cfg.Block.Work*3/4)
-	attack.Edition = cfg.Edition
+	attack.Chain, attack.Population, attack.Seed, attack.Resting = d.chain, d.population, cfg.Seed, math.MaxInt
+	attack.Setup = d.setup
 	operator, err := hostile.New(attack)
 	if err != nil {
 		return err
 	}
-	d.forged = map[*byte]bool{}
-	for (len(d.blocks) < attackBlocks || operator.Unfinished()) && ctx.Err() == nil {
+	if err := operator.Prepare(ctx, d.opening); err != nil {
+		return err
+	}
+	for (len(d.blocks) < cmp.Or(cfg.Blocks, attackBlocks) || operator.Unfinished()) && ctx.Err() == nil {
 		d.startBlock()
 		for _, f := range operator.Next(cfg.Block, cfg.BlockBytes) {
-			d.add(f.Bytes)
-			d.forged[&f.Bytes[0]] = f.Forged
+			d.add(f)
 		}
 	}
 	return ctx.Err()

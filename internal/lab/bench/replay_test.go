@@ -31,7 +31,7 @@ func TestReplayAttacksDoTheirWork(t *testing.T) {
 	}
 	for _, attack := range []hostile.Attack{
 		hostile.Transfers, hostile.Keys, hostile.Withdrawals, hostile.References, hostile.Aliases,
-		hostile.Sweeps, hostile.Cancels, hostile.Singles, hostile.Queues, hostile.Takers,
+		hostile.Sweeps, hostile.Cancels, hostile.Singles, hostile.Queues, hostile.Takers, hostile.Replaces, hostile.Grants,
 	} {
 		result := run(6000, hostile.Config{Attack: attack, ForgedEvery: 1, FreshKeys: attack == hostile.Cancels})
 		if result.OKShare < 0.99 || result.Txs != attackBlocks*300 {

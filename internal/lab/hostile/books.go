@@ -17,121 +17,206 @@ const (
 	nearFrom = 1<<12 - exchange.NearTicks/2
 )
 
+// A phase is what is being done to all the books.
+type phase int
+
+const (
+	filling phase = iota
+	ending        // by new grants, which have no work to remove an order with
+	emptying
+	phases
+)
+
 // books are filled to their room and then emptied, over and over, a market at random each time.
 type books struct {
-	markets  []market
-	emptying bool
+	markets []market
+	phase   phase
+	last    int // the market of the last transaction
 }
 
 type market struct {
-	free, quoted []uint64 // makers that hold its credit, with no order and with some
-	resting      int
-	anchors      int // orders of a dealer's that keep the near prices open
+	free, quoted, ended []uint64 // makers' keys: with no order, with some, and with some that have ended
+	resting             int
+	anchors             int // orders of a dealer's that keep the near prices open
 }
 
-// take removes one of the makers at random, so that each is cold.
-func (o *Operator) take(makers *[]uint64) uint64 {
-	all := *makers
+// move takes a maker at random, so that each is cold, from one list to another.
+func (o *Operator) move(from, to *[]uint64) uint64 {
+	all := *from
 	i := o.rng.IntN(len(all))
 	maker := all[i]
-	all[i], *makers = all[len(all)-1], all[:len(all)-1]
+	all[i], *from = all[len(all)-1], all[:len(all)-1]
+	*to = append(*to, maker)
 	return maker
 }
 
-func (o *Operator) ordersEach() int {
-	if o.Attack == Singles {
+func (a Attack) ordersEach() int {
+	if a == Singles {
 		return 1
 	}
 	return digits + 1
 }
 
-func (o *Operator) isNear() bool { return o.Attack == Queues || o.Attack == Takers }
+func (a Attack) isNear() bool { return a == Queues || a == Takers || a == Combs || a.NeedsPreparing() }
 
-func (o *Operator) buys() bool { return o.Attack == Sweeps || o.Attack == Takers }
+func (a Attack) buys() bool { return a == Sweeps || a == Takers || a == Walls }
 
-// room is how many orders each book is filled with.
+// room is how many orders each book is filled with. Grants and anchors take room too.
 func (o *Operator) room() int {
-	return max(min(o.Resting, int(exchange.DefaultRoom().Orders)*9/10)/len(o.books.markets), 1)
+	room, _ := o.rooms()
+	orders := int(room.Orders) * 9 / 10
+	if o.Attack.NeedsPreparing() {
+		orders = int(room.Orders) * 8 / 10
+	}
+	return max(min(o.Resting, orders)/len(o.books.markets), 1)
 }
 
 // nearPrices is how many prices take orders at the least work.
 func (o *Operator) nearPrices() int { return min(exchange.NearTicks, o.room()/16) + 1 }
 
-func (o *Operator) hasWork(m market) bool {
-	if o.books.emptying {
+func (o *Operator) hasWork(attack Attack, m *market) bool {
+	switch o.books.phase {
+	case filling:
+		return len(m.free) > 0 && m.resting < o.room()
+	case ending:
+		return (attack == Walls || attack == Ended) && len(m.quoted) > 0
+	default:
 		return m.resting > 0
 	}
-	return len(m.free) > 0 && m.resting < o.room()
 }
 
-func (o *Operator) bookTx() (signer uint64, ops []frame.Op, work uint32) {
+// nextMarket goes on to the next phase, in a new frame, if no market has work left in this one.
+func (o *Operator) nextMarket(attack Attack) int {
 	b := &o.books
-	number := o.rng.IntN(len(b.markets))
-	if !o.hasWork(b.markets[number]) {
-		if !slices.ContainsFunc(b.markets, o.hasWork) {
-			b.emptying = !b.emptying
-		}
-		for number = o.rng.IntN(len(b.markets)); !o.hasWork(b.markets[number]); {
-			number = (number + 1) % len(b.markets)
-		}
+	if !o.Burst {
+		b.last = o.rng.IntN(len(b.markets))
 	}
-	m := &b.markets[number]
-	switch {
-	case !b.emptying && o.isNear() && m.anchors < o.nearPrices():
-		return o.anchor(m, uint16(number))
-	case !b.emptying:
-		signer, ops = o.take(&m.free), o.quotes(uint16(number))
-		m.quoted, m.resting = append(m.quoted, signer), m.resting+len(ops)
-		if o.isNear() {
-			return signer, ops, workOf(ops)
+	for {
+		for range b.markets {
+			if o.hasWork(attack, &b.markets[b.last]) {
+				return b.last
+			}
+			b.last = (b.last + 1) % len(b.markets)
 		}
-		return signer, ops, dearWorkOf(ops)
-	case o.buys():
-		m.resting, m.anchors = m.resting+m.anchors, 0
-		lots := min(sweepLots, m.resting)
-		m.resting -= lots
-		if m.resting == 0 {
-			m.free, m.quoted = append(m.free, m.quoted...), nil
-		}
-		buy := frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel,
-			Market: uint16(number), OrderID: 3, Price: 1 << (4 * sweptDigits), Lots: uint64(lots)}
-		return o.dealer(), []frame.Op{buy}, frame.TxWork
+		b.phase, o.ended = (b.phase+1)%phases, true
 	}
-	signer = o.take(&m.quoted)
-	m.free, m.resting = append(m.free, signer), m.resting-o.ordersEach()
-	if o.Attack == Singles {
-		return signer, []frame.Op{{Kind: frame.Cancel, Market: uint16(number), OrderID: 1}}, exchange.CancelWork
-	}
-	return signer, []frame.Op{{Kind: frame.CancelAll, Market: uint16(number)}}, exchange.BaseWork + (digits+1)*exchange.CancelWork
 }
 
-// dearWorkOf returns the work of orders that rest at new prices.
-func dearWorkOf(ops []frame.Op) uint32 { return workOf(ops) + uint32(len(ops))*exchange.FillWork }
+func (o *Operator) bookTx(attack Attack) tx {
+	number := o.nextMarket(attack)
+	m, op := &o.books.markets[number], inMarket(number)
+	switch {
+	case o.books.phase == emptying:
+		return o.empty(attack, m, op)
+	case o.books.phase == ending:
+		return o.grant(o.move(&m.quoted, &m.ended), op)
+	case attack.isNear() && m.anchors < o.nearPrices():
+		return o.anchor(m, op)
+	}
+	op.Kind = frame.PlaceOrder
+	t := o.quotes(attack, o.move(&m.free, &m.quoted), op)
+	m.resting += len(t.ops)
+	if !attack.isNear() {
+		t.extra = len(t.ops) * exchange.FillWork
+	}
+	return t
+}
+
+// inMarket returns the start of any operation there: an order would sell one lot.
+func inMarket(number int) frame.Op {
+	return frame.Op{Market: uint16(number), Side: frame.Sell, Lots: 1}
+}
+
+func (o *Operator) empty(attack Attack, m *market, op frame.Op) tx {
+	if attack == Replaces {
+		op.Kind = frame.Replace
+		return o.quotes(attack, m.quoted[o.rng.IntN(len(m.quoted))], op)
+	}
+	if attack == Combs {
+		return o.flip(m, op)
+	}
+	if attack.buys() {
+		return o.buy(m, op)
+	}
+	orders := attack.ordersEach()
+	m.resting -= orders
+	switch attack {
+	case Singles:
+		op.Kind, op.OrderID = frame.Cancel, 1
+		return tx{o.move(&m.quoted, &m.free), []frame.Op{op}, 0}
+	case Ended:
+		key := o.move(&m.ended, &m.free)
+		return tx{key, []frame.Op{{Kind: frame.Sweep, Key: key}}, orders * exchange.FillWork}
+	}
+	op.Kind = frame.CancelAll
+	t := tx{o.move(&m.quoted, &m.free), []frame.Op{op}, orders * exchange.CancelWork}
+	if o.Echoes {
+		t.ops = slices.Repeat(t.ops, 3)
+	}
+	return t
+}
+
+// flip keeps the makers whose deepest order is away among the ended.
+func (o *Operator) flip(m *market, op frame.Op) tx {
+	from, to := &m.quoted, &m.ended
+	op.Kind, op.OrderID = frame.Cancel, 1
+	if o.rng.IntN(len(m.quoted)+len(m.ended)) >= len(m.quoted) {
+		from, to = to, from
+		op.Kind, op.Price = frame.PlaceOrder, nearFrom+o.rng.Uint64N(uint64(o.nearPrices()))
+	}
+	o.ops = append(o.ops[:0], op, o.revocation(), o.revocation())
+	return tx{o.move(from, to), o.ops, 0}
+}
+
+func (o *Operator) buy(m *market, op frame.Op) tx {
+	m.resting, m.anchors = m.resting+m.anchors, 0
+	lots := min(sweepLots, m.resting)
+	m.resting -= lots
+	if m.resting == 0 {
+		m.free, m.quoted, m.ended = slices.Concat(m.free, m.quoted, m.ended), nil, nil
+	}
+	op.Kind, op.Side, op.TimeInForce = frame.PlaceOrder, frame.Buy, frame.ImmediateOrCancel
+	op.OrderID, op.Price, op.Lots = 3, 1<<(4*sweptDigits), uint64(lots)
+	return tx{o.dealer(), []frame.Op{op}, lots * exchange.FillWork}
+}
+
+// grant gives a trading key more than it can use.
+func (o *Operator) grant(key uint64, op frame.Op) tx {
+	op.Kind, op.Key, op.Price, op.Lots, op.Amount = frame.Grant, key, 1, 1<<27, 1<<34
+	return tx{o.accountOf(key), []frame.Op{op}, 0}
+}
 
 // anchor opens a market's next near prices.
-func (o *Operator) anchor(m *market, number uint16) (signer uint64, ops []frame.Op, work uint32) {
-	for ; m.anchors < o.nearPrices() && len(ops) < frame.MaxOps; m.anchors++ {
-		id, price := uint32(m.anchors)<<2|2<<28|1, uint64(nearFrom+m.anchors)
-		ops = append(ops, frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, Market: number, OrderID: id, Price: price, Lots: 1})
-	}
-	return o.dealers[0], ops, dearWorkOf(ops)
+func (o *Operator) anchor(m *market, op frame.Op) tx {
+	t := o.repeat(o.dealers[0], min(frame.MaxOps, o.nearPrices()-m.anchors), func() frame.Op {
+		op.Kind, op.OrderID, op.Price = frame.PlaceOrder, uint32(m.anchors)<<2|2<<28|1, uint64(nearFrom+m.anchors)
+		m.anchors++
+		return op
+	})
+	t.extra = len(t.ops) * exchange.FillWork
+	return t
 }
 
 // quotes returns one maker's orders. Their ids fork at every digit. Prices are
 // scattered in their top digits, so each has a cold path, and fork at each of the rest.
-func (o *Operator) quotes(number uint16) []frame.Op {
+func (o *Operator) quotes(attack Attack, maker uint64, op frame.Op) tx {
 	const scattered = 3
 	forks, forked := digits-scattered, uint64(0x11111)
-	if o.Attack == Sweeps {
+	if attack == Sweeps {
 		forks, forked = sweptDigits-scattered, 0xff
 	}
-	ops := make([]frame.Op, o.ordersEach())
-	for i := range ops {
-		price := (1+o.rng.Uint64N(1<<(4*scattered)-1))<<(4*forks) | o.rng.Uint64()&forked&(1<<(4*forks)-1)
-		if o.isNear() {
-			price = nearFrom + o.rng.Uint64N(uint64(o.nearPrices()))
-		}
-		ops[i] = frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, Market: number, OrderID: uint32(uint64(1) << (4 * i)), Price: price, Lots: 1}
+	id, near := uint64(1), uint64(0)
+	if attack.isNear() {
+		near = uint64(o.nearPrices())
 	}
-	return ops
+	return o.repeat(maker, attack.ordersEach(), func() frame.Op {
+		if near > 0 {
+			op.Price = nearFrom + o.rng.Uint64N(near)
+		} else {
+			op.Price = (1+o.rng.Uint64N(1<<(4*scattered)-1))<<(4*forks) | o.rng.Uint64()&forked&(1<<(4*forks)-1)
+		}
+		op.OrderID = uint32(id)
+		id <<= 4
+		return op
+	})
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha512"
 	"slices"
@@ -33,9 +34,14 @@ func (p *Population) SignFrame(chain frame.ChainID, accounts []uint64, bodies []
 	return frame.AppendFrame(nil, txs, &s, work)
 }
 
+var forgedS = [frame.ScalarSize]byte{1}
+
+// IsForged reports whether a frame came from [Population.ForgeFrame].
+func IsForged(data []byte) bool { return bytes.HasSuffix(data, forgedS[:]) }
+
 // ForgeFrame is like SignFrame, with false signatures. Their points are real and their s is in range, so that only the equation can fail.
 func (p *Population) ForgeFrame(accounts []uint64, bodies [][]byte, work uint32) []byte {
-	txs, s := make([][]byte, len(bodies)), [frame.ScalarSize]byte{1}
+	txs, s := make([][]byte, len(bodies)), forgedS
 	for i, body := range bodies {
 		txs[i] = slices.Concat(body, p.keys[accounts[i]%uint64(len(p.keys))][:], s[:])
 	}

@@ -82,7 +82,9 @@ type Plan struct {
 	// Found adds the nodes' keys and funds, the opening, the image and the bond.
 	Genesis  *genesis.Genesis
 	Accounts iter.Seq[exchange.OpeningAccount]
-	Nodes    []*Node
+	// Prepare, if set, changes the opening state. No node can then start from the opening file, so it is only for the drill.
+	Prepare func(*state.Store) error
+	Nodes   []*Node
 	// Via, if set, gives the address that one node dials to reach another's port,
 	// such as that of a proxy.
 	Via func(from, to, address string) string
@@ -113,7 +115,7 @@ func Found(dir string, plan Plan) (*network.Network, error) {
 		enrol(g, node)
 	}
 	opening := filepath.Join(dir, home.OpeningFile)
-	if err := writeOpening(opening, g, plan.Accounts); err != nil {
+	if err := plan.writeOpening(opening); err != nil {
 		return nil, err
 	}
 	defer os.Remove(opening) // the ledger nodes' homes link to it
@@ -155,11 +157,11 @@ func enrol(g *genesis.Genesis, node *Node) {
 	}
 }
 
-// writeOpening writes the opening file, and commits g to it as a verifier will read it.
-func writeOpening(path string, g *genesis.Genesis, accounts iter.Seq[exchange.OpeningAccount]) error {
-	digest := sha256.New()
+// writeOpening writes the opening file, and commits the genesis to it as a verifier will read it.
+func (p Plan) writeOpening(path string) error {
+	g, digest := p.Genesis, sha256.New()
 	err := disk.Replace(path, 0o644, func(w io.Writer) error {
-		_, err := exchange.WriteOpening(io.MultiWriter(w, digest), len(g.Assets), accounts)
+		_, err := exchange.WriteOpening(io.MultiWriter(w, digest), len(g.Assets), p.Accounts)
 		return err
 	})
 	if err != nil {
@@ -172,6 +174,9 @@ func writeOpening(path string, g *genesis.Genesis, accounts iter.Seq[exchange.Op
 	defer file.Close()
 	store := state.New()
 	summary, err := exchange.OpenFrom(store, g.Setup(), file)
+	if err == nil && p.Prepare != nil {
+		err = p.Prepare(store)
+	}
 	if err != nil {
 		return err
 	}

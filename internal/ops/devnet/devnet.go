@@ -21,6 +21,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/node/sequencer"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -49,6 +50,7 @@ type Options struct {
 	// completed in place, its bond included. By default it is Sample's, with 2 s blocks.
 	Genesis  *genesis.Genesis
 	Accounts iter.Seq[exchange.OpeningAccount] // by default, only the faucet key's
+	Prepare  func(*state.Store) error          // deploy.Plan's
 
 	// TLS puts every client port behind TLS, with an authority of the devnet's own.
 	// A test then meets a real cluster's handshakes; their cost alone was not measured. It is off so that curl
@@ -167,7 +169,7 @@ func found(o Options) (*network.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan := deploy.Plan{Genesis: o.Genesis, Accounts: o.Accounts, Via: o.Via}
+	plan := deploy.Plan{Genesis: o.Genesis, Accounts: o.Accounts, Prepare: o.Prepare, Via: o.Via}
 	if plan.Genesis == nil {
 		plan.Genesis = Sample(2 * time.Second)
 	}

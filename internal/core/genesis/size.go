@@ -1,0 +1,54 @@
+package genesis
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Size is a named set of caps, with a floor as high, and the verifier that they are for.
+type Size struct {
+	Name            string // the transactions a second that it serves, in 2 s blocks
+	Floor           Floor
+	Cores, MemoryGB int // of AMD Zen 5
+	// Drilled says that such a verifier has passed the drill of docs/brake.md. Only benchmarks take a size that has not.
+	Drilled bool
+}
+
+// Sizes lists them, the smallest first.
+func Sizes() []Size {
+	return []Size{
+		{Name: "110k", Floor: DefaultLimits().Floor, Cores: 8, MemoryGB: 32, Drilled: true},
+		{Name: "400k", Floor: Floor{Frames: 9216, Signatures: 840_000, Work: 4_850_000, Bytes: 38 << 20}, Cores: 12, MemoryGB: 32},
+		{Name: "1m", Floor: Floor{Frames: 11_520, Signatures: 2_100_000, Work: 11_400_000, Bytes: 96 << 20}, Cores: 24, MemoryGB: 64},
+	}
+}
+
+// SizeNamed finds one.
+func SizeNamed(name string) (Size, error) {
+	var names []string
+	for _, size := range Sizes() {
+		if strings.EqualFold(size.Name, name) {
+			return size, nil
+		}
+		names = append(names, size.Name)
+	}
+	return Size{}, fmt.Errorf("no caps are named %q; choose from %s", name, strings.Join(names, ", "))
+}
+
+// UseSize gives l those caps and that floor, and the room for their bytes.
+func (l *Limits) UseSize(s Size) {
+	l.BlockSignatures, l.BlockWork, l.Floor = s.Floor.Signatures, s.Floor.Work, s.Floor
+	l.ChunkBytes, l.DataLane.Bytes = max(l.ChunkBytes, DefaultLimits().ChunkBytes), s.Floor.Bytes
+	l.BlockBytes = l.GameLane.Bytes + l.DataLane.Bytes + l.OrdinaryLane.Bytes
+}
+
+// Size returns the smallest that has l's floor of signatures and work, or else the largest.
+func (l Limits) Size() (size Size) {
+	floor := l.AtFloor()
+	for _, size = range Sizes() {
+		if floor.Signatures <= size.Floor.Signatures && floor.Work <= size.Floor.Work {
+			break
+		}
+	}
+	return size
+}

@@ -1,0 +1,95 @@
+package hostile
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/lab/workload"
+)
+
+var population = workload.NewPopulation(1, 6000)
+
+func prepared(t *testing.T, cfg Config) (*Operator, *state.Store) {
+	t.Helper()
+	cfg.Population, cfg.Setup, cfg.Resting, cfg.Seed = population, workload.Setup(), 1<<30, 1
+	cfg.Setup.Room, cfg.Setup.ReferenceRoom = exchange.Room{NewKeys: 1 << 16, Orders: 1 << 14, CrowdFee: 100, Outbox: 1 << 16}, 1<<17
+	o, err := New(cfg)
+	require.NoError(t, err)
+	store := state.New()
+	_, err = exchange.Open(store, cfg.Setup, population.Opening())
+	require.NoError(t, err)
+	require.NoError(t, o.Prepare(t.Context(), store))
+	return o, store
+}
+
+// An attack whose frames were skipped, or whose operations failed, would look cheaper than it is.
+func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
+	block, bytes := ledger.Load{Frames: 400, Signatures: 40_000, Work: 12 * frame.MaxFrameWork}, 2<<20
+	expected := map[Attack][]exchange.Outcome{
+		Sweeps: {exchange.CutShort}, Takers: {exchange.CutShort}, // a dealer may meet its own orders
+		Combs: {exchange.NoSuchKey, exchange.OwnKey},
+		Walls: {exchange.More, exchange.CutShort, exchange.Unfilled}, Ended: {exchange.More}, Revocations: {exchange.NoSuchKey, exchange.OwnKey},
+	}
+	for _, attack := range Attacks() {
+		for _, tricks := range []Tricks{{ForgedEvery: 3}, {ForgedEvery: 5, Padding: true, Decoys: true, Echoes: true, Twins: true, Burst: true}} {
+			t.Run(fmt.Sprint(attack, tricks.Twins), func(t *testing.T) {
+				t.Parallel()
+				o, store := prepared(t, Config{Attack: attack, Tricks: tricks})
+				host := exchange.NewHost(store)
+				host.Recorder = &exchange.Recorder{NoEvents: true}
+				var declared, used uint64
+				var outcomes [256]int
+				for height := uint64(3); height < 11; height++ {
+					var load ledger.Load
+					size := 0
+					o.Draft(block, bytes)
+					for i, d := range o.drafts {
+						data := population.ForgeFrame(d.signers, d.bodies, d.work)
+						load, size = load.Plus(ledger.LoadOf(frame.Sequenced, data)), size+len(data)
+						host.Recorder.Reset()
+						host.Apply(frame.Placed{Kind: frame.Sequenced, First: i == 0, Height: height, Bytes: data}, !d.forged)
+						require.Equal(t, map[bool]exchange.Verdict{false: exchange.Applied, true: exchange.NotAuthentic}[d.forged], host.Recorder.Frames[0].Verdict)
+						for _, tx := range host.Recorder.Txs {
+							if used += uint64(tx.Work); tx.Status != exchange.Executed {
+								t.Fatalf("a transaction is %v", tx.Status)
+							}
+						}
+						for _, outcome := range host.Recorder.Outcomes {
+							outcomes[outcome]++
+						}
+					}
+					require.True(t, load.Within(block) && size <= bytes, "%v in %d bytes", load, size)
+					require.Greater(t, max(float64(load.Signatures)/float64(block.Signatures), float64(size)/float64(bytes)), 0.9)
+					declared += load.Work
+				}
+				if attack != Young {
+					require.GreaterOrEqual(t, used, declared*95/100)
+				}
+				allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected[attack]...)
+				if tricks.Twins {
+					allowed = append(allowed, exchange.NoSuchKey, exchange.OwnKey, exchange.NotAllowed)
+				}
+				for outcome, count := range outcomes {
+					if count > 0 {
+						require.Contains(t, allowed, exchange.Outcome(outcome), "%v, %d times", exchange.Outcome(outcome), count)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestSwellingUsesUpTheRoom(t *testing.T) {
+	o, store := prepared(t, Config{Attack: Queues, Tricks: Tricks{ForgedEvery: 1}, Swell: 100})
+	room, references := o.rooms()
+	accounts := uint64(population.Size()) + uint64(room.NewKeys)
+	// An account has its key, its own cell, a directory and four cells of balances. A new one is also in the index of openers.
+	least := 7*accounts + uint64(room.NewKeys) + 3*uint64(references) + 2*uint64(room.Orders)
+	require.Greater(t, Cells(store), least)
+}
