@@ -1,8 +1,11 @@
 package validator
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/tidewell/quayside/internal/ledgerclient"
 )
@@ -13,12 +16,13 @@ func (n *node) advertise() http.HandlerFunc {
 	if n.cfg.Advertise != "" {
 		own = append(own, ledgerclient.NewAdvert(n.key, n.id, n.cfg.Advertise, n.hooks.Now()))
 	}
-	return func(w http.ResponseWriter, _ *http.Request) {
-		if n.peers.Client == nil {
-			answer(w, own)
-			return
+	return func(w http.ResponseWriter, r *http.Request) {
+		adverts := own
+		if n.peers.Client != nil {
+			adverts = append(n.peers.Adverts(), own...)
 		}
-		answer(w, append(n.peers.Adverts(), own...))
+		encoded, _ := json.Marshal(adverts) // these always encode
+		http.ServeContent(w, r, "validators.json", time.Time{}, bytes.NewReader(encoded))
 	}
 }
 

@@ -119,3 +119,25 @@ func TestAnEmptyDiskPassesErasThatItsPeersHavePruned(t *testing.T) {
 	require.Equal(t, era.Change, s.Newest.Kind)
 	require.Len(t, s.Handovers(), 1)
 }
+
+func TestAReaderThatListsOnlyARetiredNodeFindsTheValidators(t *testing.T) { // UP85
+	t.Parallel()
+	w, keys := newWorld(t, 4, shortWindow), validatortest.Keys(4)
+	w.StartAll()
+	up := w.Client(3)
+	w.decreeChange(keys, keys[:3])
+	w.follows(3)
+	up.Statuses(t.Context())
+	payment := w.sign(rich, &ledger.Send{To: w.Genesis.Operator, Amount: 1})
+	require.Error(t, up.Submit(t.Context(), payment))
+
+	go up.FindValidators(t.Context())
+	w.eventually("it knows where all are", func() bool { return len(up.Adverts()) == 3 })
+	w.Stop(3)
+	require.NoError(t, up.Submit(t.Context(), payment))
+	fresh, err := up.FreshHeight(t.Context())
+	require.NoError(t, err)
+	require.True(t, fresh.Proven)
+	_, err = up.Block(t.Context(), fresh.Height+1)
+	require.NoError(t, err)
+}
