@@ -39,6 +39,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | ledger | [ledger-engine](ledger-engine.md) | Why CometBFT's consensus, without its node? |
 | | [eras](eras.md) | How does one proof serve a restore and a change of validators, and why does nothing lost count again? |
 | | [handovers](handovers.md) | How do clients and nodes learn of new validators, and of a restore? |
+| | [account-numbers](account-numbers.md) | How can a restore avoid every lost account's number, when nothing remembers them? |
 | | [acts](acts.md) | How does a node pass from era to era, and how is a stopped ledger restarted with one command for each validator? |
 | | [ledger-state-machine](ledger-state-machine.md) | How are blocks, chunks and the inbox kept cheap and bounded? |
 | | [data-path](data-path.md) | How do blocks name their data, and what was the rival? |

@@ -65,6 +65,5 @@ A signer that has precommitted past the cut cannot say that nothing is lost, and
 ## Left
 
 - A draft that is signed and then abandoned must be followed by another act.
-- If no validator's home and no listed verifier remembers an earlier restore, only `--next-account` keeps numbers from coming round.
-- If images lose a change of validators with every `handovers.bin`, and an act then claims to lose nothing, readers that knew of the change stop the ledger. But they cannot follow the lossy act after it until they are given empty homes.
-- A node learns no address from the chain. One that lists none of the present validators in `node.toml` can vote if they dial it, but cannot fetch from them.
+
+Three more were left, and are now fixed: [OP60](account-numbers.md), [ER87](bugs/ER87-readers-were-stuck-behind-a-refused-act.md) and [UP85](bugs/UP85-a-challenger-listed-only-retired-nodes.md).

@@ -35,6 +35,8 @@ Only a restore voids the game. Paying every stake back, as a change of game did,
 
 ## Skipping numbers
 
+[A skip by date](account-numbers.md) has since replaced the skip by room.
+
 The lost blocks are unknown, so the skip is by room: no history can have passed the room for keys. That takes about 2.4 million of 250 million numbers at the defaults, which allows about 100 restores.
 Skipping by the blocks that may be lost needs their count, which nobody can prove.
 

@@ -11,4 +11,4 @@ The key index of each sequencer and verifier also had an entry for each, all und
 
 **Tests.** `gateway.TestSkippedIndexesTakeNoRoom` and `keyindex.TestSkippedIndexesTakeNoEntries`.
 
-**Left.** A verifier reads each skipped cell once at a start, and keeps nothing for it.
+**Since.** [Keys no longer skip](../account-numbers.md), so this fix and its tests are deleted.

@@ -24,6 +24,16 @@ On real processes, once each: images of that age stood until the verifier had re
 `validator.TestRecentImagesThatNoReaderHasOutlivedWaitForAChallenger` is expected to fail. No rule can close this: with its verifiers away, a node has the same disk and hears the same peers
 as after a power cut with the operator gone, when it must go on. A challenger's heartbeat could not end the hold, since a liar can send one too.
 
+**Why no system can tell.** Take two runs that agree until the images are made. In one the power fails then. In the other the chain goes on, and every machine is later put back. At the next start each process has the same bytes and the same clock in both,
+and hears only from processes of which that is true too. So it does the same in both. It can go on in both, or treat every power cut as a restore, which voids accepted transactions and restarts every window.
+Only a witness outside the images can part the runs. Any reader is one. The others, weighed on paper:
+
+| witness | why not |
+| --- | --- |
+| the clock, as for [account numbers](../account-numbers.md) | It shows that time has passed, and not that blocks were made in it. Skipping after every halt would save the numbers, but neither the signatures nor the roots. |
+| a counter in a TPM | A virtual one is in the image, and new machines have new ones, as they do after an honest move. |
+| clients, which saw later blocks | They hold a sequencer's or a verifier's word, and no signed header, so anyone could stop the ledger by lying. |
+
 **Failed attempt.** Holding at every start was built, and run once on real processes. It kept restored images still, with the verifier stopped or past their last block.
 But after a plain power cut with the operator gone, the ledger stood, with nothing to end that, and `quayside leave` could not begin. Without it, the ledger went on.
 

@@ -12,14 +12,12 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
-| [ER86](ER86-a-lost-decree-had-raised-the-room.md) | numbers come round past a room that a lost decree had raised | open |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
 | [GM2](GM2-crowd-outlasts-the-window.md) | with over 211 stakes, a verifier must stay past the window | open |
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
-| [OP60](OP60-a-second-restore-gave-out-the-same-numbers.md) | a second restore gave out the first one's account numbers | partly fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
@@ -28,6 +26,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [RU85](RU85-ended-orders-stay-in-the-book.md) | ended orders stay in the book until they are swept | open |
 | [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
 | [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
+| [UP84](UP84-retired-keys-forge-their-own-time.md) | retired keys can forge a proof of their own time | partly fixed |
 | [V2](V2-alarm-switched-off.md) | a thief could switch the `diverged` alarm off | partly fixed |
 
 ## Fixed
@@ -38,6 +37,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [UP81](UP81-removing-a-node-broke-earlier-clients.md) | removing a node broke earlier clients | fixed |
 | [UP82](UP82-retired-keys-spoke-for-the-present.md) | retired keys misled readers that had the handovers | fixed, within a stated limit |
 | [UP83](UP83-two-steps-that-misled-the-operator.md) | `decree send` returned before its handover, and `status` did not name a move's notice | fixed |
+| [UP85](UP85-a-challenger-listed-only-retired-nodes.md) | a challenger that listed only retired nodes could not defend | fixed |
+| [OP60](OP60-a-second-restore-gave-out-the-same-numbers.md) | a second restore gave out the first one's account numbers | fixed |
+| [ER86](ER86-a-lost-decree-had-raised-the-room.md) | numbers came round past a room that a lost decree had raised | fixed |
+| [ER87](ER87-readers-were-stuck-behind-a-refused-act.md) | readers were stuck for good behind an act that they had refused | fixed |
 | [ER80](ER80-a-reader-refused-a-restore.md) | a reader that knew only some lost changes never followed the restore | fixed |
 | [ER81](ER81-skipped-numbers-took-memory.md) | skipped numbers took memory and time in gateways and key indexes | fixed |
 | [ER82](ER82-a-lost-backup-replaced-the-chain.md) | a backup of a lost history replaced the present one | fixed |

@@ -16,4 +16,7 @@ A watcher with `handovers.bin` that listed those nodes said "In step with the le
 **The limit.** A forgery that is dated before the change looks like a true proof of that time. Refusing both would void every saved proof, and telling them apart needs each header from there to the handover.
 A misled watcher still prints verdicts on the false batches while it says that it is not ready.
 
+**Second reading.** A client with the handovers still took balances, cursors and the tip from such a ledger: `balance --ledger` printed the 777,777 USD, and `send` said that it had sent. Those reads now refuse a block from before the newest era too.
+[UP84](UP84-retired-keys-forge-their-own-time.md) has what became of the limit.
+
 **Tests.** `ledgerclient.TestRetiredValidatorsCannotPassOffEarlierBlocksAsTheTip` and `client.TestAProofNeedsItsHandoversAndKnownOnesExposeARetiredSet`.
