@@ -18,7 +18,11 @@ const (
 	Deposit   Kind = 1 // from the inbox: a DepositItem
 	Forced    Kind = 2 // from the inbox: body ‖ R ‖ s, signed in DomainForced
 	Upgrade   Kind = 3 // the ledger's own, first under a new guest image: an UpgradeItem
+	Listing   Kind = 4 // from the inbox: a ListingItem
 )
+
+// Signed reports whether such a frame holds users' transactions. The ledger builds the others.
+func (k Kind) Signed() bool { return k == Sequenced || k == Forced }
 
 // Domain returns the domain in which the transactions of such a frame are signed.
 func (k Kind) Domain() Domain {
@@ -117,6 +121,8 @@ func Cost(kind Kind, data []byte) (signatures, work uint32) {
 		return 0, DepositWork
 	case Forced:
 		return 1, TxWork
+	case Listing:
+		return 0, listingWork(data)
 	default:
 		h, _ := ReadHeader(data)
 		return uint32(h.Signatures), h.Work

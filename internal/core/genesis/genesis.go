@@ -48,6 +48,8 @@ type Genesis struct {
 	Game        game.Params `json:"game"`
 	// Operator is the first key that may post chunks.
 	Operator Address `json:"operator"`
+	// Admin is the first key that may list assets and markets. Without one, a decree must name it.
+	Admin Address `json:"admin,omitzero"`
 	// Charters are the keys whose stakes outrank all others in the ranked game.
 	Charters []Address `json:"charters,omitempty"`
 
@@ -132,15 +134,17 @@ type Lane struct {
 	Bytes int `json:"bytes"`
 }
 
-// Asset is a kind of money. Its number is its place in [Genesis.Assets].
+// Asset is a kind of money. Its number is its place in [Catalog.Assets].
 type Asset struct {
 	Symbol   string `json:"symbol"`
 	Decimals uint8  `json:"decimals"`
 	// Supply caps the units on the ledger and in the exchange together.
 	Supply uint64 `json:"supply"`
+	// Issuer, if there is one, may issue units up to the supply, and redeem its own.
+	Issuer Address `json:"issuer,omitzero"`
 }
 
-// Market is an order book. Its number is its place in [Genesis.Markets].
+// Market is an order book. Its number is its place in [Catalog.Markets].
 type Market struct {
 	Name  string `json:"name"`
 	Base  uint16 `json:"base"`
@@ -149,6 +153,8 @@ type Market struct {
 	Lot uint64 `json:"lot"`
 	// Tick is the units of Quote, for each lot, in one unit of an order's price.
 	Tick uint64 `json:"tick"`
+	// Status is open in a genesis.
+	Status frame.MarketStatus `json:"status,omitzero"`
 }
 
 // Fees are prices in units of asset 0.

@@ -21,7 +21,7 @@ func sound() *Genesis {
 		g.Validators = append(g.Validators, address(n))
 	}
 	g.Operator = address(10)
-	g.Assets = []Asset{{"USD", 2, 1000}, {"TEU", 0, 1000}}
+	g.Assets = []Asset{{Symbol: "USD", Decimals: 2, Supply: 1000}, {Symbol: "TEU", Supply: 1000}}
 	g.Markets = []Market{{Name: "TEU/USD", Base: 1, Quote: 0, Lot: 1, Tick: 1}}
 	g.Balances = []Balance{{address(11), 0, 400}}
 	g.Opening = Opening{Root: merkle.Hash{1}, Hash: merkle.Hash{2}, Accounts: 1, Totals: []uint64{600, 0}}

@@ -6,15 +6,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 )
 
-// Catalog is the assets and markets that a chain lists. Do not change one.
-type Catalog struct {
-	Assets  []Asset
-	Markets []Market
-}
-
-// Catalog returns the assets and markets that the chain began with.
-func (g *Genesis) Catalog() Catalog { return Catalog{g.Assets, g.Markets} }
-
 // FeesUnder returns the chain's fees while t is in force.
 func (g *Genesis) FeesUnder(t Terms) Fees { return cmp.Or(t.Fees, g.Fees) }
 

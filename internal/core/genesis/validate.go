@@ -3,7 +3,6 @@ package genesis
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
@@ -31,10 +30,8 @@ const (
 	maxFee         = 1 << 40 // so that a fee times a count of items cannot overflow
 )
 
-var (
-	symbolPattern = regexp.MustCompile(`^[A-Z][A-Z0-9-]{0,15}$`)
-	marketPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9/_-]{0,39}$`)
-)
+// ErrBondIssuer means that the bond's asset was to have an issuer.
+var ErrBondIssuer = errors.New("the asset that stakes are made of can have no issuer, since the bond must cover all of it")
 
 // Validate returns an error that names every way in which g could not found a
 // sound chain.
@@ -78,22 +75,6 @@ func (p *problems) add(err error) {
 	}
 }
 
-// CheckSymbol says why an asset cannot have this symbol, if it cannot.
-func CheckSymbol(symbol string) error {
-	if !symbolPattern.MatchString(symbol) {
-		return fmt.Errorf("asset symbol %q must be a capital letter and up to 15 more capitals, digits or hyphens", symbol)
-	}
-	return nil
-}
-
-// CheckMarketName says why a market cannot have this name, if it cannot.
-func CheckMarketName(name string) error {
-	if !marketPattern.MatchString(name) {
-		return fmt.Errorf("market name %q must be a letter and up to 39 more letters, digits or any of / _ -", name)
-	}
-	return nil
-}
-
 // Usable reports whether a can own money: it is a point of the curve, and not
 // one of small order, for which anyone can sign.
 func (a Address) Usable() bool { return sig.UsableKey((*[32]byte)(&a)) }
@@ -114,6 +95,9 @@ func (g *Genesis) checkKeys(p *problems) {
 	check("validator", g.Validators...)
 	check("charter", g.Charters...)
 	check("operator", g.Operator)
+	if g.Admin != (Address{}) {
+		check("admin", g.Admin)
+	}
 }
 
 func (l Limits) check(p *problems) {
@@ -145,24 +129,23 @@ func (g *Genesis) checkAssets(p *problems) {
 	p.need(len(g.Assets) >= 1 && len(g.Assets) <= MaxAssets, "there are %d assets, and must be 1 to %d", len(g.Assets), MaxAssets)
 	seen := make(map[string]bool)
 	for _, asset := range g.Assets {
-		p.add(CheckSymbol(asset.Symbol))
+		asset.check(p)
 		p.need(!seen[asset.Symbol], "asset %q is listed twice", asset.Symbol)
 		seen[asset.Symbol] = true
-		p.need(asset.Decimals <= MaxDecimals, "asset %q has %d decimals, and may have at most %d", asset.Symbol, asset.Decimals, MaxDecimals)
-		p.need(asset.Supply >= 1 && asset.Supply <= MaxSupply, "asset %q has a supply of %d, which must be 1 to 2^62", asset.Symbol, asset.Supply)
+	}
+	if len(g.Assets) > BondAsset && g.Assets[BondAsset].Issuer != (Address{}) {
+		p.add(ErrBondIssuer)
 	}
 }
 
 func (g *Genesis) checkMarkets(p *problems) {
 	seen := make(map[string]bool)
 	for _, market := range g.Markets {
-		p.add(CheckMarketName(market.Name))
+		market.check(p, len(g.Assets))
+		p.need(market.Status == frame.Open, "market %q must start open", market.Name)
 		folded := strings.ToUpper(market.Name)
 		p.need(!seen[folded], "market %q is listed twice", market.Name)
 		seen[folded] = true
-		p.need(market.Base != market.Quote && int(max(market.Base, market.Quote)) < len(g.Assets),
-			"market %q must trade two different assets of the %d listed", market.Name, len(g.Assets))
-		p.need(market.Lot >= 1 && market.Tick >= 1, "market %q needs a lot and a tick of at least 1", market.Name)
 	}
 }
 

@@ -50,9 +50,6 @@ func (s *State) Fees() genesis.Fees { return s.genesis.FeesUnder(*s.inForce.Load
 // Room returns the exchange's room under the terms in force. It needs no lock.
 func (s *State) Room() exchange.Room { return s.genesis.RoomUnder(*s.inForce.Load()) }
 
-// Catalog returns the assets and markets that are listed. It needs no lock.
-func (s *State) Catalog() genesis.Catalog { return s.genesis.Catalog() }
-
 // Amendment returns the amendment that is scheduled or under way, if there is one.
 func (s *State) Amendment() (Amendment, bool) {
 	if s.amendment == nil {
@@ -130,6 +127,9 @@ func (s *State) checkOrder(b *Decree, height uint64) error {
 	}
 	if b.Action == ChangeValidators {
 		return s.CheckChange(b.Change)
+	}
+	if b.Action.Appoints() {
+		return s.CheckAppointment(b)
 	}
 	if b.Action == ForgiveDebt || b.Action == BarStake {
 		return s.game.CheckDebtor(b.Stake, b.Action == BarStake)

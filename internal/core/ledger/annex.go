@@ -17,6 +17,7 @@ type annex struct {
 	OpenWeight uint64        `json:"open_weight,omitempty"`
 	Excess     uint64        `json:"excess,omitempty"`
 	Sized      bool          `json:"sized,omitempty"`
+	Listed     merkle.Hash   `json:"listed,omitzero"`
 
 	// Era 0 has none of these.
 	Era      *era.Era    `json:"era,omitempty"`
@@ -29,6 +30,7 @@ type annex struct {
 // encodeAnnex returns nil if the annex is empty.
 func (s *State) encodeAnnex() []byte {
 	a := annex{Amendment: s.amendment, Reserved: s.reserved, Weights: s.weights.sealed, OpenWeight: s.weights.open, Excess: s.excess, Sized: s.sized}
+	a.Listed = s.listed.hash
 	if s.Terms() != s.genesis.Terms() {
 		a.Terms = s.Terms()
 	}
@@ -50,6 +52,7 @@ func (s *State) readAnnex(r *reader) (a annex) {
 	}
 	s.amendment, s.reserved, s.weights = a.Amendment, a.Reserved, weights{a.Weights, a.OpenWeight}
 	s.excess, s.skip, s.moved, s.sized = a.Excess, a.Skip, a.Moved, a.Sized
+	s.listed.changed = a.Listed != merkle.Hash{}
 	if a.Era != nil {
 		s.era.Store(a.Era)
 	}

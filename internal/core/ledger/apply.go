@@ -76,6 +76,12 @@ func (s *State) commit(tx *Tx, e *Effects) {
 	case *Reserve:
 		s.collect(tx)
 		s.setAside(tx.Signer, b.Amount)
+	case *List:
+		s.collect(tx)
+		s.list(b, e)
+	case *Supply:
+		s.collect(tx)
+		s.supply(tx.Signer, b)
 	case *Payout:
 		s.pay(b, e)
 	case *Rotate:

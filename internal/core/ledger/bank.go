@@ -105,16 +105,11 @@ func (b *bank) sequence(owner Address) uint64 { return b.field(bond(owner), sequ
 
 func bond(owner Address) holding { return holding{owner, genesis.BondAsset} }
 
-// CheckMoney returns an error unless every unit of genesis is in an account, in
+// CheckMoney returns an error unless every outstanding unit is in an account, in
 // escrow, staked, reserved or burned, and no more was paid out than deposited. It reads
 // every account, so it is for tests, audits and states from a file.
 func (s *State) CheckMoney() error {
-	issued, found := make([]uint64, len(s.escrow)), make([]uint64, len(s.escrow))
-	copy(issued, s.genesis.Opening.Totals)
-	for _, balance := range s.genesis.Balances {
-		issued[balance.Asset] += balance.Amount
-	}
-	issued[genesis.BondAsset] = s.issued
+	issued, found := s.listed.outstanding, make([]uint64, len(s.escrow))
 	found[genesis.BondAsset] = addCapped(addCapped(s.game.Held(), s.burned), s.reserved)
 	var reserved uint64
 	for h := range s.bank.index {
@@ -130,7 +125,7 @@ func (s *State) CheckMoney() error {
 	for asset, e := range s.escrow {
 		symbol := s.Catalog().Assets[asset].Symbol
 		if total := addCapped(found[asset], e.Held); total != issued[asset] {
-			return fmt.Errorf("the ledger has %d units of %s, and genesis issued %d", total, symbol, issued[asset])
+			return fmt.Errorf("the ledger has %d units of %s, and %d are outstanding", total, symbol, issued[asset])
 		}
 		if addCapped(e.Paid, e.Held) != e.Deposited {
 			return fmt.Errorf("escrow holds %d units of %s, after %d deposited and %d paid", e.Held, symbol, e.Deposited, e.Paid)

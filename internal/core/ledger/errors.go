@@ -21,6 +21,7 @@ var (
 	ErrNotice     = errors.New("an upgrade or an amendment needs two windows of notice")
 	ErrExpired    = errors.New("the decree has expired")
 	ErrTerms      = errors.New("the chain could not run safely on the amended terms")
+	ErrListing    = errors.New("the catalog cannot take this change")
 	// ErrOtherHistory means that a play was signed for blocks that the ledger does not have.
 	ErrOtherHistory = errors.New("signed for another history of this chain")
 )
@@ -31,6 +32,9 @@ var (
 	ErrGap         = errors.New("ahead of its turn")
 	ErrFunds       = errors.New("insufficient funds")
 	ErrNotOperator = errors.New("not signed by the operator's key")
+	ErrNotAdmin    = errors.New("not signed by the admin's key")
+	ErrNotIssuer   = errors.New("not signed by the issuer's key")
+	ErrSupply      = errors.New("past the asset's supply")
 	ErrNotFinal    = errors.New("not the last final root")
 	ErrPaused      = errors.New("data is paused for an upgrade or an amendment")
 	ErrBacklog     = errors.New("data is paused, since so much waits for a dispute to end")
@@ -65,6 +69,10 @@ var codes = []struct {
 	{ErrGap, "gap"},
 	{ErrFunds, "insufficient_funds"},
 	{ErrNotOperator, "not_operator"},
+	{ErrNotAdmin, "not_admin"},
+	{ErrNotIssuer, "not_issuer"},
+	{ErrListing, "bad_listing"},
+	{ErrSupply, "over_supply"},
 	{ErrNotFinal, "not_final"},
 	{ErrPaused, "paused"},
 	{ErrBacklog, "backlog"},

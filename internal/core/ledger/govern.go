@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger/wallet"
 	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -48,9 +49,12 @@ const (
 	CancelUpgrade     Action = 3
 	ScheduleAmendment Action = 4 // Amendment, which replaces any that is pending
 	CancelAmendment   Action = 5
-	ForgiveDebt       Action = 6 // Stake, which then owes nothing for braking
-	BarStake          Action = 7 // Stake, which may not brake after two windows
-	ChangeValidators  Action = 8 // Change; its newcomer votes too
+	ForgiveDebt       Action = 6  // Stake, which then owes nothing for braking
+	BarStake          Action = 7  // Stake, which may not brake after two windows
+	ChangeValidators  Action = 8  // Change; its newcomer votes too
+	SetAdmin          Action = 9  // Appointee
+	SetIssuer         Action = 10 // Appointee, Asset
+	ReplaceIssuer     Action = 11 // Appointee, who takes all of Replaced's assets
 )
 
 // expires is set in a decree's action byte if its last block follows.
@@ -70,14 +74,16 @@ type Decree struct {
 	// thief with the operator's key could keep voiding the votes against it.
 	Serial uint64
 	// Until is the last block that may take it, or 0 for any. Votes that were never sent could otherwise be used years later.
-	Until     uint64
-	Action    Action
-	Operator  Address
-	Upgrade   Upgrade
-	Amendment Amendment
-	Stake     game.StakeID
-	Change    Change
-	Votes     []Vote // in any order
+	Until               uint64
+	Action              Action
+	Operator            Address
+	Upgrade             Upgrade
+	Amendment           Amendment
+	Stake               game.StakeID
+	Change              Change
+	Appointee, Replaced Address
+	Asset               uint16
+	Votes               []Vote // in any order
 }
 
 // Vote is one validator's signature on a decree.
@@ -132,6 +138,12 @@ func (b *Decree) appendOrder(dst []byte) []byte {
 		return appendU64(dst, uint64(b.Stake))
 	case ChangeValidators:
 		return b.Change.appendTo(dst)
+	case SetAdmin:
+		return append(dst, b.Appointee[:]...)
+	case SetIssuer:
+		return wallet.AppendAsset(append(dst, b.Appointee[:]...), b.Asset)
+	case ReplaceIssuer:
+		return append(append(dst, b.Appointee[:]...), b.Replaced[:]...)
 	default:
 		return dst
 	}
@@ -168,6 +180,12 @@ func decodeDecree(r *reader, now *era.Era) (Body, error) {
 		b.Stake = game.StakeID(r.u64())
 	case ChangeValidators:
 		b.Change = r.change()
+	case SetAdmin:
+		b.Appointee = r.address()
+	case SetIssuer:
+		b.Appointee, b.Asset = r.address(), r.asset()
+	case ReplaceIssuer:
+		b.Appointee, b.Replaced = r.address(), r.address()
 	case CancelUpgrade, CancelAmendment:
 	default:
 		return nil, fmt.Errorf("%w: a decree with the unknown action %d", ErrMalformed, b.Action)
@@ -232,6 +250,8 @@ func (s *State) enact(b *Decree, height uint64) {
 		s.schedule(b.Amendment)
 	case CancelAmendment:
 		s.amendment = nil
+	case SetAdmin, SetIssuer, ReplaceIssuer:
+		s.appoint(b)
 	case ForgiveDebt:
 		s.game.Forgive(b.Stake)
 	case BarStake:

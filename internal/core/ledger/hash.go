@@ -18,6 +18,7 @@ const (
 func (s *State) Hash() merkle.Hash { return s.tree.Root() }
 
 func (s *State) rehash() {
+	s.hashListed()
 	leaves := make([]merkle.Hash, wallet.StateLeaves)
 	inbox, bank, game := s.inbox.digest(), s.bank.cells.Root(), s.game.Hash()
 	leaves[finalLeaf] = s.Final().Leaf()

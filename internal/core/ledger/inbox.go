@@ -17,6 +17,7 @@ type Inbox wallet.Inbox
 // Deposit is an item of an [Inbox].
 type Deposit = wallet.Deposit
 
+// depositSize is the shortest.
 const depositSize = 8 + 32 + 1 + 8
 
 // Kind implements [Body].
@@ -24,11 +25,15 @@ func (*Inbox) Kind() Kind { return KindInbox }
 
 func (b *Inbox) appendTo(dst []byte) []byte { return (*wallet.Inbox)(b).Append(dst) }
 
-func decodeInbox(r *reader, listed genesis.Catalog, l genesis.Limits) (Body, error) {
-	b := &Inbox{Sequence: r.u64()}
+func (r *reader) deposits() (all []Deposit) {
 	for range r.count(depositSize) {
-		b.Deposits = append(b.Deposits, Deposit{Account: r.u64(), PublicKey: r.hash(), Asset: r.asset(), Amount: r.u64()})
+		all = append(all, Deposit{Account: r.u64(), PublicKey: r.hash(), Asset: r.asset(), Amount: r.u64()})
 	}
+	return all
+}
+
+func decodeInbox(r *reader, listed genesis.Catalog, l genesis.Limits) (Body, error) {
+	b := &Inbox{Sequence: r.u64(), Deposits: r.deposits()}
 	for range r.count(frame.SignatureSize) {
 		b.Forced = append(b.Forced, r.bytes())
 	}
@@ -36,11 +41,8 @@ func decodeInbox(r *reader, listed genesis.Catalog, l genesis.Limits) (Body, err
 	if err := r.done(); err != nil {
 		return nil, err
 	}
-	if in := b.intake(); in.items == 0 {
-		return nil, fmt.Errorf("%w: an inbox transaction with no items", ErrMalformed)
-	} else if !in.within(l) {
-		return nil, fmt.Errorf("%w: %d inbox items of %d work and %d bytes, and a block takes %d, %d and %d",
-			ErrTooLarge, in.items, in.work, in.bytes, l.InboxItems, l.InboxWork, l.InboxBytes)
+	if err := b.intake().check(l); err != nil {
+		return nil, err
 	}
 	for i, deposit := range b.Deposits {
 		if err := checkAmount(listed, deposit.Asset, deposit.Amount); err != nil {
@@ -62,11 +64,17 @@ type intake struct {
 	work         uint64
 }
 
+// queued is a body that adds to the inbox.
+type queued interface{ intake() intake }
+
 func (b *Inbox) intake() intake {
 	in := intake{
 		items: len(b.Deposits) + len(b.Forced),
 		bytes: len(b.Deposits) * frame.DepositSize,
 		work:  uint64(len(b.Deposits))*frame.DepositWork + uint64(len(b.Forced))*frame.TxWork,
+	}
+	for _, deposit := range b.Deposits {
+		in.bytes += int(min(deposit.Asset>>8, 1))
 	}
 	for _, forced := range b.Forced {
 		in.bytes += len(forced)
@@ -80,6 +88,17 @@ func (in intake) plus(more intake) intake {
 
 func (in intake) within(l genesis.Limits) bool {
 	return in.items <= l.InboxItems && in.bytes <= l.InboxBytes && in.work <= l.InboxWork
+}
+
+func (in intake) check(l genesis.Limits) error {
+	if in.items == 0 {
+		return fmt.Errorf("%w: an inbox transaction with no items", ErrMalformed)
+	}
+	if !in.within(l) {
+		return fmt.Errorf("%w: %d inbox items of %d work and %d bytes, and a block takes %d, %d and %d",
+			ErrTooLarge, in.items, in.work, in.bytes, l.InboxItems, l.InboxWork, l.InboxBytes)
+	}
+	return nil
 }
 
 // InboxShare is the most of a block that the inbox may take. Items that fall

@@ -33,7 +33,7 @@ var ErrDamaged = errors.New("damaged ledger state")
 
 // Marshal encodes the state. Its checksum is the state's own hash.
 func (s *State) Marshal() []byte {
-	b := s.appendCore(s.appendHead(nil))
+	b := s.appendListed(s.appendCore(s.appendHead(nil)))
 
 	b = appendCount(b, len(s.inbox.waiting))
 	for _, item := range s.inbox.waiting {
@@ -65,7 +65,7 @@ func (s *State) appendCore(b []byte) []byte {
 	for _, field := range [][32]byte{s.lastChunk, s.inbox.placedDigest, s.operator, s.image} {
 		b = append(b, field[:]...)
 	}
-	for _, e := range s.escrow {
+	for _, e := range s.escrow[:len(s.genesis.Assets)] {
 		b = appendU64(b, e.Held, e.Deposited, e.Paid)
 	}
 	b = appendHashes(appendCount(b, s.open.Count), s.open.Peaks)
@@ -91,7 +91,7 @@ func (s *State) readCore(r *reader) {
 		*field = r.u64()
 	}
 	s.lastChunk, s.inbox.placedDigest, s.operator, s.image = r.hash(), r.hash(), r.address(), r.hash()
-	for i := range s.escrow {
+	for i := range s.genesis.Assets {
 		s.escrow[i] = Escrow{r.u64(), r.u64(), r.u64()}
 	}
 	s.open.Count, s.open.Peaks = int(r.uint(4)), r.hashes()
@@ -147,6 +147,7 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 		r.take(HeadSize - (len(data) - len(r.rest)))
 	}
 	s.readCore(r)
+	r.short = !s.readListed(r) || r.short
 	// The shortest item is an upgrade's image. Empty ones would take many times their size.
 	items := r.count(itemHeadSize + len(s.image))
 	s.inbox.waiting = make([]InboxItem, 0, items)

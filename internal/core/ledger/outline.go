@@ -2,12 +2,13 @@ package ledger
 
 // InboxItemsOf returns how many items a transaction of a valid block added to the inbox.
 func InboxItemsOf(raw []byte) int {
-	if Kind(raw[0]) != KindInbox {
+	if Kind(raw[0]) != KindInbox && Kind(raw[0]) != KindList {
 		return 0
 	}
 	r := &reader{rest: raw[headSize:]}
 	r.u64() // its sequence number
-	deposits := r.count(depositSize)
-	r.take(deposits * depositSize)
-	return deposits + r.count(1)
+	if Kind(raw[0]) == KindList {
+		return r.count(1)
+	}
+	return len(r.deposits()) + r.count(1)
 }

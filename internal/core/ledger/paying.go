@@ -16,7 +16,7 @@ import (
 // use it, so nodes need not round alike.
 func priceOf(tx *Tx, l genesis.Limits, fees genesis.Fees) float64 {
 	share := max(1/float64(l.OrdinaryLane.Slots), float64(len(tx.Raw))/float64(l.OrdinaryLane.Bytes))
-	if b, ok := tx.Body.(*Inbox); ok {
+	if b, ok := tx.Body.(queued); ok {
 		in := b.intake()
 		share = max(share, float64(in.items)/float64(l.InboxItems), float64(in.bytes)/float64(l.InboxBytes), float64(in.work)/float64(l.InboxWork))
 	}
@@ -81,6 +81,9 @@ func (q *payingQueue) add(tx *Tx) error {
 }
 
 func (q *payingQueue) admit(tx *Tx) error {
+	if err := q.checkOffice(tx); err != nil {
+		return err
+	}
 	if inbox, ok := tx.Body.(*Inbox); ok {
 		if err := cmp.Or(q.s.checkInbox(inbox), q.checkPace(inbox)); err != nil {
 			return err

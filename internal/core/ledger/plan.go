@@ -33,6 +33,8 @@ type plan struct {
 
 	paid               uint64
 	rotations, decrees uint64
+	lists              bool
+	issued             map[uint16]uint64
 
 	opens              *era.Era // if the block holds an act, or changes the validators
 	paused, backlogged bool     // before the block
@@ -42,7 +44,7 @@ func (s *State) newPlan() *plan {
 	p := &plan{
 		s: s, height: s.height + 1,
 		chunks: s.chunks, lastChunk: s.lastChunk,
-		paid: s.paid, rotations: s.rotations, decrees: s.decrees,
+		paid: s.paid, rotations: s.rotations, decrees: s.decrees, issued: map[uint16]uint64{},
 		paused: s.Paused(), backlogged: s.Backlogged(),
 	}
 	p.caps, p.chunkBytes = s.NextCaps()
@@ -69,6 +71,10 @@ func (p *plan) add(tx *Tx) error {
 		err = p.money.pay(tx)
 	case *Inbox:
 		err = p.addInbox(tx, b)
+	case *List:
+		err = p.addList(tx, b)
+	case *Supply:
+		err = p.addSupply(tx, b)
 	case *Chunk:
 		err = p.addChunk(tx, b)
 	case *Payout:
@@ -99,6 +105,10 @@ func (s *State) checkInbox(b *Inbox) error {
 	if s.AwaitsSkip() && b.takesNumbers() {
 		return s.errAwaitsSkip()
 	}
+	return s.checkInboxOpen()
+}
+
+func (s *State) checkInboxOpen() error {
 	return s.checkData(s.height+1+s.Limits().InboxBlocks, inboxReserve)
 }
 
@@ -106,18 +116,25 @@ func (p *plan) addInbox(tx *Tx, b *Inbox) error {
 	if err := p.s.checkInbox(b); err != nil {
 		return err
 	}
-	total := p.intake.plus(b.intake())
-	if !total.within(p.s.Limits()) {
-		return fmt.Errorf("%w: the inbox can take no more in it", ErrBlockFull)
-	}
 	if err := p.s.checkPace(p.openings+b.openings(), ErrBlockFull); err != nil {
 		return err
+	}
+	if err := p.payIntake(tx, b.intake()); err != nil {
+		return err
+	}
+	p.openings += b.openings()
+	return nil
+}
+
+func (p *plan) payIntake(tx *Tx, in intake) error {
+	total := p.intake.plus(in)
+	if !total.within(p.s.Limits()) {
+		return fmt.Errorf("%w: the inbox can take no more in it", ErrBlockFull)
 	}
 	if err := p.money.pay(tx); err != nil {
 		return err
 	}
 	p.intake = total
-	p.openings += b.openings()
 	return nil
 }
 

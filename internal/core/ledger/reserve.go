@@ -43,4 +43,4 @@ func (s *State) Reserved() uint64 { return s.reserved }
 
 // InUse returns the units of the bond asset that are in accounts, escrow and
 // stakes: all that could become stakes. Only an [Amendment] can raise it.
-func (s *State) InUse() uint64 { return s.issued - s.burned - s.reserved }
+func (s *State) InUse() uint64 { return s.Outstanding(genesis.BondAsset) - s.burned - s.reserved }

@@ -50,6 +50,10 @@ func tipOf(body Body) uint64 {
 		return b.Tip
 	case *Inbox:
 		return b.Tip
+	case *List:
+		return b.Tip
+	case *Supply:
+		return b.Tip
 	case *Reserve:
 		return b.Tip
 	}

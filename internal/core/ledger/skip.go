@@ -157,8 +157,11 @@ func (s *State) requeue(e *Effects) {
 		s.queueOwn(waiting[0].Due+1, waiting[0].Bytes, e)
 		waiting = waiting[1:]
 	}
-	var deposits []InboxItem
+	var kept []InboxItem
 	for _, item := range waiting {
+		if item.Kind == frame.Listing { // the catalog has it already
+			kept = append(kept, item)
+		}
 		var d frame.DepositItem
 		if item.Kind != frame.Deposit || !d.Decode(item.Bytes) {
 			continue
@@ -167,12 +170,12 @@ func (s *State) requeue(e *Effects) {
 			s.undoDeposit(d)
 			continue
 		}
-		deposits = append(deposits, item)
+		kept = append(kept, item)
 	}
-	if len(deposits) > 0 || !s.Paused() {
+	if len(kept) > 0 || !s.Paused() {
 		s.queueReopening(e)
 	}
-	for _, item := range deposits {
+	for _, item := range kept {
 		e.Inbox = append(e.Inbox, s.inbox.add(max(item.Due+1, s.inbox.lastDue()), item.Kind, item.Bytes))
 	}
 }

@@ -26,8 +26,8 @@ func (s *State) OpeningFee() uint64 {
 // opening fee is no part of it, or those who open accounts in bulk would outbid a forced exit.
 func bidOf(body Body, fees genesis.Fees) uint64 {
 	fee := fees.Ledger
-	if b, ok := body.(*Inbox); ok {
-		fee += fees.InboxItem * uint64(len(b.Deposits)+len(b.Forced))
+	if b, ok := body.(queued); ok {
+		fee += fees.InboxItem * uint64(b.intake().items)
 	}
 	return addCapped(fee, tipOf(body))
 }
@@ -39,6 +39,13 @@ func (s *State) charge(body Body) (sequence, fee uint64, total bill) {
 	case *Send:
 		sequence = b.Sequence
 		total.add(b.Asset, b.Amount)
+	case *List:
+		sequence = b.Sequence
+	case *Supply:
+		sequence = b.Sequence
+		if b.Redeem {
+			total.add(b.Asset, b.Amount)
+		}
 	case *Reserve:
 		sequence = b.Sequence
 		total.add(genesis.BondAsset, b.Amount)

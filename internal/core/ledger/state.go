@@ -20,6 +20,7 @@ type State struct {
 
 	height uint64
 
+	listed listed
 	bank   bank
 	escrow []Escrow // by asset
 	burned uint64   // fees, fines and forfeited stakes
@@ -53,7 +54,6 @@ type State struct {
 	sized     bool // the hash covers a bound on the length of [State.Marshal]
 
 	// The rest follows from the above, or only saves work.
-	issued   uint64 // of the bond asset
 	tree     *merkle.Tree
 	sizing   sizing
 	actsHash merkle.Hash
@@ -103,13 +103,10 @@ func (m Machines) New(g *genesis.Genesis) (*State, error) {
 }
 
 func (m Machines) blank(g *genesis.Genesis) *State {
-	s := &State{genesis: g, id: g.ID(), machines: m, bank: newBank(), escrow: make([]Escrow, len(g.Assets))}
+	s := &State{genesis: g, id: g.ID(), machines: m, bank: newBank()}
 	s.inForce.Store(new(g.Terms()))
 	s.era.Store(new(era.First(g)))
-	s.issued = g.InUse()
-	for _, reserve := range g.Reserves {
-		s.issued += reserve.Amount
-	}
+	s.foundCatalog()
 	// A cache fails only for a size below 1.
 	s.plays, _ = lru.New[signature, *Tx](rememberedPlays)
 	s.steps, _ = lru.New[merkle.Hash, merkle.Hash](rememberedPlays)

@@ -30,6 +30,9 @@ const (
 	KindPlay    Kind = wallet.KindPlay
 	KindBundle  Kind = 8
 	KindReserve Kind = wallet.KindReserve
+	KindList    Kind = wallet.KindList
+	KindIssue   Kind = wallet.KindIssue
+	KindRedeem  Kind = wallet.KindRedeem
 
 	// KindReference stands for a chunk in a block, and decodes to a [*Chunk].
 	KindReference Kind = 11
@@ -44,7 +47,7 @@ const (
 var kindNames = map[Kind]string{
 	KindSend: "send", KindInbox: "inbox", KindChunk: "chunk", KindPayout: "payout", KindRotate: "rotate",
 	KindDecree: "decree", KindPlay: "play", KindBundle: "bundle", KindReserve: "reserve",
-	KindReference: "reference", KindAct: "act",
+	KindReference: "reference", KindAct: "act", KindList: "list", KindIssue: "issue", KindRedeem: "redeem",
 }
 
 func (k Kind) String() string {
@@ -80,7 +83,7 @@ func (k Kind) Lane() Lane {
 }
 
 // Body is what a ledger transaction asks for: a [*Send], [*Inbox], [*Chunk],
-// [*Payout], [*Rotate], [*Decree], [*Play], [*Reserve] or [*Act].
+// [*Payout], [*Rotate], [*Decree], [*Play], [*Reserve], [*List], [*Supply] or [*Act].
 type Body interface {
 	Kind() Kind
 	appendTo(dst []byte) []byte
@@ -155,7 +158,7 @@ func (s *State) Decode(raw []byte) (*Tx, error) {
 		return nil, errSignature(now)
 	}
 	tx.ID = sha256.Sum256(m)
-	if kind := body.Kind(); kind == KindSend || kind == KindInbox || kind == KindReserve {
+	if kind := body.Kind(); kind == KindSend || kind == KindInbox || kind == KindReserve || kind == KindList || kind == KindIssue || kind == KindRedeem {
 		tx.price = priceOf(tx, s.Limits(), s.Fees())
 	}
 	return tx, nil
@@ -177,6 +180,10 @@ func (s *State) decodeBody(kind Kind, r *reader, now *era.Era) (Body, error) {
 		return decodeDecree(r, now)
 	case KindPlay:
 		return decodePlay(r)
+	case KindList:
+		return decodeList(r, s.Limits())
+	case KindIssue, KindRedeem:
+		return decodeSupply(r, s.Catalog(), kind == KindRedeem)
 	case KindReserve:
 		return decodeReserve(r, s.Catalog())
 	case KindAct:

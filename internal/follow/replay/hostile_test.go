@@ -106,6 +106,15 @@ func (g *hostile) number(limit uint64) uint64 {
 	return g.rng.Uint64N(max(limit, 1))
 }
 
+// subject gives an asset or a market that the edition in force can spell.
+func (g *hostile) subject(count int) uint16 {
+	number := uint16(g.number(uint64(count)))
+	if number >= 255 && g.Edition() < 2 {
+		return frame.AllMarkets
+	}
+	return number
+}
+
 // near gives one of the first few or the last few of count things.
 func (g *hostile) near(count uint64) uint64 {
 	n := g.rng.Uint64N(min(count, 12))
@@ -136,7 +145,7 @@ func (g *hostile) op(account uint64, modern bool) frame.Op {
 	}
 	op := frame.Op{
 		Kind: frame.OpKind(1 + g.rng.IntN(8)), Side: frame.Side(g.rng.IntN(2)), TimeInForce: frame.TimeInForce(g.rng.IntN(5) % 3),
-		TradeOnly: g.oneIn(2), Asset: uint16(g.number(uint64(g.setup.Assets))), Market: uint16(g.number(uint64(len(g.setup.Markets)))),
+		TradeOnly: g.oneIn(2), Asset: g.subject(g.setup.Assets), Market: g.subject(len(g.setup.Markets)),
 		OrderID: uint32(g.number(64)), Account: g.near(g.AccountCount() + 1), Key: g.near(g.KeyCount() + 1),
 		Amount: g.number(1000), Price: g.number(40), Lots: g.number(20), PublicKey: g.public(),
 	}
