@@ -28,6 +28,7 @@ type Effects struct {
 
 	Game     []game.Event
 	Payments []Payment
+	Bought   []Bought
 	Image    merkle.Hash // the guest image that judged the block's step proofs
 	Upgraded bool        // [State.Image] is new from the next block on
 	Amended  bool        // [State.Terms] are new from the next block on
@@ -82,6 +83,9 @@ func (s *State) commit(tx *Tx, e *Effects) {
 	case *Supply:
 		s.collect(tx)
 		s.supply(tx.Signer, b)
+	case *Purchase:
+		s.collect(tx)
+		s.buy(tx.Signer, b, e)
 	case *Payout:
 		s.pay(b, e)
 	case *Rotate:
@@ -185,5 +189,6 @@ func (s *State) endBlock(p *plan, e *Effects) {
 	s.finishUpgrade(e)
 	s.reopen(p, e)
 	s.scheduleSkip()
+	s.rememberBasis()
 	s.rehash()
 }

@@ -38,6 +38,7 @@ var (
 	ErrNotFinal    = errors.New("not the last final root")
 	ErrPaused      = errors.New("data is paused for an upgrade or an amendment")
 	ErrBacklog     = errors.New("data is paused, since so much waits for a dispute to end")
+	ErrSalesClosed = errors.New("withdrawals can be sold once the chain runs edition 2 of the rules")
 	// ErrConflict means that the pool holds another transaction for the same place.
 	ErrConflict  = errors.New("another transaction is waiting in its place")
 	ErrPoolFull  = errors.New("the pool is full")
@@ -76,6 +77,7 @@ var codes = []struct {
 	{ErrNotFinal, "not_final"},
 	{ErrPaused, "paused"},
 	{ErrBacklog, "backlog"},
+	{ErrSalesClosed, "sales_closed"},
 	{ErrTerms, "unsafe_terms"},
 	{ErrConflict, "conflict"},
 	{ErrPoolFull, "pool_full"},

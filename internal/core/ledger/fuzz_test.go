@@ -124,7 +124,7 @@ func FuzzBlock(f *testing.F) {
 		decree, w.chunk(1, testFrame(20, 1, 1)), w.sign(alice, deposits(1, 1)), w.sign(alice, w.forced(1, 1)),
 		w.sign(alice, &Send{Sequence: 1, To: addressOf(bob), Amount: 1}), w.sign(alice, payout(outbox(1, 2), 0, 2)),
 		w.sign(operator, &Rotate{Key: addressOf(bob)}), w.sign(alice, &Play{&game.Move{Duel: 1, Hashes: make([]merkle.Hash, 64)}}),
-		w.change(w.Validators()[1:]), w.amend(w.roomier()),
+		w.change(w.Validators()[1:]), w.amend(w.roomier()), w.purchase(alice, w.sale(pauper, 0, 1, 1)),
 	} {
 		f.Add(raw[0], raw[headSize:len(raw)-64])
 	}

@@ -28,7 +28,7 @@ func (s *State) rehash() {
 		s.sizing = sizing{s.maxSize(len(core)), leaves[coreLeaf]}
 		leaves[coreLeaf] = sizedLeaf(s.sizing.core, s.sizing.max)
 	}
-	leaves[bankLeaf] = merkle.Leaf(appendCount(bank[:], len(s.bank.index)))
+	leaves[bankLeaf] = merkle.Leaf(appendCount(bank[:], len(s.bank.index)), s.sold.digest())
 	leaves[gameLeaf] = merkle.Leaf(game[:])
 	s.tree = merkle.NewTree(leaves)
 }

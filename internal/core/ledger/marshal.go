@@ -43,6 +43,7 @@ func (s *State) Marshal() []byte {
 	for i := range state.Index(len(s.bank.index)) {
 		b = append(b, s.bank.cells.Get(i)[:holdingSize]...)
 	}
+	b = s.appendDeeds(b)
 	if s.Era().Number > 0 {
 		b = appendBytes(b, era.Encode(s.acts))
 	}
@@ -154,7 +155,7 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 	for range items {
 		s.inbox.add(r.u64(), frame.Kind(r.u8()), bytes.Clone(r.bytes()))
 	}
-	sound := s.readBank(r) && s.readActs(r) && len(s.open.Peaks) == bits.OnesCount(uint(s.open.Count))
+	sound := s.readBank(r) && s.readDeeds(r) && s.readActs(r) && len(s.open.Peaks) == bits.OnesCount(uint(s.open.Count))
 	if r.short || !sound {
 		return nil, fmt.Errorf("%w: it is cut short or inconsistent", ErrDamaged)
 	}

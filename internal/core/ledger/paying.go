@@ -20,6 +20,9 @@ func priceOf(tx *Tx, l genesis.Limits, fees genesis.Fees) float64 {
 		in := b.intake()
 		share = max(share, float64(in.items)/float64(l.InboxItems), float64(in.bytes)/float64(l.InboxBytes), float64(in.work)/float64(l.InboxWork))
 	}
+	if b, ok := tx.Body.(*Purchase); ok {
+		share = max(share, float64(len(b.Sales))/BlockSales)
+	}
 	return float64(bidOf(tx.Body, fees)) / share
 }
 

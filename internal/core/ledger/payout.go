@@ -74,18 +74,27 @@ type Payment struct {
 	// not cover it. Only a wrong final root holds such a cell. The cursor moves
 	// on all the same, or that cell would block all later withdrawals for ever.
 	Void bool
+	Sold *Deed // if it was; the buyer is then paid in place of the payee
 }
 
 func (s *State) pay(b *Payout, e *Effects) {
 	for ; s.paid < b.end(); s.paid++ {
 		w, ok := frame.DecodeWithdrawal(b.Cells[s.paid-b.First])
+		payment, to := Payment{Number: s.paid, Withdrawal: w}, Address(w.To)
+		if ok {
+			payment.Sold = s.redeem(s.paid, w)
+		}
+		if payment.Sold != nil {
+			to = payment.Sold.Buyer
+		}
 		covered := ok && int(w.Asset) < len(s.escrow) && w.Amount <= s.escrow[w.Asset].Held
 		if covered {
 			escrow := &s.escrow[w.Asset]
 			escrow.Held -= w.Amount
 			escrow.Paid = addCapped(escrow.Paid, w.Amount)
-			s.bank.credit(holding{w.To, w.Asset}, w.Amount)
+			s.bank.credit(holding{to, w.Asset}, w.Amount)
 		}
-		e.Payments = append(e.Payments, Payment{Number: s.paid, Withdrawal: w, Void: !covered})
+		payment.Void = !covered
+		e.Payments = append(e.Payments, payment)
 	}
 }

@@ -32,6 +32,7 @@ type plan struct {
 	chunkBytes int // the most
 
 	paid               uint64
+	sales              int
 	rotations, decrees uint64
 	lists              bool
 	issued             map[uint16]uint64
@@ -77,6 +78,8 @@ func (p *plan) add(tx *Tx) error {
 		err = p.addSupply(tx, b)
 	case *Chunk:
 		err = p.addChunk(tx, b)
+	case *Purchase:
+		err = p.addPurchase(tx, b)
 	case *Payout:
 		err = p.addPayout(b)
 	case *Rotate:

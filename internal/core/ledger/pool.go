@@ -82,6 +82,11 @@ func (p *Pool) Add(tx *Tx) error {
 			return err
 		}
 		return p.addOnly(&p.decree, tx)
+	case *Purchase:
+		if err := p.s.CheckSalesOpen(); err != nil {
+			return err
+		}
+		return p.paying.add(tx)
 	case *Rotate:
 		return p.addOnly(&p.rotate, tx)
 	default:

@@ -54,6 +54,8 @@ func tipOf(body Body) uint64 {
 		return b.Tip
 	case *Supply:
 		return b.Tip
+	case *Purchase:
+		return b.Tip
 	case *Reserve:
 		return b.Tip
 	}

@@ -63,7 +63,7 @@ func (s *State) appendHead(b []byte) []byte {
 
 // maxSize returns a bound on the length of [State.Marshal], whose core has that many bytes.
 func (s *State) maxSize(core int) uint64 {
-	size := HeadSize + core + 3*lengthSize + len(s.bank.index)*holdingSize + s.actsSize + s.listed.size + s.game.MaxSize()
+	size := HeadSize + core + 3*lengthSize + len(s.bank.index)*holdingSize + s.sold.size() + s.actsSize + s.listed.size + s.game.MaxSize()
 	for _, item := range s.inbox.waiting {
 		size += itemHeadSize + len(item.Bytes)
 	}

@@ -22,12 +22,15 @@ func (s *State) OpeningFee() uint64 {
 	return s.Fees().OpenAccount
 }
 
-// bidOf returns what a send, a reserve or an inbox transaction pays for its place in a block. The
+// bidOf returns what a send, a reserve, a purchase or an inbox transaction pays for its place in a block. The
 // opening fee is no part of it, or those who open accounts in bulk would outbid a forced exit.
 func bidOf(body Body, fees genesis.Fees) uint64 {
 	fee := fees.Ledger
 	if b, ok := body.(queued); ok {
 		fee += fees.InboxItem * uint64(b.intake().items)
+	}
+	if b, ok := body.(*Purchase); ok {
+		fee = PurchaseFee(fees.Ledger, len(b.Sales))
 	}
 	return addCapped(fee, tipOf(body))
 }
@@ -45,6 +48,11 @@ func (s *State) charge(body Body) (sequence, fee uint64, total bill) {
 		sequence = b.Sequence
 		if b.Redeem {
 			total.add(b.Asset, b.Amount)
+		}
+	case *Purchase:
+		sequence = b.Sequence
+		for i := range b.Sales {
+			total.add(b.Sales[i].Asset, b.Sales[i].Price)
 		}
 	case *Reserve:
 		sequence = b.Sequence
@@ -77,7 +85,7 @@ func (s *State) newSpending(locked func(game.Key) uint64) spending {
 	return spending{s: s, spent: make(map[holding]uint64), used: make(map[Address]uint64), locked: locked}
 }
 
-// pay adds a send, a reserve or an inbox transaction, or changes nothing.
+// pay adds a send, a reserve, a purchase or an inbox transaction, or changes nothing.
 func (sp spending) pay(tx *Tx) error {
 	sequence, _, total := sp.s.charge(tx.Body)
 	if err := checkTurn("sequence number", sequence, sp.s.bank.sequence(tx.Signer)+sp.used[tx.Signer]); err != nil {

@@ -25,6 +25,7 @@ type State struct {
 	escrow []Escrow // by asset
 	burned uint64   // fees, fines and forfeited stakes
 	paid   uint64   // withdrawals settled
+	sold   deeds
 
 	chunks    uint64 // taken so far
 	lastChunk merkle.Hash
@@ -103,7 +104,7 @@ func (m Machines) New(g *genesis.Genesis) (*State, error) {
 }
 
 func (m Machines) blank(g *genesis.Genesis) *State {
-	s := &State{genesis: g, id: g.ID(), machines: m, bank: newBank()}
+	s := &State{genesis: g, id: g.ID(), machines: m, bank: newBank(), sold: newDeeds()}
 	s.inForce.Store(new(g.Terms()))
 	s.era.Store(new(era.First(g)))
 	s.foundCatalog()

@@ -38,8 +38,10 @@ const (
 	KindReference Kind = 11
 	// KindAct is alone in its block, and has no signer.
 	KindAct Kind = 12
+	// KindPurchase buys withdrawals.
+	KindPurchase Kind = 13
 
-	// These start what a validator signs, so that neither can pass as a transaction. A vote for an act starts with 253.
+	// These start what a validator signs, so that neither can pass as a transaction. A vote for an act starts with 253, and a sale with 252.
 	kindReceipt Kind = 254
 	kindVote    Kind = 255
 )
@@ -47,7 +49,7 @@ const (
 var kindNames = map[Kind]string{
 	KindSend: "send", KindInbox: "inbox", KindChunk: "chunk", KindPayout: "payout", KindRotate: "rotate",
 	KindDecree: "decree", KindPlay: "play", KindBundle: "bundle", KindReserve: "reserve",
-	KindReference: "reference", KindAct: "act", KindList: "list", KindIssue: "issue", KindRedeem: "redeem",
+	KindReference: "reference", KindAct: "act", KindPurchase: "purchase", KindList: "list", KindIssue: "issue", KindRedeem: "redeem",
 }
 
 func (k Kind) String() string {
@@ -83,7 +85,7 @@ func (k Kind) Lane() Lane {
 }
 
 // Body is what a ledger transaction asks for: a [*Send], [*Inbox], [*Chunk],
-// [*Payout], [*Rotate], [*Decree], [*Play], [*Reserve], [*List], [*Supply] or [*Act].
+// [*Payout], [*Rotate], [*Decree], [*Play], [*Reserve], [*List], [*Supply], [*Purchase] or [*Act].
 type Body interface {
 	Kind() Kind
 	appendTo(dst []byte) []byte
@@ -157,8 +159,13 @@ func (s *State) Decode(raw []byte) (*Tx, error) {
 	if !verify(tx.Signer, m, signature) {
 		return nil, errSignature(now)
 	}
+	if purchase, ok := body.(*Purchase); ok {
+		if err := purchase.checkSignatures(now); err != nil {
+			return nil, err
+		}
+	}
 	tx.ID = sha256.Sum256(m)
-	if kind := body.Kind(); kind == KindSend || kind == KindInbox || kind == KindReserve || kind == KindList || kind == KindIssue || kind == KindRedeem {
+	if kind := body.Kind(); kind == KindSend || kind == KindInbox || kind == KindReserve || kind == KindPurchase || kind == KindList || kind == KindIssue || kind == KindRedeem {
 		tx.price = priceOf(tx, s.Limits(), s.Fees())
 	}
 	return tx, nil
@@ -186,6 +193,8 @@ func (s *State) decodeBody(kind Kind, r *reader, now *era.Era) (Body, error) {
 		return decodeSupply(r, s.Catalog(), kind == KindRedeem)
 	case KindReserve:
 		return decodeReserve(r, s.Catalog())
+	case KindPurchase:
+		return decodePurchase(r, s.Catalog())
 	case KindAct:
 		return nil, fmt.Errorf("%w: an act is alone in the first block of its era, and no pool takes it", ErrMalformed)
 	case KindBundle:

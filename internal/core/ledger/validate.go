@@ -59,6 +59,9 @@ func (s *State) decodeBlock(raws [][]byte) ([]*Tx, error) {
 	if err != nil {
 		return nil, fmt.Errorf("block %d: %w", s.height+1, err)
 	}
+	if sales := SalesIn(raws); sales > BlockSales { // before their signatures are checked
+		return nil, fmt.Errorf("%w: block %d has %d sales, with a limit of %d", ErrTooLarge, s.height+1, sales, BlockSales)
+	}
 	txs, errs := make([]*Tx, len(raws)), make([]error, len(raws))
 	parallel.For(len(raws), func(i int) {
 		if txs[i] = s.recall(raws[i]); txs[i] == nil || txs[i].era != s.Era().Number {

@@ -1,0 +1,159 @@
+package ledger
+
+import (
+	"crypto/sha256"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// Deed says who has bought a withdrawal.
+type Deed struct {
+	Buyer  Address
+	Price  uint64 // that the payee got
+	Height uint64 // of the purchase
+}
+
+// Bought is a withdrawal with its deed.
+type Bought struct {
+	Number uint64
+	frame.Withdrawal
+	Deed
+}
+
+// deeds keeps each deed, until its payout, in a cell of its own Merkle tree, as the bank does holdings.
+type deeds struct {
+	cells *state.Store
+	bases []merkle.Hash // the hashes of the states before this one, oldest first
+
+	// These follow from the cells.
+	index    map[merkle.Hash]state.Index
+	advanced map[holding]uint64
+}
+
+// The layout of a deed's cell, after its key. The buyer is named by a holding's place in the bank, which never changes.
+const (
+	deedPriceAt  = len(merkle.Hash{})
+	deedHeightAt = deedPriceAt + 8
+	deedBuyerAt  = deedHeightAt + 8
+	deedAssetAt  = deedBuyerAt + 4
+	deedSize     = deedAssetAt + 4
+)
+
+func newDeeds() deeds {
+	return deeds{cells: state.New(), index: map[merkle.Hash]state.Index{}, advanced: map[holding]uint64{}}
+}
+
+// deedKey covers the whole withdrawal. So a stranger who sells another's number, or a payee who
+// overstates the amount, makes a deed that blocks nothing and is never paid.
+func deedKey(number uint64, w frame.Withdrawal) merkle.Hash {
+	cell := w.Cell()
+	return sha256.Sum256(append(appendU64(make([]byte, 0, 8+len(cell)), number), cell[:]...))
+}
+
+// DeedOf returns the deed of a withdrawal that has been sold and is not yet paid, or nil.
+func (s *State) DeedOf(number uint64, w frame.Withdrawal) *Deed {
+	i, ok := s.sold.index[deedKey(number, w)]
+	if !ok {
+		return nil
+	}
+	deed, _ := s.readDeed(s.sold.cells.Get(i))
+	return &deed
+}
+
+// Advanced returns what a buyer has paid for withdrawals of an asset that have yet to pay it back.
+func (s *State) Advanced(buyer Address, asset uint16) uint64 {
+	return s.sold.advanced[holding{buyer, asset}]
+}
+
+func (s *State) readDeed(cell *state.Cell) (_ Deed, asset uint16) {
+	buyer := Address(s.bank.cells.Get(state.Index(le.Uint32(cell[deedBuyerAt:])))[:])
+	return Deed{buyer, le.Uint64(cell[deedPriceAt:]), le.Uint64(cell[deedHeightAt:])}, uint16(le.Uint32(cell[deedAssetAt:]))
+}
+
+func (s *State) recordDeed(b Bought) {
+	var cell state.Cell
+	key := deedKey(b.Number, b.Withdrawal)
+	copy(cell[:], key[:])
+	le.PutUint64(cell[deedPriceAt:], b.Price)
+	le.PutUint64(cell[deedHeightAt:], b.Height)
+	le.PutUint32(cell[deedBuyerAt:], uint32(s.bank.index[bond(b.Buyer)]))
+	le.PutUint32(cell[deedAssetAt:], uint32(b.Asset))
+	s.addDeed(&cell)
+}
+
+func (s *State) addDeed(cell *state.Cell) {
+	d := &s.sold
+	i := state.Index(len(d.index))
+	d.index[merkle.Hash(cell[:])] = i
+	d.cells.Set(i, cell)
+	deed, asset := s.readDeed(cell)
+	d.advanced[holding{deed.Buyer, asset}] += deed.Price
+}
+
+// redeem removes and returns a withdrawal's deed, if it has one. The last cell takes its place.
+func (s *State) redeem(number uint64, w frame.Withdrawal) *Deed {
+	d, key := &s.sold, deedKey(number, w)
+	i, ok := d.index[key]
+	if !ok {
+		return nil
+	}
+	deed, asset := s.readDeed(d.cells.Get(i))
+	end := state.Index(len(d.index) - 1)
+	last := *d.cells.Get(end)
+	d.cells.Set(i, &last)
+	d.cells.Set(end, &state.Cell{})
+	d.index[merkle.Hash(last[:])] = i
+	delete(d.index, key)
+	d.advanced[holding{deed.Buyer, asset}] -= deed.Price
+	return &deed
+}
+
+// digest returns what the state's hash covers of the deeds. That is nothing before sales open.
+func (d *deeds) digest() []byte {
+	if len(d.bases) == 0 {
+		return nil
+	}
+	root := d.cells.Root()
+	return appendHashes(appendCount(root[:], len(d.index)), d.bases)
+}
+
+// rememberBasis must come before the block's new hash is made.
+func (s *State) rememberBasis() {
+	if s.sized {
+		bases := append(s.sold.bases, s.Hash())
+		s.sold.bases = bases[max(0, len(bases)-(RecentStates-1)):]
+	}
+}
+
+func (d *deeds) size() int {
+	return 2*lengthSize + len(d.bases)*len(merkle.Hash{}) + len(d.index)*deedSize
+}
+
+func (s *State) appendDeeds(b []byte) []byte {
+	if !s.sized {
+		return b
+	}
+	b = appendCount(appendHashes(b, s.sold.bases), len(s.sold.index))
+	for i := range state.Index(len(s.sold.index)) {
+		b = append(b, s.sold.cells.Get(i)[:deedSize]...)
+	}
+	return b
+}
+
+func (s *State) readDeeds(r *reader) (sound bool) {
+	if !s.sized {
+		return true
+	}
+	s.sold.bases = r.hashes()
+	for range r.count(deedSize) {
+		var cell state.Cell
+		r.read(cell[:deedSize])
+		if _, twice := s.sold.index[merkle.Hash(cell[:])]; twice {
+			return false
+		}
+		s.addDeed(&cell)
+	}
+	return len(s.sold.bases) > 0
+}
