@@ -1211,6 +1211,171 @@ func (x *LedgerSwapHeartbeatResponse) GetSignature() []byte {
 	return nil
 }
 
+type LedgerGetCatalogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromAsset     uint32                 `protobuf:"varint,1,opt,name=from_asset,json=fromAsset,proto3" json:"from_asset,omitempty"`
+	FromMarket    uint32                 `protobuf:"varint,2,opt,name=from_market,json=fromMarket,proto3" json:"from_market,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerGetCatalogRequest) Reset() {
+	*x = LedgerGetCatalogRequest{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerGetCatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerGetCatalogRequest) ProtoMessage() {}
+
+func (x *LedgerGetCatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerGetCatalogRequest.ProtoReflect.Descriptor instead.
+func (*LedgerGetCatalogRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LedgerGetCatalogRequest) GetFromAsset() uint32 {
+	if x != nil {
+		return x.FromAsset
+	}
+	return 0
+}
+
+func (x *LedgerGetCatalogRequest) GetFromMarket() uint32 {
+	if x != nil {
+		return x.FromMarket
+	}
+	return 0
+}
+
+type LedgerGetCatalogResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// It is 0 while the catalog is the genesis's.
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The address that lists, in hex, if the chain has one.
+	Admin   string    `protobuf:"bytes,3,opt,name=admin,proto3" json:"admin,omitempty"`
+	Assets  []*Asset  `protobuf:"bytes,4,rep,name=assets,proto3" json:"assets,omitempty"`
+	Markets []*Market `protobuf:"bytes,5,rep,name=markets,proto3" json:"markets,omitempty"`
+	// The units that exist of each of `assets`.
+	Outstanding []uint64 `protobuf:"varint,6,rep,packed,name=outstanding,proto3" json:"outstanding,omitempty"`
+	More        bool     `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`
+	// The rules are too old for anything to be listed or issued.
+	Fixed bool `protobuf:"varint,8,opt,name=fixed,proto3" json:"fixed,omitempty"`
+	// How many more assets and markets can be listed today.
+	LeftToday     uint32 `protobuf:"varint,9,opt,name=left_today,json=leftToday,proto3" json:"left_today,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerGetCatalogResponse) Reset() {
+	*x = LedgerGetCatalogResponse{}
+	mi := &file_quayside_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerGetCatalogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerGetCatalogResponse) ProtoMessage() {}
+
+func (x *LedgerGetCatalogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerGetCatalogResponse.ProtoReflect.Descriptor instead.
+func (*LedgerGetCatalogResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LedgerGetCatalogResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LedgerGetCatalogResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *LedgerGetCatalogResponse) GetAdmin() string {
+	if x != nil {
+		return x.Admin
+	}
+	return ""
+}
+
+func (x *LedgerGetCatalogResponse) GetAssets() []*Asset {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
+func (x *LedgerGetCatalogResponse) GetMarkets() []*Market {
+	if x != nil {
+		return x.Markets
+	}
+	return nil
+}
+
+func (x *LedgerGetCatalogResponse) GetOutstanding() []uint64 {
+	if x != nil {
+		return x.Outstanding
+	}
+	return nil
+}
+
+func (x *LedgerGetCatalogResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *LedgerGetCatalogResponse) GetFixed() bool {
+	if x != nil {
+		return x.Fixed
+	}
+	return false
+}
+
+func (x *LedgerGetCatalogResponse) GetLeftToday() uint32 {
+	if x != nil {
+		return x.LeftToday
+	}
+	return 0
+}
+
 type LedgerListForcedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An index in the exchange's key table.
@@ -1221,7 +1386,7 @@ type LedgerListForcedRequest struct {
 
 func (x *LedgerListForcedRequest) Reset() {
 	*x = LedgerListForcedRequest{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[14]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1398,7 @@ func (x *LedgerListForcedRequest) String() string {
 func (*LedgerListForcedRequest) ProtoMessage() {}
 
 func (x *LedgerListForcedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[14]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1411,7 @@ func (x *LedgerListForcedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerListForcedRequest.ProtoReflect.Descriptor instead.
 func (*LedgerListForcedRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerListForcedRequest) GetKey() uint64 {
@@ -1267,7 +1432,7 @@ type LedgerListForcedResponse struct {
 
 func (x *LedgerListForcedResponse) Reset() {
 	*x = LedgerListForcedResponse{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[15]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1444,7 @@ func (x *LedgerListForcedResponse) String() string {
 func (*LedgerListForcedResponse) ProtoMessage() {}
 
 func (x *LedgerListForcedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[15]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1457,7 @@ func (x *LedgerListForcedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerListForcedResponse.ProtoReflect.Descriptor instead.
 func (*LedgerListForcedResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerListForcedResponse) GetHeight() uint64 {
@@ -1319,7 +1484,7 @@ type LedgerGetOutlineRequest struct {
 
 func (x *LedgerGetOutlineRequest) Reset() {
 	*x = LedgerGetOutlineRequest{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[16]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1496,7 @@ func (x *LedgerGetOutlineRequest) String() string {
 func (*LedgerGetOutlineRequest) ProtoMessage() {}
 
 func (x *LedgerGetOutlineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[16]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1509,7 @@ func (x *LedgerGetOutlineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetOutlineRequest.ProtoReflect.Descriptor instead.
 func (*LedgerGetOutlineRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerGetOutlineRequest) GetHeight() uint64 {
@@ -1368,7 +1533,7 @@ type LedgerGetOutlineResponse struct {
 
 func (x *LedgerGetOutlineResponse) Reset() {
 	*x = LedgerGetOutlineResponse{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[17]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1545,7 @@ func (x *LedgerGetOutlineResponse) String() string {
 func (*LedgerGetOutlineResponse) ProtoMessage() {}
 
 func (x *LedgerGetOutlineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[17]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1558,7 @@ func (x *LedgerGetOutlineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetOutlineResponse.ProtoReflect.Descriptor instead.
 func (*LedgerGetOutlineResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerGetOutlineResponse) GetSignedHeader() []byte {
@@ -1425,7 +1590,7 @@ type LedgerGetFinalRootRequest struct {
 
 func (x *LedgerGetFinalRootRequest) Reset() {
 	*x = LedgerGetFinalRootRequest{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[18]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1602,7 @@ func (x *LedgerGetFinalRootRequest) String() string {
 func (*LedgerGetFinalRootRequest) ProtoMessage() {}
 
 func (x *LedgerGetFinalRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[18]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1615,7 @@ func (x *LedgerGetFinalRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetFinalRootRequest.ProtoReflect.Descriptor instead.
 func (*LedgerGetFinalRootRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 type LedgerGetFinalRootResponse struct {
@@ -1474,7 +1639,7 @@ type LedgerGetFinalRootResponse struct {
 
 func (x *LedgerGetFinalRootResponse) Reset() {
 	*x = LedgerGetFinalRootResponse{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[19]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1651,7 @@ func (x *LedgerGetFinalRootResponse) String() string {
 func (*LedgerGetFinalRootResponse) ProtoMessage() {}
 
 func (x *LedgerGetFinalRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[19]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1664,7 @@ func (x *LedgerGetFinalRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerGetFinalRootResponse.ProtoReflect.Descriptor instead.
 func (*LedgerGetFinalRootResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerGetFinalRootResponse) GetHeight() uint64 {
@@ -1561,7 +1726,7 @@ type LedgerListHandoversRequest struct {
 
 func (x *LedgerListHandoversRequest) Reset() {
 	*x = LedgerListHandoversRequest{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[20]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1738,7 @@ func (x *LedgerListHandoversRequest) String() string {
 func (*LedgerListHandoversRequest) ProtoMessage() {}
 
 func (x *LedgerListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[20]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1751,7 @@ func (x *LedgerListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*LedgerListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LedgerListHandoversRequest) GetAfter() uint64 {
@@ -1606,7 +1771,7 @@ type LedgerListHandoversResponse struct {
 
 func (x *LedgerListHandoversResponse) Reset() {
 	*x = LedgerListHandoversResponse{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[21]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1783,7 @@ func (x *LedgerListHandoversResponse) String() string {
 func (*LedgerListHandoversResponse) ProtoMessage() {}
 
 func (x *LedgerListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[21]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1796,7 @@ func (x *LedgerListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*LedgerListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LedgerListHandoversResponse) GetHandovers() [][]byte {
@@ -1653,7 +1818,7 @@ type LedgerShowHeaderRequest struct {
 
 func (x *LedgerShowHeaderRequest) Reset() {
 	*x = LedgerShowHeaderRequest{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[22]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1830,7 @@ func (x *LedgerShowHeaderRequest) String() string {
 func (*LedgerShowHeaderRequest) ProtoMessage() {}
 
 func (x *LedgerShowHeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[22]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1843,7 @@ func (x *LedgerShowHeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerShowHeaderRequest.ProtoReflect.Descriptor instead.
 func (*LedgerShowHeaderRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LedgerShowHeaderRequest) GetSignedHeader() []byte {
@@ -1703,7 +1868,7 @@ type LedgerShowHeaderResponse struct {
 
 func (x *LedgerShowHeaderResponse) Reset() {
 	*x = LedgerShowHeaderResponse{}
-	mi := &file_quayside_v1_ledger_proto_msgTypes[23]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1880,7 @@ func (x *LedgerShowHeaderResponse) String() string {
 func (*LedgerShowHeaderResponse) ProtoMessage() {}
 
 func (x *LedgerShowHeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_ledger_proto_msgTypes[23]
+	mi := &file_quayside_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,14 +1893,14 @@ func (x *LedgerShowHeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerShowHeaderResponse.ProtoReflect.Descriptor instead.
 func (*LedgerShowHeaderResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 var File_quayside_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18quayside/v1/ledger.proto\x12\vquayside.v1\"9\n" +
+	"\x18quayside/v1/ledger.proto\x12\vquayside.v1\x1a\x1aquayside/v1/verifier.proto\"9\n" +
 	"\x13LedgerSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"f\n" +
 	"\x14LedgerSubmitResponse\x126\n" +
@@ -1836,7 +2001,23 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\"S\n" +
 	"\x1bLedgerSwapHeartbeatResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"+\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"Y\n" +
+	"\x17LedgerGetCatalogRequest\x12\x1d\n" +
+	"\n" +
+	"from_asset\x18\x01 \x01(\rR\tfromAsset\x12\x1f\n" +
+	"\vfrom_market\x18\x02 \x01(\rR\n" +
+	"fromMarket\"\xaa\x02\n" +
+	"\x18LedgerGetCatalogResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05admin\x18\x03 \x01(\tR\x05admin\x12*\n" +
+	"\x06assets\x18\x04 \x03(\v2\x12.quayside.v1.AssetR\x06assets\x12-\n" +
+	"\amarkets\x18\x05 \x03(\v2\x13.quayside.v1.MarketR\amarkets\x12 \n" +
+	"\voutstanding\x18\x06 \x03(\x04R\voutstanding\x12\x12\n" +
+	"\x04more\x18\a \x01(\bR\x04more\x12\x14\n" +
+	"\x05fixed\x18\b \x01(\bR\x05fixed\x12\x1d\n" +
+	"\n" +
+	"left_today\x18\t \x01(\rR\tleftToday\"+\n" +
 	"\x17LedgerListForcedRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\"V\n" +
 	"\x18LedgerListForcedResponse\x12\x16\n" +
@@ -1871,7 +2052,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x17LEDGER_CONDITION_BEHIND\x10\x01\x12\x1e\n" +
 	"\x1aLEDGER_CONDITION_NO_QUORUM\x10\x02\x12\x1c\n" +
 	"\x18LEDGER_CONDITION_STALLED\x10\x03\x12\x1c\n" +
-	"\x18LEDGER_CONDITION_CURRENT\x10\x042\xa6\b\n" +
+	"\x18LEDGER_CONDITION_CURRENT\x10\x042\x86\t\n" +
 	"\rLedgerService\x12M\n" +
 	"\x06Submit\x12 .quayside.v1.LedgerSubmitRequest\x1a!.quayside.v1.LedgerSubmitResponse\x12[\n" +
 	"\tGetStatus\x12#.quayside.v1.LedgerGetStatusRequest\x1a$.quayside.v1.LedgerGetStatusResponse\"\x03\x90\x02\x01\x12^\n" +
@@ -1881,6 +2062,8 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"GetCursors\x12$.quayside.v1.LedgerGetCursorsRequest\x1a%.quayside.v1.LedgerGetCursorsResponse\"\x03\x90\x02\x01\x12b\n" +
 	"\rSwapHeartbeat\x12'.quayside.v1.LedgerSwapHeartbeatRequest\x1a(.quayside.v1.LedgerSwapHeartbeatResponse\x12[\n" +
 	"\tGetHeader\x12#.quayside.v1.LedgerGetHeaderRequest\x1a$.quayside.v1.LedgerGetHeaderResponse\"\x03\x90\x02\x01\x12^\n" +
+	"\n" +
+	"GetCatalog\x12$.quayside.v1.LedgerGetCatalogRequest\x1a%.quayside.v1.LedgerGetCatalogResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\n" +
 	"ListForced\x12$.quayside.v1.LedgerListForcedRequest\x1a%.quayside.v1.LedgerListForcedResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\n" +
@@ -1904,7 +2087,7 @@ func file_quayside_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quayside_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_quayside_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_quayside_v1_ledger_proto_goTypes = []any{
 	(LedgerCondition)(0),                // 0: quayside.v1.LedgerCondition
 	(*LedgerSubmitRequest)(nil),         // 1: quayside.v1.LedgerSubmitRequest
@@ -1921,48 +2104,56 @@ var file_quayside_v1_ledger_proto_goTypes = []any{
 	(*LedgerGetHeaderResponse)(nil),     // 12: quayside.v1.LedgerGetHeaderResponse
 	(*LedgerSwapHeartbeatRequest)(nil),  // 13: quayside.v1.LedgerSwapHeartbeatRequest
 	(*LedgerSwapHeartbeatResponse)(nil), // 14: quayside.v1.LedgerSwapHeartbeatResponse
-	(*LedgerListForcedRequest)(nil),     // 15: quayside.v1.LedgerListForcedRequest
-	(*LedgerListForcedResponse)(nil),    // 16: quayside.v1.LedgerListForcedResponse
-	(*LedgerGetOutlineRequest)(nil),     // 17: quayside.v1.LedgerGetOutlineRequest
-	(*LedgerGetOutlineResponse)(nil),    // 18: quayside.v1.LedgerGetOutlineResponse
-	(*LedgerGetFinalRootRequest)(nil),   // 19: quayside.v1.LedgerGetFinalRootRequest
-	(*LedgerGetFinalRootResponse)(nil),  // 20: quayside.v1.LedgerGetFinalRootResponse
-	(*LedgerListHandoversRequest)(nil),  // 21: quayside.v1.LedgerListHandoversRequest
-	(*LedgerListHandoversResponse)(nil), // 22: quayside.v1.LedgerListHandoversResponse
-	(*LedgerShowHeaderRequest)(nil),     // 23: quayside.v1.LedgerShowHeaderRequest
-	(*LedgerShowHeaderResponse)(nil),    // 24: quayside.v1.LedgerShowHeaderResponse
+	(*LedgerGetCatalogRequest)(nil),     // 15: quayside.v1.LedgerGetCatalogRequest
+	(*LedgerGetCatalogResponse)(nil),    // 16: quayside.v1.LedgerGetCatalogResponse
+	(*LedgerListForcedRequest)(nil),     // 17: quayside.v1.LedgerListForcedRequest
+	(*LedgerListForcedResponse)(nil),    // 18: quayside.v1.LedgerListForcedResponse
+	(*LedgerGetOutlineRequest)(nil),     // 19: quayside.v1.LedgerGetOutlineRequest
+	(*LedgerGetOutlineResponse)(nil),    // 20: quayside.v1.LedgerGetOutlineResponse
+	(*LedgerGetFinalRootRequest)(nil),   // 21: quayside.v1.LedgerGetFinalRootRequest
+	(*LedgerGetFinalRootResponse)(nil),  // 22: quayside.v1.LedgerGetFinalRootResponse
+	(*LedgerListHandoversRequest)(nil),  // 23: quayside.v1.LedgerListHandoversRequest
+	(*LedgerListHandoversResponse)(nil), // 24: quayside.v1.LedgerListHandoversResponse
+	(*LedgerShowHeaderRequest)(nil),     // 25: quayside.v1.LedgerShowHeaderRequest
+	(*LedgerShowHeaderResponse)(nil),    // 26: quayside.v1.LedgerShowHeaderResponse
+	(*Asset)(nil),                       // 27: quayside.v1.Asset
+	(*Market)(nil),                      // 28: quayside.v1.Market
 }
 var file_quayside_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: quayside.v1.LedgerSubmitResponse.refusals:type_name -> quayside.v1.LedgerRefusal
 	0,  // 1: quayside.v1.LedgerGetStatusResponse.condition:type_name -> quayside.v1.LedgerCondition
 	8,  // 2: quayside.v1.LedgerGetAccountResponse.stakes:type_name -> quayside.v1.LedgerStake
-	1,  // 3: quayside.v1.LedgerService.Submit:input_type -> quayside.v1.LedgerSubmitRequest
-	4,  // 4: quayside.v1.LedgerService.GetStatus:input_type -> quayside.v1.LedgerGetStatusRequest
-	6,  // 5: quayside.v1.LedgerService.GetAccount:input_type -> quayside.v1.LedgerGetAccountRequest
-	9,  // 6: quayside.v1.LedgerService.GetCursors:input_type -> quayside.v1.LedgerGetCursorsRequest
-	13, // 7: quayside.v1.LedgerService.SwapHeartbeat:input_type -> quayside.v1.LedgerSwapHeartbeatRequest
-	11, // 8: quayside.v1.LedgerService.GetHeader:input_type -> quayside.v1.LedgerGetHeaderRequest
-	15, // 9: quayside.v1.LedgerService.ListForced:input_type -> quayside.v1.LedgerListForcedRequest
-	17, // 10: quayside.v1.LedgerService.GetOutline:input_type -> quayside.v1.LedgerGetOutlineRequest
-	19, // 11: quayside.v1.LedgerService.GetFinalRoot:input_type -> quayside.v1.LedgerGetFinalRootRequest
-	21, // 12: quayside.v1.LedgerService.ListHandovers:input_type -> quayside.v1.LedgerListHandoversRequest
-	23, // 13: quayside.v1.LedgerService.ShowHeader:input_type -> quayside.v1.LedgerShowHeaderRequest
-	2,  // 14: quayside.v1.LedgerService.Submit:output_type -> quayside.v1.LedgerSubmitResponse
-	5,  // 15: quayside.v1.LedgerService.GetStatus:output_type -> quayside.v1.LedgerGetStatusResponse
-	7,  // 16: quayside.v1.LedgerService.GetAccount:output_type -> quayside.v1.LedgerGetAccountResponse
-	10, // 17: quayside.v1.LedgerService.GetCursors:output_type -> quayside.v1.LedgerGetCursorsResponse
-	14, // 18: quayside.v1.LedgerService.SwapHeartbeat:output_type -> quayside.v1.LedgerSwapHeartbeatResponse
-	12, // 19: quayside.v1.LedgerService.GetHeader:output_type -> quayside.v1.LedgerGetHeaderResponse
-	16, // 20: quayside.v1.LedgerService.ListForced:output_type -> quayside.v1.LedgerListForcedResponse
-	18, // 21: quayside.v1.LedgerService.GetOutline:output_type -> quayside.v1.LedgerGetOutlineResponse
-	20, // 22: quayside.v1.LedgerService.GetFinalRoot:output_type -> quayside.v1.LedgerGetFinalRootResponse
-	22, // 23: quayside.v1.LedgerService.ListHandovers:output_type -> quayside.v1.LedgerListHandoversResponse
-	24, // 24: quayside.v1.LedgerService.ShowHeader:output_type -> quayside.v1.LedgerShowHeaderResponse
-	14, // [14:25] is the sub-list for method output_type
-	3,  // [3:14] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	27, // 3: quayside.v1.LedgerGetCatalogResponse.assets:type_name -> quayside.v1.Asset
+	28, // 4: quayside.v1.LedgerGetCatalogResponse.markets:type_name -> quayside.v1.Market
+	1,  // 5: quayside.v1.LedgerService.Submit:input_type -> quayside.v1.LedgerSubmitRequest
+	4,  // 6: quayside.v1.LedgerService.GetStatus:input_type -> quayside.v1.LedgerGetStatusRequest
+	6,  // 7: quayside.v1.LedgerService.GetAccount:input_type -> quayside.v1.LedgerGetAccountRequest
+	9,  // 8: quayside.v1.LedgerService.GetCursors:input_type -> quayside.v1.LedgerGetCursorsRequest
+	13, // 9: quayside.v1.LedgerService.SwapHeartbeat:input_type -> quayside.v1.LedgerSwapHeartbeatRequest
+	11, // 10: quayside.v1.LedgerService.GetHeader:input_type -> quayside.v1.LedgerGetHeaderRequest
+	15, // 11: quayside.v1.LedgerService.GetCatalog:input_type -> quayside.v1.LedgerGetCatalogRequest
+	17, // 12: quayside.v1.LedgerService.ListForced:input_type -> quayside.v1.LedgerListForcedRequest
+	19, // 13: quayside.v1.LedgerService.GetOutline:input_type -> quayside.v1.LedgerGetOutlineRequest
+	21, // 14: quayside.v1.LedgerService.GetFinalRoot:input_type -> quayside.v1.LedgerGetFinalRootRequest
+	23, // 15: quayside.v1.LedgerService.ListHandovers:input_type -> quayside.v1.LedgerListHandoversRequest
+	25, // 16: quayside.v1.LedgerService.ShowHeader:input_type -> quayside.v1.LedgerShowHeaderRequest
+	2,  // 17: quayside.v1.LedgerService.Submit:output_type -> quayside.v1.LedgerSubmitResponse
+	5,  // 18: quayside.v1.LedgerService.GetStatus:output_type -> quayside.v1.LedgerGetStatusResponse
+	7,  // 19: quayside.v1.LedgerService.GetAccount:output_type -> quayside.v1.LedgerGetAccountResponse
+	10, // 20: quayside.v1.LedgerService.GetCursors:output_type -> quayside.v1.LedgerGetCursorsResponse
+	14, // 21: quayside.v1.LedgerService.SwapHeartbeat:output_type -> quayside.v1.LedgerSwapHeartbeatResponse
+	12, // 22: quayside.v1.LedgerService.GetHeader:output_type -> quayside.v1.LedgerGetHeaderResponse
+	16, // 23: quayside.v1.LedgerService.GetCatalog:output_type -> quayside.v1.LedgerGetCatalogResponse
+	18, // 24: quayside.v1.LedgerService.ListForced:output_type -> quayside.v1.LedgerListForcedResponse
+	20, // 25: quayside.v1.LedgerService.GetOutline:output_type -> quayside.v1.LedgerGetOutlineResponse
+	22, // 26: quayside.v1.LedgerService.GetFinalRoot:output_type -> quayside.v1.LedgerGetFinalRootResponse
+	24, // 27: quayside.v1.LedgerService.ListHandovers:output_type -> quayside.v1.LedgerListHandoversResponse
+	26, // 28: quayside.v1.LedgerService.ShowHeader:output_type -> quayside.v1.LedgerShowHeaderResponse
+	17, // [17:29] is the sub-list for method output_type
+	5,  // [5:17] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_ledger_proto_init() }
@@ -1970,13 +2161,14 @@ func file_quayside_v1_ledger_proto_init() {
 	if File_quayside_v1_ledger_proto != nil {
 		return
 	}
+	file_quayside_v1_verifier_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_ledger_proto_rawDesc), len(file_quayside_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,18 +8,25 @@ import (
 )
 
 // Asset returns the number of the asset with this symbol, in any letter case.
-func (c *Client) Asset(symbol string) (uint16, error) { return c.assets.Find(symbol) }
+func (c *Client) Asset(symbol string) (uint16, error) {
+	return c.find(func(k *known) (uint16, error) { return k.amounts.Find(symbol) })
+}
 
 // Market returns the number of the market with this name, in any letter case.
 func (c *Client) Market(name string) (uint16, error) {
-	var known []string
-	for i, market := range c.genesis.Markets {
-		known = append(known, market.Name)
-		if strings.EqualFold(market.Name, name) {
-			return uint16(i), nil
-		}
+	return c.find(func(k *known) (uint16, error) { return k.markets.Find(name) })
+}
+
+func (c *Client) find(in func(*known) (uint16, error)) (uint16, error) {
+	now, unread := c.learn(func(k *known) bool {
+		_, err := in(k)
+		return err == nil
+	})
+	number, err := in(now)
+	if unread != nil {
+		return 0, fmt.Errorf("%w; more may be listed, but %s", err, unread.Error())
 	}
-	return 0, fmt.Errorf("there is no market %q; the markets are %s", name, strings.Join(known, ", "))
+	return number, err
 }
 
 // ParseAmount reads text such as "1,250.50 USD" as an asset and a count of its smallest unit.
@@ -31,7 +38,7 @@ func (c *Client) ParseAmount(text string) (asset uint16, units uint64, err error
 	if asset, err = c.Asset(fields[1]); err != nil {
 		return 0, 0, err
 	}
-	units, err = c.assets.Unit(asset).Parse(fields[0])
+	units, err = c.unit(asset).Parse(fields[0])
 	return asset, units, err
 }
 
@@ -46,33 +53,42 @@ func (c *Client) ParsePrice(market uint16, text string) (uint64, error) {
 }
 
 func (c *Client) parseStep(market uint16, step func(market uint16) amount.Step, text string) (uint64, error) {
-	if int(market) >= len(c.genesis.Markets) {
-		return 0, fmt.Errorf("there is no market %d; the chain has %d, numbered from 0", market, len(c.genesis.Markets))
+	if _, listed := c.MarketInfo(market); !listed {
+		return 0, fmt.Errorf("there is no market %d; the chain has %d, numbered from 0", market, len(c.known.Load().Markets))
 	}
 	return step(market).Parse(strings.TrimSpace(text))
 }
 
 // FormatAmount is the reverse of ParseAmount.
 func (c *Client) FormatAmount(asset uint16, units uint64) string {
-	return c.assets.Format(asset, units)
+	return c.unit(asset).Format(units) + " " + c.Symbol(asset)
 }
 
 // FormatLots writes lots as an amount of the market's base asset.
 func (c *Client) FormatLots(market uint16, lots uint64) string {
-	return c.lot(market).Format(lots) + " " + c.genesis.Assets[c.genesis.Markets[market].Base].Symbol
+	m, _ := c.MarketInfo(market)
+	return c.lot(market).Format(lots) + " " + c.Symbol(m.Base)
 }
 
 // FormatPrice writes ticks as the price of one whole unit of the market's base asset.
 func (c *Client) FormatPrice(market uint16, ticks uint64) string {
-	return c.tick(market).Format(ticks) + " " + c.genesis.Assets[c.genesis.Markets[market].Quote].Symbol
+	m, _ := c.MarketInfo(market)
+	return c.tick(market).Format(ticks) + " " + c.Symbol(m.Quote)
+}
+
+func (c *Client) unit(asset uint16) amount.Step {
+	if _, listed := c.AssetInfo(asset); !listed {
+		return amount.Unit(0)
+	}
+	return c.known.Load().amounts.Unit(asset)
 }
 
 func (c *Client) lot(market uint16) amount.Step {
-	m := c.genesis.Markets[market]
-	return c.assets.Unit(m.Base).Times(m.Lot)
+	m, _ := c.MarketInfo(market)
+	return c.unit(m.Base).Times(m.Lot)
 }
 
 func (c *Client) tick(market uint16) amount.Step {
-	m := c.genesis.Markets[market]
-	return c.assets.Unit(m.Quote).Times(m.Tick).Per(c.lot(market))
+	m, _ := c.MarketInfo(market)
+	return c.unit(m.Quote).Times(m.Tick).Per(c.lot(market))
 }

@@ -3,9 +3,9 @@ package client
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/user/amount"
 )
 
 var goods = &Genesis{
@@ -13,7 +13,13 @@ var goods = &Genesis{
 	Markets: []genesis.Market{{Name: "TEU-USD", Base: 1, Lot: 100, Tick: 5}},
 }
 
-var shop = &Client{genesis: goods, assets: amount.Of(goods.Assets)}
+// shop has no ledger, and never finds it time to ask one.
+var shop = func() *Client {
+	c := &Client{genesis: goods}
+	c.known.keep(goods.Catalog())
+	c.known.asked = time.Now().AddDate(1, 0, 0)
+	return c
+}()
 
 func TestAmountsAsPeopleWriteThem(t *testing.T) {
 	for text, want := range map[string]string{

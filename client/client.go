@@ -33,14 +33,13 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient/light"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/net/call"
-	"github.com/tidewell/quayside/internal/user/amount"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
 type (
 	// Network is a chain's genesis and the addresses of its nodes.
 	Network = network.Network
-	// Genesis founds a chain. It lists the assets and markets.
+	// Genesis founds a chain. Its assets and markets are only the first: see [Client.Catalog].
 	Genesis = genesis.Genesis
 	// Address is a public key, which names an account on the base ledger.
 	Address = genesis.Address
@@ -77,7 +76,7 @@ type Client struct {
 	OrderBlocks uint64
 
 	genesis    *Genesis
-	assets     amount.Assets
+	known      catalogCache
 	chain      frame.ChainID
 	http       *http.Client
 	ledger     *light.Client
@@ -117,7 +116,8 @@ func Open(path string) (*Client, error) {
 
 // New returns a client for a cluster. It dials nothing yet.
 func New(n *Network) (*Client, error) {
-	c := &Client{genesis: n.Genesis, assets: amount.Of(n.Genesis.Assets), chain: n.Genesis.ID(), http: call.NewUserClient(n.Roots)}
+	c := &Client{genesis: n.Genesis, chain: n.Genesis.ID(), http: call.NewUserClient(n.Roots)}
+	c.known.keep(n.Genesis.Catalog())
 	var err error
 	if c.ledger, err = light.New(n.Genesis, c.http, n.Ledger); err != nil {
 		return nil, err

@@ -72,6 +72,9 @@ func (c *Client) prepare(ctx context.Context, key ed25519.PrivateKey, what ledge
 		return nil, err
 	}
 	signingID, err := c.readPin.Take(before.SigningId)
+	if err == nil && what.check != nil {
+		err = what.check(ctx)
+	}
 	if err := cmp.Or(err, c.checkOpen(what, before), c.checkFunds(what, AddressOf(key), account.Balances, before)); err != nil {
 		return nil, err
 	}

@@ -48,6 +48,9 @@ const (
 	LedgerServiceSwapHeartbeatProcedure = "/quayside.v1.LedgerService/SwapHeartbeat"
 	// LedgerServiceGetHeaderProcedure is the fully-qualified name of the LedgerService's GetHeader RPC.
 	LedgerServiceGetHeaderProcedure = "/quayside.v1.LedgerService/GetHeader"
+	// LedgerServiceGetCatalogProcedure is the fully-qualified name of the LedgerService's GetCatalog
+	// RPC.
+	LedgerServiceGetCatalogProcedure = "/quayside.v1.LedgerService/GetCatalog"
 	// LedgerServiceListForcedProcedure is the fully-qualified name of the LedgerService's ListForced
 	// RPC.
 	LedgerServiceListForcedProcedure = "/quayside.v1.LedgerService/ListForced"
@@ -83,6 +86,8 @@ type LedgerServiceClient interface {
 	// GetHeader returns a block's header with the validators' signatures. The
 	// header at height h holds the hash of the ledger's state after block h - 1.
 	GetHeader(context.Context, *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error)
+	// GetCatalog returns the assets and markets that are listed, up to 2,048 of each.
+	GetCatalog(context.Context, *api.LedgerGetCatalogRequest) (*api.LedgerGetCatalogResponse, error)
 	// ListForced returns the transactions that wait in the inbox and name a key.
 	ListForced(context.Context, *api.LedgerListForcedRequest) (*api.LedgerListForcedResponse, error)
 	// GetOutline lists a block's transactions by their hashes, so that a sender
@@ -149,6 +154,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getCatalog: connect.NewClient[api.LedgerGetCatalogRequest, api.LedgerGetCatalogResponse](
+			httpClient,
+			baseURL+LedgerServiceGetCatalogProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetCatalog")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listForced: connect.NewClient[api.LedgerListForcedRequest, api.LedgerListForcedResponse](
 			httpClient,
 			baseURL+LedgerServiceListForcedProcedure,
@@ -194,6 +206,7 @@ type ledgerServiceClient struct {
 	getCursors    *connect.Client[api.LedgerGetCursorsRequest, api.LedgerGetCursorsResponse]
 	swapHeartbeat *connect.Client[api.LedgerSwapHeartbeatRequest, api.LedgerSwapHeartbeatResponse]
 	getHeader     *connect.Client[api.LedgerGetHeaderRequest, api.LedgerGetHeaderResponse]
+	getCatalog    *connect.Client[api.LedgerGetCatalogRequest, api.LedgerGetCatalogResponse]
 	listForced    *connect.Client[api.LedgerListForcedRequest, api.LedgerListForcedResponse]
 	getOutline    *connect.Client[api.LedgerGetOutlineRequest, api.LedgerGetOutlineResponse]
 	getFinalRoot  *connect.Client[api.LedgerGetFinalRootRequest, api.LedgerGetFinalRootResponse]
@@ -249,6 +262,15 @@ func (c *ledgerServiceClient) SwapHeartbeat(ctx context.Context, req *api.Ledger
 // GetHeader calls quayside.v1.LedgerService.GetHeader.
 func (c *ledgerServiceClient) GetHeader(ctx context.Context, req *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error) {
 	response, err := c.getHeader.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetCatalog calls quayside.v1.LedgerService.GetCatalog.
+func (c *ledgerServiceClient) GetCatalog(ctx context.Context, req *api.LedgerGetCatalogRequest) (*api.LedgerGetCatalogResponse, error) {
+	response, err := c.getCatalog.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -318,6 +340,8 @@ type LedgerServiceHandler interface {
 	// GetHeader returns a block's header with the validators' signatures. The
 	// header at height h holds the hash of the ledger's state after block h - 1.
 	GetHeader(context.Context, *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error)
+	// GetCatalog returns the assets and markets that are listed, up to 2,048 of each.
+	GetCatalog(context.Context, *api.LedgerGetCatalogRequest) (*api.LedgerGetCatalogResponse, error)
 	// ListForced returns the transactions that wait in the inbox and name a key.
 	ListForced(context.Context, *api.LedgerListForcedRequest) (*api.LedgerListForcedResponse, error)
 	// GetOutline lists a block's transactions by their hashes, so that a sender
@@ -380,6 +404,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetCatalogHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetCatalogProcedure,
+		svc.GetCatalog,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetCatalog")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceListForcedHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceListForcedProcedure,
 		svc.ListForced,
@@ -428,6 +459,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceSwapHeartbeatHandler.ServeHTTP(w, r)
 		case LedgerServiceGetHeaderProcedure:
 			ledgerServiceGetHeaderHandler.ServeHTTP(w, r)
+		case LedgerServiceGetCatalogProcedure:
+			ledgerServiceGetCatalogHandler.ServeHTTP(w, r)
 		case LedgerServiceListForcedProcedure:
 			ledgerServiceListForcedHandler.ServeHTTP(w, r)
 		case LedgerServiceGetOutlineProcedure:
@@ -469,6 +502,10 @@ func (UnimplementedLedgerServiceHandler) SwapHeartbeat(context.Context, *api.Led
 
 func (UnimplementedLedgerServiceHandler) GetHeader(context.Context, *api.LedgerGetHeaderRequest) (*api.LedgerGetHeaderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.GetHeader is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetCatalog(context.Context, *api.LedgerGetCatalogRequest) (*api.LedgerGetCatalogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LedgerService.GetCatalog is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListForced(context.Context, *api.LedgerListForcedRequest) (*api.LedgerListForcedResponse, error) {

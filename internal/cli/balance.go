@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/user/amount"
 )
 
 type balanceCmd struct {
@@ -44,15 +43,15 @@ func showAccount(ctx context.Context, out *Output, c *client.Client, number uint
 	warnIfStale(out, account.Freshness)
 	lines := []string{fmt.Sprintf("Account %s, as of block %d:", client.FormatAccount(number), account.Position.Height)}
 	for _, balance := range account.Balances {
-		lines = append(lines, describeBalance(amount.Of(c.Genesis().Assets), balance))
+		lines = append(lines, describeBalance(c.FormatAmount, balance))
 	}
 	return out.Result(account, "%s", orNothing(lines))
 }
 
-func describeBalance(assets amount.Assets, balance *api.Balance) string {
-	line := "  " + assets.Format(uint16(balance.Asset), balance.Available)
+func describeBalance(format func(asset uint16, units uint64) string, balance *api.Balance) string {
+	line := "  " + format(uint16(balance.Asset), balance.Available)
 	if balance.Held > 0 {
-		line += fmt.Sprintf(", and %s held for orders", assets.Format(uint16(balance.Asset), balance.Held))
+		line += fmt.Sprintf(", and %s held for orders", format(uint16(balance.Asset), balance.Held))
 	}
 	return line
 }

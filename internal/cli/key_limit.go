@@ -42,7 +42,7 @@ func amountOf(c *client.Client, flag, text string, asset uint16, otherwise uint6
 	}
 	named, units, err := c.ParseAmount(text)
 	if err == nil && named != asset {
-		err = fmt.Errorf("it must be in %s", c.Genesis().Assets[asset].Symbol)
+		err = fmt.Errorf("it must be in %s", c.Symbol(asset))
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", flag, err)
@@ -77,7 +77,8 @@ func (f limitFlags) limits(c *client.Client) (limits []client.Limit, _ error) {
 			return nil, fmt.Errorf("--at %s: that market is named twice", at)
 		}
 		limit.MaxLoss, limit.MaxFees = loss/shares, fees/shares
-		limit.MaxLots = min(position, math.MaxUint64/2) / shares / c.Genesis().Markets[limit.Market].Tick / limit.Price
+		m, _ := c.MarketInfo(limit.Market)
+		limit.MaxLots = min(position, math.MaxUint64/2) / shares / m.Tick / limit.Price
 		if limit.MaxLots == 0 {
 			return nil, fmt.Errorf("--at %s: a position of %s is less than one lot; raise --max-position", at, c.FormatAmount(quote, position/shares))
 		}
@@ -94,8 +95,8 @@ func parseAt(c *client.Client, text string, quote uint16) (limit client.Limit, e
 	if limit.Market, err = c.Market(name); err != nil {
 		return limit, err
 	}
-	if g := c.Genesis(); g.Markets[limit.Market].Quote != quote {
-		return limit, fmt.Errorf("that market is priced in %s, and the loss is in %s", g.Assets[g.Markets[limit.Market].Quote].Symbol, g.Assets[quote].Symbol)
+	if m, _ := c.MarketInfo(limit.Market); m.Quote != quote {
+		return limit, fmt.Errorf("that market is priced in %s, and the loss is in %s", c.Symbol(m.Quote), c.Symbol(quote))
 	}
 	limit.Price, err = c.ParsePrice(limit.Market, price)
 	if err == nil && (limit.Price == 0 || limit.Price > math.MaxUint32) {
@@ -124,7 +125,7 @@ func checkLimits(ctx context.Context, out *Output, c *client.Client, limits []cl
 		for _, ask := range book.Asks {
 			fair = min(fair, ask.Price)
 		}
-		m := c.Genesis().Markets[l.Market]
+		m, _ := c.MarketInfo(l.Market)
 		if high, hidden := bits.Mul64(max(fair, l.Price)-min(fair, l.Price), l.MaxLots*m.Tick); high != 0 || hidden > l.MaxLoss {
 			out.Progress("Warning: %s is quoted at %s, far from %s. If the book is right, the key can lose over twice its limit: run `quayside key limit` with that price.",
 				m.Name, c.FormatPrice(l.Market, fair), c.FormatPrice(l.Market, l.Price))
@@ -147,7 +148,8 @@ func workingEntries(ctx context.Context, c *client.Client, public client.Address
 // setLimits makes them all that a trading key may lose of their asset. So it closes the key's
 // other markets in that asset, and revokes any second entry, which would have limits of its own.
 func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Client, entries []*api.Key, limits []client.Limit) (done client.Cancelled, _ error) {
-	index, markets := entries[0].Index, c.Genesis().Markets
+	index := entries[0].Index
+	first, _ := c.MarketInfo(limits[0].Market)
 	current, err := c.Key(ctx, index)
 	if err != nil {
 		return done, err
@@ -158,7 +160,11 @@ func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Clien
 	}
 	for _, g := range current.Grants {
 		named := slices.ContainsFunc(limits, func(l client.Limit) bool { return uint32(l.Market) == g.Market })
-		if !named && markets[g.Market].Quote == markets[limits[0].Market].Quote {
+		m, known := c.MarketInfo(uint16(g.Market))
+		if !known {
+			return done, fmt.Errorf("%w: the key has a grant in market %d, and the ledger does not say what that trades", client.ErrNotTaken, g.Market)
+		}
+		if !named && m.Quote == first.Quote {
 			ops = append(ops, client.Grant(index, client.Limit{Market: uint16(g.Market), Price: g.Price}))
 		}
 	}
@@ -186,7 +192,7 @@ func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Clien
 
 func describeLimits(c *client.Client, limits []client.Limit) (text string) {
 	for _, l := range limits {
-		m := c.Genesis().Markets[l.Market]
+		m, _ := c.MarketInfo(l.Market)
 		text += fmt.Sprintf("\n  in %s it may lose %s against a price of %s, with a position of up to %s. Each 1%% that the fair price moves adds at most %s.",
 			m.Name, c.FormatAmount(m.Quote, l.MaxLoss), c.FormatPrice(l.Market, l.Price), c.FormatLots(l.Market, l.MaxLots),
 			c.FormatAmount(m.Quote, (l.MaxLots*l.Price*m.Tick+99)/100))
@@ -196,7 +202,7 @@ func describeLimits(c *client.Client, limits []client.Limit) (text string) {
 
 func describeGrant(c *client.Client, g *api.Grant) string {
 	market := uint16(g.Market)
-	m := c.Genesis().Markets[market]
+	m, _ := c.MarketInfo(market)
 	return fmt.Sprintf("%s, against %s: has lost %s of %s, and its orders could lose %s; may buy %s and sell %s", m.Name, c.FormatPrice(market, g.Price),
 		c.FormatAmount(m.Quote, g.Lost), c.FormatAmount(m.Quote, g.MaxLoss), c.FormatAmount(m.Quote, g.Reserved), c.FormatLots(market, g.MayBuy), c.FormatLots(market, g.MaySell))
 }

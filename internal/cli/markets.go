@@ -18,18 +18,24 @@ func (marketsCmd) Help() string { return "Example:\n\n  quayside markets" }
 
 func (m marketsCmd) Run(ctx context.Context, out *Output) error {
 	return m.with(ctx, func(ctx context.Context, c *client.Client) error {
-		g := c.Genesis()
+		listed, err := c.Catalog(ctx)
+		if err != nil {
+			return err
+		}
 		fees, err := c.Fees(ctx)
 		if err != nil {
 			return err
 		}
 		lines := []string{"Assets:"}
-		for i, asset := range g.Assets {
+		for i, asset := range listed.Assets {
 			lines = append(lines, fmt.Sprintf("  %-12s in steps of %s", asset.Symbol, c.FormatAmount(uint16(i), 1)))
 		}
 		lines = append(lines, "Markets:")
-		for i, market := range g.Markets {
+		for i, market := range listed.Markets {
 			lines = append(lines, fmt.Sprintf("  %-12s lots of %s, prices in steps of %s", market.Name, c.FormatLots(uint16(i), 1), c.FormatPrice(uint16(i), 1)))
+			if market.Status != client.MarketOpen {
+				lines[len(lines)-1] += "; " + market.Status.String()
+			}
 		}
 		fee := func(units uint64) string { return c.FormatAmount(genesis.BondAsset, units) }
 		lines = append(lines, "Fees:",
@@ -38,7 +44,7 @@ func (m marketsCmd) Run(ctx context.Context, out *Output) error {
 			fmt.Sprintf("  when room is short: %s to rest an order in a market that is over half full, and rising fees for keys and references", fee(fees.Crowd)),
 			fmt.Sprintf("  on the ledger: %s to send, %s to deposit or to force a transaction, and %s more if a deposit opens an account",
 				fee(fees.Ledger), fee(fees.Ledger+fees.InboxItem), fee(fees.DepositToKey)))
-		return out.Result(map[string]any{"chain_id": g.ID(), "assets": g.Assets, "markets": g.Markets, "fees": fees}, "%s", strings.Join(lines, "\n"))
+		return out.Result(map[string]any{"chain_id": c.Genesis().ID(), "assets": listed.Assets, "markets": listed.Markets, "fees": fees}, "%s", strings.Join(lines, "\n"))
 	})
 }
 
@@ -61,7 +67,7 @@ func (b bookCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		warnIfStale(out, book.Freshness)
-		lines := []string{fmt.Sprintf("%s, as of block %d:", c.Genesis().Markets[market].Name, book.Position.Height)}
+		lines := []string{fmt.Sprintf("%s, as of block %d:", c.MarketName(market), book.Position.Height)}
 		add := func(side string, level *api.Level) {
 			lines = append(lines, fmt.Sprintf("  %-4s %16s at %s", side, c.FormatLots(market, level.Lots), c.FormatPrice(market, level.Price)))
 		}

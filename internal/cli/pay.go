@@ -44,7 +44,11 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		return usage(err)
 	}
 	return p.with(ctx, func(ctx context.Context, c *client.Client) error {
-		file, err := payrun.Read(p.File, p.DecimalMark, c.Genesis().Assets)
+		listed, err := c.Catalog(ctx)
+		if err != nil {
+			return fmt.Errorf("no payment was sent: %w", err)
+		}
+		file, err := payrun.Read(p.File, p.DecimalMark, listed.Assets)
 		if err != nil {
 			return exitError{fmt.Errorf("no payment was sent, because %w:\n%w", payrun.ErrRefused, err), exitUsage}
 		}

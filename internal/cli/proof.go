@@ -143,7 +143,7 @@ func showProof(out *Output, g *genesis.Genesis, proved *client.Proved, err error
 	lines := []string{fmt.Sprintf("%s: after block %d, account %d had", heading, proved.AsOf, proved.Account)}
 	for _, balance := range proved.Balances {
 		asset := uint16(balance.Asset)
-		lines = append(lines, describeBalance(assets, balance))
+		lines = append(lines, describeBalance(assets.Format, balance))
 		balances = append(balances, map[string]string{
 			"asset": assets.Symbol(asset), "available": assets.Unit(asset).Plain(balance.Available), "held": assets.Unit(asset).Plain(balance.Held),
 		})

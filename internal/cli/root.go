@@ -36,6 +36,8 @@ type root struct {
 	Init        initCmd        `cmd:"" group:"Operate" help:"Found a chain, and write each machine's folder."`
 	Configure   configureCmd   `cmd:"" group:"Operate" help:"Move a node to another host, or renew the certificates."`
 	Status      statusCmd      `cmd:"" group:"Operate" help:"Show the whole cluster, and what is stuck and why."`
+	Asset       assetCmd       `cmd:"" group:"Operate" help:"List an asset, issue it or redeem it."`
+	Market      marketCmd      `cmd:"" group:"Operate" help:"List a market, halt, reopen or close it, or set its fees."`
 	CheckBackup checkBackupCmd `cmd:"" group:"Operate" help:"Look for damaged files and missing chunks in a backup of the ledger."`
 	Act         actCmd         `cmd:"" group:"Operate" help:"Let a stopped ledger go on: after a restore, a lost block or a lost key."`
 	Rotate      rotateCmd      `cmd:"" group:"Operate" help:"Replace the key with which the sequencers post."`

@@ -43,7 +43,7 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		}
 		var summary statement.Summary
 		export := func(w io.Writer) (err error) {
-			summary, err = statement.Write(w, account, c.Genesis().Assets, whole(c.Statement(ctx, account, s.From)))
+			summary, err = statement.Write(w, account, c.AssetInfo, whole(c.Statement(ctx, account, s.From)))
 			return err
 		}
 		if s.Out == "" {

@@ -100,7 +100,7 @@ func (s *service) GetAccount(ctx context.Context, r *api.LedgerGetAccountRequest
 	defer s.app.mu.RUnlock()
 	state, owner := s.app.state, ledger.Address(r.Address)
 	response := &api.LedgerGetAccountResponse{Height: state.Height(), NextSequence: state.Sequence(owner)}
-	for asset := range s.genesis.Assets {
+	for asset := range state.Catalog().Assets {
 		response.Balances = append(response.Balances, state.Balance(owner, uint16(asset)))
 	}
 	for _, owed := range state.OwedTo(owner) {

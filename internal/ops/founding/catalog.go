@@ -31,9 +31,34 @@ var catalogColumns = []sheet.Column{
 	{Names: []string{"tick"}, Optional: true},
 }
 
-type catalogRow struct {
+// Row is an asset or a market, as a person wrote it.
+type Row struct {
 	number                                         int
-	name, decimals, supply, base, quote, lot, tick string
+	Name, Decimals, Supply, Base, Quote, Lot, Tick string
+}
+
+func (r Row) isMarket() bool { return r.Base+r.Quote+r.Lot+r.Tick != "" }
+
+// readRows keeps the markets apart, since one may stand above its assets.
+func readRows(path string, takeAsset func(Row) error) (markets []Row, unread []string, err error) {
+	named := map[string]int{}
+	unread, err = sheet.Read(path, catalogColumns, func(row sheet.Row) error {
+		c := row.Cells
+		r := Row{row.Number, strings.ToUpper(c[0]), c[1], c[2], c[3], c[4], c[5], c[6]}
+		if first, twice := named[r.Name]; twice && r.Name != "" {
+			return fmt.Errorf("%q is also in row %d", r.Name, first)
+		}
+		named[r.Name] = r.number
+		switch isAsset := r.Decimals+r.Supply != ""; {
+		case isAsset == r.isMarket():
+			return errors.New("fill in decimals and supply for an asset, or else base, quote, lot and tick for a market")
+		case isAsset:
+			return takeAsset(r)
+		}
+		markets = append(markets, r)
+		return genesis.CheckMarketName(r.Name)
+	})
+	return markets, unread, err
 }
 
 // ReadCatalog replaces g's assets and markets with those of the file at path.
@@ -44,23 +69,9 @@ type catalogRow struct {
 func ReadCatalog(path string, mark amount.Mark, g *genesis.Genesis) (unread []string, _ error) {
 	notation := &amount.Notation{Mark: mark}
 	var assets []genesis.Asset
-	var later []catalogRow // a market may stand above its assets
-	named := map[string]int{}
-	unread, err := sheet.Read(path, catalogColumns, func(row sheet.Row) error {
-		c := row.Cells
-		r := catalogRow{row.Number, strings.ToUpper(c[0]), c[1], c[2], c[3], c[4], c[5], c[6]}
-		if first, twice := named[r.name]; twice && r.name != "" {
-			return fmt.Errorf("%q is also in row %d", r.name, first)
-		}
-		named[r.name] = r.number
-		switch isAsset, isMarket := r.decimals+r.supply != "", r.base+r.quote+r.lot+r.tick != ""; {
-		case isAsset == isMarket:
-			return errors.New("fill in decimals and supply for an asset, or else base, quote, lot and tick for a market")
-		case isMarket:
-			later = append(later, r)
-			return genesis.CheckMarketName(r.name)
-		case len(assets) == genesis.MaxAssets:
-			return fmt.Errorf("there may be at most %d assets", genesis.MaxAssets)
+	later, unread, err := readRows(path, func(r Row) error {
+		if len(assets) == genesis.MaxAssets {
+			return fmt.Errorf("there may be at most %d assets; list the rest with `quayside market import` once the chain runs", genesis.MaxAssets)
 		}
 		asset, err := r.asset(notation)
 		assets = append(assets, asset)
@@ -86,38 +97,38 @@ func ReadCatalog(path string, mark amount.Mark, g *genesis.Genesis) (unread []st
 	return unread, problems.Err()
 }
 
-func (r catalogRow) asset(notation *amount.Notation) (genesis.Asset, error) {
-	asset := genesis.Asset{Symbol: r.name}
-	if err := genesis.CheckSymbol(r.name); err != nil {
+func (r Row) asset(notation *amount.Notation) (genesis.Asset, error) {
+	asset := genesis.Asset{Symbol: r.Name}
+	if err := genesis.CheckSymbol(r.Name); err != nil {
 		return asset, err
 	}
-	decimals, err := notation.Parse(r.decimals, amount.Unit(0))
+	decimals, err := notation.Parse(r.Decimals, amount.Unit(0))
 	if err != nil || decimals > genesis.MaxDecimals {
-		return asset, fmt.Errorf("decimals is %q, and must be 0 to %d", r.decimals, genesis.MaxDecimals)
+		return asset, fmt.Errorf("decimals is %q, and must be 0 to %d", r.Decimals, genesis.MaxDecimals)
 	}
 	asset.Decimals = uint8(decimals)
 	unit := amount.Unit(asset.Decimals)
-	if asset.Supply, err = positive(notation, "supply", r.supply, unit); err == nil && asset.Supply > genesis.MaxSupply {
+	if asset.Supply, err = positive(notation, "supply", r.Supply, unit); err == nil && asset.Supply > genesis.MaxSupply {
 		err = fmt.Errorf("supply may be at most %s", unit.Format(genesis.MaxSupply))
 	}
 	return asset, err
 }
 
-func (r catalogRow) market(notation *amount.Notation, assets amount.Assets) (m genesis.Market, err error) {
-	m.Name = r.name
-	if m.Base, err = assets.Find(r.base); err != nil {
+func (r Row) market(notation *amount.Notation, assets amount.Assets) (m genesis.Market, err error) {
+	m.Name = r.Name
+	if m.Base, err = assets.Find(r.Base); err != nil {
 		return m, fmt.Errorf("base: %w", err)
 	}
-	if m.Quote, err = assets.Find(r.quote); err != nil {
+	if m.Quote, err = assets.Find(r.Quote); err != nil {
 		return m, fmt.Errorf("quote: %w", err)
 	} else if m.Base == m.Quote {
 		return m, errors.New("base and quote are the same asset")
 	}
-	if m.Lot, err = positive(notation, "lot", r.lot, assets.Unit(m.Base)); err != nil {
+	if m.Lot, err = positive(notation, "lot", r.Lot, assets.Unit(m.Base)); err != nil {
 		return m, err
 	}
 	// One tick on one lot must be a whole number of the quote's units.
-	m.Tick, err = positive(notation, "tick", r.tick, assets.Unit(m.Quote).Per(assets.Unit(m.Base).Times(m.Lot)))
+	m.Tick, err = positive(notation, "tick", r.Tick, assets.Unit(m.Quote).Per(assets.Unit(m.Base).Times(m.Lot)))
 	return m, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,8 +51,9 @@ func example(t *testing.T) *genesis.Genesis {
 func TestCatalogCountsInUnits(t *testing.T) {
 	g := example(t)
 	// Half a unit of FUEL is 500 thousandths, and 2 cents a unit is 1 cent a lot.
-	if got := fmt.Sprint(g.Assets[0], g.Markets[1:]); got != "{USD 2 100000000000000} [{RTM-USD 2 0 1 5} {FUEL-USD 3 0 500 1}]" {
-		t.Error(got)
+	markets := []genesis.Market{{Name: "RTM-USD", Base: 2, Lot: 1, Tick: 5}, {Name: "FUEL-USD", Base: 3, Lot: 500, Tick: 1}}
+	if g.Assets[0] != (genesis.Asset{Symbol: "USD", Decimals: 2, Supply: 1e14}) || !slices.Equal(g.Markets[1:], markets) {
+		t.Error(g.Assets[0], g.Markets[1:])
 	}
 	const top = "name,decimals,supply,base,quote,lot,tick\nUSD,2,9,,,,\nLAX,1,9,,,,\n"
 	for row, cause := range map[string]string{

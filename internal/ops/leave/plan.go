@@ -8,9 +8,13 @@ import (
 
 // plan is one transaction that empties an account.
 type plan struct {
-	ops   []client.Op
-	topUp uint64 // of the fee's asset, to deposit first
+	ops     []client.Op
+	topUp   uint64 // of the fee's asset, to deposit first
+	partial bool   // the account has more assets than it withdraws
 }
+
+// assetsAtOnce leave half of a transaction's work to its cancels.
+const assetsAtOnce = 63
 
 // emptying plans to withdraw all that balances hold. With waived, the rules take no fee from an account that cannot pay it.
 // The fee's own asset goes last, since the other withdrawals draw on it.
@@ -27,12 +31,17 @@ func emptying(balances []*api.Balance, to client.Address, fee uint64, waived boo
 			withdrawals = append(withdrawals, client.Withdraw(to, uint16(b.Asset), all))
 		}
 	}
+	p.partial = len(withdrawals) > assetsAtOnce
+	withdrawals = withdrawals[:min(len(withdrawals), assetsAtOnce)]
 	for range withdrawals {
 		if cash >= fee {
 			cash -= fee
 		} else if !waived {
 			p.topUp, cash = p.topUp+fee-cash, 0
 		}
+	}
+	if p.partial {
+		cash = 0 // it stays, for the later fees
 	}
 	if cash > fee {
 		withdrawals = append(withdrawals, client.Withdraw(to, genesis.BondAsset, cash-fee))

@@ -11,38 +11,34 @@ import (
 
 // Assets reads and writes amounts of a chain's assets.
 type Assets struct {
-	symbols []string
+	symbols Names
 	units   []Step
 }
 
 // Of returns the reader for these assets.
 func Of(assets []genesis.Asset) Assets {
-	var a Assets
+	a := Assets{symbols: NamesOf("asset", assets, func(a genesis.Asset) string { return a.Symbol })}
 	for _, asset := range assets {
-		a.symbols, a.units = append(a.symbols, asset.Symbol), append(a.units, Unit(asset.Decimals))
+		a.units = append(a.units, Unit(asset.Decimals))
 	}
 	return a
 }
 
 // Find returns the number of the asset with this symbol, in any letter case.
-func (a Assets) Find(symbol string) (uint16, error) {
-	for i, known := range a.symbols {
-		if strings.EqualFold(known, symbol) {
-			return uint16(i), nil
-		}
-	}
-	return 0, fmt.Errorf("there is no asset %.40q; the assets are %s", symbol, strings.Join(a.symbols, ", "))
-}
+func (a Assets) Find(symbol string) (uint16, error) { return a.symbols.Find(symbol) }
+
+// Len returns how many assets there are.
+func (a Assets) Len() int { return len(a.units) }
 
 // Symbol returns an asset's symbol.
-func (a Assets) Symbol(asset uint16) string { return a.symbols[asset] }
+func (a Assets) Symbol(asset uint16) string { return a.symbols.all[asset] }
 
 // Unit returns the step of an asset's smallest unit.
 func (a Assets) Unit(asset uint16) Step { return a.units[asset] }
 
 // Format writes an amount such as "1,250.50 USD".
 func (a Assets) Format(asset uint16, units uint64) string {
-	return a.units[asset].Format(units) + " " + a.symbols[asset]
+	return a.units[asset].Format(units) + " " + a.symbols.all[asset]
 }
 
 // signs are what a spreadsheet's currency format puts beside a number.

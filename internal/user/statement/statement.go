@@ -7,15 +7,18 @@
 package statement
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/amount"
 	"github.com/tidewell/quayside/internal/user/payrun"
@@ -35,16 +38,22 @@ type Summary struct {
 type writer struct {
 	*sheet.Writer
 	account  uint64
-	assets   amount.Assets
+	lookUp   func(uint16) (genesis.Asset, bool)
 	balances []uint64
-	used     []bool // the asset has an opening row
+	used     map[uint16]opened
+}
+
+// opened is an asset that has its opening row.
+type opened struct {
+	symbol string
+	unit   amount.Step
 }
 
 // Write writes the pages of one statement. It fails if they do not add up.
-func Write(w io.Writer, account uint64, assets []genesis.Asset, pages iter.Seq2[*api.GetStatementResponse, error]) (Summary, error) {
+func Write(w io.Writer, account uint64, lookUp func(asset uint16) (genesis.Asset, bool), pages iter.Seq2[*api.GetStatementResponse, error]) (Summary, error) {
 	out := &writer{
 		Writer:  sheet.NewWriter(w, "time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance", "reference", "invoice"),
-		account: account, assets: amount.Of(assets), used: make([]bool, len(assets)),
+		account: account, lookUp: lookUp, used: map[uint16]opened{},
 	}
 	summary := Summary{Closing: map[string]string{}}
 	for page, err := range pages {
@@ -52,7 +61,7 @@ func Write(w io.Writer, account uint64, assets []genesis.Asset, pages iter.Seq2[
 			summary.From, summary.Next = page.From, page.From
 			out.balances = out.byAsset(page.Opening)
 			for _, opening := range page.Opening {
-				out.open(uint16(opening.Asset))
+				err = cmp.Or(err, out.open(uint16(opening.Asset)))
 			}
 		}
 		if err == nil {
@@ -64,17 +73,15 @@ func Write(w io.Writer, account uint64, assets []genesis.Asset, pages iter.Seq2[
 		summary.Lines += len(page.Lines)
 		summary.Next, summary.Height, summary.Freshness = page.Next, page.Position.GetHeight(), page.Freshness
 	}
-	for i, used := range out.used {
-		if asset := uint16(i); used {
-			out.balanceRow("closing balance", number(summary.Height), asset)
-			summary.Closing[out.assets.Symbol(asset)] = out.assets.Unit(asset).Plain(out.balances[asset])
-		}
+	for _, asset := range slices.Sorted(maps.Keys(out.used)) {
+		out.balanceRow("closing balance", number(summary.Height), asset)
+		summary.Closing[out.used[asset].symbol] = out.used[asset].unit.Plain(out.balances[asset])
 	}
 	return summary, out.Flush()
 }
 
 func (w *writer) byAsset(amounts []*api.AssetAmount) []uint64 {
-	balances := make([]uint64, len(w.used))
+	balances := make([]uint64, frame.MaxAssets)
 	for _, a := range amounts {
 		if int(a.Asset) < len(balances) {
 			balances[a.Asset] = a.Amount
@@ -83,15 +90,21 @@ func (w *writer) byAsset(amounts []*api.AssetAmount) []uint64 {
 	return balances
 }
 
-func (w *writer) open(asset uint16) {
-	if int(asset) < len(w.used) && !w.used[asset] {
-		w.used[asset] = true
-		w.balanceRow("opening balance", "", asset)
+func (w *writer) open(asset uint16) error {
+	if _, used := w.used[asset]; used {
+		return nil
 	}
+	listed, known := w.lookUp(asset)
+	if !known {
+		return fmt.Errorf("the statement has asset %d, and the ledger does not say what that is", asset)
+	}
+	w.used[asset] = opened{listed.Symbol, amount.Unit(listed.Decimals)}
+	w.balanceRow("opening balance", "", asset)
+	return nil
 }
 
 func (w *writer) balanceRow(reason, block string, asset uint16) {
-	w.Row("", block, "", "", reason, "", w.assets.Symbol(asset), "", "", w.assets.Unit(asset).Plain(w.balances[asset]), "", "")
+	w.Row("", block, "", "", reason, "", w.used[asset].symbol, "", "", w.used[asset].unit.Plain(w.balances[asset]), "", "")
 }
 
 func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
@@ -106,9 +119,11 @@ func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
 		if int(line.Asset) >= len(w.balances) || w.balances[asset]+line.Credit-line.Debit != line.Balance {
 			return wrong(line.Transaction)
 		}
-		w.open(asset)
+		if err := w.open(asset); err != nil {
+			return err
+		}
 		w.balances[asset] = line.Balance
-		unit, counterparty := w.assets.Unit(asset), ""
+		unit, counterparty := w.used[asset].unit, ""
 		if line.Counterparty != nil {
 			counterparty = number(*line.Counterparty)
 		}
@@ -117,7 +132,7 @@ func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
 			credit, debit = "", unit.Plain(line.Debit)
 		}
 		w.Row(time.UnixMilli(line.TimeMs).UTC().Format(time.RFC3339), number(line.Height), number(line.Transaction), line.TransactionId,
-			line.Reason, counterparty, w.assets.Symbol(asset), credit, debit, unit.Plain(line.Balance), line.Reference, w.invoice(line))
+			line.Reason, counterparty, w.used[asset].symbol, credit, debit, unit.Plain(line.Balance), line.Reference, w.invoice(line))
 	}
 	if !slices.Equal(w.byAsset(page.Closing), w.balances) {
 		return wrong(page.Next)

@@ -23,7 +23,7 @@ func TestAStatementThatDoesNotAddUpIsRefused(t *testing.T) {
 		first := &page{Next: 5, Opening: owns(10), Closing: owns(30), Lines: []*api.StatementLine{{Credit: 20, Balance: 30}}}
 		second := &page{From: 5, Next: 9, Opening: owns(30), Closing: owns(25), Lines: []*api.StatementLine{{Debit: 5, Balance: 25}}}
 		spoil(second)
-		summary, err := Write(io.Discard, 0, []genesis.Asset{{Symbol: "USD", Decimals: 2}}, func(yield func(*page, error) bool) {
+		summary, err := Write(io.Discard, 0, onlyDollars, func(yield func(*page, error) bool) {
 			_ = yield(first, nil) && yield(second, nil)
 		})
 		if (err == nil) != (name == "") || err == nil && summary.Closing["USD"] != "0.25" {
@@ -39,7 +39,7 @@ func TestAReferenceThatEndsInItsPayeesNumberIsShownWhole(t *testing.T) {
 		{Debit: 1, Balance: 20, Reference: "May @4", Counterparty: new(uint64(4))},
 	}}
 	var csv strings.Builder
-	_, err := Write(&csv, 3, []genesis.Asset{{Symbol: "USD", Decimals: 2}}, func(yield func(*api.GetStatementResponse, error) bool) { yield(page, nil) })
+	_, err := Write(&csv, 3, onlyDollars, func(yield func(*api.GetStatementResponse, error) bool) { yield(page, nil) })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,4 +48,8 @@ func TestAReferenceThatEndsInItsPayeesNumberIsShownWhole(t *testing.T) {
 			t.Errorf("no row ends in %q:\n%s", want, &csv)
 		}
 	}
+}
+
+func onlyDollars(asset uint16) (genesis.Asset, bool) {
+	return genesis.Asset{Symbol: "USD", Decimals: 2}, asset == 0
 }
