@@ -901,7 +901,7 @@ type ProvisionalUpdate struct {
 	Reset_ *ProvisionalReset `protobuf:"bytes,1,opt,name=reset,proto3" json:"reset,omitempty"`
 	// In ticket order, with none that match left out since the last reset.
 	Transactions []*ProvisionalTransaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	// What forced transactions, which have no ticket, did to orders. It comes before `transactions`.
+	// What forced transactions and the sequencer's own, which have no ticket, did to orders. It comes before `transactions`.
 	ForcedOrderEvents []*OrderEvent `protobuf:"bytes,3,rep,name=forced_order_events,json=forcedOrderEvents,proto3" json:"forced_order_events,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1123,12 +1123,15 @@ type ProvisionalFill struct {
 	Operation uint32 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
 	Market    uint32 `protobuf:"varint,2,opt,name=market,proto3" json:"market,omitempty"`
 	// In ticks.
-	Price         uint64 `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
-	Lots          uint64 `protobuf:"varint,4,opt,name=lots,proto3" json:"lots,omitempty"`
-	TakerBuys     bool   `protobuf:"varint,5,opt,name=taker_buys,json=takerBuys,proto3" json:"taker_buys,omitempty"`
-	TakerOrder    uint32 `protobuf:"varint,6,opt,name=taker_order,json=takerOrder,proto3" json:"taker_order,omitempty"`
-	MakerAccount  uint64 `protobuf:"varint,7,opt,name=maker_account,json=makerAccount,proto3" json:"maker_account,omitempty"`
-	MakerOrder    uint32 `protobuf:"varint,8,opt,name=maker_order,json=makerOrder,proto3" json:"maker_order,omitempty"`
+	Price        uint64 `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
+	Lots         uint64 `protobuf:"varint,4,opt,name=lots,proto3" json:"lots,omitempty"`
+	TakerBuys    bool   `protobuf:"varint,5,opt,name=taker_buys,json=takerBuys,proto3" json:"taker_buys,omitempty"`
+	TakerOrder   uint32 `protobuf:"varint,6,opt,name=taker_order,json=takerOrder,proto3" json:"taker_order,omitempty"`
+	MakerAccount uint64 `protobuf:"varint,7,opt,name=maker_account,json=makerAccount,proto3" json:"maker_account,omitempty"`
+	MakerOrder   uint32 `protobuf:"varint,8,opt,name=maker_order,json=makerOrder,proto3" json:"maker_order,omitempty"`
+	// In the quote asset.
+	TakerFee      uint64 `protobuf:"varint,9,opt,name=taker_fee,json=takerFee,proto3" json:"taker_fee,omitempty"`
+	MakerFee      uint64 `protobuf:"varint,10,opt,name=maker_fee,json=makerFee,proto3" json:"maker_fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1218,20 @@ func (x *ProvisionalFill) GetMakerAccount() uint64 {
 func (x *ProvisionalFill) GetMakerOrder() uint32 {
 	if x != nil {
 		return x.MakerOrder
+	}
+	return 0
+}
+
+func (x *ProvisionalFill) GetTakerFee() uint64 {
+	if x != nil {
+		return x.TakerFee
+	}
+	return 0
+}
+
+func (x *ProvisionalFill) GetMakerFee() uint64 {
+	if x != nil {
+		return x.MakerFee
 	}
 	return 0
 }
@@ -1525,7 +1542,7 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\aaccount\x18\x04 \x01(\x04R\aaccount\x12\x1a\n" +
 	"\boutcomes\x18\x05 \x03(\tR\boutcomes\x122\n" +
 	"\x05fills\x18\x06 \x03(\v2\x1c.quayside.v1.ProvisionalFillR\x05fills\x12:\n" +
-	"\forder_events\x18\a \x03(\v2\x17.quayside.v1.OrderEventR\vorderEvents\"\xf7\x01\n" +
+	"\forder_events\x18\a \x03(\v2\x17.quayside.v1.OrderEventR\vorderEvents\"\xb1\x02\n" +
 	"\x0fProvisionalFill\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\rR\x06market\x12\x14\n" +
@@ -1537,7 +1554,10 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"takerOrder\x12#\n" +
 	"\rmaker_account\x18\a \x01(\x04R\fmakerAccount\x12\x1f\n" +
 	"\vmaker_order\x18\b \x01(\rR\n" +
-	"makerOrder\"\x18\n" +
+	"makerOrder\x12\x1b\n" +
+	"\ttaker_fee\x18\t \x01(\x04R\btakerFee\x12\x1b\n" +
+	"\tmaker_fee\x18\n" +
+	" \x01(\x04R\bmakerFee\"\x18\n" +
 	"\x16SequencerStatusRequest\"\xf5\x03\n" +
 	"\x0fSequencerStatus\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x12\n" +

@@ -241,6 +241,8 @@ const (
 	Route_ROUTE_UPGRADE Route = 4
 	// The admin's change of the catalog. Its one operation is list_asset, list_market, halt_market, reopen_market, close_market or set_fees.
 	Route_ROUTE_LISTING Route = 5
+	// The sequencer's own, with no account: it removes ended orders, collects fees, or lets cancels go first.
+	Route_ROUTE_OPERATOR Route = 8
 )
 
 // Enum value maps for Route.
@@ -252,6 +254,7 @@ var (
 		3: "ROUTE_FORCED",
 		4: "ROUTE_UPGRADE",
 		5: "ROUTE_LISTING",
+		8: "ROUTE_OPERATOR",
 	}
 	Route_value = map[string]int32{
 		"ROUTE_UNSPECIFIED": 0,
@@ -260,6 +263,7 @@ var (
 		"ROUTE_FORCED":      3,
 		"ROUTE_UPGRADE":     4,
 		"ROUTE_LISTING":     5,
+		"ROUTE_OPERATOR":    8,
 	}
 )
 
@@ -1733,9 +1737,14 @@ type GetAccountResponse struct {
 	Balances []*Balance `protobuf:"bytes,4,rep,name=balances,proto3" json:"balances,omitempty"`
 	// Its keys, oldest first. Past 64 only the newest are listed, and `more_keys` is set.
 	// Older ones may still work: ask for them with `keys_before`.
-	Keys          []*Key `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
-	MoreKeys      bool   `protobuf:"varint,6,opt,name=more_keys,json=moreKeys,proto3" json:"more_keys,omitempty"`
-	OpenOrders    uint64 `protobuf:"varint,7,opt,name=open_orders,json=openOrders,proto3" json:"open_orders,omitempty"`
+	Keys     []*Key `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	MoreKeys bool   `protobuf:"varint,6,opt,name=more_keys,json=moreKeys,proto3" json:"more_keys,omitempty"`
+	// Those that can still trade.
+	OpenOrders uint64 `protobuf:"varint,7,opt,name=open_orders,json=openOrders,proto3" json:"open_orders,omitempty"`
+	// Orders that cannot, and hold their funds until they are removed. The sequencer does that at once, and so does a `cancel_all`.
+	EndedOrders uint64 `protobuf:"varint,20,opt,name=ended_orders,json=endedOrders,proto3" json:"ended_orders,omitempty"`
+	// The last block of its dead man's switch, or 0 if that is off. It has tripped once that block is past.
+	CancelAfter   uint64 `protobuf:"varint,21,opt,name=cancel_after,json=cancelAfter,proto3" json:"cancel_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1815,6 +1824,20 @@ func (x *GetAccountResponse) GetMoreKeys() bool {
 func (x *GetAccountResponse) GetOpenOrders() uint64 {
 	if x != nil {
 		return x.OpenOrders
+	}
+	return 0
+}
+
+func (x *GetAccountResponse) GetEndedOrders() uint64 {
+	if x != nil {
+		return x.EndedOrders
+	}
+	return 0
+}
+
+func (x *GetAccountResponse) GetCancelAfter() uint64 {
+	if x != nil {
+		return x.CancelAfter
 	}
 	return 0
 }
@@ -2995,7 +3018,11 @@ type Order struct {
 	// What is still open.
 	Lots uint64 `protobuf:"varint,5,opt,name=lots,proto3" json:"lots,omitempty"`
 	// What has traded. The size in a `replace` includes it.
-	Filled        uint64 `protobuf:"varint,6,opt,name=filled,proto3" json:"filled,omitempty"`
+	Filled uint64 `protobuf:"varint,6,opt,name=filled,proto3" json:"filled,omitempty"`
+	// The last block in which it may trade, or 0 for any.
+	LastBlock uint64 `protobuf:"varint,7,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// The maker's rate when it was placed, in millionths.
+	FeeRate       uint32 `protobuf:"varint,8,opt,name=fee_rate,json=feeRate,proto3" json:"fee_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3072,6 +3099,20 @@ func (x *Order) GetFilled() uint64 {
 	return 0
 }
 
+func (x *Order) GetLastBlock() uint64 {
+	if x != nil {
+		return x.LastBlock
+	}
+	return 0
+}
+
+func (x *Order) GetFeeRate() uint32 {
+	if x != nil {
+		return x.FeeRate
+	}
+	return 0
+}
+
 // A change of one order. To know an account's open orders, add the lots of each
 // `rested`, and take away those of every other event that is not `incoming`.
 type OrderEvent struct {
@@ -3091,13 +3132,16 @@ type OrderEvent struct {
 	// How many this event is about, and not how many are left.
 	Lots uint64 `protobuf:"varint,9,opt,name=lots,proto3" json:"lots,omitempty"`
 	// rested, filled, reduced (by a replace, in place), cancelled or dropped (it neither traded nor rests).
+	// `WatchOrders` also has `ended`, with no transaction: the order can no longer trade, and is `cancelled` once it is removed.
 	Kind string `protobuf:"bytes,10,opt,name=kind,proto3" json:"kind,omitempty"`
-	// Why it was cancelled: cancel, cancel_all, self_trade, replaced, revoked or new_grant.
+	// Why it was cancelled: cancel, cancel_all, self_trade, replaced, revoked, new_grant, expired or cancel_after.
 	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The order was arriving, so these lots were never in the book.
 	Incoming bool `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// For `rested`: the lots that had traded before, under a `replace` too.
-	Filled        uint64 `protobuf:"varint,13,opt,name=filled,proto3" json:"filled,omitempty"`
+	Filled uint64 `protobuf:"varint,13,opt,name=filled,proto3" json:"filled,omitempty"`
+	// For `filled`: the trading fee that the order's owner paid, in the quote asset.
+	Fee           uint64 `protobuf:"varint,14,opt,name=fee,proto3" json:"fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3219,6 +3263,13 @@ func (x *OrderEvent) GetIncoming() bool {
 func (x *OrderEvent) GetFilled() uint64 {
 	if x != nil {
 		return x.Filled
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
 	}
 	return 0
 }
@@ -4313,21 +4364,26 @@ func (x *Transaction) GetInboxNumber() uint64 {
 // An operation and what came of it. Fields that its kind does not use are left out.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// transfer, place_order, replace, cancel, cancel_all, withdraw, open_account, add_key, grant, revoke_key, sweep or deposit.
+	// transfer, place_order, replace, cancel, cancel_all, withdraw, open_account, add_key, grant, revoke_key, sweep, deposit,
+	// cancel_after, remove_ended, collect_fees, hold_trading or resume_trading.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// `ok`, or one of the other GetChainResponse.outcome_names.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Asset   uint32 `protobuf:"varint,3,opt,name=asset,proto3" json:"asset,omitempty"`
 	Amount  uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	// The account that receives a transfer.
+	// The account that receives a transfer, or whose order a remove_ended names.
 	To      uint64    `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
 	Market  uint32    `protobuf:"varint,6,opt,name=market,proto3" json:"market,omitempty"`
 	Side    OrderSide `protobuf:"varint,7,opt,name=side,proto3,enum=quayside.v1.OrderSide" json:"side,omitempty"`
 	Price   uint64    `protobuf:"varint,8,opt,name=price,proto3" json:"price,omitempty"`
 	Lots    uint64    `protobuf:"varint,9,opt,name=lots,proto3" json:"lots,omitempty"`
 	OrderId uint32    `protobuf:"varint,10,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	// gtc (good till cancelled), ioc (immediate or cancel) or post_only.
+	// gtc (good till cancelled), ioc (immediate or cancel), fok (fill or kill) or post_only.
 	TimeInForce string `protobuf:"bytes,11,opt,name=time_in_force,json=timeInForce,proto3" json:"time_in_force,omitempty"`
+	// The last block of an order or of a cancel_after, or 0 for none.
+	LastBlock uint64 `protobuf:"varint,40,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// A market order's limit on slippage, in basis points.
+	Slippage *uint32 `protobuf:"varint,41,opt,name=slippage,proto3,oneof" json:"slippage,omitempty"`
 	// The key that is added or that opens an account, or a withdrawal's ledger address.
 	PublicKey string `protobuf:"bytes,12,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	TradeOnly bool   `protobuf:"varint,13,opt,name=trade_only,json=tradeOnly,proto3" json:"trade_only,omitempty"`
@@ -4460,6 +4516,20 @@ func (x *Operation) GetTimeInForce() string {
 	return ""
 }
 
+func (x *Operation) GetLastBlock() uint64 {
+	if x != nil {
+		return x.LastBlock
+	}
+	return 0
+}
+
+func (x *Operation) GetSlippage() uint32 {
+	if x != nil && x.Slippage != nil {
+		return *x.Slippage
+	}
+	return 0
+}
+
 func (x *Operation) GetPublicKey() string {
 	if x != nil {
 		return x.PublicKey
@@ -4554,16 +4624,19 @@ func (x *Operation) GetNewKey() uint64 {
 type Trade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of the taker's transaction.
-	Transaction   uint64    `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Height        uint64    `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Market        uint32    `protobuf:"varint,3,opt,name=market,proto3" json:"market,omitempty"`
-	Price         uint64    `protobuf:"varint,4,opt,name=price,proto3" json:"price,omitempty"`
-	Lots          uint64    `protobuf:"varint,5,opt,name=lots,proto3" json:"lots,omitempty"`
-	TakerSide     OrderSide `protobuf:"varint,6,opt,name=taker_side,json=takerSide,proto3,enum=quayside.v1.OrderSide" json:"taker_side,omitempty"`
-	Taker         uint64    `protobuf:"varint,7,opt,name=taker,proto3" json:"taker,omitempty"`
-	TakerOrder    uint32    `protobuf:"varint,8,opt,name=taker_order,json=takerOrder,proto3" json:"taker_order,omitempty"`
-	Maker         uint64    `protobuf:"varint,9,opt,name=maker,proto3" json:"maker,omitempty"`
-	MakerOrder    uint32    `protobuf:"varint,10,opt,name=maker_order,json=makerOrder,proto3" json:"maker_order,omitempty"`
+	Transaction uint64    `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Height      uint64    `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Market      uint32    `protobuf:"varint,3,opt,name=market,proto3" json:"market,omitempty"`
+	Price       uint64    `protobuf:"varint,4,opt,name=price,proto3" json:"price,omitempty"`
+	Lots        uint64    `protobuf:"varint,5,opt,name=lots,proto3" json:"lots,omitempty"`
+	TakerSide   OrderSide `protobuf:"varint,6,opt,name=taker_side,json=takerSide,proto3,enum=quayside.v1.OrderSide" json:"taker_side,omitempty"`
+	Taker       uint64    `protobuf:"varint,7,opt,name=taker,proto3" json:"taker,omitempty"`
+	TakerOrder  uint32    `protobuf:"varint,8,opt,name=taker_order,json=takerOrder,proto3" json:"taker_order,omitempty"`
+	Maker       uint64    `protobuf:"varint,9,opt,name=maker,proto3" json:"maker,omitempty"`
+	MakerOrder  uint32    `protobuf:"varint,10,opt,name=maker_order,json=makerOrder,proto3" json:"maker_order,omitempty"`
+	// In the quote asset.
+	TakerFee      uint64 `protobuf:"varint,11,opt,name=taker_fee,json=takerFee,proto3" json:"taker_fee,omitempty"`
+	MakerFee      uint64 `protobuf:"varint,12,opt,name=maker_fee,json=makerFee,proto3" json:"maker_fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4664,6 +4737,20 @@ func (x *Trade) GetMaker() uint64 {
 func (x *Trade) GetMakerOrder() uint32 {
 	if x != nil {
 		return x.MakerOrder
+	}
+	return 0
+}
+
+func (x *Trade) GetTakerFee() uint64 {
+	if x != nil {
+		return x.TakerFee
+	}
+	return 0
+}
+
+func (x *Trade) GetMakerFee() uint64 {
+	if x != nil {
+		return x.MakerFee
 	}
 	return 0
 }
@@ -4934,7 +5021,7 @@ type StatementLine struct {
 	// The block's time, in milliseconds since 1970.
 	TimeMs        int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	TransactionId string `protobuf:"bytes,5,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	// transfer, trade, deposit, withdrawal or fee.
+	// transfer, trade, deposit, withdrawal, fee or trading_fee.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	Asset  uint32 `protobuf:"varint,7,opt,name=asset,proto3" json:"asset,omitempty"`
 	// One of these is 0.
@@ -8069,7 +8156,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12$\n" +
 	"\vkeys_before\x18\x03 \x01(\x04H\x00R\n" +
 	"keysBefore\x88\x01\x01B\x0e\n" +
-	"\f_keys_before\"\xad\x02\n" +
+	"\f_keys_before\"\xf3\x02\n" +
 	"\x12GetAccountResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x18\n" +
@@ -8078,7 +8165,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x03(\v2\x10.quayside.v1.KeyR\x04keys\x12\x1b\n" +
 	"\tmore_keys\x18\x06 \x01(\bR\bmoreKeys\x12\x1f\n" +
 	"\vopen_orders\x18\a \x01(\x04R\n" +
-	"openOrders\"Q\n" +
+	"openOrders\x12!\n" +
+	"\fended_orders\x18\x14 \x01(\x04R\vendedOrders\x12!\n" +
+	"\fcancel_after\x18\x15 \x01(\x04R\vcancelAfter\"Q\n" +
 	"\aBalance\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\x04R\tavailable\x12\x12\n" +
@@ -8179,14 +8268,17 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12*\n" +
 	"\x06orders\x18\x03 \x03(\v2\x12.quayside.v1.OrderR\x06orders\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"\x9d\x01\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\xd7\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\rR\x06market\x12*\n" +
 	"\x04side\x18\x03 \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
 	"\x05price\x18\x04 \x01(\x04R\x05price\x12\x12\n" +
 	"\x04lots\x18\x05 \x01(\x04R\x04lots\x12\x16\n" +
-	"\x06filled\x18\x06 \x01(\x04R\x06filled\"\xe7\x02\n" +
+	"\x06filled\x18\x06 \x01(\x04R\x06filled\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\a \x01(\x04R\tlastBlock\x12\x19\n" +
+	"\bfee_rate\x18\b \x01(\rR\afeeRate\"\xf9\x02\n" +
 	"\n" +
 	"OrderEvent\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
@@ -8202,7 +8294,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	" \x01(\tR\x04kind\x12\x16\n" +
 	"\x06reason\x18\v \x01(\tR\x06reason\x12\x1a\n" +
 	"\bincoming\x18\f \x01(\bR\bincoming\x12\x16\n" +
-	"\x06filled\x18\r \x01(\x04R\x06filled\"p\n" +
+	"\x06filled\x18\r \x01(\x04R\x06filled\x12\x10\n" +
+	"\x03fee\x18\x0e \x01(\x04R\x03fee\"p\n" +
 	"\x0eGetBookRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\rR\x06market\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +
@@ -8290,7 +8383,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\v \x01(\x04R\tlastBlock\x12#\n" +
 	"\rsignature_tag\x18\x14 \x01(\tR\fsignatureTag\x12!\n" +
-	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xf5\x05\n" +
+	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xc2\x06\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x14\n" +
@@ -8304,6 +8397,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\border_id\x18\n" +
 	" \x01(\rR\aorderId\x12\"\n" +
 	"\rtime_in_force\x18\v \x01(\tR\vtimeInForce\x12\x1d\n" +
+	"\n" +
+	"last_block\x18( \x01(\x04R\tlastBlock\x12\x1f\n" +
+	"\bslippage\x18) \x01(\rH\x00R\bslippage\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\f \x01(\tR\tpublicKey\x12\x1d\n" +
 	"\n" +
@@ -8319,12 +8415,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18\x10 \x01(\v2\x13.quayside.v1.PayoutR\n" +
 	"withdrawal\x12$\n" +
-	"\vnew_account\x18\x11 \x01(\x04H\x00R\n" +
+	"\vnew_account\x18\x11 \x01(\x04H\x01R\n" +
 	"newAccount\x88\x01\x01\x12\x1c\n" +
-	"\anew_key\x18\x12 \x01(\x04H\x01R\x06newKey\x88\x01\x01B\x0e\n" +
+	"\anew_key\x18\x12 \x01(\x04H\x02R\x06newKey\x88\x01\x01B\v\n" +
+	"\t_slippageB\x0e\n" +
 	"\f_new_accountB\n" +
 	"\n" +
-	"\b_new_key\"\xa8\x02\n" +
+	"\b_new_key\"\xe2\x02\n" +
 	"\x05Trade\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
@@ -8339,7 +8436,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05maker\x18\t \x01(\x04R\x05maker\x12\x1f\n" +
 	"\vmaker_order\x18\n" +
 	" \x01(\rR\n" +
-	"makerOrder\"\xcb\x01\n" +
+	"makerOrder\x12\x1b\n" +
+	"\ttaker_fee\x18\v \x01(\x04R\btakerFee\x12\x1b\n" +
+	"\tmaker_fee\x18\f \x01(\x04R\bmakerFee\"\xcb\x01\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x17\n" +
@@ -8668,14 +8767,15 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fMarketStatus\x12\x16\n" +
 	"\x12MARKET_STATUS_OPEN\x10\x00\x12\x18\n" +
 	"\x14MARKET_STATUS_HALTED\x10\x01\x12\x18\n" +
-	"\x14MARKET_STATUS_CLOSED\x10\x02*~\n" +
+	"\x14MARKET_STATUS_CLOSED\x10\x02*\x92\x01\n" +
 	"\x05Route\x12\x15\n" +
 	"\x11ROUTE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROUTE_SEQUENCED\x10\x01\x12\x11\n" +
 	"\rROUTE_DEPOSIT\x10\x02\x12\x10\n" +
 	"\fROUTE_FORCED\x10\x03\x12\x11\n" +
 	"\rROUTE_UPGRADE\x10\x04\x12\x11\n" +
-	"\rROUTE_LISTING\x10\x05*K\n" +
+	"\rROUTE_LISTING\x10\x05\x12\x12\n" +
+	"\x0eROUTE_OPERATOR\x10\b*K\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x0eEFFECT_APPLIED\x10\x00\x12\x19\n" +
 	"\x15EFFECT_WRONG_SEQUENCE\x10\x01\x12\x12\n" +

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 // deepest is the most levels of one side that a verifier gives.
@@ -51,6 +53,27 @@ func (c *Client) FollowBook(ctx context.Context, market uint16) iter.Seq2[*Book,
 			}
 		}
 	}
+}
+
+// WorstPrice returns the price that is so many basis points worse, for an order on one side, than the best in the posted book.
+func (c *Client) WorstPrice(ctx context.Context, market uint16, side Side, slippage uint16) (uint64, error) {
+	book, err := c.Book(ctx, market, 1)
+	if err != nil {
+		return 0, notTaken(err)
+	}
+	offers := book.Asks
+	if side == Sell {
+		offers = book.Bids
+	}
+	if len(offers) == 0 {
+		return 0, fmt.Errorf("%w: nobody offers to %s, so the market has no price", ErrNotTaken, side.Opposite())
+	}
+	best := offers[0].Price
+	slip := best * uint64(slippage) / frame.SlippageScale
+	if side == Sell {
+		return best - min(slip, best-1), nil
+	}
+	return min(best+slip, math.MaxUint32), nil
 }
 
 func levels(told []*api.Level) (side []Level) {

@@ -25,12 +25,30 @@ var errOnlyCancels = errors.New("a canceller sends only cancels and revocations"
 // Cancelled is the result of [Signer.Cancel] and [Client.ForceCancel].
 type Cancelled struct {
 	Transaction *api.Transaction  // the last that was sent
-	Events      []*api.OrderEvent // of them all
+	Events      []*api.OrderEvent // of them all, and of the ended orders that the sequencer removed between them
 	// AsOf is the block in which none of the orders was left. After a forced cancel, no earlier one that expires could come either.
 	AsOf uint64
 }
 
-func (d *Cancelled) add(tx *api.Transaction) {
+// removedBetween returns the events of an account's revoked orders between two of its transactions. They only inform, so it returns what it could read.
+func (c *Client) removedBetween(ctx context.Context, first, next *api.Transaction) (events []*api.OrderEvent) {
+	for update, err := range c.WatchOrders(ctx, first.Number+1, first.Account) {
+		for _, e := range update.GetEvents() {
+			if e.Kind == "cancelled" && e.Reason == "revoked" && e.Transaction < next.Number {
+				events = append(events, e)
+			}
+		}
+		if err != nil || update.Next >= next.Number {
+			break
+		}
+	}
+	return events
+}
+
+func (d *Cancelled) add(ctx context.Context, c *Client, tx *api.Transaction) {
+	if last := d.Transaction; last != nil && tx.Number > last.Number+1 && tx.Operations[0].Kind == "sweep" && Unfinished(Failure(last)) {
+		d.Events = append(d.Events, c.removedBetween(ctx, last, tx)...)
+	}
 	d.Transaction, d.AsOf = tx, tx.Height
 	for _, op := range tx.Operations {
 		d.Events = append(d.Events, op.OrderEvents...)
@@ -193,7 +211,7 @@ func (s *Signer) sendEnough(ctx context.Context, ops, more []Op) ([]*Sent, error
 	_ = s.client.Briefly(ctx, func(ctx context.Context) error {
 		account, err := s.client.Account(ctx, s.Account)
 		if err == nil {
-			open = min(open, account.OpenOrders)
+			open = min(open, account.OpenOrders+account.EndedOrders)
 		}
 		return err
 	})
@@ -217,7 +235,7 @@ func (s *Signer) confirm(ctx context.Context, sent []*Sent, done *Cancelled) err
 			if err != nil {
 				return err
 			}
-			done.add(tx)
+			done.add(ctx, s.client, tx)
 			failed = Failure(tx)
 			if outcome := tx.Operations[0].Outcome; outcome != "ok" && outcome != "more" {
 				break

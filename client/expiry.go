@@ -59,7 +59,7 @@ func (c *Client) expires(ops []Op, asked uint64) bool {
 }
 
 // news is what each edition of the rules adds to a transaction.
-var news = [...]string{1: "references, expiry and spare keys", 2: "replacements, grants and aliases"}
+var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases"}
 
 // editionFor returns the first edition of the rules that can read a transaction, which has been checked.
 func editionFor(ops []Op, asked uint64) uint32 {

@@ -74,7 +74,7 @@ func (c *Client) confirmForced(ctx context.Context, sent *Sent, done *Cancelled)
 	outcome := func(ctx context.Context) error {
 		tx, err := sent.Outcome(ctx)
 		if err == nil {
-			done.add(tx)
+			done.add(ctx, c, tx)
 		}
 		return err
 	}

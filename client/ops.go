@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -24,6 +25,7 @@ const (
 	GoodTillCancelled = frame.GoodTillCancelled
 	ImmediateOrCancel = frame.ImmediateOrCancel
 	PostOnly          = frame.PostOnly
+	FillOrKill        = frame.FillOrKill
 
 	AllMarkets = frame.AllMarkets
 	MaxOps     = frame.MaxOps
@@ -37,6 +39,7 @@ type Order struct {
 	Price       uint64 // in ticks
 	Lots        uint64
 	TimeInForce TimeInForce
+	LastBlock   uint64 // in which it may trade if it rests, or 0 for any: see [Client.BlockIn]
 }
 
 // Transfer pays an account, in the asset's smallest unit.
@@ -61,12 +64,20 @@ func Nothing() Op { return Cancel(AllMarkets, 0) }
 
 // Place places a limit order.
 func Place(o Order) Op {
-	return Op{Kind: frame.PlaceOrder, Market: o.Market, OrderID: o.ID, Side: o.Side, Price: o.Price, Lots: o.Lots, TimeInForce: o.TimeInForce}
+	return Op{Kind: frame.PlaceOrder, Market: o.Market, OrderID: o.ID, Side: o.Side, Price: o.Price, Lots: o.Lots, TimeInForce: o.TimeInForce, LastBlock: o.LastBlock}
+}
+
+// PlaceAtMarket places a market order. It trades within so many basis points of the best price that it finds, and never
+// beyond its Price, which guards against a book that has emptied: see [Client.WorstPrice]. Unless it is [FillOrKill], the rest is dropped.
+func PlaceAtMarket(o Order, slippage uint16) Op {
+	op := Place(o)
+	op.AtMarket, op.Slippage, op.TimeInForce = true, slippage, cmp.Or(o.TimeInForce, ImmediateOrCancel)
+	return op
 }
 
 // Replace changes a resting order, and places nothing if that has been filled or cancelled. Its Lots include
 // those that have traded, so a fill that you have not heard of makes it smaller. It keeps
-// its place in the queue if only its size falls. It cannot change sides, or be [ImmediateOrCancel].
+// its place in the queue if only its size falls. It cannot change sides, and must be able to rest. With no LastBlock it keeps the old one.
 func Replace(o Order) Op {
 	op := Place(o)
 	op.Kind = frame.Replace

@@ -106,11 +106,21 @@ func (a *actor) do(step cases.Step) error {
 		tx, err := a.send(client.Pay(a.payee, asset, units, step.Reference))
 		a.lastID = tx.GetId()
 		return err
-	case "order", "replace":
-		op := client.Place(bid)
-		if step.Do == "replace" {
-			op = client.Replace(bid)
+	case "switch":
+		_, err := a.send(client.CancelAfter(step.Block))
+		return err
+	case "order", "replace", "fok", "market", "expiring":
+		order := bid
+		order.LastBlock = step.Block
+		op := client.Place(order)
+		switch step.Do {
+		case "replace":
+			op = client.Replace(order)
 			op.Price++
+		case "fok":
+			op.TimeInForce = client.FillOrKill
+		case "market":
+			op = client.PlaceAtMarket(order, 50)
 		}
 		tx, err := a.send(op)
 		require.NotZero(a.t, tx.GetLastBlock(), err)

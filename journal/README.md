@@ -29,6 +29,8 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [edition-1](edition-1.md) | How do the rules know the height, with no clock in the state? |
 | | [editions](editions.md) | How does a new edition avoid a third set of branches, and what did losing speculation cost? |
 | | [grants](grants.md) | What bounds a stolen trading key, and how do 65,535 orders end in one step? |
+| | [ended-orders](ended-orders.md) | Who removes orders that can no longer trade, and how are they found? |
+| | [order-types-and-fees](order-types-and-fees.md) | How do fees round, and what do fill-or-kill, a market order and a dead man's switch mean? |
 | | [cancels](cancels.md) | How is a cancel sent with no read, and what does a maker need to know of its orders? |
 | | [own-books](own-books.md) | What do a book for each market and the move of a running chain cost? |
 | | [young-keys](young-keys.md) | How do signature checks stay beside execution when keys are new? |

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/tidewell/quayside/internal/lab/audit/model"
 )
 
 type orderName struct {
@@ -114,10 +116,23 @@ func (j *Judge) judgeOrderFeed(e *Event, covered []Tx) {
 	for _, tx := range covered {
 		want = append(want, slices.DeleteFunc(tx.orderEvents(), func(event OrderEvent) bool { return event.Account != *e.Read.Query.Account })...)
 	}
-	got := e.Read.Answer.Events
+	got := slices.DeleteFunc(slices.Clone(e.Read.Answer.Events), func(event OrderEvent) bool { return event.Kind == "ended" }) // see endedProbe
 	if len(got)+len(want) > 0 {
 		j.check("ORDER-1", slices.Equal(got, want), "%s sent the order events %s, and the posted ones are %s", e.when(), lazy{got}, lazy{want})
 	}
+}
+
+// endedProbe checks the orders that a feed says have ended ahead of their removal.
+func (j *Judge) endedProbe(e *Event) probe {
+	page := &e.Read.Answer
+	return probe{page.Next, func(m *Model) {
+		for _, event := range page.Events {
+			if event.Kind == "ended" {
+				live := m.LiveOrders(uint64(event.Account), uint64(page.Height))[model.OrderName{Market: uint16(event.Market), ID: uint32(event.OrderID)}]
+				j.check("ORDER-1", live == nil, "%s said that %s had ended, and it can still trade", e.when(), lazy{event})
+			}
+		}
+	}}
 }
 
 // judgeReplaces looks at what is shown alone: a replace that did not cancel has placed and traded nothing.

@@ -60,8 +60,8 @@ func (m *Model) holdings(account Num) (h Holdings) {
 }
 
 // levels is one side of a book, best price first.
-func (m *Model) levels(market int, side string) (levels []Level) {
-	for _, level := range m.Depth(uint16(market), side == sell) {
+func (m *Model) levels(market int, side string, height Num) (levels []Level) {
+	for _, level := range m.LiveDepth(uint16(market), side == sell, uint64(height)) {
 		levels = append(levels, Level{Price: Num(level.Price), Lots: Num(level.Lots)})
 	}
 	return levels
@@ -128,7 +128,7 @@ func (p *replay) runAlone(tx *Tx) {
 
 func (p *replay) run(frame model.Frame, forced bool) {
 	valid := p.model.Reads(frame) && p.model.Affords(frame, forced) && len(frame.Txs) > 0 &&
-		!slices.ContainsFunc(frame.Txs, func(tx model.Tx) bool { return p.model.Signer(tx.Key) == nil })
+		(p.model.IsOperators(frame, forced) || !slices.ContainsFunc(frame.Txs, func(tx model.Tx) bool { return p.model.Signer(tx.Key) == nil }))
 	if p.parted = !p.insist("RULE-1", valid, "number %d ran, and by the rules its frame is skipped", p.next); p.parted {
 		return
 	}
@@ -242,7 +242,7 @@ func (j *Judge) framesByFirst() map[Num]model.Frame {
 			continue
 		}
 		block := j.posted[j.postedBy(e.Frames.Height-1):j.postedBy(e.Frames.Height)]
-		txs := slices.DeleteFunc(slices.Clone(block), func(tx Tx) bool { return tx.Route != sequenced })
+		txs := slices.DeleteFunc(slices.Clone(block), func(tx Tx) bool { return tx.Route != sequenced && tx.Route != operators })
 		for _, data := range e.Frames.Frames {
 			frame := model.DecodeSequenced(data)
 			if !j.insist("READ-2", frame.Count <= len(txs), "block %d has more sequenced transactions than the auditor's feed", e.Frames.Height) {

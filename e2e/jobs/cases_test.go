@@ -115,8 +115,16 @@ func (w *world) tell(t *testing.T, story cases.Story, payer int) {
 			}
 			got = ask(args...)
 			lastID = got.ID
-		case "order":
-			if got = ask("order", "place", "--key", key, "buy", "1", "LAX-USD", "--price", "0.01"); got.ExitCode == 0 {
+		case "switch":
+			when := "never"
+			if step.Block != 0 {
+				when = fmt.Sprint("block:", step.Block)
+			}
+			got = ask("order", "cancel-after", "--key", key, when)
+		case "order", "fok", "market", "expiring":
+			terms := map[string][]string{"fok": {"--type", "fok"}, "market": {"--slippage", "0.5%"}, "expiring": {"--expires", fmt.Sprint("block:", step.Block)}}
+			got = ask(append([]string{"order", "place", "--key", key, "buy", "1", "LAX-USD", "--price", "0.01"}, terms[step.Do]...)...)
+			if got.ExitCode == 0 {
 				require.NotContains(t, []string{"", "0"}, got.LastBlock)
 			}
 		case "replace":

@@ -2,6 +2,7 @@
 // its own last fill there, from a key that can only trade. It moves its quotes
 // with replace, so one that has just been filled is not offered again unawares. It prints
 // its fills, first provisional and then posted, and cancels everything when it stops.
+// If it dies or hangs, its dead man's switch ends the quotes.
 //
 //	marketmaker -key trader.key -account 1 -for 10s
 package main
@@ -35,6 +36,7 @@ var (
 	start    = numberFlag("price", 2500, decimal, "the price to start from, in ticks")
 	levels   = numberFlag("levels", 5, decimal, "quotes on each side")
 	every    = flag.Duration("every", 200*time.Millisecond, "how often to replace the quotes")
+	timeout  = flag.Duration("timeout", 30*time.Second, "how long the quotes may outlive their last round")
 	duration = flag.Duration("for", time.Hour, "how long to run")
 )
 
@@ -54,6 +56,8 @@ type maker struct {
 	signer *client.Signer
 	last   []atomic.Uint64                                       // the price of its last fill in each market
 	open   atomic.Pointer[map[client.OrderName]client.OpenOrder] // as posted
+	height atomic.Uint64                                         // of the ledger, by a verifier
+	life   uint64                                                // -timeout, in blocks
 }
 
 func main() {
@@ -83,6 +87,14 @@ func run() error {
 		return err
 	}
 	m := &maker{Client: c, last: make([]atomic.Uint64, len(c.Genesis().Markets))}
+	if m.life, err = c.BlocksIn(*timeout); err != nil {
+		return err
+	}
+	now, err := c.Position(ctx)
+	if err != nil {
+		return err
+	}
+	m.height.Store(now.Height)
 	if m.signer, err = findSigner(ctx, c, key); err != nil {
 		return err
 	}
@@ -103,7 +115,8 @@ func run() error {
 		return errors.Join(err, failed)
 	}
 	fmt.Println("all orders are cancelled")
-	return nil
+	_, err = m.signer.Do(leaving, client.CancelAfter(0))
+	return err
 }
 
 // findSigner allows for a key that was just added, or revoked and added again.
@@ -139,6 +152,9 @@ func trySigner(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (*
 
 func (m *maker) quote(ctx context.Context) error {
 	for tick := time.Tick(*every); ctx.Err() == nil; {
+		if _, err := m.signer.Send(ctx, client.CancelAfter(m.height.Load()+m.life)); err != nil {
+			return err
+		}
 		for market := range m.last {
 			m.last[market].CompareAndSwap(0, *start)
 			middle := m.last[market].Load()

@@ -3,34 +3,39 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 type orderCmd struct {
-	Place     orderPlaceCmd     `cmd:"" help:"Place a limit order."`
-	Replace   orderReplaceCmd   `cmd:"" help:"Change an order's price or size."`
-	Cancel    orderCancelCmd    `cmd:"" help:"Cancel an order."`
-	CancelAll orderCancelAllCmd `cmd:"" help:"Cancel all of an account's orders."`
-	List      orderListCmd      `cmd:"" help:"List an account's open orders."`
-	Watch     orderWatchCmd     `cmd:"" help:"Follow every change of an account's orders."`
+	Place       orderPlaceCmd       `cmd:"" help:"Place a limit order or a market order."`
+	Replace     orderReplaceCmd     `cmd:"" help:"Change an order's price or size."`
+	Cancel      orderCancelCmd      `cmd:"" help:"Cancel an order."`
+	CancelAll   orderCancelAllCmd   `cmd:"" help:"Cancel all of an account's orders."`
+	CancelAfter orderCancelAfterCmd `cmd:"" help:"Set a dead man's switch, which ends all of an account's orders unless it is set again."`
+	List        orderListCmd        `cmd:"" help:"List an account's open orders."`
+	Watch       orderWatchCmd       `cmd:"" help:"Follow every change of an account's orders."`
 }
 
 type orderPlaceCmd struct {
 	signerFlags
-	Side   string  `arg:"" enum:"buy,sell" help:"buy or sell."`
-	Size   string  `arg:"" help:"How much of the market's base asset."`
-	Market string  `arg:"" help:"The market's name."`
-	Price  string  `required:"" help:"The worst price that you take, for one unit."`
-	ID     *uint32 `help:"Your number for the order. By default, a random one."`
-	Type   string  `enum:"gtc,ioc,post-only" default:"gtc" help:"Good till cancelled (gtc), immediate or cancel (ioc), or post-only."`
+	Side     string  `arg:"" enum:"buy,sell" help:"buy or sell."`
+	Size     string  `arg:"" help:"How much of the market's base asset."`
+	Market   string  `arg:"" help:"The market's name."`
+	Price    string  `help:"The worst price that you take, for one unit. With --slippage, by default that much worse than the book's best now."`
+	Slippage string  `help:"Make it a market order, which trades only this near to the best price that it finds, such as 0.5%."`
+	Expires  string  `help:"End it after a time, such as 90s or 8h, or with a block, such as block:500."`
+	ID       *uint32 `help:"Your number for the order. By default, a random one."`
+	Type     string  `enum:"gtc,ioc,fok,post-only," default:"" help:"Good till cancelled (gtc), immediate or cancel (ioc), fill or kill (fok), or post-only. By default gtc, or ioc for a market order."`
 }
 
 func (orderPlaceCmd) Help() string {
-	return "Example:\n\n  quayside order place --key carrier.key sell 40 LAX-USD --price 25.50"
+	return "Examples:\n\n  quayside order place --key carrier.key sell 40 LAX-USD --price 25.50\n  quayside order place --key carrier.key buy 40 LAX-USD --slippage 0.5%"
 }
 
 func (o orderPlaceCmd) order(c *client.Client) (order client.Order, err error) {
@@ -39,24 +44,31 @@ func (o orderPlaceCmd) order(c *client.Client) (order client.Order, err error) {
 		order.ID = *o.ID
 	}
 	order.Side = map[string]client.Side{"buy": client.Buy, "sell": client.Sell}[o.Side]
-	order.TimeInForce = map[string]client.TimeInForce{"gtc": client.GoodTillCancelled, "ioc": client.ImmediateOrCancel, "post-only": client.PostOnly}[o.Type]
+	order.TimeInForce = map[string]client.TimeInForce{"ioc": client.ImmediateOrCancel, "fok": client.FillOrKill, "post-only": client.PostOnly}[o.Type]
+	if o.Type == "" && o.Slippage != "" {
+		order.TimeInForce = client.ImmediateOrCancel
+	}
 	if order.Market, err = c.Market(o.Market); err != nil {
 		return order, err
 	}
 	if order.Lots, err = c.ParseLots(order.Market, o.Size); err != nil {
 		return order, err
 	}
-	order.Price, err = c.ParsePrice(order.Market, o.Price)
+	if o.Price != "" {
+		order.Price, err = c.ParsePrice(order.Market, o.Price)
+	} else if o.Slippage == "" {
+		err = errors.New("give --price for a limit order, or --slippage for a market order")
+	}
 	return order, err
 }
 
 func (o orderPlaceCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
-		order, err := o.order(c)
+		op, err := o.op(ctx, c)
 		if err != nil {
-			return usage(err)
+			return err
 		}
-		ops := []client.Op{client.Place(order)}
+		ops := []client.Op{op}
 		tx, err := o.doIf(ctx, out, c, func(key *heldKey) error { return o.takeWaitingID(ctx, c, key, &ops[0]) }, ops...)
 		return reportOrder(out, c, tx, err, "Order %d is posted in block %d.")
 	})
@@ -72,10 +84,16 @@ func (o orderPlaceCmd) takeWaitingID(ctx context.Context, c *client.Client, key 
 		return fmt.Errorf("%w: %w", client.ErrNotTaken, err)
 	}
 	for _, earlier := range waiting {
-		if same := *order; len(earlier.Ops) == 1 {
-			if same.OrderID = earlier.Ops[0].OrderID; same == earlier.Ops[0] {
-				*order = same
-			}
+		same, first := *order, earlier.Ops[0]
+		same.OrderID = first.OrderID
+		if o.Price == "" { // it was read from the book
+			same.Price = first.Price
+		}
+		if same.LastBlock != 0 && first.LastBlock != 0 {
+			same.LastBlock = first.LastBlock
+		}
+		if len(earlier.Ops) == 1 && same == first {
+			*order = same
 		}
 	}
 	return nil
@@ -83,12 +101,13 @@ func (o orderPlaceCmd) takeWaitingID(ctx context.Context, c *client.Client, key 
 
 type orderReplaceCmd struct {
 	signerFlags
-	Market string `arg:"" help:"The market's name."`
-	ID     uint32 `arg:"" help:"The order's number."`
-	Side   string `arg:"" enum:"buy,sell" help:"buy or sell, as before."`
-	Size   string `arg:"" help:"Its new size, with whatever has traded already."`
-	Price  string `required:"" help:"Its new price, or the same."`
-	Type   string `enum:"gtc,post-only" default:"gtc" help:"Good till cancelled (gtc), or post-only."`
+	Market  string `arg:"" help:"The market's name."`
+	ID      uint32 `arg:"" help:"The order's number."`
+	Side    string `arg:"" enum:"buy,sell" help:"buy or sell, as before."`
+	Size    string `arg:"" help:"Its new size, with whatever has traded already."`
+	Price   string `required:"" help:"Its new price, or the same."`
+	Expires string `help:"End it after a time, such as 90s, or with a block, such as block:500. By default, as before."`
+	Type    string `enum:"gtc,post-only" default:"gtc" help:"Good till cancelled (gtc), or post-only."`
 }
 
 func (orderReplaceCmd) Help() string {
@@ -98,11 +117,12 @@ func (orderReplaceCmd) Help() string {
 
 func (o orderReplaceCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
-		order, err := orderPlaceCmd{Side: o.Side, Size: o.Size, Market: o.Market, Price: o.Price, ID: &o.ID, Type: o.Type}.order(c)
+		op, err := orderPlaceCmd{Side: o.Side, Size: o.Size, Market: o.Market, Price: o.Price, Expires: o.Expires, ID: &o.ID, Type: o.Type}.op(ctx, c)
 		if err != nil {
-			return usage(err)
+			return err
 		}
-		tx, err := o.do(ctx, out, c, client.Replace(order))
+		op.Kind = frame.Replace
+		tx, err := o.do(ctx, out, c, op)
 		return reportOrder(out, c, tx, err, "Order %d is replaced, in block %d.")
 	})
 }
@@ -169,6 +189,9 @@ func (o orderListCmd) Run(ctx context.Context, out *Output) error {
 			line := fmt.Sprintf("  order %d: %s", order.Id, describeOrder(c, order.Market, order.Side, order.Lots, order.Price))
 			if order.Filled > 0 {
 				line += fmt.Sprintf(", after %s has traded", c.FormatLots(uint16(order.Market), order.Filled))
+			}
+			if order.LastBlock != 0 {
+				line += fmt.Sprintf(", until block %d", order.LastBlock)
 			}
 			lines = append(lines, line)
 		}

@@ -9,10 +9,12 @@ import (
 )
 
 var whyCancelled = map[string]string{
-	"self_trade": ", since an order of the same account met it",
-	"replaced":   ", and replaced",
-	"revoked":    ", since its key was revoked",
-	"new_grant":  ", since its key has a new limit",
+	"self_trade":   ", since an order of the same account met it",
+	"replaced":     ", and replaced",
+	"revoked":      ", since its key was revoked",
+	"new_grant":    ", since its key has a new limit",
+	"expired":      ", since its last block has come",
+	"cancel_after": ", since the dead man's switch has tripped",
 }
 
 // withEvents puts a line for each event under a heading.
@@ -42,6 +44,9 @@ func describeEvent(c *client.Client, e *api.OrderEvent) string {
 	case "rested":
 		return fmt.Sprintf("order %d: %s rests at %s", e.OrderId, lots, price)
 	case "filled":
+		if e.Fee > 0 {
+			price += ", for a fee of " + c.FormatAmount(uint16(c.Genesis().Markets[e.Market].Quote), e.Fee)
+		}
 		return fmt.Sprintf("order %d: traded %s at %s", e.OrderId, lots, price)
 	case "reduced":
 		return fmt.Sprintf("order %d: %s is taken off, and the rest keeps its place at %s", e.OrderId, lots, price)

@@ -220,26 +220,28 @@ func sequence(ctx context.Context, out *Output, c *client.Client, key *heldKey, 
 }
 
 var remedies = map[string]string{
-	"insufficient_funds": "the available balance does not cover it; see `quayside balance`",
+	"insufficient_funds": "the available balance does not cover it, with any trading fee; see `quayside balance`",
 	"no_such_account":    "check the account's number",
 	"similar_reference":  "it came after this command's check; give the command again to see it",
 	"no_such_order":      "it has been filled or cancelled, or was never placed",
 	"duplicate_order":    "an open order has that --id",
 	"would_cross":        "a post-only order may not trade at once",
-	"unfilled":           "no other account had anything on offer at that price",
+	"unfilled":           "no other account had anything on offer at that price, or for a fill-or-kill order enough",
+	"switch_tripped":     "the account's dead man's switch has tripped; set it again, or to never, with `quayside order cancel-after`",
 	"not_allowed":        "this key can only trade",
-	"reopening":          "after an upgrade, no order may trade until everyone has had time to cancel",
+	"reopening":          "after a pause or an outage, no order may trade until everyone has had time to cancel",
 	"bad_address":        "nobody can own that address",
 	"no_grant":           "this key has no limit for that market, so it may not trade there; its owner can give it one with `quayside key limit`",
 	"over_budget":        "the order could lose more than is left of this key's limit; see `quayside key list`",
 	"over_position":      "the order could take this key past the position that it may hold; see `quayside key list`",
+	"cut_short":          "it would have had to meet too many orders, so nothing has traded",
 	"own_key":            "a key cannot revoke itself",
 }
 
-// failure explains the first operation that did nothing. An order that was cut short has traded, so it is no failure.
+// failure explains the first operation that did nothing. An order that was cut short may have traded, so it is no failure, unless it is fill-or-kill.
 func failure(ctx context.Context, c *client.Client, tx *api.Transaction) error {
 	failed, ok := errors.AsType[*client.OutcomeError](client.Failure(tx))
-	if !ok || failed.Outcome == "cut_short" {
+	if !ok || failed.Outcome == "cut_short" && tx.Operations[0].TimeInForce != client.FillOrKill.String() {
 		return nil
 	}
 	remedy := remedies[failed.Outcome]

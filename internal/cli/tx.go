@@ -87,13 +87,21 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 	case op.Kind == "withdraw":
 		return fmt.Sprintf("withdrawal of %s to %s", amount, checksummed(op.PublicKey))
 	case op.Kind == "place_order" && known:
-		return fmt.Sprintf("order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), op.TimeInForce)
+		return fmt.Sprintf("order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), describeTerms(op))
 	case op.Kind == "replace" && known:
-		return fmt.Sprintf("replace order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), op.TimeInForce)
+		return fmt.Sprintf("replace order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), describeTerms(op))
 	case op.Kind == "grant" && known:
 		m, market := g.Markets[op.Market], uint16(op.Market)
 		return fmt.Sprintf("let key %d lose %s in %s, against a price of %s, with a position of up to %s",
 			op.Key, c.FormatAmount(m.Quote, op.Amount), m.Name, c.FormatPrice(market, op.Price), c.FormatLots(market, op.Lots))
+	case op.Kind == "cancel_after" && op.LastBlock == 0:
+		return "turn the dead man's switch off"
+	case op.Kind == "cancel_after":
+		return fmt.Sprintf("end all orders with block %d", op.LastBlock)
+	case op.Kind == "remove_ended" && known:
+		return fmt.Sprintf("remove ended order %d of account %d in %s", op.OrderId, op.To, g.Markets[op.Market].Name)
+	case op.Kind == "collect_fees" && known:
+		return "collect the fees of " + g.Markets[op.Market].Name
 	case op.Kind == "sweep":
 		return fmt.Sprintf("sweep ended orders, for key %d", op.Key)
 	case op.Kind == "cancel" && known:
@@ -104,4 +112,14 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 		return fmt.Sprintf("revoke key %d", op.Key)
 	}
 	return strings.TrimSpace(strings.ReplaceAll(op.Kind, "_", " ") + " " + checksummed(op.PublicKey))
+}
+
+func describeTerms(order *api.Operation) string {
+	switch {
+	case order.Slippage != nil:
+		return fmt.Sprintf("%s, within %s%% of the best price", order.TimeInForce, basisPoint.Plain(uint64(*order.Slippage)))
+	case order.LastBlock != 0:
+		return fmt.Sprintf("%s, until block %d", order.TimeInForce, order.LastBlock)
+	}
+	return order.TimeInForce
 }

@@ -21,9 +21,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
-| [RU83](RU83-an-old-revocation-left-orders-live.md) | a key that was revoked under edition 1 keeps its orders through the upgrade | open |
-| [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | open |
-| [RU85](RU85-ended-orders-stay-in-the-book.md) | ended orders stay in the book until they are swept | open |
+| [RU83](RU83-an-old-revocation-left-orders-live.md) | a key that was revoked under edition 1 keeps its orders through the upgrade | fixed |
+| [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | fixed |
+| [RU85](RU85-ended-orders-stay-in-the-book.md) | ended orders stay in the book until they are swept | fixed |
 | [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
 | [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
 | [UP84](UP84-retired-keys-forge-their-own-time.md) | retired keys can forge a proof of their own time | partly fixed |

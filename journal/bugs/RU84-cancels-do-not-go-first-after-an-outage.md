@@ -1,9 +1,21 @@
 # RU84: cancels do not go first after the sequencers were down, or the ledger halted
 
-Status: open
+Status: fixed
 
 **How it shows.** Every sequencer is down, or the ledger halts and goes on with no act. Quotes go stale meanwhile, and the first orders afterwards can take them ahead of their cancels.
 
-**Why it stays.** The ledger queues the frame that lets cancels go first only after stops that its state shows, as in [RU81](RU81-a-forced-order-took-stranded-quotes.md). It has no clock, and blocks with no chunk look the same on an idle chain.
+**Cause.** The ledger queues the frame that lets cancels go first only after stops that its state shows, as in [RU81](RU81-a-forced-order-took-stranded-quotes.md).
 
-**Test.** `ledger.TestCancelsGoFirstAfterTheSequencersWereDown` is expected to fail. It posts a chunk after a long run of blocks with none. No test covers the halt.
+**Fix.** The leader writes the time in the Raft log while it takes transactions. After a gap of 10 s, it or its successor posts `hold_trading` ahead of the first new transaction, and `resume_trading` 10 s later. Meanwhile it asks for no forced order from the inbox.
+
+**Rejected.**
+
+- *The ledger counts blocks with no chunk, or reads its headers' times.* An idle chain looks the same, so the first order after a quiet minute would be refused. Heartbeat chunks would mend that, at a sync on every validator for each.
+  The ledger's frame would also go ahead of chunks that were accepted before the outage, and undo their provisional fills. Only the log knows where the gap is.
+- *The sequencer refuses orders for a while.* A key's cancel would wait behind its refused order.
+- *The hold covers forced orders.* The operator could then censor them for good.
+- *The hold names its last block.* The preview would be wrong about orders near that block. Two operations have an exact place.
+
+**Left.** A forced order that falls due during the outage or the hold trades, as it must with the operator gone. A forced cancel or a dead man's switch guards against that.
+
+**Test.** `sequencer.TestCancelsGoFirstAfterAnOutage` has both outages on real nodes, with a forced order too, and an idle chain that must not hold. It replaces `ledger.TestCancelsGoFirstAfterTheSequencersWereDown`, which asked for the first rejected design.

@@ -1,9 +1,12 @@
 # RU85: ended orders stay in the book until they are swept
 
-Status: open
+Status: fixed
 
 **How it shows.** A revocation answers `more`. The orders that it has ended still show in `ListOrders` and the book, unmarked. Over 511 of them at the best price leave a taker `cut_short`. None of them trades.
 
-**Why it stays.** A revocation [ends any number of orders at once](MK60-a-revoked-keys-orders-traded.md), but removing each takes work, and an operation's work is bounded. Reads show the book as it is stored.
+**Cause.** A revocation [ends any number of orders at once](MK60-a-revoked-keys-orders-traded.md), but removing each takes work, and an operation's work is bounded. Reads showed the book as it is stored, and only the owner could sweep.
 
-**Test.** `exchange.TestEndedOrdersAreNotListed` and `TestATakerGetsPastEndedOrders` are expected to fail.
+**Fix.** The sequencer removes ended orders unasked, anybody else may, and reads and feeds leave them out meanwhile: see [ended-orders](../ended-orders.md).
+
+**Test.** `exchange.TestEndedOrdersAreNotListed` and `TestATakerGetsPastEndedOrders`, which now read as a verifier does and sweep as a sequencer does.
+`sequencer.TestATakerGetsPastAnyWallOfEndedOrders` and `verifier.TestNoReadOrFeedShowsAnEndedOrderWithTheOperatorGone` show that the nodes do so.

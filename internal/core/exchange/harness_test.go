@@ -123,7 +123,7 @@ func (x *venue) audit() {
 		held := make([]uint64, setup.Assets)
 		for _, o := range orders {
 			if m := setup.Markets[o.Market]; o.Side == frame.Buy {
-				held[m.Quote] += o.Lots * o.Price * m.Tick
+				held[m.Quote] += o.Lots * (o.Price*m.Tick + (o.Price*m.Tick*uint64(o.FeeRate)+frame.FeeScale-1)/frame.FeeScale)
 			} else {
 				held[m.Base] += o.Lots * m.Lot
 			}
@@ -135,6 +135,9 @@ func (x *venue) audit() {
 			require.GreaterOrEqual(x.t, sums[asset]+b.Total(), max(sums[asset], b.Available), "a balance wrapped")
 			sums[asset] += b.Total()
 		}
+	}
+	for number, m := range setup.Markets {
+		sums[m.Quote] += x.MarketFees(uint16(number)).Gathered
 	}
 	sums[exchange.FeeAsset] += x.burned
 	require.Equal(x.t, x.Totals(), sums)

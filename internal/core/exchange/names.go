@@ -64,6 +64,7 @@ const (
 	NoGrant            = events.NoGrant
 	OverPosition       = events.OverPosition
 	OverBudget         = events.OverBudget
+	SwitchTripped      = events.SwitchTripped
 	Outcomes           = events.Outcomes
 	Executed           = events.Executed
 	SequenceUsed       = events.SequenceUsed
@@ -83,6 +84,9 @@ const (
 	ByReplacement      = events.ByReplacement
 	ByRevocation       = events.ByRevocation
 	ByNewGrant         = events.ByNewGrant
+	ByExpiry           = events.ByExpiry
+	BySwitch           = events.BySwitch
+	ByTradingFee       = events.ByTradingFee
 	Credited           = events.Credited
 	Debited            = events.Debited
 	Filled             = events.Filled
@@ -137,6 +141,9 @@ type (
 	Balance       = rules.Balance
 	Grant         = rules.Grant
 	Usage         = rules.Usage
+	Finder        = rules.Finder
+	EndedOrder    = rules.EndedOrder
+	MarketFees    = rules.MarketFees
 	ProvedCell    = rules.ProvedCell
 	Payment       = rules.Payment
 	Remembered    = rules.Remembered
@@ -164,6 +171,7 @@ const (
 	WithdrawWork        = rules.WithdrawWork
 	ReplaceWork         = rules.ReplaceWork
 	GrantWork           = rules.GrantWork
+	RemoveWork          = rules.RemoveWork
 	YoungKeyWork        = rules.YoungKeyWork
 	NearTicks           = rules.NearTicks
 	UnitInstructions    = rules.UnitInstructions

@@ -28,6 +28,7 @@ func TestTwoStolenKeysLoseNoMoreThanTheirGrantsAndNothingOnceRevoked(t *testing.
 			p.First = true
 			return x.apply(p)
 		}
+		x.setFees(uint16(seed%2)*frame.MaxFeeRate, uint16(seed%3)*frame.MaxFeeRate/2)
 		x.expect(exchange.OK, 1, addKey(true), addKey(true))
 		var allowed, lost int64
 		for n := range steps {

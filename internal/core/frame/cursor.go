@@ -19,6 +19,8 @@ const (
 	flawLastBlock
 	flawFee
 	flawAliases
+	flawOptions
+	flawBlock
 	flawWide
 )
 
@@ -122,7 +124,9 @@ func (c *cursor) body(tx *Entry) {
 			}
 		case PlaceOrder:
 			tx.Orders++
-		case Replace, Sweep:
+		case RemoveEnded:
+			tx.Removals++
+		case Replace, Sweep, CollectFees:
 			tx.Replacements++
 		case Grant:
 			tx.Grants++
@@ -135,6 +139,12 @@ func (c *cursor) body(tx *Entry) {
 		case CancelAll:
 			tx.CancelAlls++
 		default:
+		}
+		if op.LastBlock != 0 {
+			op.LastBlock = 0
+			if op.Places() {
+				tx.Expiring++
+			}
 		}
 	}
 	tx.End = c.at

@@ -23,7 +23,7 @@ func (op *Op) subject() uint16 {
 	switch op.Kind {
 	case Transfer, Withdraw:
 		return op.Asset
-	case PlaceOrder, Replace, Cancel, CancelAll, Grant:
+	case PlaceOrder, Replace, Cancel, CancelAll, Grant, RemoveEnded, CollectFees:
 		return op.Market
 	default:
 		return 0

@@ -8,7 +8,7 @@ type OpKind uint8
 // The operations, with the fields of [Op] that each uses, in their order on the wire.
 const (
 	Transfer    OpKind = 1 // Asset, Account, Amount, and any Reference and Aliases
-	PlaceOrder  OpKind = 2 // Side, TimeInForce (in the tag); Market, OrderID, Price, Lots
+	PlaceOrder  OpKind = 2 // Side, TimeInForce (in the tag); Market, OrderID, Price, Lots, and any LastBlock or Slippage
 	Cancel      OpKind = 3 // Market, OrderID
 	CancelAll   OpKind = 4 // Market, which may be AllMarkets
 	Withdraw    OpKind = 5 // Asset, PublicKey (the ledger address), Amount
@@ -18,9 +18,17 @@ const (
 
 	// From edition 2. Kinds 9 and 10 are the tags of a last block and a salt.
 
-	Replace OpKind = 11 // as PlaceOrder, but not ImmediateOrCancel; Lots includes what has been filled
-	Grant   OpKind = 12 // Market, Key, Price, Lots (the position), Amount (the loss), MaxFee (the crowd fees)
-	Sweep   OpKind = 13 // Key
+	Replace     OpKind = 11 // as PlaceOrder, but not ImmediateOrCancel; Lots includes what has been filled
+	Grant       OpKind = 12 // Market, Key, Price, Lots (the position), Amount (the loss), MaxFee (the crowd fees)
+	Sweep       OpKind = 13 // Key
+	CancelAfter OpKind = 14 // LastBlock, or 0 to turn the dead man's switch off
+
+	// These share kind 15 and differ in their flags, so each one's number is its whole tag.
+
+	RemoveEnded   OpKind = 0x0f // Market, Account, OrderID
+	CollectFees   OpKind = 0x1f // Market
+	HoldTrading   OpKind = 0x2f // only for the operator
+	ResumeTrading OpKind = 0x3f // likewise
 )
 
 // Side says whether an order buys or sells its market's base asset.
@@ -43,6 +51,7 @@ const (
 	GoodTillCancelled TimeInForce = 0 // the remainder rests
 	ImmediateOrCancel TimeInForce = 1 // the remainder is dropped
 	PostOnly          TimeInForce = 2 // it rests whole, or is refused if it would trade
+	FillOrKill        TimeInForce = 3 // all of it trades at once, or none; from edition 2
 )
 
 // Op is one operation. Fields that its Kind does not use are zero when decoded
@@ -51,18 +60,21 @@ type Op struct {
 	Kind        OpKind
 	Side        Side
 	TimeInForce TimeInForce
-	TradeOnly   bool // the added key may place and cancel orders, and nothing else
-	NoLimit     bool // and needs no grant for that
+	AtMarket    bool   // the order trades only within Slippage of the best price that it finds, and never beyond Price
+	Slippage    uint16 // in parts of SlippageScale
+	TradeOnly   bool   // the added key may place and cancel orders, and nothing else
+	NoLimit     bool   // and needs no grant for that
 	Asset       uint16
 	Market      uint16
 	Reference   Reference // the rules refuse a second transfer from one account with the same
 	OrderID     uint32    // the client's name for an order, unique among its open orders in Market
-	Account     uint64    // the receiver
+	Account     uint64    // the receiver, or an ended order's owner
 	Key         uint64    // an index in the key table
 	Amount      uint64    // in the asset's smallest unit
 	MaxFee      uint64    // what the added key may cost, if that is over the usual fee
 	Price       uint64    // in ticks
 	Lots        uint64
+	LastBlock   uint64 // the last in which the order, or the account's orders, may trade; below 2^32, and 0 for none
 	PublicKey   [32]byte
 	Aliases     Aliases // only with a Reference
 }
@@ -95,24 +107,20 @@ const (
 	unlimitedKey = 4
 )
 
-// invalidFlags is a value that no order may carry. A side or time in force
-// that is out of range encodes to it, so it cannot pass for a different order.
-const invalidFlags = tagFlags
-
 func (op *Op) tag(more bool) byte {
 	var flags byte
 	switch {
-	case op.Kind > RevokeKey && op.Kind < Replace || op.Kind > Sweep:
+	case op.Kind > RevokeKey && op.Kind < Replace || op.Kind > RemoveEnded && op.Kind&tagKind != RemoveEnded || op.Kind > ResumeTrading:
 		return 0
 	case op.Kind == Transfer:
 		flags = op.Reference.form
 		if op.Aliases.Count > 0 {
 			flags |= withAliases
 		}
-	case op.Places() && (op.Side > Sell || op.TimeInForce > PostOnly):
-		flags = invalidFlags
+	case op.Places() && (op.Side > Sell || op.TimeInForce > FillOrKill):
+		return 0 // so that it cannot pass for a different order
 	case op.Places():
-		flags = byte(op.TimeInForce)<<1 | byte(op.Side)
+		flags = op.orderFlags()
 	case op.Kind == AddKey:
 		if op.TradeOnly {
 			flags = tradingKey
@@ -141,7 +149,7 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 	case PlaceOrder, Replace:
 		dst = binary.AppendUvarint(append(dst, byte(op.Market)), uint64(op.OrderID))
 		dst = binary.AppendUvarint(dst, op.Price)
-		dst = binary.AppendUvarint(dst, op.Lots)
+		dst = appendOptions(binary.AppendUvarint(dst, op.Lots), op)
 	case Cancel:
 		dst = binary.AppendUvarint(append(dst, byte(op.Market)), uint64(op.OrderID))
 	case CancelAll:
@@ -160,6 +168,13 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 		dst = binary.AppendUvarint(append(dst, byte(op.Market)), op.Key)
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, op.Price), op.Lots)
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, op.Amount), op.MaxFee)
+	case CancelAfter:
+		dst = binary.AppendUvarint(dst, op.LastBlock)
+	case RemoveEnded:
+		dst = binary.AppendUvarint(append(dst, byte(op.Market)), op.Account)
+		dst = binary.AppendUvarint(dst, uint64(op.OrderID))
+	case CollectFees:
+		dst = append(dst, byte(op.Market))
 	}
 	return dst
 }
@@ -186,10 +201,13 @@ func (c *cursor) op(op *Op) (more bool) {
 			}
 		}
 	case PlaceOrder, Replace:
-		maxFlags = byte(PostOnly)<<1 | byte(Sell)
+		maxFlags = tagFlags
 		op.Side, op.TimeInForce = Side(flags&1), TimeInForce(flags>>1)
 		op.Market, op.OrderID, op.Price, op.Lots = c.number(), c.uvarint32(), c.uvarint(), c.uvarint()
-		if op.Kind == Replace && op.TimeInForce == ImmediateOrCancel {
+		if flags&withOptions == withOptions {
+			c.options(op)
+		}
+		if op.Kind == Replace && !op.TimeInForce.Rests() {
 			c.fail(flawFlags)
 		}
 	case Cancel:
@@ -217,6 +235,16 @@ func (c *cursor) op(op *Op) (more bool) {
 	case Grant:
 		op.Market, op.Key, op.Price = c.number(), c.uvarint(), c.uvarint()
 		op.Lots, op.Amount, op.MaxFee = c.uvarint(), c.uvarint(), c.uvarint()
+	case CancelAfter:
+		op.LastBlock = c.block()
+	case RemoveEnded:
+		maxFlags, op.Kind = byte(ResumeTrading>>tagFlagsShift), OpKind(tag&^tagMore)
+		if op.Kind <= CollectFees {
+			op.Market = c.number()
+		}
+		if op.Kind == RemoveEnded {
+			op.Account, op.OrderID = c.uvarint(), c.uvarint32()
+		}
 	default:
 		c.fail(flawKind)
 	}

@@ -17,11 +17,13 @@ type Entry struct {
 // once, from ledger block n on, and until the key uses a higher one. So only the ledger is needed to choose it.
 const Dated = 1 << 63
 
-// Counts sorts a transaction's operations by what they cost. The others are transfers with no reference.
+// Counts sorts a transaction's operations by what they cost. The others cost what a transfer with no reference does.
 type Counts struct {
 	Orders, Cancels, CancelAlls uint16
 	Revocations, Grants         uint16
-	Replacements                uint16 // and sweeps
+	Replacements                uint16 // and sweeps, and collections of fees
+	Removals                    uint16
+	Expiring                    uint16 // of the orders and replacements, those that name a last block
 	References                  uint16 // transfers that have one
 	Aliases                     uint16 // of all those
 	PublicKeys                  uint16 // withdrawals, new accounts and new keys

@@ -14,13 +14,16 @@ func name[T ~uint8](value T, names ...string) string {
 }
 
 func (k OpKind) String() string {
+	if k&tagKind == RemoveEnded && k <= ResumeTrading {
+		return name(k>>tagFlagsShift, "remove_ended", "collect_fees", "hold_trading", "resume_trading")
+	}
 	return name(k, "", "transfer", "place_order", "cancel", "cancel_all", "withdraw", "open_account", "add_key", "revoke_key",
-		"", "", "replace", "grant", "sweep")
+		"", "", "replace", "grant", "sweep", "cancel_after")
 }
 
 func (s Side) String() string { return name(s, "buy", "sell") }
 
-func (t TimeInForce) String() string { return name(t, "gtc", "ioc", "post_only") }
+func (t TimeInForce) String() string { return name(t, "gtc", "ioc", "post_only", "fok") }
 
 func (k Kind) String() string { return name(k, "sequenced", "deposit", "forced") }
 
@@ -37,6 +40,8 @@ func (f flaw) String() string {
 		"the last block is 0",
 		"a key's highest fee is 0",
 		fmt.Sprintf("a transfer does not have 1 to %d aliases", MaxAliases),
+		fmt.Sprintf("an order's options are not valid: only one that may rest has a last block, and only one that may not has a slippage, of up to %d", SlippageScale),
+		"the last block of an order or of a dead man's switch passes 32 bits",
 		"an operation has a high byte that it does not need")
 }
 

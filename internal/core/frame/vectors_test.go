@@ -95,11 +95,20 @@ func describe(op frame.Op) map[string]any {
 		frame.AddKey:      {"publicKey": key, "tradeOnly": op.TradeOnly},
 		frame.RevokeKey:   {"key": decimal(op.Key)},
 		frame.Sweep:       {"key": decimal(op.Key)},
+		frame.CancelAfter: {"lastBlock": decimal(op.LastBlock)},
+		frame.RemoveEnded: {"account": decimal(op.Account), "market": op.Market, "orderId": op.OrderID},
+		frame.CollectFees: {"market": op.Market},
 		frame.Grant: {
 			"market": op.Market, "key": decimal(op.Key), "price": decimal(op.Price),
 			"maxLots": decimal(op.Lots), "maxLoss": decimal(op.Amount), "maxFees": decimal(op.MaxFee),
 		},
 	}[op.Kind]
+	if op.LastBlock != 0 {
+		fields["lastBlock"] = decimal(op.LastBlock)
+	}
+	if op.AtMarket {
+		fields["slippageBps"] = op.Slippage
+	}
 	if op.NoLimit {
 		fields["noLimit"] = true
 	}
@@ -184,6 +193,14 @@ func buildVectors() vectors {
 	v.Edition2 = []txVector{
 		sign("replacements", sequenced, 7, 3, 500, frame.Op{Kind: frame.Replace, Market: 3, OrderID: 128, Price: 1251, Lots: 30},
 			frame.Op{Kind: frame.Replace, Side: frame.Sell, TimeInForce: frame.PostOnly, Market: 3, OrderID: 129, Price: 1253, Lots: 30}),
+		sign("orders with options", sequenced, 7, 4, 500,
+			frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.FillOrKill, Market: 3, OrderID: 1, Price: 1251, Lots: 30},
+			frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, TimeInForce: frame.ImmediateOrCancel, Market: 3, OrderID: 2, Price: 1200, Lots: 30, AtMarket: true, Slippage: 150},
+			frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.FillOrKill, Market: 3, OrderID: 3, Price: 1300, Lots: 30, AtMarket: true},
+			frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.PostOnly, Market: 3, OrderID: 4, Price: 1240, Lots: 30, LastBlock: 900},
+			frame.Op{Kind: frame.Replace, Market: 3, OrderID: 4, Price: 1241, Lots: 30, LastBlock: 1<<32 - 1}),
+		sign("a dead man's switch, and tending a book", sequenced, 7, 5, 0, frame.Op{Kind: frame.CancelAfter, LastBlock: 515}, frame.Op{Kind: frame.CancelAfter},
+			frame.Op{Kind: frame.RemoveEnded, Market: 3, Account: 300, OrderID: 128}, frame.Op{Kind: frame.CollectFees, Market: 3}),
 		sign("a grant and a sweep", sequenced, 7, 6, 0,
 			frame.Op{Kind: frame.Grant, Market: 3, Key: 300, Price: 1250, Lots: 400, Amount: most, MaxFee: 20}, frame.Op{Kind: frame.Sweep, Key: 300}),
 		sign("a trading key with no limit", sequenced, 7, 6, 0, frame.Op{Kind: frame.AddKey, PublicKey: public, TradeOnly: true, NoLimit: true}),

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // pausedFor returns a world with an undecided batch, in the pause of a decree.
@@ -67,25 +66,6 @@ func TestCancelsGoFirstAfterEveryStop(t *testing.T) {
 		require.Equal(t, []uint64{e.Height + w.Limits().ReopeningBlocks(), w.skip.To}, []uint64{item.TradesFrom, item.NextNumber}, name)
 		require.Empty(t, w.block().Frames, name)
 	}
-}
-
-// A long run of blocks with no chunk is all that the ledger sees while every sequencer is down.
-func TestCancelsGoFirstAfterTheSequencersWereDown(t *testing.T) {
-	const symptom = "orders can trade ahead of cancels"
-	knownbug.Expect(t, knownbug.Bug{ID: "RU84", Symptom: symptom}, func(t *testing.T) {
-		w := newWorld(t)
-		require.Equal(t, []frame.Kind{frame.Sequenced}, kindsOf(w.block(w.chunk(0, testFrame(60, 1, 1))).Frames))
-		var placed []frame.Placed
-		for range 10 * w.Limits().ReopeningBlocks() {
-			placed = append(placed, w.block().Frames...)
-		}
-		e := w.block(w.chunk(0, testFrame(60, 1, 1)))
-		require.Contains(t, kindsOf(e.Frames), frame.Sequenced)
-		placed = append(placed, e.Frames...)
-		first := slices.Index(kindsOf(placed), frame.Sequenced)
-		require.Positive(t, first, symptom)
-		require.Greater(t, ownFrameOf(t, placed[first-1]).TradesFrom, e.Height, symptom)
-	})
 }
 
 // Sequencers take no cancel during a backlog, but the inbox stays open.

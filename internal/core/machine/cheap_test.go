@@ -99,6 +99,7 @@ func TestHeaviestOrdersThatJoinAQueueFitTheStepLimit(t *testing.T) {
 		t.Run(fmt.Sprint("under grants: ", granted), func(t *testing.T) {
 			x, txs := squeezed(withKeys, func(x *venue) [][]frame.Op {
 				var ops []frame.Op
+				x.chargeFees()
 				for digit := range 8 { // they are all worse, so the price is the best
 					ops = append(ops, buy(uint32(digit), price-1<<(4*digit)))
 				}

@@ -14,21 +14,26 @@ import (
 	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
 )
 
-// deal runs replacements, grants and revocations natively, in the guest and in the model. Odd seeds begin on edition 1.
+// deal runs every kind of order, grants, revocations and the operator's frames natively, in the guest and in the model. Odd seeds begin on edition 1.
 // Frames often have too little work, so that ended orders stay in the books.
 func deal(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 	setup := testSetup(exchange.Room{NewKeys: 200, Orders: 60, CrowdFee: 5, Outbox: 1})
 	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = exchange.Edition-uint32(seed%2), 2, 24
 	x, random := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 3)), rand.New(rand.NewPCG(seed, 1))
 	view := exchange.NewView(x.host.State)
+	var finder exchange.Finder
 	for n := range frames {
-		index, ops := workload.Dealing{Random: random, View: view, PublicKey: publicKey(0)}.Next()
+		dealing := workload.Dealing{Random: random, View: view, PublicKey: publicKey(0), Height: uint64(n + 1)}
+		index, ops := dealing.Next()
 		key, _ := view.Key(index)
 		p := frame.Placed{First: true, Height: uint64(n + 1)}
 		switch roll := random.IntN(10); {
 		case n == frames/4:
 			item := frame.UpgradeItem{Image: Editions()[exchange.Edition].Hash(), TradesFrom: p.Height + 5, DayBlocks: 2, ReferenceRoom: 24}
 			p.Kind, p.Bytes = frame.Upgrade, item.Append(nil)
+		case random.IntN(12) == 0:
+			tx := frame.OperatorTx(0, []frame.Op{dealing.Operators(), dealing.Operators(), ops[0]})
+			p.Bytes = frame.AppendFrame(nil, [][]byte{tx}, new([frame.ScalarSize]byte), random.Uint32N(200))
 		case roll == 0:
 			number := frame.Dated + p.Height + 1 - random.Uint64N(20)
 			p.Kind, p.Bytes = frame.Forced, frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, index, number, ops)
@@ -38,10 +43,31 @@ func deal(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 			p.Bytes = aggregate([][]byte{tx}, [][32]byte{publicKey(0)}, exchange.FixedWork(&entry)+random.Uint32N(1<<roll))
 		}
 		x.add(p, true)
+		x.requireFinds(t, &finder, p.Height)
 	}
 	_, did := x.replay(t)
 	requireModelAgrees(t, setup, x)
 	return did
+}
+
+// requireFinds checks that a finder which has followed the chain names just the orders that the rules would let anybody remove.
+func (x *venue) requireFinds(t *testing.T, finder *exchange.Finder, height uint64) {
+	view, trial := exchange.NewView(x.host.State), exchange.NewHost(x.host.State.Clone())
+	defer trial.State.Release()
+	var found, removed []exchange.Order
+	for o := range finder.Ended(view.View, height) {
+		found = append(found, o.Order)
+	}
+	for account := range view.AccountCount() {
+		for _, o := range view.Orders(account, frame.AllMarkets) {
+			remove := frame.Op{Kind: frame.RemoveEnded, Account: account, Market: o.Market, OrderID: o.ID}
+			trial.ExecuteTx(new(must(frame.ParseTx(frame.OperatorTx(0, []frame.Op{remove})))), height)
+			if _, stays := exchange.NewView(trial.State).Order(account, o.Market, o.ID); !stays {
+				removed = append(removed, o)
+			}
+		}
+	}
+	require.ElementsMatch(t, removed, found, "after block %d", height)
 }
 
 func TestGuestNativeAndModelAgreeOnDealing(t *testing.T) {
@@ -51,10 +77,12 @@ func TestGuestNativeAndModelAgreeOnDealing(t *testing.T) {
 		did := deal(t, seed, 1200)
 		outcomes, events = append(outcomes, did.Outcomes...), append(events, did.Events...)
 	}
-	require.Subset(t, outcomes, []exchange.Outcome{exchange.NoGrant, exchange.OverPosition, exchange.OverBudget, exchange.More, exchange.StateFull})
+	require.Subset(t, outcomes, []exchange.Outcome{exchange.NoGrant, exchange.OverPosition, exchange.OverBudget, exchange.More, exchange.StateFull,
+		exchange.Expired, exchange.SwitchTripped})
 	for _, want := range []exchange.Event{
 		{Kind: exchange.Reduced}, {Kind: exchange.Dropped}, {Kind: exchange.Cancelled, Reason: exchange.ByReplacement},
 		{Kind: exchange.Cancelled, Reason: exchange.ByRevocation}, {Kind: exchange.Cancelled, Reason: exchange.ByNewGrant},
+		{Kind: exchange.Cancelled, Reason: exchange.ByExpiry}, {Kind: exchange.Cancelled, Reason: exchange.BySwitch},
 	} {
 		require.True(t, slices.ContainsFunc(events, func(e exchange.Event) bool { return e.Kind == want.Kind && e.Reason == want.Reason }), "%+v", want)
 	}
@@ -114,7 +142,13 @@ func replacing(op frame.Op, price uint64) frame.Op {
 }
 
 // underWay makes it as if an account's sweep had run out of work.
-func (x *venue) underWay(account uint64) { x.put(state.At(13, account/8), int(account%8)*8+4, 1<<8) }
+func (x *venue) underWay(account uint64) { x.put(state.At(13, account/4), int(account%4)*16+4, 1<<16) }
+
+// chargeFees gives the deep market the highest rates.
+func (x *venue) chargeFees() {
+	const markets, rates = 256, 28
+	x.put(markets+deepMarket, rates, frame.MaxFeeRate<<16|frame.MaxFeeRate)
+}
 
 // heavyDealing is heavyFrames for what edition 2 adds.
 var heavyDealing = map[string]func(*venue) [][]frame.Op{
@@ -127,6 +161,7 @@ var heavyDealing = map[string]func(*venue) [][]frame.Op{
 		txs := x.deepBids()
 		x.deepGrants(first(frame.MaxSignatures)...)
 		for account, ops := range txs {
+			ops[0].LastBlock = 1
 			x.forced(uint64(account), ops)
 		}
 		return fill(1, always(frame.Op{Kind: frame.Cancel}))
@@ -177,6 +212,33 @@ var heavyDealing = map[string]func(*venue) [][]frame.Op{
 	"revocations that end none": func(x *venue) [][]frame.Op {
 		return fill(frame.MaxOps, func(n int) frame.Op { return frame.Op{Kind: frame.RevokeKey, Key: x.addBot(uint64(n / frame.MaxOps))} })
 	},
+	"expiring orders under grants": func(x *venue) [][]frame.Op {
+		txs := x.deepBids()
+		x.deepGrants(first(frame.MaxSignatures)...)
+		for _, ops := range txs {
+			ops[0].LastBlock = 1
+		}
+		return txs
+	},
+	"removals of ended orders": func(x *venue) [][]frame.Op {
+		txs := x.deepBids()
+		x.deepGrants(first(frame.MaxSignatures)...)
+		for account, ops := range txs {
+			ops[0].LastBlock = 1
+			x.forced(uint64(account), ops)
+		}
+		x.height = 1
+		return fill(1, func(n int) frame.Op { return frame.Op{Kind: frame.RemoveEnded, Account: uint64(n)} })
+	},
+	"fill-or-kill market orders": func(x *venue) [][]frame.Op {
+		x.deepBook()
+		order := sweep
+		order.TimeInForce, order.Lots = frame.FillOrKill, fillsPerSweep/2
+		atMarket := order
+		atMarket.AtMarket, atMarket.Slippage = true, frame.SlippageScale
+		return [][]frame.Op{{order}, {atMarket}}
+	},
+	"dead man's switches": func(*venue) [][]frame.Op { return fill(8, always(frame.Op{Kind: frame.CancelAfter, LastBlock: 1})) },
 	"new grants": func(x *venue) [][]frame.Op {
 		return fill(1, func(n int) frame.Op { return grantOf(x.addBot(uint64(n))) })
 	},
@@ -219,6 +281,7 @@ func TestHeaviestDealingFitsTheStepLimit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			x := withOneKey(heavyAccounts)
+			x.chargeFees()
 			txs := prepare(x)
 			x.host.NewBlock() // no key is young
 			full, idle, did := x.weigh(t, txs, 0)
@@ -226,4 +289,22 @@ func TestHeaviestDealingFitsTheStepLimit(t *testing.T) {
 			requireFits(t, full, idle)
 		})
 	}
+}
+
+// Each such order's account is searched for a revoked key.
+func TestHeaviestFillsOfOrdersFromEdition1FitTheStepLimit(t *testing.T) {
+	const addedKeys = 7
+	setup := testSetup(exchange.DefaultRoom())
+	setup.Edition = 1
+	x := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, heavyAccounts))
+	for n := range uint64(fullTxs * fillsPerSweep) {
+		x.forced(makersFrom+4*n, slices.Repeat([]frame.Op{{Kind: frame.AddKey, PublicKey: publicKey(0)}}, addedKeys))
+	}
+	x.deepBook()
+	item := frame.UpgradeItem{Image: Editions()[exchange.Edition].Hash(), DayBlocks: 1, ReferenceRoom: 1}
+	x.host.Apply(frame.Placed{Kind: frame.Upgrade, First: true, Bytes: item.Append(nil)}, true)
+	x.chargeFees()
+	full, idle, did := x.weigh(t, slices.Repeat([][]frame.Op{{sweep}}, fullTxs), 0)
+	require.Equal(t, exchange.Filled, did.Events[0].Kind)
+	requireFits(t, full, idle)
 }

@@ -158,7 +158,7 @@ func TestGuestNativeAndModelAgreeOnEveryEdition(t *testing.T) {
 			outcomes[outcome]++
 		}
 	}
-	for _, outcome := range deal(t, 0, 600).Outcomes {
+	for _, outcome := range deal(t, 0, 1200).Outcomes {
 		outcomes[outcome]++
 	}
 	t.Log(outcomes)

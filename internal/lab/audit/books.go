@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/lab/audit/model"
 )
 
 // bookFeeds holds the messages of book feeds, under the transaction counts at which each starts and ends.
@@ -43,7 +44,7 @@ func (j *judge) checkBookFeeds() {
 	delete(j.books, at)
 	for _, s := range steps {
 		if s.book == nil {
-			s.book = j.levelsOf(s.market)
+			s.book = j.levelsOf(s.market, j.exchange.Depth)
 			continue
 		}
 		j.exercise(BooksFollow, len(s.message.GetChanges()))
@@ -57,17 +58,34 @@ func (j *judge) checkBookFeeds() {
 				delete(s.book, l)
 			}
 		}
-		if !maps.Equal(s.book, j.levelsOf(s.market)) {
+		if !j.isBook(s) {
 			j.violate(BooksFollow, "%v sent changes for {%v} that do not give the book at transaction %d", s.Call, s.Request, at)
 		}
 	}
 }
 
-func (j *judge) levelsOf(market uint32) levels {
+// isBook reports whether a reader has the model's book. A message at its verifier's head leaves ended orders out of the levels that it tells.
+func (j *judge) isBook(s *bookStep) bool {
+	want := j.levelsOf(s.market, j.exchange.Depth)
+	if maps.Equal(s.book, want) {
+		return true
+	}
+	live := j.levelsOf(s.market, func(market uint16, sell bool) []model.Level {
+		return j.exchange.LiveDepth(market, sell, s.message.GetHeight())
+	})
+	for _, change := range s.message.GetChanges() {
+		l := level{change.GetSide(), change.GetPrice()}
+		want[l] = live[l]
+	}
+	maps.DeleteFunc(want, func(_ level, lots uint64) bool { return lots == 0 })
+	return maps.Equal(s.book, want)
+}
+
+func (j *judge) levelsOf(market uint32, depth func(market uint16, sell bool) []model.Level) levels {
 	book := levels{}
 	for _, sell := range [...]bool{false, true} {
 		if int(market) < len(j.genesis.Markets) {
-			for _, l := range j.exchange.Depth(uint16(market), sell) {
+			for _, l := range depth(uint16(market), sell) {
 				book[level{sideOf(sell), l.Price}] = l.Lots
 			}
 		}

@@ -41,7 +41,7 @@ func (j *judge) fault(c Call) string {
 		return j.faultInOrders(as[*api.ListOrdersRequest](c.Request), got)
 	case *api.GetBookResponse:
 		market := as[*api.GetBookRequest](c.Request).GetMarket()
-		return cmp.Or(j.faultInLevels(market, false, got.GetBids(), got.GetMore()), j.faultInLevels(market, true, got.GetAsks(), got.GetMore()))
+		return cmp.Or(j.faultInLevels(market, false, got.GetBids(), got), j.faultInLevels(market, true, got.GetAsks(), got))
 	case *api.GetStatementResponse:
 		return j.faultInStatement(as[*api.GetStatementRequest](c.Request).GetAccount(), got)
 	case *api.FindKeysResponse:
@@ -104,7 +104,7 @@ func (j *judge) faultInAccount(account uint64, got *api.GetAccountResponse) stri
 	if !j.exchange.HasAccount(account) {
 		return noSuchAccount
 	}
-	if open := len(j.exchange.Account(account).Orders); got.GetOpenOrders() != uint64(open) {
+	if open := len(j.exchange.LiveOrders(account, got.GetPosition().GetHeight())); got.GetOpenOrders() != uint64(open) {
 		return fmt.Sprintf("%d open orders, where the model has %d", got.GetOpenOrders(), open)
 	}
 	var keys []*api.Key
@@ -120,7 +120,7 @@ func (j *judge) faultInOrders(request *api.ListOrdersRequest, got *api.ListOrder
 	if !j.exchange.HasAccount(request.GetAccount()) {
 		return noSuchAccount
 	}
-	open := maps.Clone(j.exchange.Account(request.GetAccount()).Orders)
+	open := j.exchange.LiveOrders(request.GetAccount(), got.GetPosition().GetHeight())
 	maps.DeleteFunc(open, func(name model.OrderName, _ *model.Order) bool {
 		return request.Market != nil && uint32(name.Market) != request.GetMarket()
 	})
@@ -143,13 +143,13 @@ func mayLackFilled(edition int, orders []*api.Order) bool {
 	return edition < 2 && !slices.ContainsFunc(orders, func(o *api.Order) bool { return o.GetFilled() > 0 })
 }
 
-func (j *judge) faultInLevels(market uint32, sell bool, got []*api.Level, more bool) string {
+func (j *judge) faultInLevels(market uint32, sell bool, got []*api.Level, book *api.GetBookResponse) string {
 	if int(market) >= len(j.genesis.Markets) {
 		return "a market that genesis lacks"
 	}
 	var want []*api.Level
-	for _, level := range j.exchange.Depth(uint16(market), sell) {
-		if !more || len(want) < max(len(got), 1) {
+	for _, level := range j.exchange.LiveDepth(uint16(market), sell, book.GetPosition().GetHeight()) {
+		if !book.GetMore() || len(want) < max(len(got), 1) {
 			want = append(want, &api.Level{Price: level.Price, Lots: level.Lots})
 		}
 	}

@@ -146,6 +146,8 @@ func (j *judge) replay(b Block) {
 		case placed.Kind == frame.Upgrade:
 			j.exchange.Upgrade(placed.Bytes)
 			j.post(posted{route: uint8(api.Route_ROUTE_UPGRADE), outcomes: digestOutcomes(nil)}, nil)
+		case j.exchange.IsOperators(frames[i], placed.Kind == frame.Forced) && j.exchange.Affords(frames[i], false):
+			j.runOperators(frames[i])
 		case authentic[i] && j.exchange.Reads(frames[i]) && j.exchange.Affords(frames[i], placed.Kind == frame.Forced):
 			made := len(j.exchange.Withdrawals)
 			j.runFrame(b, frames[i], placed.Kind == frame.Forced, j.bad.frames[i])
@@ -185,6 +187,12 @@ func (j *judge) runDeposit(b Block, data []byte) {
 		j.violate(InboxOnTime, "block %d places %x as a deposit", b.Height, data)
 	}
 	j.post(tx, nil)
+}
+
+func (j *judge) runOperators(f model.Frame) {
+	j.exchange.Run(f, false, func(tx *model.Tx, result model.Result) {
+		j.post(posted{id: j.idOf('T', tx.Body), outcomes: digestOutcomes(result.Outcomes), route: uint8(api.Route_ROUTE_OPERATOR)}, nil)
+	})
 }
 
 func routeOf(forced bool) uint8 {

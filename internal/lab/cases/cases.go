@@ -46,6 +46,9 @@ type Story struct {
 //	transfer   pays the payee Amount, under Reference if there is one
 //	order      buys one lot at one tick in market 0; if it is "ok", it must have a last block
 //	replace    moves that order to two ticks, likewise
+//	fok        is an "order" that is fill-or-kill, and market one that is a market order, with 0.5% of slippage
+//	expiring   is an "order" that ends with Block
+//	switch     sets the payer's dead man's switch to Block, or turns it off if that is 0
 //	cancel_all cancels the payer's orders, in the way that needs no verifier, and waits until that is posted
 //	statement  reads the payer's and the payee's; the references on each must be References
 //	find       looks up the transaction with ID, or else the last transfer's
@@ -54,6 +57,7 @@ type Story struct {
 type Step struct {
 	Do, Amount, Reference, ID, Want string
 	References                      []string
+	Block                           uint64
 }
 
 // Load returns the table.

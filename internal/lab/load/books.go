@@ -235,7 +235,7 @@ func (b *books) compare(ctx context.Context, v *verifiers, account uint64, r *Re
 			same := slices.EqualFunc(got.GetBalances(), want.Balances, func(g *api.Balance, w exchange.Balance) bool {
 				return g.GetAsset() == uint32(w.Asset) && g.GetAvailable() == w.Available && g.GetHeld() == w.Held
 			})
-			if !same || got.GetOpenOrders() != uint64(want.OpenOrders) || got.GetPosition().GetTransactions() < at.GetTransactions() {
+			if !same || got.GetOpenOrders()+got.GetEndedOrders() != uint64(want.OpenOrders) || got.GetPosition().GetTransactions() < at.GetTransactions() {
 				r.violate("verifier %d gives account %d as %v, and the posted data as %+v at %v", node, account, got, want, at)
 			}
 			return nil

@@ -13,6 +13,7 @@ type Dealing struct {
 	Random    *rand.Rand
 	View      exchange.View // its accounts' first keys have their numbers
 	PublicKey [32]byte      // of every key that is added
+	Height    uint64        // of the block that will take them, or 0 for no order or switch to have a last block
 }
 
 // Next returns a usable key, and operations for it that the edition in force can read.
@@ -50,6 +51,12 @@ func (d Dealing) Op(account uint64) frame.Op {
 	}
 	op.Price = 12 + 5*uint64(op.Side) + n(9)
 	open, roll, modern := d.View.Orders(account, op.Market), n(100), d.View.Edition() >= 2
+	if modern && n(8) == 0 {
+		return d.tending(op)
+	}
+	if modern && d.Height > 0 && op.TimeInForce.Rests() && n(4) == 0 {
+		op.LastBlock = max(2, d.Height+n(40)) - 1
+	}
 	switch {
 	case roll < 2:
 		return frame.Op{Kind: frame.AddKey, PublicKey: d.PublicKey, TradeOnly: true, NoLimit: modern && n(4) == 0}
@@ -72,4 +79,37 @@ func (d Dealing) Op(account uint64) frame.Op {
 		}
 	}
 	return op
+}
+
+// tending turns an order into one that cannot rest, or into an operation that tends the books.
+func (d Dealing) tending(op frame.Op) frame.Op {
+	n := d.Random.Uint64N
+	switch roll := n(10); {
+	case roll < 2:
+		return frame.Op{Kind: frame.CancelAfter, LastBlock: min(d.Height, n(4)/3) * (d.Height + n(20))}
+	case roll < 5:
+		return d.Operators()
+	case roll < 7:
+		op.TimeInForce = frame.FillOrKill
+	default:
+		op.TimeInForce, op.AtMarket, op.Slippage = frame.TimeInForce(1+2*n(2)), true, uint16(n(2000))
+	}
+	op.Price = 25 - 13*uint64(op.Side)
+	return op
+}
+
+// Operators draws an operation that the operator may send.
+func (d Dealing) Operators() frame.Op {
+	n := d.Random.Uint64N
+	open := d.View.Orders(n(d.View.AccountCount()), frame.AllMarkets)
+	switch roll := n(12); {
+	case roll < 8 && len(open) > 0:
+		o := open[d.Random.IntN(len(open))]
+		return frame.Op{Kind: frame.RemoveEnded, Account: o.Account, Market: o.Market, OrderID: o.ID}
+	case roll < 9:
+		return frame.Op{Kind: frame.CollectFees, Market: uint16(n(3))}
+	case roll < 10:
+		return frame.Op{Kind: frame.HoldTrading}
+	}
+	return frame.Op{Kind: frame.ResumeTrading}
 }

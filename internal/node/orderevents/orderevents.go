@@ -22,9 +22,35 @@ type Tx struct {
 // Side returns a side of a book as the API names it.
 func Side(s frame.Side) api.OrderSide { return api.OrderSide(s + 1) }
 
-// AboutOrder reports whether [Tx.Describe] has a use for such an event.
-func AboutOrder(kind exchange.EventKind) bool {
-	return kind == exchange.Rested || kind == exchange.Filled || kind == exchange.Cancelled || kind == exchange.Reduced || kind == exchange.Dropped
+// AboutOrder reports whether [Tx.Describe] has a use for an event.
+func AboutOrder(e *exchange.Event) bool {
+	switch e.Kind {
+	case exchange.Rested, exchange.Filled, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
+		return true
+	default:
+		return isTradingFee(e)
+	}
+}
+
+func isTradingFee(e *exchange.Event) bool {
+	return e.Kind == exchange.Debited && e.Reason == exchange.ByTradingFee
+}
+
+// FillEvents is the most that one fill records: itself, four moves of money and two fees.
+const FillEvents = 7
+
+// Fees returns those of the fill that events start with.
+func Fees(events []exchange.Event) (taker, maker uint64) {
+	for i := 1; i < min(len(events), FillEvents) && events[i].Kind != exchange.Filled; i++ {
+		switch e := &events[i]; {
+		case !isTradingFee(e):
+		case e.Account == events[0].Account:
+			maker = e.Amount
+		default:
+			taker = e.Amount
+		}
+	}
+	return taker, maker
 }
 
 // Describe returns the transaction's events, in order.
@@ -44,7 +70,9 @@ func (tx *Tx) Describe() (told []*api.OrderEvent) {
 				rested.Filled = op.Lots - e.Amount
 				told, unplaced = append(told, rested), 0
 			case exchange.Filled:
-				told = append(told, recorded(e, "filled"), tx.arriving(&op, "filled", e.Price, e.Amount))
+				maker, taker := recorded(e, "filled"), tx.arriving(&op, "filled", e.Price, e.Amount)
+				taker.Fee, maker.Fee = Fees(events)
+				told = append(told, maker, taker)
 				unplaced -= e.Amount
 			case exchange.Cancelled:
 				cancelled := recorded(e, "cancelled")

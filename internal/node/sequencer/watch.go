@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/orderevents"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 	"github.com/tidewell/quayside/internal/node/sequencer/preview"
@@ -140,13 +141,15 @@ func provisional(ticket uint64, tx *preview.Tx) *api.ProvisionalTransaction {
 	for _, outcome := range tx.Outcomes {
 		out.Outcomes = append(out.Outcomes, outcome.String())
 	}
-	for _, fill := range tx.Events {
+	for i, fill := range tx.Events {
 		if fill.Kind != exchange.Filled {
 			continue
 		}
+		takerFee, makerFee := orderevents.Fees(tx.Events[i:])
 		out.Fills = append(out.Fills, &api.ProvisionalFill{
 			Operation: uint32(fill.Op), Market: uint32(fill.Market), Price: fill.Price, Lots: fill.Amount,
 			TakerBuys: fill.Side == frame.Sell, TakerOrder: fill.OtherOrderID, MakerAccount: fill.Account, MakerOrder: fill.OrderID,
+			TakerFee: takerFee, MakerFee: makerFee,
 		})
 	}
 	return out

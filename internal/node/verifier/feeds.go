@@ -101,8 +101,7 @@ func (s *service) WatchTrades(ctx context.Context, r *api.WatchTradesRequest, st
 
 // WatchOrders implements the API.
 func (s *service) WatchOrders(ctx context.Context, r *api.WatchOrdersRequest, stream *connect.ServerStream[api.WatchOrdersResponse]) error {
-	return feed(ctx, s, stream, r.From,
-		func(v history.View, from uint64) (*api.WatchOrdersResponse, error) { return v.Orders(from, r.Account) },
+	return feed(ctx, s, stream, r.From, s.orderFeed(r.Account),
 		func(m *api.WatchOrdersResponse, f *api.Freshness) { m.Freshness = f })
 }
 
@@ -111,9 +110,6 @@ func (s *service) WatchBook(ctx context.Context, r *api.WatchBookRequest, stream
 	if err := s.checkMarket(r.Market); err != nil {
 		return err
 	}
-	return feed(ctx, s, stream, r.From,
-		func(v history.View, from uint64) (*api.WatchBookResponse, error) {
-			return v.Book(from, uint16(r.Market))
-		},
+	return feed(ctx, s, stream, r.From, s.bookFeed(uint16(r.Market)),
 		func(m *api.WatchBookResponse, f *api.Freshness) { m.Freshness = f })
 }

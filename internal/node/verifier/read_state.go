@@ -49,9 +49,14 @@ func (s *service) GetAccount(ctx context.Context, r *api.GetAccountRequest) (*ap
 	var account exchange.Account
 	var keys []exchange.Key
 	var exists, foreign bool
+	out := &api.GetAccountResponse{Account: r.Account}
 	limit := maxAccountKeys
 	h := s.readHead(func(v exchange.View) {
 		account, exists = v.Account(r.Account)
+		out.CancelAfter = v.CancelAfter(r.Account)
+		if account.OpenOrders > 0 {
+			out.EndedOrders = uint64(len(s.endedIn(v).Of(r.Account)))
+		}
 		if r.KeysBefore == nil {
 			keys = v.Keys(r.Account, limit+1)
 		} else if key, ok := v.Key(*r.KeysBefore); ok && key.Account == r.Account {
@@ -66,7 +71,7 @@ func (s *service) GetAccount(ctx context.Context, r *api.GetAccountRequest) (*ap
 	} else if foreign {
 		return nil, s.notFound(h.Height, "account %d has no key %d as of block %d", r.Account, *r.KeysBefore, h.Height)
 	}
-	out := &api.GetAccountResponse{Account: r.Account, OpenOrders: uint64(account.OpenOrders), MoreKeys: len(keys) > limit}
+	out.OpenOrders, out.MoreKeys = uint64(account.OpenOrders)-out.EndedOrders, len(keys) > limit
 	out.Position, out.Freshness = s.stamp(h.Position)
 	for _, balance := range account.Balances {
 		out.Balances = append(out.Balances, describeBalance(balance))
@@ -138,7 +143,7 @@ func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 		var orders []exchange.Order
 		var exists bool
 		h := s.readHead(func(v exchange.View) {
-			exists, orders = v.HasAccount(r.Account), v.OrdersFrom(r.Account, market, 0, 0, limit+1)
+			exists, orders = v.HasAccount(r.Account), s.endedIn(v).LiveOrders(v, r.Account, market, limit+1)
 		})
 		if !exists {
 			return s.noAccount(r.Account, h.Position)
@@ -146,6 +151,7 @@ func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 		for _, o := range orders[:min(limit, len(orders))] {
 			out.Orders = append(out.Orders, &api.Order{
 				Id: o.ID, Market: uint32(o.Market), Side: orderevents.Side(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.PlacedLots - o.Lots,
+				LastBlock: o.LastBlock, FeeRate: uint32(o.FeeRate),
 			})
 		}
 		out.More = len(orders) > limit
@@ -177,7 +183,8 @@ func (s *service) GetBook(ctx context.Context, r *api.GetBookRequest) (*api.GetB
 	return out, s.heavy(ctx, func() error {
 		var bids, asks []exchange.Level
 		h := s.readHead(func(v exchange.View) {
-			bids, asks = v.Depth(uint16(r.Market), frame.Buy, depth+1), v.Depth(uint16(r.Market), frame.Sell, depth+1)
+			ended, market := s.endedIn(v), uint16(r.Market)
+			bids, asks = ended.LiveDepth(v, market, frame.Buy, depth+1), ended.LiveDepth(v, market, frame.Sell, depth+1)
 		})
 		out.Bids, out.Asks = side(bids), side(asks)
 		out.Position, out.Freshness = s.stamp(h.Position)

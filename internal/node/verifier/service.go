@@ -35,6 +35,7 @@ type service struct {
 	*node
 	chain *api.GetChainResponse
 	keys  keyindex.Index
+	ended endedOrders
 
 	readers          *budget.Turns
 	feeds, snapshots *budget.Seats

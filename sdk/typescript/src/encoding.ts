@@ -5,7 +5,7 @@ import { parseOwner } from "./address.js";
 import { InputError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 import { checkNames } from "./names.js";
-import { ALL_MARKETS, MAX_OPERATIONS, type Operation, type Whole } from "./operations.js";
+import { ALL_MARKETS, MAX_OPERATIONS, type Operation, type Order, type Whole } from "./operations.js";
 
 /** `T` for the sequencer, `F` for a transaction forced through the ledger's inbox. */
 export type Domain = "T" | "F";
@@ -52,8 +52,16 @@ const TIME_IN_FORCE_FLAGS = new Map([
   ["gtc", 0],
   ["ioc", 0x20],
   ["post_only", 0x40],
+  ["fok", 0x60],
 ]);
-const RESTING_FLAGS = new Map([...TIME_IN_FORCE_FLAGS].filter(([name]) => name !== "ioc"));
+const CANNOT_REST = 0x20;
+const RESTING_FLAGS = new Map([...TIME_IN_FORCE_FLAGS].filter(([, bits]) => !(bits & CANNOT_REST)));
+/** An order with these flags ends with a byte of options, whose lowest bits are its time in force. */
+const WITH_OPTIONS = 0x60;
+const TIME_IN_FORCE_SHIFT = 5;
+const LAST_BLOCK_OPTION = 4;
+const SLIPPAGE_OPTION = 8;
+const MAX_SLIPPAGE_BPS = 10_000;
 const NO_LIMIT_FLAGS = new Map([
   [false, 0],
   [true, 0x40],
@@ -143,11 +151,33 @@ function flag<T>(name: string, flags: Map<T, number>, value: T): number {
   return bits;
 }
 
-const ORDER_FIELDS = ["kind", "market", "orderId", "side", "price", "lots", "timeInForce"];
+function encodeTerms(order: Order, timesInForce: Map<string, number>): { flags: number; bytes: number[] } {
+  const { lastBlock, slippageBps, timeInForce = slippageBps === undefined ? "gtc" : "ioc" } = order;
+  const flags = flag("timeInForce", timesInForce, timeInForce);
+  const options = flags >> TIME_IN_FORCE_SHIFT;
+  if (flags & CANNOT_REST ? lastBlock !== undefined : slippageBps !== undefined) {
+    throw new InputError("lastBlock is only for a gtc or post_only order, and slippageBps for an ioc or fok one");
+  }
+  if (lastBlock !== undefined) {
+    if (whole("lastBlock", lastBlock) === 0n) {
+      throw new InputError("an order's lastBlock must be a block, from 1");
+    }
+    return { flags: WITH_OPTIONS, bytes: [options | LAST_BLOCK_OPTION, ...varint("lastBlock", lastBlock, 32)] };
+  }
+  if (slippageBps !== undefined) {
+    if (whole("slippageBps", slippageBps) > MAX_SLIPPAGE_BPS) {
+      throw new InputError(`slippageBps must be from 0 to ${MAX_SLIPPAGE_BPS}, not ${slippageBps}`);
+    }
+    return { flags: WITH_OPTIONS, bytes: [options | SLIPPAGE_OPTION, ...varint("slippageBps", slippageBps)] };
+  }
+  return { flags, bytes: flags === WITH_OPTIONS ? [options] : [] };
+}
+
+const ORDER_FIELDS = ["kind", "market", "orderId", "side", "price", "lots", "timeInForce", "lastBlock"];
 /** The operations with a field that may be left out, where a misspelling would go unnoticed. */
 const FIELDS: Partial<Record<Operation["kind"], string[]>> = {
   transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after"],
-  place_order: ORDER_FIELDS,
+  place_order: [...ORDER_FIELDS, "slippageBps"],
   replace: ORDER_FIELDS,
   add_key: ["kind", "publicKey", "tradeOnly", "noLimit", "maxFee"],
   grant: ["kind", "key", "market", "price", "maxLoss", "maxLots", "maxFees"],
@@ -173,17 +203,28 @@ function encodeOperation(op: Operation, follows: number): number[] {
       ];
     }
     case "place_order":
-    case "replace":
+    case "replace": {
+      const { flags, bytes } = encodeTerms(op, kind === "replace" ? RESTING_FLAGS : TIME_IN_FORCE_FLAGS);
       return [
-        follows |
-          (kind === "replace" ? 11 : 2) |
-          flag("side", SIDE_FLAGS, op.side) |
-          flag("timeInForce", kind === "replace" ? RESTING_FLAGS : TIME_IN_FORCE_FLAGS, op.timeInForce ?? "gtc"),
+        follows | (kind === "replace" ? 11 : 2) | flag("side", SIDE_FLAGS, op.side) | flags,
         byte("market", op.market),
         ...varint("orderId", op.orderId, 32),
         ...varint("price", op.price),
         ...varint("lots", op.lots),
+        ...bytes,
       ];
+    }
+    case "cancel_after":
+      return [follows | 14, ...varint("lastBlock", op.lastBlock, 32)];
+    case "remove_ended":
+      return [
+        follows | 0x0f,
+        byte("market", op.market),
+        ...varint("account", op.account),
+        ...varint("orderId", op.orderId, 32),
+      ];
+    case "collect_fees":
+      return [follows | 0x1f, byte("market", op.market)];
     case "cancel":
       return [follows | 3, byte("market", op.market), ...varint("orderId", op.orderId, 32)];
     case "cancel_all":

@@ -16,7 +16,8 @@ const hasOrder = (operations: readonly Operation[]) =>
 const OLDEST_EDITION = 1;
 
 const needsEdition2 = (op: Operation) =>
-  ["replace", "grant", "sweep"].includes(op.kind) ||
+  ["replace", "grant", "sweep", "cancel_after", "remove_ended", "collect_fees"].includes(op.kind) ||
+  (op.kind === "place_order" && (op.timeInForce === "fok" || (op.lastBlock ?? op.slippageBps) !== undefined)) ||
   (op.kind === "add_key" && op.noLimit === true) ||
   (op.kind === "transfer" && op.aliases);
 
@@ -61,7 +62,7 @@ export class Expiry {
     const [edition, needed] = [this.#edition(operations), editionFor(operations)];
     if (edition < needed) {
       throw new OldRulesError(
-        `replacements, grants and aliases need edition ${needed} of the rules, and this chain has edition ${edition}`,
+        `the newer kinds of order, replacements, grants and aliases need edition ${needed} of the rules, and this chain has edition ${edition}`,
       );
     }
     if (asked === undefined && hasOrder(operations)) {

@@ -9,7 +9,7 @@ export type Whole = bigint | number;
 export type Side = "buy" | "sell";
 
 /** What becomes of the part of an order that does not trade at once. */
-export type TimeInForce = "gtc" | "ioc" | "post_only";
+export type TimeInForce = "gtc" | "ioc" | "fok" | "post_only";
 
 export interface Order {
   market: number;
@@ -19,12 +19,19 @@ export interface Order {
   /** In ticks. */
   price: Whole;
   lots: Whole;
-  /** By default, `gtc`: good till cancelled. */
+  /** By default `gtc`, good till cancelled, or `ioc` for a market order. */
   timeInForce?: TimeInForce;
+  /** The last block in which it may trade, for an order that may rest: see `Reader.blockIn`. */
+  lastBlock?: Whole;
+  /**
+   * Makes it a market order, which trades within so many basis points of the best price that it finds.
+   * It still never passes `price`, which guards against a book that has emptied.
+   */
+  slippageBps?: number;
 }
 
-/** An order's new terms. It cannot change sides, and `lots` includes those that have traded. */
-export type Replacement = Order & { timeInForce?: "gtc" | "post_only" };
+/** An order's new terms. It cannot change sides, `lots` includes those that have traded, and by default it keeps its last block. */
+export type Replacement = Omit<Order, "slippageBps"> & { timeInForce?: "gtc" | "post_only" };
 
 /** What a trading key may lose in one market. */
 export interface Limit {
@@ -54,6 +61,9 @@ export type Operation =
   | ({ kind: "replace" } & Replacement)
   | { kind: "cancel"; market: number; orderId: number }
   | { kind: "cancel_all"; market: number }
+  | { kind: "cancel_after"; lastBlock: Whole }
+  | { kind: "remove_ended"; account: Whole; market: number; orderId: number }
+  | { kind: "collect_fees"; market: number }
   | { kind: "withdraw"; address: string; asset: number; amount: Whole }
   | { kind: "open_account"; publicKey: string }
   | { kind: "add_key"; publicKey: string; tradeOnly: boolean; noLimit?: boolean; maxFee?: Whole }
@@ -95,7 +105,7 @@ export function transferUnlessSimilar(
   return { ...transfer(account, amount, { reference }), aliases: aliasesOf(reference), after } as Operation;
 }
 
-/** Places a limit order. */
+/** Places a limit order, or a market order. */
 export function placeOrder(order: Order): Operation {
   return { ...order, kind: "place_order" };
 }
@@ -116,6 +126,25 @@ export function cancel(market: number, orderId: number): Operation {
 /** Cancels the account's orders in a market, or in all. If its outcome is `more`, some remain: send it again. */
 export function cancelAll(market = ALL_MARKETS): Operation {
   return { kind: "cancel_all", market };
+}
+
+/**
+ * Sets the account's dead man's switch: none of its orders trades after that block, even with the operator gone, unless
+ * it is set again first. So send one with each round of quotes: see `Reader.blockIn`. Once the switch has tripped, no
+ * order of the account's can rest until it is set again. If the outcome is `more`, it is still tripped: send it again.
+ */
+export function cancelAfter(lastBlock: Whole | "never"): Operation {
+  return { kind: "cancel_after", lastBlock: lastBlock === "never" ? 0 : lastBlock };
+}
+
+/** Takes an order that can no longer trade out of its book, and frees its funds. Anybody may, and the sequencer does. */
+export function removeEnded(account: Whole, market: number, orderId: number): Operation {
+  return { kind: "remove_ended", account, market, orderId };
+}
+
+/** Pays what a market has gathered to its fee account. Anybody may, and the sequencer does. */
+export function collectFees(market: number): Operation {
+  return { kind: "collect_fees", market };
 }
 
 /** Moves money to a ledger address. It arrives once a root that covers it is final. */

@@ -99,11 +99,20 @@ async function tell(t: TestContext, story: Story): Promise<void> {
     }
     client ??= await openNetwork(folder, { timeoutMs: 60_000 });
     client.saw({ height: honest.height });
+    const orders: Partial<Record<Step["do"], quayside.Operation>> = {
+      order: quayside.placeOrder(bid),
+      replace: quayside.replaceOrder({ ...bid, price: 2 }),
+      fok: quayside.placeOrder({ ...bid, timeInForce: "fok" }),
+      market: quayside.placeOrder({ ...bid, slippageBps: 50 }),
+      expiring: quayside.placeOrder({ ...bid, lastBlock: step.block }),
+    };
+    const order = orders[step.do];
     if (step.do === "transfer") {
       const payment = quayside.transfer(payee.account, amount(step.amount ?? ""), { reference: step.reference });
       lastId = (await (await client.signer(payer.key)).execute(payment)).id;
-    } else if (step.do === "order" || step.do === "replace") {
-      const order = step.do === "order" ? quayside.placeOrder(bid) : quayside.replaceOrder({ ...bid, price: 2 });
+    } else if (step.do === "switch") {
+      await (await client.signer(payer.key)).execute(quayside.cancelAfter(step.block ?? "never"));
+    } else if (order) {
       assert.notEqual((await (await client.signer(payer.key)).execute(order)).lastBlock, 0n);
     } else if (step.do === "find") {
       await client.transaction(step.id ?? lastId);

@@ -1,11 +1,12 @@
 import { readFileSync } from "node:fs";
 
 export interface Step {
-  do: "transfer" | "order" | "replace" | "cancel_all" | "statement" | "find";
+  do: "transfer" | "order" | "replace" | "fok" | "market" | "expiring" | "switch" | "cancel_all" | "statement" | "find";
   amount?: string;
   reference?: string;
   references?: string[];
   id?: string;
+  block?: number;
   want: string;
 }
 

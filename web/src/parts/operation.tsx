@@ -4,6 +4,14 @@ import { counted, spaced } from "../format.js";
 import { Hash } from "./layout.js";
 import { AccountLink, Side } from "./terms.js";
 
+function terms({ timeInForce, lastBlock, slippage }: verifier.Operation): string {
+  return (
+    (timeInForce === "gtc" ? "" : `, ${spaced(timeInForce)}`) +
+    (lastBlock ? `, until block ${lastBlock}` : "") +
+    (slippage === undefined ? "" : `, within ${slippage / 100}% of the best price`)
+  );
+}
+
 /** What an operation asked for, in a few words. */
 export function OperationText({ op }: { op: verifier.Operation }) {
   const chain = useChain();
@@ -20,14 +28,14 @@ export function OperationText({ op }: { op: verifier.Operation }) {
       return (
         <>
           <Side side={op.side} /> {chain.deal(op)}
-          {op.timeInForce !== "gtc" && `, ${spaced(op.timeInForce)}`}
+          {terms(op)}
         </>
       );
     case "replace":
       return (
         <>
           replace order {op.orderId}: <Side side={op.side} /> {chain.deal(op)}, counting its fills
-          {op.timeInForce !== "gtc" && `, ${spaced(op.timeInForce)}`}
+          {terms(op)}
         </>
       );
     case "cancel":
@@ -68,6 +76,16 @@ export function OperationText({ op }: { op: verifier.Operation }) {
         </>
       );
     }
+    case "cancel_after":
+      return <>{op.lastBlock ? `end all orders with block ${op.lastBlock}` : "turn the dead man’s switch off"}</>;
+    case "remove_ended":
+      return (
+        <>
+          remove ended order {op.orderId} of <AccountLink to={op.to} /> in {chain.market(op.market)}
+        </>
+      );
+    case "collect_fees":
+      return <>collect the fees of {chain.market(op.market)}</>;
     case "sweep":
       return <>remove ended orders, for key {op.key}</>;
     case "revoke_key":
@@ -81,6 +99,8 @@ const causes: Record<string, string> = {
   self_trade: "an order of the same account met it",
   revoked: "its key was revoked",
   new_grant: "its key has a new limit",
+  expired: "its last block had come",
+  cancel_after: "the dead man’s switch had tripped",
 };
 
 /** What became of orders in ways that the operation's own words and its trades do not show. */
@@ -99,10 +119,15 @@ export function OrderChanges({ op }: { op: verifier.Operation }) {
   );
 }
 
-/** Whether the record names an account. A skipped transaction's does not, nor an upgrade's mark or a refund. */
+/** Whether the record names an account. A skipped transaction's does not, nor an upgrade's mark, the operator's own or a refund. */
 export function hasAccount({ effect, route, operations }: verifier.Transaction): boolean {
   const refunded = operations[0]?.outcome === "refunded";
-  return effect !== verifier.Effect.SKIPPED && route !== verifier.Route.UPGRADE && !refunded;
+  return (
+    effect !== verifier.Effect.SKIPPED &&
+    route !== verifier.Route.UPGRADE &&
+    route !== verifier.Route.OPERATOR &&
+    !refunded
+  );
 }
 
 /** A transaction on one line: its first operation, or why it has none. */

@@ -35,6 +35,7 @@ func (p *packedOp) unpack(op *frame.Op) {
 	op.Price, op.Account, op.Key = p.target, p.target, p.target
 	op.Lots, op.Amount = p.size, p.size
 	op.Reference, op.Aliases.Count = frame.Reference{}, 0
+	op.LastBlock, op.AtMarket = 0, false
 }
 
 // Decode reads a frame, which may hold any bytes. It leaves out the operations of one that is not authentic.
@@ -55,7 +56,7 @@ func (f *Frame) Decode(p *frame.Placed, authentic bool) {
 		return
 	}
 	reader.ReadExtras(f.Entries)
-	if !authentic {
+	if !authentic && !frame.IsOperators(p.Kind, f.Entries) {
 		return
 	}
 	_, f.Work = frame.Cost(p.Kind, p.Bytes)
@@ -108,7 +109,9 @@ func packs(op *frame.Op) bool {
 	switch op.Kind {
 	case frame.Transfer:
 		return !op.HasReference()
-	case frame.PlaceOrder, frame.Replace, frame.Cancel, frame.CancelAll, frame.RevokeKey:
+	case frame.PlaceOrder, frame.Replace:
+		return op.LastBlock == 0 && !op.AtMarket
+	case frame.Cancel, frame.CancelAll, frame.RevokeKey:
 		return true
 	default:
 		return false

@@ -21,7 +21,7 @@ const (
 	DuplicateOrder
 	TooManyOrders
 	WouldCross // a post-only order would have met the other side
-	Unfilled   // an immediate-or-cancel order traded nothing; it may have removed its owner's orders
+	Unfilled   // an order that cannot rest traded nothing; it may have removed its owner's orders
 	CutShort   // work ran out in a sweep: its fills stand and its remainder is dropped
 	More       // work ran out in a cancel-all or a sweep: some orders remain. A revocation or a grant has taken effect.
 	NotAllowed // the key may only trade
@@ -32,18 +32,19 @@ const (
 	Refunded // a deposit could not be credited, and became a withdrawal
 
 	// From edition 1.
-	Expired            // the block is past the transaction's last
+	Expired            // the block is past the transaction's last, or the order's
 	DuplicateReference // the account has made this very payment under the reference
 	ReferenceConflict  // the account has used the reference for another payee, asset or amount
 	InsufficientFee    // the amount is available, and the fee is not
 	BadAddress         // nobody can own the address of a withdrawal, or anybody can
-	Reopening          // the order would trade, while cancels go first after an upgrade
+	Reopening          // the order would trade, while cancels go first after a pause
 
 	// From edition 2.
 	NoGrant          // the key is limited, and has no grant in this market
 	OverPosition     // the order could take the key past its grant's position
 	OverBudget       // the order could lose more, or pay more in fees, than its key's grant has left
 	SimilarReference // an equal payment has carried one of the transfer's aliases, and may be this one
+	SwitchTripped    // the order could rest, and its account's dead man's switch has tripped
 
 	// Outcomes is how many there are.
 	Outcomes
@@ -86,4 +87,7 @@ const (
 	ByReplacement
 	ByRevocation // of the key that placed it
 	ByNewGrant   // to that key
+	ByExpiry     // its last block has come
+	BySwitch     // its account's dead man's switch has tripped
+	ByTradingFee
 )

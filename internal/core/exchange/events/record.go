@@ -20,6 +20,7 @@ type Recorder struct {
 
 	// Where the frame and the transaction in progress begin.
 	frameTx, txOutcome, txEvent int
+	lapsed                      uint32
 }
 
 // FrameResult is what became of a frame.
@@ -30,10 +31,12 @@ type FrameResult struct {
 
 // TxResult is what became of a transaction or a deposit.
 type TxResult struct {
-	Key, Sequence      uint64 // zero for a deposit
-	Account            uint64 // the signer's, or the one credited; NoAccount for a refund
-	Status             Status
-	Work               uint32
+	Key, Sequence uint64 // zero for a deposit
+	Account       uint64 // the signer's, or the one credited; NoAccount for a refund
+	Status        Status
+	Work          uint32
+	// Lapsed sums up the orders that it found ended by the height. Another block may give other trades for the same outcomes and work.
+	Lapsed             uint32
 	Start, End         int // its body, in the frame's bytes
 	FirstOutcome, Ops  int // Ops is 0 unless it was Executed
 	FirstEvent, Events int

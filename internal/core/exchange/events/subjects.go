@@ -32,6 +32,8 @@ type Order struct {
 	Price      uint64
 	Lots       uint64 // not yet filled
 	PlacedLots uint64
+	LastBlock  uint64 // 0 for none
+	FeeRate    uint16 // that it pays, in parts of [frame.FeeScale]
 }
 
 // Level is all the orders at one price.

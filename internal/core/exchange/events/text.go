@@ -17,6 +17,7 @@ var (
 		Expired: "expired", DuplicateReference: "duplicate_reference", ReferenceConflict: "reference_conflict",
 		InsufficientFee: "insufficient_fee", BadAddress: "bad_address", Reopening: "reopening",
 		NoGrant: "no_grant", OverPosition: "over_position", OverBudget: "over_budget", SimilarReference: "similar_reference",
+		SwitchTripped: "switch_tripped",
 	}
 	statusNames = []string{
 		Executed: "executed", SequenceUsed: "sequence_used", SequenceGap: "sequence_gap", UnknownKey: "unknown_key",
@@ -25,7 +26,7 @@ var (
 	reasonNames  = []string{
 		NoReason: "", ByTransfer: "transfer", ByTrade: "trade", ByDeposit: "deposit",
 		ByWithdrawal: "withdrawal", ByFee: "fee", ByCancel: "cancel", BySelfTrade: "self_trade",
-		ByReplacement: "replaced", ByRevocation: "revoked", ByNewGrant: "new_grant",
+		ByReplacement: "replaced", ByRevocation: "revoked", ByNewGrant: "new_grant", ByExpiry: "expired", BySwitch: "cancel_after", ByTradingFee: "trading_fee",
 	}
 	eventNames = []string{
 		Credited: "credited", Debited: "debited", Filled: "filled", Rested: "rested", Cancelled: "cancelled",

@@ -24,6 +24,7 @@ func (r *Recorder) EndTx(tx *frame.Entry, account uint32, status Status, work ui
 		t := extend(&r.Txs)
 		t.Key, t.Sequence, t.Account, t.Status, t.Work = tx.Key, tx.Sequence, uint64(account), status, work
 		t.Start, t.End = tx.Start, tx.End
+		t.Lapsed, r.lapsed = r.lapsed, 0
 		t.FirstOutcome, t.Ops = r.txOutcome, len(r.Outcomes)-r.txOutcome
 		t.FirstEvent, t.Events = r.txEvent, len(r.Events)-r.txEvent
 		r.txOutcome, r.txEvent = len(r.Outcomes), len(r.Events)
@@ -34,6 +35,14 @@ func (r *Recorder) EndTx(tx *frame.Entry, account uint32, status Status, work ui
 func (r *Recorder) EndOp(outcome Outcome) {
 	if r != nil {
 		r.Outcomes = append(r.Outcomes, outcome)
+	}
+}
+
+// Lapse enters an order in its transaction's [TxResult.Lapsed].
+func (r *Recorder) Lapse(account, id uint32) {
+	const odd = 0x9e3779b1 // 2^32 divided by the golden ratio
+	if r != nil {
+		r.lapsed = ((r.lapsed+account)*odd+id)*odd | 1
 	}
 }
 

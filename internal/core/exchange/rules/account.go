@@ -131,6 +131,10 @@ func (x *exchange) appendKey(account uint32, public *[32]byte, tradeOnly, limite
 	if limited {
 		key.flags |= limitedKey
 	}
+	if owner.exists() && x.host.oldKeyWasRevoked(account) {
+		key.flags |= afterOldRevocation
+	}
+	x.host.Commit()
 	key.older, owner.newestKey = owner.newestKey, index+1
 	x.host.Store(accountRegion|uint64(account), raw(&owner))
 	x.host.Store(keyRegion|uint64(index), raw(&key))

@@ -17,10 +17,12 @@ type exchange struct {
 	height   uint64   // of the frame's block
 
 	// The transaction in progress.
-	signer                      uint64
-	account                     uint32
-	revoked, tradeOnly, limited bool // its key's
-	work                        meter
+	signer           uint64
+	account          uint32
+	rights           rights
+	revoked, limited bool // its key's
+	forced           bool
+	work             meter
 	// mayPassOutbox lets a forced transaction make one withdrawal, however full the outbox is.
 	mayPassOutbox bool
 }
@@ -104,9 +106,16 @@ func (x *exchange) expired(tx *frame.Entry) bool { return tx.LastBlock != 0 && x
 
 // signIn finds a transaction's account and rights, and uses up its sequence number if that is the next.
 func (x *exchange) signIn(tx *frame.Entry, forced bool) (status Status) {
+	x.forced = forced
+	if tx.Key == frame.OperatorKey {
+		return x.signInOperator()
+	}
 	key := edit[keyCell](x.host, keyRegion|tx.Key)
 	x.signer, x.account, x.mayPassOutbox = tx.Key, key.account, forced
-	x.revoked, x.tradeOnly, x.limited = key.revoked, key.tradeOnly, key.flags&limitedKey != 0
+	x.rights, x.revoked, x.limited = fullRights, key.revoked, key.flags&limitedKey != 0
+	if key.tradeOnly {
+		x.rights = tradingRights
+	}
 
 	// The two counters are apart, and a revoked key's still advance, so nothing
 	// sent through the inbox can void a number that the sequencer has accepted.

@@ -41,7 +41,7 @@ func (v View) Extents() []state.Extent {
 	}
 	for number := range uint16(markets) {
 		if pooled := read[marketCell](v, marketsStart+uint64(number)).pooled; pooled != 0 {
-			extents = append(extents, extent(marketBase(number), 0, uint64(pricesAt+pooled)+1))
+			extents = append(extents, extent(marketBase(number), 0, uint64(pricesAt+pooled)+1), alarmsOf(marketBase(number), pooled))
 		}
 	}
 	return extents

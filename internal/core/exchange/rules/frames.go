@@ -63,6 +63,10 @@ func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, au
 	if work < kept {
 		return nil, 0, Malformed
 	}
+	if frame.IsOperators(kind, entries) {
+		x.host.prefetch(scratch)
+		return entries, work - kept, Applied
+	}
 	if kind == frame.Sequenced && x.isYoung(newest) {
 		kept += signatures * YoungKeyWork
 	}

@@ -12,6 +12,7 @@ import (
 // trade is a loss or a gain against it. Say the price is 100, and the key bids 103 for 10 lots.
 // That could lose 30, which is reserved while the order rests. If 4 lots trade and the rest
 // is cancelled, 12 are lost. Selling them again at 101 wins 4 back.
+// Trading fees are losses too, or a thief could burn the account by trading at the very price.
 //
 // The true price may have moved, so a grant also bounds the key's position. At any price P, the account
 // is then at most maxLoss + |P - price| × lots poorer for the key's trades, whatever other grants say.
@@ -56,12 +57,18 @@ func (g *grantCell) against(m *market, side frame.Side, price uint32, lots uint6
 	return paid - min(paid, worth), worth - min(paid, worth)
 }
 
+// worst returns the most that an order can lose, fees included.
+func (g *grantCell) worst(m *market, side frame.Side, price uint32, lots uint64, r rate) uint64 {
+	loss, _ := g.against(m, side, price, lots)
+	return loss + m.worstFee(r, price, lots)
+}
+
 // allows says whether an order fits, if all of it trades at its limit.
 func (g *grantCell) allows(m *market, op *frame.Op, lots, fee uint64) Outcome {
 	if lots > g.room[op.Side&1] {
 		return OverPosition
 	}
-	worst, _ := g.against(m, op.Side, uint32(op.Price), lots)
+	worst := g.worst(m, op.Side, uint32(op.Price), lots, m.fees.worstRate(op))
 	left := g.maxLoss - g.lost - g.reserved
 	feesLeft := uint64(g.fees)
 	if m.quote() == FeeAsset {
@@ -73,22 +80,17 @@ func (g *grantCell) allows(m *market, op *frame.Op, lots, fee uint64) Outcome {
 	return OK
 }
 
-func (g *grantCell) reserve(m *market, side frame.Side, price uint32, lots uint64) {
-	worst, _ := g.against(m, side, price, lots)
-	g.reserved += worst
-	g.room[side&1] -= lots
-}
-
-func (g *grantCell) release(m *market, side frame.Side, price uint32, lots uint64) {
-	worst, _ := g.against(m, side, price, lots)
-	g.reserved -= worst
+func (g *grantCell) release(m *market, side frame.Side, price uint32, lots uint64, r rate) {
+	g.reserved -= g.worst(m, side, price, lots, r)
 	g.room[side&1] += lots
 }
 
 // trade lets a gain make up only for earlier losses, so that a thief cannot also lose what the key has earned.
-func (g *grantCell) trade(m *market, side frame.Side, price uint32, lots uint64) {
+func (g *grantCell) trade(m *market, side frame.Side, price uint32, lots uint64, r rate) {
 	loss, gain := g.against(m, side, price, lots)
-	g.lost += loss - min(gain, g.lost)
+	fee := r.of(lots * uint64(price) * m.tick)
+	covered := min(fee, gain)
+	g.lost += loss + fee - covered - min(gain-covered, g.lost)
 	g.room[side&1] -= lots
 	g.room[side.Opposite()&1] += lots
 }
@@ -104,7 +106,7 @@ func (g *grantCell) payFee(m *market) {
 // charge enters a change in the grants of the resting order and of the incoming one.
 func (m *market) charge(c *change) {
 	if c.kind == Filled && m.placer.grant != 0 {
-		edit[grantCell](m.host, m.at(m.placer.grant)).trade(m, c.side.Opposite(), c.price, c.lots)
+		edit[grantCell](m.host, m.at(m.placer.grant)).trade(m, c.side.Opposite(), c.price, c.lots, m.fees.taker)
 	}
 	if c.by.grant != 0 {
 		if g := edit[grantCell](m.host, m.at(c.by.grant)); g.serial == c.by.serial {
@@ -117,14 +119,15 @@ func (m *market) charge(c *change) {
 // follow enters a change of an order that was placed under the grant.
 func (g *grantCell) follow(m *market, c *change) {
 	if c.kind == Rested {
-		g.reserve(m, c.side, c.price, c.lots)
+		g.reserved += g.worst(m, c.side, c.price, c.lots, c.rate)
+		g.room[c.side&1] -= c.lots
 		g.payFee(m)
 		g.orders++
 		return
 	}
-	g.release(m, c.side, c.price, c.lots)
+	g.release(m, c.side, c.price, c.lots, c.rate)
 	if c.kind == Filled {
-		g.trade(m, c.side, c.price, c.lots)
+		g.trade(m, c.side, c.price, c.lots, c.rate)
 	}
 	if c.gone {
 		g.orders--
@@ -147,7 +150,7 @@ func (x *exchange) permit(m *market, op *frame.Op, lots uint64, replaced *restin
 	m.host.Load(m.at(m.placer.grant), raw(&g))
 	m.placer.serial = g.serial
 	if replaced != nil && replaced.by == m.placer {
-		g.release(m, replaced.side, replaced.price, replaced.lots)
+		g.release(m, replaced.side, replaced.price, replaced.lots, replaced.rate)
 	}
 	return g.allows(m, op, lots, m.fee)
 }

@@ -69,5 +69,5 @@ func (x *exchange) try(s *Scratch, i int, tx *frame.Tx) {
 }
 
 func (x *exchange) canTry(tx *frame.Tx) bool {
-	return x.hasKey(tx.Key) && tx.Edition <= Edition
+	return (tx.Key == frame.OperatorKey || x.hasKey(tx.Key)) && tx.Edition <= Edition
 }

@@ -47,6 +47,7 @@ const (
 	presenceRegion  uint64 = 10 << regionShift
 	aliasRegion     uint64 = 11 << regionShift
 	sweepRegion     uint64 = 13 << regionShift // see [sweepState]
+	alarmRegion     uint64 = 14 << regionShift // see [alarmCell]
 	outboxRegion    uint64 = 15 << regionShift
 )
 
@@ -88,7 +89,9 @@ type terms struct {
 	oldKeys                  uint32 // the keys below this are not young
 	reopens                  uint64 // the first block in which orders may trade after the last pause
 	skips                    uint32 // how often account numbers have been skipped
-	Unused                   uint32
+	held                     bool   // by the operator, so that no sequenced order trades
+	upgraded                 bool   // the chain has had an edition before 2
+	Unused                   [2]byte
 	opened                   uint64 // the time that open_account has used up, in 86,400ths of a block; see [exchange.tooSoon]
 }
 
@@ -115,8 +118,9 @@ type keyCell struct {
 
 // The flags of a key.
 const (
-	limitedKey = 1 << iota // it places orders only under grants
-	namedKey               // every order that it has placed, and that has not ended, names it
+	limitedKey         = 1 << iota // it places orders only under grants
+	namedKey                       // every order that it has placed, and that has not ended, names it
+	afterOldRevocation             // [Host.oldKeyWasRevoked] when it was added
 )
 
 // accountCell keeps asset 0 and the first two others that the account ever
@@ -170,7 +174,7 @@ type table [16]ref
 
 type marketCell struct {
 	lot, tick uint64
-	Edition0  [4]uint32
+	fees      tariff   // in the bytes of edition 0's books
 	assets    [2]uint8 // the low bytes of the base and the quote
 
 	spares       uint16 // how many cells spare lists

@@ -54,7 +54,9 @@ type restingCell struct {
 	side         frame.Side
 	Pad          [3]byte
 	by           placer
-	Unused       [8]byte
+	lastBlock    uint32 // or 0
+	rate         rate   // the maker's when it was placed
+	Unused       [2]byte
 }
 
 // queueCell is the orders at one price, and a leaf in its side's trie.
@@ -78,6 +80,7 @@ type change struct {
 	lots, queueLots    uint64 // the lots that rested, traded or left, and those now at the price
 	account, id, price uint32
 	by                 placer
+	rate               rate
 	kind               EventKind // Rested, Filled, Reduced or Cancelled
 	why                Reason
 	side               frame.Side
@@ -98,6 +101,7 @@ type market struct {
 
 	taker, takerID uint32 // the incoming order
 	placer         placer
+	lastBlock      uint32
 	fee            uint64 // what it pays if it rests
 	count          int
 	changes        [maxChanges]change
@@ -151,7 +155,7 @@ func (m *market) note(kind EventKind, why Reason, order *restingCell, lots, queu
 	c := &m.changes[m.count]
 	m.count++
 	c.lots, c.queueLots, c.account, c.id, c.price = lots, queueLots, order.account, order.id, order.price
-	c.by = order.by
+	c.by, c.rate = order.by, order.rate
 	c.kind, c.why, c.side, c.gone, c.last = kind, why, order.side, false, false
 	return c
 }
@@ -174,6 +178,10 @@ func (m *market) rest(name, level *path, side frame.Side, lots, placedLots uint6
 	*order = restingCell{}
 	order.id, order.account, order.side, order.price = uint32(name.key), uint32(name.key>>idBits), side, price
 	order.lots, order.placedLots, order.queue, order.by = lots, placedLots, queueAt, m.placer
+	order.lastBlock, order.rate = m.lastBlock, m.fees.maker
+	if m.lastBlock != 0 {
+		m.setAlarm(at, m.lastBlock)
+	}
 
 	queue := edit[queueCell](m.host, m.at(queueAt))
 	if queue.orders == 0 {
@@ -218,6 +226,9 @@ func (m *market) dequeue(at ref, order *restingCell, kind EventKind, why Reason)
 	m.changed = true
 	c := m.note(kind, why, order, order.lots, queue.lots)
 	c.gone = true
+	if order.lastBlock != 0 {
+		m.setAlarm(at, 0)
+	}
 	switch {
 	case queue.orders == 0:
 		m.dropQueue(order.side, order.queue, queue.rank)
@@ -282,11 +293,14 @@ func (m *market) reaches(op *frame.Op) bool {
 }
 
 // meet trades up to lots with a side's first order, or removes it if it has ended or is the taker's own, and returns the lots traded.
-func (m *market) meet(side frame.Side, lots uint64) (traded uint64) {
+func (x *exchange) meet(m *market, side frame.Side, lots uint64) (traded uint64) {
+	if m.count == maxChanges {
+		x.settle(m)
+	}
 	m.host.prefetchMakers(m, side)
 	at := get[queueCell](m.host, m.at(m.front[side&1])).oldest
 	maker := get[restingCell](m.host, m.at(at))
-	switch ended := m.ended(maker); {
+	switch ended := m.ended(maker, x.height); {
 	case ended != NoReason:
 		m.bury(m.dequeue(at, maker, Cancelled, ended))
 	case maker.account == m.taker:

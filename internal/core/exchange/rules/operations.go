@@ -7,37 +7,59 @@ import (
 
 // Each kind of operation has its price, its key and its rule named here, and its encoding in package frame.
 
-// rights says which keys may sign an operation.
+// rights is a set of the kinds of signer.
 type rights uint8
 
 const (
-	anyKey rights = iota
-	fullKey
+	fullRights rights = 1 << iota
+	tradingRights
+	operatorRights
+
+	anyKey  = fullRights | tradingRights
+	anybody = anyKey | operatorRights
 )
+
+// expiryWork is what an order pays in advance for its removal.
+func expiryWork(op *frame.Op) uint32 {
+	if op.LastBlock == 0 {
+		return 0
+	}
+	return RemoveWork
+}
 
 func termsOf(op *frame.Op) (work uint32, needs rights) {
 	switch op.Kind {
 	case frame.Transfer:
 		if op.HasReference() {
-			return ReferenceWork + AliasWork*uint32(op.Aliases.Count), fullKey
+			return ReferenceWork + AliasWork*uint32(op.Aliases.Count), fullRights
 		}
-		return TransferWork, fullKey
+		return TransferWork, fullRights
 	case frame.PlaceOrder:
-		return OrderWork, anyKey
+		return OrderWork + expiryWork(op), anyKey
 	case frame.Cancel:
 		return CancelWork, anyKey
 	case frame.CancelAll:
 		return BaseWork, anyKey
-	case frame.Replace, frame.Sweep:
+	case frame.Replace:
+		return ReplaceWork + expiryWork(op), anyKey
+	case frame.Sweep:
 		return ReplaceWork, anyKey
+	case frame.CancelAfter:
+		return TransferWork, anyKey
+	case frame.RemoveEnded:
+		return RemoveWork, anybody
+	case frame.CollectFees:
+		return ReplaceWork, anybody
+	case frame.HoldTrading, frame.ResumeTrading:
+		return TransferWork, operatorRights
 	case frame.Withdraw:
-		return WithdrawWork, fullKey
+		return WithdrawWork, fullRights
 	case frame.OpenAccount, frame.AddKey:
-		return KeyWork, fullKey
+		return KeyWork, fullRights
 	case frame.Grant:
-		return GrantWork, fullKey
+		return GrantWork, fullRights
 	default:
-		return BaseWork, fullKey
+		return BaseWork, fullRights
 	}
 }
 
@@ -53,9 +75,9 @@ func FixedWork(tx *frame.Entry) uint32 {
 	orders, cancels, references := uint32(tx.Orders), uint32(tx.Cancels), uint32(tx.References)
 	keys, slight := uint32(tx.PublicKeys), uint32(tx.CancelAlls+tx.Revocations)
 	replacements, grants := uint32(tx.Replacements), uint32(tx.Grants)
-	transfers := uint32(tx.Ops) - replacements - grants - orders - cancels - references - keys - slight
+	transfers := uint32(tx.Ops) - replacements - grants - orders - cancels - references - keys - slight - uint32(tx.Removals)
 	return min(frame.TxWork,
-		replacements*ReplaceWork+grants*GrantWork+uint32(tx.Aliases)*AliasWork+
+		replacements*ReplaceWork+grants*GrantWork+uint32(tx.Aliases)*AliasWork+uint32(tx.Removals+tx.Expiring)*RemoveWork+
 			transfers*TransferWork+orders*OrderWork+cancels*CancelWork+references*ReferenceWork+keys*KeyWork+slight*BaseWork)
 }
 
@@ -66,14 +88,18 @@ func (x *exchange) operation(op *frame.Op) Outcome {
 		return OutOfWork
 	case x.revoked:
 		return KeyRevoked
-	case x.tradeOnly && needs == fullKey:
+	case x.rights&needs == 0:
 		return NotAllowed
 	}
 	switch op.Kind {
 	case frame.Transfer:
 		return x.transfer(op)
-	case frame.PlaceOrder, frame.Replace, frame.Cancel, frame.CancelAll:
+	case frame.PlaceOrder, frame.Replace, frame.Cancel, frame.CancelAll, frame.RemoveEnded, frame.CollectFees:
 		return x.trade(op)
+	case frame.CancelAfter:
+		return x.cancelAfter(op.LastBlock)
+	case frame.HoldTrading, frame.ResumeTrading:
+		return x.holdTrading(op.Kind == frame.HoldTrading)
 	case frame.Withdraw:
 		return x.withdraw(op)
 	case frame.OpenAccount:

@@ -105,7 +105,8 @@ func (h *Host) scoutBook(market uint16, account uint32, op *frame.Op) {
 	switch op.Kind {
 	case frame.PlaceOrder:
 		h.scoutOrder(market, account, op.OrderID, toName)
-		if op.TimeInForce != frame.ImmediateOrCancel {
+		if op.TimeInForce.Rests() {
+			h.fetch(sweepIndex(account))
 			h.scoutPrice(market, op.Side, uint32(op.Price), toQueue)
 		}
 	case frame.Replace:
@@ -280,6 +281,12 @@ func (h *Host) scoutRange(s *Scratch, first, end uint32) {
 			if key.flags&limitedKey != 0 && op.Places() {
 				h.scoutGrant(op.Market, s.Entries[ahead.tx].Key)
 			}
+		case frame.RemoveEnded:
+			h.fetch(sweepIndex(uint32(op.Account)))
+			h.scoutStakes(op.Market, uint32(op.Account))
+			h.scoutOrder(op.Market, uint32(op.Account), op.OrderID, toCancel)
+		case frame.CancelAfter:
+			h.fetch(sweepIndex(account))
 		case frame.CancelAll:
 			h.search(accountRegion|uint64(account), toPresence, op.Market, uint64(account))
 		default:

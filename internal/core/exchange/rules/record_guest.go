@@ -21,3 +21,4 @@ func (*Host) recordOutcome(Outcome)                                             
 func (*Host) recordBalance(EventKind, uint32, uint32, uint16, uint64, uint64, Reason) {}
 func (*Host) recordWithdrawal(uint64, uint32, *frame.Withdrawal)                      {}
 func (*Host) recordKey(uint64, *keyCell)                                              {}
+func (*Host) recordLapse(*restingCell)                                                {}

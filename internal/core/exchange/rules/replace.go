@@ -21,12 +21,16 @@ func (x *exchange) replace(m *market, op *frame.Op) Outcome {
 	}
 	m.host.Commit()
 	m.host.Load(m.at(ref(name.end())), raw(&old))
-	if old.side != op.Side || m.ended(&old) != NoReason {
+	if old.side != op.Side || m.ended(&old, x.height) != NoReason {
 		return NoSuchOrder
 	}
 	m.host.Commit()
+	m.lastBlock = old.lastBlock
+	if op.LastBlock != 0 {
+		m.lastBlock = uint32(op.LastBlock)
+	}
 	lots := op.Lots - min(op.Lots, old.placedLots-old.lots)
-	if lots != 0 && lots <= old.lots && op.Price == uint64(old.price) {
+	if lots != 0 && lots <= old.lots && op.Price == uint64(old.price) && m.lastBlock == old.lastBlock {
 		m.reduce(ref(name.end()), old.lots-lots)
 		x.settle(m)
 		return OK
@@ -53,13 +57,16 @@ func (x *exchange) replace(m *market, op *frame.Op) Outcome {
 }
 
 func (x *exchange) checkReplacement(m *market, op *frame.Op, lots uint64, old *restingCell) Outcome {
+	if isPast(m.lastBlock, x.height) {
+		return Expired
+	}
 	m.fee = 0
 	if outcome := x.permit(m, op, lots, old); outcome != OK {
 		return outcome
 	}
 	var n need
-	_, held := m.stake(old.side, old.price, old.lots)
-	n.asset, n.amount = m.stake(op.Side, uint32(op.Price), lots)
+	_, held := m.hold(old.side, old.price, old.lots, old.rate)
+	n.asset, n.amount = m.hold(op.Side, uint32(op.Price), lots, m.fees.worstRate(op))
 	n.amount -= min(n.amount, held)
 	if outcome := x.admit(&n); outcome != OK || !m.reaches(op) {
 		return outcome

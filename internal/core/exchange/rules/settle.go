@@ -1,6 +1,9 @@
 package rules
 
-import . "github.com/tidewell/quayside/internal/core/exchange/events"
+import (
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
 
 // need is what an order asks of its owner's account.
 type need struct {
@@ -30,7 +33,7 @@ func (x *exchange) settle(m *market) {
 		if c.by.grant != 0 || m.placer.grant != 0 {
 			m.charge(c)
 		}
-		asset, amount := m.stake(c.side, c.price, c.lots)
+		asset, amount := m.hold(c.side, c.price, c.lots, c.rate)
 		switch c.kind {
 		case Rested:
 			x.adjust(c.account, asset, -amount, amount)
@@ -39,18 +42,28 @@ func (x *exchange) settle(m *market) {
 		case Cancelled, Reduced:
 			x.adjust(c.account, asset, amount, -amount)
 		default:
-			// The taker's funds were checked at its limit, and this price is no worse.
-			paidAsset, paid := m.stake(c.side.Opposite(), c.price, c.lots)
-			x.move(Debited, m.taker, c.account, paidAsset, -paid, 0)
-			x.move(Credited, c.account, m.taker, paidAsset, paid, 0)
-			x.move(Debited, c.account, m.taker, asset, 0, -amount)
-			x.move(Credited, m.taker, c.account, asset, amount, 0)
+			x.settleTrade(m, c, amount)
 		}
 		if c.gone {
 			x.discountOrder(c.account, m.number, c.last)
 		}
 	}
 	m.count = 0
+}
+
+// settleTrade moves a fill's money, for which the maker held so much. The taker's funds were checked at its limit, and this price is no worse.
+func (x *exchange) settleTrade(m *market, c *change, held uint64) {
+	asset, amount := m.stake(c.side, c.price, c.lots)
+	paidAsset, paid := m.stake(c.side.Opposite(), c.price, c.lots)
+	x.move(Debited, m.taker, c.account, paidAsset, -paid, 0)
+	x.move(Credited, c.account, m.taker, paidAsset, paid, 0)
+	x.move(Debited, c.account, m.taker, asset, held-amount, -held)
+	x.move(Credited, m.taker, c.account, asset, amount, 0)
+	if c.rate|m.fees.taker != 0 {
+		_, value := m.stake(frame.Buy, c.price, c.lots)
+		x.payTradingFee(m, c.account, c.rate.of(value))
+		x.payTradingFee(m, m.taker, m.fees.taker.of(value))
+	}
 }
 
 // move is one of the four parts of a trade.

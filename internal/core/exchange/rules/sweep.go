@@ -6,10 +6,8 @@ import (
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
 )
 
-// Revoking a key ends its orders, and so does a new grant. There may be more of them than one
-// transaction can remove, so they end at once and leave the book later. An ended order never
-// trades: whoever meets it removes it. The others go in the account's sweep, which looks at its orders
-// in turn, as far as the work allows. Only an account whose sweep is under way has ended orders.
+// Revoking a key ends its orders, and so does a new grant. The account's sweep then looks at its orders in turn, as
+// far as the work allows, and removes those that have ended. Only while it is under way can an order have ended so.
 
 // placer is who placed an order.
 type placer struct {
@@ -18,15 +16,17 @@ type placer struct {
 	serial uint32 // that the grant had then
 }
 
-// sweepState is empty unless the account's sweep is under way.
+// sweepState says which of an account's orders may have ended.
 type sweepState struct {
 	id       uint32 // with market, the first name that it has not passed
 	market   uint16
 	underWay bool
 	keyless  Reason // why the orders that name no key have ended, if they have
+	endings  uint32 // counts the sweep's starts, for a [Finder]
+	deadline uint32 // the last block of the account's dead man's switch, or 0
 }
 
-const sweepsPerCell = 8
+const sweepsPerCell = 4
 
 type sweepCell [sweepsPerCell]sweepState
 
@@ -47,27 +47,12 @@ func (x *exchange) storeSweep(s sweepState) {
 // names no key may be any old key's, so all of those end with it. The caller stores the key.
 func (x *exchange) endOrders(key *keyCell, why Reason) {
 	s := x.loadSweep()
-	s.id, s.market, s.underWay = 0, 0, true
+	s.id, s.market, s.underWay, s.endings = 0, 0, true, s.endings+1
 	if key.flags&namedKey == 0 {
 		s.keyless = why
 		key.flags |= namedKey
 	}
 	x.storeSweep(s)
-}
-
-// ended returns why an order has ended, or NoReason. It does not end the step.
-func (m *market) ended(order *restingCell) Reason {
-	s := &get[sweepCell](m.host, sweepIndex(order.account))[order.account%sweepsPerCell]
-	if !s.underWay || order.by.key == 0 {
-		return s.keyless
-	}
-	switch key := get[keyCell](m.host, keyRegion|uint64(order.by.key-1)); {
-	case key.revoked:
-		return ByRevocation
-	case key.flags&limitedKey != 0 && !m.isUnderGrant(order.by):
-		return ByNewGrant
-	}
-	return NoReason
 }
 
 func (x *exchange) sweep(index uint64) Outcome {
@@ -136,7 +121,7 @@ func (x *exchange) sweepMarket(m *market, s *sweepState, paid bool) (finished bo
 			return false
 		}
 		s.market, s.id = m.number, min(uint32(name.key), math.MaxUint32-1)+1
-		why := m.ended(get[restingCell](m.host, m.at(ref(name.end()))))
+		why := m.ended(get[restingCell](m.host, m.at(ref(name.end()))), x.height)
 		m.host.Commit()
 		if why != NoReason {
 			m.cancel(&name, why)

@@ -7,7 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// stake returns what an order must hold: the quote that it would pay, or the
+// stake returns what an order trades away: the quote that it would pay, or the
 // base that it would give. checkOrder has ruled out overflow.
 func (m *marketCell) stake(side frame.Side, price uint32, lots uint64) (asset uint16, amount uint64) {
 	if side == frame.Buy {
@@ -16,22 +16,31 @@ func (m *marketCell) stake(side frame.Side, price uint32, lots uint64) (asset ui
 	return m.base(), lots * m.lot
 }
 
+// hold is an order's stake, and for a bid its worst fee.
+func (m *marketCell) hold(side frame.Side, price uint32, lots uint64, r rate) (asset uint16, amount uint64) {
+	asset, amount = m.stake(side, price, lots)
+	if r != 0 && side == frame.Buy {
+		amount += m.worstFee(r, price, lots)
+	}
+	return asset, amount
+}
+
 func (m *marketCell) checkOrder(op *frame.Op) Outcome {
 	baseCarry, _ := bits.Mul64(op.Lots, m.lot)
 	ticksCarry, ticks := bits.Mul64(op.Lots, op.Price)
-	quoteCarry, _ := bits.Mul64(ticks, m.tick)
+	quoteCarry, quote := bits.Mul64(ticks, m.tick)
 	switch {
 	case op.Lots == 0:
 		return ZeroAmount
 	case op.Price == 0 || op.Price > MaxPrice:
 		return BadPrice
-	case baseCarry|ticksCarry|quoteCarry != 0:
+	case baseCarry|ticksCarry|quoteCarry != 0 || quote+m.worstFee(m.fees.worstRate(op), uint32(op.Price), op.Lots) < quote:
 		return Overflow
 	}
 	return OK
 }
 
-// trade runs an order, a replacement, a cancel or a cancel-all.
+// trade runs an operation that names a market.
 func (x *exchange) trade(op *frame.Op) Outcome {
 	switch {
 	case uint64(op.Market) >= x.params.markets && (op.Kind != frame.CancelAll || op.Market != frame.AllMarkets):
@@ -53,6 +62,10 @@ func (x *exchange) tradeIn(number uint16, op *frame.Op) (outcome Outcome) {
 		outcome = x.replace(m, op)
 	case frame.Cancel:
 		outcome = x.cancel(m, op.OrderID)
+	case frame.RemoveEnded:
+		outcome = x.removeEnded(m, op)
+	case frame.CollectFees:
+		outcome = x.collectFees(m)
 	default:
 		outcome = x.cancelEach(m)
 	}
@@ -68,12 +81,17 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 	if m.find(&name, ordersOf(x.account), orderKey(x.account, op.OrderID)) {
 		return DuplicateOrder
 	}
+	if op.AtMarket && !x.limitSlippage(m, op) {
+		return CutShort
+	}
 	var n need
-	n.asset, n.amount = m.stake(op.Side, uint32(op.Price), op.Lots)
-	n.rests = op.TimeInForce != frame.ImmediateOrCancel
-	n.full = n.rests && m.orders >= m.room
+	n.asset, n.amount = m.hold(op.Side, uint32(op.Price), op.Lots, m.fees.worstRate(op))
+	n.rests = op.TimeInForce.Rests()
 	if n.rests {
-		n.fee = x.crowdFee(m)
+		n.full, n.fee, m.lastBlock = m.orders >= m.room, x.crowdFee(m), uint32(op.LastBlock)
+		if outcome := x.checkLife(m.lastBlock); outcome != OK {
+			return outcome
+		}
 	}
 	m.fee = n.fee
 	if outcome := x.permit(m, op, op.Lots, nil); outcome != OK {
@@ -87,6 +105,9 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 	if m.reaches(op) {
 		if outcome := x.mayTake(op); outcome != OK {
 			return outcome
+		}
+		if op.TimeInForce == frame.FillOrKill {
+			return x.fillOrKill(m, op)
 		}
 		if !x.match(m, op, &lots) {
 			return CutShort
@@ -134,10 +155,7 @@ func (x *exchange) mayTake(op *frame.Op) Outcome {
 // It takes what it trades from lots, and reports whether the work was enough.
 func (x *exchange) match(m *market, op *frame.Op, lots *uint64) (finished bool) {
 	for !finished && x.work.fill() {
-		if m.count == maxChanges {
-			x.settle(m)
-		}
-		*lots -= m.meet(op.Side.Opposite(), *lots)
+		*lots -= x.meet(m, op.Side.Opposite(), *lots)
 		finished = *lots == 0 || !m.reaches(op)
 	}
 	x.settle(m)

@@ -20,6 +20,7 @@ func (x *exchange) upgradeFrame(data []byte) Verdict {
 	x.host.BeginTx(0)
 	if x.params.edition != Edition {
 		x.takeOver()
+		edit[terms](x.host, termsIndex).upgraded = true
 	}
 	t := edit[terms](x.host, termsIndex)
 	t.reopens = max(t.reopens, item.TradesFrom)
@@ -71,5 +72,5 @@ func (x *exchange) takeOver() {
 func (x *exchange) reopening() bool {
 	var t terms
 	x.host.Load(termsIndex, raw(&t))
-	return x.height < max(t.tradesFrom, t.reopens)
+	return x.height < max(t.tradesFrom, t.reopens) || t.held && !x.forced
 }

@@ -44,20 +44,34 @@ func (v View) appendOrders(orders []Order, account uint64, market uint16, fromID
 		if uint64(o.account) != account {
 			return false
 		}
-		orders = append(orders, Order{
-			Account: account, Market: market, ID: o.id, Side: o.side, Price: uint64(o.price), Lots: o.lots, PlacedLots: o.placedLots,
-		})
+		orders = append(orders, o.view(market))
 		return len(orders) < limit
 	})
 	return orders
 }
 
+func (o *restingCell) view(market uint16) Order {
+	return Order{
+		Account: uint64(o.account), Market: market, ID: o.id, Side: o.side, Price: uint64(o.price), Lots: o.lots, PlacedLots: o.placedLots,
+		LastBlock: uint64(o.lastBlock), FeeRate: uint16(o.rate),
+	}
+}
+
+// Level returns all that rests at a price, which must have an order.
+func (v View) Level(market uint16, side frame.Side, price uint64) Level {
+	return v.depthFrom(market, side, rank(side, uint32(price)), 1)[0]
+}
+
 // Depth returns up to limit levels of one side of a market, best first.
-func (v View) Depth(market uint16, side frame.Side, limit int) (levels []Level) {
+func (v View) Depth(market uint16, side frame.Side, limit int) []Level {
+	return v.depthFrom(market, side, 0, limit)
+}
+
+func (v View) depthFrom(market uint16, side frame.Side, fromRank uint32, limit int) (levels []Level) {
 	if limit <= 0 {
 		return nil
 	}
-	v.visit(market, pricesOf(side), 0, func(index uint64) bool {
+	v.visit(market, pricesOf(side), uint64(fromRank), func(index uint64) bool {
 		queue := read[queueCell](v, index)
 		levels = append(levels, Level{Price: uint64(rank(side&1, uint32(queue.rank))), Lots: queue.lots, Orders: int(queue.orders)})
 		return len(levels) < limit

@@ -18,6 +18,7 @@ const (
 	WithdrawWork  = KeyWork
 	ReplaceWork   = CancelWork + OrderWork + FillWork // so that it can always rest; a sweep costs the same
 	GrantWork     = 32
+	RemoveWork    = FillWork // an ended order, by name; one that names a last block pays as much again when it is placed
 
 	// NearTicks bounds the prices at which an order rests cheaply, so that their cells fit a processor's cache.
 	NearTicks = 1024
@@ -26,7 +27,7 @@ const (
 	sweepWork = frame.TxWork / 2
 
 	// UnitInstructions is the most that one unit may take in the machine.
-	UnitInstructions = 1000
+	UnitInstructions = 1300
 )
 
 // meter counts one transaction's work. It sets aside what the

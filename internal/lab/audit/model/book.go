@@ -23,6 +23,8 @@ type Order struct {
 	Sell        bool
 	Price, Lots uint64
 	Filled      uint64
+	LastBlock   uint64
+	rate        uint64 // of its fee: the worst while it arrives, and then the maker's
 	place       *list.Element
 	key         *uint64 // that placed it, from edition 2
 	grant       *Grant
@@ -36,6 +38,7 @@ type Trade struct {
 	Price, Lots            uint64
 	Taker, Maker           uint64
 	TakerOrder, MakerOrder uint32
+	TakerFee, MakerFee     uint64
 }
 
 // Level is all that is open at one price.
@@ -73,16 +76,33 @@ func (x *Exchange) Depth(market uint16, sell bool) (levels []Level) {
 	return levels
 }
 
+// LiveDepth returns what can still trade, after the block at height, on one side of a market's book, best price first.
+func (x *Exchange) LiveDepth(market uint16, sell bool, height uint64) (levels []Level) {
+	for _, q := range *x.side(market, sell) {
+		level := q.Level
+		for at := q.orders.Front(); at != nil && x.mortal; at = at.Next() {
+			if o := at.Value.(*Order); x.Ended(o, height+1) {
+				level.Lots -= o.Lots
+			}
+		}
+		if level.Lots > 0 {
+			levels = append(levels, level)
+		}
+	}
+	return levels
+}
+
 // cost returns what an order must hold for that many of its lots.
 func (x *Exchange) cost(o *Order, lots uint64) (asset uint16, amount uint64) {
 	m := x.terms.Markets[o.Market]
 	if o.Sell {
 		return m.Base, lots * m.Lot
 	}
-	return m.Quote, lots * o.Price * m.Tick
+	return m.Quote, lots*o.Price*m.Tick + x.worstFee(o, lots)
 }
 
 func (x *Exchange) rest(o *Order) {
+	o.rate, x.mortal = x.fees[o.Market].Maker, x.mortal || o.LastBlock != 0
 	s := x.side(o.Market, o.Sell)
 	at, found := s.find(o.Price, o.Sell)
 	if !found {
@@ -142,8 +162,11 @@ func overflows(factors ...uint64) bool {
 	return false
 }
 
-func newOrder(account uint64, p *op) *Order {
-	return &Order{Market: p.market, ID: uint32(p.target), Account: account, Sell: p.flags&sellFlag != 0, Price: p.price, Lots: p.amount}
+func (x *Exchange) newOrder(account uint64, p *op) *Order {
+	return &Order{
+		Market: p.market, ID: uint32(p.target), Account: account, Sell: p.flags&sellFlag != 0, Price: p.price, Lots: p.amount,
+		LastBlock: p.lastBlock, rate: x.worstRate(p),
+	}
 }
 
 func (x *Exchange) checkNumbers(o *Order) string {
@@ -152,7 +175,7 @@ func (x *Exchange) checkNumbers(o *Order) string {
 		return "zero_amount"
 	case o.Price == 0 || o.Price > math.MaxUint32:
 		return "bad_price"
-	case overflows(o.Lots, m.Lot) || overflows(o.Lots, o.Price, m.Tick):
+	case overflows(o.Lots, m.Lot) || overflows(o.Lots, o.Price, m.Tick) || x.worstFee(o, o.Lots) > math.MaxUint64-o.Lots*o.Price*m.Tick:
 		return "overflow"
 	}
 	return outcomeOK
@@ -162,7 +185,7 @@ func (x *Exchange) checkCrossing(o *Order, p *op) string {
 	switch {
 	case p.flags&postOnlyFlag != 0 && x.reached(o) != nil:
 		return "would_cross"
-	case x.terms.Edition >= 1 && x.height < x.tradesFrom && x.reached(o) != nil:
+	case x.terms.Edition >= 1 && (x.height < x.tradesFrom || x.held && !x.forced) && x.reached(o) != nil:
 		return "reopening"
 	}
 	return outcomeOK
@@ -170,16 +193,24 @@ func (x *Exchange) checkCrossing(o *Order, p *op) string {
 
 func (x *Exchange) place(signer uint64, p *op) string {
 	account := x.Keys[signer].Account
-	o, open, ioc := newOrder(account, p), x.Account(account).Orders, p.flags&iocFlag != 0
-	asset, amount := x.cost(o, o.Lots)
-	fee := x.crowdFee(o.Market, ioc)
-	numbers, permit := x.checkNumbers(o), x.permit(signer, o, fee, nil)
-	funds, crossing := x.checkFunds(account, asset, amount, fee), x.checkCrossing(o, p)
-	switch {
+	o, open, ioc := x.newOrder(account, p), x.Account(account).Orders, p.flags&iocFlag != 0
+	switch numbers := x.checkNumbers(o); {
 	case numbers != outcomeOK:
 		return numbers
 	case open[o.OrderName] != nil:
 		return "duplicate_order"
+	case p.atMarket && !x.limitSlippage(o, p.slippage):
+		return "cut_short"
+	case past(o.LastBlock, x.height):
+		return outcomeExpired
+	case !ioc && past(x.Account(account).CancelAfter, x.height):
+		return "switch_tripped"
+	}
+	asset, amount := x.cost(o, o.Lots)
+	fee := x.crowdFee(o.Market, ioc)
+	permit := x.permit(signer, o, fee, nil)
+	funds, crossing := x.checkFunds(account, asset, amount, fee), x.checkCrossing(o, p)
+	switch {
 	case permit != outcomeOK:
 		return permit
 	case !ioc && len(open) >= maxOpenOrders:
@@ -190,6 +221,8 @@ func (x *Exchange) place(signer uint64, p *op) string {
 		return funds
 	case crossing != outcomeOK:
 		return crossing
+	case p.fillOrKill:
+		return x.fillOrKill(o)
 	}
 	unpaid := "out_of_work"
 	if x.reached(o) != nil {
@@ -213,31 +246,43 @@ func (x *Exchange) place(signer uint64, p *op) string {
 // match trades an incoming order, and reports whether the work was enough.
 func (x *Exchange) match(o *Order) bool {
 	for maker := x.reached(o); maker != nil && o.Lots > 0; maker = x.reached(o) {
-		switch {
-		case !x.payForMeeting():
+		if !x.payForMeeting() {
 			return false
-		case maker.ended || maker.Account == o.Account:
-			x.release(maker, maker.Lots)
-		default:
-			x.fill(o, maker)
 		}
+		x.meet(o, maker)
 	}
 	return true
 }
 
+func (x *Exchange) canTrade(o, maker *Order) bool {
+	return !x.Ended(maker, x.height) && maker.Account != o.Account
+}
+
+func (x *Exchange) meet(o, maker *Order) {
+	if x.canTrade(o, maker) {
+		x.fill(o, maker)
+	} else {
+		x.release(maker, maker.Lots)
+	}
+}
+
 func (x *Exchange) replace(signer uint64, p *op) string {
-	o := newOrder(x.Keys[signer].Account, p)
+	o := x.newOrder(x.Keys[signer].Account, p)
 	old := x.Account(o.Account).Orders[o.OrderName]
 	if outcome := x.checkNumbers(o); outcome != outcomeOK {
 		return outcome
 	}
-	if old == nil || old.ended || old.Sell != o.Sell {
+	if old == nil || x.Ended(old, x.height) || old.Sell != o.Sell {
 		return "no_such_order"
 	}
 	o.Filled, o.Lots = old.Filled, o.Lots-min(o.Lots, old.Filled)
-	if o.Lots == 0 || o.Price == old.Price && o.Lots <= old.Lots {
+	o.LastBlock = cmp.Or(o.LastBlock, old.LastBlock)
+	if o.Lots == 0 || o.Price == old.Price && o.Lots <= old.Lots && o.LastBlock == old.LastBlock {
 		x.release(old, old.Lots-o.Lots)
 		return outcomeOK
+	}
+	if past(o.LastBlock, x.height) {
+		return outcomeExpired
 	}
 	asset, amount := x.cost(o, o.Lots)
 	_, held := x.cost(old, old.Lots)
@@ -260,17 +305,23 @@ func (x *Exchange) fill(taker, maker *Order) {
 	lots, m := min(taker.Lots, maker.Lots), x.terms.Markets[taker.Market]
 	x.release(maker, lots)
 	taker.Lots, taker.Filled, maker.Filled = taker.Lots-lots, taker.Filled+lots, maker.Filled+lots
-	x.chargeFill(taker, maker.Price, lots)
-	x.chargeFill(maker, maker.Price, lots)
+	fees, value := x.fees[taker.Market], lots*maker.Price*m.Tick
+	takerFee, makerFee := feeOn(value, fees.Taker), feeOn(value, maker.rate)
+	x.chargeFill(taker, maker.Price, lots, takerFee)
+	x.chargeFill(maker, maker.Price, lots, makerFee)
 	seller, buyer := maker.Account, taker.Account
 	if taker.Sell {
 		seller, buyer = buyer, seller
 	}
 	x.move(seller, buyer, m.Base, lots*m.Lot)
-	x.move(buyer, seller, m.Quote, lots*maker.Price*m.Tick)
+	x.move(buyer, seller, m.Quote, value)
+	x.balance(taker.Account, m.Quote).Available -= takerFee
+	x.balance(maker.Account, m.Quote).Available -= makerFee
+	fees.Gathered += takerFee + makerFee
+	x.fees[taker.Market] = fees
 	x.trades = append(x.trades, Trade{
 		Market: taker.Market, TakerSells: taker.Sell, Price: maker.Price, Lots: lots,
-		Taker: taker.Account, Maker: maker.Account, TakerOrder: taker.ID, MakerOrder: maker.ID,
+		Taker: taker.Account, Maker: maker.Account, TakerOrder: taker.ID, MakerOrder: maker.ID, TakerFee: takerFee, MakerFee: makerFee,
 	})
 }
 

@@ -19,6 +19,11 @@ const (
 	replace = iota + 3
 	grant
 	sweep
+	cancelAfter
+	removeEnded
+	collectFees   = 0x1f
+	holdTrading   = 0x2f
+	resumeTrading = 0x3f
 )
 
 const (
@@ -56,11 +61,13 @@ type op struct {
 	target        uint64 // an account, a key or an order's id
 	amount        uint64 // of an asset, or of lots, or the most that a key may cost
 	price         uint64
+	owner         uint64 // of an ended order
 	loss, fees    uint64 // of a grant
 	key           [32]byte
 	reference     string
 	aliases       []string
 	after         uint64
+	orderOptions
 }
 
 // Tx is a decoded transaction. It points into the bytes that it came from.
@@ -143,12 +150,22 @@ func (r *reader) op() (o op, more bool) {
 		}
 	case placeOrder:
 		o.market, o.target, o.price, o.amount = r.number(&o), r.varint(), r.varint(), r.varint()
-		if allowed = sellFlag | iocFlag; o.flags&iocFlag == 0 {
-			allowed |= postOnlyFlag
-		}
+		allowed = sellFlag | iocFlag | postOnlyFlag
+		r.options(&o)
 	case replace:
 		o.market, o.target, o.price, o.amount = r.number(&o), r.varint(), r.varint(), r.varint()
 		allowed = sellFlag | postOnlyFlag
+		r.options(&o)
+	case cancelAfter:
+		o.lastBlock = r.block()
+	case removeEnded:
+		o.kind, allowed = o.kind|o.flags, resumeTrading&0x70
+		if o.kind <= collectFees {
+			o.market = r.number(&o)
+		}
+		if o.kind == removeEnded {
+			o.owner, o.target = r.varint(), r.varint()
+		}
 	case grant:
 		o.market, o.target, o.price, o.amount = r.number(&o), r.varint(), r.varint(), r.varint()
 		o.loss, o.fees = r.varint(), r.varint()
@@ -174,7 +191,7 @@ func (r *reader) op() (o op, more bool) {
 	default:
 		r.bad = true
 	}
-	if r.high != nil || o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == replace || o.kind == cancel) && o.target > math.MaxUint32 {
+	if r.high != nil || o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == replace || o.kind == cancel || o.kind == removeEnded) && o.target > math.MaxUint32 {
 		r.bad = true
 	}
 	return o, tag&moreFlag != 0

@@ -57,6 +57,9 @@ func (x *Exchange) Upgrade(data []byte) {
 			x.oldKeys = x.usableKeys
 		}
 	default:
+		if x.terms.Edition < 2 {
+			x.endOldOrders()
+		}
 		x.terms.Edition, x.tradesFrom = 2, max(x.tradesFrom, binary.LittleEndian.Uint64(data[32:]))
 		x.change(data[upgradeBytes:])
 	}
@@ -73,7 +76,7 @@ func (x *Exchange) Reads(f Frame) bool {
 }
 
 func needsEdition2(o op) bool {
-	return o.wide || o.kind >= replace || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0
+	return o.wide || o.kind >= replace || o.orderOptions != orderOptions{} || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0
 }
 
 // Affords reports whether a frame declares the work that its young keys cost, and from edition 2 all that it must keep. If not, it is skipped.
@@ -85,7 +88,7 @@ func (x *Exchange) Affords(f Frame, forced bool) bool {
 }
 
 func (x *Exchange) youngKeyWork(f Frame, forced bool) uint64 {
-	if forced || x.terms.Edition == 0 || !slices.ContainsFunc(f.Txs, func(tx Tx) bool { return tx.Key >= x.oldKeys }) {
+	if forced || x.terms.Edition == 0 || x.IsOperators(f, forced) || !slices.ContainsFunc(f.Txs, func(tx Tx) bool { return tx.Key >= x.oldKeys }) {
 		return 0
 	}
 	return youngWork * uint64(len(f.Txs))

@@ -39,7 +39,7 @@ func (x *Exchange) Left(account uint64, g *Grant, sell bool, apart *Order) (lots
 	for _, o := range x.Account(account).Orders {
 		if o.grant == g && o != apart {
 			worst, _ := x.against(g, o.Sell, o.Price, o.Lots)
-			reserved += worst
+			reserved += worst + x.worstFee(o, o.Lots)
 			if o.Sell == sell {
 				lots -= o.Lots
 			}
@@ -68,6 +68,7 @@ func (x *Exchange) permit(signer uint64, o *Order, fee uint64, replaced *Order) 
 		return "over_position"
 	}
 	worst, _ := x.against(g, o.Sell, o.Price, o.Lots)
+	worst += x.worstFee(o, o.Lots)
 	left, inQuote := g.MaxLoss-g.Lost-reserved, x.terms.Markets[o.Market].Quote == feeAsset
 	if worst > left || inQuote && fee > left-worst || !inQuote && fee > g.Fees {
 		return "over_budget"
@@ -76,13 +77,14 @@ func (x *Exchange) permit(signer uint64, o *Order, fee uint64, replaced *Order) 
 }
 
 // chargeFill enters one side of a trade in the order's grant, if it has one.
-func (x *Exchange) chargeFill(o *Order, price, lots uint64) {
+func (x *Exchange) chargeFill(o *Order, price, lots, fee uint64) {
 	g := o.grant
 	if g == nil {
 		return
 	}
 	loss, gain := x.against(g, o.Sell, price, lots)
-	g.Lost = g.Lost + loss - min(g.Lost, gain)
+	g.Lost += loss + fee
+	g.Lost -= min(g.Lost, gain)
 	if o.Sell {
 		g.Sold += lots
 	} else {
@@ -143,7 +145,7 @@ func (x *Exchange) endOrders(index uint64) {
 	account := x.Account(key.Account)
 	for _, o := range account.Orders {
 		if o.key == nil && !key.named || o.key != nil && *o.key == index && (key.Revoked || !slices.Contains(key.Grants, o.grant)) {
-			o.ended = true
+			o.ended, x.mortal = true, true
 		}
 	}
 	key.named, account.sweepFrom = true, new(OrderName)
@@ -166,7 +168,7 @@ func (x *Exchange) sweep(number, index uint64) string {
 				return "more"
 			}
 			*account.sweepFrom = OrderName{name.Market, min(name.ID, math.MaxUint32-1) + 1}
-			if o := account.Orders[name]; o.ended {
+			if o := account.Orders[name]; x.Ended(o, x.height) {
 				x.release(o, o.Lots)
 			}
 		}

@@ -50,8 +50,9 @@ type Balance struct {
 
 // Account is an account's money and open orders.
 type Account struct {
-	Balances []Balance // in no order, and some may be empty
-	Orders   map[OrderName]*Order
+	Balances    []Balance // in no order, and some may be empty
+	Orders      map[OrderName]*Order
+	CancelAfter uint64 // the last block of its dead man's switch, or 0
 
 	sweepFrom *OrderName // nil unless its sweep is under way
 }
@@ -103,8 +104,11 @@ type Exchange struct {
 	usableAccounts, usableKeys uint64
 	oldKeys                    uint64
 
-	used  usage
-	skips []skip
+	used         usage
+	skips        []skip
+	mortal       bool // some order may have ended, ever
+	fees         map[uint16]MarketFees
+	held, forced bool // trading, by the operator; the running transaction
 
 	height, tradesFrom uint64
 	references         map[referenceName]payment
@@ -121,7 +125,7 @@ type Exchange struct {
 func New(terms Terms) *Exchange {
 	x := &Exchange{
 		terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets),
-		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{},
+		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{}, fees: map[uint16]MarketFees{},
 	}
 	if terms.Edition >= 1 {
 		x.shareOut()
@@ -218,7 +222,7 @@ func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
 			yield(tx, Result{Applied: true, Outcomes: slices.Repeat([]string{outcomeExpired}, len(tx.ops))})
 			continue
 		}
-		x.work, x.trades, x.used.mayPassOutbox = budget, nil, forced
+		x.work, x.trades, x.used.mayPassOutbox, x.forced = budget, nil, forced, forced
 		outcomes := make([]string, len(tx.ops))
 		for n := range tx.ops {
 			x.work.later = tx.ops[n+1:]
@@ -231,6 +235,9 @@ func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
 
 // useNumber reports whether a transaction's sequence number is good, and uses it up.
 func (x *Exchange) useNumber(tx *Tx, forced bool) bool {
+	if tx.Key == OperatorKey {
+		return true
+	}
 	key := &x.Keys[tx.Key]
 	if date := tx.Sequence - firstDated; forced && x.terms.Edition >= 2 && date > key.date && date <= min(x.height, math.MaxUint32) {
 		key.date = date
@@ -248,6 +255,9 @@ func (x *Exchange) useNumber(tx *Tx, forced bool) bool {
 }
 
 func (x *Exchange) run(signer uint64, o *op) string {
+	if signer == OperatorKey || o.kind >= removeEnded {
+		return x.tend(signer, o)
+	}
 	key := x.Keys[signer]
 	trading := o.kind == placeOrder || o.kind == replace || o.kind == cancel || o.kind == cancelAll
 	switch {
@@ -255,7 +265,7 @@ func (x *Exchange) run(signer uint64, o *op) string {
 		return "out_of_work"
 	case key.Revoked:
 		return "key_revoked"
-	case key.TradeOnly && !trading && o.kind != sweep:
+	case key.TradeOnly && !trading && o.kind != sweep && o.kind != cancelAfter:
 		return "not_allowed"
 	case (trading || o.kind == grant) && int(o.market) >= len(x.books) && (o.kind != cancelAll || o.market != allMarkets):
 		return "no_such_market"
@@ -275,6 +285,8 @@ func (x *Exchange) run(signer uint64, o *op) string {
 		return x.sweep(key.Account, o.target)
 	case cancel:
 		return x.cancel(key.Account, o)
+	case cancelAfter:
+		return x.cancelAfter(key.Account, o.lastBlock)
 	case cancelAll:
 		return x.cancelAll(key.Account, o.market)
 	case withdraw:

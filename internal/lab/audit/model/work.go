@@ -10,7 +10,10 @@ const (
 // opWork is edition 0's, and laterWork that from edition 1.
 var opWork = [...]uint64{transfer: 2, placeOrder: 4, cancel: 4, cancelAll: 1, withdraw: 2, openAccount: 16, addKey: 16, revokeKey: 1}
 
-var laterWork = [...]uint64{transfer: 4, placeOrder: 4, withdraw: 32, openAccount: 32, addKey: 32, revokeKey: 1, replace: 16, grant: 32, sweep: 16}
+var laterWork = [...]uint64{
+	transfer: 4, placeOrder: 4, withdraw: 32, openAccount: 32, addKey: 32, revokeKey: 1,
+	replace: 16, grant: 32, sweep: 16, cancelAfter: 4, removeEnded: 8, collectFees: 16, holdTrading: 4, resumeTrading: 4,
+}
 
 // budget is the running transaction's work.
 type budget struct {
@@ -24,6 +27,8 @@ func (x *Exchange) priceOf(o *op) uint64 {
 	switch {
 	case x.terms.Edition == 0 || o.kind == cancel || o.kind == cancelAll:
 		return opWork[o.kind]
+	case o.lastBlock != 0 && o.kind != cancelAfter:
+		return laterWork[o.kind] + laterWork[removeEnded]
 	case o.reference != "":
 		return referenceWork + aliasWork*uint64(len(o.aliases))
 	}

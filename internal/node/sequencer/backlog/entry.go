@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -20,6 +21,7 @@ const (
 	tagCut    = 3
 	tagPosted = 4 // u64 number ‖ hash ‖ u64 height
 	tagAdopt  = 5 // u64 number ‖ hash ‖ u64 log id
+	tagOpen   = 6 // u64 Unix milliseconds; only from edition 2, so no earlier release meets one
 
 	entryVersion = 1
 	entryHead    = 1 + 8 + 8
@@ -50,6 +52,11 @@ func (e *Entry) Frame(data []byte) { *e = append(append(*e, tagFrame), data...) 
 
 // Inbox begins a new chunk, which asks for inbox items through this one.
 func (e *Entry) Inbox(item uint64) { *e = le.AppendUint64(append(*e, tagInbox), item) }
+
+// Open says that the leader takes transactions now.
+func (e *Entry) Open(now time.Time) {
+	*e = le.AppendUint64(append(*e, tagOpen), uint64(now.UnixMilli()))
+}
 
 // Cut ends the open chunk, if there is one.
 func (e *Entry) Cut() { *e = append(*e, tagCut) }
@@ -102,6 +109,8 @@ func (l *Log) applyRecords(records []byte) error {
 			size = 8
 			l.cut()
 			l.add(Step{Inbox: le.Uint64(rest)})
+		case tag == tagOpen && len(rest) >= 8:
+			size, l.Open = 8, int64(le.Uint64(rest))
 		case tag == tagCut:
 			l.cut()
 		case tag == tagPosted && len(rest) >= linkRecord:

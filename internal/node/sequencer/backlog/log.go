@@ -21,6 +21,7 @@ package backlog
 import (
 	"slices"
 
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -43,7 +44,7 @@ type Link struct {
 type Step struct {
 	Frame  []byte
 	Inbox  uint64
-	Ticket uint64 // of the frame's first transaction, or the next after a marker
+	Ticket uint64 // of the frame's first transaction, or the next after a marker or the operator's own frame
 }
 
 // Chunk is a chunk that is ready to post.
@@ -70,6 +71,7 @@ type Log struct {
 	Chunks    []Chunk
 	Size      Size   // of all the steps
 	Adoptions uint64 // how often Head was a stranger's
+	Open      int64  // when a leader last said that it took transactions, in Unix milliseconds
 
 	steps           []Step
 	first           uint64 // the position of steps[0], among all steps ever
@@ -83,6 +85,14 @@ func (l *Log) Start() uint64 { return l.first }
 
 // End returns the position that the next step will have.
 func (l *Log) End() uint64 { return l.first + uint64(len(l.steps)) }
+
+// Dropped returns the last ticket before the unposted steps.
+func (l *Log) Dropped() uint64 {
+	if len(l.steps) == 0 {
+		return l.Tickets
+	}
+	return l.steps[0].Ticket - 1
+}
 
 // From returns the steps from a position between Start and End.
 func (l *Log) From(position uint64) []Step { return l.steps[position-l.first:] }
@@ -152,8 +162,7 @@ func (l *Log) add(step Step) {
 	step.Ticket = l.Tickets + 1
 	l.steps, l.Inbox = append(l.steps, step), max(l.Inbox, step.Inbox)
 	if step.Frame != nil {
-		size := SizeOf(step.Frame)
-		l.Size, l.Tickets = l.Size.Plus(size), l.Tickets+uint64(size.Signatures)
+		l.Size, l.Tickets = l.Size.Plus(SizeOf(step.Frame)), l.Tickets+uint64(frame.UserTxs(step.Frame))
 	}
 }
 

@@ -3,6 +3,7 @@ package backlog
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 )
 
 const snapshotVersion = 1
@@ -21,11 +22,14 @@ type snapshotHead struct {
 // Snapshot returns the log as bytes.
 func (l *Log) Snapshot() []byte {
 	head := snapshotHead{l.ID, l.session, l.serial, l.Head, l.adopted, l.first, l.Inbox, l.Adoptions,
-		l.Tickets - uint64(l.Size.Signatures), uint64(len(l.Marks))}
+		l.Dropped(), uint64(len(l.Marks))}
 	data := append(make([]byte, 0, l.Size.Bytes+10*len(l.steps)+32<<10), snapshotVersion)
 	data, _ = binary.Append(data, le, head) // both types have a fixed size
 	data, _ = binary.Append(data, le, l.Marks)
 	records, chunks := Entry(data), l.Chunks
+	if l.Open != 0 {
+		records.Open(time.UnixMilli(l.Open))
+	}
 	for i, step := range l.steps {
 		if step.Frame != nil {
 			records.Frame(step.Frame)

@@ -1,11 +1,13 @@
 package leader
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
@@ -28,13 +30,14 @@ const (
 // batch is what one turn of the session decided.
 type batch struct {
 	posted  []posted.Taken
-	room    *backlog.Room // if a block has come
-	inbox   uint64        // the last item that has joined it, or 0
-	drafts  *drafts       // or nil
-	oldKeys uint64        // a frame that names a later key pays for that
-	doubt   uint64        // the ticket of the last transaction whose outcome the preview cannot know, or 0
-	jobs    []*job.Job    // which rest on these drafts and earlier ones
-	hurry   bool          // the leader is behind, so the drafts may take more than one core
+	head    *posted.Head       // if a block has come
+	inbox   []ledger.InboxItem // that may be asked for
+	open    bool               // the leader takes transactions, or would but for the load
+	drafts  *drafts            // or nil
+	oldKeys uint64             // a frame that names a later key pays for that
+	doubt   uint64             // the ticket of the last transaction whose outcome the preview cannot know, or 0
+	jobs    []*job.Job         // which rest on these drafts and earlier ones
+	hurry   bool               // the leader is behind, so the drafts may take more than one core
 }
 
 // flight is an entry that has not committed yet, and the jobs that wait for it.
@@ -49,6 +52,10 @@ type builder struct {
 	pen     *preview.Pen
 	replica *backlog.Replica
 	flights chan<- flight
+	log     *slog.Logger
+	height  uint64 // the ledger's
+	outage  outage
+	sweeper sweeper
 	margins margins
 	work    []uint32 // of each transaction of a batch
 	extras  []uint32 // of each in a frame
@@ -67,11 +74,14 @@ type builder struct {
 	blockTime time.Duration
 }
 
-func newBuilder(blockTime time.Duration, room backlog.Room, replica *backlog.Replica, w *writer, pen *preview.Pen, flights chan<- flight) *builder {
-	log := replica.Log()
+func newBuilder(o *Options, w *writer, pen *preview.Pen, flights chan<- flight) *builder {
+	log, head, blockTime, limits := o.Replica.Log(), o.View.Head(), o.Genesis.BlockTime(), o.Genesis.Limits
 	return &builder{
-		writer: w, pen: pen, replica: replica, flights: flights, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
-		margins: margins{blockTime: blockTime}, room: room, blockTime: blockTime,
+		writer: w, pen: pen, replica: o.Replica, flights: flights, log: o.Log, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
+		margins: margins{blockTime: blockTime}, height: head.Height, room: head.Room, blockTime: blockTime,
+		// A forced order can be kept waiting for no longer than the inbox's blocks.
+		outage:  outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime), lastOpen: time.UnixMilli(log.Open)},
+		sweeper: sweeper{batchBlocks: limits.BatchBlocks},
 	}
 }
 
@@ -98,20 +108,32 @@ func (b *builder) build(next batch) {
 	}
 	b.pen.Begin()
 	defer b.pen.End()
-	if next.room != nil {
-		b.room, b.runUp = *next.room, time.Now().Add(b.blockTime-max(minRunUp, b.blockTime*3/8))
+	if next.head != nil {
+		b.height = next.head.Height
+		b.sweeper.newBlock(next.head.Room.Block.Work)
+		b.room, b.runUp = next.head.Room, time.Now().Add(b.blockTime-max(minRunUp, b.blockTime*3/8))
 	}
 	for _, taken := range next.posted {
 		b.entry.Posted(taken.Link, taken.Height)
 	}
-	if next.inbox > b.inbox {
-		b.entry.Inbox(next.inbox)
-		b.pen.Marker(backlog.Step{Inbox: next.inbox, Ticket: b.tickets + 1})
-		b.inbox, b.open, b.size = next.inbox, true, backlog.Size{}
+	began := time.Now()
+	if item := b.markable(next.inbox, began); item > b.inbox {
+		b.entry.Inbox(item)
+		b.pen.Marker(backlog.Step{Inbox: item, Ticket: b.tickets + 1})
+		b.inbox, b.open, b.size = item, true, backlog.Size{}
+	}
+	tends := next.open && b.pen.TakesOwn()
+	if tends {
+		b.reopen(began)
+		b.collectFees()
+		b.sweep()
 	}
 	if next.drafts != nil {
 		b.measure(next)
 		next.drafts.release()
+	}
+	if tends {
+		b.sweep()
 	}
 	if now := time.Now(); b.open && !now.Before(b.cutDue()) {
 		b.cut(now)
@@ -129,6 +151,7 @@ func (b *builder) measure(next batch) {
 	}
 	apart := next.doubt > b.settled
 	b.work = b.pen.Try(b.work[:0], d.parsed, next.hurry)
+	b.sweeper.due = b.sweeper.due || b.pen.LeftEnded(d.parsed)
 	for _, f := range d.frames {
 		if len(b.entry) >= entryBytes {
 			b.send(nil)
@@ -167,13 +190,18 @@ func (b *builder) write(data []byte, txs []frame.Tx, each []uint32, work, wanted
 		b.extras = appendExtras(b.extras, txs, each, room)
 	}
 	b.frame = frame.AppendDeclared(b.frame[:0], data, work+granted(wanted, room), b.extras)
-	size := backlog.SizeOf(b.frame)
+	b.append(b.frame, len(txs), now)
+}
+
+// append adds a frame of the next count transactions that have been run to the entry.
+func (b *builder) append(data []byte, count int, now time.Time) {
+	size := backlog.SizeOf(data)
 	if b.size.Frames > 0 && b.size.Plus(size).Per(b.room.Chunk) > 1 {
 		b.cut(now)
 	}
-	b.entry.Frame(b.frame)
-	b.pen.Frame(backlog.Step{Frame: b.entry[len(b.entry)-len(b.frame):], Ticket: b.tickets + 1}, len(txs))
-	b.open, b.size, b.tickets = true, b.size.Plus(size), b.tickets+uint64(len(txs))
+	b.entry.Frame(data)
+	b.pen.Frame(backlog.Step{Frame: b.entry[len(b.entry)-len(data):], Ticket: b.tickets + 1}, count)
+	b.open, b.size, b.tickets = true, b.size.Plus(size), b.tickets+uint64(frame.UserTxs(data))
 }
 
 func (b *builder) cut(now time.Time) {

@@ -149,7 +149,7 @@ func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population,
 	parts.Go(func() {
 		err := leader.Lead(ctx, leader.Options{Genesis: g, Raft: n.member.Raft(), Term: n.member.Raft().CurrentTerm(), Unbroken: true,
 			Replica: n.replica, View: n.view, Preview: n.preview, Standby: new(leader.Standby),
-			Closed: func() job.Verdict { return job.NoRefusal }, Log: log,
+			Closed: func() job.Verdict { return job.NoRefusal }, Patience: time.Hour, Log: log,
 			Ready: func(_ context.Context, orderer job.Orderer) { ready <- orderer }})
 		if ctx.Err() == nil {
 			panic(err)

@@ -44,6 +44,9 @@ func (s *sequences) read(steps []backlog.Step) {
 		for tx := (frame.Entry{}); reader.Next(&tx); {
 			txs = append(txs, tx)
 		}
+		if frame.IsOperators(frame.Sequenced, txs) {
+			continue
+		}
 		s.fetch(len(txs), func(i int) uint64 { return txs[i].Key })
 		for i := range txs {
 			tx := &txs[i]

@@ -98,7 +98,7 @@ func (s *session) take() (jobs []*job.Job, full bool) {
 func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *writer, pen *preview.Pen) {
 	batches, flights := make(chan batch, maxDrafted), make(chan flight, maxInFlight)
 	var stages sync.WaitGroup
-	stages.Go(func() { newBuilder(s.Genesis.BlockTime(), s.View.Head().Room, s.Replica, w, pen, flights).run(batches) })
+	stages.Go(func() { newBuilder(&s.Options, w, pen, flights).run(batches) })
 	stages.Go(func() { s.answer(ctx, end, flights) })
 	for timer := time.NewTimer(0); ctx.Err() == nil; {
 		began, block := time.Now(), s.View.Advanced.Next()
@@ -146,10 +146,9 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	}
 	s.bursts.begin(s.sequences.tickets.next-1, log, s.head.Room.Block)
 	s.doubts.pace(s.head.Height, log.Size, s.head.Room.Block, now)
-	if next.inbox > 0 {
-		s.doubts.mark(s.head.Inbox, s.sequences.tickets.next)
-	}
+	s.doubts.mark(next.inbox, s.sequences.tickets.next)
 	s.refusal = s.Closed()
+	next.open = s.refusal == job.NoRefusal || s.refusal == job.Overloaded
 	s.lastTicket = log.Posted().Ticket + uint64(backlog.MaxBlocks*s.head.Room.Block.Signatures)
 	next.oldKeys = s.View.OldKeys()
 	s.orderAll(jobs, next.oldKeys, now)
@@ -173,12 +172,12 @@ func (s *session) follow(next *batch) (own bool) {
 	if s.head != nil {
 		recorded = s.head.Chunk.Number
 	}
-	s.head, next.room = head, &head.Room
+	s.head, next.head = head, head
 	s.bursts.fade()
 	// A frame larger than a chunk would leave much of a small block empty.
 	s.drafter.most = min(frame.MaxSignatures, head.Room.Chunk.Signatures)
-	if len(head.Inbox) > 0 && !head.Pausing {
-		next.inbox = head.Inbox[len(head.Inbox)-1].Number
+	if !head.Pausing {
+		next.inbox = head.Inbox
 	}
 	s.sequences.tickets.forget(log.Posted().Ticket)
 	next.posted, own = newlyPosted(log, head, recorded)

@@ -39,7 +39,7 @@ func (s *Standby) Run(ctx context.Context, replica *backlog.Replica) {
 // read brings sequences to the end of log. It starts afresh if that is not the one it was reading, or has gone too far on.
 func (s *Standby) read(log *backlog.Log) {
 	if s.sequences == nil || s.logID != log.ID || s.position > log.End() || s.position < log.End() && len(log.At(s.position)) == 0 {
-		s.sequences, s.logID, s.position = newSequences(log.Tickets-uint64(log.Size.Signatures)+1), log.ID, log.Start()
+		s.sequences, s.logID, s.position = newSequences(log.Dropped()+1), log.ID, log.Start()
 	}
 	for s.position < log.End() {
 		steps := log.At(s.position)
@@ -57,7 +57,7 @@ func (s *Standby) lend(log *backlog.Log) (lent *sequences, resign func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.read(log)
-	s.sequences.dropped = log.Tickets - uint64(log.Size.Signatures)
+	s.sequences.dropped = log.Dropped()
 	lent, s.sequences, s.leading = s.sequences, nil, true
 	return lent, func() {
 		s.mu.Lock()

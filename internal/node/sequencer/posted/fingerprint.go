@@ -20,7 +20,7 @@ func Fingerprint(data []byte, record *exchange.Recorder, txs []exchange.TxResult
 		sum = high ^ low
 	}
 	for i := range txs {
-		mix(uint64(txs[i].Status)<<32 | uint64(txs[i].Work))
+		mix(uint64(txs[i].Lapsed)<<32 | uint64(txs[i].Status)<<24 | uint64(txs[i].Work))
 		for _, outcome := range record.OutcomesOf(&txs[i]) {
 			mix(uint64(outcome))
 		}

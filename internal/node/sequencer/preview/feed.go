@@ -39,7 +39,7 @@ type Reset struct {
 type Record struct {
 	Ticket uint64 // of the first transaction
 	Txs    []Tx   // nil if the feed had no reader when the frame was run
-	Forced []Tx   // the inbox's, which have no tickets
+	Forced []Tx   // the inbox's or the operator's own, which have no tickets
 	count  int
 }
 
@@ -50,6 +50,9 @@ type Tx struct {
 }
 
 func newRecord(step backlog.Step, from *exchange.Recorder, txs []exchange.TxResult) *Record {
+	if frame.UserTxs(step.Frame) == 0 {
+		return &Record{Ticket: step.Ticket, Forced: results(frame.Sequenced, step.Frame, from, txs)}
+	}
 	return &Record{Ticket: step.Ticket, count: len(txs), Txs: results(frame.Sequenced, step.Frame, from, txs)}
 }
 
@@ -67,7 +70,7 @@ func results(kind frame.Kind, data []byte, from *exchange.Recorder, txs []exchan
 		tx, earlier := &txs[i], len(kept)
 		events := from.EventsOf(tx)
 		for j := range events {
-			if orderevents.AboutOrder(events[j].Kind) {
+			if orderevents.AboutOrder(&events[j]) {
 				kept = append(kept, events[j])
 			}
 		}

@@ -1,6 +1,9 @@
 package preview
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
@@ -47,9 +50,29 @@ func (pen *Pen) End() { pen.p.mu.Unlock() }
 // Agrees reports whether the preview is known to be true to the blocks through height.
 func (pen *Pen) Agrees(height uint64) bool { return !pen.p.run.stale && pen.p.run.height >= height }
 
+// View returns the state after all that has been run.
+func (pen *Pen) View() exchange.View { return exchange.NewView(pen.p.run.Store) }
+
 // ReadsExtras reports whether the rules will keep work for each transaction of the next frame.
-func (pen *Pen) ReadsExtras() bool {
-	return exchange.NewView(pen.p.run.Store).Edition() >= frame.ExtrasEdition
+func (pen *Pen) ReadsExtras() bool { return pen.View().Edition() >= frame.ExtrasEdition }
+
+// TakesOwn reports whether the rules take frames of the operator's own.
+func (pen *Pen) TakesOwn() bool { return pen.View().Edition() >= frame.OperatorEdition }
+
+// Ended yields the orders that can trade in no block after height.
+func (pen *Pen) Ended(height uint64) iter.Seq[exchange.EndedOrder] {
+	return pen.p.run.finder.Ended(pen.View().View, height)
+}
+
+// LeftEnded reports whether one of txs, which were tried last, may have ended more orders than it removed.
+func (pen *Pen) LeftEnded(txs []frame.Tx) bool {
+	record := &pen.p.run.Record
+	for i := range txs {
+		if txs[i].Revocations+txs[i].Grants > 0 && slices.Contains(record.OutcomesOf(&record.Txs[i]), exchange.More) {
+			return true
+		}
+	}
+	return false
 }
 
 // Try runs the next transactions, and appends the work to declare for each, which is at least its fixed work.

@@ -3,6 +3,7 @@ package preview
 import (
 	"slices"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
@@ -25,6 +26,7 @@ type run struct {
 
 	inboxPlaced uint64
 	feed        *Feed
+	finder      exchange.Finder
 }
 
 // markerOrFrames returns the first of steps if it is a marker, or else the frames that they start with.

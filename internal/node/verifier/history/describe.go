@@ -10,14 +10,19 @@ import (
 	"github.com/tidewell/quayside/internal/node/orderevents"
 )
 
-func route(k frame.Kind) api.Route { return api.Route(k + 1) }
+func (e *entry) route() api.Route {
+	if e.key == frame.OperatorKey {
+		return api.Route_ROUTE_OPERATOR
+	}
+	return api.Route(e.kind + 1)
+}
 
 // transaction describes the page's i'th transaction in full.
 func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
 	tx := &p.txs[i]
 	out := &api.Transaction{
 		Number: p.first + uint64(i), Height: p.height, Batch: p.batch,
-		Route: route(tx.kind), Effect: tx.effect, Account: tx.account, Key: tx.key, Sequence: tx.sequence,
+		Route: tx.route(), Effect: tx.effect, Account: tx.account, Key: tx.key, Sequence: tx.sequence,
 		SignatureTag: hex.EncodeToString(tx.signatureTag), InboxNumber: tx.inboxNumber,
 	}
 	var deposit frame.DepositItem
@@ -44,7 +49,7 @@ func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
 		}
 		switch op := out.Operations[v.Op]; v.Kind {
 		case exchange.Filled:
-			op.Trades = append(op.Trades, p.trade(v))
+			op.Trades = append(op.Trades, p.trade(events[j:]))
 		case exchange.Withdrew:
 			op.Withdrawal = &api.Payout{Number: v.After, To: op.PublicKey, Asset: uint32(v.Asset), Amount: v.Amount}
 			if tx.kind == frame.Deposit {
@@ -73,7 +78,10 @@ func describeOp(op *frame.Op) *api.Operation {
 	out := &api.Operation{
 		Kind: op.Kind.String(), Asset: uint32(op.Asset), Amount: max(op.Amount, op.MaxFee), To: op.Account,
 		Market: uint32(op.Market), Price: op.Price, Lots: op.Lots, OrderId: op.OrderID, TradeOnly: op.TradeOnly, NoLimit: op.NoLimit, Key: op.Key,
-		Reference: op.Reference.String(), Aliases: slices.Clone(op.Aliases.Names[:op.Aliases.Count]), After: op.Aliases.After,
+		Reference: op.Reference.String(), Aliases: slices.Clone(op.Aliases.Names[:op.Aliases.Count]), After: op.Aliases.After, LastBlock: op.LastBlock,
+	}
+	if op.AtMarket {
+		out.Slippage = new(uint32(op.Slippage))
 	}
 	switch op.Kind {
 	case frame.Grant:
@@ -86,11 +94,18 @@ func describeOp(op *frame.Op) *api.Operation {
 	return out
 }
 
-// trade describes a Filled event, which is told from the maker's side.
-func (p *page) trade(v *event) *api.Trade {
+// trade describes the Filled event that events start with, which is told from the maker's side.
+func (p *page) trade(events []event) *api.Trade {
+	var fill [orderevents.FillEvents]exchange.Event
+	for i := range min(len(fill), len(events)) {
+		fill[i] = events[i].Event
+	}
+	v := &events[0]
+	takerFee, makerFee := orderevents.Fees(fill[:])
 	return &api.Trade{
 		Transaction: p.number(v), Height: p.height, Market: uint32(v.Market), Price: v.Price, Lots: v.Amount,
 		TakerSide: orderevents.Side(v.Side.Opposite()), Taker: v.Other, TakerOrder: v.OtherOrderID, Maker: v.Account, MakerOrder: v.OrderID,
+		TakerFee: takerFee, MakerFee: makerFee,
 	}
 }
 

@@ -73,7 +73,7 @@ func (v View) Outcomes(from uint64, ids bool) (*api.WatchOutcomesResponse, error
 		out.PostedHeight = p.height
 		for i := p.indexFrom(from); i < len(p.txs); i++ {
 			tx := &p.txs[i]
-			out.Routes, out.Effects = append(out.Routes, byte(route(tx.kind))), append(out.Effects, byte(tx.effect))
+			out.Routes, out.Effects = append(out.Routes, byte(tx.route())), append(out.Effects, byte(tx.effect))
 			out.Keys, out.Sequences = append(out.Keys, tx.key), append(out.Sequences, tx.sequence)
 			out.OperationCounts, out.Outcomes = append(out.OperationCounts, uint32(len(tx.outcomes))), append(out.Outcomes, tx.outcomes...)
 			if ids {
@@ -111,7 +111,7 @@ func (v View) Trades(from uint64, market *uint32, account *uint64) (*api.WatchTr
 			e := &events[i]
 			if e.Kind == exchange.Filled && (market == nil || *market == uint32(e.Market)) &&
 				(account == nil || *account == e.Account || *account == e.Other) {
-				out.Trades = append(out.Trades, p.trade(e))
+				out.Trades = append(out.Trades, p.trade(events[i:]))
 			}
 		}
 		return true

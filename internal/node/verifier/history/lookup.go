@@ -100,7 +100,7 @@ func (v View) LatestTrades(market uint16, limit int) (trades []*api.Trade, _ err
 		}
 		for i := len(p.events) - 1; i >= 0 && len(trades) < limit; i-- {
 			if e := &p.events[i]; e.Kind == exchange.Filled && e.Market == market {
-				trades = append(trades, p.trade(e))
+				trades = append(trades, p.trade(p.events[i:]))
 			}
 		}
 		if len(trades) == limit {

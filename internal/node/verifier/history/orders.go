@@ -41,7 +41,7 @@ func (p *page) orderEvents(i int) []*api.OrderEvent {
 		tx.Outcomes = append(tx.Outcomes, exchange.Outcome(outcome))
 	}
 	for _, e := range p.eventsOf(stored) {
-		if orderevents.AboutOrder(e.Kind) {
+		if orderevents.AboutOrder(&e.Event) {
 			tx.Events = append(tx.Events, e.Event)
 		}
 	}

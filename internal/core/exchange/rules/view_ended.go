@@ -1,0 +1,167 @@
+//go:build !guest
+
+package rules
+
+import (
+	"iter"
+	"math"
+
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/exchange/host"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// EndedOrder is an order that can no longer trade, and is still in its book.
+type EndedOrder struct {
+	Order
+	Why Reason
+}
+
+// Finder finds the ended orders of a state, and of those that follow from it. It remembers what it need not
+// search again. The zero value is ready for use, by one goroutine at a time.
+type Finder struct {
+	clean map[uint32]uint32 // the accounts that were found to have none, each with its count of endings then
+	// suspects are the accounts whose orders from before edition 2 may have ended with the upgrade. It is nil until the keys have been read.
+	suspects map[uint32]bool
+}
+
+// Ended yields the orders that can trade in no block after height, each once.
+func (f *Finder) Ended(v View, height uint64) iter.Seq[EndedOrder] {
+	return func(yield func(EndedOrder) bool) {
+		if read[params](v, paramsIndex).edition < Edition {
+			return
+		}
+		s := endedSearch{View: v, yield: yield, searched: map[uint32]bool{}}
+		s.x.begin(NewHost(host.On(v.store, nil)), false)
+		s.x.height = height + 1
+		if f.suspects == nil {
+			f.clean, f.suspects = map[uint32]uint32{}, s.suspects()
+		}
+		f.searchAccounts(&s)
+		for number := uint16(0); uint64(number) < s.x.params.markets && !s.stopped; number++ {
+			s.alarms(number)
+		}
+	}
+}
+
+func (f *Finder) searchAccounts(s *endedSearch) {
+	all := state.Extent{First: state.Index(sweepRegion), End: state.Index(sweepIndex(math.MaxUint32) + 1)}
+	for index, c := range s.store.Written(all) {
+		for i := range sweepsPerCell {
+			account, sweep := uint32(uint64(index)-sweepRegion)*sweepsPerCell+uint32(i), &as[sweepCell](c)[i]
+			if (isPast(sweep.deadline, s.x.height) || sweep.underWay && f.clean[account] != sweep.endings) && s.isClean(account) && sweep.underWay {
+				f.clean[account] = sweep.endings
+			}
+		}
+	}
+	for account := range f.suspects {
+		if !s.searched[account] && s.isClean(account) {
+			delete(f.suspects, account)
+		}
+	}
+}
+
+// endedSearch asks the rules themselves about each order, through a host that it only reads.
+type endedSearch struct {
+	View
+	x        exchange
+	yield    func(EndedOrder) bool
+	stopped  bool
+	searched map[uint32]bool // the accounts whose orders have all been yielded
+}
+
+// suspects reads every key, but only on a chain that has had an earlier edition.
+func (s *endedSearch) suspects() map[uint32]bool {
+	found := map[uint32]bool{}
+	if !read[terms](s.View, termsIndex).upgraded {
+		return found
+	}
+	for _, c := range s.store.Written(state.Extent{First: state.Index(keyRegion), End: state.Index(keyRegion + s.KeyCount())}) {
+		if key := as[keyCell](c); key.older != 0 && s.account(uint64(key.account)).openOrders > 0 && s.x.host.oldKeyWasRevoked(key.account) {
+			found[key.account] = true
+		}
+		s.x.host.Commit()
+	}
+	return found
+}
+
+// isClean yields an account's ended orders, and reports whether it has none.
+func (s *endedSearch) isClean(account uint32) bool {
+	if s.stopped || s.account(uint64(account)).openOrders == 0 {
+		return !s.stopped
+	}
+	s.x.account = account
+	for number, found := s.x.presentFrom(0); found && !s.stopped; number, found = s.x.presentFrom(uint64(number) + 1) {
+		s.x.host.market.open(s.x.host, number)
+		s.visit(number, ordersOf(account), orderKey(account, 0), func(index uint64) bool {
+			order := read[restingCell](s.View, index)
+			if order.account == account && s.check(order) {
+				s.searched[account] = true
+			}
+			return order.account == account && !s.stopped
+		})
+	}
+	return !s.searched[account]
+}
+
+// check yields an order of the open market if it has ended, and reports that.
+func (s *endedSearch) check(order *restingCell) bool {
+	m := &s.x.host.market
+	why := m.ended(order, s.x.height)
+	m.host.Commit()
+	if why != NoReason {
+		s.stopped = !s.yield(EndedOrder{order.view(m.number), why})
+	}
+	return why != NoReason
+}
+
+// alarms yields a market's orders whose last blocks are past.
+func (s *endedSearch) alarms(number uint16) {
+	m := &s.x.host.market
+	m.open(s.x.host, number)
+	for index, c := range s.store.Written(alarmsOf(m.first, m.pooled)) {
+		for i, lastBlock := range as[alarmCell](c) {
+			if s.stopped {
+				return
+			}
+			if !isPast(lastBlock, s.x.height) {
+				continue
+			}
+			if order := read[restingCell](s.View, marketRegion+(uint64(index)-alarmRegion)*alarmsPerCell+uint64(i)); !s.searched[order.account] {
+				s.check(order)
+			}
+		}
+	}
+}
+
+// alarmsOf returns the alarms of a market whose cells start at first.
+func alarmsOf(first uint64, pooled ref) state.Extent {
+	return state.Extent{First: state.Index(alarmIndex(pricesAt.in(first))), End: state.Index(alarmIndex((pricesAt + pooled).in(first)) + 1)}
+}
+
+// CancelAfter returns the last block of an account's dead man's switch, or 0 if that is off.
+func (v View) CancelAfter(account uint64) uint64 {
+	if !v.HasAccount(account) {
+		return 0
+	}
+	return uint64(read[sweepCell](v, sweepIndex(uint32(account)))[account%sweepsPerCell].deadline)
+}
+
+// TradingHeld reports whether the operator is letting cancels go first.
+func (v View) TradingHeld() bool { return read[terms](v, termsIndex).held }
+
+// MarketFees is what a market charges, in parts of [frame.FeeScale], and for whom.
+type MarketFees struct {
+	Maker, Taker uint16
+	Account      uint64
+	Gathered     uint64 // of the quote asset, and not yet paid to the account
+}
+
+// MarketFees returns a market's. Before edition 2 it has none.
+func (v View) MarketFees(market uint16) MarketFees {
+	if read[params](v, paramsIndex).edition < Edition {
+		return MarketFees{}
+	}
+	t := &read[marketCell](v, marketsStart+uint64(market)).fees
+	return MarketFees{uint16(t.maker), uint16(t.taker), uint64(t.account), t.gathered}
+}

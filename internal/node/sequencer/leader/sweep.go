@@ -1,0 +1,85 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// The leader removes ended orders ahead of the takers who would meet them: at each block, and after a batch that may have ended more
+// than it removed. It also has the markets pay out their fees, once in each of the ledger's batches.
+
+const (
+	// sweepShare of a block's work may go on removals, so that a mass of orders that end together shuts out no cancel.
+	sweepShare = 0.5
+	// After a search the next waits for searchRest times as long, so that no state of the books can keep the leader searching.
+	searchRest = 7
+)
+
+type sweeper struct {
+	due     bool
+	left    int // removals, until the next block
+	restsTo time.Time
+
+	batchBlocks uint64
+	collected   uint64 // the height when fees last were
+}
+
+func (s *sweeper) newBlock(blockWork uint64) {
+	s.due, s.left = true, max(1, int(sweepShare*float64(blockWork))/exchange.RemoveWork)
+}
+
+func (b *builder) sweep() {
+	s, began := &b.sweeper, time.Now()
+	if !s.due || s.left == 0 || began.Before(s.restsTo) {
+		return
+	}
+	var ops []frame.Op
+	for o := range b.pen.Ended(b.height + 1) {
+		ops = append(ops, frame.Op{Kind: frame.RemoveEnded, Market: o.Market, Account: o.Account, OrderID: o.ID})
+		if len(ops) == s.left {
+			break
+		}
+	}
+	// A rest starts no earlier than the last ended, less a block: so quick searches never wait.
+	from := began.Add(-b.blockTime)
+	if s.restsTo.After(from) {
+		from = s.restsTo
+	}
+	s.due, s.left, s.restsTo = false, s.left-len(ops), from.Add((1+searchRest)*time.Since(began))
+	b.own(ops...)
+}
+
+func (b *builder) collectFees() {
+	s, v := &b.sweeper, b.pen.View()
+	if b.height < s.collected+s.batchBlocks {
+		return
+	}
+	s.collected = b.height
+	var ops []frame.Op
+	for market := range uint16(len(v.Setup().Markets)) {
+		if v.MarketFees(market).Gathered > 0 {
+			ops = append(ops, frame.Op{Kind: frame.CollectFees, Market: market})
+		}
+	}
+	b.own(ops...)
+}
+
+// own runs and writes operations of the operator's. They take no tickets.
+func (b *builder) own(ops ...frame.Op) {
+	for part := range slices.Chunk(ops, frame.MaxOps) {
+		if len(b.entry) >= entryBytes {
+			b.send(nil)
+		}
+		data := frame.OperatorTx(b.height, part)
+		tx, err := frame.ParseTx(data)
+		if err != nil {
+			panic(fmt.Sprintf("leader: its own transaction does not parse: %v", err))
+		}
+		work := b.pen.Try(nil, []frame.Tx{tx}, false)
+		b.append(frame.AppendFrame(nil, [][]byte{data}, new([frame.ScalarSize]byte), work[0]), 1, time.Now())
+	}
+}

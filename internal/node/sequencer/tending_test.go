@@ -1,0 +1,136 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+)
+
+const maker, taker, bystander = 1, 2, 3
+
+func ask(id uint32, price uint64) frame.Op {
+	return frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, OrderID: id, Price: price, Lots: 1}
+}
+
+func take(price uint64) frame.Op {
+	return frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.ImmediateOrCancel, Price: price, Lots: 1}
+}
+
+func (c *cluster) height() uint64 { return must(c.ledger.Client().Cursors(c.t.Context())).Height }
+
+// outcomesOf returns the posted outcomes of some transactions, in one list.
+func (c *cluster) outcomesOf(txs ...[]byte) (outcomes []exchange.Outcome) {
+	landings := c.readLedger()
+	for _, tx := range txs {
+		outcomes = append(outcomes, landings[body(tx)][0].outcomes...)
+	}
+	return outcomes
+}
+
+func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
+	t.Parallel()
+	outlast := func(c *cluster) {
+		for at, end := c.height(), c.height()+uint64(minPatience/c.genesis.BlockTime())+5; at < end; at = c.height() {
+			c.await("there is another block", func() bool { return c.height() > at })
+		}
+	}
+	for name, story := range map[string]struct {
+		happen func(*cluster)
+		holds  bool
+	}{
+		"every sequencer was down": {func(c *cluster) {
+			c.stop(0, 1, 2)
+			outlast(c)
+			c.start(0, 1, 2)
+		}, true},
+		"the ledger halted": {func(c *cluster) {
+			c.ledger.StopAll()
+			leader, _, _ := c.roles()
+			c.awaitProblem(leader, "ledger")
+			c.ledger.StartAll()
+		}, true},
+		"the chain was only idle, and the leader changed": {func(c *cluster) {
+			outlast(c)
+			leader, _, _ := c.roles()
+			c.stop(leader)
+			c.start(leader)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			c.post(0, c.sign(maker, 0, ask(1, 100), ask(2, 200)))
+			story.happen(c)
+			c.awaitReady(0, 1, 2)
+
+			stale, cancel := c.sign(taker, 0, take(100)), c.sign(maker, 1, frame.Op{Kind: frame.Cancel, OrderID: 1})
+			forced := frame.Sign(c.population.PrivateKey(taker), c.record.chain, frame.DomainForced, taker, 0, []frame.Op{take(100)})
+			c.sendToLedger("rich", &ledger.Inbox{Forced: [][]byte{forced}})
+			c.awaitHeight(0, c.post(0, stale)[0].Height+2)
+			at := c.post(0, cancel)[0].Height
+			later := c.sign(taker, 1, take(200))
+			c.awaitHeight(0, at+2*c.genesis.Limits.InboxBlocks)
+			c.post(0, later)
+
+			want := []exchange.Outcome{exchange.OK, exchange.NoSuchOrder, exchange.OK}
+			if story.holds {
+				want = []exchange.Outcome{exchange.Reopening, exchange.OK, exchange.OK}
+			}
+			require.Equal(t, want, c.outcomesOf(stale, cancel, later))
+		})
+	}
+}
+
+func TestATakerGetsPastAnyWallOfEndedOrders(t *testing.T) { // RU85
+	t.Parallel()
+	const wall, bot = 2000, accounts
+	c := startSteadyCluster(t)
+	sequences := map[uint64]uint64{}
+	sign := func(key uint64, ops ...frame.Op) (txs [][]byte) {
+		for part := range slices.Chunk(ops, frame.MaxOps) {
+			txs = append(txs, frame.Sign(c.population.PrivateKey(key%accounts), c.record.chain, frame.DomainSequenced, key, sequences[key], part))
+			sequences[key]++
+		}
+		return txs
+	}
+	build := func(key, lastBlock uint64) {
+		orders := make([]frame.Op, wall)
+		for id := range orders {
+			orders[id] = ask(uint32(id), 100)
+			orders[id].LastBlock = lastBlock
+		}
+		txs := sign(key, orders...)
+		c.post(0, txs...)
+		require.Equal(t, make([]exchange.Outcome, wall), c.outcomesOf(txs...))
+	}
+	requirePasses := func(cause string) {
+		c.post(0, sign(bystander, ask(1, 101))...)
+		taking := sign(taker, take(101))
+		c.post(0, taking...)
+		gone := sign(bystander, frame.Op{Kind: frame.Cancel, OrderID: 1})
+		c.post(0, gone...)
+		require.Equal(t, []exchange.Outcome{exchange.OK, exchange.NoSuchOrder}, c.outcomesOf(taking[0], gone[0]), cause)
+	}
+
+	c.post(0, sign(maker, frame.Op{Kind: frame.AddKey, PublicKey: keyfile.Public(c.population.PrivateKey(0))})...)
+	build(bot, 0)
+	c.post(0, sign(maker, frame.Op{Kind: frame.RevokeKey, Key: bot})...)
+	requirePasses("a revocation")
+
+	last := c.height() + 40
+	build(maker, last)
+	c.awaitHeight(0, last)
+	requirePasses("a last block")
+
+	build(maker, 0)
+	last = c.height() + 5
+	c.post(0, sign(maker, frame.Op{Kind: frame.CancelAfter, LastBlock: last})...)
+	c.awaitHeight(0, last)
+	requirePasses("a dead man's switch")
+}
