@@ -97,14 +97,14 @@ func (f *File) sealed(row *Row, a Answer) Answer {
 		subject = f.contents
 	}
 	const codeBits = 24
-	digest := hash(fmt.Sprintf("%x %d %d %d %d %t %s", f.signingID[:], row.Account, row.Asset, row.Amount, subject, a.paid, a.after))
+	digest := hash(fmt.Sprintf("%x %d %d %d %d %d %t %s", f.signingID[:], f.payer, row.Account, row.Asset, row.Amount, subject, a.paid, a.after))
 	a.code = fmt.Sprintf("%0*x", codeBits/4, digest%(1<<codeBits))
 	return a
 }
 
-// takeAnswers completes the rows, once the chain's signing id is known.
-func (f *File) takeAnswers(signingID client.ChainID) {
-	f.signingID = signingID
+// takeAnswers completes the rows, once the chain's signing id and the paying account are known.
+func (f *File) takeAnswers(signingID client.ChainID, payer uint64) {
+	f.signingID, f.payer = signingID, payer
 	for i := range f.Rows {
 		row := &f.Rows[i]
 		f.takeAnswer(row)

@@ -13,7 +13,7 @@ import (
 func asked(t *testing.T, rows string, signingID client.ChainID) (*File, string) {
 	f, err := tryRead(t, answered+rows)
 	require.NoError(t, err)
-	f.takeAnswers(signingID)
+	f.takeAnswers(signingID, 0)
 	return f, doubts(f, pastOf(aliasesOnly, "INV-1", "B-1"))
 }
 
@@ -45,6 +45,16 @@ func TestAnAnswerCountsOnlyForTheQuestionThatItWasCopiedFrom(t *testing.T) {
 		f, doubt := asked(t, c.row+","+c.answer, c.signingID)
 		require.Equal(t, []any{c.doubt, c.result}, []any{doubt, f.Rows[0].Result}, "%+v", c)
 	}
+}
+
+// Its user has been shown only the first account's payments.
+func TestAnAnswerCountsOnlyForItsOwnPayer(t *testing.T) {
+	f, _ := asked(t, "20,1,USD,B/01,", client.ChainID{})
+	_, ifNew := f.answers(&f.Rows[0])
+	other, err := tryRead(t, answered+"20,1,USD,B/01,after "+ifNew.String())
+	require.NoError(t, err)
+	other.takeAnswers(client.ChainID{}, f.payer+1)
+	require.Equal(t, "2", doubts(other, pastOf(aliasesOnly, "INV-1", "B-1")))
 }
 
 func TestPaidCountsForARowWithNoReferenceOnlyInItsOwnFile(t *testing.T) {

@@ -34,7 +34,7 @@ func (r *Run) check(ctx context.Context) ([]*Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.takeAnswers(signingID)
+	f.takeAnswers(signingID, r.Signer.Account)
 	if err := r.settle(ctx); err != nil {
 		return nil, err
 	}

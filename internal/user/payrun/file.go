@@ -115,6 +115,7 @@ type File struct {
 	version   version
 	contents  uint64         // a hash of its name and its payments, in any order
 	signingID client.ChainID // under which its answers count
+	payer     uint64         // about whose payments they were given
 	payers    map[uint64]int // the first row that names each paying account
 	assets    amount.Assets
 }

@@ -27,7 +27,7 @@ func read(t *testing.T, text string) *File {
 			*row.said = f.sealed(row, *row.said)
 		}
 	}
-	f.takeAnswers(client.ChainID{})
+	f.takeAnswers(client.ChainID{}, 0)
 	return f
 }
 

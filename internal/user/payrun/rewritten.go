@@ -79,8 +79,14 @@ func asNumber(reference string) []string {
 	return forms
 }
 
-// date may lack its year or its day, which is then 0.
-type date struct{ year, month, day int }
+// firstYear is where a spreadsheet's dates begin. It takes any four digits from there on for a year.
+const firstYear = 1900
+
+// date may lack its day, which is then 0, or its year. Spreadsheets differ on the century of a short year, so it has both.
+type date struct {
+	years      []int
+	month, day int
+}
 
 var (
 	dateForm  = regexp.MustCompile(`^(\d{1,4}|\pL{3,9})[-/. ]*(\d{1,2}|\pL{3,9}|\d{4})(?:[-/., ]+(\d{1,4}))?\.?(?:[ T]0?0:00(?::00)?)?$`)
@@ -104,7 +110,7 @@ func asDate(reference string) (forms []string) {
 	if serialDay.MatchString(reference) {
 		days, _ := strconv.Atoi(reference) // it has five digits
 		day := dayZero.AddDate(0, 0, days)
-		parts, dates = []string{reference}, []date{{day.Year(), int(day.Month()), day.Day()}}
+		parts, dates = []string{reference}, []date{{[]int{day.Year()}, int(day.Month()), day.Day()}}
 	} else if match := dateForm.FindStringSubmatch(strings.ToLower(reference)); match != nil && !isNumber(reference) {
 		parts = slices.DeleteFunc(match[1:], func(part string) bool { return part == "" })
 		for _, order := range dateOrders {
@@ -156,8 +162,10 @@ func readDate(parts []string, order string) (d date, ok bool) {
 			d.month = n
 		case order[i] == 'd' && n >= 1 && n <= 31:
 			d.day = n
-		case order[i] == 'y' && n >= 10 && (n < 100 || n/100 == 20):
-			d.year = 2000 + n%100
+		case order[i] == 'y' && n >= firstYear:
+			d.years = []int{n}
+		case order[i] == 'y' && err == nil && n < 100 && (n >= 10 || i == 2): // 3-4 is a day, and 3-4-5 has a year
+			d.years = []int{2000 + n, firstYear + n}
 		default:
 			return d, false
 		}
@@ -169,10 +177,14 @@ func readDate(parts []string, order string) (d date, ok bool) {
 func (d date) spellings() (all [][]string) {
 	day := max(d.day, 1)
 	forms := map[rune][]string{'m': append([]string{strconv.Itoa(d.month)}, monthNames[d.month-1]...), 'd': {strconv.Itoa(day)}}
-	if d.year != 0 {
-		forms['y'] = []string{strconv.Itoa(d.year), strconv.Itoa(d.year % 100)}
-		days := time.Date(d.year, time.Month(d.month), day, 0, 0, 0, 0, time.UTC).Sub(dayZero) / (24 * time.Hour)
-		all = append(all, []string{fmt.Sprint(int64(days))})
+	for _, year := range d.years {
+		const secondsInDay = 24 * 60 * 60
+		forms['y'] = append(forms['y'], strconv.Itoa(year))
+		seconds := time.Date(year, time.Month(d.month), day, 0, 0, 0, 0, time.UTC).Unix() - dayZero.Unix() // a Duration ends at 292 years
+		all = append(all, []string{fmt.Sprint(seconds / secondsInDay)})
+	}
+	if d.years != nil {
+		forms['y'] = append(forms['y'], strconv.Itoa(d.years[0]%100))
 	}
 	for _, order := range dateOrders {
 		if !strings.Contains(order, "d") && day != 1 || !strings.Contains(order, "y") && d.day == 0 {

@@ -64,8 +64,8 @@ func serialOf(reference string) (s serial) {
 // shortest writes a number without its leading zeros, and a year without its century.
 func shortest(number string) string {
 	number = strings.TrimLeft(number, "0")
-	if len(number) == len("2027") {
-		return strings.TrimLeft(strings.TrimPrefix(number, "20"), "0")
+	if len(number) == len("2027") && (number[:2] == "19" || number[:2] == "20") {
+		return strings.TrimLeft(number[2:], "0")
 	}
 	return number
 }

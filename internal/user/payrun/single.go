@@ -31,7 +31,7 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	if err != nil {
 		return op, err
 	}
-	f.takeAnswers(signingID)
+	f.takeAnswers(signingID, s.Payer)
 	err = s.awaitOthers(ctx, row)
 	if errors.Is(err, ErrHeld) {
 		row.ask(After{}, "%v, and one may make this payment", err)

@@ -67,6 +67,7 @@ func TestARetypedReferenceIsADoubtHoweverLittleTheChainShows(t *testing.T) {
 		{"4000123412341234", "4000123412341230"}, {"2027010800012345678", "2027010800012340000"}, {"2027010800012345678", "2027010800012350000"},
 		{"2027-01-11", "11/01/2027"}, {"2027-01-11", "1/11/2027"}, {"2027-01-11", "11.01.27"}, {"2027-01-11", "11-Jan-27"}, {"2027-01-11", "46398"},
 		{"2027-03", "Mar-27"}, {"2027-03", "01.03.2027"}, {"March 2027", "Mrz 27"}, {"1-2", "2-Jan"}, {"3/4", "03. Apr"}, {"SEPT2", "2-Sep"},
+		{"1.2.45", "01.02.1945"}, {"1.2.3", "01.02.2003"}, {"10-11-98", "10/11/1998"}, {"1998-03-04", "3/4/1998"},
 	} {
 		for _, how := range everyWay {
 			for paid, typed := range map[string]string{pair[0]: pair[1], pair[1]: pair[0]} {
@@ -76,6 +77,7 @@ func TestARetypedReferenceIsADoubtHoweverLittleTheChainShows(t *testing.T) {
 	}
 	require.Equal(t, "1", doubts(rowUnder(t, "1202"), pastOf(aliasesOnly, "000000001202")))
 	require.Equal(t, "1", doubts(rowUnder(t, "1/11/2027 0:00"), pastOf(aliasesOnly, "2027-01-11")))
+	require.Equal(t, "1", doubts(rowUnder(t, "Mar-11"), pastOf(lineOnly, "4711-03")))
 	require.Equal(t, "1", doubts(rowUnder(t, "12000"), pastOf(lineOnly, "12E3")))
 	require.Equal(t, "1", doubts(rowUnder(t, "1/2/2027"), pastOf(aliasesOnly, "1-2")))
 }
@@ -94,6 +96,7 @@ func TestTheNextInASeriesIsNoDoubt(t *testing.T) {
 		"days":   func(n int) string { return dayZero.AddDate(127, 0, n).Format("2006-01-02") },
 		"Tage":   func(n int) string { return dayZero.AddDate(127, 0, n).Format("02.01.2006") },
 		"months": func(n int) string { return dayZero.AddDate(127, n, -10).Format("January 2006") },
+		"parts":  func(n int) string { return fmt.Sprintf("%d-03", 4700+n) },
 		"hashed": func(n int) string { return fmt.Sprint("März ", n) },
 	} {
 		var paid []string
