@@ -40,3 +40,11 @@ func TestEarlierClientsCanReadTheDescriptionOnceANodeIsRemoved(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"verifier2": earlier.Verifiers[0]}, maps.Collect(deploy.Listed(n, deploy.Verifier)))
 }
+
+func TestALostSequencersKeyStopsNoOtherChange(t *testing.T) {
+	t.Parallel()
+	s := laidOut(t)
+	s.shell("%s key show cluster/sequencer0/node.key | tr A-F a-f >lost; rm cluster/sequencer0/node.key", s.binary)
+	s.run("configure", "cluster", "--add-gateways", hosts(t, 1))
+	s.shell("grep -f lost cluster/gateway0/node.toml && grep -f lost cluster/sequencer0/node.toml")
+}

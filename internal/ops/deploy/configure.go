@@ -180,13 +180,19 @@ func (c Changes) open(dir string, n *network.Network, node *Node) (err error) {
 	return home.SaveHandovers(homeDir, c.Eras)
 }
 
-// publicKey returns a node's key. A ledger node's file may be lost, which is a reason to replace it, so its peers' settings also serve.
+// publicKey returns a node's key. Its file may be lost, which is a reason to replace the node, so the lists of peers also serve.
 func publicKey(dir string, n *network.Network, name string) (genesis.Address, error) {
 	key, lost := keyfile.Read(filepath.Join(dir, name, home.KeyFile))
 	if lost == nil {
 		return keyfile.Public(key), nil
 	} else if !errors.Is(lost, os.ErrNotExist) {
 		return genesis.Address{}, lost
+	}
+	var own sequencer.Config // a sequencer lists itself
+	if network.ReadTOML(filepath.Join(dir, name, home.ConfigFile), &own) == nil {
+		if at := slices.IndexFunc(own.Peers, func(p sequencer.Peer) bool { return p.Name == name }); at >= 0 {
+			return own.Peers[at].Key, nil
+		}
 	}
 	addresses := maps.Collect(Listed(n, Ledger))
 	for other := range Listed(n, Ledger) {
