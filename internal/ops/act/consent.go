@@ -131,8 +131,12 @@ func (s *signer) describe(c validator.Checked, o Options) {
 		o.say("  %s… becomes a validator, and must sign too.", k.Short())
 	}
 	o.say("  It has %d validators. The posting key is %s….", len(a.Validators), a.Operator.Short())
-	if move, err := ledger.DecodeMove(a.Move); err == nil {
+	move, err := ledger.DecodeMove(a.Move)
+	if err == nil {
 		describeMove(s.State(), move, o)
+	}
+	if stop := tradeStop(s.State(), a.Kind, move.BooksFit); stop != "" {
+		o.say("  %s", stop)
 	}
 	o.say("")
 }

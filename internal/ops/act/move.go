@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -189,11 +190,21 @@ func describeMove(state *ledger.State, move ledger.Move, o Options) {
 			o.say("  %s… reserves %s.", tx.Signer.Short(), assets.Format(genesis.BondAsset, b.Amount))
 		}
 	}
-	switch {
-	case state.Edition() > 0:
-	case state.Room().Orders > exchange.MaxMovedOrders && !move.BooksFit:
-		o.say("  The books are too large for edition 1. Trade stops for good, and users can only leave.")
-	default:
-		o.say("  Trade stops for those blocks and one window more, while users can leave through the inbox. It then goes on under edition 1.")
+}
+
+// tradeStop says how long an act stops trade for on a chain with old rules, if it does.
+func tradeStop(state *ledger.State, kind era.Kind, booksFit bool) string {
+	const untilEdition2 = "These rules cannot skip the lost accounts' numbers. So trade stops for at least %s windows, " +
+		"while users can leave through the inbox. It then goes on under edition 2."
+	switch edition := state.Edition(); {
+	case edition == 0 && state.Room().Orders > exchange.MaxMovedOrders && !booksFit:
+		return "The books are too large for edition 1. Trade stops for good, and users can only leave."
+	case edition == 0 && kind == era.Restore:
+		return fmt.Sprintf(untilEdition2, "four")
+	case edition == 1 && kind == era.Restore:
+		return fmt.Sprintf(untilEdition2, "two")
+	case edition == 0:
+		return "Trade stops for those blocks and one window more, while users can leave through the inbox. It then goes on under edition 1."
 	}
+	return ""
 }

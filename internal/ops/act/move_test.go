@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/machine"
@@ -71,6 +72,16 @@ func TestNobodySignsAMoveToOtherTerms(t *testing.T) {
 		change(&move.Terms)
 		require.ErrorContains(t, m.check(state, move), cause)
 	}
+}
+
+func TestASignerIsToldWhenTradeGoesOn(t *testing.T) {
+	for edition, afterResume := range []string{"under edition 1", "^$"} {
+		state, _ := oldChain(t, func(g *genesis.Genesis) { g.Image = machine.Editions()[edition].Hash() })
+		require.Regexp(t, afterResume, tradeStop(state, era.Resume, false))
+		require.Contains(t, tradeStop(state, era.Restore, false), "under edition 2")
+	}
+	present, _ := oldChain(t, func(*genesis.Genesis) {})
+	require.Empty(t, tradeStop(present, era.Restore, false))
 }
 
 func TestAMovesFlagsAreChecked(t *testing.T) {
