@@ -40,7 +40,7 @@ type hostileFlags struct {
 	ForgedEvery int  `group:"A hostile operator" placeholder:"N" help:"Forge one frame in this many of those that only fill the block. By default, all."`
 	FreshKeys   bool `group:"A hostile operator" help:"Have each forged frame name a key from the block before."`
 	Padding     bool `group:"A hostile operator" help:"Fill the block's bytes with operations that no work pays for."`
-	Decoys      bool `group:"A hostile operator" help:"Begin each working frame with expired transactions."`
+	Decoys      bool `group:"A hostile operator" help:"Begin each working frame with transactions that mislead the prefetcher."`
 	Echoes      bool `group:"A hostile operator" help:"Send each cancel_all three times."`
 	Twins       bool `group:"A hostile operator" help:"Send two slight transactions before each heavy one."`
 	Burst       bool `group:"A hostile operator" help:"Keep to one market at a time."`

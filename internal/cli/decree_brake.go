@@ -16,8 +16,9 @@ import (
 
 type decreeCapsCmd struct {
 	draftFlags
-	At  uint64            `placeholder:"BLOCK" help:"The block from which data pauses. By default, three windows from now."`
-	Set map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With none, the chain gets a new chain's caps."`
+	At   uint64            `placeholder:"BLOCK" help:"The block from which data pauses. By default, three windows from now."`
+	Caps string            `placeholder:"NAME" help:"Take the caps and floor of this name, such as 110k. docs/sizing.md lists them."`
+	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With neither flag, the chain gets a new chain's caps."`
 }
 
 func (decreeCapsCmd) Help() string {
@@ -28,11 +29,14 @@ func (decreeCapsCmd) Help() string {
 func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 	return c.draft(ctx, out, govern.Order{Action: govern.Amend, Height: c.At}, func(state *ledger.State, order *govern.Order) error {
 		t := state.Terms()
-		if len(c.Set) == 0 {
+		if len(c.Set) == 0 || c.Caps != "" {
 			if state.Edition() == 0 {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")
 			}
 			t.Limits.UseDefaultCaps()
+		}
+		if err := useDrilledCaps(&t.Limits, c.Caps); err != nil {
+			return err
 		}
 		for name, value := range c.Set {
 			if !strings.HasPrefix(name, "limits.") {
@@ -45,6 +49,23 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 		order.Terms = t
 		return nil
 	})
+}
+
+// useDrilledCaps gives a chain the caps of that name, if there is one.
+func useDrilledCaps(l *genesis.Limits, name string) error {
+	if name == "" {
+		return nil
+	}
+	size, err := genesis.SizeNamed(name)
+	if err != nil {
+		return usage(err)
+	}
+	if !size.Drilled {
+		return usage(fmt.Errorf("no verifier has passed the drill at the caps %s, so a false root could become final under them; "+
+			"if yours passes `quayside bench drill --caps %[1]s`, give them with --set", size.Name))
+	}
+	l.UseSize(size)
+	return nil
 }
 
 type decreeDebtsCmd struct{ clusterFlags }

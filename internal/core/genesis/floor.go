@@ -56,9 +56,4 @@ func (l Limits) checkFloor(p *problems) {
 }
 
 // UseDefaultCaps gives l a new chain's caps and floor, and the room for their bytes.
-func (l *Limits) UseDefaultCaps() {
-	d := DefaultLimits()
-	l.BlockSignatures, l.BlockWork, l.Floor = d.BlockSignatures, d.BlockWork, d.Floor
-	l.ChunkBytes, l.DataLane.Bytes = max(l.ChunkBytes, d.ChunkBytes), d.DataLane.Bytes
-	l.BlockBytes = l.GameLane.Bytes + l.DataLane.Bytes + l.OrdinaryLane.Bytes
-}
+func (l *Limits) UseDefaultCaps() { l.UseSize(Size{Floor: DefaultLimits().Floor}) }

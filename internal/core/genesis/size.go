@@ -2,7 +2,9 @@ package genesis
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 )
 
 // Size is a named set of caps, with a floor as high, and the verifier that they are for.
@@ -51,4 +53,17 @@ func (l Limits) Size() (size Size) {
 		}
 	}
 	return size
+}
+
+// CoresNeeded estimates the Zen 5 cores that a verifier needs for l's floor, from the sizes on either side of it.
+func (l Limits) CoresNeeded(blockTime time.Duration) float64 {
+	const statedBlockTime = 2 * time.Second
+	floor, above, below := l.AtFloor(), l.Size(), Size{}
+	if i := slices.Index(Sizes(), above); i > 0 {
+		below = Sizes()[i-1]
+	}
+	share := max(
+		float64(floor.Signatures-below.Floor.Signatures)/float64(above.Floor.Signatures-below.Floor.Signatures),
+		(float64(floor.Work)-float64(below.Floor.Work))/float64(above.Floor.Work-below.Floor.Work))
+	return (float64(below.Cores) + share*float64(above.Cores-below.Cores)) * float64(statedBlockTime) / float64(blockTime)
 }

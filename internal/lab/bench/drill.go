@@ -66,7 +66,7 @@ type DrillConfig struct {
 
 // WholeDrill returns the operator and the liars that a chain's caps must bear.
 func WholeDrill() (hostile.Config, siege.Plan) {
-	return hostile.Config{Attack: hostile.Queues, Tricks: hostile.Tricks{ForgedEvery: 16, Decoys: true}, Swell: 100},
+	return hostile.Config{Attack: hostile.Combs, Tricks: hostile.Tricks{ForgedEvery: 16, Decoys: true}, Swell: 100},
 		siege.Plan{Mob: game.DefaultParams().MaxOwnDuels(), Apart: 200, Crowd: 201, Batches: 18, Delay: 280}
 }
 
@@ -76,12 +76,13 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 	if c.Network != nil {
 		return c.attach(ctx)
 	}
-	if c.Accounts < 1 || c.Ledgers < 1 {
-		return nil, errors.New("a drill needs at least one account and one ledger node")
+	if c.Accounts < 1 || c.Ledgers < 1 || c.MemoryGB < 0 {
+		return nil, errors.New("a drill needs at least one account, one ledger node and some memory")
 	}
 	if c.Overtime {
 		c.Genesis.Game = withCrowd(c.Genesis.Game)
 	}
+	c.MemoryGB = cmp.Or(c.MemoryGB, c.Genesis.Limits.Size().MemoryGB)
 	// Under the usual terms, only 64 contested batches can give a stake its most duels, and data has stopped long before that.
 	c.Genesis.Game.Tables.Duels = max(c.Genesis.Game.Tables.Duels, c.Liars.Mob)
 	if err := errors.Join(c.checkLiars(c.Genesis.Game), checkCPUs(c.VerifierCPUs)); err != nil {
@@ -192,7 +193,12 @@ func (w *drillWatch) found(ctx context.Context, dir string) (err error) {
 
 func (c *DrillConfig) limitVerifier(node *devnet.Node, cmd *exec.Cmd) {
 	(&DisputeConfig{VerifierCPUs: c.VerifierCPUs}).limitVerifier(node, cmd)
-	if c.NoAVX512 && node.Role == deploy.Verifier {
+	if node.Role != deploy.Verifier {
+		return
+	}
+	// It takes more memory for duels if that is spare, so it must not count this machine's. A sixteenth is for what Go does not count.
+	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMEMLIMIT=", int64(c.MemoryGB)*1e9/16*15))
+	if c.NoAVX512 {
 		cmd.Env = append(cmd.Environ(), "GODEBUG=cpu.avx512f=off,cpu.avx512vl=off,cpu.avx512bw=off")
 	}
 }

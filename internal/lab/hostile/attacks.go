@@ -27,7 +27,7 @@ const (
 	Singles     Attack = "singles"     // the same, with an account and a signature for each order and each cancel
 	Queues      Attack = "queues"      // as Cancels, at the prices where resting costs the least work
 	Takers      Attack = "takers"      // as Queues, and then the orders are bought
-	Combs       Attack = "combs"       // as Queues, and then each signature cancels or restores one maker's deepest order, beside two revocations
+	Combs       Attack = "combs"       // orders at the ends of the longest cold paths are cancelled and placed again
 	Replaces    Attack = "replaces"    // every book is filled, and its orders then move for ever
 	Grants      Attack = "grants"      // as Queues, by trading keys under grants
 	Walls       Attack = "walls"       // as Grants, but new grants end the orders, and takers then meet them
@@ -71,6 +71,8 @@ func (o *Operator) heavyTx(attack Attack) tx {
 		return o.references(o.dealers[0], 0)
 	case Aliases:
 		return o.references(o.dealers[0], frame.MaxAliases)
+	case Combs:
+		return o.combTx()
 	default:
 		return o.bookTx(attack)
 	}

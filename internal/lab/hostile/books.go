@@ -57,7 +57,7 @@ func (a Attack) ordersEach() int {
 	return digits + 1
 }
 
-func (a Attack) isNear() bool { return a == Queues || a == Takers || a == Combs || a.NeedsPreparing() }
+func (a Attack) isNear() bool { return a == Queues || a == Takers || a.NeedsPreparing() }
 
 func (a Attack) buys() bool { return a == Sweeps || a == Takers || a == Walls }
 
@@ -132,9 +132,6 @@ func (o *Operator) empty(attack Attack, m *market, op frame.Op) tx {
 		op.Kind = frame.Replace
 		return o.quotes(attack, m.quoted[o.rng.IntN(len(m.quoted))], op)
 	}
-	if attack == Combs {
-		return o.flip(m, op)
-	}
 	if attack.buys() {
 		return o.buy(m, op)
 	}
@@ -154,18 +151,6 @@ func (o *Operator) empty(attack Attack, m *market, op frame.Op) tx {
 		t.ops = slices.Repeat(t.ops, 3)
 	}
 	return t
-}
-
-// flip keeps the makers whose deepest order is away among the ended.
-func (o *Operator) flip(m *market, op frame.Op) tx {
-	from, to := &m.quoted, &m.ended
-	op.Kind, op.OrderID = frame.Cancel, 1
-	if o.rng.IntN(len(m.quoted)+len(m.ended)) >= len(m.quoted) {
-		from, to = to, from
-		op.Kind, op.Price = frame.PlaceOrder, nearFrom+o.rng.Uint64N(uint64(o.nearPrices()))
-	}
-	o.ops = append(o.ops[:0], op, o.revocation(), o.revocation())
-	return tx{o.move(from, to), o.ops, 0}
 }
 
 func (o *Operator) buy(m *market, op frame.Op) tx {

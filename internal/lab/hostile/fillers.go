@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -88,7 +89,13 @@ const (
 // addDecoys adds enough for a frame of transactions with that work, if so many bytes hold them. The key that is busy has its next number taken.
 func (o *Operator) addDecoys(busy uint64, work uint32, bytes int) {
 	const size = 2*(fillerSize+1) + paddingSize*(decoyOps+1)
-	for range min(bytes/size, decoys, int(work)*frame.MaxSignatures/decoyWork+1) {
+	// This one is misnumbered, and its signer has the anchors, which are more orders than a frame could cancel.
+	all := []frame.Op{{Kind: frame.CancelAll, Market: frame.AllMarkets}}
+	if key := o.nextIdle(); key != busy && bytes >= size {
+		o.add(key, o.body(key, 0, []frame.Op{cheapest}, true), exchange.BaseWork)
+		o.add(o.dealers[0], frame.AppendBody(nil, o.dealers[0], math.MaxUint32, all), exchange.BaseWork)
+	}
+	for range min(bytes/size-1, decoys, int(work)*frame.MaxSignatures/decoyWork+1) {
 		if key := o.nextIdle(); key != busy {
 			o.add(key, o.body(key, 0, []frame.Op{cheapest}, true), exchange.BaseWork)
 			o.add(key, o.body(key, longAgo, sweeps[:decoyOps], true), 0)

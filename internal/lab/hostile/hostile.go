@@ -43,7 +43,7 @@ type Tricks struct {
 	FreshKeys bool `json:"fresh_keys,omitempty"`
 	// Padding has the fillers spend all their bytes on operations that no work pays for, and not on signatures.
 	Padding bool `json:"padding,omitempty"`
-	// Decoys begins each frame that works with expired transactions. They cost none of its work, and may use up what the prefetcher allows it.
+	// Decoys begins each frame that works with transactions that do not run. They cost little of its work, and may use up all that the prefetcher allows it.
 	Decoys bool `json:"decoys,omitempty"`
 	// Echoes has each cancel-all come three times, so that the prefetcher looks for its orders thrice.
 	Echoes bool `json:"echoes,omitempty"`
@@ -61,6 +61,7 @@ type Operator struct {
 	holders    []uint64 // the account of each key past the population's that can sign
 	dealers    []uint64 // hold every asset
 	books      books
+	combs      combs
 	dusted     int    // transfers of dust so far
 	idle       uint64 // the last signer of a filler
 	opened     uint64 // accounts made so far
@@ -153,7 +154,7 @@ func (o *Operator) Draft(load ledger.Load, bytes int) (sign func() [][]byte) {
 
 // spendWork stops while the largest transaction would still fit, with its tricks, since each is made only once.
 func (o *Operator) spendWork() {
-	const mostFrames, mostTxs = 2, 3 + 4*decoys
+	const mostFrames, mostTxs = 2, 3 + 4*(decoys+1)
 	for o.left.Work >= frame.TxWork+mostTxs && o.left.Signatures >= mostTxs && o.left.Frames >= mostFrames && o.left.bytes >= 2*frame.MaxFrameSize {
 		t := o.heavyTx(o.Attack)
 		if len(t.ops) == 0 {

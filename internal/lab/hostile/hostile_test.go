@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,7 +57,7 @@ func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 						host.Apply(frame.Placed{Kind: frame.Sequenced, First: i == 0, Height: height, Bytes: data}, !d.forged)
 						require.Equal(t, map[bool]exchange.Verdict{false: exchange.Applied, true: exchange.NotAuthentic}[d.forged], host.Recorder.Frames[0].Verdict)
 						for _, tx := range host.Recorder.Txs {
-							if used += uint64(tx.Work); tx.Status != exchange.Executed {
+							if used += uint64(tx.Work); tx.Status != exchange.Executed && tx.Sequence != math.MaxUint32 {
 								t.Fatalf("a transaction is %v", tx.Status)
 							}
 						}

@@ -3,12 +3,13 @@ package memory
 
 import (
 	"errors"
+	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 )
 
-// Spare returns the bytes that the machine has available, or that the process's control group has left if that is less.
+// Spare returns the bytes that the machine has available, or that the process has left of its control group's limit or of GOMEMLIMIT, whichever is least.
 func Spare() (uint64, error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -18,9 +19,9 @@ func Spare() (uint64, error) {
 	if err != nil || machine.MemAvailableBytes == nil {
 		return 0, errors.Join(errors.New("the system does not say how much memory is available"), err)
 	}
-	limit, noLimit := memlimit.FromCgroup()
-	if noLimit != nil {
-		return *machine.MemAvailableBytes, nil //nolint:nilerr // most processes have no limit
+	limit := uint64(debug.SetMemoryLimit(-1))
+	if group, noLimit := memlimit.FromCgroup(); noLimit == nil {
+		limit = min(limit, group)
 	}
 	self, err := proc.Self()
 	if err != nil {

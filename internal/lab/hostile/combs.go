@@ -1,0 +1,45 @@
+package hostile
+
+import "github.com/tidewell/quayside/internal/core/frame"
+
+// A comb is orders of one dealer in one market, whose ids share their first digit and fork at each of the others.
+// So 8 orders make a path of 7 cells that nothing else keeps in the cache, and its last order costs 4 units to cancel or place.
+// A transaction does that once in each of a dealer's combs. It leaves nearly all of a block's signatures
+// to the fillers, and its frame has the largest witness.
+type combs struct {
+	steps []int // by dealer: its transactions so far
+	built int   // transactions that have added an order for good
+}
+
+func (o *Operator) combTx() tx {
+	for number := range o.books.markets {
+		if m := &o.books.markets[number]; m.anchors < o.nearPrices() {
+			return o.anchor(m, inMarket(number))
+		}
+	}
+	const teeth, firstDigits = digits, 16
+	c, markets := &o.combs, len(o.books.markets)
+	dealers := max(1, min(len(o.dealers)-1, o.room()/teeth))
+	if c.steps == nil {
+		c.steps = make([]int, dealers)
+	}
+	// All combs grow together, so that each one's cells lie far apart.
+	dealer := o.rng.IntN(dealers)
+	if c.built < dealers*(teeth-1) {
+		dealer = c.built % dealers
+		c.built++
+	}
+	step := c.steps[dealer]
+	c.steps[dealer]++
+	kind, tooth := frame.PlaceOrder, uint32(1)<<(4*(teeth-2))>>(4*min(step, teeth-1))
+	if step >= teeth && (step-teeth)%2 == 0 {
+		kind = frame.Cancel
+	}
+	each, near, nth := max(1, min(firstDigits, o.room()/teeth/dealers)), uint64(o.nearPrices()), 0
+	return o.repeat(o.dealers[1+dealer], min(frame.MaxOps, each*markets), func() frame.Op {
+		op := inMarket(nth % markets)
+		op.Kind, op.OrderID, op.Price = kind, uint32(nth/markets)<<(4*(digits-1))|tooth, nearFrom+o.rng.Uint64N(near)
+		nth++
+		return op
+	})
+}
