@@ -205,6 +205,12 @@ func (c *Client) Batches(ctx context.Context, from uint64, limit uint32) (*api.L
 	return read(ctx, c, verifier.ListBatches, &api.ListBatchesRequest{From: from, Limit: limit, Partial: true, AtLeast: c.atLeast()})
 }
 
+// Periods is [Client.Batches] for only the last batch of each period, which is the one that has roots.
+// Unless the window is long, that is every batch.
+func (c *Client) Periods(ctx context.Context, from uint64, limit uint32) (*api.ListBatchesResponse, error) {
+	return read(ctx, c, verifier.ListBatches, &api.ListBatchesRequest{From: from, Limit: limit, Periods: true, Partial: true, AtLeast: c.atLeast()})
+}
+
 // Dispute returns a batch's rivals and their duels.
 func (c *Client) Dispute(ctx context.Context, batch uint64) (*api.GetDisputeResponse, error) {
 	return read(ctx, c, verifier.GetDispute, &api.GetDisputeRequest{Batch: batch, AtLeast: c.atLeast()})

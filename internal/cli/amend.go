@@ -16,6 +16,7 @@ import (
 
 type decreeGameCmd struct {
 	draftFlags
+	windowFlag
 	At       uint64            `placeholder:"BLOCK" help:"The block from which data pauses. By default, three windows from now."`
 	Bond     string            `placeholder:"AMOUNT" help:"Every stake. By default, the least that covers the money in use."`
 	Set      map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter, such as game.clock=200."`
@@ -37,19 +38,22 @@ func (c decreeGameCmd) Run(ctx context.Context, out *Output) error {
 			order.Return.Amount, err = bondAmount(state.Genesis(), "--return", c.Return)
 		}
 		if err == nil {
-			order.Terms, err = govern.OpenTerms(state, order.Return.Amount, func(t *genesis.Terms) error { return c.edit(state.Genesis(), t) })
+			order.Terms, err = govern.OpenTerms(state, order.Return.Amount, func(t *genesis.Terms) error { return c.edit(state, t) })
 		}
 		if err != nil {
 			return err
 		}
 		assets := amount.Of(state.Genesis().Assets)
-		out.Progress("%s is in use. Each verifier's stake and balance must come to %s.",
+		out.Progress("%s%s is in use. Each verifier's stake and balance must come to %s.", describeWindow(order.Terms, state.Genesis().BlockTime()),
 			assets.Format(genesis.BondAsset, state.InUse()), assets.Format(genesis.BondAsset, order.Terms.Game.MinBond))
 		return nil
 	})
 }
 
-func (c decreeGameCmd) edit(g *genesis.Genesis, t *genesis.Terms) (err error) {
+func (c decreeGameCmd) edit(state *ledger.State, t *genesis.Terms) (err error) {
+	if err := c.amend(state, t); err != nil {
+		return err
+	}
 	for name, value := range c.Set {
 		if !strings.HasPrefix(name, "game.") && !strings.HasPrefix(name, "limits.") {
 			return exitError{fmt.Errorf("a decree cannot set %s; it sets parameters that start with game. or limits, and `quayside decree room` sets fees and rooms", name), exitUsage}
@@ -59,7 +63,7 @@ func (c decreeGameCmd) edit(g *genesis.Genesis, t *genesis.Terms) (err error) {
 		}
 	}
 	if c.Bond != "" {
-		t.Game.MinBond, err = bondAmount(g, "--bond", c.Bond)
+		t.Game.MinBond, err = bondAmount(state.Genesis(), "--bond", c.Bond)
 	}
 	return err
 }

@@ -39,6 +39,11 @@ func (c configureCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 	}
+	if len(c.Remove) > 0 {
+		if err := health.Take(ctx, n).CanSpare(c.Remove...); err != nil {
+			return err
+		}
+	}
 	up, err := dialLedger(n)
 	if err != nil {
 		return err

@@ -21,7 +21,7 @@ type devnetCmd struct {
 	Verifiers int    `default:"2" help:"Verifiers."`
 	// Off by default: see sequencer.Config.GatewayKeys for what they gain and when, and journal/gateways.md.
 	Gateways  int           `help:"Gateways, which take clients for the sequencers."`
-	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks. A withdrawal takes about 320 blocks."`
+	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks. A withdrawal takes about 320 blocks, unless --window is given."`
 	foundingFlags
 }
 
@@ -33,11 +33,14 @@ func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	file, faucet := filepath.Join(c.Dir, network.FileName), filepath.Join(c.Dir, devnet.FaucetFile)
 	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, Genesis: devnet.Sample(c.BlockTime)}
 	if _, err := os.Stat(file); err != nil {
+		if err := c.use(options.Genesis, c.Ledger); err != nil {
+			return err
+		}
 		if options.Accounts, err = c.read(out, options.Genesis); err != nil {
 			return err
 		}
-	} else if c.Assets != "" || c.Balances != "" {
-		out.Progress("%s already holds a chain, so --assets and --balances are not read. Another --dir starts a new one.", c.Dir)
+	} else if c.Assets != "" || c.Balances != "" || c.Window != "" {
+		out.Progress("%s already holds a chain, so --window, --assets and --balances are not read. Another --dir starts a new one.", c.Dir)
 	}
 	out.Progress("Starting the nodes in %s ...", c.Dir)
 	cluster, err := devnet.Start(ctx, options)

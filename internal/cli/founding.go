@@ -23,6 +23,7 @@ type foundingFlags struct {
 	Assets   string `type:"path" placeholder:"CSV" help:"Assets and markets, in the columns name, decimals, supply, base, quote, lot and tick."`
 	Balances string `type:"path" placeholder:"CSV" help:"Opening balances, in the columns public key, asset, amount and, if you like, account."`
 	markFlag
+	windowFlag
 }
 
 // read puts the assets and markets into g, and returns the opening accounts.

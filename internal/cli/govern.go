@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -14,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ops/govern"
 	"github.com/tidewell/quayside/internal/ops/health"
+	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/user/network"
@@ -125,8 +125,11 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 			order.Height = cmp.Or(order.Height, state.Height()+3*window)
 		}
 		if order.Pauses() && order.Height < govern.Never {
-			left := time.Duration(order.Height-2*window-state.Height()) * g.BlockTime()
-			deadline = fmt.Sprintf(", and must be sent within %v", left.Round(time.Second))
+			deadline = ", and must be sent within " + clock.Blocks(order.Height-2*window-state.Height(), g.BlockTime()).FromNow()
+			if state.Game().Params().IsLong() {
+				deadline += fmt.Sprintf(".\nTrade then stops in %s, for a whole window of %v",
+					clock.Blocks(order.Height-state.Height(), g.BlockTime()).FromNow(), clock.Blocks(window, g.BlockTime()))
+			}
 		}
 		handovers, err := chain.Handovers(ctx, state)
 		if err != nil {

@@ -35,9 +35,9 @@ type initCmd struct {
 	foundingFlags
 
 	BlockTime time.Duration     `default:"2s" help:"Time between ledger blocks."`
-	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.window=600."`
+	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.clock=200."`
 	Bonds     int               `default:"2" help:"Each verifier's money, in bonds. It stakes one, and another if that is put out."`
-	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it. The treasury's excess is reserved. By default, the whole supply."`
+	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it, or under a long window 1/2,048. The treasury's excess is reserved. By default, the whole supply."`
 
 	// It lets the test tools run; that was not measured. It is off because anyone can derive the development
 	// keys. Turn it on only for a chain with no real money. No journal entry is about it; the nearest is journal/operating.md.
@@ -73,14 +73,16 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	g, assets := n.Genesis, amount.Of(n.Genesis.Assets)
+	challengerGB, ledgerGB := diskGB(g.Terms())
 	return out.Result(describeNetwork(n, map[string]any{
 		"dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts, "bond": g.Game.MinBond, "memory_gb": g.MemoryUnder(g.Terms()),
+		"window_blocks": g.Game.Window, "challenger_disk_gb": challengerGB, "ledger_disk_gb": ledgerGB,
 	}), "Founded chain %s in %s, with %d accounts. A stake is %s, which covers the %s in use.\n"+
 		"A verifier with %d GB of memory can defend the largest state that anyone could make.\n"+
 		"%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
 		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
 		g.ID(), c.Dir, g.Opening.Accounts, assets.Format(genesis.BondAsset, g.Game.MinBond), assets.Format(genesis.BondAsset, g.InUse()),
-		g.MemoryUnder(g.Terms()), listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+		g.MemoryUnder(g.Terms()), describeWindow(g.Terms(), g.BlockTime())+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
 }
 
 func listHomes(nodes []*deploy.Node) string {
@@ -105,6 +107,9 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 	}
 	g := plan.Genesis
 	g.Game = g.Game.Tolerating(len(c.Ledger))
+	if err := c.use(g, len(c.Ledger)); err != nil {
+		return plan, err
+	}
 	_, plan.FixedBond = c.Set["game.min_bond"]
 	for name, value := range c.Set {
 		if err := deploy.SetParameter(g, name, value); err != nil {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/user/amount"
 )
 
@@ -23,7 +23,7 @@ func (r rootsCmd) Run(ctx context.Context, out *Output) error {
 		if r.Batch != 0 {
 			limit = 1
 		}
-		list, err := c.Batches(ctx, r.Batch, limit)
+		list, err := c.Periods(ctx, r.Batch, limit)
 		if err != nil {
 			return err
 		}
@@ -31,6 +31,12 @@ func (r rootsCmd) Run(ctx context.Context, out *Output) error {
 		lines := []string{fmt.Sprintf("Batches as of block %d:", list.Position.Height)}
 		for _, batch := range list.Batches {
 			line := fmt.Sprintf("  batch %d: %s, %s", batch.Number, amount.Counted(batch.Transactions, "transaction"), word(batch.State, "POSTED_STATE_"))
+			if batch.PeriodFirst != 0 {
+				line = fmt.Sprintf("  batches %d to %d: %s", batch.PeriodFirst, batch.Number, word(batch.State, "POSTED_STATE_"))
+			}
+			if batch.PeriodOpen {
+				line += ", in a period that has yet to end"
+			}
 			if batch.Overtime != nil {
 				line += fmt.Sprintf(", waiting for the overtime of batch %d", batch.Overtime.Batch)
 			} else if batch.FinalHeight == 0 {
@@ -56,6 +62,6 @@ func word(value fmt.Stringer, prefix string) string {
 	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(value.String(), prefix)), "_", " ")
 }
 
-func blocksTime(c *client.Client, blocks uint64) time.Duration {
-	return (time.Duration(blocks)*c.Genesis().BlockTime() + time.Second - 1).Truncate(time.Second)
+func blocksTime(c *client.Client, blocks uint64) string {
+	return clock.Blocks(blocks, c.Genesis().BlockTime()).FromNow()
 }

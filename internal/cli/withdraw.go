@@ -70,7 +70,7 @@ func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Clien
 			return now, stillPending(number, err)
 		}
 		height := now.Position.GetHeight()
-		if now.State != last || time.Since(told) >= blocksTime(c, window/20) {
+		if now.State != last || time.Since(told) >= max(time.Second, time.Duration(window/20)*c.Genesis().BlockTime()) {
 			told = time.Now()
 			out.Progress("It is %s.", withdrawalState(c, now))
 			warnIfStale(out, now.Freshness)

@@ -5,6 +5,7 @@ import { counted, duration } from "./format.js";
 
 /** How long a block's time, or the failure to get it, is remembered. */
 const SHARED_MS = 5000;
+const DATE = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
 /** The parts of the genesis file that GetChain does not spell out. */
 interface Genesis {
@@ -34,6 +35,12 @@ export class Chain {
   /** How long so many blocks take. */
   time(blocks: number | bigint): string {
     return duration(Number(blocks) * this.blockMs);
+  }
+
+  /** The same for a wait, with the date on which it ends if that is an hour or more away. */
+  wait(blocks: bigint): string {
+    const ms = Number(blocks) * this.blockMs;
+    return ms < 3_600_000 ? duration(ms) : `${duration(ms)} (${DATE.format(Date.now() + ms)})`;
   }
 
   /** When a block was made, in milliseconds since 1970. Rows of one block share one request. */

@@ -45,6 +45,9 @@ func (t Terms) Ledger(validators int) game.Ledger {
 	return game.Ledger{Slots: t.Limits.GameLane.Slots, Validators: validators, BatchBlocks: t.Limits.BatchBlocks}
 }
 
+// PeriodBlocks returns how often a period ends. Unless the window is long, each batch is one.
+func (t Terms) PeriodBlocks() uint64 { return max(t.Game.Long.Period, t.Limits.BatchBlocks) }
+
 // CheckValidators says why the game would not keep its promises with that many validators.
 func (t Terms) CheckValidators(count int) error { return t.Game.Validate(t.Ledger(count)) }
 
@@ -128,7 +131,7 @@ func (g *Genesis) CheckTerms(from, to Terms, inUse uint64, validators int) error
 
 func (t Terms) checkGame(p *problems, inUse uint64, validators int) {
 	l, params := t.Limits, t.Game
-	p.need(params.Steps() == traceSteps, "the game's parts and splits give a trace of %d steps, and the machine's has 2^42", params.Steps())
+	p.need(params.Steps() == traceSteps, "the game's parts and splits give a batch a trace of %d steps, and the machine's has 2^42", params.Steps())
 	p.need(l.InboxBlocks < params.Window, "inbox_blocks must be less than the window, or users could not leave before an upgrade")
 	if err := t.CheckValidators(validators); err != nil {
 		p.add(err)

@@ -17,6 +17,7 @@ type annex struct {
 	OpenWeight uint64        `json:"open_weight,omitempty"`
 	Excess     uint64        `json:"excess,omitempty"`
 	Sized      bool          `json:"sized,omitempty"`
+	Periods    *periods      `json:"periods,omitempty"`
 	Listed     merkle.Hash   `json:"listed,omitzero"`
 
 	// Era 0 has none of these.
@@ -31,6 +32,7 @@ type annex struct {
 func (s *State) encodeAnnex() []byte {
 	a := annex{Amendment: s.amendment, Reserved: s.reserved, Weights: s.weights.sealed, OpenWeight: s.weights.open, Excess: s.excess, Sized: s.sized}
 	a.Listed = s.listed.hash
+	a.Periods = s.encodePeriods()
 	if s.Terms() != s.genesis.Terms() {
 		a.Terms = s.Terms()
 	}
@@ -61,5 +63,6 @@ func (s *State) readAnnex(r *reader) (a annex) {
 		// The game is about to be read under them, before the hash can vouch for them.
 		r.short = r.short || a.Terms.CheckValidators(len(s.Validators())) != nil
 	}
+	r.short = r.short || !s.readPeriods(a.Periods)
 	return a
 }

@@ -164,21 +164,14 @@ func leavesOf(frames []frame.Placed, pages [][]merkle.Hash) []merkle.Hash {
 
 func (s *State) endBlock(p *plan, e *Effects) {
 	s.height++
-	if s.open.Count > 0 && (s.height%s.Limits().BatchBlocks == 0 || s.pausedAt(s.height) || p.acts()) {
-		e.Sealed = &Batch{
-			Number: s.Sealed() + 1, Frames: s.open.Root(), Count: uint32(s.open.Count), Height: s.height, Posted: s.posted,
-			Chain: s.SigningID(), Image: s.image,
-		}
-		s.sealed, s.open = append(s.sealed, *e.Sealed), merkle.Frontier{}
-		s.game.Seal()
-	}
+	s.sealBatch(p, e)
 	if p.opens != nil {
 		s.beginEra(*p.opens)
 	}
 	s.settle(s.game.EndBlock(), e)
 	for s.finalBatch.Number < s.game.Final().Batch {
 		s.finalBatch, s.sealed = s.sealed[0], s.sealed[1:]
-		s.finalBatch.Image = merkle.Hash{}
+		s.finalBatch.Image, s.finalBatch.EarlierRoot = merkle.Hash{}, merkle.Hash{}
 	}
 	s.weigh(e)
 	if p.restores() {

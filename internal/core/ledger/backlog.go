@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
 // A verifier keeps the data of every undecided batch, and a move in a duel may have to cross all of it.
@@ -19,10 +20,13 @@ import (
 // calmBatches is how many batches beyond a window a chain can have undecided at the caps.
 const calmBatches = 4
 
+// calmPeriods takes its place under a long window: the period that is open, and one in which to back the last.
+const calmPeriods = 2
+
 // inboxReserve is the weight by which the inbox may pass the limit, so that users can still cancel and withdraw once the operator's chunks have filled it.
 const inboxReserve = 30
 
-// weights has the weight of each undecided batch, and of the frames since the last seal.
+// weights has the weight of each undecided period, and of the frames since the last seal.
 type weights struct {
 	sealed []uint64
 	open   uint64
@@ -47,7 +51,7 @@ func BacklogLimit(t genesis.Terms) uint64 {
 	if t.Game.Ranked() {
 		return 0
 	}
-	return t.Game.Window + calmBatches*t.Limits.BatchBlocks
+	return t.Game.Window + max(calmBatches*t.Limits.BatchBlocks, calmPeriods*t.Game.Long.Period)
 }
 
 // MostBacklog is [BacklogLimit] with what the inbox can add.
@@ -69,7 +73,11 @@ func (s *State) weigh(e *Effects) {
 	s.weights.open += weightOf(load, size, s.Limits().AtCaps())
 	s.excess += max(weightOf(load, size, s.Limits().AtFloor()), game.FloorBlock) - game.FloorBlock
 	if e.Sealed != nil {
-		s.weights = weights{sealed: append(s.weights.sealed, s.weights.open)}
+		if e.Sealed.EarlierRoot == (merkle.Hash{}) { // it begins a period
+			s.weights.sealed = append(s.weights.sealed, 0)
+		}
+		s.weights.sealed[len(s.weights.sealed)-1] += s.weights.open
+		s.weights.open = 0
 	}
 	s.weights.sealed = s.weights.sealed[len(s.weights.sealed)-len(s.sealed):]
 }

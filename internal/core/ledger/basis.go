@@ -36,7 +36,11 @@ func (s *State) BasisOf(d game.Duel) *game.Basis {
 
 func (s *State) basis(number uint64, split []byte) game.Basis {
 	batch, _ := s.Batch(number)
-	hash := merkle.Leaf(s.image[:], batch.appendTo(nil), split)
+	record := batch.appendTo(nil)
+	if s.game.Params().IsLong() {
+		record = append(record, batch.EarlierRoot[:]...)
+	}
+	hash := merkle.Leaf(s.image[:], record, split)
 	return game.Basis(hash[:])
 }
 

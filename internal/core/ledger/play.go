@@ -44,12 +44,12 @@ func (s *State) Env() game.Env {
 // rememberedPlays bounds the decoded moves and the results of step proofs that
 // are kept, so that each is checked once on its way from the pool to a block.
 // It is more than there can be duels.
-const rememberedPlays = 1 << 15
+const rememberedPlays = 3 << 14
 
 func (s *State) step(number, position uint64, pre merkle.Hash, proof []byte) (merkle.Hash, error) {
-	batch, ok := s.Batch(number)
-	if !ok {
-		return merkle.Hash{}, fmt.Errorf("batch %d is not undecided", number)
+	batch, proof, err := s.provenBatch(number, proof)
+	if err != nil {
+		return merkle.Hash{}, err
 	}
 	key := merkle.Leaf(appendU64(nil, number, position), pre[:], proof)
 	if post, ok := s.steps.Get(key); ok {

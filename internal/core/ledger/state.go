@@ -33,7 +33,8 @@ type State struct {
 	posted    uint64
 
 	open       merkle.Frontier // the frames since the last seal
-	sealed     []Batch         // the undecided batches, in order
+	sealed     []Batch         // the last batch so far of each undecided period, in order
+	earlier    merkle.Frontier // the records of the open period's other batches
 	finalBatch Batch
 	game       *game.State
 
@@ -75,6 +76,8 @@ type Batch struct {
 
 	Chain frame.ChainID // the signing id that its frames run under
 	Image merkle.Hash   // that judges it; zero once it is final
+	// EarlierRoot is the root of the records of its period's earlier batches. It is zero if there are none, and once it is final.
+	EarlierRoot merkle.Hash
 }
 
 // New returns the ledger before block 1, with the [BuiltIn] machines.

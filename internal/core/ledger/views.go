@@ -71,20 +71,6 @@ func (s *State) InboxWaiting() []InboxItem { return slices.Clip(s.inbox.waiting)
 // OpenFrames returns how many frames have been placed since the last seal.
 func (s *State) OpenFrames() int { return s.open.Count }
 
-// Sealed returns the number of the last sealed batch.
-func (s *State) Sealed() uint64 { return s.finalBatch.Number + uint64(len(s.sealed)) }
-
-// Batch returns a batch that is undecided, or is the last final one.
-func (s *State) Batch(number uint64) (Batch, bool) {
-	switch final := s.finalBatch.Number; {
-	case number == final:
-		return s.finalBatch, true
-	case number > final && number <= s.Sealed():
-		return s.sealed[number-final-1], true
-	}
-	return Batch{}, false
-}
-
 // Final returns the last final root. Until a batch is decided, that is the opening root.
 func (s *State) Final() Final {
 	b := s.finalBatch

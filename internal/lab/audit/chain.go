@@ -28,6 +28,7 @@ type Block struct {
 	*ledger.Effects
 	State    merkle.Hash // of the ledger after it
 	Rules    game.Params // of the game, after it
+	Ended    uint64      // the last batch whose period has ended, after it
 	Staked   uint64      // the money in stakes, after it
 	Evidence int         // proofs in it that a validator signed twice
 
@@ -56,7 +57,7 @@ func Blocks(dir string, g *genesis.Genesis) iter.Seq2[Block, error] {
 			limits := base.Terms().Limits
 			effects, err := b.Apply(base)
 			return Block{
-				Effects: effects, State: base.Hash(), Rules: base.Game().Params(), Staked: base.Game().Held(),
+				Effects: effects, State: base.Hash(), Rules: base.Game().Params(), Staked: base.Game().Held(), Ended: base.Game().Sealed(),
 				Evidence: len(b.Record.Block.Evidence.Evidence), Slots: len(b.Txs), Bytes: sizeOf(b), Limits: limits,
 			}, err
 		}

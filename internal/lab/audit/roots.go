@@ -14,7 +14,9 @@ import (
 type batch struct {
 	root        merkle.Hash
 	sealed      uint64
-	withdrawals int // made by its end
+	withdrawals int    // made by its end
+	earlier     uint64 // the batches before it in its period, if it is the last
+	inside      bool   // it is not the last of its period, or not yet known to be
 
 	opened     uint64         // when the window on its true parent last opened, or 0
 	backers    []game.Backing // on that parent
@@ -26,12 +28,13 @@ type batch struct {
 
 // disputes follows the game from its events.
 type disputes struct {
-	batches []*batch // batch 0 is the opening
-	final   uint64
-	out     map[game.StakeID]bool
-	lied    map[game.StakeID]uint64 // the first batch for which a stake backed a false root
-	rules   game.Params             // in force
-	stakes  stakeBooks
+	batches      []*batch // batch 0 is the opening
+	final, ended uint64
+	ends         []uint64 // the last batch of each undecided period that has ended
+	out          map[game.StakeID]bool
+	lied         map[game.StakeID]uint64 // the first batch for which a stake backed a false root
+	rules        game.Params             // in force
+	stakes       stakeBooks
 }
 
 func newDisputes(g *genesis.Genesis) disputes {
@@ -45,18 +48,47 @@ func newDisputes(g *genesis.Genesis) disputes {
 // in the supply. Stakes that are too few to crowd a block or to need two tables take a window and a duel.
 func (d *disputes) bound() uint64 {
 	p := d.rules
-	if p.Ranked() || d.stakes.most < min(p.Tables.Seats, p.Tables.Backings) {
+	if p.Ranked() || !p.IsLong() && d.stakes.most < min(p.Tables.Seats, p.Tables.Backings) {
 		return p.Window + 2*p.Clock + 2
 	}
 	return p.WindowBound()
 }
 
 func (d *disputes) valid(e game.Entry) bool {
-	return e.Batch > 0 && e.Batch < uint64(len(d.batches)) && e.Root == d.batches[e.Batch].root && e.Parent == d.batches[e.Batch-1].root
+	return e.Batch > 0 && e.Batch < uint64(len(d.batches)) && e.Root == d.batches[e.Batch].root && e.Parent == d.parent(e.Batch)
+}
+
+// parent returns the true root before the period that ends with a batch.
+func (d *disputes) parent(last uint64) merkle.Hash {
+	return d.batches[last-d.batches[last].earlier-1].root
+}
+
+// next returns the period that is to be decided next, or 0 if none has ended.
+func (d *disputes) next() uint64 {
+	if len(d.ends) == 0 {
+		return 0
+	}
+	return d.ends[0]
+}
+
+// endPeriod follows a block. A pause or an act can end a period early, so that much is taken from the ledger.
+func (j *judge) endPeriod(b Block) {
+	d := &j.game
+	last, every := uint64(len(d.batches)-1), max(d.rules.Long.Period, 1)
+	if last == d.ended {
+		return
+	}
+	ends := b.Height%every == 0 || b.Ended == last
+	d.batches[last].inside = !ends
+	if ends {
+		d.batches[last].earlier = last - d.ended - 1
+		d.ends, d.ended = append(d.ends, last), last
+	}
 }
 
 func (j *judge) checkGame(b Block) {
 	d := &j.game
+	j.endPeriod(b)
 	j.checkDeadline(b.Height)
 	for _, event := range b.Game {
 		j.checkStakes(b.Height, event)
@@ -73,8 +105,8 @@ func (j *judge) checkGame(b Block) {
 			j.finalized(b.Height, e.Entry)
 		}
 	}
-	for _, undecided := range d.batches[min(d.final+1, uint64(len(d.batches))):] {
-		d.restart(undecided, b.Height)
+	for _, undecided := range d.ends {
+		d.restart(d.batches[undecided], b.Height)
 	}
 	j.checkHeld(b)
 	if b.Amended {
@@ -90,8 +122,8 @@ func (d *disputes) offTrueChain(b game.Backing) bool {
 
 func (j *judge) backed(height uint64, backing game.Backing) {
 	d := &j.game
-	if backing.Batch == 0 || backing.Batch >= uint64(len(d.batches)) {
-		j.violate(NoFalseFinal, "block %d takes a root for batch %d, whose data is not all on the ledger", height, backing.Batch)
+	if backing.Batch == 0 || backing.Batch >= uint64(len(d.batches)) || d.batches[backing.Batch].inside {
+		j.violate(NoFalseFinal, "block %d takes a root for batch %d, whose period is not all on the ledger or ends elsewhere", height, backing.Batch)
 		return
 	}
 	b := d.batches[backing.Batch]
@@ -102,11 +134,11 @@ func (j *judge) backed(height uint64, backing game.Backing) {
 		b.falseRoots[backing.Root] = true
 		d.lied[backing.Stake] = min(cmp.Or(d.lied[backing.Stake], backing.Batch), backing.Batch)
 	}
-	if backing.Late || backing.Parent != d.batches[backing.Batch-1].root || d.offTrueChain(backing) {
+	if backing.Late || backing.Parent != d.parent(backing.Batch) || d.offTrueChain(backing) {
 		return
 	}
 	if !slices.ContainsFunc(b.backers, d.live) {
-		if len(b.backers) > 0 && backing.Batch == d.final+1 {
+		if len(b.backers) > 0 && backing.Batch == d.next() {
 			b.restarts++
 		}
 		b.opened = height
@@ -122,7 +154,7 @@ func (d *disputes) restart(b *batch, height uint64) {
 	if first < 0 || b.restarts >= d.rules.MaxRestarts() || b.backers[first].At <= b.opened+d.rules.Early() {
 		return
 	}
-	if b.opened = height; slices.Index(d.batches, b) == int(d.final+1) && d.batches[d.final].decided < height {
+	if b.opened = height; b == d.batches[d.next()] && d.batches[d.final].decided < height {
 		b.restarts++
 	}
 }
@@ -130,23 +162,23 @@ func (d *disputes) restart(b *batch, height uint64) {
 // checkDeadline holds that the oldest undecided batch could still be decided on time in this block.
 func (j *judge) checkDeadline(height uint64) {
 	d := &j.game
-	if d.final+1 >= uint64(len(d.batches)) {
+	if d.next() == 0 {
 		return
 	}
-	b := d.batches[d.final+1]
+	b := d.batches[d.next()]
 	due := max(b.opened+d.bound(), d.batches[d.final].decided)
 	if d.bound() > d.rules.Window+d.rules.Grace() {
 		due = max(b.opened, d.batches[d.final].decided) + d.bound() // it may have waited for the large room
 	}
 	if b.opened != 0 && height > due && !b.overdue {
 		b.overdue = true
-		j.violate(DisputesEnd, "the window of batch %d opened in block %d, and it is undecided after block %d", d.final+1, b.opened, due)
+		j.violate(DisputesEnd, "the window of batch %d opened in block %d, and it is undecided after block %d", d.next(), b.opened, due)
 	}
 }
 
 func (j *judge) finalized(height uint64, e game.Entry) {
 	d := &j.game
-	if !d.valid(e) || e.Batch != d.final+1 {
+	if !d.valid(e) || e.Batch != d.next() {
 		j.violate(NoFalseFinal, "block %d makes %s final for batch %d, and a clean replay gives another root", height, e.Root.Short(), e.Batch)
 	}
 	if e.Batch >= uint64(len(d.batches)) {
@@ -154,7 +186,11 @@ func (j *judge) finalized(height uint64, e game.Entry) {
 	}
 	b := d.batches[e.Batch]
 	d.restart(b, height)
-	if d.final, b.decided = e.Batch, height; height < b.opened+d.rules.Window {
+	for _, in := range d.batches[e.Batch-b.earlier : e.Batch+1] {
+		in.decided = height
+	}
+	d.final, d.ends = e.Batch, slices.DeleteFunc(d.ends, func(end uint64) bool { return end <= e.Batch })
+	if height < b.opened+d.rules.Window {
 		j.violate(NoFalseFinal, "block %d decides batch %d, whose window opened only in block %d", height, e.Batch, b.opened)
 	}
 	if len(b.falseRoots) > 0 {
@@ -173,7 +209,7 @@ func (j *judge) checkBatches(c Call, response *api.ListBatchesResponse) {
 		}
 		j.exercise(VerdictsTrue, 1)
 		want := j.game.batches[number]
-		root, parent := want.root.String(), j.game.batches[number-1].root.String()
+		root, parent := want.root.String(), j.game.parent(number).String()
 		if got.GetTrueRoot() != "" && got.GetTrueRoot() != root {
 			j.violate(VerdictsTrue, "%v has root %s for batch %d, and a clean replay has %s", c, got.GetTrueRoot(), number, root)
 		}

@@ -10,7 +10,10 @@ import (
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 )
 
-var dayBlocks = flag.Uint64("day", 2160, "blocks in a day of TestAWeek; the real terms have 43200")
+var (
+	week      = flag.Bool("week", false, "run every attack of TestAWeek, which takes half an hour of processor time")
+	dayBlocks = flag.Uint64("day", 2160, "blocks in a day of TestAWeek; the real terms have 43200")
+)
 
 func TestRandomLong(t *testing.T) {
 	var rows, spentAll int
@@ -24,7 +27,7 @@ func TestRandomLong(t *testing.T) {
 	}
 }
 
-// With -v and -large this prints the week's table in docs/protocol.md. By default a block stands for 20, so
+// With -v and -week this prints the week's table in docs/protocol.md. By default a block stands for 20, so
 // that the window is 15,120 blocks, and block space is 20 times as scarce. Two of seven validators censor throughout.
 func TestAWeek(t *testing.T) {
 	day := *dayBlocks
@@ -75,14 +78,14 @@ func TestAWeek(t *testing.T) {
 	for i, a := range attacks {
 		for j, outage := range outages {
 			t.Run(a.name+"/"+outage.name, func(t *testing.T) {
-				if a.large && !*large {
-					t.Skip("needs -large")
+				if a.large && !*week {
+					t.Skip("needs -week")
 				}
 				t.Parallel()
 				sc := Long(7*day, a.count)
 				sc.Faulty, sc.Attack.Styles, sc.Attack.Arrival, sc.Cuts = 2, a.styles, a.arrival, outage.Cuts
-				if a.arrival == cast.LastBlock {
-					sc.Attack.Lead = 3 // the last two are the censors'
+				if a.arrival != "" {
+					sc.Attack.Lead = 4 // the last two are the censors'
 				}
 				if a.patch != nil {
 					a.patch(&sc)

@@ -98,7 +98,13 @@ func (a *attacker) block(ctx context.Context, effects *ledger.Effects) error {
 }
 
 func (a *attacker) hasReplayedEnough() bool {
-	return a.Frugal && a.gang != nil && a.open.number > a.gang.LastBatch()
+	return a.Frugal && a.gang != nil && a.open.number > a.lastBatch()
+}
+
+// lastBatch returns the last batch, so far, of the last period that the gang backs.
+func (a *attacker) lastBatch() uint64 {
+	last, _ := a.ledger.LastOf(a.gang.LastBatch())
+	return max(last.Number, a.gang.LastBatch())
 }
 
 func (a *attacker) checkFunds() error {
@@ -116,7 +122,7 @@ func (a *attacker) fits(b *batch) bool {
 	if a.Batch != 0 {
 		return b.number == a.Batch
 	}
-	return a.ledger.Height()+a.ledger.Game().Params().Window/2 > a.startedAt
+	return a.ledger.Height()+a.ledger.Game().Params().PaceWindow()/2 > a.startedAt
 }
 
 // makeUp prepares the lies about a batch.
@@ -127,11 +133,14 @@ func (a *attacker) makeUp(b *batch) error {
 		}
 	}
 	switch {
-	case a.gang == nil || b.number > a.gang.LastBatch():
+	case a.gang == nil || b.number > a.lastBatch():
 	case a.forgery == nil && (a.Spread || b.number == a.Batch):
 		return a.diverge(b)
 	case a.forgery != nil && b.number > a.Batch:
 		a.forgery.extend(b)
+		if a.ledger.Game().PeriodOf(b.number).First <= a.Batch {
+			a.planTheft()
+		}
 	}
 	return nil
 }

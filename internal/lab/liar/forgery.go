@@ -125,8 +125,16 @@ func (f *forgery) Claim(batch uint64) (game.Entry, bool) {
 // Hashes implements player.Trace.
 func (f *forgery) Hashes(batch uint64, positions []uint64) ([]merkle.Hash, error) {
 	hashes, err := f.Divergence.Hashes(batch, positions)
-	if err != nil || batch != f.claim.Batch {
+	if err != nil || batch < f.claim.Batch {
 		return hashes, err
+	}
+	if later, _ := f.Claim(batch); batch > f.claim.Batch { // a period's trace must end at the root that was backed
+		for i, at := range positions {
+			if at == machine.BatchSteps {
+				hashes[i] = later.Root
+			}
+		}
+		return hashes, nil
 	}
 	var steps []uint32
 	first := 0

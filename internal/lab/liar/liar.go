@@ -114,7 +114,7 @@ func (c Config) Check() error { return c.complete() }
 
 // complete fills in the defaults, and refuses an attack that cannot be made.
 func (c *Config) complete() error {
-	p := c.Genesis.Game
+	open := c.Genesis.Game.Open * int(c.Genesis.Terms().PeriodBlocks()/c.Genesis.Limits.BatchBlocks)
 	c.Count, c.Batches, c.Lead = cmp.Or(c.Count, 1), cmp.Or(c.Batches, 1), cmp.Or(c.Lead, defaultLead)
 	c.Arrival, c.Log = cmp.Or(c.Arrival, cast.First), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	switch {
@@ -126,8 +126,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("unknown arrival %q; choose from %v", c.Arrival, cast.Arrivals())
 	case c.Count < 1 || c.Count > MaxCount || c.Richer < 0 || c.Richer > c.Count:
 		return fmt.Errorf("%d liars, %d of them richer; want 1 to %d, and no more richer ones than that", c.Count, c.Richer, MaxCount)
-	case c.Batches < 1 || c.Batches > p.Open:
-		return fmt.Errorf("%d batches; want 1 to %d", c.Batches, p.Open)
+	case c.Batches < 1 || c.Batches > open:
+		return fmt.Errorf("%d batches; want 1 to %d", c.Batches, open)
 	case c.Spread && (c.Chained || forgers[c.Lie] != nil):
 		return errors.New("liars that are spread over batches cannot chain their roots, as a lie about money does")
 	}

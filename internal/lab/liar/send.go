@@ -97,7 +97,7 @@ func (a *attacker) send(ctx context.Context, refused func(*ledgerclient.RefusedE
 
 // act sends all that is due after a block.
 func (a *attacker) act(ctx context.Context, s *game.State) {
-	if a.gang == nil || s.Sealed() < a.gang.LastBatch() {
+	if a.gang == nil || a.ledger.Sealed() < a.gang.LastBatch() {
 		a.plant(ctx)
 	}
 	if a.gang == nil || a.Together && s.Sealed() < a.gang.LastBatch() || s.Height() < a.fromAt {
@@ -126,7 +126,7 @@ func (a *attacker) act(ctx context.Context, s *game.State) {
 
 // moves starts computing each move that will be due, and returns those to send now.
 func (a *attacker) moves(ctx context.Context, s *game.State) (txs [][]byte) {
-	now, p := s.Height(), s.Params()
+	now, p, records := s.Height(), s.Params(), a.records
 	for _, turn := range a.gang.Turns(s) {
 		name := turnName{turn.ID, turn.Depth}
 		ans := a.answers[name]
@@ -136,7 +136,7 @@ func (a *attacker) moves(ctx context.Context, s *game.State) (txs [][]byte) {
 			if turn.Now {
 				ans.sentAt = now // as soon as it is computed
 			}
-			a.running.Go(func() { a.compute(ctx, p, turn, ans) })
+			a.running.Go(func() { a.compute(ctx, p, records, turn, ans) })
 		}
 		ans.due = now
 		if signed := ans.signed.Load(); signed != nil && turn.Now && (ans.sentAt == 0 || now >= ans.sentAt+resendBlocks) {
@@ -147,8 +147,11 @@ func (a *attacker) moves(ctx context.Context, s *game.State) (txs [][]byte) {
 	return txs
 }
 
-func (a *attacker) compute(ctx context.Context, p game.Params, turn cast.Turn, ans *answer) {
+func (a *attacker) compute(ctx context.Context, p game.Params, records ledger.Records, turn cast.Turn, ans *answer) {
 	move, err := a.gang.Answer(p, turn)
+	if err == nil {
+		err = records.Complete(p, turn.Duel, move)
+	}
 	if err != nil {
 		a.Log.Debug("a liar has no move", "duel", turn.ID, "depth", turn.Depth, "cause", err)
 		return
@@ -183,8 +186,11 @@ func (a *attacker) planTheft() {
 	}
 	store := a.forgery.shadow.State
 	_, count := exchange.NewView(store).Outbox()
+	if a.theft != nil { // a later batch has joined the lie's period
+		count = a.theft.First + 1
+	}
 	at := state.Outbox + state.Index(count-1)
-	a.theft = &ledger.Payout{Root: a.forgery.claim.Root, First: count - 1, Cells: []state.Cell{*store.Get(at)}, Proof: store.ProveRange(at, 1)}
+	a.theft = &ledger.Payout{Root: store.Root(), First: count - 1, Cells: []state.Cell{*store.Get(at)}, Proof: store.ProveRange(at, 1)}
 }
 
 // tryTheft asks for the invented withdrawal under the false root, and under the final one (fault B3).

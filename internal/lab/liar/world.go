@@ -17,10 +17,11 @@ import (
 
 // The world is the truth, as any verifier would know it.
 type world struct {
-	dir    string
-	ledger *ledger.State
-	engine *replay.Engine
-	trace  *trace.Trace
+	dir     string
+	ledger  *ledger.State
+	engine  *replay.Engine
+	trace   *trace.Trace
+	records ledger.Records
 
 	keepsState bool // a lie about money needs the state before each batch
 	open       *batch
@@ -86,7 +87,7 @@ func (w *world) apply(effects *ledger.Effects) (sealed *batch, err error) {
 		w.open.verdicts = append(w.open.verdicts, result.Verdict)
 	}
 	if effects.Sealed != nil {
-		sealed = w.open
+		sealed, w.records = w.open, w.records.From(w.ledger.Final().Batch+1).With(*effects.Sealed)
 		w.trace.Sealed(sealed.number, effects.Sealed.Chain)
 		if _, err := w.engine.Seal(sealed.number); err != nil {
 			return nil, err

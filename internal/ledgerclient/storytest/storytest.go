@@ -6,15 +6,12 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
-	cmted "github.com/cometbft/cometbft/crypto/ed25519"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tidewell/quayside/api"
@@ -26,7 +23,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/clock"
-	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
 // Node is a ledger node whose blocks a test signs, with any keys and in any era.
@@ -61,15 +57,7 @@ func (s *Node) Listen(t *testing.T) string {
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewLedgerServiceHandler(s))
 	mux.HandleFunc("GET /v1/blocks/{height}", s.serveBlock)
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(call.ChainHeader, s.Genesis.ID().String())
-		mux.ServeHTTP(w, r)
-	}))
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
-	t.Cleanup(server.Close)
-	return server.URL
+	return listen(t, s.Genesis, mux)
 }
 
 func (s *Node) record(height uint64) *signed.Record {
@@ -148,22 +136,12 @@ func (s *Node) Grow(count int) {
 	defer s.mu.Unlock()
 	for range count {
 		height := uint64(len(s.blocks)) + 1
-		block := types.MakeBlock(int64(height), []types.Tx{[]byte(s.Era.Name())}, &types.Commit{}, nil)
-		block.Header = *eratest.Header(s.Era, height, s.AppHash, block.Txs...)
-		block.Time = time.Now().UTC() // so that no two blocks are alike
-		if !block.LastBlockID.IsZero() {
-			block.LastBlockID = s.blocks[height-2].Commit.BlockID
+		var last types.BlockID
+		if height > 1 {
+			last = s.blocks[height-2].Commit.BlockID
 		}
-		block.LastCommitHash, block.EvidenceHash = block.LastCommit.Hash(), block.Evidence.Hash()
-		parts := must(block.MakePartSet(types.BlockPartSizeBytes))
-		commit := &types.Commit{Height: block.Height, BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}}
-		for _, member := range signed.ValidatorsOf(s.Genesis, s.Era).Set().Validators {
-			key := s.keys[s.Era.Validators.Index(genesis.Address(member.PubKey.Bytes()))]
-			vote := &types.Vote{Type: cmtproto.PrecommitType, Height: block.Height, BlockID: commit.BlockID, Timestamp: block.Time, ValidatorAddress: member.Address}
-			vote.Signature = must(cmted.PrivKey(key).Sign(types.VoteSignBytes(s.Era.Name(), vote.ToProto())))
-			commit.Signatures = append(commit.Signatures, vote.CommitSig())
-		}
-		s.blocks = append(s.blocks, must(signed.DecodeRecord(signed.EncodeRecord(commit, parts))))
+		block, commit, record := signBlock(s.Genesis, s.Era, s.keys, last, height, s.AppHash, types.Txs{[]byte(s.Era.Name())})
+		s.blocks = append(s.blocks, must(signed.DecodeRecord(record)))
 		if s.opening != nil {
 			s.Handovers, s.opening = append(s.Handovers, era.Handover{Acts: s.opening, Header: signed.EncodeHeader(&block.Header, commit)}), nil
 		}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/follow/delta"
@@ -42,6 +43,8 @@ type checkpoint struct {
 	Chronicle     []byte
 	Truth         disputelog.Truth
 	Agreed        uint64
+	Records       ledger.Records
+	Pages         []uint64 // that have the start of Truth and of Records
 
 	sealed bool // the block sealed Batch, so the engine has not saved it yet
 	height uint64
@@ -73,7 +76,7 @@ func (n *node) readCheckpoint(at replay.Checkpoint) (*checkpoint, error) {
 	err := checkpointFormat.Read(path, func(r *bufio.Reader) error { return gob.NewDecoder(r).Decode(c) })
 	switch {
 	case errors.Is(err, os.ErrNotExist):
-		return nil, fmt.Errorf("%s: %w: it is missing", path, disk.ErrDamaged)
+		return nil, errMissing(path)
 	case err != nil:
 		return nil, err
 	case c.Change != nil:
@@ -83,13 +86,11 @@ func (n *node) readCheckpoint(at replay.Checkpoint) (*checkpoint, error) {
 	case c.Chain == nil: // the released format has it whole
 		c.Chain = at.Blob
 	}
-	entries, err := os.ReadDir(n.data)
-	for _, entry := range entries {
-		if stale, _ := filepath.Match("checkpoint-*", entry.Name()); stale && entry.Name() != filepath.Base(path) {
-			err = errors.Join(err, disk.Remove(filepath.Join(n.data, entry.Name())))
-		}
+	if err := n.pageIn(c); err != nil {
+		return nil, err
 	}
-	return c, err
+	n.pages = c.Pages
+	return c, n.removeUnneeded(c)
 }
 
 // save is the last stage.
@@ -106,6 +107,10 @@ func (n *node) save(ctx context.Context) error {
 			return err
 		}
 		n.pause("save", c.Batch)
+		if err := n.pageOut(c, n.pages); err != nil {
+			return err
+		}
+		n.pages = c.Pages
 		if err := n.writeCheckpoint(c); err != nil || !c.sealed {
 			return err
 		}
@@ -114,7 +119,7 @@ func (n *node) save(ctx context.Context) error {
 			return err
 		}
 		n.pause("engine saved", c.Batch)
-		return disk.Remove(n.checkpointPath(c.Batch - 1))
+		return n.removeUnneeded(c)
 	})
 }
 

@@ -3,12 +3,14 @@ package verifier
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/dispute/player"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger/trace"
 )
@@ -20,6 +22,14 @@ type defender struct {
 	trace  *trace.Trace
 	traced uint64 // the last batch whose signing id trace has
 	memory memoryCheck
+	scout  *scout // nil unless one is out
+	played atomic.Pointer[played]
+}
+
+// played is the last block that the challenger has acted on.
+type played struct {
+	height uint64
+	status challenger.Status
 }
 
 func newDefender(n *node) *defender {
@@ -29,12 +39,24 @@ func newDefender(n *node) *defender {
 		Genesis: n.genesis, Ledger: n.up, Log: n.log, Metrics: n.metrics.moves,
 		Answer: d.answer, OnPressure: func(p pressure) { n.pressure.set(&p) },
 	})
+	d.played.Store(new(played))
 	return d
 }
 
 func (d *defender) answer(ctx context.Context, work challenger.Work, due time.Time) (*game.Move, error) {
 	d.node.pause("move", work.Duel.Since)
-	return player.Answer(work.Params, work.Duel, d.trace.By(ctx, due))
+	period := d.node.ledger.get().outline(work.Duel.Batch)
+	if period == nil { // it was final before the node's first state, or has become so
+		return nil, replay.ErrNotHeld
+	}
+	move, err := player.Answer(work.Params, work.Duel, d.trace.By(ctx, due))
+	if err == nil {
+		err = period.Records().Complete(work.Params, work.Duel, move)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return move, nil
 }
 
 // act plays on after a block.
@@ -43,23 +65,37 @@ func (d *defender) act(ctx context.Context, base *ledger.State, effects *ledger.
 		d.trace.Forget(final)
 	}
 	for d.traced = max(d.traced, base.Final().Batch); d.traced < base.Sealed(); d.traced++ {
-		batch, _ := base.Batch(d.traced + 1)
-		d.trace.Sealed(batch.Number, batch.Chain)
+		batch, _ := base.LastOf(d.traced + 1)
+		d.trace.Sealed(d.traced+1, batch.Chain)
 	}
-	status := d.Observe(ctx, base, effects, d.node.head.get().truth.Root)
+	if d.scout != nil && base.Height()+staleBlocks >= d.node.up.Tip().Height && d.node.hasRoomToFollow(0) {
+		d.recallScout()
+	}
+	if d.scout == nil {
+		d.play(ctx, base, effects)
+	}
+	status := d.played.Load().status
 	status.Shortage = d.memory.review(d.node, status.Duels)
 	return status
 }
 
+// play acts on a block, unless that has been done. The first stage calls it, or else its scout.
+func (d *defender) play(ctx context.Context, base *ledger.State, effects *ledger.Effects) {
+	if base.Height() > d.played.Load().height {
+		d.played.Store(&played{base.Height(), d.Observe(ctx, base, effects, d.node.head.get().truth.Root)})
+	}
+}
+
 // Wait returns once all that act started has ended.
 func (d *defender) Wait() {
+	d.recallScout()
 	d.Challenger.Wait()
 	d.memory.tasks.Wait()
 }
 
 // tellGame fills in the part of a status that is about the game.
-func (v *ledgerView) tellGame(out *api.GetVerifierStatusResponse) {
-	out.Duels, out.Overtime = uint32(v.duels), v.overtime.Tell()
+func (v *ledgerView) tellGame(out *api.GetVerifierStatusResponse, blockTime time.Duration) {
+	out.Duels, out.Overtime = uint32(v.duels), v.overtime.Tell(v.Height, blockTime)
 	out.Slowed, out.BackingFrom = v.slowed.String(), v.backingFrom
 	s := cmp.Or(v.challenger, v.resumed)
 	if s == nil {
@@ -68,5 +104,6 @@ func (v *ledgerView) tellGame(out *api.GetVerifierStatusResponse) {
 	out.Challenger = &api.Challenger{
 		Address: s.Owner.String(), Staked: s.Staked, CanStake: s.CanStake, Debt: s.Debt, StakeLimit: s.Limit,
 		Duels: uint32(s.Duels), MovesDue: uint32(s.MovesDue), ClockBlocksLeft: s.ClockLeft,
+		AllowanceBlocks: s.Allowance.Left, FullAllowanceBlocks: s.Allowance.Full, AllowanceBatch: s.Allowance.Period,
 	}
 }

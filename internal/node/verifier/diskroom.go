@@ -12,8 +12,8 @@ import (
 // journalBytesPerWork is above what the attacks of docs/replay.md write, besides their frames.
 const journalBytesPerWork = 10
 
-// disputeDiskBytes returns what the undecided batches can take before the ledger stops taking data (R12).
-func disputeDiskBytes(t genesis.Terms) int64 {
+// DisputeDiskBytes returns what the undecided batches can take before the ledger stops taking data (R12).
+func DisputeDiskBytes(t genesis.Terms) int64 {
 	caps, blocks := t.Limits.AtCaps(), ledger.MostBacklog(t)
 	if t.Game.Ranked() {
 		blocks = t.Game.Bound()
@@ -36,7 +36,7 @@ func (n *node) checkDiskForDisputes(t genesis.Terms) {
 		}
 		return nil
 	})
-	if need := n.diskReserve() + disputeDiskBytes(t); room < need {
+	if need := n.diskReserve() + DisputeDiskBytes(t); room < need {
 		n.log.Warn("this disk is too small for a long dispute under a hostile operator, and a challenger whose disk fills loses its duels",
 			"has_gb", room/1e9, "needs_gb", need/1e9+1)
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -47,10 +48,10 @@ func (n *node) diverge(batch uint64) error {
 	return alarmFormat.WriteBytes(n.alarmPath(), binary.LittleEndian.AppendUint64(n.id[:len(n.id):len(n.id)], batch))
 }
 
-// checkFinal compares a final root with the true one, if that is known.
-func (n *node) checkFinal(truth disputelog.Truth, batch uint64, root merkle.Hash) error {
-	if own, known := truth.Root(batch); known && own != root {
-		return n.diverge(batch)
+// checkFinal compares a period's final root with the true one, if that is known.
+func (n *node) checkFinal(truth disputelog.Truth, period game.Period, root merkle.Hash) error {
+	if own, known := truth.Root(period.Last); known && own != root {
+		return n.diverge(period.First)
 	}
 	return nil
 }
@@ -58,7 +59,7 @@ func (n *node) checkFinal(truth disputelog.Truth, batch uint64, root merkle.Hash
 // checkDecided does that for each batch that a block made final.
 func (n *node) checkDecided(truth disputelog.Truth, decided []*disputelog.Story) (err error) {
 	for _, story := range decided {
-		err = errors.Join(err, n.checkFinal(truth, story.Number, story.Final.Root))
+		err = errors.Join(err, n.checkFinal(truth, story.Period(), story.Final.Root))
 	}
 	return err
 }

@@ -71,11 +71,12 @@ type ledgerView struct {
 	resumed *challenger.Status
 }
 
+// outline returns that of a batch's period, or nil.
 func (v *ledgerView) outline(batch uint64) *disputelog.Outline {
-	if batch <= v.floor || batch > v.floor+uint64(len(v.outlines)) {
+	if batch <= v.floor {
 		return nil
 	}
-	return &v.outlines[batch-v.floor-1]
+	return disputelog.Find(v.outlines, batch)
 }
 
 // block is a ledger block on its way through the stages.
@@ -122,7 +123,7 @@ const longChainWindows = 10
 
 // sourcePatience is a tenth of a window on a long chain. The nodes of a new one may list only each other.
 func (n *node) sourcePatience(ctx context.Context) time.Duration {
-	window := n.genesis.Game.Window
+	window := n.genesis.Game.PaceWindow() // the node has no state yet, and how long to wait does not depend on later terms
 	if n.up.Statuses(ctx); n.up.Tip().Height < longChainWindows*window {
 		return 0
 	}
@@ -141,12 +142,17 @@ func (f *follower) Execute(ctx context.Context, followed *follow.Block) (err err
 	b.decided = f.publish(view, base, followed.Effects)
 
 	if followed.Save {
-		b.checkpoint = &checkpoint{Batch: b.sealed, Chain: base.Marshal(), sealed: b.seals}
+		b.checkpoint = &checkpoint{Batch: b.sealed, Chain: base.Marshal(), Records: f.chronicle.Records, sealed: b.seals}
 		if b.checkpoint.Chronicle, err = f.chronicle.Marshal(); err != nil {
 			return err
 		}
 		// However large the ledger's state, a checkpoint must leave room to go on following the game.
 		b.replayBytes += min(int64(len(b.checkpoint.Chain)+len(b.checkpoint.Chronicle)), replayQueueBytes/4)
+	}
+	if f.defender != nil && b.params.IsLong() && !f.hasRoomToFollow(b.replayBytes) {
+		if err := f.defender.scoutFrom(ctx, base); err != nil {
+			return err
+		}
 	}
 	if err := f.queueFrames(ctx, b); err != nil {
 		return err

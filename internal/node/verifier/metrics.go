@@ -109,6 +109,10 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		gauge("brake_debt", "What this node's stake owes for braking.", float64(c.Debt))
 		gauge("own_duels", "This node's duels in progress.", float64(c.Duels))
 		gauge("moves_due", "Duels that wait for this node's move.", float64(c.MovesDue))
+		if c.Allowance.Full > 0 {
+			gauge("allowance_blocks", "The least allowance that this node has left in any period: how long it can still be cut off.", float64(c.Allowance.Left))
+			gauge("full_allowance_blocks", "The most that allowance_blocks can be.", float64(c.Allowance.Full))
+		}
 		if c.Duels > 0 {
 			gauge("clock_blocks_left", "The fewest blocks left on any of this node's clocks.", float64(c.ClockLeft))
 		}

@@ -157,7 +157,7 @@ func (n *node) load(engine *replay.Engine) (*checkpoint, *ledger.State, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if n.chronicle, err = disputelog.Unmarshal(saved.Chronicle); err != nil {
+	if n.chronicle, err = disputelog.Unmarshal(saved.Chronicle, saved.Records); err != nil {
 		return nil, nil, err
 	}
 	if n.key != nil {

@@ -43,13 +43,19 @@ func (n *node) replayAfterMoves(ctx context.Context, height uint64) {
 // move needs replay, if a root that came after the block could be halfway to
 // final, or if a full queue would soon keep the first stage from seeing turns.
 func (n *node) replayMayWait(height uint64) bool {
-	if p := n.pressed(); !p.Late || p.AwaitsReplay || height+n.ledger.get().params.Window/2 <= n.up.Tip().Height {
+	if p := n.pressed(); !p.Late || p.AwaitsReplay || height+n.ledger.get().params.PaceWindow()/2 <= n.up.Tip().Height {
 		return false
 	}
-	if len(n.toReplay) > maxQueuedBlocks-maxQueuedBlocks/followRoom || !n.replayRoom.TryAcquire(replayQueueBytes/followRoom) {
+	return n.hasRoomToFollow(0)
+}
+
+// hasRoomToFollow is false if the first stage will soon have to wait for replay, once it has queued so many bytes more.
+func (n *node) hasRoomToFollow(bytes int64) bool {
+	bytes += replayQueueBytes / followRoom
+	if len(n.toReplay) > maxQueuedBlocks-maxQueuedBlocks/followRoom || !n.replayRoom.TryAcquire(bytes) {
 		return false
 	}
-	n.replayRoom.Release(replayQueueBytes / followRoom)
+	n.replayRoom.Release(bytes)
 	return true
 }
 

@@ -47,6 +47,6 @@ func (s *service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 	params := view.params
 	out.ImageHash = view.image.String()
 	out.GameEdition, out.WindowBlocks, out.ClockBlocks = disputelog.Edition(params), params.Window, params.Clock
-	out.MinimumBond = params.MinBond
+	out.MinimumBond, out.PeriodBlocks, out.AllowanceBlocks = params.MinBond, params.Long.Period, params.Long.Allowance
 	return out, nil
 }

@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -26,6 +27,12 @@ func (s *service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*
 	out := new(api.ListBatchesResponse)
 	return out, s.heavy(ctx, func() (err error) {
 		judge, _, view := s.judge()
+		if r.Periods && !r.Disputed && view.params.IsLong() {
+			out.Position, out.Freshness = s.stamp(view.Position)
+			out.Batches, out.Partial, err = s.listPeriods(judge, view, r.From, limit)
+			out.FinalBatch = view.final.Batch
+			return cmp.Or(err, allowPartial(out.Partial, r.Partial || r.From == 0))
+		}
 		first, last := window(r.From, limit, view.sealed)
 		stored := limit
 		if r.Disputed { // they may be anywhere
@@ -49,7 +56,11 @@ func (s *service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*
 			out.Partial = lacking || !r.Disputed && uint64(len(out.Batches)) <= min(last, view.floor)-first
 		}
 		for number := max(first, view.floor+1); number <= last; number++ {
-			if b := judge.Batch(view.outline(number), history.ListedRoots); b.InvalidRoots > 0 || !r.Disputed {
+			period := view.outline(number)
+			if r.Disputed {
+				number = period.Number
+			}
+			if b := judge.BatchIn(period, number, history.ListedRoots); b.InvalidRoots > 0 || !r.Disputed {
 				out.Batches = append(out.Batches, b)
 			}
 		}
@@ -114,7 +125,7 @@ func (s *service) dispute(batch uint64, stake *uint64) (out *api.GetDisputeRespo
 		out = judge.Dispute(story)
 	} else if batch == 0 || batch > view.sealed {
 		return nil, s.notFound(view.Height, "there is no batch %d: as of block %d, batches 1 to %d are sealed", batch, view.Height, view.sealed)
-	} else if out, err = s.recorded.get().Dispute(batch); errors.Is(err, history.ErrNotFound) {
+	} else if out, err = s.storedDispute(batch); errors.Is(err, history.ErrNotFound) {
 		return nil, history.ErrDropped
 	} else if err != nil {
 		return nil, err
@@ -122,4 +133,14 @@ func (s *service) dispute(batch uint64, stake *uint64) (out *api.GetDisputeRespo
 	s.retract(out.Batch)
 	out.Position, out.Freshness = s.stamp(view.Position)
 	return out, nil
+}
+
+// storedDispute returns the story of a final batch's period.
+func (s *service) storedDispute(batch uint64) (*api.GetDisputeResponse, error) {
+	recorded := s.recorded.get()
+	out, err := recorded.Dispute(batch)
+	if last := out.GetBatch().GetPeriodLast(); last > batch {
+		return recorded.Dispute(last)
+	}
+	return out, err
 }

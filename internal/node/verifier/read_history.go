@@ -30,8 +30,7 @@ func (s *service) stateOf(batch uint64) (api.PostedState, uint64) {
 	case batch <= view.sealed: // it became final between the two loads
 		return s.stateOf(batch)
 	}
-	every := s.genesis.Limits.BatchBlocks
-	return api.PostedState_POSTED_STATE_POSTED, max(every-view.Height%every, judge.BlocksToBacking()) + view.params.Window + 1
+	return api.PostedState_POSTED_STATE_POSTED, judge.BlocksFromEnd(max(s.genesis.Limits.BatchBlocks, view.params.Long.Period))
 }
 
 // GetTransaction implements the API.
@@ -211,7 +210,7 @@ func (s *service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 		}
 		if r.Number >= final {
 			base := s.ledger.get()
-			out.Overtime, out.BackingFrom = base.overtime.Tell(), base.backingFrom
+			out.Overtime, out.BackingFrom = base.overtime.Tell(base.Height, s.genesis.BlockTime()), base.backingFrom
 		}
 		out.Position, out.Freshness = s.stamp(h.Position)
 		out.Partial = err != nil && (!inState || r.Number >= final)

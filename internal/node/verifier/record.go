@@ -27,7 +27,7 @@ func (n *node) historyAllowance() *rate.Limiter {
 
 // historyStretch returns that thirtieth of the window in force, in waits.
 func (n *node) historyStretch() int {
-	return int(time.Duration(n.ledger.get().params.Window) * n.genesis.BlockTime() / 30 / historyPatience)
+	return int(time.Duration(n.ledger.get().params.PaceWindow()) * n.genesis.BlockTime() / 30 / historyPatience)
 }
 
 // handToHistory queues a replayed block. If there is no room it waits, but not
@@ -69,7 +69,7 @@ func (n *node) historyHangs(b *block) bool {
 }
 
 func (n *node) halfWindow(b *block) time.Duration {
-	return time.Duration(b.params.Window/2) * n.genesis.BlockTime()
+	return time.Duration(b.params.PaceWindow()/2) * n.genesis.BlockTime()
 }
 
 // atRisk reports whether a root that the node has not checked or beaten is in

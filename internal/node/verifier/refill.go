@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -89,6 +90,7 @@ type refiller struct {
 type refillNote struct {
 	Chronicle []byte
 	Truth     disputelog.Truth
+	Records   ledger.Records
 }
 
 func (r *refiller) run(ctx context.Context) error {
@@ -166,7 +168,7 @@ func (r *refiller) Resume(ctx context.Context) (*ledger.State, error) {
 		return nil, follow.ErrEmpty
 	}
 	r.truth = note.Truth
-	r.chronicle, err = disputelog.Unmarshal(note.Chronicle)
+	r.chronicle, err = disputelog.Unmarshal(note.Chronicle, note.Records)
 	return base, err
 }
 
@@ -239,7 +241,7 @@ func (r *refiller) observe(chronicle *disputelog.Chronicle, effects *ledger.Effe
 	}
 	judge := disputelog.Judge{Params: base.Game().Params(), Truth: r.truth, Height: base.Height(), FalseFrom: r.node.alarm.from.Load()}
 	for _, story := range decided {
-		told = append(told, judge.Dispute(story))
+		told = append(told, judge.Decided(story)...)
 	}
 	chronicle.Forget(base.Final().Batch)
 	return told, nil
@@ -278,7 +280,7 @@ func (r *refiller) decidedLater(ctx context.Context, base *ledger.State) (told [
 	if err != nil {
 		return nil, err
 	}
-	chronicle, err := disputelog.Unmarshal(encoded)
+	chronicle, err := disputelog.Unmarshal(encoded, r.chronicle.Records.Before(base.Sealed()+1)) // which shares no room with it
 	if err != nil {
 		return nil, err
 	}
@@ -288,7 +290,7 @@ func (r *refiller) decidedLater(ctx context.Context, base *ledger.State) (told [
 			return err
 		}
 		for _, story := range decided {
-			if story.Batch.Number <= last {
+			if cmp.Or(story.Batch.PeriodFirst, story.Batch.Number) <= last {
 				told = append(told, story)
 			}
 		}
@@ -309,7 +311,7 @@ func (r *refiller) save(b *follow.Block) error {
 		return err
 	}
 	var note bytes.Buffer
-	if err := errors.Join(gob.NewEncoder(&note).Encode(refillNote{Chronicle: chronicle, Truth: r.truth}), r.filler.Flush()); err != nil {
+	if err := errors.Join(gob.NewEncoder(&note).Encode(refillNote{Chronicle: chronicle, Truth: r.truth, Records: r.chronicle.Records}), r.filler.Flush()); err != nil {
 		return err
 	}
 	r.Note = note.Bytes()

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 )
@@ -80,7 +81,7 @@ func (n *node) apply(b *block) error {
 	before := n.head.get()
 	h := head{facts: b.facts, truth: before.truth.From(min(n.ledger.get().floor, before.truth.Last()))}
 	// A batch is sealed a whole window before it is final, so its root is known by now.
-	if err := errors.Join(n.checkDecided(h.truth, b.decided), n.checkFinal(h.truth, b.final.Batch, b.final.Root)); err != nil {
+	if err := errors.Join(n.checkDecided(h.truth, b.decided), n.checkFinal(h.truth, game.Period{First: b.final.Batch, Last: b.final.Batch}, b.final.Root)); err != nil {
 		return err
 	}
 	h.agreed = n.agreedThrough(max(before.agreed, b.final.Batch))
@@ -109,9 +110,8 @@ func (n *node) apply(b *block) error {
 	}
 	judge := disputelog.Judge{Params: b.params, Truth: h.truth, Height: b.Height, FalseFrom: n.alarm.from.Load()}
 	for _, story := range b.decided {
-		told := judge.Dispute(story)
-		b.Decided = append(b.Decided, told)
-		n.noteDecision(told)
+		b.Decided = append(b.Decided, judge.Decided(story)...)
+		n.noteDecision(b.Decided[len(b.Decided)-1])
 	}
 	b.decided = nil
 	return nil

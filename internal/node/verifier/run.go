@@ -70,6 +70,8 @@ type node struct {
 	chronicle   *disputelog.Chronicle
 	// storedBatch is the last final batch that the chronicle need not keep.
 	storedBatch atomic.Uint64
+	// pages are those of the last checkpoint. They belong to the last stage.
+	pages []uint64
 	// stateReads counts reads of the head since the last block came to replay.
 	stateReads atomic.Uint64
 	braking    atomic.Bool

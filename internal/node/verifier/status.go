@@ -27,7 +27,7 @@ type assessment struct {
 func (n *node) judge() (disputelog.Judge, *head, *ledgerView) {
 	h := n.head.get()
 	view := n.ledger.get()
-	return disputelog.Judge{Params: view.params, Truth: h.truth, Height: view.Height, BackingFrom: view.backingFrom, FalseFrom: n.alarm.from.Load()}, h, view
+	return disputelog.Judge{Params: view.params, Truth: h.truth, Height: view.Height, BlockTime: n.genesis.BlockTime(), BackingFrom: view.backingFrom, FalseFrom: n.alarm.from.Load()}, h, view
 }
 
 // assess needs a published head.
@@ -81,7 +81,7 @@ func (n *node) status() *api.GetVerifierStatusResponse {
 	out.FinalBatch, out.FinalRoot = a.view.final.Batch, a.view.final.Root.String()
 	out.Diverged, out.AgreedBatch = a.head.diverged(), a.head.agreed
 	out.SafetyBlocks, out.InvalidRoots, out.UncheckedRoots = a.blocksLeft, uint32(a.Invalid), uint32(a.Unchecked)
-	a.view.tellGame(out)
+	a.view.tellGame(out, n.genesis.BlockTime())
 	out.HistoryFrom, out.HistoryTo = position(&facts{Position: recorded.Start()}), position(&facts{Position: recorded.End()})
 	out.HistoryNote = n.historyNote(recorded)
 	for _, alert := range n.alerts(a) {
@@ -94,7 +94,7 @@ func (n *node) status() *api.GetVerifierStatusResponse {
 type alert struct{ name, text string }
 
 var alertNames = []string{
-	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_clock", "slow_link", "low_memory",
+	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_clock", "spending_allowance", "low_allowance", "slow_link", "low_memory",
 	"short_history", "low_disk", "braking", "barred", "unsurveyed", "no_spare_bond", "history_failed", "rolled_back", "lost_history",
 }
 
@@ -102,7 +102,7 @@ var alertNames = []string{
 // danger. The wait is a small part of the window, so a node that does not catch up still raises its alerts in good time.
 func (n *node) isStarting(h *head) bool {
 	const windowShare, least = 30, 5 * time.Second
-	grace := max(least, time.Duration(h.params.Window/windowShare)*n.genesis.BlockTime())
+	grace := max(least, time.Duration(h.params.PaceWindow()/windowShare)*n.genesis.BlockTime())
 	return time.Since(n.contact.started) < grace && n.contact.notReached(h.Height) != ""
 }
 
@@ -151,6 +151,11 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 		}
 		left := c.ClockLeft - min(c.ClockLeft, unseen)
 		add(current && c.Duels > 0 && left < params.Clock/4, "low_clock", "a duel's clock may have only %d blocks left", left)
+		allowed, lasts := c.Allowance, clock.Blocks(c.Allowance.Left, n.genesis.BlockTime())
+		add(allowed.Spending || allowed.Full > 0 && c.Duels > 0 && unseen > params.Clock, "spending_allowance",
+			"this node's moves are past their clock, so it is spending its allowance; after block %d it had %s left", a.view.Height, lasts)
+		add(current && allowed.Left < allowed.Full/3, "low_allowance",
+			"this node can be cut off for only %s until batch %d is final; keep another verifier running until then", lasts, allowed.Period)
 	}
 	return alerts
 }

@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -83,8 +84,8 @@ func (n *node) checkStored(final uint64) (compared uint64, _ error) {
 				continue
 			}
 			compared++
-			if b.FinalRoot != b.TrueRoot {
-				if err := n.diverge(b.Number); err != nil {
+			if b.FinalRoot != b.TrueRoot && b.Number >= b.PeriodLast {
+				if err := n.diverge(cmp.Or(b.PeriodFirst, b.Number)); err != nil {
 					return 0, err
 				}
 			}

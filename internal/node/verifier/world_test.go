@@ -3,6 +3,7 @@ package verifier
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -53,12 +54,15 @@ type world struct {
 	signingID frame.ChainID
 	chunks    uint64
 	lastChunk merkle.Hash
+	idle      func() // if set, is called while the test waits
 }
 
 type setup struct {
 	validators, accounts int
 	genesis              func(*genesis.Genesis)
 	opening              func(*genesis.Opening)
+	// ledger, if set, starts something in place of the validators.
+	ledger func(*genesis.Genesis, []ed25519.PrivateKey, []byte) (*validatortest.Cluster, *ledgerclient.Client)
 }
 
 // shortWindow suits a test with no duel in it.
@@ -104,9 +108,15 @@ func newWorld(t testing.TB, s setup) *world {
 	if s.opening != nil {
 		s.opening(&g.Opening)
 	}
-	ledger := validatortest.Start(t, g, keys, opening.Bytes())
+	if s.ledger == nil {
+		s.ledger = func(g *genesis.Genesis, keys []ed25519.PrivateKey, opening []byte) (*validatortest.Cluster, *ledgerclient.Client) {
+			cluster := validatortest.Start(t, g, keys, opening)
+			return cluster, cluster.Client()
+		}
+	}
+	ledger, up := s.ledger(g, keys, opening.Bytes())
 	return &world{
-		t: t, g: g, signingID: g.ID(), ledger: ledger, up: ledger.Client(), people: people, script: &workload.Script{Population: people, Chain: g.ID()},
+		t: t, g: g, signingID: g.ID(), ledger: ledger, up: up, people: people, script: &workload.Script{Population: people, Chain: g.ID()},
 		traffic: must(people.NewGenerator(workload.Config{Chain: g.ID(), Mix: workload.Exchange, Reserved: reserved})),
 	}
 }
@@ -118,6 +128,9 @@ func (w *world) until(what string, happened func() bool) {
 	seen := w.up.Tip().Height
 	last := seen + uint64(validatortest.Patience/w.g.BlockTime())
 	for deadline := time.Now().Add(validatortest.Patience); !happened(); time.Sleep(10 * time.Millisecond) {
+		if w.idle != nil {
+			w.idle()
+		}
 		if time.Now().Before(deadline) {
 			continue
 		}

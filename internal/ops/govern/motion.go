@@ -65,12 +65,15 @@ func (o Order) String() string {
 	case Upgrade:
 		return fmt.Sprintf("pause data from block %d, and upgrade to image %s", o.Height, o.Image)
 	case Amend:
-		p, returned := o.Terms.Game, ""
+		p, more := o.Terms.Game, ""
+		if p.IsLong() {
+			more = fmt.Sprintf("; with periods of %d blocks, rounds of %d and an allowance of %d", p.Long.Period, p.Long.Round, p.Long.Allowance)
+		}
 		if o.Return.Amount > 0 {
-			returned = fmt.Sprintf(", and return %d reserved units to %s", o.Return.Amount, o.Return.Address)
+			more += fmt.Sprintf(", and return %d reserved units to %s", o.Return.Amount, o.Return.Address)
 		}
 		return fmt.Sprintf("pause data from block %d, and then play the open game with a bond of %d units, a window of %d and a clock of %d, with %s%s%s",
-			o.Height, p.MinBond, p.Window, p.Clock, describeCaps(o.Terms.Limits), describeRoom(o.Terms), returned)
+			o.Height, p.MinBond, p.Window, p.Clock, describeCaps(o.Terms.Limits), describeRoom(o.Terms), more)
 	case Forgive:
 		return fmt.Sprintf("forgive what stake %d owes for braking, and lift any bar on it", o.Stake)
 	case Bar:

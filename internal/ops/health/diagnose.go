@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/machine/retired"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // Condition sums up a cluster.
@@ -68,7 +70,7 @@ func (s Survey) Diagnose() Report {
 	r := Report{Chain: s.Genesis.ID().String(), Stuck: []string{}, Warnings: []string{}}
 	var cursors *api.LedgerGetCursorsResponse
 	for _, a := range s.Nodes {
-		r.Nodes = append(r.Nodes, a.row())
+		r.Nodes = append(r.Nodes, a.row(s.Genesis.BlockTime()))
 		if a.Err == nil && a.Role == deploy.Ledger {
 			r.Height = max(r.Height, a.Ledger.Height)
 			if a.Cursors.GetHeight() > cursors.GetHeight() {
@@ -104,7 +106,7 @@ func (s Survey) Diagnose() Report {
 			}
 		}
 	}
-	r.Warnings = append(r.Warnings, s.gaps()...)
+	r.Warnings = append(append(r.Warnings, s.gaps()...), s.handOver()...)
 	switch {
 	case len(r.Stuck) > 0:
 		r.Condition = Stuck
@@ -187,7 +189,7 @@ func (a *Answer) problems(upgrade string) (problems []string) {
 	return problems
 }
 
-func (a *Answer) row() Row {
+func (a *Answer) row(blockTime time.Duration) Row {
 	row := Row{Name: a.Name, Address: a.Address, State: "ok", Release: a.Build.Release}
 	if a.Err != nil {
 		row.State = "down"
@@ -213,6 +215,9 @@ func (a *Answer) row() Row {
 		}
 		if v.Position != nil {
 			row.Height, row.Detail = v.Position.Height, fmt.Sprintf("%s, %d blocks of safety", kind, v.SafetyBlocks)
+			if v.Challenger.GetFullAllowanceBlocks() > 0 {
+				row.Detail += fmt.Sprintf(", allowance %v of %v", clock.Blocks(v.Challenger.AllowanceBlocks, blockTime), clock.Blocks(v.Challenger.FullAllowanceBlocks, blockTime))
+			}
 			row.Detail += fmt.Sprintf(", history from block %d", v.HistoryFrom.GetHeight()+1)
 			if strings.Contains(v.HistoryNote, disputelog.OnTrust) {
 				row.Detail += ", old roots " + disputelog.OnTrust

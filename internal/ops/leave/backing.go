@@ -14,7 +14,7 @@ import (
 const (
 	// backerPatience is how many blocks others get to back a root. A running challenger takes two or three.
 	backerPatience = 30
-	// surveyed is how many undecided batches are looked at. All of these can be backed at once.
+	// surveyed is how many undecided periods are looked at. All of these can be backed at once.
 	surveyed = 32
 )
 
@@ -64,7 +64,7 @@ func (r *run) awaitPayout(ctx context.Context, account uint64) error {
 		case w.Partial:
 			r.remind("unknown", "Waiting until its root is final. History has dropped its record, so the time left is unknown.")
 		default:
-			r.remind("posted", "Waiting for somebody to back its root.")
+			r.remind("posted", "Waiting for somebody to back its root. It can be final in %v.", r.blocks(w.BlocksToFinal))
 		}
 		if w.Partial { // its batch is unknown
 			c, err := r.cursors(ctx)
@@ -129,10 +129,11 @@ func (r *run) seeBacked(ctx context.Context, last uint64) error {
 	if err != nil || status.SealedBatch == status.FinalBatch {
 		return nil // the watchdog ends a wait for a verifier that does not answer
 	}
-	list, err := r.client.Batches(ctx, status.FinalBatch+1, surveyed)
+	list, err := r.client.Periods(ctx, status.FinalBatch+1, surveyed)
 	if err != nil {
 		return err
 	}
+	last = lastToBack(list.Batches, last)
 	unbacked, attacked := survey(list.Batches, last)
 	height := list.Position.GetHeight()
 	if !unbacked || r.backedAt == 0 || height < status.BackingFrom {
@@ -151,6 +152,17 @@ func (r *run) seeBacked(ctx context.Context, last uint64) error {
 	}
 	r.backThrough.Store(last)
 	return nil
+}
+
+// lastToBack returns the last batch of a batch's period, or while that has not ended, of the period before.
+func lastToBack(periods []*api.Batch, batch uint64) uint64 {
+	at := slices.IndexFunc(periods, func(last *api.Batch) bool { return last.PeriodFirst <= batch && batch <= last.PeriodLast })
+	if at < 0 {
+		return batch
+	} else if periods[at].PeriodOpen {
+		return periods[at].PeriodFirst - 1
+	}
+	return periods[at].Number
 }
 
 func (r *run) lend(ctx context.Context, attacked bool) error {

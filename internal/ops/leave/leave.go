@@ -258,8 +258,8 @@ func (r *run) afford(ctx context.Context, cost uint64, purpose string) error {
 
 func (r *run) money(units uint64) string { return r.client.FormatAmount(genesis.BondAsset, units) }
 
-func (r *run) blocks(n uint64) time.Duration {
-	return (time.Duration(n)*r.Network.Genesis.BlockTime() + time.Second - 1).Truncate(time.Second)
+func (r *run) blocks(n uint64) string {
+	return clock.Blocks(n, r.Network.Genesis.BlockTime()).FromNow()
 }
 
 // remind tells of a wait when its state changes, and otherwise every ten seconds.

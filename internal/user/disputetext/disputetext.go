@@ -64,7 +64,7 @@ func (t Teller) Duel(duel *api.Duel) []string {
 	case api.Defeat_DEFEAT_CLOCK:
 		l.add("block %d: %s runs out of time, and loses.", duel.EndedHeight, loser)
 	case api.Defeat_DEFEAT_DROPPED:
-		l.add("block %d: the ledger drops the duel with no winner, as a side is out or the two no longer meet.", duel.EndedHeight)
+		l.add("block %d: the ledger drops the duel with no winner, as a side is out or the round is over.", duel.EndedHeight)
 	}
 	return l
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/user/amount"
 )
 
@@ -29,11 +30,14 @@ func (t Teller) Report(blockTime time.Duration, limit int) []string {
 	batch := t.Batch
 	l.add("Batch %d, as of block %d: %s, sealed in block %d.",
 		batch.Number, t.GetPosition().GetHeight(), amount.Counted(batch.Transactions, "transaction"), batch.SealedHeight)
+	if batch.PeriodFirst != 0 {
+		l.add("Batches %d to %d are one period, which is backed and decided by its last root.", batch.PeriodFirst, batch.Number)
+	}
 	l.add("%s", t.headline())
 	if batch.Overtime != nil {
 		l.add("%s", batch.Overtime.Reason)
 	} else if batch.FinalHeight == 0 {
-		l.add("It can be final in %v at the soonest.", (time.Duration(batch.BlocksToFinal) * blockTime).Round(time.Second))
+		l.add("It can be final in %v at the soonest.", clock.Blocks(batch.BlocksToFinal, blockTime).FromNow())
 	}
 	if t.RivalCount > 0 {
 		l.add("\n%s on %s; %s forfeited", amount.Counted(t.RivalCount, "stake"), amount.Counted(batch.RootCount, "root"), t.Money(t.Forfeited))
@@ -50,6 +54,13 @@ func (t Teller) Report(blockTime time.Duration, limit int) []string {
 // rounds lists the last few, if the stakes did not all duel at once.
 func (t Teller) rounds() (l lines) {
 	const most = 5
+	if t.RoundBlocks != 0 && t.RoundCount > 1 {
+		l.add("\n%s. Duels that still run after %d blocks are dropped, and paid for from their sides' allowances.", amount.Counted(t.RoundCount, "round"), t.RoundBlocks)
+		for _, r := range t.Rounds[max(0, len(t.Rounds)-most):] {
+			l.add("  round %d, from block %d: %s in %s", r.Number, r.StartedHeight, amount.Counted(r.Stakes, "stake"), amount.Counted(r.Duels, "duel"))
+		}
+		return l
+	}
 	if !slices.ContainsFunc(t.Rounds, func(r *api.Round) bool { return r.Tables > 1 }) {
 		return nil
 	}
@@ -87,6 +98,8 @@ func (t Teller) headline() string {
 		return fmt.Sprintf("The valid root won in block %d, but after a false root of an earlier batch. Do not trust this chain's payouts.", batch.FinalHeight)
 	case batch.FinalHeight != 0:
 		return "A root that this verifier did not compute is final. Do not trust this chain's payouts."
+	case batch.PeriodOpen:
+		return "The batch is posted. No root can be claimed until its period ends."
 	case batch.RootCount == 0:
 		return "The batch is posted. Nobody has claimed a root for it yet."
 	case !defended:
@@ -203,13 +216,20 @@ func (t Teller) details(duel *api.Duel) []string {
 	if duel.End == api.Defeat_DEFEAT_NONE {
 		l.add("It is %s's move, since block %d.", t.name(duel.ToMove), duel.TurnBegan)
 	}
-	l.add("Of %d blocks on each clock, %s has %d left and %s has %d.",
-		cmp.Or(t.ClockBlocks, t.Game.Clock), t.name(duel.Higher), duel.HigherClock, t.name(duel.Lower), duel.LowerClock)
+	allowances := ""
+	if t.RoundBlocks != 0 {
+		allowances = fmt.Sprintf(" and allowances of %d and %d", duel.HigherAllowance, duel.LowerAllowance)
+	}
+	l.add("Of %d blocks on each clock%s, %s has %d left and %s has %d.",
+		cmp.Or(t.ClockBlocks, t.Game.Clock), allowances, t.name(duel.Higher), duel.HigherClock, t.name(duel.Lower), duel.LowerClock)
 	step := duel.Step
 	if step == nil {
 		return l
 	}
 	where := fmt.Sprintf("That was step %s of frame %s", amount.Count(step.Step), amount.Count(step.Frame))
+	if step.Batch != 0 {
+		where += fmt.Sprintf(" of batch %d", step.Batch)
+	}
 	if step.Function != "" {
 		where += ", in " + step.Function
 	}

@@ -292,10 +292,10 @@ export class Reader {
   }
 
   /** Batches with their roots: by default, the latest. */
-  async batches(options: CallOptions & { from?: Whole; limit?: number; disputed?: boolean } = {}) {
-    checkCall(options, "from", "limit", "disputed");
-    const { from, limit, disputed } = options;
-    const request = { from: optional("from", from), limit: size("limit", limit), disputed, partial: true };
+  async batches(options: CallOptions & { from?: Whole; limit?: number; disputed?: boolean; periods?: boolean } = {}) {
+    checkCall(options, "from", "limit", "disputed", "periods");
+    const { from, limit, disputed, periods } = options;
+    const request = { from: optional("from", from), limit: size("limit", limit), disputed, periods, partial: true };
     return this.#readGame(options, (node, atLeast, call) => node.listBatches({ ...request, atLeast }, call));
   }
 

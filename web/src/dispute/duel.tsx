@@ -33,7 +33,7 @@ export function DuelCard({ story, duel }: Props) {
 }
 
 function Contender({ story, duel, stake, clock }: Props & { stake: bigint; clock: bigint }) {
-  const { clockBlocks } = story.dispute;
+  const clockBlocks = story.dispute.clockBlocks + (stake === duel.higher ? duel.higherAllowance : duel.lowerAllowance);
   const rival = story.rival(stake);
   const tone = toneOf(rival?.verdict);
   const decided = duel.end !== Defeat.NONE && duel.end !== Defeat.DROPPED;
@@ -60,7 +60,9 @@ function Contender({ story, duel, stake, clock }: Props & { stake: bigint; clock
 
 /** One bar for each move: the stretch still in dispute, with the part that the next move went into drawn out below. */
 function Funnel({ story, duel }: Props) {
-  const { parts, splits } = useChain().genesis.game;
+  const { parts, splits: founded } = useChain().genesis.game;
+  // A decree may have changed the length of a trace, which the first move shows.
+  const splits = duel.moves[0] ? Math.round(Math.log(Number(duel.moves[0].steps)) / Math.log(parts)) : founded;
   const rows = Array.from({ length: splits + 1 }, (_, depth) => {
     const [move, next] = [duel.moves[depth], duel.moves[depth + 1]];
     const steps = move?.steps ?? BigInt(parts) ** BigInt(splits - depth);
@@ -111,6 +113,7 @@ function Decision({ duel, step }: Props & { step: verifier.DecidingStep }) {
         <dt>Where</dt>
         <dd>
           step {number(step.step)} of frame {number(step.frame)}
+          {step.batch > 0n && ` of batch ${number(step.batch)}`}
           {step.function && (
             <>
               , in <code>{step.function}</code>

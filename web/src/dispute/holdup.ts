@@ -14,8 +14,8 @@ export function followsFalseRoot({ trueRoot, finalRoot, state }: verifier.Batch)
 }
 
 /** Whether a batch's own dispute has outlasted its window. The batches after it only wait. */
-export function inOvertime({ number, overtime }: verifier.Batch): boolean {
-  return overtime?.batch === number;
+export function inOvertime({ number, periodLast, overtime }: verifier.Batch): boolean {
+  return overtime?.batch === (periodLast || number);
 }
 
 /** The node lists the valid root first, so a limit never leaves it out. */
@@ -29,7 +29,7 @@ export function falseRootsRemoved(batch: verifier.Batch): number {
 
 /** The first thing that keeps a batch from a date: batches are decided in order, so it may be an earlier one. */
 export function holdupOf(batches: verifier.Batch[], wanted: bigint): { batch: bigint; why: string } | undefined {
-  for (const batch of batches.filter(({ number }) => number <= wanted)) {
+  for (const batch of batches.filter(({ number, periodFirst }) => (periodFirst || number) <= wanted)) {
     if (falseRootIsFinal(batch)) {
       return { batch: batch.number, why: `A false root is final for batch ${batch.number}, so this cannot be.` };
     }

@@ -26,27 +26,38 @@ export function Dispute({ batch, stake }: { batch: bigint; stake: bigint | undef
       const all = await reader.dispute(batch, { ...call, limit: LISTED });
       const duels =
         stake === undefined ? all.duels : (await reader.dispute(batch, { ...call, limit: LISTED, stake })).duels;
-      return { all, duels, stake };
+      const asked =
+        all.batch?.number === batch ? all.batch : (await reader.batches({ ...call, from: batch, limit: 1 })).batches[0];
+      return { all, duels, stake, asked };
     },
     [stake],
     (data) => (data?.all.batch?.finalHeight ? DECIDED_PAUSE_MS : blockMs),
   );
   const shown = polled.data?.all.batch;
+  const [first, last] = shown?.periodFirst ? [shown.periodFirst, shown.periodLast] : [batch, batch];
   return (
     <>
-      <Title text={`Batch ${batch}`} badge={shown && <Stage batch={shown} />}>
-        {batch > 1n && (
-          <a class="button" href={href("batch", batch - 1n)}>
+      <Title
+        text={first < last ? `Batches ${first} to ${last}` : `Batch ${batch}`}
+        badge={shown && <Stage batch={shown} />}
+      >
+        {first > 1n && (
+          <a class="button" href={href("batch", first - 1n)}>
             Previous
           </a>
         )}
-        <a class="button" href={href("batch", batch + 1n)}>
+        <a class="button" href={href("batch", last + 1n)}>
           Next
         </a>
       </Title>
       <Loaded from={polled}>
-        {({ all, duels, stake }) =>
-          all.batch && <Telling story={new Story(all, all.batch)} duels={duels} stake={stake} />
+        {({ all, duels, stake, asked }) =>
+          all.batch && (
+            <>
+              <Telling story={new Story(all, all.batch)} duels={duels} stake={stake} />
+              <Contents batch={asked ?? all.batch} />
+            </>
+          )
         }
       </Loaded>
     </>
@@ -71,7 +82,6 @@ function Telling({ story, duels, stake }: { story: Story; duels: verifier.Duel[]
       )}
       {story.dispute.rounds.length > 0 && <Rounds dispute={story.dispute} />}
       {story.dispute.rivalCount > 0 && <Stakes story={story} />}
-      <Contents batch={story.batch} />
     </>
   );
 }
@@ -170,7 +180,7 @@ function Totals({ story: { batch, dispute, standing }, contested }: { story: Sto
 
 function Contents({ batch }: { batch: verifier.Batch }) {
   return (
-    <Card title="Contents">
+    <Card title={batch.periodFirst > 0n ? `Contents of batch ${batch.number}` : "Contents"}>
       <Facts
         of={{
           Data: (

@@ -3,13 +3,15 @@ import { counted, number } from "../format.js";
 import { Card, Meter, Table } from "../parts/layout.js";
 
 /** How the ledger has seated a batch's stakes, round by round. */
-export function Rounds({ dispute: { rounds, roundCount } }: { dispute: verifier.GetDisputeResponse }) {
+export function Rounds({ dispute: { rounds, roundCount, roundBlocks } }: { dispute: verifier.GetDisputeResponse }) {
   const most = Math.max(...rounds.map(({ stakes }) => stakes));
   return (
     <Card title="Rounds" note={counted(roundCount, "round")}>
       <p class="quiet">
-        The ledger seats the stakes at as few tables as it has room for. At a table, every two who disagree have a duel.
-        It seats those who are left again, until they all back one root.
+        {roundBlocks > 0n
+          ? `Every two stakes who disagree have a duel, or if they are many, those that face each other in two rows. Duels that still run after ${counted(roundBlocks, "block")} are dropped, and paid for from their sides’ allowances.`
+          : "The ledger seats the stakes at as few tables as it has room for. At a table, every two who disagree have a duel."}{" "}
+        Those who are left play again, until they all back one root.
       </p>
       <div class="short">
         <Table
@@ -26,7 +28,7 @@ export function Rounds({ dispute: { rounds, roundCount } }: { dispute: verifier.
                 </span>
               ),
             },
-            { head: "Tables", kind: "number", cell: ({ tables }) => number(tables) },
+            { head: "Tables", kind: "number", cell: ({ tables }) => (tables > 0 ? number(tables) : "two rows") },
             { head: "Duels", kind: "number", cell: ({ duels }) => number(duels) },
           ]}
         />

@@ -110,6 +110,9 @@ export class Story {
         text: `A false root is final for this batch. ${validRootRemoved(this.batch) ? "The ledger threw out the valid one." : "Nobody backed the valid one in time."}`,
       };
     }
+    if (this.batch.periodOpen) {
+      return { tone: "plain", text: "The batch is posted. No root can be claimed until its period ends." };
+    }
     if (rootCount === 0) {
       return { tone: "plain", text: "The batch is posted. Nobody has claimed a root for it yet." };
     }

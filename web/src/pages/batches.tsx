@@ -35,7 +35,7 @@ export function stageOf(batch: verifier.Batch): { word: string; tone: Tone } {
 
 /** How much of its window has passed, from 0 to 1. */
 export function progressOf(batch: verifier.Batch, chain: Chain): number {
-  return 1 - Number(batch.blocksToFinal) / Number(chain.params.windowBlocks);
+  return Math.max(0, 1 - Number(batch.blocksToFinal) / Number(chain.params.windowBlocks));
 }
 
 export function Stage({ batch }: { batch: verifier.Batch }) {
@@ -66,7 +66,7 @@ export function Batches({ from, disputed }: { from: bigint | undefined; disputed
       )
     ) : (
       <span class="beside">
-        <Meter share={progressOf(batch, chain)} tone={stageOf(batch).tone} /> in {chain.time(batch.blocksToFinal)}
+        <Meter share={progressOf(batch, chain)} tone={stageOf(batch).tone} /> in {chain.wait(batch.blocksToFinal)}
       </span>
     );
   return (

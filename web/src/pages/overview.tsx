@@ -31,7 +31,7 @@ export function Overview() {
     async (call) => {
       const [{ blocks }, list] = await Promise.all([
         reader.blocks({ ...call, limit: PLOTTED_BLOCKS }),
-        reader.batches({ ...call, limit: LISTED_BATCHES }),
+        reader.batches({ ...call, limit: LISTED_BATCHES, periods: true }),
       ]);
       // The status comes last, so that it has weighed every root in the list.
       return { blocks, list, status: await reader.status(call) };
@@ -128,6 +128,9 @@ function Headlines({ status, blocks }: { status: Status; blocks: Block[] }) {
       >
         {counted(status.duels, "duel")} in progress.{" "}
         {status.challenger ? `This node stakes ${chain.stake(status.challenger.staked)}` : "This node only watches"}
+        {status.challenger &&
+          status.challenger.fullAllowanceBlocks > 0n &&
+          `, and can be cut off for ${chain.time(status.challenger.allowanceBlocks)} more`}
       </Stat>
     </div>
   );
@@ -144,9 +147,12 @@ function BatchLine({ batches, diverged }: { batches: verifier.Batch[]; diverged:
       ? `Batch ${next.number} follows a false root, so it has no date`
       : inOvertime(next)
         ? `Batch ${next.number} is in overtime, and later ones wait for it`
-        : `Batch ${next.number} can be final in ${chain.time(next.blocksToFinal)}`);
+        : `Batch ${next.number} can be final in ${chain.wait(next.blocksToFinal)}`);
   return (
-    <Card title="Batches, from posted to final" note={note}>
+    <Card
+      title={`${chain.params.periodBlocks > 0n ? "Periods by their last batch" : "Batches"}, from posted to final`}
+      note={note}
+    >
       {shown.length === 0 && (
         <Nothing title="No batch yet">
           The ledger seals one every {chain.time(chain.params.batchBlocks)}, once there is data.

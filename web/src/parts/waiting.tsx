@@ -9,7 +9,7 @@ export function Waiting({ batch, blocksToFinal }: { batch: bigint; blocksToFinal
   const { data } = usePoll(
     async (call) => {
       const status = await chain.reader.status(call);
-      const list = await chain.reader.batches({ ...call, from: status.agreedBatch + 1n });
+      const list = await chain.reader.batches({ ...call, from: status.agreedBatch + 1n, periods: true });
       return { holdup: holdupOf(list.batches, batch) };
     },
     [batch],
@@ -24,6 +24,6 @@ export function Waiting({ batch, blocksToFinal }: { batch: bigint; blocksToFinal
       {holdup.why} <a href={href("batch", holdup.batch)}>See batch {holdup.batch}</a>
     </>
   ) : (
-    <>In {chain.time(blocksToFinal)} at the soonest.</>
+    <>In {chain.wait(blocksToFinal)} at the soonest.</>
   );
 }

@@ -52,6 +52,14 @@ func (d Duel) Deadline(p Params) uint64 {
 	return d.Since + p.Clock + mover.Allowance - mover.Used
 }
 
+// LastChance is [Duel.Deadline], or the end of the duel's round if that is sooner.
+func (d Duel) LastChance(p Params) uint64 {
+	if p.IsLong() {
+		return min(d.Deadline(p), d.Started+p.Long.Round)
+	}
+	return d.Deadline(p)
+}
+
 // ClockLeft returns the blocks that a side has left after the block at height, with its allowance.
 func (d Duel) ClockLeft(p Params, side int, height uint64) uint64 {
 	whole, used := p.Clock+d.Sides[side].Allowance, d.Sides[side].Used

@@ -143,6 +143,18 @@ func (s *State) Fork(n uint64, parent merkle.Hash) (Fork, bool) {
 	return Fork{}, false
 }
 
+// Opened returns when the earliest window of period n opened, of those that have a live backer.
+func (s *State) Opened(n uint64) (at uint64, open bool) {
+	if in := s.batch(n); in != nil {
+		for _, f := range in.order {
+			if f.live > 0 && (!open || f.opened < at) {
+				at, open = f.opened, true
+			}
+		}
+	}
+	return at, open
+}
+
 // ForkOf returns the fork of batch n that a stake's chain is in, or would join next.
 func (s *State) ForkOf(id StakeID, n uint64) (Fork, bool) {
 	if s.batch(n) == nil {

@@ -153,7 +153,7 @@ func (s *Scheduler) planMoves(b Block) (start []Work, abandon []Turn) {
 	known := s.moves
 	s.due, s.moves, s.awaitsReplay = nil, make(map[Turn]*move, len(known)), false
 	for _, duel := range player.Due(g, s.owner) {
-		if duel.Deadline(params) <= b.Tip {
+		if duel.LastChance(params) <= b.Tip {
 			continue // it is over, one way or the other
 		}
 		if _, replayed := b.Roots(duel.Batch); !replayed {

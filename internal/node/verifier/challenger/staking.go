@@ -97,7 +97,7 @@ func (b Block) backable(batch uint64) (merkle.Hash, bool) {
 // proposer could land each short one in its place, which sends the stake to the back of the queue.
 func outpaced(b Block) bool {
 	g, lacksFrom := b.State.Game(), b.State.Height()
-	for number := g.Final().Batch + 1; number <= g.LastOpen(); number++ {
+	for number := g.Next(); number <= g.LastOpen(); number = g.After(number) {
 		if _, replayed := b.Roots(number); !replayed {
 			batch, _ := b.State.Batch(number)
 			lacksFrom = batch.Height

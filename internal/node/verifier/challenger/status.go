@@ -24,6 +24,7 @@ type Status struct {
 
 	Duels, MovesDue int
 	ClockLeft       uint64 // the fewest blocks on any of its clocks, if it has a duel
+	Allowance       Allowance
 
 	Trouble  string // why it cannot back the true roots
 	Spare    string // why it could not replace its stake
@@ -45,19 +46,18 @@ func (s *Scheduler) Status(state *ledger.State) Status {
 		status.Spare = s.shortOf(state, params.MinBond, funds, NoSpareBond+", so it could not stake again after a lost clock or a debt for braking")
 	}
 
-	least := params.Clock
+	status.Allowance = allowanceOf(g, stake.ID)
+	least := params.Clock + params.Long.Allowance
 	for duel := range g.Duels() {
 		for i, side := range duel.Sides {
 			if side.Owner != s.owner {
 				continue
 			}
 			status.Duels++
-			used := side.Used
 			if i == duel.Depth%2 {
 				status.MovesDue++
-				used += state.Height() - duel.Since
 			}
-			least = min(least, params.Clock-min(used, params.Clock))
+			least = min(least, duel.ClockLeft(params, i, state.Height()))
 		}
 	}
 	if status.Duels > 0 {

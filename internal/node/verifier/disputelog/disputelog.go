@@ -13,6 +13,7 @@ package disputelog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"slices"
 
@@ -30,6 +31,8 @@ type Chronicle struct {
 	saved
 	// Own is the key that the node plays with, or nil. Only its stakes are sure to defend their roots.
 	Own *game.Key
+	// Records has the batches after Floor, under a long window. They are many, so Marshal leaves them to the caller.
+	Records ledger.Records
 	// duels finds a running duel, and claims a root, without a search.
 	duels  map[game.DuelID]*duel
 	claims map[game.Entry]int
@@ -39,7 +42,8 @@ type Chronicle struct {
 type saved struct {
 	// Floor is the last batch that is not recorded: Batches start after it.
 	Floor   uint64
-	Batches []*batch
+	Batches []*batch // the last of each period, so far
+	Ended   uint64   // the last batch whose period has ended
 	Stakes  map[game.StakeID]*stake
 	// OpenCounts is batch.Counts for the frames since the last seal.
 	OpenCounts []uint16
@@ -64,7 +68,7 @@ type batch struct {
 	shared bool // a caller has Outline.Claims, so it is copied before a change
 }
 
-// Outline is a batch and its roots.
+// Outline is the last batch of a period, and its roots.
 type Outline struct {
 	ledger.Batch
 	First  uint64      // the number of its first transaction
@@ -78,6 +82,11 @@ type Outline struct {
 	CanRestart bool
 	// WaitsFor is set while it waits for a batch in overtime, which may be itself.
 	WaitsFor *Overtime
+
+	Earlier    uint64 // the period's batches before this one
+	PeriodFrom uint64 // the number of the first transaction of the first of them that is recorded
+	Unended    bool   // later batches may join the period, so it cannot be backed yet
+	records    ledger.Records
 }
 
 // Claim is a root that someone has backed.
@@ -95,6 +104,9 @@ type Claim struct {
 
 // maxDropped duels are kept, over all batches. That is all those of one full table.
 const maxDropped = 1 << 15
+
+// maxDroppedLong takes its place under a long window, where each is saved in every checkpoint for a week.
+const maxDroppedLong = 1 << 10
 
 // played sums up some moves.
 type played struct{ Moves, WaitedMax uint64 }
@@ -135,19 +147,20 @@ type place struct {
 }
 
 type duel struct {
-	ID      game.DuelID
-	Stakes  [2]game.StakeID
-	Roots   [2]merkle.Hash
-	Parent  merkle.Hash
-	Used    [2]uint64
-	Started uint64
-	Round   int
-	Since   uint64
-	Moves   []move
-	Ended   uint64
-	Reason  game.Reason
-	Loser   game.StakeID
-	Step    *step
+	ID         game.DuelID
+	Stakes     [2]game.StakeID
+	Roots      [2]merkle.Hash
+	Parent     merkle.Hash
+	Used       [2]uint64
+	Allowances [2]uint64
+	Started    uint64
+	Round      int
+	Since      uint64
+	Moves      []move
+	Ended      uint64
+	Reason     game.Reason
+	Loser      game.StakeID
+	Step       *step
 }
 
 type move struct{ Height, Start, Steps, Waited uint64 }
@@ -155,6 +168,7 @@ type move struct{ Height, Start, Steps, Waited uint64 }
 type step struct {
 	machine.Description
 	Position      uint64
+	Batch         uint64 // 0 unless the window is long
 	ProofBytes    int
 	Post, Claimed merkle.Hash
 }
@@ -173,15 +187,15 @@ func (c *Chronicle) Marshal() ([]byte, error) {
 	return out.Bytes(), err
 }
 
-// Unmarshal reads what this node's Marshal wrote, and forgets the decided batches.
-func Unmarshal(data []byte) (*Chronicle, error) {
-	c := new(Chronicle)
+// Unmarshal reads what this node's Marshal wrote, adds its records, and forgets the decided batches.
+func Unmarshal(data []byte, records ledger.Records) (*Chronicle, error) {
+	c := &Chronicle{Records: records}
 	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&c.saved); err != nil {
 		return nil, err
 	}
 	c.index()
 	for len(c.Batches) > 0 && c.Batches[0].decided() {
-		c.Forget(c.Floor + 1)
+		c.Forget(c.Batches[0].Number)
 	}
 	return c, nil
 }
@@ -207,6 +221,7 @@ func (o *Outline) decided() bool { return o.Final.Height != 0 }
 
 func (c *Chronicle) outline(b *batch) Outline {
 	o := b.Outline
+	o.Unended, o.records = o.Game.IsLong() && o.Number > c.Ended, c.Records
 	if !o.decided() {
 		o.WaitsFor, o.CanRestart = c.Overtime, c.CanRestart
 	}
@@ -217,11 +232,13 @@ func (o *Outline) entry(claim int) game.Entry {
 	return game.Entry{Batch: o.Number, Parent: o.Claims[claim].Parent, Root: o.Claims[claim].Root}
 }
 
+// batch returns the last batch of number's period, or nil if that is not recorded.
 func (c *Chronicle) batch(number uint64) *batch {
-	if number <= c.Floor || number > c.Floor+uint64(len(c.Batches)) {
+	at, _ := slices.BinarySearchFunc(c.Batches, number, func(b *batch, n uint64) int { return cmp.Compare(b.Number, n) })
+	if number <= c.Floor || at == len(c.Batches) {
 		return nil
 	}
-	return c.Batches[number-c.Floor-1]
+	return c.Batches[at]
 }
 
 func (b *batch) edit() []Claim {
@@ -233,9 +250,10 @@ func (b *batch) edit() []Claim {
 
 // Forget drops the batches through number, which must be decided.
 func (c *Chronicle) Forget(number uint64) {
-	for c.Floor < number && len(c.Batches) > 0 {
+	for len(c.Batches) > 0 && c.Batches[0].Number <= number {
 		c.unindex(c.Batches[0])
-		c.Batches, c.Floor = slices.Delete(c.Batches, 0, 1), c.Floor+1
+		c.Floor = c.Batches[0].Number
+		c.Batches, c.Records = slices.Delete(c.Batches, 0, 1), c.Records.From(c.Floor+1)
 	}
 }
 
@@ -260,7 +278,7 @@ func (c *Chronicle) void(p game.Params) {
 	for i, b := range c.Batches {
 		if !b.decided() {
 			c.unindex(b)
-			c.Batches[i] = &batch{Batch: b.Batch, First: b.First, Game: p, Counts: b.Counts}
+			c.Batches[i] = &batch{Batch: b.Batch, First: b.First, Earlier: b.Earlier, PeriodFrom: b.PeriodFrom, Game: p, Counts: b.Counts}
 		}
 	}
 }

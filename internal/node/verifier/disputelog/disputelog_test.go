@@ -38,7 +38,7 @@ func (s *script) block(height uint64, events ...game.Event) []Outline {
 	s.t.Helper()
 	saved, err := s.Marshal()
 	if err == nil {
-		s.Chronicle, err = Unmarshal(saved)
+		s.Chronicle, err = Unmarshal(saved, s.Records)
 	}
 	if err != nil {
 		s.t.Fatal(err)

@@ -3,9 +3,11 @@ package disputelog
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
@@ -34,9 +36,22 @@ func (t Truth) Root(batch uint64) (merkle.Hash, bool) {
 // Last returns the last batch that has been replayed.
 func (t Truth) Last() uint64 { return t.First + uint64(len(t.Roots)) - 1 }
 
-// With returns t with the next batch's root.
+// With returns t with the next batch's root. Only the latest of a line of values may be extended.
 func (t Truth) With(root merkle.Hash) Truth {
-	return Truth{First: t.First, Roots: append(slices.Clip(t.Roots), root)}
+	return Truth{First: t.First, Roots: append(t.Roots, root)}
+}
+
+// Join returns t followed by later roots, or those alone if there is a gap.
+func (t Truth) Join(later Truth) Truth {
+	if t.Last()+1 != later.First {
+		return later
+	}
+	return Truth{First: t.First, Roots: append(t.Roots, later.Roots...)}
+}
+
+// Before returns t without a batch, which must be known, and the later ones.
+func (t Truth) Before(number uint64) Truth {
+	return Truth{First: t.First, Roots: slices.Clip(t.Roots[:number-t.First])}
 }
 
 // From returns t without the batches before number, which must be known.
@@ -49,16 +64,18 @@ type Judge struct {
 	Params game.Params
 	Truth  Truth
 	Height uint64
+	// BlockTime dates a wait. A judge of decided batches needs none.
+	BlockTime time.Duration
 	// BackingFrom is as in [ledger.State.BackingFrom].
 	BackingFrom uint64
 	// FalseFrom, unless it is 0, is the first batch whose final root was false.
 	FalseFrom uint64
 }
 
-func (j Judge) verdict(batch uint64, parent, root merkle.Hash) api.Verdict {
-	trueRoot, checked := j.Truth.Root(batch)
+func (j Judge) verdict(period game.Period, parent, root merkle.Hash) api.Verdict {
+	trueRoot, checked := j.Truth.Root(period.Last)
 	switch {
-	case j.falseParent(batch, parent):
+	case j.falseParent(period, parent):
 		return api.Verdict_VERDICT_INVALID
 	case !checked:
 		return api.Verdict_VERDICT_NOT_YET_CHECKED
@@ -68,8 +85,8 @@ func (j Judge) verdict(batch uint64, parent, root merkle.Hash) api.Verdict {
 	return api.Verdict_VERDICT_INVALID
 }
 
-func (j Judge) falseParent(batch uint64, parent merkle.Hash) bool {
-	trueParent, known := j.Truth.Root(batch - 1)
+func (j Judge) falseParent(period game.Period, parent merkle.Hash) bool {
+	trueParent, known := j.Truth.Root(period.First - 1)
 	return known && parent != trueParent
 }
 
@@ -85,10 +102,10 @@ type fork struct {
 func (j Judge) fork(o *Outline) (f fork) {
 	for i := range o.Claims {
 		c := &o.Claims[i]
-		if c.Removed || j.falseParent(o.Number, c.Parent) {
+		if c.Removed || j.falseParent(o.Period(), c.Parent) {
 			continue
 		}
-		valid := j.verdict(o.Number, c.Parent, c.Root) == api.Verdict_VERDICT_VALID
+		valid := j.verdict(o.Period(), c.Parent, c.Root) == api.Verdict_VERDICT_VALID
 		f.valid, f.last = f.valid || valid, max(f.last, c.Last)
 		if c.Live == 0 {
 			continue
@@ -126,7 +143,15 @@ func (j Judge) BlocksToFinal(o *Outline) uint64 {
 	if closes := j.fork(o).closes; closes != 0 {
 		return max(closes, j.Height+1) - j.Height
 	}
+	if o.Unended {
+		return j.BlocksFromEnd(j.Params.Long.Period)
+	}
 	return j.BlocksToBacking() + j.Params.Window + 1
+}
+
+// BlocksFromEnd is BlocksToFinal for a batch that waits for the end of its period, which comes every so many blocks.
+func (j Judge) BlocksFromEnd(every uint64) uint64 {
+	return max(every-j.Height%every, j.BlocksToBacking()) + j.Params.Window + 1
 }
 
 // BlocksToBacking returns how many blocks of a move's notice are yet to come.
@@ -153,7 +178,7 @@ func (j Judge) Safety(outlines []Outline) Safety {
 		}
 		for k := range o.Claims {
 			if c := &o.Claims[k]; c.Live > 0 && !c.Removed {
-				switch j.verdict(o.Number, c.Parent, c.Root) {
+				switch j.verdict(o.Period(), c.Parent, c.Root) {
 				case api.Verdict_VERDICT_INVALID:
 					s.Invalid++
 				case api.Verdict_VERDICT_NOT_YET_CHECKED:
@@ -179,21 +204,14 @@ func (j Judge) Safety(outlines []Outline) Safety {
 // Batch describes a batch with up to limit of its roots.
 func (j Judge) Batch(o *Outline, limit int) *api.Batch {
 	j.Params = cmp.Or(o.Game, j.Params)
-	out := &api.Batch{
-		Number: o.Number, State: j.State(o), SealedHeight: o.Height, Frames: o.Count,
-		FirstTransaction: o.First, Transactions: o.Posted - o.First,
-		RootCount: uint32(len(o.Claims)), WindowCloses: j.fork(o).closes, BlocksToFinal: j.BlocksToFinal(o),
-		Overtime: o.WaitsFor.Tell(),
-	}
-	if root, checked := j.Truth.Root(o.Number); checked {
-		out.TrueRoot = root.String()
-	}
+	out := j.describe(o, o.Batch, o.First)
+	out.RootCount = uint32(len(o.Claims))
 	if o.decided() {
-		out.FinalHeight, out.FinalRoot = o.Final.Height, o.Final.Root.String()
+		out.FinalRoot = o.Final.Root.String()
 	}
 	for i := range o.Claims {
 		c := &o.Claims[i]
-		verdict := j.verdict(o.Number, c.Parent, c.Root)
+		verdict := j.verdict(o.Period(), c.Parent, c.Root)
 		if verdict == api.Verdict_VERDICT_INVALID {
 			out.InvalidRoots++
 		}
@@ -209,6 +227,21 @@ func (j Judge) Batch(o *Outline, limit int) *api.Batch {
 	}
 	slices.SortStableFunc(out.Roots, func(a, b *api.RootClaim) int { return validFirst(a.Verdict, b.Verdict) })
 	out.Roots = out.Roots[:min(limit, len(out.Roots))]
+	return out
+}
+
+// describe tells all but the roots of one batch of o's period, given its first transaction.
+func (j Judge) describe(o *Outline, b ledger.Batch, first uint64) *api.Batch {
+	out := &api.Batch{
+		Number: b.Number, State: j.State(o), SealedHeight: b.Height, Frames: b.Count, FirstTransaction: first, Transactions: b.Posted - first,
+		WindowCloses: j.fork(o).closes, BlocksToFinal: j.BlocksToFinal(o), Overtime: o.WaitsFor.Tell(j.Height, j.BlockTime), FinalHeight: o.Final.Height,
+	}
+	if root, checked := j.Truth.Root(b.Number); checked {
+		out.TrueRoot = root.String()
+	}
+	if j.Params.IsLong() {
+		out.PeriodFirst, out.PeriodLast, out.PeriodOpen = o.Period().First, o.Number, o.Unended
+	}
 	return out
 }
 

@@ -19,12 +19,9 @@ func (c *Chronicle) Observe(e *ledger.Effects, g *game.State) (decided []*Story,
 		c.OpenCounts = append(c.OpenCounts, uint16(history.Count(placed)))
 	}
 	if e.Sealed != nil {
-		b := &batch{Batch: *e.Sealed, First: e.Sealed.Posted, Game: g.Params(), Counts: c.OpenCounts}
-		for _, count := range b.Counts {
-			b.First -= uint64(count)
-		}
-		c.Batches, c.OpenCounts = append(c.Batches, b), nil
+		c.seal(*e.Sealed, g)
 	}
+	c.Ended = g.Sealed()
 	var cause uint64           // the batch of the last defeat or removal, which comes just before its Out
 	moved := map[uint64]bool{} // batches in which a claim's window may have
 	for _, event := range e.Game {
@@ -72,7 +69,7 @@ func (c *Chronicle) noteFalls(outlines []Outline) {
 			if side == d.mover() {
 				runsFrom = d.Since
 			}
-			if at := runsFrom + c.Clock - d.Used[side]; outAt[id] == 0 || at < outAt[id] {
+			if at := runsFrom + c.Clock + d.Allowances[side] - d.Used[side]; outAt[id] == 0 || at < outAt[id] {
 				outAt[id] = at
 			}
 		}
@@ -82,7 +79,7 @@ func (c *Chronicle) noteFalls(outlines []Outline) {
 			continue
 		}
 		for _, backed := range s.Backed {
-			o := &outlines[backed.Batch-c.Floor-1]
+			o := Find(outlines, backed.Batch)
 			if o.Falls == nil {
 				o.Falls = map[int]uint64{}
 			}
@@ -121,7 +118,7 @@ func (c *Chronicle) observe(event game.Event, block *ledger.Effects, g *game.Sta
 			claim.Removed = claim.Thrown >= claim.Backers
 		}
 	default:
-		c.observeDuel(event, height, block.Image)
+		c.observeDuel(event, height, block.Image, g.Params())
 	}
 }
 
@@ -195,7 +192,7 @@ func (c *Chronicle) putOut(out game.Stake, height, batch uint64) {
 	}
 }
 
-func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Hash) {
+func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Hash, p game.Params) {
 	switch e := event.(type) {
 	case game.DuelStarted:
 		b, sides := c.batch(e.Duel.Batch), e.Duel.Sides
@@ -209,6 +206,7 @@ func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Ha
 		d := &duel{
 			ID: e.Duel.ID, Parent: e.Duel.Parent, Started: height, Round: b.Dealt, Since: e.Duel.Since,
 			Stakes: [2]game.StakeID{sides[0].Stake, sides[1].Stake}, Roots: [2]merkle.Hash{sides[0].Root, sides[1].Root},
+			Allowances: [2]uint64{sides[0].Allowance, sides[1].Allowance},
 		}
 		b.Duels[d.ID], c.duels[d.ID] = d, d
 	case game.Split:
@@ -218,8 +216,7 @@ func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Ha
 	case game.Stepped:
 		if d := c.duels[e.Duel.ID]; d != nil {
 			d.move(move{Height: height, Start: e.Position, Steps: 1, Waited: e.Waited})
-			d.Step = &step{Position: e.Position, ProofBytes: len(e.Proof), Post: e.Post, Claimed: e.Claimed}
-			d.Step.Description, _ = machine.Named(image).Describe(e.Position, e.Proof) // the ledger ran this proof, so it reads
+			d.Step = describeStep(e, image, p)
 		}
 	case game.DuelEnded:
 		if d := c.duels[e.Duel.ID]; d != nil {
@@ -232,6 +229,20 @@ func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Ha
 	}
 }
 
+func describeStep(e game.Stepped, image merkle.Hash, p game.Params) *step {
+	s := &step{Position: e.Position, ProofBytes: len(e.Proof), Post: e.Post, Claimed: e.Claimed}
+	batch, position, proof := ledger.StepOf(p, e)
+	if batch > e.Duel.Batch {
+		s.Description = machine.Description{Transaction: -1, Instruction: "padding", Detail: "nothing, since the period's batches have ended"}
+		return s
+	}
+	if p.IsLong() {
+		s.Batch = batch
+	}
+	s.Description, _ = machine.Named(image).Describe(position, proof) // the ledger ran this proof, so it reads
+	return s
+}
+
 // drop keeps a duel that ended with no winner, if it had a move and there is room.
 func (c *Chronicle) drop(b *batch, d *duel) {
 	if len(d.Moves) == 0 {
@@ -242,7 +253,7 @@ func (c *Chronicle) drop(b *batch, d *duel) {
 	for _, other := range c.Batches {
 		kept += other.Dropped
 	}
-	if kept < maxDropped {
+	if kept < maxDroppedLong || kept < maxDropped && !b.Game.IsLong() {
 		b.Dropped++
 		return
 	}

@@ -2,9 +2,11 @@ package disputelog
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // Overtime is a batch that is next to be final, and is undecided after its window. All later batches wait for it.
@@ -34,8 +36,8 @@ func (o *Overtime) Blocks(height uint64) uint64 {
 	return height - o.Since
 }
 
-// Tell describes the overtime for users who wait. It returns nil for nil.
-func (o *Overtime) Tell() *api.Overtime {
+// Tell describes the overtime for users who wait at a height. It returns nil for nil.
+func (o *Overtime) Tell(height uint64, blockTime time.Duration) *api.Overtime {
 	if o == nil {
 		return nil
 	}
@@ -48,8 +50,8 @@ func (o *Overtime) Tell() *api.Overtime {
 	return &api.Overtime{
 		Batch: o.Batch, SinceHeight: o.Since, DecidedByHeight: o.DecidedBy,
 		LiveRoots: uint32(o.LiveRoots), LiveStakes: uint32(o.Live), Duels: uint32(o.Duels),
-		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest if a verifier keeps playing, and block %d if none does.",
-			o.Batch, o.Since, why, o.Defended, o.DecidedBy),
+		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest if a verifier keeps playing, and block %d if none does. The first is in about %s.",
+			o.Batch, o.Since, why, o.Defended, o.DecidedBy, clock.Blocks(max(o.Defended, height)-height, blockTime).FromNow()),
 	}
 }
 

@@ -30,11 +30,12 @@ type Story struct {
 
 type rival struct {
 	backing
-	facts Facts
-	last  game.Entry // of its chain
+	facts      Facts
+	last       game.Entry // of its chain
+	lastPeriod game.Period
 }
 
-// Story returns a batch's story so far, or nil if the batch is not recorded.
+// Story returns the story so far of a batch's period, or nil if the batch is not recorded.
 // It only reads the chronicle.
 func (c *Chronicle) Story(number uint64) *Story {
 	b := c.batch(number)
@@ -47,7 +48,7 @@ func (c *Chronicle) Story(number uint64) *Story {
 	for _, backed := range b.Backings {
 		k := c.Stakes[backed.Stake]
 		last := slices.MaxFunc(k.Backed, func(a, b place) int { return cmp.Compare(a.Batch, b.Batch) })
-		s.rivals = append(s.rivals, rival{backed, k.Facts, c.batch(last.Batch).entry(last.Claim)})
+		s.rivals = append(s.rivals, rival{backed, k.Facts, c.batch(last.Batch).entry(last.Claim), c.batch(last.Batch).Period()})
 	}
 	for _, d := range b.Duels {
 		s.duels = append(s.duels, *d)
@@ -74,7 +75,7 @@ func (j Judge) tell(s *Story, listed func(*duel) bool) *api.GetDisputeResponse {
 	j.Params = cmp.Or(s.Game, j.Params)
 	out := &api.GetDisputeResponse{
 		Batch: j.Batch(&s.Outline, maxRoots), RivalCount: uint32(len(s.rivals)), DuelCount: uint32(s.started),
-		GameEdition: Edition(j.Params), ClockBlocks: j.Params.Clock, RoundCount: uint32(s.dealt),
+		GameEdition: Edition(j.Params), ClockBlocks: j.Params.Clock, RoundCount: uint32(s.dealt), RoundBlocks: j.Params.Long.Round,
 	}
 	for _, r := range s.rounds {
 		out.Rounds = append(out.Rounds, &api.Round{
@@ -96,7 +97,7 @@ func (j Judge) tell(s *Story, listed func(*duel) bool) *api.GetDisputeResponse {
 			out.StepProofs++
 		}
 		side := slices.IndexFunc([]int{0, 1}, func(side int) bool {
-			return j.verdict(s.Number, d.Parent, d.Roots[side]) == api.Verdict_VERDICT_VALID
+			return j.verdict(s.Period(), d.Parent, d.Roots[side]) == api.Verdict_VERDICT_VALID
 		})
 		if side < 0 && d.Reason != game.NotOut {
 			decided = append(decided, d)
@@ -126,8 +127,8 @@ func (j Judge) blameless(s *Story) map[game.StakeID]bool {
 	stakes := map[game.StakeID]bool{}
 	for _, r := range s.rivals {
 		claim := &s.Claims[r.Claim]
-		valid := j.verdict(s.Number, claim.Parent, claim.Root) == api.Verdict_VERDICT_VALID
-		if valid && r.facts.Out == game.NotOut && j.verdict(r.last.Batch, r.last.Parent, r.last.Root) != api.Verdict_VERDICT_INVALID {
+		valid := j.verdict(s.Period(), claim.Parent, claim.Root) == api.Verdict_VERDICT_VALID
+		if valid && r.facts.Out == game.NotOut && j.verdict(r.lastPeriod, r.last.Parent, r.last.Root) != api.Verdict_VERDICT_INVALID {
 			stakes[r.Stake] = true
 		}
 	}
@@ -140,7 +141,7 @@ func (j Judge) tellRivals(s *Story, out *api.GetDisputeResponse) {
 		r := &s.rivals[i]
 		claim, facts := &s.Claims[r.Claim], &r.facts
 		outBy[facts.Out]++
-		verdict := j.verdict(s.Number, claim.Parent, claim.Root)
+		verdict := j.verdict(s.Period(), claim.Parent, claim.Root)
 		valid, elsewhere := verdict == api.Verdict_VERDICT_VALID, facts.OutIn != 0 && facts.OutIn != s.Number
 		var fine uint64
 		switch {
@@ -195,7 +196,9 @@ func (j Judge) duel(s *Story, d *duel) *api.Duel {
 	}
 	used := d.Used
 	used[d.mover()] += max(cmp.Or(d.Ended, j.Height), d.Since) - d.Since
-	out.HigherClock, out.LowerClock = j.Params.Clock-min(used[0], j.Params.Clock), j.Params.Clock-min(used[1], j.Params.Clock)
+	left := func(side int) uint64 { return max(j.Params.Clock+d.Allowances[side], used[side]) - used[side] }
+	out.HigherClock, out.LowerClock = left(0), left(1)
+	out.HigherAllowance, out.LowerAllowance = d.Allowances[0], d.Allowances[1]
 	switch out.EndedHeight = d.Ended; {
 	case d.Ended == 0:
 		out.ToMove, out.TurnBegan = uint64(d.Stakes[d.mover()]), d.Since
@@ -212,10 +215,10 @@ func (j Judge) duel(s *Story, d *duel) *api.Duel {
 
 func (s *Story) step(d *step) *api.DecidingStep {
 	out := &api.DecidingStep{
-		Position: d.Position, Frame: d.Frame, Step: d.Step, Instruction: d.Instruction, Detail: d.Detail, Function: d.Function,
+		Position: d.Position, Batch: d.Batch, Frame: d.Frame, Step: d.Step, Instruction: d.Instruction, Detail: d.Detail, Function: d.Function,
 		ProofBytes: uint32(d.ProofBytes), Result: d.Post.String(), Claimed: d.Claimed.String(),
 	}
-	if d.Transaction >= 0 && int(d.Frame) < len(s.counts) && d.Transaction < int(s.counts[d.Frame]) {
+	if d.Transaction >= 0 && cmp.Or(d.Batch, s.Number) == s.Number && int(d.Frame) < len(s.counts) && d.Transaction < int(s.counts[d.Frame]) {
 		number := s.First + uint64(d.Transaction)
 		for _, count := range s.counts[:d.Frame] {
 			number += uint64(count)

@@ -61,9 +61,9 @@ func TestAWindowThatRestartsClosesLater(t *testing.T) {
 	m.endThrough(500) // the first to split has been out since block 459
 	require.EqualValues(t, 759, m.judge().Batch(&m.outlines[0], 2).WindowCloses)
 	require.EqualValues(t, 759, m.judge().Safety(m.outlines).Until)
-	require.Contains(t, m.outlines[0].WaitsFor.Tell().GetReason(), "started again in block 459")
-	require.EqualValues(t, 459+210*30_374, m.outlines[0].WaitsFor.Tell().GetDecidedByHeight())
-	require.Contains(t, m.outlines[0].WaitsFor.Tell().GetReason(), "block 61207 at the latest if a verifier keeps playing")
+	require.Contains(t, m.outlines[0].WaitsFor.Tell(459, 0).GetReason(), "started again in block 459")
+	require.EqualValues(t, 459+210*30_374, m.outlines[0].WaitsFor.Tell(459, 0).GetDecidedByHeight())
+	require.Contains(t, m.outlines[0].WaitsFor.Tell(459, 0).GetReason(), "block 61207 at the latest if a verifier keeps playing")
 	m.endThrough(759)
 	require.EqualValues(t, 759, m.Final().Height)
 }

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/verifier"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/user/amount"
+)
+
+// maxWindow is a year of 2 s blocks.
+const maxWindow = 365 * 43_200
+
+// windowFlag is a challenge window, as a time or in blocks.
+type windowFlag struct {
+	Window string `placeholder:"7d" help:"The challenge window: a time such as 7d or 36h, or a number of blocks. The game's other terms follow from it. A new chain has 300 blocks by default."`
+}
+
+func (f windowFlag) blocks(blockTime time.Duration) (uint64, error) {
+	blocks, err := strconv.ParseUint(f.Window, 10, 64)
+	if err != nil {
+		text, unit := f.Window, uint64(1)
+		if days, ok := strings.CutSuffix(text, "d"); ok && strings.Trim(days, "0123456789.") == "" {
+			text, unit = days+"h", 24
+		}
+		var span time.Duration
+		span, err = time.ParseDuration(text)
+		each := uint64(max(blockTime.Milliseconds(), 1))
+		blocks = (uint64(max(span.Milliseconds(), 0))*unit + each - 1) / each
+	}
+	if err != nil || blocks == 0 || blocks > maxWindow {
+		return 0, usage(fmt.Errorf("--window is %.40q; give a time such as 7d or 36h, or a number of blocks, for 1 to %s blocks of %v", f.Window, amount.Count(maxWindow), blockTime))
+	}
+	return blocks, nil
+}
+
+// use gives a new chain the window, if one was named.
+func (f windowFlag) use(g *genesis.Genesis, validators int) error {
+	if f.Window == "" {
+		return nil
+	}
+	blocks, err := f.blocks(g.BlockTime())
+	if err == nil {
+		g.UseWindow(blocks, validators)
+	}
+	return err
+}
+
+// amend does the same for a running chain.
+func (f windowFlag) amend(state *ledger.State, t *genesis.Terms) error {
+	if f.Window == "" {
+		return nil
+	}
+	g := state.Genesis()
+	blocks, err := f.blocks(g.BlockTime())
+	if err != nil {
+		return err
+	}
+	t.Game = t.WithWindow(blocks, len(state.Validators()))
+	if room := state.Room(); room.Outbox < genesis.LeastOutbox(t.Game) {
+		room.Outbox = genesis.LeastOutbox(t.Game)
+		t.Fees, t.Room, t.MemoryGB = state.Fees(), room, max(g.MemoryUnder(*t), g.WorstMemoryGB(room))
+	}
+	return nil
+}
+
+// diskGB returns the disk that a challenger and a ledger node that prunes can need, when full blocks wait for a decision up to R12's limit.
+func diskGB(t genesis.Terms) (challenger, ledgerNode uint64) {
+	const gigabyte = 1_000_000_000
+	return uint64(verifier.DisputeDiskBytes(t))/gigabyte + 1, (ledger.MostBacklog(t)+t.Game.Window)*uint64(t.Limits.BlockBytes)/gigabyte + 1
+}
+
+// describeWindow says in whole lines what a long window gives and needs. It says nothing of a short one.
+func describeWindow(t genesis.Terms, blockTime time.Duration) string {
+	p := t.Game
+	if !p.IsLong() {
+		return ""
+	}
+	span := func(blocks uint64) clock.Span { return clock.Blocks(blocks, blockTime) }
+	challenger, ledgerNode := diskGB(t)
+	return fmt.Sprintf("The window is %s blocks, or %v. A withdrawal waits for that, and up to %v more for its period to end.\n"+
+		"One verifier with one bond wins if it is cut off for up to %v in all, and a dispute then ends within %v.\n"+
+		"If every block is full, a challenger needs %s GB of disk besides history, and a ledger node that prunes needs %s GB.\n"+
+		"A challenger needs 8 cores, to answer up to %s duels within a clock of %v.\n"+
+		"The disk, the cores and the caps are scaled from drills at a window of 300 blocks: none has run at this one. See docs/sizing.md.\n",
+		amount.Count(p.Window), span(p.Window), span(p.Long.Period), span(p.Long.Allowance), span(p.WindowBound()),
+		amount.Count(challenger), amount.Count(ledgerNode), amount.Count(p.MaxOwnDuels()), span(p.Clock))
+}

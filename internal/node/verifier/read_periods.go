@@ -1,0 +1,48 @@
+package verifier
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+)
+
+// listPeriods lists the last batch of up to limit periods: from that of a batch on, or with 0 the latest.
+func (s *service) listPeriods(judge disputelog.Judge, view *ledgerView, from uint64, limit int) (list []*api.Batch, partial bool, _ error) {
+	number := from
+	if from == 0 {
+		number = view.sealed
+		defer func() { slices.Reverse(list) }()
+	}
+	for number >= 1 && number <= view.sealed && len(list) < limit {
+		last, err := s.lastOfPeriod(judge, view, number)
+		switch {
+		case err != nil || last == nil && from == 0:
+			return list, true, err
+		case last == nil:
+			number, partial = view.floor+1, true
+		case from == 0:
+			list, number = append(list, last), cmp.Or(last.PeriodFirst, last.Number)-1
+		default:
+			list, number = append(list, last), last.Number+1
+		}
+	}
+	return list, partial, nil
+}
+
+// lastOfPeriod returns nil if history lacks it.
+func (s *service) lastOfPeriod(judge disputelog.Judge, view *ledgerView, number uint64) (*api.Batch, error) {
+	if period := view.outline(number); period != nil {
+		return judge.Batch(period, history.ListedRoots), nil
+	}
+	found, err := s.recorded.get().Batches(number, number, false, 1)
+	if len(found) == 0 {
+		return nil, err
+	} else if found[0].PeriodLast > number {
+		return s.lastOfPeriod(judge, view, found[0].PeriodLast)
+	}
+	s.retract(found[0])
+	return found[0], nil
+}

@@ -1,0 +1,198 @@
+package verifier
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/lab/liar"
+)
+
+var wholeWeek = flag.Bool("week", false, "play the long window's tests at the real terms, with 200 liars; that takes half an hour")
+
+// shortDay is the blocks in a day without that flag.
+const shortDay = 420
+
+// A gang is beaten on the first day and another on the tenth. Between them a thief duels a verifier that is away for three days.
+func TestTenDaysOfALongWindow(t *testing.T) {
+	t.Parallel()
+	w := newWeek(t, shortDay)
+	p := w.challenger("honest").start()
+	first := w.attack("first gang", liar.Mixed, w.liars, 1)
+	thief := w.attack("thief", liar.InventedWithdrawal, 1, 2)
+	last := w.attack("last gang", liar.Mixed, w.liars, 10)
+
+	w.awaitRoots(p, first)
+	w.restart(p) // in the middle of its duels
+	early := w.measureOnceBeaten(p, first, 1.5)
+
+	period := w.awaitRoots(p, thief)
+	require.Equal(t, 3*w.day, p.status().Challenger.AllowanceBlocks)
+	w.cutOff(p, 3*w.day)
+	w.awaitBeaten(p, thief)
+	status := p.until("it warns", func(s *api.GetVerifierStatusResponse) bool {
+		return slices.ContainsFunc(s.Alerts, regexp.MustCompile("can be cut off for only").MatchString)
+	})
+	require.Equal(t, period.Number, status.Challenger.AllowanceBatch)
+	t.Logf("after 3 days away, %d blocks of its allowance are left", status.Challenger.AllowanceBlocks)
+
+	w.runTo(7.9)
+	withdrawal := must(p.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{}))
+	require.Equal(t, api.PostedState_POSTED_STATE_CLAIMED, withdrawal.State)
+	require.Zero(t, w.balance("carrier"), "nothing is paid before a window has passed")
+
+	w.runTo(9.4)
+	p.until("two periods are final", func(s *api.GetVerifierStatusResponse) bool { return s.AgreedBatch == period.Number })
+	w.until("their withdrawals are paid", func() bool {
+		escrow := must(p.GetEscrow(t.Context(), &api.GetEscrowRequest{}))
+		return escrow.WithdrawalsFinal == period.Number && w.balance("carrier") == period.Number
+	})
+	joiner := w.challenger("joiner")
+	joiner.config.Snapshot = []string{p.config.Listen}
+	w.catchUp(joiner.launch())
+	status = joiner.until("it backs", func(s *api.GetVerifierStatusResponse) bool { return s.Challenger.GetStaked() > 0 })
+	require.Zero(t, status.Challenger.AllowanceBlocks, "it came late for the oldest period")
+	require.Equal(t, 3*w.day, p.status().Challenger.AllowanceBlocks, "the period of its outage is decided")
+	w.stop(joiner)
+
+	w.awaitRoots(p, last)
+	w.restart(p)
+	late := w.measureOnceBeaten(p, last, 10.5)
+	t.Logf("after %d blocks\nfirst day: %+v\ntenth day: %+v", w.tip(), early, late)
+	require.Less(t, late.LedgerBytes, 2*early.LedgerBytes+10*(w.liars+3)*100, "a stake's entries are all that the ledger has for each period")
+	checkPeriodsAreTold(t, p, thief.batch)
+	require.Zero(t, w.balance("thief")%weekBond, "the invented withdrawal")
+	require.False(t, p.status().Diverged)
+}
+
+func checkPeriodsAreTold(t *testing.T, p *peer, lied uint64) {
+	t.Helper()
+	periods := must(p.ListBatches(t.Context(), &api.ListBatchesRequest{From: 1, Periods: true})).Batches
+	latest := must(p.ListBatches(t.Context(), &api.ListBatchesRequest{Periods: true})).Batches
+	require.GreaterOrEqual(t, len(periods), 11)
+	next, transactions := uint64(1), uint64(0)
+	for i, period := range periods[:10] {
+		require.Equal(t, [3]uint64{next, period.Number, period.Number}, [3]uint64{period.PeriodFirst, period.PeriodLast, latest[i].Number})
+		state := api.PostedState_POSTED_STATE_CLAIMED
+		if i < 2 {
+			state = api.PostedState_POSTED_STATE_FINAL
+		}
+		for next <= period.Number {
+			for _, b := range must(p.ListBatches(t.Context(), &api.ListBatchesRequest{From: next, Limit: uint32(min(period.Number+1-next, 1000))})).Batches {
+				require.Equal(t, [3]uint64{next, transactions, period.Number}, [3]uint64{b.Number, b.FirstTransaction, b.PeriodLast})
+				require.Equal(t, state, b.State, "batch %d", b.Number)
+				require.NotEmpty(t, b.TrueRoot, "batch %d", b.Number)
+				require.Equal(t, b.Number == period.Number, len(b.Roots) > 0, "batch %d", b.Number)
+				next, transactions = next+1, transactions+b.Transactions
+			}
+		}
+	}
+	var disputed []uint64
+	for _, b := range must(p.ListBatches(t.Context(), &api.ListBatchesRequest{Disputed: true})).Batches {
+		disputed = append(disputed, b.Number)
+	}
+	require.Equal(t, []uint64{periods[0].Number, periods[1].Number, periods[9].Number}, disputed)
+	story := p.dispute(lied)
+	at := slices.IndexFunc(story.Duels, func(d *api.Duel) bool { return d.Step != nil })
+	require.Equal(t, [2]uint64{periods[1].Number, lied}, [2]uint64{story.Batch.Number, story.Duels[at].Step.Batch}, "the lie is found in its own batch")
+}
+
+func TestAnOutagePastTheAllowanceLoses(t *testing.T) {
+	t.Parallel()
+	w := newWeek(t, shortDay)
+	p := w.challenger("honest").start()
+	w.awaitRoots(p, w.attack("thief", liar.InventedWithdrawal, 1, 1))
+	w.cutOff(p, 4*w.day) // each round also has a clock that is free
+	w.runTo(8.3)
+	status := p.until("a false root is final", func(s *api.GetVerifierStatusResponse) bool { return s.Diverged })
+	require.Zero(t, status.AgreedBatch, "no batch of that period may be called final")
+}
+
+// figures are what must not grow with the window.
+type figures struct {
+	Restart, Move, LedgerBlock, LedgerCheckpoint time.Duration
+	VerifierKB, LedgerBytes                      int
+}
+
+// measureOnceBeaten waits until a gang is out, and runs on to a day.
+func (w *week) measureOnceBeaten(p *peer, gang *attacker, day float64) (f figures) {
+	w.awaitBeaten(p, gang)
+	_, metrics := p.get("/metrics")
+	metric := func(name string) float64 {
+		return must(strconv.ParseFloat(regexp.MustCompile(fmt.Sprintf(`move_work_seconds_%s (.*)`, name)).FindStringSubmatch(metrics)[1], 64))
+	}
+	f.Move = time.Duration(metric("sum") / metric("count") * float64(time.Second))
+	f.LedgerBlock = w.runTo(day)
+	f.LedgerBytes, f.LedgerCheckpoint = w.checkpoint()
+
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc >> 10)
+	}
+	running := heap()
+	w.stop(p)
+	f.VerifierKB = running - heap()
+	began := time.Now()
+	p.launch().until("it has its state", func(s *api.GetVerifierStatusResponse) bool { return s.Position != nil })
+	f.Restart = time.Since(began)
+	w.catchUp(p)
+	return f
+}
+
+// awaitRoots runs to the end of the period that a gang attacks, and returns that once they and p all back it.
+func (w *week) awaitRoots(p *peer, gang *attacker) (period *api.Batch) {
+	w.runTo(float64(gang.day))
+	w.until("the roots are in", func() bool {
+		story := p.dispute(gang.batch)
+		period = story.Batch
+		return int(story.RivalCount) > gang.count && story.DuelCount > 0
+	})
+	return period
+}
+
+func (w *week) awaitBeaten(p *peer, gang *attacker) {
+	w.hurryWhile(func(ctx context.Context) bool {
+		s, err := p.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
+		return err != nil || s.InvalidRoots > 0
+	})
+	gang.stop()
+	story := p.dispute(gang.batch)
+	require.EqualValues(w.t, gang.count, story.OutByProof+story.OutByClock)
+	require.NotZero(w.t, story.StepProofs)
+	require.Equal(w.t, api.Defeat_DEFEAT_NONE, story.Rivals[0].Out)
+}
+
+func TestMovesDoNotWaitForTheReplayOfAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newWeek(t, 2160) // so that two days are more than the queue for replay holds
+	p := w.challenger("honest")
+	replay := p.gateAt("replay")
+	thief := w.attack("thief", liar.WrongFirstStep, 1, 1)
+	w.awaitRoots(p.start(), thief)
+	w.stop(p)
+	w.runTo(3.2)
+	replay.shut(t)
+	w.stalled = true
+	p.launch()
+	w.hurryWhile(func(context.Context) (duels bool) {
+		w.solo.Read(func(s *ledger.State) { duels = s.Game().Counts().Duels > 0 })
+		return duels
+	})
+	replay.open()
+	w.stalled = false
+	w.catchUp(p)
+	w.awaitBeaten(p, thief)
+}

@@ -1,0 +1,34 @@
+package health
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ops/deploy"
+)
+
+func TestAVerifierIsNeededUntilItsSuccessorHasAsMuchAllowance(t *testing.T) {
+	const full = 129_600
+	challenger := func(name string, allowance uint64) *Answer {
+		c := &api.Challenger{Staked: 1, AllowanceBlocks: allowance, FullAllowanceBlocks: full, AllowanceBatch: 2880}
+		return &Answer{Name: name, Role: deploy.Verifier, Verifier: &api.GetVerifierStatusResponse{Challenger: c}}
+	}
+	old, successor := challenger("verifier0", full), challenger("verifier1", 3600)
+	s := Survey{Genesis: genesis.Default(), Nodes: []*Answer{old, successor}}
+	const why = "keep verifier0 running: verifier1 can be cut off for only 2 hours, until batch 2880 is final at the soonest"
+	require.EqualError(t, s.CanSpare("verifier0"), why)
+	require.Equal(t, []string{why}, s.handOver())
+	require.NoError(t, s.CanSpare("verifier1"))
+	require.ErrorContains(t, s.CanSpare("verifier0", "verifier1"), "no other verifier")
+
+	old.Err = errors.New("gone")
+	require.NoError(t, s.CanSpare("verifier0"), "one that is down defends nothing")
+
+	old.Err, successor.Verifier.Challenger.AllowanceBlocks = nil, full
+	require.NoError(t, s.CanSpare("verifier0"))
+	require.Empty(t, s.handOver())
+}
