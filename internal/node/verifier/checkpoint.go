@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -95,7 +96,7 @@ func (n *node) readCheckpoint(at replay.Checkpoint) (*checkpoint, error) {
 
 // save is the last stage.
 func (n *node) save(ctx context.Context) error {
-	atSeal := n.engine.Resumed().Blob
+	atSeal, pages := n.engine.Resumed().Blob, n.pages
 	return each(ctx, n.toSave, func(c *checkpoint) error {
 		if c.sealed {
 			atSeal = c.Chain
@@ -107,10 +108,9 @@ func (n *node) save(ctx context.Context) error {
 			return err
 		}
 		n.pause("save", c.Batch)
-		if err := n.pageOut(c, n.pages); err != nil {
+		if err := n.pageOut(c, pages); err != nil {
 			return err
 		}
-		n.pages = c.Pages
 		if err := n.writeCheckpoint(c); err != nil || !c.sealed {
 			return err
 		}
@@ -119,7 +119,14 @@ func (n *node) save(ctx context.Context) error {
 			return err
 		}
 		n.pause("engine saved", c.Batch)
-		return n.removeUnneeded(c)
+		err := disk.Remove(n.checkpointPath(c.Batch - 1))
+		for _, end := range pages {
+			if !slices.Contains(c.Pages, end) {
+				err = errors.Join(err, disk.Remove(n.pagePath(end)))
+			}
+		}
+		pages = c.Pages
+		return err
 	})
 }
 

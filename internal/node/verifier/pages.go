@@ -39,7 +39,7 @@ func (n *node) pageOut(c *checkpoint, pages []uint64) error {
 	c.Pages = slices.DeleteFunc(slices.Clone(pages), func(end uint64) bool { return end <= c.Truth.First })
 	from := slices.Max(append([]uint64{c.Truth.First}, c.Pages...))
 	c.Truth, c.Records = c.Truth.From(from), c.Records.From(from)
-	if c.Batch < from+pageBatches {
+	if !c.sealed || c.Batch < from+pageBatches {
 		return nil
 	}
 	full := page{c.Truth.Before(c.Batch), c.Records.Before(c.Batch)}
