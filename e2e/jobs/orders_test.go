@@ -298,6 +298,7 @@ func TestForcedCancelsAndRevocationsNeedOnlyTheLedger(t *testing.T) {
 	w.each(deploy.Sequencer, (*devnet.Node).Pause)
 	w.together(t, "order cancel --force --key 1.key LAX-USD 0", "order cancel --force --key 1.key LAX-USD 1",
 		"order cancel-all --force --key 2.key --key-number 2", "key revoke --force --key 3.key "+bot)
+	w.run(t, 0, "key revoke --force --key 3.key "+bot, "`quayside key list`", "it may still work")
 	w.each(deploy.Verifier, (*devnet.Node).Resume)
 	w.each(deploy.Sequencer, (*devnet.Node).Resume)
 	require.Equal(t, [][]uint32{{9}, nil, nil}, [][]uint32{w.openIDs(t, maker), w.openIDs(t, taker), w.openIDs(t, house)})

@@ -191,13 +191,13 @@ func (f cancelFlags) cancel(ctx context.Context, out *Output, c *client.Client, 
 	defer key.release()
 	done, err := f.seeThrough(ctx, out, c, key, op)
 	if err != nil {
-		return f.unconfirmed(out, err)
+		return f.unconfirmed(out, err, "check with `quayside order list` once one does.")
 	}
 	return out.Result(done.Transaction, "%s", withEvents(c, say(done), done.Events))
 }
 
 // unconfirmed reports a cancel that is posted, and that no verifier can confirm, as a success. It returns any other error.
-func (f cancelFlags) unconfirmed(out *Output, err error) error {
+func (f cancelFlags) unconfirmed(out *Output, err error, advice string) error {
 	if !errors.Is(err, client.ErrUnconfirmed) {
 		return err
 	}
@@ -206,7 +206,7 @@ func (f cancelFlags) unconfirmed(out *Output, err error) error {
 		text = "The ledger has posted it. One forced transaction removes at most 1,023 orders."
 	}
 	return out.Result(map[string]bool{"posted": true, "confirmed": false},
-		"%s No verifier answers, so its outcome is not confirmed: check with `quayside order list` once one does.", text)
+		"%s No verifier answers, so its outcome is not confirmed: %s", text, advice)
 }
 
 type orderCancelCmd struct {
@@ -297,7 +297,11 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 			}
 		}
 		if err != nil {
-			return k.unconfirmed(out, err)
+			advice := "check with `quayside key list` once one does."
+			if k.Force && !byNumber { // the ledger alone cannot say whether a noted number is still the key's
+				advice += " If the key was revoked before and then added again, it may still work: revoke its new number too."
+			}
+			return k.unconfirmed(out, err, advice)
 		}
 		return out.Result(done.Transaction, "%s", withEvents(c, fmt.Sprintf(heading, name, done.Transaction.Height), done.Events))
 	})
