@@ -13,3 +13,6 @@ Status: fixed
 - **Not chosen:** taking a plain `paid` whenever the row is in doubt. A retainer with no reference always is.
 - **Cannot be known:** the very same rows, under the same name, are the same file. A `paid` in it still holds next month, and the run says how many rows it passed over.
 - **Also:** a row that was answered as paid hid its payment from a second spelling in the file (`TestARowThatIsAnsweredAsPaidHidesNoPaymentFromAnother`).
+
+**Second reading,** on real processes of 86ce690. A `paid` did not count for the same date's parts in another order, or for another asset, and a used `--after` covered no third spelling.
+But an `--after` that one payer was given counted for another, which paid twice. The hash now covers the payer (`TestAnAnswerCountsOnlyForItsOwnPayer`).

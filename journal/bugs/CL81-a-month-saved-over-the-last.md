@@ -11,3 +11,8 @@ Status: fixed
   A column that was sorted by itself passes that, so a row is still a doubt if both its money and its reference were in the file.
 - **Cost:** 16 bytes a row in the journal. A file of one row, one that keeps a paid row, and references with random letters still raise doubts.
 - **Cannot be known:** a paid file whose every reference was renumbered by hand is a new month.
+
+**Second reading,** on real processes of 86ce690. December to January raised no doubt, and swapped days and months and cut decimals did.
+But `1.2.45` and `1.2.46`, saved as `01.02.1945` and `01.02.1946`, were paid again with exit 0. Both the series and the rewritings knew only the years 2010 to 2099.
+A short year now stands for both centuries, may have one digit at the end of a date, and any four digits from 1900 are a year. The cases are in `TestAColumnThatWasRewrittenIsNoNewMonth` and `TestARetypedReferenceIsADoubtHoweverLittleTheChainShows`.
+Four series of 89 references had the same doubts before and after. No spreadsheet was run: the saved forms were typed.

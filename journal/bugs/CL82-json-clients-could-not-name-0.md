@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** only a `null` subject is refused, which no encoder writes. A misnamed field is an unknown one, which is still refused.
 - **Test:** `serve.TestAGeneratedJSONClientCanAskAboutNumber0`.
 - **Cost:** `GetAccount {}` answers for account 0, as it does in binary.
+
+**Second reading,** on real processes of 86ce690. Each of the verifier's 18 single reads took `{}` as zeros or named what was missing. A null subject, a null in a list, an empty string, a repeated field and one in capitals were refused.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** That is asked only if the handover's run of acts does not pass through that era. If it does, that era's quorum has signed the next act of the run.
 
 **Test.** `era.TestAReaderThatKnowsOnlySomeLostChangesFollowsTheRestore`.
+
+**Second reading,** on real processes of 86ce690. A watcher that knew the first of four lost changes followed the restore. So did `proof check` with only the genesis.

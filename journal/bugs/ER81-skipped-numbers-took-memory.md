@@ -12,3 +12,5 @@ The key index of each sequencer and verifier also had an entry for each, all und
 **Tests.** `gateway.TestSkippedIndexesTakeNoRoom` and `keyindex.TestSkippedIndexesTakeNoEntries`.
 
 **Since.** [Keys no longer skip](../account-numbers.md), so this fix and its tests are deleted.
+
+**Second reading,** on real processes of 86ce690. After a skip to 200,000,000, a wiped sequencer and a wiped verifier were ready in 4 s, and peaked at 122 and 93 MB. `leave` took that account out in 124 MB.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** A backup is refused before anything moves, if it runs past the cut of a restore that the home knows and it does not.
 
 **Test.** `act.TestABackupOfALostHistoryReplacesNoBlock`.
+
+**Second reading,** on real processes of 86ce690. `act --home --backup` refused a lost history's backup beside a running ledger, and again in a home with no data and only `handovers.bin`.

@@ -7,3 +7,5 @@ Status: fixed
 **Fix.** Such a node signs nothing, writes the draft, and exits with 0. `--all` takes the homes' names from `network.toml`.
 
 **Test.** The end of `operate.TestEveryValidatorIsReplacedUnderLoadAndInADispute`.
+
+**Second reading,** on real processes of 86ce690. A node that had joined and was no validator drafted a restore, which the others signed. `act --all` found every home after the first three nodes were removed, and an address was used again.

@@ -12,3 +12,5 @@ The chain was healthy, and every account was gone. No later act can take back a 
 **Test.** `act.TestEmptyDisksGiveUpTheWholeChainOnlyWhenToldTo`.
 
 **Left.** `act` cannot know that a backup is later than old images. It prints the date of the cut.
+
+**Second reading,** on real processes of 86ce690. `act --all --lossy` on empty homes wanted `--from-genesis`, and so did a signer of such a draft from a node that is no validator. A signer with the backup refused that draft.

@@ -9,3 +9,6 @@ Status: fixed
 **Not taken.** Refusing an act while no verifier answers: their machines may be lost too. Stopping on such a verifier's word: it changes only the message, so a liar gains nothing.
 
 **Test.** `validator.TestARestoreThatUndidAChangeOfValidatorsSaysWhyNoChallengerComes`.
+
+**Second reading,** on real processes of 86ce690. Homes with no handovers learnt four changes and a restore from the running verifiers, and the ledger went on.
+The founding set also restored while those verifiers were down. The ledger rightly stopped, but `status` called it a rollback and advised `act --lossy`, which the retired set could then sign: its own act had a higher number than the verifiers' era.

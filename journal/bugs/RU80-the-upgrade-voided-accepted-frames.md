@@ -16,3 +16,6 @@ Status: fixed
 **What else was tried across the editions, and held.** Each image ran 53,000 to 69,500 frames of new and old encodings, with flipped bits, extras, trailing bytes and wrong counts. All gave the native root, and no witness lacked a cell.
 On a devnet that had skipped to 2,228,225, transfers to skipped accounts were refused, a new key traded, and a new verifier replayed it. The gateway held 357 MB.
 `machine.TestGuestAndNativeAgreeThatNobodySignsForOrPaysASkippedNumber` and `gateway.TestASkippedKeyIsUnknown` have the forgeries.
+
+**Second reading,** on real processes of 86ce690. Sequencers of 0.2.0 accepted two frames that waited through the upgrade. Transfers were paid behind 200 operations that a key had no right to, behind failed ones, and behind a revocation.
+But under edition 2 that revocation swept with its frame's spare work, and left another user's order `cut_short`. No money was lost. Such a frame has no extras, so this is what remains of [SQ3](SQ3-one-user-spends-others-work.md), and is not mended.

@@ -10,3 +10,5 @@ Status: fixed
 - **Cost.** Nobody trades during a backlog. Forced cancels and withdrawals go on.
 - **Rejected.** One frame at the start cannot name the end. One every 30 blocks would add batches to decide for as long as the dispute lasts.
 - **Not covered.** A ledger that halts and goes on with no act, and sequencers that are down. The ledger's state has no clock, and no view of them.
+
+**Second reading,** on real processes of 86ce690. In a backlog, a forced `replace` answered `reopening`. So did a forced order after every validator had restarted, and another after a restore. Trade began 60 blocks or so after the backlog ended.

@@ -8,3 +8,7 @@ Status: fixed
 - **Fix.** A revocation is followed by enough sweeps for the account, as a `cancel_all` is. `key revoke` of a key that is already revoked sweeps, and succeeds.
 - **Test.** `jobs.TestCancelsAndRevocationsNeedNoVerifier`, and `halfRevoked` in `TestAMakerKnowsItsOrdersAndBoundsItsKeys`.
 - **Cost.** With no verifier a revocation is 129 transactions. A forced one is still one.
+
+**Second reading,** on real processes of 86ce690. With only the ledger up, a forced revocation freed its key's funds and left other keys' orders, also when repeated. Sweeping for a key's old number left the orders of its new one.
+But after a key was revoked and added again on another machine, a forced revocation went by the noted number, and the key still worked. The command said "not confirmed", and named `order list`, which would not show that.
+The ledger cannot tell, so the command now names `key list` and this case (`TestForcedCancelsAndRevocationsNeedOnlyTheLedger`).

@@ -10,3 +10,5 @@ Status: fixed
 Two files cannot be replaced at once, so the names are written first, and keep the addresses that have left.
 
 **Test.** `operate.TestEarlierClientsCanReadTheDescriptionOnceANodeIsRemoved`.
+
+**Second reading,** on real processes of 86ce690. The commands of 0.2.0 read balances after a verifier was added and removed, and again after three validators were removed and an address was used again.

@@ -86,7 +86,7 @@ Up to 0c57c10 the checker had changes that were not yet committed, and on 5fb18d
 | **RESTORE-2** | 733548829 | One backup was restored twice onto new machines, while the verifiers ran on. Both acts skipped to the same number, and a stranger was paid a carrier's 900 USD. An act now asks the verifiers. It held on b1d79cc, and the scenario keeps that case. |
 | **DATA-6** | 774721643 | During a move's notice, `withdraw --wait` gave up, and said that anyone with a bond could back the root. Nobody may then. It held on b1d79cc. |
 | `restored-ledger` | 75676664 | The checker took the signing id from a validator that had not yet made the act's block. |
-| **POST-7** | 75676664 | **Not resolved,** in 1 of 524 checks of `restored-most`. All three sequencers had old or empty disks. Their log held one key's number 257 as unposted, and then 284: the numbers between were posted, and lost from the log. The feed showed just that, and 257 was posted again to no effect, as POST-2 allows there. The judge infers a gap from the sequence numbers, so it may be the judge that is wrong. It was left as it is. |
+| **POST-7** | 75676664 | The judge's mistake, in 1 of 524 checks of `restored-most`. All three sequencers had old or empty disks. Their log held one key's number 257 as unposted, and then 284: the numbers between were posted, and lost from the log. The feed showed just that, and 257 was posted again to no effect, as POST-2 allows there. The promise is about tickets, and the judge inferred a gap from the sequence numbers. It now lets a jump pass only if the posted order has the same one, behind such a copy. It also wants every ticket that the key's receipts name, from the reset's on. That record was not kept, and three more runs of the seed had no such jump, so the evidence is this account, the code, and `preview.TestWhatIsPostedAgainIsShownWithNoOutcome`. |
 
 The self-test found all 57 damages to the record of `calm` with seed 5813024, and both to that of `early-200` with seed 54589365. At first it missed two of RULE-1's, where the judge gave up and named no promise.
 
@@ -104,7 +104,7 @@ The self-test found all 57 damages to the record of `calm` with seed 5813024, an
 | **ROOT-7** | 913182772 | **A false root was final again** in `window-only`, after both verifiers had stopped: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 174680539 | **A false root was final again** in `window-only`, after both verifiers had stopped: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
 | **ROOT-7** | 950603062 | **A false root was final again** in `window-only`, in batch 1: [GM1](../bugs/GM1-verifier-leaves-for-good.md). |
-| `rebuilt-challenger` | 950603062 | It did not finish, by the checker's mistake. The liar was out by proof in block 25, and WATCH-1 and WATCH-2 held. But the audit came in block 292, and batch 1's window closed in 316. Since 848115c an attacked batch must be final by the audit, and this scenario does not wait for that. It was not run again. |
+| `rebuilt-challenger` | 950603062 | It did not finish, by the checker's mistake. The liar was out by proof in block 25, and WATCH-1 and WATCH-2 held. But the audit came in block 292, and batch 1's window closed in 316. Since 848115c an attacked batch must be final by the audit, and this scenario did not wait for that. It does now, and finished on 86ce690 with that seed, with nothing broken. |
 | NODE-8 | 174680539 | In `upgrade`, 9 of 20 checks. In the first, `sequencer1` cut off a request that it had held for 159 ms. Each node had one SIGTERM, so it was still b792e2f, which does not drain. |
 | NODE-8 | 913182772 | In `upgrade`, 2 of 4 checks. `sequencer2` cut off requests that it had held for 165 and 166 ms. That was its only SIGTERM, so it was still b792e2f, which does not drain. |
 | **NODE-1** | 716344742 | **A validator on an empty disk was not ready in 45 s,** in 1 of 11 checks of `faults`. It had block 390 of 427, and voted 49 s after its start. It fetched about 9 blocks a second, as in [PC10](../bugs/PC10-slow-catching-up.md). The cores were probably too few: the ledger made 1.2 blocks a second where 5 were due, and the load average was about 245 on 32 cores. On an idle machine that seed held on 8393355, with 5.8 s at most, and on three cores it broke again. |
