@@ -19,6 +19,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/lab/audit"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/ops/deploy"
@@ -26,6 +27,7 @@ import (
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 // withServices is [onThisMachine], but each systemctl is written to descriptor 3, and waits for a line on 4.
@@ -174,10 +176,23 @@ func TestNothingOfTheLostBlocksCountsAfterARestore(t *testing.T) { // OP32
 	t.Log("a lost key's number has gone to another key of its account, and is still in the commands' cache")
 	s.addKey("payer.key", "kept.key")
 	s.node("verifier0").Stop()
-	_, _, code = s.try("key", "revoke", "--force", "--timeout", "15s", "--key", "payer.key", lostKey)
+	_, _, code = s.try("key", "revoke", "--force", "--timeout", "8s", "--key", "payer.key", lostKey)
 	require.NotZero(t, code)
 	s.start(s.node("verifier0"))
 	s.run("transfer", "--key", "kept.key", "--account", fmt.Sprint(payer), "--to", fmt.Sprint(second), "1", "USD")
+	s.audit()
+}
+
+// audit judges every block so far.
+func (s *site) audit() {
+	s.t.Helper()
+	described, err := network.Load(s.path("cluster"))
+	require.NoError(s.t, err)
+	record, err := audit.NewRecorder(s.path("record"), described)
+	require.NoError(s.t, err)
+	require.NoError(s.t, record.Close())
+	s.shell("cp cluster/ca.pem record")
+	s.run("audit", "record", "--fetch", "--partial")
 }
 
 func TestALedgerThatWaitsForALostKeyGoesOnAndLosesNothing(t *testing.T) {

@@ -146,6 +146,7 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 	s.run("act", "--all", "machines", "--yes")
 	s.start(members...)
 	s.pay().finish()
+	s.audit()
 }
 
 func (s *site) wantAStrangerConvinced(changes int) {

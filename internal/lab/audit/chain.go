@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -21,6 +22,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/audit/model"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/home"
 )
 
 // Block is a signed block, with what it did on the ledger.
@@ -41,14 +43,16 @@ type Block struct {
 func Blocks(dir string, g *genesis.Genesis) iter.Seq2[Block, error] {
 	return func(yield func(Block, error) bool) {
 		base, err := ledger.New(g)
-		if err != nil {
+		handovers, unread := home.LoadHandovers(dir, g)
+		eras, unproved := era.NewList(g).Learn(handovers...)
+		if err := errors.Join(err, unread, unproved); err != nil {
 			yield(Block{}, err)
 			return
 		}
 		validators := signed.NewValidators(g)
 		apply := func(piece []byte) (Block, error) {
-			if base.Era().ID != validators.Era.ID {
-				validators = signed.ValidatorsOf(g, base.Era())
+			if next := eras.At(base.Height() + 1); next.ID != validators.Era.ID {
+				validators = signed.ValidatorsOf(g, next)
 			}
 			b, err := ledgerclient.ReadBlock(validators, bytes.NewReader(piece), int64(len(piece)), base.Height()+1)
 			if err != nil {

@@ -48,7 +48,8 @@ func JudgeDir(ctx context.Context, dir string) (*Report, error) {
 type judge struct {
 	*Report
 	genesis  *genesis.Genesis
-	chain    frame.ChainID
+	chain    frame.ChainID // that the block or the call in hand signs
+	seen     history
 	exchange *model.Exchange
 	hasher   hasher
 
@@ -72,7 +73,7 @@ type judge struct {
 func Judge(ctx context.Context, record Record) (*Report, error) {
 	g := record.Genesis
 	j := &judge{
-		Report: newReport(), genesis: g, chain: g.ID(), reads: map[uint64][]Call{},
+		Report: newReport(), genesis: g, seen: history{signingID: g.ID()}, reads: map[uint64][]Call{},
 		order: postedOrder{ends: []int{0}}, game: newDisputes(g), money: newBooks(g), talk: newReceipts(), clock: newTimeline(),
 		books: bookFeeds{}, sieve: newFilters(), lists: newLists(), hints: previews{readers: map[string]*previewReader{}}, proofs: map[uint64][]Call{},
 	}
@@ -94,10 +95,14 @@ func Judge(ctx context.Context, record Record) (*Report, error) {
 	if err := each(ctx, record.Blocks, blocksAhead, j.block); err != nil {
 		return nil, err
 	}
+	if err := j.seen.check(); err != nil {
+		return nil, err
+	}
 	if j.exchange.Lost {
 		return nil, errors.New("a cancel_all answered `more`, and the documents do not say which orders it removed")
 	}
 	j.endOfBlocks()
+	j.chain = j.seen.signingID
 	if err := each(ctx, record.Calls, callsAhead, j.call); err != nil {
 		return nil, err
 	}
@@ -135,6 +140,7 @@ type positioned interface {
 func (j *judge) collect(c Call) {
 	j.Calls++
 	j.bad.collect(c)
+	j.seen.collect(c)
 	j.sieve.collect(c.Request)
 	if request, ok := c.Request.(*api.FindKeysRequest); ok {
 		j.lists.keys[publicKeyIn(request)] = nil
@@ -169,6 +175,8 @@ func (j *judge) collect(c Call) {
 // block is the second pass.
 func (j *judge) block(b Block) {
 	j.Blocks = b.Height
+	j.chain = b.SigningID
+	j.restore(b)
 	j.checkBlock(b)
 	j.checkInbox(b)
 	j.BadFrames += j.bad.mark(b)

@@ -51,6 +51,8 @@ func (j *judge) checkBlock(b Block) {
 			}
 		case *ledger.Rotate:
 			j.money.operator = body.Key
+		case *ledger.Act:
+			j.money.operator = body.Last().Operator
 		case *ledger.Decree:
 			if body.Action == ledger.SetOperator {
 				j.money.operator = body.Operator

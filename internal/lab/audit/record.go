@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
@@ -164,7 +165,7 @@ func (r *Recorder) Close() error {
 	return calls.close()
 }
 
-// Fetch completes the record in dir with the opening file and every block that
+// Fetch completes the record in dir with the opening file, the handovers and every block that
 // the ledger now has. Call it once all that was accepted has had time to be posted.
 func Fetch(ctx context.Context, dir string) error {
 	n, err := network.Load(dir)
@@ -203,7 +204,7 @@ func Fetch(ctx context.Context, dir string) error {
 	if !errors.Is(err, errEnough) {
 		return errors.Join(err, blocks.abandon(), disk.Remove(path+".new"))
 	}
-	if err := blocks.close(); err != nil {
+	if err := errors.Join(blocks.close(), home.SaveHandovers(dir, up.Eras.List())); err != nil {
 		return err
 	}
 	return disk.Rename(path+".new", path)
