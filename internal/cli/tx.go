@@ -45,7 +45,9 @@ func (t txCmd) Run(ctx context.Context, out *Output) error {
 		lines := []string{
 			fmt.Sprintf("Transaction %d, in block %d, is %s.", tx.Number, tx.Height, describeState(c, found.State, found.BlocksToFinal)),
 		}
-		if tx.Id != "" {
+		if tx.Route == api.Route_ROUTE_OPERATOR {
+			lines = append(lines, fmt.Sprintf("  id %s, the sequencer's own", tx.Id))
+		} else if tx.Id != "" {
 			lines = append(lines, fmt.Sprintf("  id %s, %s, signed by key %d of account %s", tx.Id, word(tx.Route, "ROUTE_"), tx.Key, client.FormatAccount(tx.Account)))
 		}
 		if tx.Effect != api.Effect_EFFECT_APPLIED {

@@ -33,10 +33,11 @@ const honestLag = 4
 
 // A stage is a real one-validator ledger with an operator and an honest player.
 type stage struct {
-	t       *testing.T
-	config  Config
-	up      *ledgerclient.Client
-	traffic *workload.Generator
+	t      *testing.T
+	config Config
+	up     *ledgerclient.Client
+	people *workload.Population
+	frames func() [][]byte // of the next chunk
 
 	waits bool // the honest player backs nothing until the liar has
 
@@ -74,9 +75,11 @@ func newStage(t *testing.T) *stage {
 	s := &stage{t: t, up: cluster.Client(), config: Config{Genesis: g, Ledgers: cluster.Addresses, Key: validatortest.Key("rich"), Dir: t.TempDir()}}
 	cluster.Nodes[0].Hooks.Signed = func(height int64, _ int32, _ int) { s.awaitAnswer(height - honestLag) }
 	cluster.StartAll()
-	if s.traffic, err = people.NewGenerator(workload.Config{Chain: g.ID(), Mix: workload.Exchange}); err != nil {
+	traffic, err := people.NewGenerator(workload.Config{Chain: g.ID(), Mix: workload.Exchange})
+	if err != nil {
 		t.Fatal(err)
 	}
+	s.people, s.frames = people, func() [][]byte { return [][]byte{traffic.Frame(64)} }
 	return s
 }
 
@@ -114,7 +117,7 @@ func (s *stage) defend(ctx context.Context) error {
 			}
 		}
 		if n, previous := w.ledger.LastChunk(); chunk == nil || len(effects.Chunks) > 0 && w.ledger.Sealed() < 4 {
-			chunk = ledger.Sign(validatortest.Key("operator"), id, &ledger.Chunk{Number: n + 1, Prev: previous, Frames: [][]byte{s.traffic.Frame(64)}})
+			chunk = ledger.Sign(validatortest.Key("operator"), id, &ledger.Chunk{Number: n + 1, Prev: previous, Frames: s.frames()})
 		}
 		txs, g := [][]byte{chunk}, w.ledger.Game()
 		if back, _ := player.Backing(g, me, honestFunds, w.engine.Root); back != nil && (!s.waits || g.Counts().Stakes > 0) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -133,4 +134,28 @@ func TestATakerGetsPastAnyWallOfEndedOrders(t *testing.T) { // RU85
 	c.post(0, sign(maker, frame.Op{Kind: frame.CancelAfter, LastBlock: last})...)
 	c.awaitHeight(0, last)
 	requirePasses("a dead man's switch")
+}
+
+func TestTheProvisionalFeedTellsOfARemovalAndOpensAfterOne(t *testing.T) {
+	t.Parallel()
+	c := startSteadyCluster(t)
+	expire := func(sequence uint64) {
+		order := ask(uint32(sequence), 100)
+		order.LastBlock = c.height() + 20
+		c.post(0, c.sign(maker, sequence, order))
+		for node := range c.members {
+			c.awaitHeight(node, order.LastBlock+2)
+		}
+	}
+	expire(0)
+	var feeds []*feed
+	for node := range c.members {
+		feeds = append(feeds, c.openFeed(node, &api.WatchProvisionalRequest{Accounts: []uint64{maker}}))
+	}
+	expire(1)
+	for _, f := range feeds {
+		f.until(func() bool { return len(f.stream.Msg().ForcedOrderEvents) > 0 })
+		require.Equal(t, "expired", f.stream.Msg().ForcedOrderEvents[0].Reason)
+		require.Len(t, f.resets, 1)
+	}
 }

@@ -79,8 +79,11 @@ func (pen *Pen) LeftEnded(txs []frame.Tx) bool {
 // Hurry asks for more than one core.
 func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
 	r := pen.p.run
-	pen.ticket += uint64(len(txs))
-	r.recordFor(pen.ticket)
+	r.Record.NoEvents = false
+	if txs[0].Key != frame.OperatorKey {
+		pen.ticket += uint64(len(txs))
+		r.recordFor(pen.ticket)
+	}
 	head := pen.p.view.Head()
 	r.Try(txs, head.Height+1, head.Paid, hurry)
 	pen.tried = r.Record.Txs

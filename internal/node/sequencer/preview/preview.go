@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
@@ -153,6 +154,9 @@ func (p *Preview) rebuild() {
 	ticket := log.Tickets + 1
 	if position < log.End() {
 		ticket = log.From(position)[0].Ticket
+	}
+	for range r.finder.Ended(exchange.NewView(store).View, head.Height) {
+		break // its first search may read every key, which the leader should not wait for
 	}
 	p.rebuilds.Add(1)
 	p.Feed.reset(ticket, log.ID)

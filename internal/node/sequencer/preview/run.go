@@ -58,7 +58,10 @@ func (r *run) take(steps []backlog.Step, head *posted.Head) []*Record {
 	for i, step := range steps {
 		frames[i].Bytes = step.Frame
 	}
-	r.recordFor(steps[len(steps)-1].Ticket)
+	r.Record.NoEvents = false
+	if frame.UserTxs(steps[len(steps)-1].Frame) > 0 {
+		r.recordFor(steps[len(steps)-1].Ticket)
+	}
 	r.place(frames, slices.Repeat([]bool{true}, len(frames)), head, hurry)
 	for i, step := range steps {
 		records[i] = newRecord(step, &r.Record, r.Record.TxsOf(r.Record.Frames[i]))
@@ -68,7 +71,8 @@ func (r *run) take(steps []backlog.Step, head *posted.Head) []*Record {
 }
 
 // recordFor readies the record for frames of which the last has this ticket.
-// Events are for the feed, and cost too much to record for nobody.
+// Events are for the feed, and cost too much to record for nobody. A new reader waits
+// for that ticket, so frames that have none are always recorded.
 func (r *run) recordFor(ticket uint64) { r.Record.NoEvents = !r.feed.wants(ticket) }
 
 // place has the frames begin a block, since it cannot know where blocks
