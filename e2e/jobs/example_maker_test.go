@@ -16,9 +16,12 @@ import (
 	"github.com/tidewell/quayside/internal/core/machine"
 )
 
+// makerLife is the blocks of the example's dead man's switch.
+const makerLife = 50
+
 // startMaker returns once the example has a bid of 24.99 in market 0.
 func (w *world) startMaker(t *testing.T) (*exec.Cmd, *bufio.Reader) {
-	cmd := exec.CommandContext(w.ctx, filepath.Join(programs, "marketmaker"), strings.Fields("-key 1.key -account 1 -levels 1")...)
+	cmd := exec.CommandContext(w.ctx, filepath.Join(programs, "marketmaker"), strings.Fields("-key 1.key -account 1 -levels 1 -timeout "+(makerLife*w.Genesis().BlockTime()).String())...)
 	cmd.Dir = w.dir
 	output := bufio.NewReader(must(cmd.StdoutPipe())(t))
 	check(t, cmd.Start())
@@ -37,6 +40,24 @@ func TestTheMarketMakerCancelsWhenItIsTerminated(t *testing.T) {
 	check(t, cmd.Wait())
 	w.sync(t)
 	require.Empty(t, must(w.Orders(w.ctx, maker))(t).Orders)
+}
+
+func TestTheMarketMakersQuotesLastAsLongAsItDoes(t *testing.T) {
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	cmd, _ := w.startMaker(t)
+	first := must(w.Account(w.ctx, maker))(t).CancelAfter
+	for open, err := range w.FollowOrders(w.ctx, maker) {
+		check(t, err)
+		if len(open.Orders) == 0 {
+			require.NotNil(t, cmd.ProcessState, "its quotes ended while it ran")
+			break
+		}
+		if open.Height > first && cmd.ProcessState == nil {
+			check(t, cmd.Process.Kill())
+			require.Error(t, cmd.Wait())
+		}
+	}
 }
 
 func TestTheMarketMakerPrintsOnlyItsOwnFills(t *testing.T) {

@@ -215,6 +215,7 @@ func (m *maker) watchPosted(ctx context.Context) error {
 			return err
 		}
 		m.open.Store(new(maps.Clone(open.Orders)))
+		m.height.Store(open.Height)
 		for _, event := range open.Events {
 			if event.Kind == "filled" {
 				m.print("posted", event.Market, event.Lots, event.Price)

@@ -226,7 +226,7 @@ var remedies = map[string]string{
 	"no_such_order":      "it has been filled or cancelled, or was never placed",
 	"duplicate_order":    "an open order has that --id",
 	"would_cross":        "a post-only order may not trade at once",
-	"unfilled":           "no other account had anything on offer at that price, or for a fill-or-kill order enough",
+	"unfilled":           "no other account had enough on offer at that price",
 	"switch_tripped":     "the account's dead man's switch has tripped; set it again, or to never, with `quayside order cancel-after`",
 	"not_allowed":        "this key can only trade",
 	"reopening":          "after a pause or an outage, no order may trade until everyone has had time to cancel",

@@ -101,7 +101,7 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 	case op.Kind == "cancel_after":
 		return fmt.Sprintf("end all orders with block %d", op.LastBlock)
 	case op.Kind == "remove_ended" && known:
-		return fmt.Sprintf("remove ended order %d of account %d in %s", op.OrderId, op.To, g.Markets[op.Market].Name)
+		return fmt.Sprintf("remove ended order %d of account %s in %s", op.OrderId, client.FormatAccount(op.To), g.Markets[op.Market].Name)
 	case op.Kind == "collect_fees" && known:
 		return "collect the fees of " + g.Markets[op.Market].Name
 	case op.Kind == "sweep":

@@ -4,7 +4,7 @@ import { type Book, changed } from "./book.js";
 import { Catalog } from "./catalog.js";
 import { type CallOptions, Life, sleep, toError } from "./deadline.js";
 import { referenceOf, whole } from "./encoding.js";
-import { ClosedError, isDropped } from "./errors.js";
+import { InputError, ClosedError, isDropped } from "./errors.js";
 import {
   type Freshness,
   FreshnessSchema,
@@ -18,6 +18,9 @@ import { checkCall, checkFeed, checkNames } from "./names.js";
 import type { Whole } from "./operations.js";
 import { type Attempt, isFinal, type Link, Ring } from "./ring.js";
 import { SigningPin } from "./signing.js";
+
+/** Two for a transaction to be posted, and one more in the book before its last. */
+const MIN_LIFE_BLOCKS = 4;
 
 export interface ReaderOptions extends CallOptions {
   /** Addresses such as `host:7400` or `https://host:7400`. */
@@ -154,6 +157,22 @@ export class Reader {
   async status(options?: CallOptions) {
     checkCall(options);
     return this.#ask(options, this.#seen, (node, _, call) => node.getVerifierStatus({}, call));
+  }
+
+  /**
+   * The last block that the ledger should make within some time, for `cancelAfter` or an order's `lastBlock`.
+   * It asks a verifier, since these guard against the sequencers too.
+   */
+  async blockIn(milliseconds: number, options?: CallOptions): Promise<bigint> {
+    const { blockTimeMs } = this.chain;
+    const blocks = whole("milliseconds", milliseconds) / BigInt(blockTimeMs);
+    if (blocks < MIN_LIFE_BLOCKS) {
+      throw new InputError(
+        `${milliseconds} ms is too short for an order to be posted and rest; the least is ${MIN_LIFE_BLOCKS * Number(blockTimeMs)}`,
+      );
+    }
+    await this.references(0, [], options);
+    return this.verifiedHeight + blocks;
   }
 
   /** What `addKey` costs now, in units of asset 0. Once the key table is full, it doubles with each lot of spare keys. */

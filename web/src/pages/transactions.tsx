@@ -198,7 +198,11 @@ function Record({
             Id: tx.id && <Hash of={tx.id} whole />,
             Time: <BlockTime height={tx.height} />,
             Account: known && <AccountLink to={tx.account} />,
-            "Signed by": known && tx.route !== Route.DEPOSIT && tx.route !== Route.OPERATOR && `key ${tx.key}, at sequence number ${tx.sequence}`,
+            "Signed by":
+              known &&
+              tx.route !== Route.DEPOSIT &&
+              tx.route !== Route.OPERATOR &&
+              `key ${tx.key}, at sequence number ${tx.sequence}`,
             Route: spaced(Route[tx.route]),
             Batch: <BatchLink to={tx.batch} />,
           }}
