@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -96,7 +97,13 @@ func (v *verifier) download(ctx context.Context, after uint64) (Start, error) {
 		cancel() // or closing would first read the rest of a snapshot that was refused
 		_ = stream.Close()
 	}()
-	r := bufio.NewReaderSize(&snapshotReader{stream: stream, heard: func() { silence.Reset(snapshotSilence) }}, SnapshotPieceBytes)
+	heard := func() { silence.Reset(snapshotSilence) }
+	return v.read(ctx, &snapshotReader{stream: stream, heard: heard}, after, math.MaxUint64, heard)
+}
+
+// read takes a snapshot from a later block than after, which a block up to through shows to be final. It calls checked once the ledger has been asked.
+func (v *verifier) read(ctx context.Context, snapshot io.Reader, after, through uint64, checked func()) (Start, error) {
+	r := bufio.NewReaderSize(snapshot, SnapshotPieceBytes)
 	var vouchers []Voucher
 	line, err := r.ReadSlice('\n')
 	if err == nil {
@@ -105,6 +112,7 @@ func (v *verifier) download(ctx context.Context, after uint64) (Start, error) {
 	if err != nil {
 		return Start{}, fmt.Errorf("reading the snapshot: %w", err)
 	}
+	vouchers = slices.DeleteFunc(vouchers, func(v Voucher) bool { return v.Height >= through })
 	start := Start{Source: v.address}
 	start.Cells, _, err = replay.ReadExport(r, v.genesis.ID(), func(at replay.Checkpoint) (err error) {
 		if at.Height <= after {
@@ -112,7 +120,7 @@ func (v *verifier) download(ctx context.Context, after uint64) (Start, error) {
 		}
 		start.Batch, start.Root = at.Batch, at.Root
 		start.Ledger, err = v.check(ctx, at, vouchers)
-		silence.Reset(snapshotSilence)
+		checked()
 		return err
 	})
 	return start, err

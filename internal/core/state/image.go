@@ -20,20 +20,26 @@ var ErrImage = errors.New("malformed state image")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Image is a copy of a store's cells and hashes. Each chunk has its own checksum, so
-// any core can load any of them, and those that a store has already need not be read.
+// Image is a store's cells and hashes, ready to be written. Each chunk has its own checksum,
+// so any core can load any of them, and those that a store has already need not be read.
 //
-//	image   u32 chunks | an [imageEntry] for each, rising | CRC-32C of both | the chunks
+//	image   the chunks, rising | an [imageEntry] for each | u32 their count | CRC-32C of those two
 //	chunk   for each page that holds anything: the page as in a snapshot | its hashes
 type Image struct {
-	table  []imageEntry
-	chunks [][]byte
+	store  *Store
+	chunks []*chunk
+	copies []packedChunk // in place of those, once it is detached
 }
 
 type imageEntry struct {
 	First      Index
 	Top        merkle.Hash
 	Bytes, Sum uint32
+}
+
+type packedChunk struct {
+	imageEntry
+	data []byte
 }
 
 const (
@@ -45,19 +51,37 @@ func (t *pageTree) bytes() []byte { return (*[treeBytes]byte)(unsafe.Pointer(t))
 
 var chunkBuffers = sync.Pool{New: func() any { return new([maxImageChunkBytes]byte) }}
 
-// Image copies the store, on all cores. It counts as a read.
+// Image counts as a read, which lasts until the image has been detached or drained.
 func (s *Store) Image() *Image {
 	s.Root()
-	chunks := slices.DeleteFunc(s.sortedChunks(), func(c *chunk) bool { return c.top() == empty[chunkLevel] })
-	m := &Image{make([]imageEntry, len(chunks)), make([][]byte, len(chunks))}
-	s.spread(len(chunks), func(i int) {
+	return &Image{store: s, chunks: slices.DeleteFunc(s.sortedChunks(), func(c *chunk) bool { return c.top() == empty[chunkLevel] })}
+}
+
+// Detach copies the store, on all cores, and returns m.
+func (m *Image) Detach() *Image {
+	m.copies = make([]packedChunk, len(m.chunks))
+	m.store.spread(len(m.chunks), func(i int) {
 		buffer := chunkBuffers.Get().(*[maxImageChunkBytes]byte)
 		defer chunkBuffers.Put(buffer)
-		packed := buffer[:chunks[i].pack(buffer[:])]
-		m.table[i] = imageEntry{chunks[i].first, chunks[i].top(), uint32(len(packed)), crc32.Checksum(packed, castagnoli)}
-		m.chunks[i] = slices.Clone(packed)
+		packed := m.chunks[i].pack(buffer[:])
+		m.copies[i] = packedChunk{packed.imageEntry, slices.Clone(packed.data)}
 	})
+	m.store, m.chunks = nil, nil
 	return m
+}
+
+// drain frees each chunk's copy once it has been used.
+func (m *Image) drain(use func(packedChunk) error) (err error) {
+	buffer := chunkBuffers.Get().(*[maxImageChunkBytes]byte)
+	defer chunkBuffers.Put(buffer)
+	for i := 0; i < len(m.chunks) && err == nil; i++ {
+		err = use(m.chunks[i].pack(buffer[:]))
+	}
+	for i := 0; i < len(m.copies) && err == nil; i++ {
+		err = use(m.copies[i])
+		m.copies[i].data = nil
+	}
+	return err
 }
 
 // top is the chunk's hash as of the last Root.
@@ -68,7 +92,8 @@ func (c *chunk) top() merkle.Hash {
 	return c.nodes[1]
 }
 
-func (c *chunk) pack(out []byte) (size int) {
+func (c *chunk) pack(out []byte) packedChunk {
+	size := 0
 	for p, tree := range &c.trees {
 		if tree != nil {
 			binary.LittleEndian.PutUint64(out[size:], uint64(c.first)+uint64(p)<<pageLevel)
@@ -76,43 +101,38 @@ func (c *chunk) pack(out []byte) (size int) {
 			size += copy(out[size:], tree.bytes())
 		}
 	}
-	return size
+	return packedChunk{imageEntry{c.first, c.top(), uint32(size), crc32.Checksum(out[:size], castagnoli)}, out[:size]}
 }
 
-func (m *Image) head() []byte {
-	head, _ := binary.Append(binary.LittleEndian.AppendUint32(nil, uint32(len(m.table))), binary.LittleEndian, m.table) // its size is fixed
-	return binary.LittleEndian.AppendUint32(head, crc32.Checksum(head, castagnoli))
-}
-
-// Bytes returns about the image's size.
-func (m *Image) Bytes() (size int64) {
-	for _, entry := range m.table {
-		size += int64(entry.Bytes)
-	}
-	return size
-}
-
-// Drain writes the image, and frees its memory as it goes. It cannot be used again.
+// Drain writes the image, which cannot be used again.
 func (m *Image) Drain(w io.Writer) error {
-	_, err := w.Write(m.head())
-	for i := 0; i < len(m.chunks) && err == nil; i++ {
-		_, err = w.Write(m.chunks[i])
-		m.chunks[i] = nil
+	var table []imageEntry
+	err := m.drain(func(c packedChunk) error {
+		table = append(table, c.imageEntry)
+		_, err := w.Write(c.data)
+		return err
+	})
+	if err != nil {
+		return err
 	}
+	tail, _ := binary.Append(nil, binary.LittleEndian, table) // its size is fixed
+	tail = binary.LittleEndian.AppendUint32(tail, uint32(len(table)))
+	_, err = w.Write(binary.LittleEndian.AppendUint32(tail, crc32.Checksum(tail, castagnoli)))
 	return err
 }
 
 // DrainSnapshot is [Image.Drain], but writes what [Store.WriteSnapshot] would have.
 func (m *Image) DrainSnapshot(w io.Writer) error {
-	for i, rest := range m.chunks {
-		m.chunks[i] = nil
-		for len(rest) > 0 {
+	err := m.drain(func(c packedChunk) (err error) {
+		for rest := c.data; len(rest) > 0 && err == nil; {
 			size := packedPageBytes(rest)
-			if _, err := w.Write(rest[:size]); err != nil {
-				return err
-			}
+			_, err = w.Write(rest[:size])
 			rest = rest[size+treeBytes:]
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return New().WriteSnapshot(w)
 }
@@ -130,11 +150,12 @@ func packedPageBytes(packed []byte) int {
 // cell, so the image must be the caller's own. After an error the store is good only for another load.
 // It must have no lanes.
 func (s *Store) LoadImage(image *io.SectionReader) error {
-	table, start, err := readImageTable(image)
+	table, err := readImageTable(image)
 	if err != nil {
 		return err
 	}
 	entries, offsets := make(map[Index]imageEntry, len(table)), make(map[Index]int64, len(table))
+	var start int64
 	for _, entry := range table {
 		entries[entry.First], offsets[entry.First] = entry, start
 		start += int64(entry.Bytes)
@@ -160,31 +181,32 @@ func (s *Store) LoadImage(image *io.SectionReader) error {
 	return cmp.Or(errs...)
 }
 
-// readImageTable also returns where the chunks start.
-func readImageTable(image *io.SectionReader) ([]imageEntry, int64, error) {
-	var count [4]byte
-	if _, err := image.ReadAt(count[:], 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, 0, err
+func readImageTable(image *io.SectionReader) ([]imageEntry, error) {
+	var last [8]byte
+	if image.Size() < int64(len(last)) {
+		return nil, fmt.Errorf("%w: it is cut short", ErrImage)
+	} else if _, err := image.ReadAt(last[:], image.Size()-int64(len(last))); err != nil {
+		return nil, err
 	}
-	chunks := int64(binary.LittleEndian.Uint32(count[:]))
-	size := 4 + chunks*int64(binary.Size(imageEntry{})) + 4
+	chunks := int64(binary.LittleEndian.Uint32(last[:]))
+	size := chunks*int64(binary.Size(imageEntry{})) + int64(len(last))
 	if size+chunks*int64(treeBytes) > image.Size() {
-		return nil, 0, fmt.Errorf("%w: it is too short for its table", ErrImage)
+		return nil, fmt.Errorf("%w: it is too short for its table", ErrImage)
 	}
-	head, table := make([]byte, size), make([]imageEntry, chunks)
-	if _, err := image.ReadAt(head, 0); err != nil {
-		return nil, 0, err
+	tail, table := make([]byte, size), make([]imageEntry, chunks)
+	if _, err := image.ReadAt(tail, image.Size()-size); err != nil {
+		return nil, err
 	}
-	_, _ = binary.Decode(head[4:], binary.LittleEndian, table) // it has the size
-	sound, next, end := binary.LittleEndian.Uint32(head[size-4:]) == crc32.Checksum(head[:size-4], castagnoli), Index(0), size
+	_, _ = binary.Decode(tail, binary.LittleEndian, table) // it has the size
+	sound, next := binary.LittleEndian.Uint32(last[4:]) == crc32.Checksum(tail[:size-4], castagnoli), Index(0)
 	for _, entry := range table {
 		sound = sound && entry.First >= next && entry.First < Cells && entry.First%chunkCells == 0 && int(entry.Bytes) <= maxImageChunkBytes
-		next, end = entry.First+chunkCells, end+int64(entry.Bytes)
+		next, size = entry.First+chunkCells, size+int64(entry.Bytes)
 	}
-	if !sound || end != image.Size() {
-		return nil, 0, fmt.Errorf("%w: its table does not fit it", ErrImage)
+	if !sound || size != image.Size() {
+		return nil, fmt.Errorf("%w: its table does not fit it", ErrImage)
 	}
-	return table, size, nil
+	return table, nil
 }
 
 func (c *chunk) load(from io.ReaderAt, entry imageEntry, large bool) error {

@@ -53,11 +53,13 @@ func TestALoadReadsOnlyTheChunksThatDiffer(t *testing.T) {
 	require.Equal(t, EmptyRoot(), twin.CopyCells().Root())
 }
 
-func TestAnImageGivesTheStoresSnapshot(t *testing.T) {
-	_, s, _ := filled(3, 500)
+func TestADetachedImageGivesTheSnapshotOfItsMoment(t *testing.T) {
+	rng, s, m := filled(3, 500)
+	want, image := snapshotOf(t, s), s.Image().Detach()
+	scribble(rng, s, m, 100)
 	var out bytes.Buffer
-	require.NoError(t, s.Image().DrainSnapshot(&out))
-	require.Equal(t, snapshotOf(t, s), out.Bytes())
+	require.NoError(t, image.DrainSnapshot(&out))
+	require.Equal(t, want, out.Bytes())
 }
 
 func TestADamagedImageIsRefusedAndASoundOneThenLoads(t *testing.T) {

@@ -175,9 +175,18 @@ func (e *Engine) Apply(b *Block, recorder *exchange.Recorder, publish func()) er
 // Seal ends the open batch, whose number is given, and returns its root.
 func (e *Engine) Seal(number uint64) (merkle.Hash, error) { return e.seal(number, false) }
 
-// SealInside is [Engine.Seal] for a batch that does not end a period, and so will
-// not be given to Finalize. A watcher then keeps no way to the state after it.
+// SealInside is [Engine.Seal] for a batch whose period goes on. Unless [Engine.EndPeriod] names it
+// before the next is sealed, it will not be given to Finalize, so a watcher keeps no way to its state.
 func (e *Engine) SealInside(number uint64) (merkle.Hash, error) { return e.seal(number, true) }
+
+// EndPeriod says that a sealed batch is the last of its period.
+func (e *Engine) EndPeriod(number uint64) {
+	e.catalog.with(func() {
+		if b := e.catalog.find(number); b != nil {
+			b.inside = false
+		}
+	})
+}
 
 func (e *Engine) seal(number uint64, inside bool) (merkle.Hash, error) {
 	f := e.open

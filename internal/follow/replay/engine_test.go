@@ -36,7 +36,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -142,7 +142,7 @@ func (s *story) play(t *testing.T, e *Engine, first, last uint64, save bool) {
 	}
 }
 
-func eventually(t *testing.T, what string, done func() bool) {
+func eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -332,7 +332,7 @@ func (d directory) write(t *testing.T) string {
 }
 
 // settle waits until all that the engine has queued has been written.
-func settle(t *testing.T, e *Engine) {
+func settle(t testing.TB, e *Engine) {
 	eventually(t, "the image", func() bool { return !e.imaging.Load() })
 	for _, s := range []*scribe{e.scribe, e.answers.scribe} {
 		written := make(chan struct{})

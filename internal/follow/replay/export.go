@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -49,22 +50,38 @@ const (
 	exportBufferBytes = 256 << 10
 )
 
+// ErrNoMemory means that an export could cost the node its life, or a duel.
+var ErrNoMemory = errors.New("this node has no memory to spare for a copy of its final state")
+
 var exportName = [12]byte([]byte("qs-snapshot\x00"))
 
 // Export writes the final state and its checkpoint, for [ReadExport]. A slow
 // writer holds up nothing else.
 func (e *Engine) Export(w io.Writer) error {
+	export, err := e.CopyFinal()
+	if err != nil {
+		return err
+	}
+	return export(w)
+}
+
+// CopyFinal is [Engine.Export] in two steps. What it returns can be called once.
+func (e *Engine) CopyFinal() (export func(io.Writer) error, _ error) {
+	if !e.mayCopyState() {
+		return nil, ErrNoMemory
+	}
 	var at Checkpoint
 	var cells *state.Image
 	var lostBlob error
 	var size sizeProof
 	err := e.ReadFinal(func(c Checkpoint, s *state.Store) {
-		at, cells, lostBlob = c, s.Image(), e.final.lostBlob
+		at, cells, lostBlob = c, s.Image().Detach(), e.final.lostBlob
 		size = sizeProof{*s.Get(exchange.CountersCell), [state.Depth]merkle.Hash(s.Prove(exchange.CountersCell))}
 	})
-	if err := cmp.Or(err, lostBlob); err != nil {
-		return err
-	}
+	return func(w io.Writer) error { return e.writeExport(w, at, size, cells) }, cmp.Or(err, lostBlob)
+}
+
+func (e *Engine) writeExport(w io.Writer, at Checkpoint, size sizeProof, cells *state.Image) error {
 	buffered, sum := bufio.NewWriterSize(w, exportBufferBytes), crc32.NewIEEE()
 	header := exportHeader{exportName, exportVersion, e.disk.Chain, at.Batch, at.Height, uint64(len(at.Blob)), at.Root}
 	if err := put(io.MultiWriter(buffered, sum), header, at.Blob); err != nil {

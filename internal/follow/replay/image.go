@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -37,18 +38,39 @@ func (e *Engine) imageIsDue(number uint64) (due bool) {
 	return due
 }
 
-// takeImage copies the state at the end of a batch, unless the last such copy is still being written.
+// takeImage is given the state at the end of a batch, and does nothing while the last image is
+// still being written. It waits for the disk only if there is no memory for a copy.
 func (e *Engine) takeImage(number uint64, store *state.Store) {
-	if e.imaging.CompareAndSwap(false, true) {
-		e.images <- takenImage{number, store.Image()}
+	if !e.imaging.CompareAndSwap(false, true) {
+		return
+	}
+	if e.mayCopyState() {
+		e.images <- takenImage{number, store.Image().Detach()}
+	} else if err := e.writeImage(takenImage{number, store.Image()}); err != nil {
+		e.stop(err)
 	}
 }
 
+// mayCopyState reports whether one more copy would leave the memory for a first probe, and half as much again.
+func (e *Engine) mayCopyState() bool {
+	halves := uint64(3)
+	if !e.disk.Watcher && e.probeCount() == 0 {
+		halves += 2
+	}
+	spare, unknown := e.disk.Spare()
+	return unknown != nil || spare >= halves*uint64(e.DuelBytes())/2
+}
+
 func (e *Engine) writeImage(m takenImage) error {
-	if err := e.disk.imageFile(m.batch).writeWith(m.Drain); err != nil {
+	f := e.disk.imageFile(m.batch)
+	if err := f.writeWith(m.Drain); err != nil {
 		return err
 	}
-	e.catalog.addImage(image{m.batch, m.Bytes()})
+	info, err := os.Stat(f.path)
+	if err != nil {
+		return err
+	}
+	e.catalog.addImage(image{m.batch, info.Size()})
 	e.imaging.Store(false)
 	signal(e.final.wake)
 	return nil

@@ -156,3 +156,13 @@ func TestDuelsGoOnThoughNoAnswerCanBeSaved(t *testing.T) {
 		settle(t, e)
 	}
 }
+
+func TestWithNoMemoryToSpareImagesAreStillWrittenAndExportsAreRefused(t *testing.T) {
+	s, cfg := shared(), small(t.TempDir())
+	cfg.Spare = func() (uint64, error) { return 0, nil }
+	e := s.create(t, cfg)
+	s.play(t, e, 1, 6, false)
+	require.Equal(t, []uint64{0, 3, 6}, batchesWith(cfg.Dir, ".image"))
+	check(t, s.dispute(e, 4))
+	require.ErrorIs(t, second(e.CopyFinal()), ErrNoMemory)
+}

@@ -3,128 +3,221 @@ package replay
 import (
 	"context"
 	"flag"
+	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/core/state"
+	attacks "github.com/tidewell/quayside/internal/lab/hostile"
 	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/sys/gctune"
 )
 
-// The defaults are a full window at 40,000 transactions a second, under the largest attack that the game hears.
+// The defaults are a full window at 40,000 transactions a second, and 200 liars.
 var (
 	fullAccounts = flag.Int("accounts", 3_000_000, "for BenchmarkFullWindow")
 	fullBatches  = flag.Uint64("batches", 20, "for BenchmarkFullWindow")
-	fullBlockTxs = flag.Int("block-txs", 80_000, "for BenchmarkFullWindow")
-	fullDuels    = flag.Int("duels", 511, "for BenchmarkFullWindow")
+	fullBlocks   = flag.Uint64("batch-blocks", 15, "for BenchmarkFullWindow")
+	fullBlockTxs = flag.Uint64("block-txs", 80_000, "for BenchmarkFullWindow")
+	fullDuels    = flag.Int("duels", 216, "for BenchmarkFullWindow")
+	fullAttack   = flag.String("attack", "", "for BenchmarkFullWindow: fill each block as this hostile operator")
+	fullCaps     = flag.String("caps", "400k", "for BenchmarkFullWindow, with -attack")
+	fullSwell    = flag.Int("swell", 0, "for BenchmarkFullWindow, with -attack: the percentage of the state's room that is used first")
+	fullCold     = flag.Bool("cold", false, "for BenchmarkFullWindow: drop the files from the page cache before each step")
+	fullDir      = flag.String("dir", "", "for BenchmarkFullWindow: keep the window here, and use the one that is there")
 )
 
 const (
-	fullBatchBlocks = 15
-	fullShards      = 8
+	fullShards = 8
+	loneMoves  = 8
 )
 
-type fullChain struct {
-	*Engine
-	generators [fullShards]*workload.Generator
-	height     uint64
-	txs        int
-	// Each block is timed from its bytes to the end of its survey.
-	slowest, wall, cpu time.Duration
+// traffic returns what gives each block's frames. A hostile operator first prepares the opening state.
+func traffic(population *workload.Population, opening *state.Store) func() [][]byte {
+	txs := *fullBlockTxs
+	if *fullAttack != "" {
+		size := must(genesis.SizeNamed(*fullCaps)).Floor
+		operator := must(attacks.New(attacks.Config{
+			Chain: testChain, Population: population, Setup: workload.Setup(), Attack: attacks.Attack(*fullAttack), Resting: math.MaxInt, Swell: *fullSwell, ForgedEvery: 1,
+		}))
+		must(0, operator.Prepare(context.Background(), opening))
+		return func() [][]byte {
+			return operator.Next(ledger.Load{Frames: size.Frames, Signatures: size.Signatures, Work: size.Work}, size.Bytes)
+		}
+	}
+	var generators [fullShards]*workload.Generator
+	for shard := range generators {
+		generators[shard] = must(population.NewGenerator(workload.Config{Chain: testChain, Mix: workload.Exchange, Shard: shard, Shards: fullShards}))
+	}
+	return func() [][]byte {
+		frames := make([][]byte, max(1, txs/frame.MaxSignatures))
+		parallel.For(fullShards, func(shard int) {
+			for i := shard; i < len(frames); i += fullShards {
+				frames[i] = generators[shard].Frame(min(int(txs), frame.MaxSignatures))
+			}
+		})
+		return frames
+	}
 }
 
-func (c *fullChain) advance() {
-	frames := make([]frame.Placed, *fullBlockTxs/frame.MaxSignatures)
-	parallel.For(fullShards, func(shard int) {
-		for i := shard; i < len(frames); i += fullShards {
-			frames[i] = frame.Placed{First: i == 0, Height: c.height + 1, Bytes: c.generators[shard].Frame(frame.MaxSignatures)}
-		}
-	})
-	for _, f := range frames {
-		signatures, _ := frame.Cost(f.Kind, f.Bytes)
-		c.txs += int(signatures)
-	}
-	c.height++
+// stopwatch adds up the time of a step, which profiles show as a label.
+type stopwatch struct {
+	step               string
+	laps               int
+	wall, cpu, slowest time.Duration
+}
+
+func (s *stopwatch) time(work func()) *stopwatch {
 	start, cpu := time.Now(), cpuTime()
-	pprof.Do(context.Background(), pprof.Labels("stage", "replay"), func(context.Context) {
-		must(0, c.Apply(c.Prepare(c.height, frames), nil, nil))
-		if batch := c.height / fullBatchBlocks; c.height%fullBatchBlocks == 0 {
-			must(c.Seal(batch))
-			must(0, c.Checkpoint(batch, nil))
+	pprof.Do(context.Background(), pprof.Labels("step", s.step), func(context.Context) { work() })
+	s.laps, s.wall, s.cpu, s.slowest = s.laps+1, s.wall+time.Since(start), s.cpu+cpuTime()-cpu, max(s.slowest, time.Since(start))
+	return s
+}
+
+func (s *stopwatch) report(b *testing.B) {
+	b.ReportMetric(s.wall.Seconds()/float64(s.laps), "s/"+s.step)
+	b.ReportMetric(s.cpu.Seconds()/float64(s.laps), "cpu-s/"+s.step)
+	if s.laps > 1 {
+		b.ReportMetric(s.slowest.Seconds(), "s/slowest-"+s.step)
+	}
+}
+
+// fillWindow times each block from its bytes to the end of its survey.
+func fillWindow(b *testing.B, cfg Config) {
+	population, store := workload.NewPopulation(1, *fullAccounts), state.New()
+	must(exchange.Open(store, workload.Setup(), population.Opening()))
+	next := traffic(population, store)
+	e := must(Create(cfg, store, Checkpoint{Root: store.Root()}))
+	blocks, txs := &stopwatch{step: "block"}, 0
+	for height := uint64(1); height <= *fullBatches**fullBlocks; height++ {
+		var frames []frame.Placed
+		for i, data := range next() {
+			signatures, _ := frame.Cost(frame.Sequenced, data)
+			frames, txs = append(frames, frame.Placed{First: i == 0, Height: height + 1, Bytes: data}), txs+int(signatures)
 		}
-	})
-	c.mirror.surveying.Wait()
-	c.slowest, c.wall, c.cpu = max(c.slowest, time.Since(start)), c.wall+time.Since(start), c.cpu+cpuTime()-cpu
+		blocks.time(func() {
+			must(0, e.Apply(e.Prepare(height, frames), nil, nil))
+			if batch := height / *fullBlocks; height%*fullBlocks == 0 {
+				must(e.Seal(batch))
+				must(0, e.Checkpoint(batch, nil))
+			}
+			e.mirror.surveying.Wait()
+			settle(b, e)
+		})
+	}
+	must(0, e.Close())
+	blocks.report(b)
+	bytes := map[string]int64{}
+	eachFile(cfg.Dir, func(path string, size int64) { bytes[filepath.Ext(path)] += size })
+	for _, kind := range []string{".frames", ".journal", ".image"} {
+		b.ReportMetric(float64(bytes[kind])/float64(txs), "B/tx"+kind)
+	}
 }
 
 // BenchmarkFullWindow takes a few minutes and several gigabytes of disk. Run it with -benchtime 1x.
 func BenchmarkFullWindow(b *testing.B) {
-	population, store, cfg := workload.NewPopulation(1, *fullAccounts), state.New(), Config{Dir: b.TempDir(), Chain: testChain}
-	must(exchange.Open(store, workload.Setup(), population.Opening()))
-	c := &fullChain{Engine: must(Create(cfg, store, Checkpoint{Root: store.Root()}))}
-	for shard := range c.generators {
-		c.generators[shard] = must(population.NewGenerator(workload.Config{Chain: testChain, Mix: workload.Exchange, Shard: shard, Shards: fullShards}))
+	gctune.Keep(b.Context())
+	cfg := Config{Dir: *fullDir, Chain: testChain}
+	if cfg.Dir == "" {
+		cfg.Dir = b.TempDir()
 	}
-	for range *fullBatches * fullBatchBlocks {
-		c.advance()
+	if found, _ := os.ReadDir(cfg.Dir); len(found) == 0 {
+		fillWindow(b, cfg)
 	}
-	c.generators = [fullShards]*workload.Generator{}
-	b.ReportMetric(c.slowest.Seconds(), "s/slowest-block")
-	b.ReportMetric(c.wall.Seconds()/float64(c.height), "s/block")
-	b.ReportMetric(float64(c.cpu)/float64(c.txs), "cpu-ns/tx")
-	b.ReportMetric(float64(bytesOfFiles(cfg.Dir, "0*/*"))/float64(c.txs), "disk-B/tx")
-	timed := func(what string, work func()) {
-		start := time.Now()
-		pprof.Do(context.Background(), pprof.Labels("stage", what), func(context.Context) { work() })
-		b.ReportMetric(time.Since(start).Seconds(), "s/"+what)
-		b.ReportMetric(float64(liveBytes()>>20), "MiB/after-"+what)
+	must(0, os.RemoveAll(filepath.Join(cfg.Dir, "answers")))
+	cool := func() {
+		if *fullCold {
+			eachFile(cfg.Dir, func(path string, _ int64) { dropFromCache(b, path) })
+		}
 	}
-	timed("close", func() { must(0, c.Close()) })
-	timed("restart", func() { c.Engine = must(Open(cfg)) })
-	defer c.Close()
-	timed("final-state", func() { must(0, c.ReadFinal(func(Checkpoint, *state.Store) {})) })
+	step := func(name string, work func()) {
+		liveBytes()
+		cool()
+		(&stopwatch{step: name}).time(work).report(b)
+		b.ReportMetric(float64(liveBytes()>>20), "MiB/"+name)
+	}
+	var e *Engine
+	step("restart", func() {
+		e = must(Open(cfg))
+		must(0, e.ReadFinal(func(Checkpoint, *state.Store) {}))
+	})
+	defer e.Close()
+	e.Hold(true)
 
-	// The duels are each in a stretch of their own, and the batches are taken upwards, as package trace does.
-	frames, roots := map[uint64][]uint32{}, map[uint64][]merkle.Hash{}
-	timed("third-splits", func() {
-		for batch := uint64(1); batch <= *fullBatches; batch++ {
-			b, _ := c.catalog.batch(batch)
-			random, stretches := rand.New(rand.NewPCG(batch, 0)), int(b.Frames)/StretchFrames
-			for _, stretch := range random.Perm(stretches)[:min(stretches, *fullDuels/int(*fullBatches)+1)] {
-				frames[batch] = append(frames[batch], uint32(stretch*StretchFrames+1+random.IntN(StretchFrames-1)))
-			}
-			roots[batch] = must(c.FrameRoots(batch, frames[batch]))
-		}
+	random, alone := rand.New(rand.NewPCG(1, 0)), &stopwatch{step: "lone-move"}
+	for _, n := range random.Perm(loneMoves) {
+		p := e.duels(random, 1+uint64(n)**fullBatches/loneMoves, 1)[0]
+		cool()
+		alone.time(func() { must(e.FrameRoots(p.batch, p.frames)) })
+	}
+	alone.report(b)
+
+	var passes []pass
+	for batch := range int(*fullBatches) {
+		duelsThrough := func(batches int) int { return *fullDuels * batches / int(*fullBatches) }
+		passes = append(passes, e.duels(random, uint64(batch+1), duelsThrough(batch+1)-duelsThrough(batch))...)
+	}
+	step("third-splits", func() {
+		parallel.ForOn(e.Probes(), len(passes), func(i int) { must(e.FrameRoots(passes[i].batch, passes[i].frames)) })
 	})
-	timed("witnesses", func() {
-		for batch := uint64(1); batch <= *fullBatches; batch++ {
-			for i, w := range must(c.Witnesses(batch, frames[batch])) {
-				after, _ := c.KnownRoot(batch, frames[batch][i]+1)
-				if w.State.Root() != roots[batch][i] || i%16 == 0 && runOn(w, true) != after {
-					b.Errorf("the witness of batch %d, frame %d is wrong", batch, frames[batch][i])
-				}
+	firsts := make([]Witness, min(len(passes), 16))
+	step("witnesses", func() {
+		parallel.ForOn(e.Probes(), len(passes), func(i int) {
+			if found := must(e.Witnesses(passes[i].batch, passes[i].frames)); i < len(firsts) {
+				firsts[i] = found[0]
 			}
-		}
+		})
 	})
-	timed("one-witness", func() { must(c.Witnesses(1+*fullBatches/2, []uint32{1})) })
+	for i, w := range firsts {
+		after, _ := e.KnownRoot(passes[i].batch, passes[i].frames[0]+1)
+		skipped := Witness{State: w.State.Clone(), Frame: w.Frame}
+		if runOn(w, true) != after && runOn(skipped, false) != after {
+			b.Errorf("the witness of batch %d, frame %d is wrong", passes[i].batch, passes[i].frames[0])
+		}
+	}
 }
 
-func bytesOfFiles(dir, pattern string) (size int64) {
-	for _, name := range must(filepath.Glob(filepath.Join(dir, pattern))) {
-		if info, err := os.Stat(name); err == nil {
-			size += info.Size()
-		}
+// pass is some rising frames of a batch, as many as package trace asks for at once.
+type pass struct {
+	batch  uint64
+	frames []uint32
+}
+
+// duels puts each in a stretch of its own.
+func (e *Engine) duels(random *rand.Rand, batch uint64, count int) (passes []pass) {
+	all, _, _ := e.End(batch)
+	var frames []uint32
+	stretches := max(1, int(all)/StretchFrames)
+	for _, stretch := range random.Perm(stretches)[:min(stretches, count)] {
+		frames = append(frames, uint32(stretch*StretchFrames)+1+random.Uint32N(min(all, StretchFrames)-1))
 	}
-	return size
+	slices.Sort(frames)
+	for some := range slices.Chunk(frames, 32) {
+		passes = append(passes, pass{batch, some})
+	}
+	return passes
+}
+
+func eachFile(dir string, use func(path string, size int64)) {
+	must(0, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			use(path, info.Size())
+		}
+		return nil
+	}))
 }
 
 func liveBytes() uint64 {

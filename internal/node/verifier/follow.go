@@ -85,6 +85,7 @@ type block struct {
 	facts
 	received   time.Time
 	seals      bool
+	ended      uint64 // the last batch whose period has
 	decided    []*disputelog.Story
 	checkpoint *checkpoint // if one is due after it
 
@@ -107,8 +108,9 @@ type follower struct {
 func (n *node) follow(ctx context.Context, opened func()) error {
 	f := &follower{node: n, opened: opened}
 	err := follow.Run(ctx, follow.Config{
-		Genesis: n.genesis, Data: n.lookout, Sources: follow.Verifiers(n.genesis, n.up, n.cfg.Snapshot), Machine: f,
-		Saves: follow.Saves{AtSeals: true, Blocks: quietBlocks}, Log: n.log, Applying: &n.applying,
+		Genesis: n.genesis, Data: n.lookout, Machine: f,
+		Sources: append(n.lookout.Keepsakes(n.genesis), follow.Verifiers(n.genesis, n.up, n.cfg.Snapshot)...),
+		Saves:   follow.Saves{AtSeals: true, Blocks: quietBlocks}, Log: n.log, Applying: &n.applying,
 		SourcePatience: n.sourcePatience,
 	})
 	n.stop(err) // which ends the challenger's tasks
@@ -203,7 +205,7 @@ func newBlock(followed *follow.Block) *block {
 	for _, placed := range effects.Frames {
 		summary.FrameBytes += uint64(len(placed.Bytes))
 	}
-	b := &block{facts: after, received: time.Now(), seals: effects.Sealed != nil}
+	b := &block{facts: after, received: time.Now(), seals: effects.Sealed != nil, ended: followed.State.Game().Sealed()}
 	b.Block = history.Block{Summary: summary, Batch: after.sealed + 1, Frames: effects.Frames}
 	if effects.SigningID != followed.State.ID() {
 		b.SigningID = new(effects.SigningID)

@@ -96,7 +96,11 @@ func (n *node) apply(b *block) error {
 	b.prepared = nil
 	b.Summary.ReplayMs, b.Summary.LagBlocks = uint32(time.Since(b.received).Milliseconds()), n.contact.freshness(b.Height).BlocksBehind
 	if b.seals {
-		root, err := n.engine.Seal(b.sealed)
+		seal := n.engine.Seal
+		if b.ended < b.sealed {
+			seal = n.engine.SealInside
+		}
+		root, err := seal(b.sealed)
 		if err != nil {
 			return err
 		}
@@ -104,6 +108,7 @@ func (n *node) apply(b *block) error {
 		n.head.set(new(h))
 		n.log.Debug("checked a batch", "batch", b.sealed, "root", root)
 	}
+	n.engine.EndPeriod(b.ended)
 	n.engine.Finalize(b.final.Batch)
 	if b.checkpoint != nil {
 		b.checkpoint.Truth, b.checkpoint.Agreed = h.truth, h.agreed

@@ -202,6 +202,7 @@ func (n *node) run(parent context.Context) (err error) {
 		start(n.syncHistory)
 		start(n.save)
 		start(n.refill)
+		start(n.makeKeepsakes)
 		start(n.watchEngine)
 		start(n.reportAlerts)
 		if n.key != nil {

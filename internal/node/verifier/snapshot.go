@@ -3,6 +3,8 @@ package verifier
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/follow/replay"
 )
 
 const (
@@ -49,11 +52,22 @@ func (s *service) DownloadSnapshot(ctx context.Context, _ *api.DownloadSnapshotR
 		return refuse(connect.CodeResourceExhausted, "this node has no time for another snapshot yet: %v", err)
 	}
 	s.pause("export", 0)
-	w := snapshotWriter{stream, func() { s.readAfterMoves(ctx) }}
-	if err := json.NewEncoder(w).Encode(s.ledger.get().vouchers); err != nil {
+	err = s.writeSnapshot(snapshotWriter{stream, func() { s.readAfterMoves(ctx) }})
+	if errors.Is(err, replay.ErrNoMemory) {
+		return refuse(connect.CodeResourceExhausted, "%v; ask another verifier", err)
+	}
+	return err
+}
+
+func (n *node) writeSnapshot(w io.Writer) error {
+	export, err := n.engine.CopyFinal()
+	if err != nil {
 		return err
 	}
-	return s.engine.Export(w)
+	if err := json.NewEncoder(w).Encode(n.ledger.get().vouchers); err != nil {
+		return err
+	}
+	return export(w)
 }
 
 type snapshotWriter struct {
