@@ -165,7 +165,7 @@ export class Reader {
    */
   async blockIn(milliseconds: number, options?: CallOptions): Promise<bigint> {
     const { blockTimeMs } = this.chain;
-    const blocks = whole("milliseconds", milliseconds) / BigInt(blockTimeMs);
+    const blocks = whole("milliseconds", milliseconds) / blockTimeMs;
     if (blocks < MIN_LIFE_BLOCKS) {
       throw new InputError(
         `${milliseconds} ms is too short for an order to be posted and rest; the least is ${MIN_LIFE_BLOCKS * Number(blockTimeMs)}`,
