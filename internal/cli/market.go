@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/ops/founding"
 	"github.com/tidewell/quayside/internal/user/amount"
 )
@@ -135,8 +135,8 @@ func (r *feeRate) UnmarshalText(text []byte) error {
 	percent := amount.Unit(4)
 	number, signed := strings.CutSuffix(string(text), "%")
 	rate, err := (&amount.Notation{Mark: amount.Point}).Parse(strings.TrimSpace(number), percent)
-	if err != nil || rate > genesis.MaxFeeRate || !signed && rate != 0 {
-		return fmt.Errorf("%q is not a rate such as 0.05%%, with up to four decimals and at most %s%%", text, percent.Format(genesis.MaxFeeRate))
+	if err != nil || rate > frame.MaxFeeRate || !signed && rate != 0 {
+		return fmt.Errorf("%q is not a rate such as 0.05%%, with up to four decimals and at most %s%%", text, percent.Format(frame.MaxFeeRate))
 	}
 	*r = feeRate(rate)
 	return nil

@@ -1,7 +1,6 @@
 package exchange_test
 
 import (
-	"encoding/binary"
 	"math"
 	"testing"
 
@@ -15,10 +14,7 @@ const tidewell = 0
 
 // setFees sets market 0's rates.
 func (x *venue) setFees(maker, taker uint16) {
-	const market, rates = 256, 28
-	cell := *x.host.State.Get(market)
-	binary.LittleEndian.PutUint32(cell[rates:], uint32(taker)<<16|uint32(maker))
-	x.host.Store(market, (*[64]byte)(&cell))
+	require.Equal(x.t, exchange.OK, x.list(frame.ListingItem{Action: frame.SetFees, MakerFee: maker, TakerFee: taker}))
 }
 
 func TestEachSidePaysItsRateRoundedUp(t *testing.T) {

@@ -65,6 +65,8 @@ const (
 	OverPosition       = events.OverPosition
 	OverBudget         = events.OverBudget
 	SwitchTripped      = events.SwitchTripped
+	MarketHalted       = events.MarketHalted
+	MarketClosed       = events.MarketClosed
 	Outcomes           = events.Outcomes
 	Executed           = events.Executed
 	SequenceUsed       = events.SequenceUsed
@@ -87,6 +89,7 @@ const (
 	ByExpiry           = events.ByExpiry
 	BySwitch           = events.BySwitch
 	ByTradingFee       = events.ByTradingFee
+	ByClosing          = events.ByClosing
 	Credited           = events.Credited
 	Debited            = events.Debited
 	Filled             = events.Filled
@@ -158,6 +161,7 @@ const (
 	FeeAsset            = rules.FeeAsset
 	CountersCell        = rules.CountersCell
 	HeadBits            = rules.HeadBits
+	ProvedHoldings      = rules.ProvedHoldings
 	ReferenceDays       = rules.ReferenceDays
 	BaseWork            = rules.BaseWork
 	TransferWork        = rules.TransferWork
@@ -180,6 +184,7 @@ const (
 // From package rules.
 var (
 	VerifyAccount = rules.VerifyAccount
+	VerifyListed  = rules.VerifyListed
 	ErrBadProof   = rules.ErrBadProof
 	NameOf        = rules.NameOf
 	MostKeys      = rules.MostKeys

@@ -25,7 +25,7 @@ func (s Side) String() string { return name(s, "buy", "sell") }
 
 func (t TimeInForce) String() string { return name(t, "gtc", "ioc", "post_only", "fok") }
 
-func (k Kind) String() string { return name(k, "sequenced", "deposit", "forced") }
+func (k Kind) String() string { return name(k, "sequenced", "deposit", "forced", "upgrade", "listing") }
 
 func (f flaw) String() string {
 	return name(f, "no flaw",

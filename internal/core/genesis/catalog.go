@@ -39,9 +39,6 @@ func (c Catalog) Check() error {
 	return errors.Join(p[:min(len(p), 1)]...)
 }
 
-// MaxFeeRate is in millionths.
-const MaxFeeRate = 10_000
-
 // Listing is one change that the admin makes. Fields that its Action does not use are ignored.
 type Listing struct {
 	Action frame.ListingAction
@@ -141,7 +138,7 @@ func (d *Draft) check(l *Listing) error {
 	default:
 		m := d.Markets[l.Number]
 		p.need(m.Status != frame.Closed || l.Action == frame.CloseMarket, "market %q is closed, and never opens again", m.Name)
-		p.need(max(l.MakerFee, l.TakerFee) <= MaxFeeRate, "a fee may be at most %d millionths", MaxFeeRate)
+		p.need(max(l.MakerFee, l.TakerFee) <= frame.MaxFeeRate, "a fee may be at most %d millionths", frame.MaxFeeRate)
 	}
 	return errors.Join(p...)
 }

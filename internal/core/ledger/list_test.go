@@ -86,7 +86,7 @@ func TestTheCatalogRefusesWhatCouldMislead(t *testing.T) {
 		newAsset(2, "NEW"), newAsset(4, "NEW"), unissued,
 		newMarket(2, "teu/usd", teu), newMarket(2, "NEW", usd), newMarket(2, "NEW", 3), newMarket(1, "NEW", teu),
 		{Action: frame.ReopenMarket, Number: 1}, {Action: frame.HaltMarket, Number: 1}, {Action: frame.HaltMarket, Number: 2},
-		{Action: frame.SetFees, TakerFee: genesis.MaxFeeRate + 1}, {Action: 7},
+		{Action: frame.SetFees, TakerFee: frame.MaxFeeRate + 1}, {Action: 7},
 	} {
 		w.refuses(ErrListing, w.listing(genesis.Listing{Action: frame.HaltMarket}, bad))
 	}

@@ -146,8 +146,7 @@ func (x *venue) underWay(account uint64) { x.put(state.At(13, account/4), int(ac
 
 // chargeFees gives the deep market the highest rates.
 func (x *venue) chargeFees() {
-	const markets, rates = 256, 28
-	x.put(markets+deepMarket, rates, frame.MaxFeeRate<<16|frame.MaxFeeRate)
+	x.host.Apply(listing(frame.ListingItem{Action: frame.SetFees, Number: deepMarket, MakerFee: frame.MaxFeeRate, TakerFee: frame.MaxFeeRate}), true)
 }
 
 // heavyDealing is heavyFrames for what edition 2 adds.

@@ -54,10 +54,16 @@ func modelOf(setup exchange.Setup, opening *state.Store) *model.Exchange {
 func runModel(m *model.Exchange, p frame.Placed, verdict exchange.Verdict) (outcomes []string) {
 	var f model.Frame
 	switch p.Kind {
+	case frame.Listing:
+		if outcome := m.List(p.Bytes); outcome != "" {
+			return []string{outcome}
+		}
+		return nil
 	case frame.Upgrade:
 		m.Upgrade(p.Bytes)
 	case frame.Deposit:
-		if deposit, ok := model.DecodeDeposit(p.Bytes); ok && deposit.Asset < testAssets && deposit.Amount > 0 {
+		assets, _ := m.Counts()
+		if deposit, ok := model.DecodeDeposit(p.Bytes); ok && int(deposit.Asset) < assets && deposit.Amount > 0 {
 			return []string{m.Credit(deposit)}
 		}
 	case frame.Forced:
@@ -158,7 +164,7 @@ func TestGuestNativeAndModelAgreeOnEveryEdition(t *testing.T) {
 			outcomes[outcome]++
 		}
 	}
-	for _, outcome := range deal(t, 0, 1200).Outcomes {
+	for _, outcome := range slices.Concat(deal(t, 0, 1200).Outcomes, dealListed(t, 1, 500).Outcomes) {
 		outcomes[outcome]++
 	}
 	t.Log(outcomes)

@@ -36,7 +36,7 @@ func sell(id uint32, price uint64) frame.Op {
 const dear = 1<<32 - 1 // no test's buy reaches it
 
 // bury makes the path to an account's order 0 as long as any can be, with orders that never
-// trade. Three are of accounts that share its root, which only a chain of 17 million has.
+// trade. Four are of accounts that share its root.
 func (x *venue) bury(account uint64) {
 	if exchange.NewView(x.host.State).SharesBooks() {
 		x.buryInSharedBooks(account)
@@ -46,8 +46,10 @@ func (x *venue) bury(account uint64) {
 }
 
 func (x *venue) buryInOwnBooks(account uint64) {
-	x.putCounters(exchange.MaxAccounts)
-	for _, distance := range []uint64{1 << 18, 1 << 20, 1 << 24} {
+	x.putCounters(1 << 29)
+	for _, distance := range []uint64{1 << 18, 1 << 20, 1 << 24, 1 << 28} {
+		const newestKey = 8
+		x.put(state.At(2, account+distance), newestKey, 1)
 		x.forced(account, []frame.Op{
 			{Kind: frame.Transfer, Account: account + distance, Asset: 6, Amount: 1},
 			{Kind: frame.Transfer, Account: account + distance, Amount: testCrowdFee},
@@ -59,6 +61,10 @@ func (x *venue) buryInOwnBooks(account uint64) {
 	var ops []frame.Op
 	for digit := range 8 {
 		ops = append(ops, sell(15<<(4*digit), dear))
+	}
+	for _, market := range []uint16{14, 15 << 4, 15 << 8} { // listed markets share their tries
+		ops = append(ops, sell(0, dear))
+		ops[len(ops)-1].Market = market
 	}
 	x.forced(account, ops)
 }

@@ -145,6 +145,10 @@ func (c *hostileChain) post(p frame.Placed) (exchange.Verdict, []exchange.Outcom
 	did, authentic := &block.did, c.authentic(p)
 	outcomes, events := len(did.Outcomes), len(did.Events)
 	c.host.Apply(p, authentic)
+	if p.Kind == frame.Listing {
+		c.setup.Assets, c.setup.Markets = c.Setup().Assets, c.Setup().Markets
+		c.escrow = append(c.escrow, 0)[:c.setup.Assets]
+	}
 	result, work := did.Frames[len(block.frames)], uint32(0)
 	for _, tx := range did.TxsOf(result) {
 		work += tx.Work
@@ -177,6 +181,10 @@ func (c *hostileChain) compareWithModel(p frame.Placed, authentic bool, outcomes
 	var f model.Frame
 	var want, got []string
 	switch p.Kind {
+	case frame.Listing:
+		if outcome := m.List(p.Bytes); outcome != "" {
+			want = []string{outcome}
+		}
 	case frame.Upgrade:
 		m.Upgrade(p.Bytes)
 	case frame.Deposit:

@@ -257,6 +257,8 @@ func (g *hostile) frame() (p frame.Placed) {
 			Asset: uint16(g.number(uint64(g.setup.Assets))), Amount: g.number(1 << 30),
 		}
 		p.Kind, p.Bytes = frame.Deposit, d.Append(nil)
+	case roll < 7 && g.Edition() >= frame.ListingEdition && !g.deep:
+		p.Kind, p.Bytes = frame.Listing, g.listing().Append(nil)
 	case roll < 10:
 		p.Kind = frame.Forced
 		p.Bytes, _ = g.tx(frame.DomainForced, map[uint64]uint64{}, pick(g, 1, 4, 30, 256), modern)
@@ -281,6 +283,18 @@ func (g *hostile) frame() (p frame.Placed) {
 	}
 	g.old = append(g.old, p)
 	return p
+}
+
+func (g *hostile) listing() *frame.ListingItem {
+	assets, markets := g.Counts()
+	switch action := pick(g, frame.ListAsset, frame.ListMarket, frame.ListMarket, frame.HaltMarket, frame.ReopenMarket, frame.ReopenMarket, frame.CloseMarket); action {
+	case frame.ListAsset:
+		return &frame.ListingItem{Action: action, Number: uint16(assets)}
+	case frame.ListMarket:
+		return &frame.ListingItem{Action: action, Number: uint16(markets), Base: uint16(assets - 1), Quote: g.subject(assets), Lot: 1, Tick: g.number(9)}
+	default:
+		return &frame.ListingItem{Action: action, Number: g.subject(markets)}
+	}
 }
 
 // withExtras leaves them out of a frame that may have no room for them.

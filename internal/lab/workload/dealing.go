@@ -14,6 +14,7 @@ type Dealing struct {
 	View      exchange.View // its accounts' first keys have their numbers
 	PublicKey [32]byte      // of every key that is added
 	Height    uint64        // of the block that will take them, or 0 for no order or switch to have a last block
+	Markets   []uint16      // three to deal in; by default, the first
 }
 
 // Next returns a usable key, and operations for it that the edition in force can read.
@@ -48,6 +49,9 @@ func (d Dealing) Op(account uint64) frame.Op {
 	op := frame.Op{
 		Kind: frame.PlaceOrder, Market: uint16(n(min(uint64(len(d.View.Setup().Markets)), 3))), OrderID: uint32(n(6) << (4 * n(8))),
 		Side: frame.Side(n(2)), TimeInForce: frame.TimeInForce(n(5) % 3), Lots: 1 + n(9),
+	}
+	if d.Markets != nil {
+		op.Market = d.Markets[op.Market]
 	}
 	op.Price = 12 + 5*uint64(op.Side) + n(9)
 	open, roll, modern := d.View.Orders(account, op.Market), n(100), d.View.Edition() >= 2

@@ -41,7 +41,7 @@ func (p *packedOp) unpack(op *frame.Op) {
 // Decode reads a frame, which may hold any bytes. It leaves out the operations of one that is not authentic.
 func (f *Frame) Decode(p *frame.Placed, authentic bool) {
 	f.reset()
-	if p.Kind == frame.Deposit || p.Kind == frame.Upgrade {
+	if !p.Kind.Signed() {
 		return
 	}
 	reader := frame.NewReader(p.Kind, p.Bytes)

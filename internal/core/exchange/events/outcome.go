@@ -45,6 +45,8 @@ const (
 	OverBudget       // the order could lose more, or pay more in fees, than its key's grant has left
 	SimilarReference // an equal payment has carried one of the transfer's aliases, and may be this one
 	SwitchTripped    // the order could rest, and its account's dead man's switch has tripped
+	MarketHalted
+	MarketClosed
 
 	// Outcomes is how many there are.
 	Outcomes
@@ -90,4 +92,5 @@ const (
 	ByExpiry     // its last block has come
 	BySwitch     // its account's dead man's switch has tripped
 	ByTradingFee
+	ByClosing // of its market
 )

@@ -17,7 +17,7 @@ var (
 		Expired: "expired", DuplicateReference: "duplicate_reference", ReferenceConflict: "reference_conflict",
 		InsufficientFee: "insufficient_fee", BadAddress: "bad_address", Reopening: "reopening",
 		NoGrant: "no_grant", OverPosition: "over_position", OverBudget: "over_budget", SimilarReference: "similar_reference",
-		SwitchTripped: "switch_tripped",
+		SwitchTripped: "switch_tripped", MarketHalted: "market_halted", MarketClosed: "market_closed",
 	}
 	statusNames = []string{
 		Executed: "executed", SequenceUsed: "sequence_used", SequenceGap: "sequence_gap", UnknownKey: "unknown_key",
@@ -27,6 +27,7 @@ var (
 		NoReason: "", ByTransfer: "transfer", ByTrade: "trade", ByDeposit: "deposit",
 		ByWithdrawal: "withdrawal", ByFee: "fee", ByCancel: "cancel", BySelfTrade: "self_trade",
 		ByReplacement: "replaced", ByRevocation: "revoked", ByNewGrant: "new_grant", ByExpiry: "expired", BySwitch: "cancel_after", ByTradingFee: "trading_fee",
+		ByClosing: "closed",
 	}
 	eventNames = []string{
 		Credited: "credited", Debited: "debited", Filled: "filled", Rested: "rested", Cancelled: "cancelled",

@@ -17,6 +17,9 @@ func (x *exchange) findPurse(account uint32, asset uint16) purse {
 	if asset == 0 {
 		return purse{index, 1}
 	}
+	if x.isListed(asset) {
+		return x.findHolding(account, asset)
+	}
 	owner := get[accountCell](x.host, index)
 	switch {
 	case uint16(owner.assets[0]) == asset:
@@ -35,6 +38,9 @@ func (x *exchange) findPurse(account uint32, asset uint16) purse {
 
 // newPurse makes room for an asset that findPurse does not find.
 func (x *exchange) newPurse(account uint32, asset uint16) purse {
+	if x.isListed(asset) {
+		return x.newHolding(account, asset)
+	}
 	index := accountRegion | uint64(account)
 	owner := edit[accountCell](x.host, index)
 	for i := range uint8(len(owner.assets)) {
@@ -85,6 +91,9 @@ func (x *exchange) adjustIn(p purse, available, held uint64) uint64 {
 	b.held += held
 	sum := b.available + b.held
 	x.host.Commit()
+	if sum == 0 && p.index >= holdingRegion {
+		x.freeHolding(p.index)
+	}
 	return sum
 }
 
@@ -135,7 +144,7 @@ func (x *exchange) burn(fee uint64) bool {
 
 func (x *exchange) transfer(op *frame.Op) Outcome {
 	switch {
-	case uint64(op.Asset) >= x.params.assets:
+	case uint64(op.Asset) >= x.assetCount():
 		return NoSuchAsset
 	case !x.hasAccount(op.Account):
 		return NoSuchAccount
@@ -143,7 +152,16 @@ func (x *exchange) transfer(op *frame.Op) Outcome {
 		return ZeroAmount
 	case op.HasReference():
 		return x.referencedTransfer(op)
-	case !x.pay(x.account, uint32(op.Account), op.Asset, op.Amount, ByTransfer):
+	}
+	fee, outcome := x.holdingFee(uint32(op.Account), op.Asset)
+	if fee != 0 {
+		outcome = x.checkFunds(op.Asset, op.Amount, fee)
+	}
+	if outcome != OK {
+		return outcome
+	}
+	x.burn(fee)
+	if !x.pay(x.account, uint32(op.Account), op.Asset, op.Amount, ByTransfer) {
 		return InsufficientFunds
 	}
 	return OK

@@ -14,7 +14,7 @@ const maxWithdrawals = 1 << regionShift
 func (x *exchange) depositFrame(data []byte) Verdict {
 	var item frame.DepositItem
 	// The ledger builds neither of these, and could not pay their refunds.
-	if !item.Decode(data) || uint64(item.Asset) >= x.params.assets || item.Amount == 0 {
+	if !item.Decode(data) || uint64(item.Asset) >= x.assetCount() || item.Amount == 0 {
 		return Malformed
 	}
 	x.host.BeginTx(0)
@@ -33,7 +33,11 @@ func (x *exchange) deposit(item *frame.DepositItem) Outcome {
 	}
 	creditable := x.hasAccount(item.Account) ||
 		byKey && (o.live || x.checkNewAccount(&item.PublicKey) == OK)
-	if !creditable || !x.addToTotal(item.Asset, item.Amount) {
+	payee := uint32(item.Account) // NoAccount for a new one, which holds nothing
+	if o.live {
+		payee = o.account
+	}
+	if _, room := x.holdingFee(payee, item.Asset); !creditable || room != OK || !x.addToTotal(item.Asset, item.Amount) {
 		x.clearPaid()
 		x.appendWithdrawal(&item.Refund, item.Asset, item.Amount)
 		return Refunded
@@ -52,28 +56,35 @@ func (x *exchange) deposit(item *frame.DepositItem) Outcome {
 
 // addToTotal is the one overflow check that crediting needs.
 func (x *exchange) addToTotal(asset uint16, amount uint64) bool {
-	var sums totals
-	x.host.Load(totalsIndex(asset), raw(&sums))
-	if sums[asset%8]+amount < amount {
-		return false
+	total := x.editTotal(asset)
+	fits := *total+amount >= amount
+	if fits {
+		*total += amount
 	}
-	sums[asset%8] += amount
-	x.host.Store(totalsIndex(asset), raw(&sums))
-	return true
+	x.host.Commit()
+	return fits
 }
 
 func (x *exchange) takeFromTotal(asset uint16, amount uint64) {
-	var sums totals
-	x.host.Load(totalsIndex(asset), raw(&sums))
-	sums[asset%8] -= amount
-	x.host.Store(totalsIndex(asset), raw(&sums))
+	*x.editTotal(asset) -= amount
+	x.host.Commit()
 }
 
-func totalsIndex(asset uint16) uint64 { return totalsStart + uint64(asset/8) }
+func (x *exchange) editTotal(asset uint16) *uint64 {
+	index, slot := x.params.totalAt(asset)
+	return &edit[totals](x.host, index)[slot%8]
+}
+
+func (p *params) totalAt(asset uint16) (index uint64, slot uint16) {
+	if uint64(asset) >= p.assets {
+		return assetsStart + uint64(asset), 0
+	}
+	return totalsStart + uint64(asset/8), asset % 8
+}
 
 func (x *exchange) withdraw(op *frame.Op) Outcome {
 	switch {
-	case uint64(op.Asset) >= x.params.assets:
+	case uint64(op.Asset) >= x.assetCount():
 		return NoSuchAsset
 	case op.Amount == 0:
 		return ZeroAmount
@@ -104,6 +115,13 @@ func (x *exchange) withdraw(op *frame.Op) Outcome {
 func (x *exchange) waiveFee(op *frame.Op) bool {
 	if x.available(x.account, FeeAsset) >= x.params.fees.Withdrawal || x.available(x.account, op.Asset) != op.Amount {
 		return false
+	}
+	if x.isListed(op.Asset) {
+		holding := edit[holdingCell](x.host, x.findHolding(x.account, op.Asset).index)
+		first := !holding.waived
+		holding.waived = true
+		x.host.Commit()
+		return first
 	}
 	var extra annexCell
 	waived, asset := &x.loadAnnex(&extra, x.account).waived, uint64(1)<<(op.Asset%MaxAssets)

@@ -18,7 +18,7 @@
 // two asks resting at 100, and Bob sends a buy that takes both and rests its
 // remainder. He spends 4 units for the order and 8 for each fill, whatever else
 // the book holds: Ann's orders are found by a trie on price, at most 8 deep, and
-// unlinked from a trie on her own names for them, at most 11 deep. Had Bob run
+// unlinked from a trie on her own names for them, at most 15 deep. Had Bob run
 // out of work after one fill, that fill would stand and the rest be dropped.
 //
 // Nothing can overflow once it is inside. Deposits keep each asset's total

@@ -14,7 +14,7 @@ import (
 
 // ended returns why an order cannot trade in a block, or NoReason. It does not end the step.
 func (m *market) ended(order *restingCell, height uint64) Reason {
-	s := &get[sweepCell](m.host, sweepIndex(order.account))[order.account%sweepsPerCell]
+	s := &get[sweepCell](m.host, sweepIndex(order.account()))[order.account()%sweepsPerCell]
 	switch {
 	case isPast(order.lastBlock, height):
 		m.host.recordLapse(order)
@@ -22,7 +22,7 @@ func (m *market) ended(order *restingCell, height uint64) Reason {
 	case isPast(s.deadline, height):
 		m.host.recordLapse(order)
 		return BySwitch
-	case order.by.key == 0 && s.keyless == NoReason && m.host.oldKeyWasRevoked(order.account):
+	case order.by.key == 0 && s.keyless == NoReason && m.host.oldKeyWasRevoked(order.account()):
 		return ByRevocation
 	case !s.underWay || order.by.key == 0:
 		return s.keyless
@@ -76,7 +76,7 @@ func (m *market) setAlarm(at ref, lastBlock uint32) {
 // two blocks will take a frame, so it must remove an order in its last to foresee the trades that follow.
 func (x *exchange) removeEnded(m *market, op *frame.Op) Outcome {
 	var name path
-	if op.Account > math.MaxUint32 || !m.find(&name, ordersOf(uint32(op.Account)), orderKey(uint32(op.Account), op.OrderID)) {
+	if op.Account > math.MaxUint32 || !m.find(&name, ordersOf(uint32(op.Account)), m.orderKey(uint32(op.Account), op.OrderID)) {
 		return NoSuchOrder
 	}
 	why := m.ended(get[restingCell](m.host, m.at(ref(name.end()))), x.height+1)

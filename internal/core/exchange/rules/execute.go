@@ -9,12 +9,13 @@ import (
 
 // exchange is the state as one frame sees it.
 type exchange struct {
-	host     *Host
-	counters counters
-	params   params
-	loaded   counters // as they are in the state
-	paid     uint64   // the ledger's payout cursor
-	height   uint64   // of the frame's block
+	host              *Host
+	counters          counters
+	params            params
+	loaded            counters // as they are in the state
+	listed, wasListed listed
+	paid              uint64 // the ledger's payout cursor
+	height            uint64 // of the frame's block
 
 	// The transaction in progress.
 	signer           uint64
@@ -31,7 +32,8 @@ func (x *exchange) begin(h *Host, first bool) {
 	x.host = h
 	h.Load(countersIndex, raw(&x.loaded))
 	h.Load(paramsIndex, raw(&x.params))
-	x.counters = x.loaded
+	h.Load(listedIndex, raw(&x.wasListed))
+	x.counters, x.listed, h.founded = x.loaded, x.wasListed, uint16(x.params.markets)
 	if first {
 		x.ageKeys()
 		x.counters.usableAccounts, x.counters.usableKeys = x.counters.accounts, x.counters.keys
@@ -41,6 +43,9 @@ func (x *exchange) begin(h *Host, first bool) {
 func (x *exchange) end() {
 	if *raw(&x.counters) != *raw(&x.loaded) {
 		x.host.Store(countersIndex, raw(&x.counters))
+	}
+	if *raw(&x.listed) != *raw(&x.wasListed) {
+		x.host.Store(listedIndex, raw(&x.listed))
 	}
 }
 
@@ -63,7 +68,7 @@ func (h *Host) SignerKey(first bool, index uint64, public *[32]byte) bool {
 }
 
 // Execute applies one frame, which may hold any bytes. Authentic is the verdict
-// on its signatures, and is ignored for a deposit or an upgrade. A first frame begins a new
+// on its signatures, and is ignored for one that the ledger built. A first frame begins a new
 // block even if it is skipped.
 func Execute(h *Host, scratch *Scratch, p *frame.Placed, authentic bool) {
 	var x exchange
@@ -73,6 +78,8 @@ func Execute(h *Host, scratch *Scratch, p *frame.Placed, authentic bool) {
 	switch p.Kind {
 	case frame.Deposit:
 		verdict = x.depositFrame(p.Bytes)
+	case frame.Listing:
+		verdict = x.listingFrame(p.Bytes)
 	case frame.Upgrade:
 		verdict = x.upgradeFrame(p.Bytes)
 	default:

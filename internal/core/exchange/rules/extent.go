@@ -2,7 +2,10 @@
 
 package rules
 
-import "github.com/tidewell/quayside/internal/core/state"
+import (
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+)
 
 // CountersCell is the first of those that say how far a state has grown. All lie in the first 2^HeadBits.
 const (
@@ -41,8 +44,15 @@ func (v View) Extents() []state.Extent {
 	}
 	for number := range uint16(markets) {
 		if pooled := read[marketCell](v, marketsStart+uint64(number)).pooled; pooled != 0 {
-			extents = append(extents, extent(marketBase(number), 0, uint64(pricesAt+pooled)+1), alarmsOf(marketBase(number), pooled))
+			extents = append(extents, extent(partAt(number), 0, uint64(pricesAt+pooled)+1), alarmsOf(partAt(number), pooled))
 		}
+	}
+	if pooled := read[marketCell](v, commonIndex).pooled; pooled != 0 {
+		common := partAt(uint16(markets))
+		extents = append(extents, extent(0, marketsStart, marketsStart+frame.MaxMarkets), extent(common, 0, uint64(pricesAt+pooled)+1), alarmsOf(common, pooled))
+	}
+	if l := read[listed](v, listedIndex); l.assets != 0 {
+		extents = append(extents, extent(0, assetsStart, assetsStart+frame.MaxAssets), extent(holdingRegion, 1, uint64(l.pooled)+1))
 	}
 	return extents
 }

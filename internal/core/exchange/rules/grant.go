@@ -32,12 +32,20 @@ type grantCell struct {
 	Unused                  uint8
 }
 
-func grantsRoot() slot { return slot{pricesAt, 2} }
+// grantLink is a leaf that finds a key's grant in a listed market. Those are not chained, since closing a market takes any one out.
+type grantLink struct {
+	name   uint64 // the key, and then marketBits of the market
+	Unused [7]uint64
+}
+
+const marketBits = 16
+
+func linksRoot() slot { return slot{pricesAt, 0} }
 
 // findGrant returns a key's grant, or 0.
 func (m *market) findGrant(key uint64) ref {
 	var p path
-	if !m.find(&p, grantsRoot(), key) {
+	if !m.find(&p, m.grantsRoot(), key) {
 		return 0
 	}
 	return ref(p.end())
@@ -157,7 +165,7 @@ func (x *exchange) permit(m *market, op *frame.Op, lots uint64, replaced *restin
 
 // grant limits a trading key, and starts its count in one market anew.
 func (x *exchange) grant(op *frame.Op) Outcome {
-	if uint64(op.Market) >= x.params.markets {
+	if uint64(op.Market) >= x.marketCount() {
 		return NoSuchMarket
 	}
 	m := &x.host.market
@@ -175,6 +183,8 @@ func (x *exchange) setGrant(m *market, op *frame.Op) Outcome {
 	quoteCarry, _ := bits.Mul64(ticks, m.tick)
 	var key keyCell
 	switch {
+	case m.status == frame.Closed:
+		return MarketClosed
 	case op.Price == 0 || op.Price > MaxPrice:
 		return BadPrice
 	case ticksCarry|quoteCarry != 0:
@@ -209,22 +219,57 @@ func (x *exchange) setGrant(m *market, op *frame.Op) Outcome {
 // addGrant makes an empty grant, which takes the room of an order. The caller stores the key.
 func (m *market) addGrant(index uint64, key *keyCell) ref {
 	var p path
-	m.find(&p, grantsRoot(), index)
+	m.find(&p, m.grantsRoot(), index)
 	at := m.take()
 	g := edit[grantCell](m.host, m.at(at))
 	*g = grantCell{}
-	g.key, g.older, key.grants = index, key.grants, uint8(m.number)+1
+	g.key = index
+	if !m.isListed {
+		g.older, key.grants = key.grants, uint8(m.number)+1
+	}
 	m.insert(&p, at)
 	m.orders++
 	m.host.Commit()
+	if m.isListed {
+		m.find(&p, linksRoot(), index<<marketBits|uint64(m.number))
+		leaf := m.take()
+		link := edit[grantLink](m.host, m.at(leaf))
+		*link = grantLink{}
+		link.name = p.key
+		m.insert(&p, leaf)
+		m.host.Commit()
+		key.flags |= listedGrants
+	}
 	return at
 }
 
-// removeGrant frees a key's newest grant, which is in this market. The caller stores the key.
+// nextGrant returns the market of the next grant to free, of a key that has one.
+func (x *exchange) nextGrant(index uint64, key *keyCell) uint16 {
+	if key.grants != 0 {
+		return uint16(key.grants) - 1
+	}
+	var p path
+	x.commonPart(x.host.founded).findFrom(&p, linksRoot(), index<<marketBits)
+	x.host.Commit()
+	return uint16(p.key)
+}
+
+// removeGrant frees a key's grant in this market. In a founding one it must be the key's newest. The caller stores the key.
 func (m *market) removeGrant(index uint64, key *keyCell) {
 	var p path
-	m.find(&p, grantsRoot(), index)
-	key.grants = get[grantCell](m.host, m.at(ref(p.end()))).older
+	m.find(&p, m.grantsRoot(), index)
+	if !m.isListed {
+		key.grants = get[grantCell](m.host, m.at(ref(p.end()))).older
+	}
 	m.remove(&p)
 	m.orders--
+	m.host.Commit()
+	if m.isListed {
+		m.find(&p, linksRoot(), index<<marketBits|uint64(m.number))
+		if p.isAlone(marketBits) {
+			key.flags &^= listedGrants
+		}
+		m.remove(&p)
+		m.host.Commit()
+	}
 }

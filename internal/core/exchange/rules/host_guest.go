@@ -10,7 +10,8 @@ import (
 // Host is the rules' only way to the outside.
 type Host struct {
 	host.Base
-	market market
+	founded uint16 // markets
+	market  market
 }
 
 // BeginTx labels the following steps with their transaction, for the dispute viewer.

@@ -14,6 +14,7 @@ type Host struct {
 	*host.Base
 	scratch Scratch
 	scout   scout
+	founded uint16 // markets
 	market  market
 }
 
@@ -47,9 +48,9 @@ func (h *Host) NewBlock() {
 // Try runs sequenced transactions that are in no frame, each with a whole allowance of work, and records each as a frame.
 func (h *Host) Try(f *decoded.Frame, txs []frame.Tx, height, paid uint64) {
 	h.scratch.Frame = f
-	h.prefetch(&h.scratch)
 	var x exchange
 	x.begin(h, false)
+	h.prefetch(&h.scratch)
 	x.height, x.paid = height, paid
 	for i := range txs {
 		x.try(&h.scratch, i, &txs[i])

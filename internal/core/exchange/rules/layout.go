@@ -5,9 +5,10 @@ import (
 	"unsafe"
 
 	"github.com/tidewell/quayside/internal/core/exchange/opening"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// Limits of the state.
+// Limits of the state. The first two are for the founding assets and markets.
 const (
 	MaxAssets        = opening.MaxAssets
 	MaxMarkets       = opening.MaxMarkets
@@ -34,8 +35,11 @@ const (
 	paramsIndex    uint64 = 1
 	termsIndex     uint64 = 2
 	aliasRingIndex uint64 = 4
-	totalsStart    uint64 = 8   // eight assets to a cell
-	marketsStart   uint64 = 256 // one market to a cell
+	listedIndex    uint64 = 5
+	commonIndex    uint64 = 6       // a marketCell that has only the listed markets' pool and room
+	totalsStart    uint64 = 8       // eight assets to a cell
+	marketsStart   uint64 = 256     // one market to a cell
+	assetsStart    uint64 = 1 << 15 // one listed asset to a cell, by its number
 
 	keyRegion       uint64 = 1 << regionShift
 	accountRegion   uint64 = 2 << regionShift
@@ -43,9 +47,10 @@ const (
 	referenceRegion uint64 = 6 << regionShift
 	annexRegion     uint64 = 7 << regionShift
 	openerRegion    uint64 = 8 << regionShift // the index of the keys that opened accounts, at 1 + the key's number
-	marketRegion    uint64 = 9 << regionShift // see [market]
+	marketRegion    uint64 = 9 << regionShift // see [site]
 	presenceRegion  uint64 = 10 << regionShift
 	aliasRegion     uint64 = 11 << regionShift
+	holdingRegion   uint64 = 12 << regionShift
 	sweepRegion     uint64 = 13 << regionShift // see [sweepState]
 	alarmRegion     uint64 = 14 << regionShift // see [alarmCell]
 	outboxRegion    uint64 = 15 << regionShift
@@ -112,7 +117,7 @@ type keyCell struct {
 	tradeOnly bool
 	revoked   bool
 	flags     uint8
-	grants    uint8  // 1 + the market of its newest grant, or 0
+	grants    uint8  // 1 + the founding market of its newest grant in one, or 0
 	dated     uint32 // the last forced transaction's that had a dated number, less [frame.Dated]
 }
 
@@ -121,6 +126,7 @@ const (
 	limitedKey         = 1 << iota // it places orders only under grants
 	namedKey                       // every order that it has placed, and that has not ended, names it
 	afterOldRevocation             // [Host.oldKeyWasRevoked] when it was added
+	listedGrants                   // it has a grant in a listed market
 )
 
 // accountCell keeps asset 0 and the first two others that the account ever
@@ -136,8 +142,8 @@ type accountCell struct {
 
 // annex is more of an account. Most accounts never write theirs.
 type annex struct {
-	references ref // the root of their index
-	Unused     uint32
+	references ref    // the root of their index
+	holdings   ref    // the root of theirs
 	waived     uint64 // a bit for each asset that it has withdrawn without the fee
 }
 
@@ -183,7 +189,8 @@ type marketCell struct {
 	front        [2]ref // the queue with the best price, by side
 	orders, room uint32
 	assetsHigh   [2]uint8
-	Unused       [2]byte
+	status       frame.MarketStatus
+	Unused       uint8
 }
 
 func (m *marketCell) base() uint16  { return uint16(m.assetsHigh[0])<<8 | uint16(m.assets[0]) }
@@ -195,10 +202,20 @@ type cell = [64]byte
 // raw views one of the structs above as its cell. A test checks their sizes.
 func raw[T any](value *T) *cell { return (*cell)(unsafe.Pointer(value)) }
 
-func asIndexCell[T referenceCell | aliasCell | openerCell](c *T) *indexCell {
+func asIndexCell[T referenceCell | aliasCell | openerCell | holdingCell](c *T) *indexCell {
 	return (*indexCell)(unsafe.Pointer(c))
 }
 
 // get and edit return a cell for one step; see package host.
 func get[T any](h *Host, index uint64) *T  { return (*T)(unsafe.Pointer(h.Get(index))) }
 func edit[T any](h *Host, index uint64) *T { return (*T)(unsafe.Pointer(h.Edit(index))) }
+
+// glance is a cheaper get, for a cell that is read before the next glance.
+func glance[T any](h *Host, index uint64) *T { return (*T)(unsafe.Pointer(h.glance(index))) }
+
+func (h *Host) glance(index uint64) *cell {
+	if h.CanGlance() {
+		return h.Glance(index)
+	}
+	return h.Get(index)
+}

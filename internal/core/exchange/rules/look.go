@@ -30,7 +30,7 @@ func (m *market) enter(l *look, at ref) {
 
 // offered returns the lots of the order in sight that the signer could trade with.
 func (x *exchange) offered(m *market, l *look) (lots uint64) {
-	if order := get[restingCell](m.host, m.at(l.at)); order.account != x.account && m.ended(order, x.height) == NoReason {
+	if order := get[restingCell](m.host, m.at(l.at)); order.account() != x.account && m.ended(order, x.height) == NoReason {
 		lots = order.lots
 	}
 	m.host.Commit()
@@ -44,7 +44,7 @@ func (m *market) advance(l *look) {
 		return
 	}
 	var next path
-	if m.findFrom(&next, pricesOf(l.side), uint64(rank(l.side, l.price))+1) {
+	if m.findFrom(&next, m.pricesOf(l.side), uint64(rank(l.side, l.price))+1) {
 		m.enter(l, ref(next.end()))
 	} else {
 		m.enter(l, 0)

@@ -5,35 +5,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// A market owns its cell and its part of the market region, and reads nothing
-// else. Its part holds, in this order:
-//
-//	the roots of the tries of orders, each shared by the accounts that agree in 18 bits
-//	the roots of the two tries of prices, and of the one of grants
-//	a pool of orders, queues, grants and forks
-const (
-	orderRoots     = 1 << 18
-	pricesAt   ref = orderRoots / 16
-
-	// maxMarketOrders keeps a market's refs within refBits: an order brings at most a queue and two forks.
-	maxMarketOrders = 1 << (refBits - 3)
-)
-
-// marketCells is a little under 2^refBits. With a power of two, the hottest cells of all markets would compete for one set of the cache.
-const marketCells = 1<<refBits - 1<<19 + 67
-
-func marketBase(number uint16) uint64 {
-	return marketRegion + uint64(min(number, MaxMarkets))*marketCells
-}
-
-func ordersOf(account uint32) slot  { return slot{ref(account % orderRoots / 16), uint8(account % 16)} }
-func pricesOf(side frame.Side) slot { return slot{pricesAt, uint8(side & 1)} }
-
-func orderKey(account, id uint32) uint64 { return uint64(account)<<32 | uint64(id) }
-
-// idBits is where the account starts in an order's key.
-const idBits = 32
-
 // rank orders a side's prices from best to worst. The rank of a rank is the price.
 func rank(side frame.Side, price uint32) uint32 {
 	if side == frame.Buy {
@@ -44,20 +15,22 @@ func rank(side frame.Side, price uint32) uint32 {
 
 // restingCell is an order, and a leaf in its owner's trie.
 type restingCell struct {
-	id, account uint32
-	lots        uint64 // not yet filled
-	placedLots  uint64
-	price       uint32
-	queue       ref
+	id, holder uint32
+	lots       uint64 // not yet filled
+	placedLots uint64
+	price      uint32
+	queue      ref
 	// The link that leads off an end of the queue is stale, which spares a write to a cold neighbour.
 	older, newer ref
 	side         frame.Side
-	Pad          [3]byte
+	Pad          uint8
+	rate         rate // the maker's when it was placed
 	by           placer
 	lastBlock    uint32 // or 0
-	rate         rate   // the maker's when it was placed
-	Unused       [2]byte
+	mask         uint32 // by which its account differs from its holder
 }
+
+func (o *restingCell) account() uint32 { return o.holder ^ o.mask }
 
 // queueCell is the orders at one price, and a leaf in its side's trie.
 type queueCell struct {
@@ -94,32 +67,42 @@ const maxChanges = 64
 // market is a copy of one market's cell, for the length of one operation.
 type market struct {
 	marketCell
+	site
 	host    *Host
-	first   uint64 // of its cells
-	number  uint16
 	changed bool
 
 	taker, takerID uint32 // the incoming order
 	placer         placer
 	lastBlock      uint32
-	fee            uint64 // what it pays if it rests
+	fee            uint64 // what it pays if it rests, and 0 once it has
+	traded         bool
 	count          int
 	changes        [maxChanges]change
 }
 
 func (m *market) open(h *Host, number uint16) {
 	h.Load(marketsStart+uint64(number), raw(&m.marketCell))
-	m.host, m.first, m.number, m.changed, m.count, m.placer.grant = h, marketBase(number), number, false, 0, 0
+	m.host, m.changed, m.count, m.placer.grant = h, false, 0, 0
+	m.locate(number, h.founded)
+	if m.isListed {
+		m.copyPool(glance[marketCell](h, commonIndex))
+	}
+}
+
+func (m *marketCell) copyPool(from *marketCell) {
+	m.spares, m.spare, m.pooled, m.orders, m.room = from.spares, from.spare, from.pooled, from.orders, from.room
 }
 
 func (m *market) close() {
+	if m.changed && m.isListed {
+		edit[marketCell](m.host, commonIndex).copyPool(&m.marketCell)
+		m.spares, m.spare, m.pooled, m.orders, m.room = 0, 0, 0, 0, 0
+	}
 	if m.changed {
 		m.host.Store(marketsStart+uint64(m.number), raw(&m.marketCell))
 	}
 	m.host.Commit()
 }
-
-func (m *market) at(r ref) uint64 { return m.first + uint64(r) }
 
 // take returns a free cell, which may hold anything. The most recently freed goes first.
 func (m *market) take() ref {
@@ -154,7 +137,7 @@ func (m *market) release(r ref) {
 func (m *market) note(kind EventKind, why Reason, order *restingCell, lots, queueLots uint64) *change {
 	c := &m.changes[m.count]
 	m.count++
-	c.lots, c.queueLots, c.account, c.id, c.price = lots, queueLots, order.account, order.id, order.price
+	c.lots, c.queueLots, c.account, c.id, c.price = lots, queueLots, order.account(), order.id, order.price
 	c.by, c.rate = order.by, order.rate
 	c.kind, c.why, c.side, c.gone, c.last = kind, why, order.side, false, false
 	return c
@@ -162,7 +145,7 @@ func (m *market) note(kind EventKind, why Reason, order *restingCell, lots, queu
 
 // findPrice fills in the path to a price, and reports whether orders rest there.
 func (m *market) findPrice(p *path, side frame.Side, price uint32) bool {
-	return m.find(p, pricesOf(side), uint64(rank(side, price)))
+	return m.find(p, m.pricesOf(side), uint64(rank(side, price)))
 }
 
 // isNear reports whether a price that was found is within [NearTicks] of its side's best.
@@ -176,9 +159,9 @@ func (m *market) rest(name, level *path, side frame.Side, lots, placedLots uint6
 	at := m.take()
 	order := edit[restingCell](m.host, m.at(at))
 	*order = restingCell{}
-	order.id, order.account, order.side, order.price = uint32(name.key), uint32(name.key>>idBits), side, price
+	order.id, order.holder, order.side, order.price = uint32(name.key), uint32(name.key>>idBits), side, price
 	order.lots, order.placedLots, order.queue, order.by = lots, placedLots, queueAt, m.placer
-	order.lastBlock, order.rate = m.lastBlock, m.fees.maker
+	order.lastBlock, order.rate, order.mask = m.lastBlock, m.fees.maker, order.holder^m.taker
 	if m.lastBlock != 0 {
 		m.setAlarm(at, m.lastBlock)
 	}
@@ -245,7 +228,7 @@ func (m *market) dequeue(at ref, order *restingCell, kind EventKind, why Reason)
 
 func (m *market) dropQueue(side frame.Side, at ref, rank uint64) {
 	var p path
-	m.find(&p, pricesOf(side), rank)
+	m.find(&p, m.pricesOf(side), rank)
 	m.remove(&p)
 	if front := &m.front[side&1]; *front == at {
 		// Nothing ranked before it, so the next is under the fork that it left, or what took that fork's place.
@@ -255,7 +238,7 @@ func (m *market) dropQueue(side frame.Side, at ref, rank uint64) {
 
 // forget takes a dequeued order out of its owner's trie, and frees it.
 func (m *market) forget(name *path, c *change) {
-	c.last = name.depth == 0 || name.links[name.depth-1].shift() >= idBits
+	c.last = name.isAlone(idBits)
 	m.remove(name)
 	m.host.Commit()
 }
@@ -272,8 +255,8 @@ func (m *market) findLowest(name *path, account uint32) bool {
 	l, depth := m.linkAt(root), 0
 	for ; l.isFork(); depth++ {
 		name.links[depth] = l
-		if f := get[fork](m.host, m.at(l.ref())); l.shift() >= idBits {
-			l = f[l.digit(orderKey(account, 0))]
+		if f := glance[fork](m.host, m.at(l.ref())); l.shift() >= idBits {
+			l = f[l.digit(m.orderKey(account, 0))]
 		} else {
 			l = f.first()
 		}
@@ -282,7 +265,7 @@ func (m *market) findLowest(name *path, account uint32) bool {
 		return false
 	}
 	name.key, name.root, name.depth, name.links[depth] = m.keyOf(l), root, depth, l
-	return uint32(name.key>>idBits) == account
+	return uint32(name.key>>idBits) == m.holder(account)
 }
 
 // reaches reports whether an incoming order would meet the other side's best price.
@@ -303,7 +286,7 @@ func (x *exchange) meet(m *market, side frame.Side, lots uint64) (traded uint64)
 	switch ended := m.ended(maker, x.height); {
 	case ended != NoReason:
 		m.bury(m.dequeue(at, maker, Cancelled, ended))
-	case maker.account == m.taker:
+	case maker.account() == m.taker:
 		m.bury(m.dequeue(at, maker, Cancelled, BySelfTrade))
 	case maker.lots <= lots:
 		traded = maker.lots
@@ -328,6 +311,6 @@ func (m *market) shrink(order *restingCell, kind EventKind, lots uint64) {
 func (m *market) bury(c *change) {
 	m.host.Commit()
 	var name path
-	m.find(&name, ordersOf(c.account), orderKey(c.account, c.id))
+	m.find(&name, ordersOf(c.account), m.orderKey(c.account, c.id))
 	m.forget(&name, c)
 }

@@ -17,9 +17,10 @@ type scout struct {
 	// branches bounds the searches that cancel-alls spread into, by the work that could follow them.
 	branches int
 	work     uint32 // of the frame, that its operations so far may have left
+	assets   uint16 // the founding ones
 	tx       int    // the last that was looked at
 
-	makersLeft   [MaxMarkets + 1][2]uint8 // fills until a side's makers are fetched again
+	makersLeft   [frame.MaxMarkets][2]uint8 // fills until a side's makers are fetched again
 	layer, below []link
 }
 
@@ -36,7 +37,7 @@ type search struct {
 	link   link // that led here
 	market uint16
 	goal   goal
-	atRoot bool
+	root   uint8 // 1 + its entry, at a cell of roots
 }
 
 type goal uint8
@@ -50,8 +51,17 @@ const (
 	toMakers               // as many orders of a queue as the key says, and all that their fills write
 	toPurse                // an account, on the way to its balances of the two assets in the key
 	toWallet               // the table of its other balances
+	toHoldings             // an account's annex, on the way to its holding of the asset in the key
+	toHolding              // a cell of that index; the key has the digits that are left, and then the asset
 	toPresence             // an account, on the way to its orders in a market or in all
 )
+
+func (h *Host) partOf(market uint16) uint64 { return partAt(min(market, h.founded)) }
+
+func (h *Host) site(market uint16) (s site) {
+	s.locate(market, h.founded)
+	return s
+}
 
 func (h *Host) fetch(index uint64) *state.Cell {
 	c := h.Peek(index)
@@ -85,12 +95,14 @@ func (h *Host) finishScouting() {
 	for s.flush(); len(s.next) > 0; s.flush() {
 		s.searches, s.next = s.next, s.searches[:0]
 		for i := range s.searches {
-			if at := &s.searches[i]; !at.link.isFork() {
+			if at := &s.searches[i]; at.root != 0 {
+				h.follow(as[fork](at.at)[(at.root-1)&15], at.goal, at.market, at.key)
+			} else if !at.link.isFork() {
 				h.advance(at)
 			} else if next := as[fork](at.at)[at.link.digit(at.key)]; next == 0 || at.goal == toAll {
 				h.advanceAtFork(at, next)
 			} else { // most steps are these, so they make few calls
-				c := h.Peek(next.ref().in(marketBase(at.market)))
+				c := h.Peek(next.ref().in(h.partOf(at.market)))
 				s.next = append(s.next, search{at: c, key: at.key, link: next, market: at.market, goal: at.goal})
 				if s.want(c) {
 					s.flush()
@@ -120,36 +132,51 @@ func (h *Host) scoutBook(market uint16, account uint32, op *frame.Op) {
 }
 
 func (h *Host) scoutOrder(market uint16, account, id uint32, g goal) {
-	root := ordersOf(account)
-	s := h.search(root.cell.in(marketBase(market)), g, market, orderKey(account, id))
-	s.atRoot, s.link = true, (idBits/4+1)<<refBits // as if it forked on the account's last digit
+	root, at := ordersOf(account), h.site(market)
+	h.search(at.at(root.cell), g, market, at.orderKey(account, id)).root = 1 + root.entry
 }
 
 // scoutPrice leaves out a price near the best one of a small book. Ordinary orders are, and the few cells on their paths stay in the cache.
 func (h *Host) scoutPrice(market uint16, side frame.Side, price uint32, g goal) {
 	const nearBits, smallBook = 8, 1 << 16
-	base, key := marketBase(market), uint64(rank(side, price))
-	m := as[marketCell](h.Peek(marketsStart + uint64(market)))
+	base, key := h.partOf(market), uint64(rank(side, price))
+	m := as[marketCell](h.Peek(marketsStart + uint64(market%frame.MaxMarkets)))
 	front := m.front[side&1]
 	if front != 0 && (m.orders > smallBook || (*as[uint64](h.Peek(front.in(base)))-key+1<<nearBits)>>(nearBits+1) != 0) {
-		h.follow(as[fork](h.Peek(pricesAt.in(base)))[side&1], g, market, key)
+		h.follow(as[fork](h.Peek(h.site(market).roots.in(base)))[side&1], g, market, key)
 	}
 }
 
 func (h *Host) follow(l link, g goal, market uint16, key uint64) {
 	if l != 0 {
-		h.search(l.ref().in(marketBase(market)), g, market, key).link = l
+		h.search(l.ref().in(h.partOf(market)), g, market, key).link = l
 	}
 }
 
 // scoutBalance starts the search for an account's balance of an asset.
-func (h *Host) scoutBalance(account uint64, asset uint16) { h.scoutBalances(account, asset, asset) }
+func (h *Host) scoutBalance(account uint64, asset uint16) { h.scoutBalances(account, asset, 0) }
 
 func (h *Host) scoutBalances(account uint64, one, other uint16) {
+	one, other = h.scoutHolding(account, one), h.scoutHolding(account, other)
 	if one|other == 0 {
 		h.fetch(accountIndex(account))
 	} else {
 		h.search(accountIndex(account), toPurse, 0, uint64(one)<<16|uint64(other))
+	}
+}
+
+// scoutHolding starts the search for a listed asset, and returns 0. It returns any other as it is.
+func (h *Host) scoutHolding(account uint64, asset uint16) uint16 {
+	if asset < h.scout.assets {
+		return asset
+	}
+	h.search(annexIndex(uint32(account)), toHoldings, 0, account<<16|uint64(asset))
+	return 0
+}
+
+func (h *Host) followHolding(at ref, digits, asset uint16) {
+	if at != 0 {
+		h.search(at.in(holdingRegion), toHolding, 0, uint64(digits)<<16|uint64(asset))
 	}
 }
 
@@ -160,9 +187,9 @@ func (a *accountCell) keepsInWallet(asset uint16) bool {
 func (h *Host) advance(s *search) {
 	switch s.goal {
 	case toQueue:
-		h.fetch(as[queueCell](s.at).newest.in(marketBase(s.market)))
+		h.fetch(as[queueCell](s.at).newest.in(h.partOf(s.market)))
 	case toCancel, toAll:
-		order, base := as[restingCell](s.at), marketBase(s.market)
+		order, base := as[restingCell](s.at), h.partOf(s.market)
 		h.fetch(order.queue.in(base))
 		h.fetchGrant(s.market, order)
 		h.fetch(order.older.in(base))
@@ -173,9 +200,9 @@ func (h *Host) advance(s *search) {
 		if s.key > 1 {
 			h.follow(link(order.newer), toMakers, s.market, s.key-1)
 		}
-		h.scoutOrder(s.market, order.account, order.id, toLeaf)
-		h.scoutStakes(s.market, order.account)
-		h.fetch(sweepIndex(order.account))
+		h.scoutOrder(s.market, order.account(), order.id, toLeaf)
+		h.scoutStakes(s.market, order.account())
+		h.fetch(sweepIndex(order.account()))
 		h.fetchGrant(s.market, order)
 	case toPurse:
 		if owner := as[accountCell](s.at); owner.keepsInWallet(uint16(s.key>>16)) || owner.keepsInWallet(uint16(s.key)) {
@@ -184,6 +211,12 @@ func (h *Host) advance(s *search) {
 	case toWallet:
 		h.fetch(as[table](s.at)[s.key>>16/4%16].in(walletRegion))
 		h.fetch(as[table](s.at)[s.key/4%16].in(walletRegion))
+	case toHoldings:
+		h.followHolding(*holdingsOf(as[annexCell](s.at), uint32(s.key>>16)), uint16(s.key), uint16(s.key))
+	case toHolding:
+		if holding, digits := as[holdingCell](s.at), uint16(s.key>>16); uint16(holding.name.low) != uint16(s.key) {
+			h.followHolding(holding.children[digits&3], digits>>2, uint16(s.key))
+		}
 	case toPresence:
 		h.advanceAtOwner(s, uint32(as[accountCell](s.at).orders))
 	}
@@ -191,14 +224,15 @@ func (h *Host) advance(s *search) {
 
 func (h *Host) fetchGrant(market uint16, order *restingCell) {
 	if order.by.grant != 0 {
-		h.fetch(order.by.grant.in(marketBase(market)))
+		h.fetch(order.by.grant.in(h.partOf(market)))
 	}
 }
 
 // scoutGrant starts the search for a key's grant.
 func (h *Host) scoutGrant(market uint16, key uint64) {
-	root := grantsRoot()
-	h.follow(as[fork](h.Peek(root.cell.in(marketBase(market))))[root.entry], toLeaf, market, key)
+	at := h.site(market)
+	root := at.grantsRoot()
+	h.follow(as[fork](h.Peek(root.cell.in(h.partOf(market))))[root.entry], toLeaf, market, key)
 }
 
 // advanceAtFork is for a search that spreads out, or whose key has no link to follow.
@@ -211,7 +245,7 @@ func (h *Host) advanceAtFork(s *search, next link) {
 				h.follow(l, toAll, s.market, s.key)
 			}
 		}
-	case next == 0 && !s.atRoot && (s.goal == toName || s.goal == toQueue):
+	case next == 0 && (s.goal == toName || s.goal == toQueue):
 		h.follow(f.first(), s.goal, s.market, s.key) // an insertion needs some key from below
 	default:
 		h.follow(next, s.goal, s.market, s.key)
@@ -228,7 +262,7 @@ func (h *Host) advanceAtOwner(s *search, present uint32) {
 			h.scoutStakes(market, account)
 		}
 	}
-	if s.market >= marketsPerWord && s.market != frame.AllMarkets {
+	if s.market >= min(marketsPerWord, h.founded) && s.market != frame.AllMarkets {
 		h.fetch(presenceIndex(account))
 		h.scoutOrder(s.market, account, 0, toAll)
 	}
@@ -236,7 +270,7 @@ func (h *Host) advanceAtOwner(s *search, present uint32) {
 
 // scoutStakes starts the searches for both of an account's balances that a market trades.
 func (h *Host) scoutStakes(market uint16, account uint32) {
-	m := as[marketCell](h.Peek(marketsStart + uint64(market)))
+	m := as[marketCell](h.Peek(marketsStart + uint64(market%frame.MaxMarkets)))
 	h.scoutBalances(uint64(account), m.base(), m.quote())
 }
 
@@ -249,7 +283,7 @@ func (h *Host) prefetch(s *Scratch) {
 		h.fetch(keyRegion | s.Entries[i].Key%MaxKeys)
 	}
 	h.finishScouting()
-	h.scout.work, h.scout.tx = s.Work, 0
+	h.scout.work, h.scout.tx, h.scout.assets = s.Work, 0, uint16(as[params](h.Peek(paramsIndex)).assets)
 	s.scout, s.scouted = h, 0
 }
 
@@ -338,7 +372,7 @@ func (h *Host) prefetchMakers(m *market, side frame.Side) {
 // bestQueues fetches a side's first queues, up to makersAhead, a layer of the trie at a time.
 func (h *Host) bestQueues(m *market, side frame.Side) []link {
 	s := &h.scout
-	s.layer = append(s.layer[:0], as[fork](h.Peek(m.at(pricesAt)))[side&1])
+	s.layer = append(s.layer[:0], as[fork](h.Peek(m.at(m.roots)))[side&1])
 	for deeper := true; deeper; s.layer, s.below = s.below, s.layer {
 		s.below, deeper = s.below[:0], false
 		for _, l := range s.layer {

@@ -1,6 +1,8 @@
 package rules
 
-// An account knows how many orders it has open, and has a bit for each market in
+import "github.com/tidewell/quayside/internal/core/frame"
+
+// An account knows how many orders it has open, and has a bit for each founding market in
 // which it has any. The first word of those bits is in its own cell.
 const marketsPerWord = 32
 
@@ -20,12 +22,17 @@ func (x *exchange) presence(account uint32, market uint16) (word uint32) {
 	return word
 }
 
-func (x *exchange) isPresent(account uint32, market uint16) bool {
-	return x.presence(account, market)>>(market%marketsPerWord)&1 != 0
+// mayBePresent is false if the signer is sure to have no order in a market.
+func (x *exchange) mayBePresent(market uint16) bool {
+	if market >= x.host.founded {
+		return x.openOrders() != 0
+	}
+	return x.presence(x.account, market)>>(market%marketsPerWord)&1 != 0
 }
 
 // presentFrom returns the first market from a number on in which the signer has orders.
 func (x *exchange) presentFrom(market uint64) (_ uint16, found bool) {
+	from := max(market, x.params.markets)
 	for ; market < x.params.markets; market += marketsPerWord - market%marketsPerWord {
 		if present := x.presence(x.account, uint16(market)) >> (market % marketsPerWord); present != 0 {
 			for ; present&1 == 0; present >>= 1 {
@@ -34,7 +41,29 @@ func (x *exchange) presentFrom(market uint64) (_ uint16, found bool) {
 			return uint16(market), true
 		}
 	}
-	return 0, false
+	if from >= x.marketCount() || x.openOrders() == 0 {
+		return 0, false
+	}
+	var name path
+	m := x.commonPart(uint16(from))
+	key, found := m.keyFrom(&name, ordersOf(x.account), m.orderKey(x.account, 0))
+	x.host.Commit()
+	holder := uint32(key >> idBits)
+	return uint16(holder % frame.MaxMarkets), found && holder/frame.MaxMarkets == x.account>>rootBits
+}
+
+// commonPart returns a listed market that can only be searched. None may be open.
+func (x *exchange) commonPart(number uint16) *market {
+	m := &x.host.market
+	m.host = x.host
+	m.locate(number, x.host.founded)
+	return m
+}
+
+func (x *exchange) openOrders() uint16 {
+	open := get[accountCell](x.host, accountRegion|uint64(x.account)).openOrders
+	x.host.Commit()
+	return open
 }
 
 func (x *exchange) editPresence(owner *accountCell, account uint32, market uint16) *uint32 {
@@ -47,7 +76,9 @@ func (x *exchange) editPresence(owner *accountCell, account uint32, market uint1
 func (x *exchange) countOrder(account uint32, market uint16) {
 	owner := edit[accountCell](x.host, accountRegion|uint64(account))
 	owner.openOrders++
-	*x.editPresence(owner, account, market) |= 1 << (market % marketsPerWord)
+	if market < x.host.founded {
+		*x.editPresence(owner, account, market) |= 1 << (market % marketsPerWord)
+	}
 	x.host.Commit()
 }
 
@@ -55,7 +86,7 @@ func (x *exchange) countOrder(account uint32, market uint16) {
 func (x *exchange) discountOrder(account uint32, market uint16, last bool) {
 	owner := edit[accountCell](x.host, accountRegion|uint64(account))
 	owner.openOrders--
-	if last {
+	if last && market < x.host.founded {
 		*x.editPresence(owner, account, market) &^= 1 << (market % marketsPerWord)
 	}
 	x.host.Commit()

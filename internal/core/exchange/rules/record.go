@@ -26,7 +26,7 @@ func (h *Host) recordWithdrawal(number uint64, account uint32, w *frame.Withdraw
 
 func (h *Host) recordKey(index uint64, key *keyCell) { h.Recorder.AddKey(key.view(index)) }
 
-func (h *Host) recordLapse(order *restingCell) { h.Recorder.Lapse(order.account, order.id) }
+func (h *Host) recordLapse(order *restingCell) { h.Recorder.Lapse(order.account(), order.id) }
 
 func (h *Host) recordChange(m *market, c *change) {
 	e := h.Recorder.Add(c.kind, c.account, c.lots, c.queueLots)

@@ -71,11 +71,14 @@ func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 	case t.references-t.forgotten == uint64(t.referenceRoom) || claim.ring.aliases-claim.ring.forgotten+uint64(op.Aliases.Count) > t.aliasRoom():
 		return StateFull
 	}
+	extraFee, room := x.holdingFee(uint32(op.Account), op.Asset)
+	if room != OK {
+		return room
+	}
+	fee += extraFee
 	if outcome := x.checkFunds(op.Asset, op.Amount, fee); outcome != OK {
 		return outcome
 	}
-	x.burn(fee)
-	x.pay(x.account, uint32(op.Account), op.Asset, op.Amount, ByTransfer)
 
 	var entry referenceCell
 	entry.name, entry.day = name, t.day(x.height)
@@ -92,6 +95,8 @@ func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 	t.references++
 	x.host.Store(termsIndex, raw(&t))
 	x.counters.references = max(x.counters.references, at)
+	x.burn(fee)
+	x.pay(x.account, uint32(op.Account), op.Asset, op.Amount, ByTransfer) // last, since it may change the annex
 	return OK
 }
 

@@ -16,7 +16,7 @@ func (x *exchange) replace(m *market, op *frame.Op) Outcome {
 	}
 	var name path
 	var old restingCell
-	if !m.find(&name, ordersOf(x.account), orderKey(x.account, op.OrderID)) {
+	if !m.find(&name, ordersOf(x.account), m.orderKey(x.account, op.OrderID)) {
 		return NoSuchOrder
 	}
 	m.host.Commit()
@@ -57,6 +57,9 @@ func (x *exchange) replace(m *market, op *frame.Op) Outcome {
 }
 
 func (x *exchange) checkReplacement(m *market, op *frame.Op, lots uint64, old *restingCell) Outcome {
+	if m.status != frame.Open {
+		return m.refusal()
+	}
 	if isPast(m.lastBlock, x.height) {
 		return Expired
 	}

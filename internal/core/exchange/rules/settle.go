@@ -10,7 +10,8 @@ type need struct {
 	amount, fee uint64
 	asset       uint16
 	rests       bool // it may become an open order
-	full        bool // and its market has no room
+	full        bool // there is no room for that, or for the balance that it would bring
+	opens       bool // that balance costs the fee, so it is paid even if the order only trades
 }
 
 // admit is all that a market learns of an account.
@@ -39,10 +40,12 @@ func (x *exchange) settle(m *market) {
 			x.adjust(c.account, asset, -amount, amount)
 			x.countOrder(c.account, m.number)
 			x.burn(m.fee)
+			m.fee = 0
 		case Cancelled, Reduced:
 			x.adjust(c.account, asset, amount, -amount)
 		default:
 			x.settleTrade(m, c, amount)
+			m.traded = true
 		}
 		if c.gone {
 			x.discountOrder(c.account, m.number, c.last)

@@ -75,11 +75,11 @@ func (x *exchange) sweepFor(index uint64, key *keyCell) Outcome {
 			return More
 		}
 	}
-	for m := &x.host.market; key.revoked && key.grants != 0; {
+	for m := &x.host.market; key.revoked && (key.grants != 0 || key.flags&listedGrants != 0); {
 		if !x.work.fill() {
 			return More
 		}
-		m.open(x.host, uint16(key.grants)-1)
+		m.open(x.host, x.nextGrant(index, key))
 		m.removeGrant(index, key)
 		m.close()
 		x.host.Store(keyRegion|index, raw(key))
@@ -90,8 +90,7 @@ func (x *exchange) sweepFor(index uint64, key *keyCell) Outcome {
 // sweepOrders reports whether it came to the end. From the start there is sure to be an order to look
 // at, so that is paid for before it is sought: a revocation's own unit of work would not cover the search.
 func (x *exchange) sweepOrders(s *sweepState) bool {
-	open := get[accountCell](x.host, accountRegion|uint64(x.account)).openOrders
-	x.host.Commit()
+	open := x.openOrders()
 	paid := s.market == 0 && s.id == 0
 	if open == 0 || paid && !x.work.fill() {
 		return open == 0
@@ -112,11 +111,11 @@ func (x *exchange) sweepOrders(s *sweepState) bool {
 // sweepMarket looks at the signer's orders that the sweep has not passed. Paid says that the first is paid for.
 func (x *exchange) sweepMarket(m *market, s *sweepState, paid bool) (finished bool) {
 	var name path
-	next := orderKey(x.account, 0)
+	next := m.orderKey(x.account, 0)
 	if m.number == s.market {
-		next = orderKey(x.account, s.id)
+		next = m.orderKey(x.account, s.id)
 	}
-	for ; m.findFrom(&name, ordersOf(x.account), next) && uint32(name.key>>idBits) == x.account; next, paid = name.key+1, false {
+	for ; m.findFrom(&name, ordersOf(x.account), next) && uint32(name.key>>idBits) == m.holder(x.account); next, paid = name.key+1, false {
 		if !paid && !x.work.fill() {
 			return false
 		}

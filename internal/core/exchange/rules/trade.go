@@ -43,7 +43,7 @@ func (m *marketCell) checkOrder(op *frame.Op) Outcome {
 // trade runs an operation that names a market.
 func (x *exchange) trade(op *frame.Op) Outcome {
 	switch {
-	case uint64(op.Market) >= x.params.markets && (op.Kind != frame.CancelAll || op.Market != frame.AllMarkets):
+	case uint64(op.Market) >= x.marketCount() && (op.Kind != frame.CancelAll || op.Market != frame.AllMarkets):
 		return NoSuchMarket
 	case op.Kind == frame.CancelAll:
 		return x.cancelAll(op.Market)
@@ -74,11 +74,14 @@ func (x *exchange) tradeIn(number uint16, op *frame.Op) (outcome Outcome) {
 }
 
 func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
+	if m.status != frame.Open {
+		return m.refusal()
+	}
 	if outcome := m.checkOrder(op); outcome != OK {
 		return outcome
 	}
 	var name path
-	if m.find(&name, ordersOf(x.account), orderKey(x.account, op.OrderID)) {
+	if m.find(&name, ordersOf(x.account), m.orderKey(x.account, op.OrderID)) {
 		return DuplicateOrder
 	}
 	if op.AtMarket && !x.limitSlippage(m, op) {
@@ -93,6 +96,9 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 			return outcome
 		}
 	}
+	if m.isListed {
+		x.needHolding(m, op, &n)
+	}
 	m.fee = n.fee
 	if outcome := x.permit(m, op, op.Lots, nil); outcome != OK {
 		return outcome
@@ -100,7 +106,19 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 	if outcome := x.admit(&n); outcome != OK {
 		return outcome
 	}
+	m.traded = false
+	outcome := x.enter(m, op, &name, n.rests)
+	if n.opens && m.traded && m.fee != 0 {
+		if m.placer.grant != 0 {
+			edit[grantCell](m.host, m.at(m.placer.grant)).payFee(m)
+		}
+		x.burn(m.fee)
+	}
+	return outcome
+}
 
+// enter trades an order that has been admitted, and rests what is left if it may.
+func (x *exchange) enter(m *market, op *frame.Op, name *path, rests bool) Outcome {
 	lots, unpaid := op.Lots, OutOfWork
 	if m.reaches(op) {
 		if outcome := x.mayTake(op); outcome != OK {
@@ -112,24 +130,31 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 		if !x.match(m, op, &lots) {
 			return CutShort
 		}
-		if lots != 0 && n.rests {
-			m.find(&name, name.root, name.key) // matching may have changed that trie
+		if lots != 0 && rests {
+			m.find(name, name.root, name.key) // matching may have changed that trie
 			unpaid = CutShort
 		}
 	}
 	switch {
-	case lots != 0 && n.rests:
+	case lots != 0 && rests:
 		var level path
 		cheap := m.findPrice(&level, op.Side, uint32(op.Price)) && m.isNear(&level, op.Side)
 		if !cheap && !x.work.fill() {
 			return unpaid
 		}
-		m.rest(&name, &level, op.Side, lots, op.Lots)
+		m.rest(name, &level, op.Side, lots, op.Lots)
 		x.settle(m)
 	case lots == op.Lots:
 		return Unfilled
 	}
 	return OK
+}
+
+// needHolding adds the room for the balance that an order would bring its owner. One crowd fee pays for both.
+func (x *exchange) needHolding(m *market, op *frame.Op, n *need) {
+	brought, _ := m.stake(op.Side.Opposite(), 0, 0)
+	fee, room := x.holdingFee(x.account, brought)
+	n.fee, n.full, n.opens = max(n.fee, fee), n.full || room != OK, fee != 0
 }
 
 // crowdFee returns what it costs to take more of a market's room.
@@ -164,7 +189,7 @@ func (x *exchange) match(m *market, op *frame.Op, lots *uint64) (finished bool) 
 
 func (x *exchange) cancel(m *market, id uint32) Outcome {
 	var name path
-	if !m.find(&name, ordersOf(x.account), orderKey(x.account, id)) {
+	if !m.find(&name, ordersOf(x.account), m.orderKey(x.account, id)) {
 		return NoSuchOrder
 	}
 	m.cancel(&name, ByCancel)
@@ -172,12 +197,15 @@ func (x *exchange) cancel(m *market, id uint32) Outcome {
 	return OK
 }
 
-// cancelEach removes the signer's orders in one market, lowest id first.
+// cancelEach removes the signer's orders in one market, lowest id first. A search that finds none costs as much as one order.
 func (x *exchange) cancelEach(m *market) Outcome {
 	var name path
-	for last := false; !last && m.findLowest(&name, x.account); x.settle(m) {
+	for last := false; !last; x.settle(m) {
 		if !x.work.removal() {
 			return More
+		}
+		if !m.findLowest(&name, x.account) {
+			break
 		}
 		m.cancel(&name, ByCancel)
 		last = m.changes[0].last
@@ -185,28 +213,28 @@ func (x *exchange) cancelEach(m *market) Outcome {
 	return OK
 }
 
-// cancelAll visits only the markets in which the signer has orders, since one unit of work could not pay for a search.
+// cancelAll searches no book that it could not pay to remove an order from, since its own unit of work would not cover that.
 func (x *exchange) cancelAll(number uint16) Outcome {
 	var op frame.Op
 	op.Kind = frame.CancelAll
 	if number != frame.AllMarkets {
-		if !x.isPresent(x.account, number) {
+		if !x.mayBePresent(number) {
 			return OK
 		}
-		return x.cancelAllIn(number, &op)
-	}
-	for market, found := x.presentFrom(0); found; market, found = x.presentFrom(uint64(market) + 1) {
-		if x.cancelAllIn(market, &op) == More {
+		if !x.work.affordsRemoval() {
 			return More
 		}
+		return x.tradeIn(number, &op)
+	}
+	for from := uint64(0); x.openOrders() != 0; {
+		if !x.work.affordsRemoval() {
+			return More
+		}
+		market, _ := x.presentFrom(from)
+		if x.tradeIn(market, &op) == More {
+			return More
+		}
+		from = uint64(market) + 1
 	}
 	return OK
-}
-
-// cancelAllIn does not search for an order that it could not pay to remove.
-func (x *exchange) cancelAllIn(market uint16, op *frame.Op) Outcome {
-	if !x.work.affordsRemoval() {
-		return More
-	}
-	return x.tradeIn(market, op)
 }

@@ -14,9 +14,9 @@ import "unsafe"
 // has fewer forks than leaves, and a change writes at most two. A leaf is any
 // cell whose first 8 bytes are its key.
 
-// maxForks is the longest path: the 8 digits of an order's id, and the 4 in which
-// the accounts that share a root can differ.
-const maxForks = 12
+// maxForks is the longest path: the 8 digits of an order's id, and the 7 in which
+// the holders that share a root can differ.
+const maxForks = 15
 
 // link is 0 for none, or a leaf's ref, or a fork's with 1 + its digit's number in the top 4 bits.
 type link uint32
@@ -75,6 +75,9 @@ type path struct {
 }
 
 func (p *path) end() link { return p.links[p.depth] }
+
+// isAlone reports whether every other key differs from the one that was found in more than so many low bits.
+func (p *path) isAlone(bits uint) bool { return p.depth == 0 || p.links[p.depth-1].shift() >= bits }
 
 // slot returns where the link at a depth is kept.
 func (p *path) slot(depth int) slot {
@@ -146,9 +149,15 @@ func (m *market) diverge(p *path) (other uint64, shift uint, depth int) {
 
 // findFrom fills in the path to the lowest key that is from or higher, and reports whether there is one.
 func (m *market) findFrom(p *path, root slot, from uint64) bool {
-	found := m.find(p, root, from)
+	key, found := m.keyFrom(p, root, from)
+	return found && (key == from || m.find(p, root, key))
+}
+
+// keyFrom is [market.findFrom] for a caller that needs only the key.
+func (m *market) keyFrom(p *path, root slot, from uint64) (key uint64, found bool) {
+	found = m.find(p, root, from)
 	if found || p.links[0] == 0 {
-		return found
+		return from, found
 	}
 	other, _, depth := m.diverge(p)
 	var higher link
@@ -162,7 +171,10 @@ func (m *market) findFrom(p *path, root slot, from uint64) bool {
 			higher = f[digit&15]
 		}
 	}
-	return higher != 0 && m.find(p, root, m.keyOf(m.least(higher)))
+	if higher == 0 {
+		return 0, false
+	}
+	return m.keyOf(m.least(higher)), true
 }
 
 // insert adds a leaf for the key that a path did not find.

@@ -48,6 +48,10 @@ func (x *exchange) amend(c *frame.Changes) {
 		m.room = max(m.room, x.params.marketRoom())
 		x.host.Commit()
 	}
+	if x.listed.markets != 0 {
+		edit[marketCell](x.host, commonIndex).room = x.params.commonRoom()
+		x.host.Commit()
+	}
 }
 
 func changed(old, to uint64) uint64 {

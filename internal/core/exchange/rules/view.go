@@ -41,8 +41,9 @@ func (v View) UsableKeys() uint64 { return uint64(v.counters().usableKeys) }
 // Setup returns the assets, markets and fees and the edition in force.
 func (v View) Setup() opening.Setup {
 	p := read[params](v, paramsIndex)
-	setup := opening.Setup{Assets: int(p.assets), Fees: p.fees, Edition: p.edition}
-	for number := range p.markets {
+	assets, markets := v.Counts()
+	setup := opening.Setup{Assets: assets, Fees: p.fees, Edition: p.edition}
+	for number := range uint64(markets) {
 		m := read[marketCell](v, marketsStart+number)
 		setup.Markets = append(setup.Markets, opening.Market{Base: m.base(), Quote: m.quote(), Lot: m.lot, Tick: m.tick})
 	}
@@ -62,6 +63,9 @@ func (v View) Room() (keys, books, outbox Usage) {
 			books = Usage{uint64(m.orders), uint64(m.room)}
 		}
 	}
+	if m := read[marketCell](v, commonIndex); uint64(m.orders)*books.Limit > books.Used*uint64(m.room) {
+		books = Usage{uint64(m.orders), uint64(m.room)}
+	}
 	return Usage{uint64(v.counters().keys), uint64(p.room.NewKeys)}, books, Usage{c.withdrawals - c.cleared, uint64(p.room.Outbox)}
 }
 
@@ -74,9 +78,11 @@ func (v View) KeyFee() uint64 {
 
 // Totals returns, for each asset, all that the accounts own, held or not, and the fees burned.
 func (v View) Totals() []uint64 {
-	sums := make([]uint64, read[params](v, paramsIndex).assets)
+	assets, _ := v.Counts()
+	sums := make([]uint64, assets)
 	for asset := range sums {
-		sums[asset] = read[totals](v, totalsIndex(uint16(asset)))[asset%8]
+		index, slot := read[params](v, paramsIndex).totalAt(uint16(asset))
+		sums[asset] = read[totals](v, index)[slot]
 	}
 	return sums
 }
@@ -157,7 +163,21 @@ func (a Account) Balance(asset uint16) Balance {
 }
 
 // Account returns an account, if it exists.
-func (v View) Account(number uint64) (Account, bool) { return readAccount(number, v.store.Get) }
+func (v View) Account(number uint64) (Account, bool) {
+	account, exists := readAccount(number, v.store.Get)
+	if founding := len(account.Balances); exists {
+		visitHoldings(uint32(number), v.store.Get, func(_ state.Index, holding *holdingCell) bool {
+			if holding.balance != (balance{}) {
+				account.Balances = append(account.Balances, holding.view())
+			}
+			return true
+		})
+		slices.SortFunc(account.Balances[founding:], byAsset)
+	}
+	return account, exists
+}
+
+func byAsset(a, b Balance) int { return cmp.Compare(a.Asset, b.Asset) }
 
 // Balance returns one balance of an account. It is zero if the account does not exist.
 func (v View) Balance(account uint64, asset uint16) Balance {
@@ -165,7 +185,7 @@ func (v View) Balance(account uint64, asset uint16) Balance {
 	return a.Balance(asset)
 }
 
-// readAccount serves both views and proofs, whose cells need not be aligned.
+// readAccount leaves out the listed assets. It serves both views and proofs, whose cells need not be aligned.
 func readAccount(number uint64, get func(state.Index) *state.Cell) (Account, bool) {
 	var owner accountCell
 	*raw(&owner) = *get(state.Index(accountIndex(number)))
@@ -193,7 +213,7 @@ func readAccount(number uint64, get func(state.Index) *state.Cell) (Account, boo
 			add(uint16(group*len(wallet)+i), b)
 		}
 	}
-	slices.SortFunc(account.Balances, func(a, b Balance) int { return cmp.Compare(a.Asset, b.Asset) })
+	slices.SortFunc(account.Balances, byAsset)
 	return account, owner.exists()
 }
 

@@ -12,7 +12,7 @@ func (v View) Order(account uint64, market uint16, id uint32) (Order, bool) {
 	if market == frame.AllMarkets {
 		return Order{}, false
 	}
-	orders := v.appendOrders(nil, account, market, id, 1)
+	orders := v.OrdersFrom(account, market, market, id, 1)
 	if len(orders) == 0 || orders[0].ID != id {
 		return Order{}, false
 	}
@@ -22,37 +22,44 @@ func (v View) Order(account uint64, market uint16, id uint32) (Order, bool) {
 // OrdersFrom returns up to limit of an account's open orders in a market, or in [frame.AllMarkets], by market
 // and then id. It starts from the order with a market and an id, or the next after it, and reads little more than it returns.
 func (v View) OrdersFrom(account uint64, market, fromMarket uint16, fromID uint32, limit int) (orders []Order) {
-	for number := range uint16(read[params](v, paramsIndex).markets) {
-		switch {
-		case number < fromMarket || market != frame.AllMarkets && market != number:
-		case number == fromMarket:
-			orders = v.appendOrders(orders, account, number, fromID, limit)
-		default:
-			orders = v.appendOrders(orders, account, number, 0, limit)
-		}
+	if account >= MaxAccountNumber || limit <= 0 {
+		return nil
 	}
-	return orders
-}
-
-// appendOrders adds an account's orders in a market from an id on, until there are limit in all.
-func (v View) appendOrders(orders []Order, account uint64, market uint16, fromID uint32, limit int) []Order {
-	if account >= MaxAccountNumber || len(orders) >= limit {
-		return orders
+	if market != frame.AllMarkets && market > fromMarket {
+		fromMarket, fromID = market, 0
 	}
-	v.visit(market, ordersOf(uint32(account)), orderKey(uint32(account), fromID), func(index uint64) bool {
-		o := read[restingCell](v, index)
-		if uint64(o.account) != account {
-			return false
-		}
-		orders = append(orders, o.view(market))
+	v.visitOrders(uint32(account), fromMarket, market, fromID, func(number uint16, o *restingCell) bool {
+		orders = append(orders, o.view(number))
 		return len(orders) < limit
 	})
 	return orders
 }
 
+// visitOrders yields an account's orders in the markets first to last, from an id in the first, until yield returns false.
+func (v View) visitOrders(account uint32, first, last uint16, fromID uint32, yield func(market uint16, o *restingCell) bool) {
+	more := true
+	for number := first; more && number <= min(last, frame.MaxMarkets-1); number, fromID = number+1, 0 {
+		s := v.site(number)
+		v.visit(s, ordersOf(account), s.orderKey(account, fromID), func(index uint64) bool {
+			o := read[restingCell](v, index)
+			if o.account() != account || s.marketOf(o) > last {
+				return false
+			}
+			more = yield(s.marketOf(o), o)
+			return more
+		})
+		more = more && !s.isListed // one walk has covered those
+	}
+}
+
+func (v View) site(market uint16) (s site) {
+	s.locate(market, uint16(read[params](v, paramsIndex).markets))
+	return s
+}
+
 func (o *restingCell) view(market uint16) Order {
 	return Order{
-		Account: uint64(o.account), Market: market, ID: o.id, Side: o.side, Price: uint64(o.price), Lots: o.lots, PlacedLots: o.placedLots,
+		Account: uint64(o.account()), Market: market, ID: o.id, Side: o.side, Price: uint64(o.price), Lots: o.lots, PlacedLots: o.placedLots,
 		LastBlock: uint64(o.lastBlock), FeeRate: uint16(o.rate),
 	}
 }
@@ -68,10 +75,11 @@ func (v View) Depth(market uint16, side frame.Side, limit int) []Level {
 }
 
 func (v View) depthFrom(market uint16, side frame.Side, fromRank uint32, limit int) (levels []Level) {
-	if limit <= 0 {
+	if limit <= 0 || market >= frame.MaxMarkets {
 		return nil
 	}
-	v.visit(market, pricesOf(side), uint64(fromRank), func(index uint64) bool {
+	s := v.site(market)
+	v.visit(s, s.pricesOf(side), uint64(fromRank), func(index uint64) bool {
 		queue := read[queueCell](v, index)
 		levels = append(levels, Level{Price: uint64(rank(side&1, uint32(queue.rank))), Lots: queue.lots, Orders: int(queue.orders)})
 		return len(levels) < limit
@@ -80,8 +88,8 @@ func (v View) depthFrom(market uint16, side frame.Side, fromRank uint32, limit i
 }
 
 // visit yields the leaves of a trie whose keys are from or higher, in rising order, until yield returns false.
-func (v View) visit(market uint16, root slot, from uint64, yield func(index uint64) bool) {
-	base := marketBase(market)
+func (v View) visit(s site, root slot, from uint64, yield func(index uint64) bool) {
+	base := s.first
 	// Below a link that is past, every key is known to be high enough.
 	var below func(l link, past bool) bool
 	below = func(l link, past bool) bool {

@@ -8,6 +8,7 @@ import (
 
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
 	"github.com/tidewell/quayside/internal/core/exchange/host"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
@@ -38,7 +39,7 @@ func (f *Finder) Ended(v View, height uint64) iter.Seq[EndedOrder] {
 			f.clean, f.suspects = map[uint32]uint32{}, s.suspects()
 		}
 		f.searchAccounts(&s)
-		for number := uint16(0); uint64(number) < s.x.params.markets && !s.stopped; number++ {
+		for number := uint16(0); number <= s.x.host.founded && !s.stopped; number++ { // the last stands for all listed markets
 			s.alarms(number)
 		}
 	}
@@ -90,23 +91,19 @@ func (s *endedSearch) isClean(account uint32) bool {
 	if s.stopped || s.account(uint64(account)).openOrders == 0 {
 		return !s.stopped
 	}
-	s.x.account = account
-	for number, found := s.x.presentFrom(0); found && !s.stopped; number, found = s.x.presentFrom(uint64(number) + 1) {
-		s.x.host.market.open(s.x.host, number)
-		s.visit(number, ordersOf(account), orderKey(account, 0), func(index uint64) bool {
-			order := read[restingCell](s.View, index)
-			if order.account == account && s.check(order) {
-				s.searched[account] = true
-			}
-			return order.account == account && !s.stopped
-		})
-	}
+	s.visitOrders(account, 0, frame.AllMarkets, 0, func(market uint16, order *restingCell) bool {
+		if s.check(market, order) {
+			s.searched[account] = true
+		}
+		return !s.stopped
+	})
 	return !s.searched[account]
 }
 
-// check yields an order of the open market if it has ended, and reports that.
-func (s *endedSearch) check(order *restingCell) bool {
+// check yields an order if it has ended, and reports that.
+func (s *endedSearch) check(market uint16, order *restingCell) bool {
 	m := &s.x.host.market
+	m.open(s.x.host, market)
 	why := m.ended(order, s.x.height)
 	m.host.Commit()
 	if why != NoReason {
@@ -119,6 +116,7 @@ func (s *endedSearch) check(order *restingCell) bool {
 func (s *endedSearch) alarms(number uint16) {
 	m := &s.x.host.market
 	m.open(s.x.host, number)
+	part := m.site
 	for index, c := range s.store.Written(alarmsOf(m.first, m.pooled)) {
 		for i, lastBlock := range as[alarmCell](c) {
 			if s.stopped {
@@ -127,8 +125,8 @@ func (s *endedSearch) alarms(number uint16) {
 			if !isPast(lastBlock, s.x.height) {
 				continue
 			}
-			if order := read[restingCell](s.View, marketRegion+(uint64(index)-alarmRegion)*alarmsPerCell+uint64(i)); !s.searched[order.account] {
-				s.check(order)
+			if order := read[restingCell](s.View, marketRegion+(uint64(index)-alarmRegion)*alarmsPerCell+uint64(i)); !s.searched[order.account()] {
+				s.check(part.marketOf(order), order)
 			}
 		}
 	}

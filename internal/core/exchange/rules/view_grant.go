@@ -21,18 +21,31 @@ type Grant struct {
 // Grants returns a key's grants, by market. A revoked key has none.
 func (v View) Grants(index uint64) (grants []Grant) {
 	key := read[keyCell](v, keyRegion|index%MaxKeys)
-	for next := key.grants; next != 0 && !key.revoked; {
-		market := uint16(next) - 1
-		next = 0
-		v.visit(market, grantsRoot(), index, func(at uint64) bool {
+	if key.revoked {
+		return nil
+	}
+	add := func(market uint16) (older uint8) {
+		s := v.site(market)
+		v.visit(s, s.grantsRoot(), index, func(at uint64) bool {
 			g := read[grantCell](v, at)
-			grants, next = append(grants, Grant{
+			grants, older = append(grants, Grant{
 				Market: market, Price: uint64(g.price), MaxLoss: g.maxLoss, Lost: g.lost, Reserved: g.reserved,
 				MayBuy: g.room[frame.Buy], MaySell: g.room[frame.Sell], FeesLeft: uint64(g.fees),
 			}), g.older
 			return false
 		})
+		return older
 	}
+	for next := key.grants; next != 0; {
+		next = add(uint16(next) - 1)
+	}
+	v.visit(v.site(MaxMarkets), linksRoot(), index<<marketBits, func(at uint64) bool {
+		name := read[grantLink](v, at).name
+		if name>>marketBits == index {
+			add(uint16(name))
+		}
+		return name>>marketBits == index
+	})
 	slices.SortFunc(grants, func(a, b Grant) int { return cmp.Compare(a.Market, b.Market) })
 	return grants
 }

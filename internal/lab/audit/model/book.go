@@ -195,6 +195,8 @@ func (x *Exchange) place(signer uint64, p *op) string {
 	account := x.Keys[signer].Account
 	o, open, ioc := x.newOrder(account, p), x.Account(account).Orders, p.flags&iocFlag != 0
 	switch numbers := x.checkNumbers(o); {
+	case x.shut[o.Market] != "":
+		return x.shut[o.Market]
 	case numbers != outcomeOK:
 		return numbers
 	case open[o.OrderName] != nil:
@@ -207,7 +209,15 @@ func (x *Exchange) place(signer uint64, p *op) string {
 		return "switch_tripped"
 	}
 	asset, amount := x.cost(o, o.Lots)
-	fee := x.crowdFee(o.Market, ioc)
+	brought, _ := x.cost(&Order{OrderName: o.OrderName, Sell: !o.Sell}, 0)
+	holdingFee, roomToHold := x.holdingFee(account, brought)
+	fee, rests := max(x.crowdFee(o.Market, ioc), holdingFee), false
+	defer func() {
+		if rests || o.Filled > 0 && holdingFee > 0 {
+			x.payCrowdFee(account, fee)
+			x.chargeFee(o.grant, fee)
+		}
+	}()
 	permit := x.permit(signer, o, fee, nil)
 	funds, crossing := x.checkFunds(account, asset, amount, fee), x.checkCrossing(o, p)
 	switch {
@@ -215,7 +225,7 @@ func (x *Exchange) place(signer uint64, p *op) string {
 		return permit
 	case !ioc && len(open) >= maxOpenOrders:
 		return "too_many_orders"
-	case !ioc && !x.roomForOrder(o.Market):
+	case !roomToHold || !ioc && !x.roomForOrder(o.Market):
 		return outcomeFull
 	case funds != outcomeOK:
 		return funds
@@ -237,8 +247,7 @@ func (x *Exchange) place(signer uint64, p *op) string {
 		return unpaid
 	case !ioc && o.Lots > 0:
 		x.rest(o)
-		x.payCrowdFee(account, fee)
-		x.chargeFee(o.grant, fee)
+		rests = true
 	}
 	return outcomeOK
 }
@@ -280,6 +289,9 @@ func (x *Exchange) replace(signer uint64, p *op) string {
 	if o.Lots == 0 || o.Price == old.Price && o.Lots <= old.Lots && o.LastBlock == old.LastBlock {
 		x.release(old, old.Lots-o.Lots)
 		return outcomeOK
+	}
+	if x.shut[o.Market] != "" {
+		return x.shut[o.Market]
 	}
 	if past(o.LastBlock, x.height) {
 		return outcomeExpired
@@ -340,6 +352,10 @@ func (x *Exchange) cancelAll(account uint64, market uint16) string {
 		if market == allMarkets || order.Market == market {
 			orders = append(orders, order)
 		}
+	}
+	searches := market != allMarkets && int(market) >= x.foundingMarkets && len(x.Account(account).Orders) > 0
+	if searches && len(orders) == 0 && !x.payForRemoval() {
+		return "more"
 	}
 	slices.SortFunc(orders, func(a, b *Order) int { return compareNames(a.OrderName, b.OrderName) })
 	for removed, order := range orders {

@@ -48,6 +48,6 @@ func (x *Exchange) change(changes []byte) {
 	}
 	for i := range x.used.markets {
 		m := &x.used.markets[i]
-		m.limit = max(m.limit, min(room.Orders/uint64(len(x.books)), maxShare))
+		m.limit = max(m.limit, min(room.Orders/uint64(x.foundingMarkets), maxShare))
 	}
 }

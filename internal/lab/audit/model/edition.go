@@ -129,6 +129,11 @@ func (x *Exchange) referencedTransfer(from uint64, o *op) string {
 	case uint64(len(x.remembered)) == room || uint64(len(x.aliases.kept)+len(o.aliases)) > aliasRoom*room:
 		return outcomeFull
 	}
+	extra, hasRoom := x.holdingFee(o.target, o.asset)
+	if !hasRoom {
+		return outcomeFull
+	}
+	fee += extra
 	if outcome := x.checkFunds(from, o.asset, o.amount, fee); outcome != outcomeOK {
 		return outcome
 	}

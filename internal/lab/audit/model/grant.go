@@ -104,6 +104,8 @@ func (x *Exchange) chargeFee(g *Grant, fee uint64) {
 
 func (x *Exchange) grant(account uint64, o *op) string {
 	switch {
+	case x.shut[o.market] == outcomeClosed:
+		return outcomeClosed
 	case o.price == 0 || o.price > math.MaxUint32:
 		return "bad_price"
 	case overflows(2, o.amount, o.price, x.terms.Markets[o.market].Tick):
@@ -174,11 +176,11 @@ func (x *Exchange) sweep(number, index uint64) string {
 		}
 		account.sweepFrom = nil
 	}
-	for key := &x.Keys[index]; key.Revoked && len(key.Grants) > 0; key.Grants = key.Grants[:len(key.Grants)-1] {
+	for key := &x.Keys[index]; key.Revoked && len(key.Grants) > 0; {
 		if !x.payForMeeting() {
 			return "more"
 		}
-		x.countOrder(key.Grants[len(key.Grants)-1].Market, -1)
+		x.freeGrant(key, x.nextToFree(key))
 	}
 	return outcomeOK
 }

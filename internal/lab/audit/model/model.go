@@ -104,6 +104,7 @@ type Exchange struct {
 	usableAccounts, usableKeys uint64
 	oldKeys                    uint64
 
+	catalog
 	used         usage
 	skips        []skip
 	mortal       bool // some order may have ended, ever
@@ -127,6 +128,7 @@ func New(terms Terms) *Exchange {
 		terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets),
 		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{}, fees: map[uint16]MarketFees{},
 	}
+	x.catalog = catalog{terms.Assets, len(terms.Markets), map[uint16]string{}, 0, map[exit]bool{}, map[exit]bool{}}
 	if terms.Edition >= 1 {
 		x.shareOut()
 	}
@@ -173,6 +175,9 @@ func (x *Exchange) Signer(key uint64) *[32]byte {
 
 // balance returns a pointer that is good until the next call.
 func (x *Exchange) balance(account uint64, asset uint16) *Balance {
+	if int(asset) >= x.foundingAssets {
+		x.touched[exit{account, asset}] = true
+	}
 	a := x.Account(account)
 	for i := range a.Balances {
 		if a.Balances[i].Asset == asset {
@@ -187,13 +192,19 @@ func (x *Exchange) balance(account uint64, asset uint16) *Balance {
 func (x *Exchange) Credit(d Deposit) string {
 	_, carry := bits.Add64(x.totals[d.Asset], d.Amount, 0)
 	opened, known := x.openedBy(d.Key)
+	payee := d.Account
+	if d.Account == newAccount && known {
+		payee = opened
+	}
+	_, room := x.holdingFee(payee, d.Asset)
+	fits := room && carry == 0
 	switch {
-	case carry == 0 && d.Account == newAccount && known:
+	case fits && d.Account == newAccount && known:
 		x.Fund(opened, d.Asset, d.Amount)
-	case carry == 0 && d.Account == newAccount && x.roomForKey() && x.terms.UsableKey(&d.Key):
+	case fits && d.Account == newAccount && x.roomForKey() && x.terms.UsableKey(&d.Key):
 		x.used.newKeys++
 		x.Fund(x.openLater(d.Key), d.Asset, d.Amount)
-	case carry == 0 && d.Account < x.usableAccounts && x.HasAccount(d.Account):
+	case fits && d.Account < x.usableAccounts && x.HasAccount(d.Account):
 		x.Fund(d.Account, d.Asset, d.Amount)
 	default:
 		x.clearPaid()
@@ -318,10 +329,17 @@ func (x *Exchange) transfer(from uint64, o *op) string {
 		return "zero_amount"
 	case o.reference != "":
 		return x.referencedTransfer(from, o)
-	case !x.move(from, o.target, o.asset, o.amount):
-		return outcomeFunds
 	}
-	return outcomeOK
+	fee, room := x.holdingFee(o.target, o.asset)
+	if !room {
+		return outcomeFull
+	}
+	outcome := x.checkFunds(from, o.asset, o.amount, fee)
+	if outcome == outcomeOK {
+		x.payCrowdFee(from, fee)
+		x.move(from, o.target, o.asset, o.amount)
+	}
+	return outcome
 }
 
 func (x *Exchange) withdraw(from uint64, o *op) string {

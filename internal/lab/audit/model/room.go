@@ -17,10 +17,11 @@ type Room struct{ NewKeys, Orders, Outbox, CrowdFee, References uint64 }
 
 // Crowded counts what was refused for each kind of room, and the crowd fees paid.
 type Crowded struct {
-	Keys   int64 `json:"keys"`
-	Books  int64 `json:"books"`
-	Outbox int64 `json:"outbox"`
-	Fees   int64 `json:"fees"`
+	Keys     int64 `json:"keys"`
+	Books    int64 `json:"books"`
+	Outbox   int64 `json:"outbox"`
+	Balances int64 `json:"balances"`
+	Fees     int64 `json:"fees"`
 }
 
 // usage is how much room is taken.
@@ -51,6 +52,9 @@ func (x *Exchange) shareOut() {
 
 // bookRoom returns the room that a market's orders take from.
 func (x *Exchange) bookRoom(market uint16) share {
+	if int(market) >= x.foundingMarkets {
+		return share{x.catalog.orders, min(x.terms.Room.Orders, maxShare)}
+	}
 	if x.used.markets != nil {
 		return x.used.markets[market]
 	}
@@ -59,7 +63,9 @@ func (x *Exchange) bookRoom(market uint16) share {
 
 func (x *Exchange) countOrder(market uint16, change int) {
 	x.used.orders += uint64(change)
-	if x.used.markets != nil {
+	if int(market) >= x.foundingMarkets {
+		x.catalog.orders += uint64(change)
+	} else if x.used.markets != nil {
 		x.used.markets[market].orders += uint64(change)
 	}
 }

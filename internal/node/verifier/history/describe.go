@@ -26,8 +26,11 @@ func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
 		SignatureTag: hex.EncodeToString(tx.signatureTag), InboxNumber: tx.inboxNumber,
 	}
 	var deposit frame.DepositItem
+	var listing frame.ListingItem
 	if tx.kind == frame.Deposit && deposit.Decode(tx.body) {
 		out.Operations = []*api.Operation{describeDeposit(&deposit)}
+	} else if tx.kind == frame.Listing && listing.Decode(tx.body) {
+		out.Operations = []*api.Operation{describeListing(&listing)}
 	} else if body, err := frame.ParseBody(tx.body); err == nil {
 		out.Id, out.LastBlock = p.id(tx, chain).String(), body.LastBlock
 		ops := body.OpReader()
@@ -72,6 +75,13 @@ func describeDeposit(d *frame.DepositItem) *api.Operation {
 		op.To = d.Account
 	}
 	return op
+}
+
+func describeListing(l *frame.ListingItem) *api.Operation {
+	if l.Action == frame.ListAsset {
+		return &api.Operation{Kind: l.Action.String(), Asset: uint32(l.Number)}
+	}
+	return &api.Operation{Kind: l.Action.String(), Market: uint32(l.Number), To: l.FeeAccount}
 }
 
 func describeOp(op *frame.Op) *api.Operation {

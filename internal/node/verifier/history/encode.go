@@ -137,7 +137,7 @@ func (e *encoder) transaction(placed frame.Placed, tx *exchange.TxResult) {
 	if tx.Status != exchange.Executed {
 		effect = api.Effect_EFFECT_WRONG_SEQUENCE
 	}
-	if placed.Kind == frame.Deposit {
+	if placed.Kind == frame.Deposit || placed.Kind == frame.Listing {
 		body = placed.Bytes
 	}
 	out := binary.AppendUvarint(append(e.txs, byte(placed.Kind)|byte(effect)<<4), tx.Account)
@@ -149,7 +149,7 @@ func (e *encoder) transaction(placed frame.Placed, tx *exchange.TxResult) {
 		}
 	}
 	switch head := &out[len(e.txs)]; placed.Kind {
-	case frame.Deposit:
+	case frame.Deposit, frame.Listing:
 		*head |= hasInboxNumber
 		out = binary.AppendUvarint(out, e.inbox)
 	case frame.Sequenced, frame.Forced:

@@ -49,7 +49,7 @@ func (p *page) eventsOf(tx *entry) []event { return p.events[tx.firstEvent:tx.en
 
 // signed reports whether the entry has a body that someone signed, and so an id.
 func (e *entry) signed() bool {
-	return e.kind != frame.Deposit && e.kind != frame.Upgrade && e.effect != api.Effect_EFFECT_SKIPPED
+	return e.kind.Signed() && e.effect != api.Effect_EFFECT_SKIPPED
 }
 
 func (p *page) id(e *entry, chain frame.ChainID) merkle.Hash {
@@ -229,7 +229,7 @@ func (c *cursor) entry(e *entry) {
 	if tag&hasInboxNumber != 0 {
 		e.inboxNumber = c.uvarint()
 	}
-	if e.kind != frame.Deposit {
+	if e.kind.Signed() {
 		body := cursor{data: e.body}
 		e.key, e.sequence = body.uvarint(), body.uvarint()
 	}
