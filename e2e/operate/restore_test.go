@@ -3,6 +3,7 @@ package operate
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -174,22 +175,25 @@ func TestNothingOfTheLostBlocksCountsAfterARestore(t *testing.T) { // OP32
 	require.Contains(t, s.run("statement", "--key", "second.key"), "INV-2")
 
 	t.Log("a lost key's number has gone to another key of its account, and is still in the commands' cache")
-	s.addKey("payer.key", "kept.key")
-	s.node("verifier0").Stop()
-	_, _, code = s.try("key", "revoke", "--force", "--timeout", "8s", "--key", "payer.key", lostKey)
-	require.NotZero(t, code)
-	s.start(s.node("verifier0"))
-	s.run("transfer", "--key", "kept.key", "--account", fmt.Sprint(payer), "--to", fmt.Sprint(second), "1", "USD")
+	s.wantNoOtherKeyRevoked(lostKey, payer, second)
+	s.client = s.dial()
 	s.audit()
 }
 
-// audit judges every block so far.
+// audit judges every block so far, and what the nodes answer during some payments.
 func (s *site) audit() {
 	s.t.Helper()
 	described, err := network.Load(s.path("cluster"))
 	require.NoError(s.t, err)
 	record, err := audit.NewRecorder(s.path("record"), described)
 	require.NoError(s.t, err)
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	var reads sync.WaitGroup
+	reads.Go(func() { record.Observe(ctx, 1) })
+	s.pay().finish()
+	stop()
+	reads.Wait()
 	require.NoError(s.t, record.Close())
 	s.shell("cp cluster/ca.pem record")
 	s.run("audit", "record", "--fetch", "--partial")
@@ -317,4 +321,14 @@ func (s *site) awaitOneHeight() {
 			return n.Err != nil || n.Status.Voting || n.Status.Height != nodes[0].Status.GetHeight()
 		})
 	})
+}
+
+func (s *site) wantNoOtherKeyRevoked(lostKey string, payer, second uint64) {
+	s.addKey("payer.key", "kept.key")
+	s.run("send", "--key", "cluster/faucet.key", "--to", s.run("key", "show", "payer.key"), "5", "USD")
+	s.node("verifier0").Stop()
+	_, _, code := s.try("key", "revoke", "--force", "--timeout", "8s", "--key", "payer.key", lostKey)
+	require.NotZero(s.t, code)
+	s.start(s.node("verifier0"))
+	s.run("transfer", "--key", "kept.key", "--account", fmt.Sprint(payer), "--to", fmt.Sprint(second), "1", "USD")
 }

@@ -121,23 +121,10 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 
 	t.Log("a watcher that lists only the founders restarts with a key, and defends the chain alone") // UP85
 	watching.stop()
-	s.run("key", "new", "outsider.key")
-	s.run("send", "--key", "cluster/faucet.key", "--to", s.run("key", "show", "outsider.key"), fmt.Sprint(s.Genesis.Game.MinBond/100+1), "USD")
-	watching = s.spawn(s.binary, append(outsider, "--key", "outsider.key")...)
-	s.hear(watching, "In step with the ledger")
-	traffic = s.pay()
-	s.node("verifier0").Stop()
-	s.beatLiar(s.reader(outsider[len(outsider)-1], 0))
-	s.start(s.node("verifier0"))
-	traffic.finish()
+	s.wantAnOutsiderToDefend(outsider)
 
 	t.Log("the new validators govern")
-	s.run("key", "new", "next.key")
-	s.shell("for home in machines/sequencer*; do cp -p next.key $home/operator.next.key; done")
-	s.run("decree", "operator", "operator.json", "--key", s.run("key", "show", "next.key"))
-	s.refuses("not a validator's key", "decree", "vote", "operator.json", "--home", founders[0].Home)
-	s.vote("operator.json", members[1:]...)
-	s.run("decree", "send", "operator.json")
+	s.wantToGovern(members[1:], founders[0])
 
 	t.Log("an act passes over a retired node, and finds the others by their names") // ER83
 	stop(members...)
@@ -145,7 +132,6 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 	require.FileExists(t, s.path("act.json"))
 	s.run("act", "--all", "machines", "--yes")
 	s.start(members...)
-	s.pay().finish()
 	s.audit()
 }
 
@@ -178,4 +164,26 @@ func (s *site) duels() int {
 	status, err := apiconnect.NewVerifierServiceClient(nodes, serve.URL(s.Verifiers[0])).GetVerifierStatus(s.ctx, new(api.GetVerifierStatusRequest))
 	require.NoError(s.t, err)
 	return int(status.Duels)
+}
+
+// wantAnOutsiderToDefend takes the arguments of a watcher, which end with its address.
+func (s *site) wantAnOutsiderToDefend(outsider []string) {
+	s.run("key", "new", "outsider.key")
+	s.run("send", "--key", "cluster/faucet.key", "--to", s.run("key", "show", "outsider.key"), fmt.Sprint(s.Genesis.Game.MinBond/100+1), "USD")
+	watching := s.spawn(s.binary, append(outsider, "--key", "outsider.key")...)
+	s.hear(watching, "In step with the ledger")
+	traffic := s.pay()
+	s.node("verifier0").Stop()
+	s.beatLiar(s.reader(outsider[len(outsider)-1], 0))
+	s.start(s.node("verifier0"))
+	traffic.finish()
+}
+
+func (s *site) wantToGovern(voters []*devnet.Node, retired *devnet.Node) {
+	s.run("key", "new", "next.key")
+	s.shell("for home in machines/sequencer*; do cp -p next.key $home/operator.next.key; done")
+	s.run("decree", "operator", "operator.json", "--key", s.run("key", "show", "next.key"))
+	s.refuses("not a validator's key", "decree", "vote", "operator.json", "--home", retired.Home)
+	s.vote("operator.json", voters...)
+	s.run("decree", "send", "operator.json")
 }

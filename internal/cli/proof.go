@@ -125,11 +125,12 @@ func readProof(file io.Reader) (*client.BalanceProof, error) {
 
 // showProof prints what a check returned.
 func showProof(out *Output, g *genesis.Genesis, proved *client.Proved, err error) error {
-	if errors.Is(err, client.ErrBadProof) {
+	switch {
+	case errors.Is(err, client.ErrBadProof):
 		return exitError{err, exitBadProof}
-	} else if proved == nil {
+	case proved == nil:
 		return err
-	} else if err != nil && proved.Retired {
+	case err != nil && proved.Retired:
 		return fmt.Errorf("its signers have retired, so their keys could have forged it, and %w. Ask for a new proof, or check the signatures alone with --genesis", err)
 	}
 	assets, balances := amount.Of(g.Assets), []map[string]string{}

@@ -37,7 +37,7 @@ func TestWhatARestoreDropsBreaksNoPromise(t *testing.T) {
 	items := &ledger.Inbox{Forced: [][]byte{{1}}, Deposits: []ledger.Deposit{{Account: frame.NewAccount, Amount: 5}}}
 	for _, b := range []Block{
 		{Staked: liar.Amount, Effects: &ledger.Effects{Height: 1, Txs: []*ledger.Tx{{Body: items}}, Game: []game.Event{
-			game.Locked{Stake: liar}, game.Backed{Backing: game.Backing{Stake: liar.ID, At: 1, Entry: game.Entry{Batch: 1, Parent: g.Opening.Root}}},
+			game.Locked{Stake: liar}, game.Backed{Stake: liar.ID, At: 1, Batch: 1, Parent: g.Opening.Root},
 		}}},
 		{Effects: &ledger.Effects{Height: 2, Era: &era.Era{Kind: era.Restore}, Game: []game.Event{game.Voided{}, game.Released{Stake: liar}}}},
 		{Effects: &ledger.Effects{Height: 1_000_000}},
