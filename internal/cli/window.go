@@ -18,7 +18,7 @@ const maxWindow = 365 * 43_200
 
 // windowFlag is a challenge window, as a time or in blocks.
 type windowFlag struct {
-	Window string `placeholder:"7d" help:"The challenge window: a time such as 7d or 36h, or a number of blocks. The game's other terms follow from it. A new chain has 300 blocks by default."`
+	Window string `placeholder:"7d" help:"The challenge window: a time such as 7d or 36h, or a number of blocks. The game's other terms, and the caps, follow from it. A new chain has 300 blocks by default."`
 }
 
 func (f windowFlag) blocks(blockTime time.Duration) (uint64, error) {
@@ -61,7 +61,7 @@ func (f windowFlag) amend(state *ledger.State, t *genesis.Terms) error {
 	if err != nil {
 		return err
 	}
-	t.Game = t.WithWindow(blocks, len(state.Validators()))
+	*t = t.WithWindow(blocks, len(state.Validators()))
 	if room := state.Room(); room.Outbox < genesis.LeastOutbox(t.Game) {
 		room.Outbox = genesis.LeastOutbox(t.Game)
 		t.Fees, t.Room, t.MemoryGB = state.Fees(), room, max(g.MemoryUnder(*t), g.WorstMemoryGB(room))
@@ -85,9 +85,9 @@ func describeWindow(t genesis.Terms, blockTime time.Duration) string {
 	challenger, ledgerNode := diskGB(t)
 	return fmt.Sprintf("The window is %s blocks, or %v. A withdrawal waits for that, and up to %v more for its period to end.\n"+
 		"One verifier with one bond wins if it is cut off for up to %v in all, and a dispute then ends within %v.\n"+
-		"If every block is full, a challenger needs %s GB of disk besides history, and a ledger node that prunes needs %s GB.\n"+
+		"Blocks take up to %s transactions a second. If all are full, a challenger needs %s GB of disk besides history, and a ledger node that prunes needs %s GB.\n"+
 		"A challenger needs 8 cores, to answer up to %s duels within a clock of %v.\n"+
 		"The disk, the cores and the caps are scaled from drills at a window of 300 blocks: none has run at this one. See docs/sizing.md.\n",
 		amount.Count(p.Window), span(p.Window), span(p.Long.Period), span(p.Long.Allowance), span(p.WindowBound()),
-		amount.Count(challenger), amount.Count(ledgerNode), amount.Count(p.MaxOwnDuels()), span(p.Clock))
+		amount.Count(t.Limits.BlockSignatures*1000/max(int(blockTime.Milliseconds()), 1)), amount.Count(challenger), amount.Count(ledgerNode), amount.Count(p.MaxOwnDuels()), span(p.Clock))
 }

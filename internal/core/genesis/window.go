@@ -1,16 +1,33 @@
 package genesis
 
-import "github.com/tidewell/quayside/internal/core/dispute/game"
+import (
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
 
 // longOutbox is the least room for unpaid withdrawals under a long window. Each waits for a
 // window and up to a period, so with a week's that allows 6 a second.
 const longOutbox = 1 << 22
 
-// WithWindow returns the game that follows from a window, with the bond that t has, which must be tied again.
-func (t Terms) WithWindow(window uint64, validators int) game.Params {
+// WithWindow returns t with the game and the caps that follow from a window. Its bond must be tied again.
+func (t Terms) WithWindow(window uint64, validators int) Terms {
 	p := game.ForWindow(window, t.Ledger(max(validators, 1)))
+	if p.IsLong() && !t.Game.IsLong() {
+		t.Limits = t.Limits.halved()
+	}
 	p.MinBond = t.Game.MinBond
-	return p
+	t.Game = p
+	return t
+}
+
+// halved returns caps, and a floor, of half of l's floor, which is as far as one amendment can go. The worst block at a short
+// window's floor takes 0.7 of a block time to replay. At that, a verifier would need a week to catch up after three days away.
+func (l Limits) halved() Limits {
+	was := l.AtFloor()
+	l.InboxWork = max(l.InboxWork/2, frame.TxWork)
+	l.BlockSignatures, l.BlockWork = (was.Signatures+1)/2+l.InboxItems, (was.Work+1)/2
+	l.Floor = Floor{Frames: (was.Frames+1)/2 + l.InboxItems, Signatures: l.BlockSignatures, Work: l.BlockWork, Bytes: was.Bytes}
+	return l
 }
 
 // LeastOutbox returns the room for unpaid withdrawals that a game calls for.
@@ -23,6 +40,7 @@ func LeastOutbox(p game.Params) uint32 {
 
 // UseWindow gives a chain that is yet to be founded the terms that follow from a window.
 func (g *Genesis) UseWindow(window uint64, validators int) {
-	g.Game = g.Terms().WithWindow(window, validators)
+	t := g.Terms().WithWindow(window, validators)
+	g.Game, g.Limits = t.Game, t.Limits
 	g.Room.Outbox = max(g.Room.Outbox, LeastOutbox(g.Game))
 }

@@ -48,13 +48,13 @@ func TestTheStateDoesNotGrowWithAPeriodsBatches(t *testing.T) {
 		g.Limits.BatchBlocks = 1
 		g.UseWindow(7*4096, len(g.Validators))
 	})
-	w.sealSome(Records{}, 9)
+	w.sealSome(Records{}, 65) // by when it has all the latest hashes that purchases need
 	few := len(w.Marshal())
 	for w.Sealed() < 2049 {
 		w.seal()
 	}
 	if many := len(w.Marshal()); many > few+16 {
-		t.Errorf("the state has %d bytes with 9 undecided batches, and %d with 2,049", few, many)
+		t.Errorf("the state has %d bytes with 65 undecided batches, and %d with 2,049", few, many)
 	}
 }
 
@@ -143,7 +143,7 @@ func TestAnActEndsAPeriodAndOnlyALossyOneVoidsWindows(t *testing.T) {
 func TestAChainMovesToALongWindowAndBack(t *testing.T) {
 	w := newWorld(t)
 	short, long := w.Terms(), w.Terms()
-	long.Game = long.WithWindow(700, 7)
+	long = long.WithWindow(700, 7)
 	long.Game.MinBond = long.Game.BondFor(w.InUse(), 0)
 	for i, terms := range []genesis.Terms{long, short} {
 		pause := w.height + 2*w.game.Params().Window + 7
