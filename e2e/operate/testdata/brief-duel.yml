@@ -12,6 +12,16 @@ tests:
       - {eval_time: 8s, expr: count(ALERTS), exp_samples: []}
       - {eval_time: 14s, expr: 'count(ALERTS{alertstate="firing", alertname=~"InvalidRoot|ClockLow"})', exp_samples: [{labels: "{}", value: 2}]}
       - {eval_time: 100s, expr: count(ALERTS), exp_samples: []}
+  # A challenger comes back from a long outage and moves before it is scraped, with little allowance left.
+  - interval: 2s
+    input_series:
+      - {series: 'quayside_verifier_alert{name="spending_allowance"}', values: 0x60}
+      - {series: 'quayside_verifier_alerts_raised_total{name="spending_allowance"}', values: 0x4 1x55}
+      - {series: 'quayside_verifier_alert{name="low_allowance"}', values: 0x4 1x55}
+    promql_expr_test:
+      - {eval_time: 8s, expr: count(ALERTS), exp_samples: []}
+      - {eval_time: 14s, expr: 'count(ALERTS{alertstate="firing", alertname=~"AllowanceSpent|AllowanceLow"})', exp_samples: [{labels: "{}", value: 2}]}
+      - {eval_time: 100s, expr: count(ALERTS), exp_samples: [{labels: "{}", value: 1}]}
   # A challenger owes surveys for three minutes.
   - interval: 1m
     input_series:

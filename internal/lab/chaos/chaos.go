@@ -32,8 +32,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell/quayside/internal/core/dispute/game"
-
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/client"
@@ -230,7 +228,7 @@ func (r *run) start(ctx context.Context) (*devnet.Cluster, error) {
 		g.Room = exchange.Room{NewKeys: 40, Orders: 400, Outbox: 60, CrowdFee: 7}
 	}
 	if r.Window != 0 {
-		g.Game = g.Game.Shortened(r.Window, game.Ledger{Slots: g.Limits.GameLane.Slots, Validators: r.Ledgers, BatchBlocks: g.Limits.BatchBlocks})
+		g.Game = g.Terms().WithWindow(r.Window, r.Ledgers).Game
 	}
 	// With an even seed, all rests on the first verifier.
 	challengers := 1 + int(r.Seed%2)

@@ -94,6 +94,8 @@ func (w *week) cutOff(p *peer, blocks uint64) {
 }
 
 func (w *week) catchUp(p *peer) {
+	p.until("it has its state", func(s *api.GetVerifierStatusResponse) bool { return s.Position != nil })
+	w.awaitFollowers()
 	p.until("it is ready", func(s *api.GetVerifierStatusResponse) bool { return s.NotReady == "" })
 }
 
@@ -134,6 +136,7 @@ func (w *week) runTo(day float64) time.Duration {
 	for w.height < uint64(day*float64(w.day)) {
 		took = append(took, w.block())
 	}
+	w.t.Logf("day %.1f, block %d, at %s", day, w.height, time.Now().Format(time.TimeOnly))
 	slices.Sort(took)
 	return took[len(took)/2]
 }

@@ -30,7 +30,7 @@ groups:
         annotations:
           summary: "A root that {{ $labels.instance }} has not checked or beaten could be final in {{ $value }} blocks."
       - alert: VerifierBehind
-        expr: quayside_verifier_lag_blocks > quayside_verifier_window_blocks / 10
+        expr: quayside_verifier_lag_blocks > clamp_max(quayside_verifier_window_blocks, 300) / 10
         for: 10s
         labels: {severity: warn}
         annotations:
@@ -40,6 +40,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is running out of time in a duel."
+      - alert: AllowanceSpent
+        expr: quayside_verifier_alert{name="spending_allowance"} == 1 or increase(quayside_verifier_alerts_raised_total{name="spending_allowance"}[1m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is past its clock in a duel, and is spending its allowance."
+      - alert: AllowanceLow
+        expr: quayside_verifier_alert{name="low_allowance"} == 1
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} has under a third of its allowance in some period, so keep another verifier running."
       - alert: HistoryAtRisk
         expr: quayside_verifier_alert{name="low_disk"} == 1
         labels: {severity: warn}

@@ -101,7 +101,7 @@ function Funnel({ story, duel }: Props) {
   );
 }
 
-function Decision({ duel, step }: Props & { step: verifier.DecidingStep }) {
+function Decision({ story, duel, step }: Props & { step: verifier.DecidingStep }) {
   const splitter = duel.moves.at(-2)?.stake;
   return (
     <div class="decision">
@@ -123,7 +123,11 @@ function Decision({ duel, step }: Props & { step: verifier.DecidingStep }) {
         <dt>Transaction</dt>
         <dd>
           {step.transaction === undefined ? (
-            "none: the step lies outside any one transaction"
+            step.batch > 0n && step.batch < story.batch.number ? (
+              "not recorded for a period’s earlier batches"
+            ) : (
+              "none: the step lies outside any one transaction"
+            )
           ) : (
             <Belonging to={step.transaction} />
           )}

@@ -1,0 +1,52 @@
+# A 7-day window
+
+Quayside refused the real window. Only 64 batches could be open, and backing each of a week's 20,160 would have taken 413 million entries, or 30 GB.
+And a longer window bought nothing, since a lone verifier that was cut off for 91 blocks still lost. The aim was one verifier with one bond that bears 3 days of outage in any pattern, with a bound under four weeks.
+[The protocol](../docs/protocol.md#a-long-window) has the rules that won.
+
+## Games that lost
+
+Each was played on the production game, with 20,000 stakes, by liars who chose each round together who would stall and who would pay. A block stood for 20 minutes, and had no limit on space.
+`long-window/allowance.patch` has that model and most rivals, and `hearings.patch` the first. Each applies to a1dfb71 alone, and `one-game.patch` goes on top of the model.
+
+| design | what happened |
+| --- | --- |
+| **allowances, rounds and weighted rows** | The worst found was 15.0 days, or 18.7 with 3 days of outage. With 2,000 stakes it was 12.0 and 16.0. |
+| two hearings days apart, with clocks of 40 minutes | One cut of 41 minutes made a false root final if the verifier had one bond, and two did whatever it had. It was quicker, at 14 days. |
+| 19 lives, one lost in each stalled round | A round of 12 hours buys 4 of outage, where an allowance buys 8. It took 58 days at tables, 37.5 when dealt by lives as in Cartesi's Dave, and 28 in rows. |
+| clocks of 3 days, and no end to a round | 28 days, with only one side stalling. |
+| allowances at today's tables | 28 days, with 20,000 stakes on two roots. |
+| rows with no weights | 34 days. |
+| a full allowance for late backers | One bond bought 4.5 days. |
+| a charge for each stalled duel | One outage was paid for many times. The verifier lost 13 of 300 games. |
+| 64 periods of 4 hours | 1.3 million duels could run at once. This was only counted. |
+
+We also tried to keep one game, with rounds and rows at 300 blocks too. With no room the clock had to be 3,232 blocks, and not 159. With a room it was the tables again, but slower:
+2,000 liars who stall took 1,754 blocks, against 503. So both deals stay.
+
+Two faults were found only by a later reader of the design:
+
+- **A slow verifier loses with no outage.** Each round drops its duels, and nothing caps them. With slow moves that took 8 hours in all, a false root was final; 7 survived. Letting dropped duels resume still lost at 20.
+  20,480 liars scaled to 9 hours, so S fell to 2,048, and the bond rose tenfold.
+- **A new verifier cannot bear 3 days.** It has no allowance in old periods, and two cuts of 140 minutes took both its bonds. So the old one stays for a week.
+  The other mend is that a lost clock puts a stake out of one period only. We did not build it: the old verifier must stay until its own periods are decided anyway, and one fine would then buy a thrown duel in every period.
+
+## What changed in the building
+
+| the design had | it became | why |
+| --- | --- | --- |
+| periods with numbers of their own | a period goes by its last batch | Every entry, event, proof and read still names a batch, and the root after it. With two kinds of number, each of some 150 uses could have taken the wrong one, and no test at 300 blocks would have shown it. |
+| empty batches after a period's last | padding, which the game steps itself | No machine and no proof of a batch that does not exist. |
+| the ledger keeps each undecided batch's record | it keeps each period's last, and a Merkle root of the rest | Hashing 20,160 records took 15 ms a block. A running digest mends that, but each checkpoint would still have held 1.25 MB, and a verifier keeps one for every batch. A step proof is now up to 448 bytes longer. |
+| a restart fetches the ledger, and moves before it replays | a scout follows the game ahead of replay | The first stage queues each block for replay, and so could get only 4,096 blocks ahead. At 0.7 of a block time, an outage of a day would have cost 3.3 days of allowance. |
+| waiting moves are sent again every 100 blocks | every block, as before | With S at 2,048 they come to 4.5 MB at most, against 2.7 under a short window. |
+
+A verifier's checkpoint held every undecided batch's root, story and frame counts, which would have been 190 MB for each seal. The chronicle now has one story for each period, and roots and records go to pages of 256 that are written once.
+The frame counts of a period's earlier batches are dropped. So a deciding step there names its batch and frame, but not its transaction's number.
+
+## Wrong guesses
+
+- The first simulator run with liars in the window's last block passed with no duel at all. The last two blocks were the censors', so the liars were late. Each row now checks that all its liars got in.
+- A forged story's later batches had noise for their roots. That did no harm while each batch had its own duel, but a period's first split must end at the root that was backed, so the thief could not move.
+- Sweeping stale checkpoints and pages at every seal also swept the file with which a test fills the disk.
+- The simulator's stalling liars act alone, and take 9.9 days where the model's took 16.0. Its checker holds every round to 5/8, so it does not depend on finding the worst.
