@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -23,6 +24,7 @@ type benchReplayCmd struct {
 	Txs      int            `default:"1200000" help:"Transactions to replay, in blocks of 80,000 and batches of 15 blocks."`
 	Mix      workload.Mix   `default:"transfers" enum:"transfers,exchange" help:"The traffic: ${enum}."`
 	Skew     workload.Skew  `default:"zipf" enum:"zipf,hot" help:"With hot, one market takes 70% of orders, one account sends 40%, and one receives 90% of payments."`
+	Markets  int            `placeholder:"N" help:"Trade in N markets that were listed after genesis, each with its own asset. By default, in the 12 founding ones."`
 	OpsPerTx int            `default:"1" help:"Operations under each signature."`
 	Edition  *uint32        `placeholder:"N" help:"The edition of the rules. By default, this release's."`
 	Attack   hostile.Attack `group:"A hostile operator" help:"Replay its full blocks instead, such as queues. docs/replay.md lists the attacks."`
@@ -82,6 +84,9 @@ func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
 	if c.Blocks < 1 {
 		return usage(errors.New("--blocks must be at least 1"))
 	}
+	if c.Markets < 0 || c.Markets > workload.MaxListed || c.Markets > 0 && c.Attack != "" {
+		return usage(fmt.Errorf("--markets must be from 1 to %d, and is not for an attack", workload.MaxListed))
+	}
 	g := genesis.Default()
 	if c.Caps != "floor" && c.Caps != "high" {
 		if err := useCaps(g, c.Caps); err != nil {
@@ -100,7 +105,7 @@ func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
 		edition = *c.Edition
 	}
 	r, err := bench.Replay(ctx, bench.ReplayConfig{
-		Edition:  edition,
+		Edition: edition, Markets: c.Markets,
 		Accounts: c.Accounts, Txs: c.Txs, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Skew: c.Skew, Seed: seed, Profile: c.Profile, Progress: out.Progress,
 		Hostile: c.config(c.Attack, c.Swell), Blocks: c.Blocks, Block: block, BlockBytes: bytes,
 	})

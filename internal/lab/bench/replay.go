@@ -29,6 +29,7 @@ type ReplayConfig struct {
 	Mix           workload.Mix
 	Skew          workload.Skew
 	Edition       uint32 // of the rules
+	Markets       int    // listed ones to trade in, or 0 for the founding ones
 	// Hostile, if it has an attack, replaces Txs, OpsPerTx and Mix. Each of its blocks fills Block and BlockBytes.
 	Hostile    hostile.Config
 	Block      ledger.Load

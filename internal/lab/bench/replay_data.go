@@ -35,7 +35,13 @@ type postedData struct {
 func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
 	d := &postedData{population: workload.NewPopulation(cfg.Seed, cfg.Accounts), setup: workload.Setup(), opening: state.New()}
 	d.setup.Edition = cfg.Edition
+	if cfg.Markets > 0 {
+		d.population = d.population.InListed(cfg.Markets)
+	}
 	if _, err := exchange.Open(d.opening, d.setup, d.population.Opening()); err != nil {
+		return nil, err
+	}
+	if err := d.population.List(d.opening); err != nil {
 		return nil, err
 	}
 	binary.LittleEndian.PutUint64(d.chain[:], cfg.Seed)

@@ -39,7 +39,7 @@ const (
 
 func creditOf(market uint16) uint16 { return market + 1 }
 
-func midPrice(market uint16) uint64 { return 1000 + 250*uint64(market) }
+func midPrice(market uint16) uint64 { return 1000 + 250*uint64(int(market)%marketCount) }
 
 // Assets returns USD and a dozen freight credits.
 func Assets() []Asset {

@@ -112,7 +112,7 @@ func (p *Population) NewGenerator(config Config) (*Generator, error) {
 			config.Shard, config.Shards, p.Size(), config.Reserved)
 	}
 	g.skew.senders, g.skew.receivers = newZipf(uint64(len(g.senders))), newZipf(uint64(p.Size()))
-	g.skew.dealers, g.skew.markets = newZipf(uint64(min(dealers, p.Size()))), newZipf(uint64(marketCount))
+	g.skew.dealers, g.skew.markets = newZipf(uint64(min(dealers, p.Size()))), p.markets
 	g.skew.depth = newZipf(quoteLevels)
 	return g, nil
 }

@@ -31,11 +31,14 @@ type Population struct {
 	keys [][32]byte
 	// Rank r is account r×stride mod the size, and unstride maps back.
 	stride, unstride uint64
+
+	firstMarket uint16
+	markets     zipf // from that one on
 }
 
 // NewPopulation derives that many accounts' keys, on all cores.
 func NewPopulation(seed uint64, accounts int) *Population {
-	p := &Population{seed: seed, keys: make([][32]byte, accounts)}
+	p := &Population{seed: seed, keys: make([][32]byte, accounts), markets: newZipf(uint64(marketCount))}
 	// A step near the golden section spreads any run of ranks evenly.
 	p.stride = uint64(float64(accounts)/math.Phi) | 1
 	for size := big.NewInt(int64(max(accounts, 1))); ; p.stride++ {
@@ -74,7 +77,7 @@ func (p *Population) Opening() iter.Seq[exchange.OpeningAccount] {
 	return func(yield func(exchange.OpeningAccount) bool) {
 		var holdings []exchange.Holding
 		for account, key := range p.keys {
-			holdings = appendHoldings(holdings[:0], uint64(account)*p.unstride%uint64(len(p.keys)))
+			holdings = p.appendHoldings(holdings[:0], uint64(account)*p.unstride%uint64(len(p.keys)))
 			if !yield(exchange.OpeningAccount{PublicKey: key, Holdings: holdings}) {
 				return
 			}
@@ -82,11 +85,14 @@ func (p *Population) Opening() iter.Seq[exchange.OpeningAccount] {
 	}
 }
 
-func appendHoldings(dst []exchange.Holding, rank uint64) []exchange.Holding {
+func (p *Population) appendHoldings(dst []exchange.Holding, rank uint64) []exchange.Holding {
+	if rank >= dealers && p.firstMarket != 0 {
+		return append(dst, exchange.Holding{Asset: cash, Amount: regularFunds})
+	}
 	if rank >= dealers {
 		return append(dst,
 			exchange.Holding{Asset: cash, Amount: regularFunds},
-			exchange.Holding{Asset: creditOf(homeMarket(rank)), Amount: regularFunds})
+			exchange.Holding{Asset: creditOf(p.homeMarket(rank)), Amount: regularFunds})
 	}
 	for asset := range uint16(1 + marketCount) {
 		dst = append(dst, exchange.Holding{Asset: asset, Amount: dealerFunds})
@@ -96,9 +102,9 @@ func appendHoldings(dst []exchange.Holding, rank uint64) []exchange.Holding {
 
 func (p *Population) account(rank uint64) uint64 { return rank * p.stride % uint64(len(p.keys)) }
 
-func homeMarket(rank uint64) uint16 {
+func (p *Population) homeMarket(rank uint64) uint16 {
 	const fibonacci = 0x9e3779b97f4a7c15
-	return uint16(newZipf(uint64(marketCount)).at(float64(rank*fibonacci>>11) / (1 << 53)))
+	return p.firstMarket + uint16(p.markets.at(float64(rank*fibonacci>>11)/(1<<53)))
 }
 
 // zipf draws from 0 to n-1, and r with a chance in proportion to log(1 + 1/(r+1)).

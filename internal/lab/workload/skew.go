@@ -36,7 +36,6 @@ const (
 	hotReceiverShare = 0.9
 	// Both are dealers. Rank 0 is passed over, since it takes edition 0's fees.
 	hotSenderRank, hotReceiverRank = 1, 2
-	hotMarket                      = 0
 	// Payments all flow one way, so they are small: at a million a second, the hot account's dollars last two hours.
 	mostHotAmount = 500
 	// marketTries bounds the search for a sender who trades where an order should go. A small shard may have none.
@@ -71,6 +70,7 @@ func (g *Generator) drawSender() (sender int, market uint16) {
 		return sender, g.marketOf(sender)
 	}
 	isHotSender := g.config.Part == HotSender || g.config.Part == Everyone && g.random.Float64() < HotSenderShare
+	hotMarket := g.population.firstMarket
 	inHotMarket := g.random.Float64() < hotMarketShare
 	for range marketTries {
 		if sender = hotSenderRank; !isHotSender {
@@ -97,9 +97,9 @@ func (g *Generator) drawOrdinary() int {
 
 func (g *Generator) marketOf(sender int) uint16 {
 	if rank := g.rank(sender); rank >= dealers {
-		return homeMarket(rank)
+		return g.population.homeMarket(rank)
 	}
-	return uint16(g.skew.markets.draw(g.random))
+	return g.population.firstMarket + uint16(g.skew.markets.draw(g.random))
 }
 
 // drawReceiver returns an account from among the busiest.
