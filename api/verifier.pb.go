@@ -3547,7 +3547,13 @@ type GetWithdrawalResponse struct {
 	// Set while it waits for a dispute, in its own batch or an earlier one.
 	Overtime *Overtime `protobuf:"bytes,9,opt,name=overtime,proto3" json:"overtime,omitempty"`
 	// After the move of an old chain, nobody can back a root before this block. Otherwise 0.
-	BackingFrom   uint64 `protobuf:"varint,10,opt,name=backing_from,json=backingFrom,proto3" json:"backing_from,omitempty"`
+	BackingFrom uint64 `protobuf:"varint,10,opt,name=backing_from,json=backingFrom,proto3" json:"backing_from,omitempty"`
+	// Set if it has been sold. The payee then has its money, though `paid` is not yet set.
+	Sale *Sale `protobuf:"bytes,11,opt,name=sale,proto3" json:"sale,omitempty"`
+	// Once it is paid: the address that got the amount, which is the buyer's or the payee's.
+	PaidTo string `protobuf:"bytes,12,opt,name=paid_to,json=paidTo,proto3" json:"paid_to,omitempty"`
+	// The node lacks the history to give `sale` and `paid_to`.
+	SaleUnknown   bool `protobuf:"varint,13,opt,name=sale_unknown,json=saleUnknown,proto3" json:"sale_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3652,6 +3658,27 @@ func (x *GetWithdrawalResponse) GetBackingFrom() uint64 {
 	return 0
 }
 
+func (x *GetWithdrawalResponse) GetSale() *Sale {
+	if x != nil {
+		return x.Sale
+	}
+	return nil
+}
+
+func (x *GetWithdrawalResponse) GetPaidTo() string {
+	if x != nil {
+		return x.PaidTo
+	}
+	return ""
+}
+
+func (x *GetWithdrawalResponse) GetSaleUnknown() bool {
+	if x != nil {
+		return x.SaleUnknown
+	}
+	return false
+}
+
 // A withdrawal in the outbox. The ledger pays them in the order of their numbers.
 type Payout struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3722,6 +3749,851 @@ func (x *Payout) GetAmount() uint64 {
 	return 0
 }
 
+// The purchase of a withdrawal. The payee has had the price, and the payout goes to the buyer.
+type Sale struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A ledger address.
+	Buyer string `protobuf:"bytes,1,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	// In the withdrawal's asset.
+	Price uint64 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	// The block that paid the price.
+	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sale) Reset() {
+	*x = Sale{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sale) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sale) ProtoMessage() {}
+
+func (x *Sale) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sale.ProtoReflect.Descriptor instead.
+func (*Sale) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Sale) GetBuyer() string {
+	if x != nil {
+		return x.Buyer
+	}
+	return ""
+}
+
+func (x *Sale) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Sale) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type QuoteWithdrawalRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	AtLeast       *Position              `protobuf:"bytes,3,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuoteWithdrawalRequest) Reset() {
+	*x = QuoteWithdrawalRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuoteWithdrawalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuoteWithdrawalRequest) ProtoMessage() {}
+
+func (x *QuoteWithdrawalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuoteWithdrawalRequest.ProtoReflect.Descriptor instead.
+func (*QuoteWithdrawalRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *QuoteWithdrawalRequest) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *QuoteWithdrawalRequest) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *QuoteWithdrawalRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+type QuoteWithdrawalResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// The lowest fee first. A quote binds nobody.
+	Quotes []*WithdrawalQuote `protobuf:"bytes,3,rep,name=quotes,proto3" json:"quotes,omitempty"`
+	// This node has no quote, and another may.
+	Partial bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Why it has none, in words.
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuoteWithdrawalResponse) Reset() {
+	*x = QuoteWithdrawalResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuoteWithdrawalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuoteWithdrawalResponse) ProtoMessage() {}
+
+func (x *QuoteWithdrawalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuoteWithdrawalResponse.ProtoReflect.Descriptor instead.
+func (*QuoteWithdrawalResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *QuoteWithdrawalResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *QuoteWithdrawalResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *QuoteWithdrawalResponse) GetQuotes() []*WithdrawalQuote {
+	if x != nil {
+		return x.Quotes
+	}
+	return nil
+}
+
+func (x *QuoteWithdrawalResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *QuoteWithdrawalResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type WithdrawalQuote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A ledger address.
+	Provider string `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	// What the payee would get.
+	Price uint64 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	// The amount less the price.
+	Fee           uint64 `protobuf:"varint,3,opt,name=fee,proto3" json:"fee,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawalQuote) Reset() {
+	*x = WithdrawalQuote{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawalQuote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawalQuote) ProtoMessage() {}
+
+func (x *WithdrawalQuote) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawalQuote.ProtoReflect.Descriptor instead.
+func (*WithdrawalQuote) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *WithdrawalQuote) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *WithdrawalQuote) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *WithdrawalQuote) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
+type OfferSaleRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 132 bytes: see docs/signing.md.
+	Sale          []byte    `protobuf:"bytes,1,opt,name=sale,proto3" json:"sale,omitempty"`
+	AtLeast       *Position `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferSaleRequest) Reset() {
+	*x = OfferSaleRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferSaleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferSaleRequest) ProtoMessage() {}
+
+func (x *OfferSaleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferSaleRequest.ProtoReflect.Descriptor instead.
+func (*OfferSaleRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *OfferSaleRequest) GetSale() []byte {
+	if x != nil {
+		return x.Sale
+	}
+	return nil
+}
+
+func (x *OfferSaleRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+type OfferSaleResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Set if the withdrawal is sold, by this offer or another.
+	Sale *Sale `protobuf:"bytes,3,opt,name=sale,proto3" json:"sale,omitempty"`
+	// The ledger has paid the withdrawal. GetWithdrawal says whom.
+	Paid bool `protobuf:"varint,4,opt,name=paid,proto3" json:"paid,omitempty"`
+	// The offer meets no terms that this node has, and another node may have more.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferSaleResponse) Reset() {
+	*x = OfferSaleResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferSaleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferSaleResponse) ProtoMessage() {}
+
+func (x *OfferSaleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferSaleResponse.ProtoReflect.Descriptor instead.
+func (*OfferSaleResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *OfferSaleResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *OfferSaleResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *OfferSaleResponse) GetSale() *Sale {
+	if x != nil {
+		return x.Sale
+	}
+	return nil
+}
+
+func (x *OfferSaleResponse) GetPaid() bool {
+	if x != nil {
+		return x.Paid
+	}
+	return false
+}
+
+func (x *OfferSaleResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+// What a provider buys, and at what price.
+type ProviderTerms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger's height. The terms lapse 5 blocks or 5 seconds later, whichever is longer.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The fee is this many millionths of the amount, rounded up, plus the asset's flat fee.
+	FeeMillionths uint32 `protobuf:"varint,2,opt,name=fee_millionths,json=feeMillionths,proto3" json:"fee_millionths,omitempty"`
+	// Up to 1,024.
+	Assets        []*ProviderAsset `protobuf:"bytes,3,rep,name=assets,proto3" json:"assets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProviderTerms) Reset() {
+	*x = ProviderTerms{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProviderTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProviderTerms) ProtoMessage() {}
+
+func (x *ProviderTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProviderTerms.ProtoReflect.Descriptor instead.
+func (*ProviderTerms) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ProviderTerms) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ProviderTerms) GetFeeMillionths() uint32 {
+	if x != nil {
+		return x.FeeMillionths
+	}
+	return 0
+}
+
+func (x *ProviderTerms) GetAssets() []*ProviderAsset {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
+type ProviderAsset struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Asset   uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	FlatFee uint64                 `protobuf:"varint,2,opt,name=flat_fee,json=flatFee,proto3" json:"flat_fee,omitempty"`
+	// The highest price that it would pay for one withdrawal now.
+	Most          uint64 `protobuf:"varint,3,opt,name=most,proto3" json:"most,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProviderAsset) Reset() {
+	*x = ProviderAsset{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProviderAsset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProviderAsset) ProtoMessage() {}
+
+func (x *ProviderAsset) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProviderAsset.ProtoReflect.Descriptor instead.
+func (*ProviderAsset) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ProviderAsset) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *ProviderAsset) GetFlatFee() uint64 {
+	if x != nil {
+		return x.FlatFee
+	}
+	return 0
+}
+
+func (x *ProviderAsset) GetMost() uint64 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+type PostTermsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The provider's ledger address: 32 bytes.
+	Provider []byte `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	// An encoded ProviderTerms.
+	Terms []byte `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The provider's, over "quayside/terms/1", the signing id and `terms`.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostTermsRequest) Reset() {
+	*x = PostTermsRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostTermsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostTermsRequest) ProtoMessage() {}
+
+func (x *PostTermsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostTermsRequest.ProtoReflect.Descriptor instead.
+func (*PostTermsRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *PostTermsRequest) GetProvider() []byte {
+	if x != nil {
+		return x.Provider
+	}
+	return nil
+}
+
+func (x *PostTermsRequest) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *PostTermsRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type PostTermsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 1,000, the lowest numbers first.
+	Sales         [][]byte `protobuf:"bytes,1,rep,name=sales,proto3" json:"sales,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostTermsResponse) Reset() {
+	*x = PostTermsResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostTermsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostTermsResponse) ProtoMessage() {}
+
+func (x *PostTermsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostTermsResponse.ProtoReflect.Descriptor instead.
+func (*PostTermsResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *PostTermsResponse) GetSales() [][]byte {
+	if x != nil {
+		return x.Sales
+	}
+	return nil
+}
+
+type CheckPurchaseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A ledger address: 32 bytes.
+	Buyer []byte `protobuf:"bytes,1,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	// Up to 1,025 assets, whose funds are wanted.
+	Assets []uint32 `protobuf:"varint,2,rep,packed,name=assets,proto3" json:"assets,omitempty"`
+	// Up to 1,000 withdrawals.
+	Numbers       []uint64 `protobuf:"varint,3,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckPurchaseRequest) Reset() {
+	*x = CheckPurchaseRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckPurchaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckPurchaseRequest) ProtoMessage() {}
+
+func (x *CheckPurchaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckPurchaseRequest.ProtoReflect.Descriptor instead.
+func (*CheckPurchaseRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *CheckPurchaseRequest) GetBuyer() []byte {
+	if x != nil {
+		return x.Buyer
+	}
+	return nil
+}
+
+func (x *CheckPurchaseRequest) GetAssets() []uint32 {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
+func (x *CheckPurchaseRequest) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+type CheckPurchaseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last block that the node has replayed.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The hash of the ledger's state after it.
+	Basis     []byte `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
+	SigningId []byte `protobuf:"bytes,3,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
+	// What a purchase burns, and again for each of its sales.
+	LedgerFee uint64 `protobuf:"varint,4,opt,name=ledger_fee,json=ledgerFee,proto3" json:"ledger_fee,omitempty"`
+	// Those asked for that exist at `height`, and are neither sold nor paid.
+	Withdrawals []*Payout `protobuf:"bytes,5,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	// This and `funds` are of one block, which may be after `height`.
+	NextSequence uint64 `protobuf:"varint,6,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// For each asset asked for, in order.
+	Funds         []*ProviderFunds `protobuf:"bytes,7,rep,name=funds,proto3" json:"funds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckPurchaseResponse) Reset() {
+	*x = CheckPurchaseResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckPurchaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckPurchaseResponse) ProtoMessage() {}
+
+func (x *CheckPurchaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckPurchaseResponse.ProtoReflect.Descriptor instead.
+func (*CheckPurchaseResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *CheckPurchaseResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *CheckPurchaseResponse) GetBasis() []byte {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
+func (x *CheckPurchaseResponse) GetSigningId() []byte {
+	if x != nil {
+		return x.SigningId
+	}
+	return nil
+}
+
+func (x *CheckPurchaseResponse) GetLedgerFee() uint64 {
+	if x != nil {
+		return x.LedgerFee
+	}
+	return 0
+}
+
+func (x *CheckPurchaseResponse) GetWithdrawals() []*Payout {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+func (x *CheckPurchaseResponse) GetNextSequence() uint64 {
+	if x != nil {
+		return x.NextSequence
+	}
+	return 0
+}
+
+func (x *CheckPurchaseResponse) GetFunds() []*ProviderFunds {
+	if x != nil {
+		return x.Funds
+	}
+	return nil
+}
+
+type ProviderFunds struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Balance uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
+	// The prices of the withdrawals that the buyer holds, and that the ledger has yet to pay.
+	Advanced      uint64 `protobuf:"varint,2,opt,name=advanced,proto3" json:"advanced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProviderFunds) Reset() {
+	*x = ProviderFunds{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProviderFunds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProviderFunds) ProtoMessage() {}
+
+func (x *ProviderFunds) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProviderFunds.ProtoReflect.Descriptor instead.
+func (*ProviderFunds) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ProviderFunds) GetBalance() uint64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *ProviderFunds) GetAdvanced() uint64 {
+	if x != nil {
+		return x.Advanced
+	}
+	return 0
+}
+
 type ProveBalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -3733,7 +4605,7 @@ type ProveBalanceRequest struct {
 
 func (x *ProveBalanceRequest) Reset() {
 	*x = ProveBalanceRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +4617,7 @@ func (x *ProveBalanceRequest) String() string {
 func (*ProveBalanceRequest) ProtoMessage() {}
 
 func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +4630,7 @@ func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceRequest.ProtoReflect.Descriptor instead.
 func (*ProveBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ProveBalanceRequest) GetAccount() uint64 {
@@ -3801,7 +4673,7 @@ type ProveBalanceResponse struct {
 
 func (x *ProveBalanceResponse) Reset() {
 	*x = ProveBalanceResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +4685,7 @@ func (x *ProveBalanceResponse) String() string {
 func (*ProveBalanceResponse) ProtoMessage() {}
 
 func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +4698,7 @@ func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceResponse.ProtoReflect.Descriptor instead.
 func (*ProveBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ProveBalanceResponse) GetPosition() *Position {
@@ -3893,7 +4765,7 @@ type CellProof struct {
 
 func (x *CellProof) Reset() {
 	*x = CellProof{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +4777,7 @@ func (x *CellProof) String() string {
 func (*CellProof) ProtoMessage() {}
 
 func (x *CellProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +4790,7 @@ func (x *CellProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellProof.ProtoReflect.Descriptor instead.
 func (*CellProof) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CellProof) GetIndex() uint64 {
@@ -3961,7 +4833,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4845,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4858,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetTransactionRequest) GetBy() isGetTransactionRequest_By {
@@ -4087,7 +4959,7 @@ type KeySequence struct {
 
 func (x *KeySequence) Reset() {
 	*x = KeySequence{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4971,7 @@ func (x *KeySequence) String() string {
 func (*KeySequence) ProtoMessage() {}
 
 func (x *KeySequence) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4984,7 @@ func (x *KeySequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySequence.ProtoReflect.Descriptor instead.
 func (*KeySequence) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *KeySequence) GetKey() uint64 {
@@ -4151,7 +5023,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +5035,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +5048,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTransactionResponse) GetPosition() *Position {
@@ -4242,7 +5114,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +5126,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +5139,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Transaction) GetNumber() uint64 {
@@ -4411,7 +5283,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +5295,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +5308,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Operation) GetKind() string {
@@ -4643,7 +5515,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4655,7 +5527,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4668,7 +5540,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Trade) GetTransaction() uint64 {
@@ -4776,7 +5648,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4788,7 +5660,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4801,7 +5673,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -4869,7 +5741,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +5753,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +5766,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetStatementResponse) GetPosition() *Position {
@@ -4970,7 +5842,7 @@ type AssetAmount struct {
 
 func (x *AssetAmount) Reset() {
 	*x = AssetAmount{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5854,7 @@ func (x *AssetAmount) String() string {
 func (*AssetAmount) ProtoMessage() {}
 
 func (x *AssetAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5867,7 @@ func (x *AssetAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetAmount.ProtoReflect.Descriptor instead.
 func (*AssetAmount) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AssetAmount) GetAsset() uint32 {
@@ -5039,7 +5911,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5051,7 +5923,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5064,7 +5936,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StatementLine) GetTransaction() uint64 {
@@ -5167,7 +6039,7 @@ type ListTradesRequest struct {
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +6051,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +6064,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListTradesRequest) GetMarket() uint32 {
@@ -5237,7 +6109,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5249,7 +6121,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5262,7 +6134,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListTradesResponse) GetPosition() *Position {
@@ -5306,7 +6178,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5318,7 +6190,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5331,7 +6203,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListBlocksRequest) GetFrom() uint64 {
@@ -5367,7 +6239,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5379,7 +6251,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5392,7 +6264,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListBlocksResponse) GetPosition() *Position {
@@ -5454,7 +6326,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5466,7 +6338,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5479,7 +6351,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -5636,7 +6508,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +6520,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +6533,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -5723,7 +6595,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5735,7 +6607,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5748,7 +6620,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -5824,7 +6696,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5836,7 +6708,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5849,7 +6721,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -6002,7 +6874,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6014,7 +6886,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6027,7 +6899,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -6093,7 +6965,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6105,7 +6977,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6118,7 +6990,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -6189,7 +7061,7 @@ type GetDisputeResponse struct {
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6201,7 +7073,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6214,7 +7086,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -6382,7 +7254,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6394,7 +7266,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6407,7 +7279,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -6472,7 +7344,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6484,7 +7356,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6497,7 +7369,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -6631,7 +7503,7 @@ type Duel struct {
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6643,7 +7515,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6656,7 +7528,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -6793,7 +7665,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6805,7 +7677,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6818,7 +7690,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -6882,7 +7754,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6894,7 +7766,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6907,7 +7779,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -6996,7 +7868,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7008,7 +7880,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7021,7 +7893,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -7046,7 +7918,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7058,7 +7930,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7071,7 +7943,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -7129,7 +8001,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7141,7 +8013,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7154,7 +8026,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -7197,7 +8069,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7209,7 +8081,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7222,7 +8094,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -7253,7 +8125,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7265,7 +8137,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7278,7 +8150,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -7320,7 +8192,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7332,7 +8204,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7345,7 +8217,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -7393,7 +8265,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7405,7 +8277,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7418,7 +8290,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -7524,7 +8396,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7536,7 +8408,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7549,7 +8421,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -7585,7 +8457,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7597,7 +8469,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7610,7 +8482,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -7652,7 +8524,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7664,7 +8536,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7677,7 +8549,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *WatchOrdersRequest) GetFrom() uint64 {
@@ -7708,7 +8580,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7720,7 +8592,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7733,7 +8605,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *WatchOrdersResponse) GetNext() uint64 {
@@ -7774,7 +8646,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7786,7 +8658,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7799,7 +8671,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -7829,7 +8701,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7841,7 +8713,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7854,7 +8726,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -7897,7 +8769,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7909,7 +8781,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7922,7 +8794,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -7954,7 +8826,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7966,7 +8838,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7979,7 +8851,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
 }
 
 type DownloadSnapshotResponse struct {
@@ -7992,7 +8864,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8004,7 +8876,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8017,7 +8889,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -8312,7 +9184,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x14GetWithdrawalRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\xa7\x03\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\x8a\x04\n" +
 	"\x15GetWithdrawalResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x123\n" +
@@ -8326,12 +9198,73 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\apartial\x18\b \x01(\bR\apartial\x121\n" +
 	"\bovertime\x18\t \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12!\n" +
 	"\fbacking_from\x18\n" +
-	" \x01(\x04R\vbackingFrom\"^\n" +
+	" \x01(\x04R\vbackingFrom\x12%\n" +
+	"\x04sale\x18\v \x01(\v2\x11.quayside.v1.SaleR\x04sale\x12\x17\n" +
+	"\apaid_to\x18\f \x01(\tR\x06paidTo\x12!\n" +
+	"\fsale_unknown\x18\r \x01(\bR\vsaleUnknown\"^\n" +
 	"\x06Payout\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05asset\x18\x03 \x01(\rR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x04R\x06amount\"w\n" +
+	"\x06amount\x18\x04 \x01(\x04R\x06amount\"J\n" +
+	"\x04Sale\x12\x14\n" +
+	"\x05buyer\x18\x01 \x01(\tR\x05buyer\x12\x14\n" +
+	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"x\n" +
+	"\x16QuoteWithdrawalRequest\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x120\n" +
+	"\bat_least\x18\x03 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xea\x01\n" +
+	"\x17QuoteWithdrawalResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x124\n" +
+	"\x06quotes\x18\x03 \x03(\v2\x1c.quayside.v1.WithdrawalQuoteR\x06quotes\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"U\n" +
+	"\x0fWithdrawalQuote\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x14\n" +
+	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x10\n" +
+	"\x03fee\x18\x03 \x01(\x04R\x03fee\"X\n" +
+	"\x10OfferSaleRequest\x12\x12\n" +
+	"\x04sale\x18\x01 \x01(\fR\x04sale\x120\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xd1\x01\n" +
+	"\x11OfferSaleResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12%\n" +
+	"\x04sale\x18\x03 \x01(\v2\x11.quayside.v1.SaleR\x04sale\x12\x12\n" +
+	"\x04paid\x18\x04 \x01(\bR\x04paid\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\x82\x01\n" +
+	"\rProviderTerms\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
+	"\x0efee_millionths\x18\x02 \x01(\rR\rfeeMillionths\x122\n" +
+	"\x06assets\x18\x03 \x03(\v2\x1a.quayside.v1.ProviderAssetR\x06assets\"T\n" +
+	"\rProviderAsset\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x19\n" +
+	"\bflat_fee\x18\x02 \x01(\x04R\aflatFee\x12\x12\n" +
+	"\x04most\x18\x03 \x01(\x04R\x04most\"b\n" +
+	"\x10PostTermsRequest\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\fR\bprovider\x12\x14\n" +
+	"\x05terms\x18\x02 \x01(\fR\x05terms\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\")\n" +
+	"\x11PostTermsResponse\x12\x14\n" +
+	"\x05sales\x18\x01 \x03(\fR\x05sales\"^\n" +
+	"\x14CheckPurchaseRequest\x12\x14\n" +
+	"\x05buyer\x18\x01 \x01(\fR\x05buyer\x12\x16\n" +
+	"\x06assets\x18\x02 \x03(\rR\x06assets\x12\x18\n" +
+	"\anumbers\x18\x03 \x03(\x04R\anumbers\"\x91\x02\n" +
+	"\x15CheckPurchaseResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05basis\x18\x02 \x01(\fR\x05basis\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x03 \x01(\fR\tsigningId\x12\x1d\n" +
+	"\n" +
+	"ledger_fee\x18\x04 \x01(\x04R\tledgerFee\x125\n" +
+	"\vwithdrawals\x18\x05 \x03(\v2\x13.quayside.v1.PayoutR\vwithdrawals\x12#\n" +
+	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence\x120\n" +
+	"\x05funds\x18\a \x03(\v2\x1a.quayside.v1.ProviderFundsR\x05funds\"E\n" +
+	"\rProviderFunds\x12\x18\n" +
+	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1a\n" +
+	"\badvanced\x18\x02 \x01(\x04R\badvanced\"w\n" +
 	"\x13ProveBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\rR\x05asset\x120\n" +
@@ -8792,7 +9725,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fDEFEAT_CLOCK\x10\x02\x12\x0f\n" +
 	"\vDEFEAT_RANK\x10\x03\x12\x12\n" +
 	"\x0eDEFEAT_DROPPED\x10\x04\x12\x11\n" +
-	"\rDEFEAT_PARENT\x10\x052\xbf\x10\n" +
+	"\rDEFEAT_PARENT\x10\x052\x97\x13\n" +
 	"\x0fVerifierService\x12g\n" +
 	"\x11GetVerifierStatus\x12%.quayside.v1.GetVerifierStatusRequest\x1a&.quayside.v1.GetVerifierStatusResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetChain\x12\x1c.quayside.v1.GetChainRequest\x1a\x1d.quayside.v1.GetChainResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -8810,7 +9743,11 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x0eGetTransaction\x12\".quayside.v1.GetTransactionRequest\x1a#.quayside.v1.GetTransactionResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\fGetStatement\x12 .quayside.v1.GetStatementRequest\x1a!.quayside.v1.GetStatementResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
-	"ListTrades\x12\x1e.quayside.v1.ListTradesRequest\x1a\x1f.quayside.v1.ListTradesResponse\"\x03\x90\x02\x01\x12R\n" +
+	"ListTrades\x12\x1e.quayside.v1.ListTradesRequest\x1a\x1f.quayside.v1.ListTradesResponse\"\x03\x90\x02\x01\x12a\n" +
+	"\x0fQuoteWithdrawal\x12#.quayside.v1.QuoteWithdrawalRequest\x1a$.quayside.v1.QuoteWithdrawalResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\tOfferSale\x12\x1d.quayside.v1.OfferSaleRequest\x1a\x1e.quayside.v1.OfferSaleResponse\x12J\n" +
+	"\tPostTerms\x12\x1d.quayside.v1.PostTermsRequest\x1a\x1e.quayside.v1.PostTermsResponse\x12[\n" +
+	"\rCheckPurchase\x12!.quayside.v1.CheckPurchaseRequest\x1a\".quayside.v1.CheckPurchaseResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
 	"ListBlocks\x12\x1e.quayside.v1.ListBlocksRequest\x1a\x1f.quayside.v1.ListBlocksResponse\"\x03\x90\x02\x01\x12U\n" +
 	"\vListBatches\x12\x1f.quayside.v1.ListBatchesRequest\x1a .quayside.v1.ListBatchesResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -8838,7 +9775,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -8884,51 +9821,64 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(*GetWithdrawalRequest)(nil),      // 41: quayside.v1.GetWithdrawalRequest
 	(*GetWithdrawalResponse)(nil),     // 42: quayside.v1.GetWithdrawalResponse
 	(*Payout)(nil),                    // 43: quayside.v1.Payout
-	(*ProveBalanceRequest)(nil),       // 44: quayside.v1.ProveBalanceRequest
-	(*ProveBalanceResponse)(nil),      // 45: quayside.v1.ProveBalanceResponse
-	(*CellProof)(nil),                 // 46: quayside.v1.CellProof
-	(*GetTransactionRequest)(nil),     // 47: quayside.v1.GetTransactionRequest
-	(*KeySequence)(nil),               // 48: quayside.v1.KeySequence
-	(*GetTransactionResponse)(nil),    // 49: quayside.v1.GetTransactionResponse
-	(*Transaction)(nil),               // 50: quayside.v1.Transaction
-	(*Operation)(nil),                 // 51: quayside.v1.Operation
-	(*Trade)(nil),                     // 52: quayside.v1.Trade
-	(*GetStatementRequest)(nil),       // 53: quayside.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 54: quayside.v1.GetStatementResponse
-	(*AssetAmount)(nil),               // 55: quayside.v1.AssetAmount
-	(*StatementLine)(nil),             // 56: quayside.v1.StatementLine
-	(*ListTradesRequest)(nil),         // 57: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 58: quayside.v1.ListTradesResponse
-	(*ListBlocksRequest)(nil),         // 59: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 60: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 61: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 62: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 63: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 64: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 65: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 66: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 67: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 68: quayside.v1.Round
-	(*Rival)(nil),                     // 69: quayside.v1.Rival
-	(*Duel)(nil),                      // 70: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 71: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 72: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 73: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 74: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 75: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 76: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 77: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 78: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 79: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 80: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 81: quayside.v1.WatchTradesResponse
-	(*WatchOrdersRequest)(nil),        // 82: quayside.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),       // 83: quayside.v1.WatchOrdersResponse
-	(*WatchBookRequest)(nil),          // 84: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 85: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 86: quayside.v1.LevelChange
-	(*DownloadSnapshotRequest)(nil),   // 87: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 88: quayside.v1.DownloadSnapshotResponse
+	(*Sale)(nil),                      // 44: quayside.v1.Sale
+	(*QuoteWithdrawalRequest)(nil),    // 45: quayside.v1.QuoteWithdrawalRequest
+	(*QuoteWithdrawalResponse)(nil),   // 46: quayside.v1.QuoteWithdrawalResponse
+	(*WithdrawalQuote)(nil),           // 47: quayside.v1.WithdrawalQuote
+	(*OfferSaleRequest)(nil),          // 48: quayside.v1.OfferSaleRequest
+	(*OfferSaleResponse)(nil),         // 49: quayside.v1.OfferSaleResponse
+	(*ProviderTerms)(nil),             // 50: quayside.v1.ProviderTerms
+	(*ProviderAsset)(nil),             // 51: quayside.v1.ProviderAsset
+	(*PostTermsRequest)(nil),          // 52: quayside.v1.PostTermsRequest
+	(*PostTermsResponse)(nil),         // 53: quayside.v1.PostTermsResponse
+	(*CheckPurchaseRequest)(nil),      // 54: quayside.v1.CheckPurchaseRequest
+	(*CheckPurchaseResponse)(nil),     // 55: quayside.v1.CheckPurchaseResponse
+	(*ProviderFunds)(nil),             // 56: quayside.v1.ProviderFunds
+	(*ProveBalanceRequest)(nil),       // 57: quayside.v1.ProveBalanceRequest
+	(*ProveBalanceResponse)(nil),      // 58: quayside.v1.ProveBalanceResponse
+	(*CellProof)(nil),                 // 59: quayside.v1.CellProof
+	(*GetTransactionRequest)(nil),     // 60: quayside.v1.GetTransactionRequest
+	(*KeySequence)(nil),               // 61: quayside.v1.KeySequence
+	(*GetTransactionResponse)(nil),    // 62: quayside.v1.GetTransactionResponse
+	(*Transaction)(nil),               // 63: quayside.v1.Transaction
+	(*Operation)(nil),                 // 64: quayside.v1.Operation
+	(*Trade)(nil),                     // 65: quayside.v1.Trade
+	(*GetStatementRequest)(nil),       // 66: quayside.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 67: quayside.v1.GetStatementResponse
+	(*AssetAmount)(nil),               // 68: quayside.v1.AssetAmount
+	(*StatementLine)(nil),             // 69: quayside.v1.StatementLine
+	(*ListTradesRequest)(nil),         // 70: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 71: quayside.v1.ListTradesResponse
+	(*ListBlocksRequest)(nil),         // 72: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 73: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 74: quayside.v1.BlockSummary
+	(*ListBatchesRequest)(nil),        // 75: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 76: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 77: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 78: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 79: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 80: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 81: quayside.v1.Round
+	(*Rival)(nil),                     // 82: quayside.v1.Rival
+	(*Duel)(nil),                      // 83: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 84: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 85: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 86: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 87: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 88: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 89: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 90: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 91: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 92: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 93: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 94: quayside.v1.WatchTradesResponse
+	(*WatchOrdersRequest)(nil),        // 95: quayside.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),       // 96: quayside.v1.WatchOrdersResponse
+	(*WatchBookRequest)(nil),          // 97: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 98: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 99: quayside.v1.LevelChange
+	(*DownloadSnapshotRequest)(nil),   // 100: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 101: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
@@ -8981,128 +9931,148 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	43,  // 47: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
 	0,   // 48: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
 	14,  // 49: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	8,   // 50: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 51: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	10,  // 52: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	21,  // 53: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	46,  // 54: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	46,  // 55: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
-	48,  // 56: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	8,   // 57: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 58: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	10,  // 59: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	50,  // 60: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 61: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	4,   // 62: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	5,   // 63: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	51,  // 64: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 65: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	52,  // 66: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	37,  // 67: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
-	43,  // 68: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 69: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	8,   // 70: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 71: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	10,  // 72: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	55,  // 73: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	55,  // 74: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	56,  // 75: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	8,   // 76: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 77: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	10,  // 78: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	52,  // 79: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	8,   // 80: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 81: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	10,  // 82: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	61,  // 83: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	8,   // 84: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 85: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	10,  // 86: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	64,  // 87: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 88: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	65,  // 89: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	14,  // 90: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 91: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	6,   // 92: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	8,   // 93: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 94: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	10,  // 95: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	64,  // 96: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	69,  // 97: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	70,  // 98: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	68,  // 99: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 100: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	7,   // 101: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	71,  // 102: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	7,   // 103: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	72,  // 104: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	8,   // 105: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 106: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	10,  // 107: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	75,  // 108: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	10,  // 109: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	50,  // 110: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	10,  // 111: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	10,  // 112: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	52,  // 113: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	10,  // 114: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	37,  // 115: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	10,  // 116: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	86,  // 117: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 118: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	11,  // 119: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	15,  // 120: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	19,  // 121: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	24,  // 122: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	26,  // 123: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	28,  // 124: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	31,  // 125: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	34,  // 126: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	38,  // 127: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	41,  // 128: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	44,  // 129: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	47,  // 130: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	53,  // 131: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	57,  // 132: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	59,  // 133: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	62,  // 134: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	66,  // 135: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	73,  // 136: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	76,  // 137: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	78,  // 138: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	80,  // 139: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	82,  // 140: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	84,  // 141: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	87,  // 142: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	12,  // 143: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	16,  // 144: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	20,  // 145: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	25,  // 146: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	27,  // 147: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	29,  // 148: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	32,  // 149: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	35,  // 150: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	39,  // 151: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	42,  // 152: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	45,  // 153: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	49,  // 154: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	54,  // 155: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	58,  // 156: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	60,  // 157: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	63,  // 158: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	67,  // 159: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	74,  // 160: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	77,  // 161: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	79,  // 162: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	81,  // 163: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	83,  // 164: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	85,  // 165: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	88,  // 166: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	143, // [143:167] is the sub-list for method output_type
-	119, // [119:143] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	44,  // 50: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
+	8,   // 51: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 52: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 53: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	47,  // 54: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
+	8,   // 55: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 56: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
+	10,  // 57: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
+	44,  // 58: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
+	51,  // 59: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
+	43,  // 60: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
+	56,  // 61: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
+	8,   // 62: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 63: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	10,  // 64: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	21,  // 65: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	59,  // 66: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	59,  // 67: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
+	61,  // 68: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	8,   // 69: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 70: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	10,  // 71: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	63,  // 72: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 73: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	4,   // 74: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	5,   // 75: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	64,  // 76: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 77: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	65,  // 78: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	37,  // 79: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
+	43,  // 80: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 81: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	8,   // 82: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 83: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	10,  // 84: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 85: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	68,  // 86: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	69,  // 87: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	8,   // 88: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 89: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	10,  // 90: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	65,  // 91: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	8,   // 92: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 93: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	10,  // 94: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	74,  // 95: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	8,   // 96: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 97: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 98: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	77,  // 99: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 100: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	78,  // 101: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 102: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 103: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 104: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 105: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 106: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 107: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	77,  // 108: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	82,  // 109: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	83,  // 110: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	81,  // 111: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 112: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 113: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	84,  // 114: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 115: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	85,  // 116: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 117: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 118: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 119: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	88,  // 120: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 121: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	63,  // 122: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 123: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 124: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	65,  // 125: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 126: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 127: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 128: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	99,  // 129: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 130: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	11,  // 131: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 132: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 133: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	24,  // 134: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	26,  // 135: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	28,  // 136: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	31,  // 137: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	34,  // 138: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	38,  // 139: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	41,  // 140: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	57,  // 141: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	60,  // 142: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	66,  // 143: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	70,  // 144: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	45,  // 145: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
+	48,  // 146: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
+	52,  // 147: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
+	54,  // 148: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
+	72,  // 149: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	75,  // 150: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	79,  // 151: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	86,  // 152: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	89,  // 153: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	91,  // 154: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	93,  // 155: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	95,  // 156: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	97,  // 157: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	100, // 158: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 159: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 160: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 161: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	25,  // 162: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	27,  // 163: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	29,  // 164: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	32,  // 165: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	35,  // 166: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	39,  // 167: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	42,  // 168: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	58,  // 169: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	62,  // 170: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	67,  // 171: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	71,  // 172: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	46,  // 173: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
+	49,  // 174: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
+	53,  // 175: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
+	55,  // 176: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
+	73,  // 177: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	76,  // 178: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	80,  // 179: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	87,  // 180: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	90,  // 181: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	92,  // 182: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	94,  // 183: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	96,  // 184: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	98,  // 185: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	101, // 186: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	159, // [159:187] is the sub-list for method output_type
+	131, // [131:159] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -9112,29 +10082,29 @@ func file_quayside_v1_verifier_proto_init() {
 	}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[26].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[39].OneofWrappers = []any{
+	file_quayside_v1_verifier_proto_msgTypes[52].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),
 		(*GetTransactionRequest_KeySequence)(nil),
 		(*GetTransactionRequest_Number)(nil),
 		(*GetTransactionRequest_Deposit)(nil),
 	}
-	file_quayside_v1_verifier_proto_msgTypes[43].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[45].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[48].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[56].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[58].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[64].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[68].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[70].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[72].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[74].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[76].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[61].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[71].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[77].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[81].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[83].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[85].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[87].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[89].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   81,
+			NumMessages:   94,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -73,6 +73,18 @@ const (
 	// VerifierServiceListTradesProcedure is the fully-qualified name of the VerifierService's
 	// ListTrades RPC.
 	VerifierServiceListTradesProcedure = "/quayside.v1.VerifierService/ListTrades"
+	// VerifierServiceQuoteWithdrawalProcedure is the fully-qualified name of the VerifierService's
+	// QuoteWithdrawal RPC.
+	VerifierServiceQuoteWithdrawalProcedure = "/quayside.v1.VerifierService/QuoteWithdrawal"
+	// VerifierServiceOfferSaleProcedure is the fully-qualified name of the VerifierService's OfferSale
+	// RPC.
+	VerifierServiceOfferSaleProcedure = "/quayside.v1.VerifierService/OfferSale"
+	// VerifierServicePostTermsProcedure is the fully-qualified name of the VerifierService's PostTerms
+	// RPC.
+	VerifierServicePostTermsProcedure = "/quayside.v1.VerifierService/PostTerms"
+	// VerifierServiceCheckPurchaseProcedure is the fully-qualified name of the VerifierService's
+	// CheckPurchase RPC.
+	VerifierServiceCheckPurchaseProcedure = "/quayside.v1.VerifierService/CheckPurchase"
 	// VerifierServiceListBlocksProcedure is the fully-qualified name of the VerifierService's
 	// ListBlocks RPC.
 	VerifierServiceListBlocksProcedure = "/quayside.v1.VerifierService/ListBlocks"
@@ -138,6 +150,15 @@ type VerifierServiceClient interface {
 	GetStatement(context.Context, *api.GetStatementRequest) (*api.GetStatementResponse, error)
 	// A market's latest trades.
 	ListTrades(context.Context, *api.ListTradesRequest) (*api.ListTradesResponse, error)
+	// What providers would pay for a withdrawal now. It need not exist yet.
+	QuoteWithdrawal(context.Context, *api.QuoteWithdrawalRequest) (*api.QuoteWithdrawalResponse, error)
+	// Shows a signed sale to the providers whose terms it meets, and answers after the next block.
+	// A node forgets sales when it restarts, so call again until it is sold or past its last block.
+	OfferSale(context.Context, *api.OfferSaleRequest) (*api.OfferSaleResponse, error)
+	// For providers: takes their terms, and returns the sales that meet them.
+	PostTerms(context.Context, *api.PostTermsRequest) (*api.PostTermsResponse, error)
+	// For a provider's own verifier: all that the provider needs to sign a purchase.
+	CheckPurchase(context.Context, *api.CheckPurchaseRequest) (*api.CheckPurchaseResponse, error)
 	// Ledger blocks, with their use of slots and their rates.
 	ListBlocks(context.Context, *api.ListBlocksRequest) (*api.ListBlocksResponse, error)
 	// Sealed batches, with their roots and this node's verdict on each.
@@ -272,6 +293,32 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		quoteWithdrawal: connect.NewClient[api.QuoteWithdrawalRequest, api.QuoteWithdrawalResponse](
+			httpClient,
+			baseURL+VerifierServiceQuoteWithdrawalProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("QuoteWithdrawal")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		offerSale: connect.NewClient[api.OfferSaleRequest, api.OfferSaleResponse](
+			httpClient,
+			baseURL+VerifierServiceOfferSaleProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("OfferSale")),
+			connect.WithClientOptions(opts...),
+		),
+		postTerms: connect.NewClient[api.PostTermsRequest, api.PostTermsResponse](
+			httpClient,
+			baseURL+VerifierServicePostTermsProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("PostTerms")),
+			connect.WithClientOptions(opts...),
+		),
+		checkPurchase: connect.NewClient[api.CheckPurchaseRequest, api.CheckPurchaseResponse](
+			httpClient,
+			baseURL+VerifierServiceCheckPurchaseProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("CheckPurchase")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listBlocks: connect.NewClient[api.ListBlocksRequest, api.ListBlocksResponse](
 			httpClient,
 			baseURL+VerifierServiceListBlocksProcedure,
@@ -355,6 +402,10 @@ type verifierServiceClient struct {
 	getTransaction    *connect.Client[api.GetTransactionRequest, api.GetTransactionResponse]
 	getStatement      *connect.Client[api.GetStatementRequest, api.GetStatementResponse]
 	listTrades        *connect.Client[api.ListTradesRequest, api.ListTradesResponse]
+	quoteWithdrawal   *connect.Client[api.QuoteWithdrawalRequest, api.QuoteWithdrawalResponse]
+	offerSale         *connect.Client[api.OfferSaleRequest, api.OfferSaleResponse]
+	postTerms         *connect.Client[api.PostTermsRequest, api.PostTermsResponse]
+	checkPurchase     *connect.Client[api.CheckPurchaseRequest, api.CheckPurchaseResponse]
 	listBlocks        *connect.Client[api.ListBlocksRequest, api.ListBlocksResponse]
 	listBatches       *connect.Client[api.ListBatchesRequest, api.ListBatchesResponse]
 	getDispute        *connect.Client[api.GetDisputeRequest, api.GetDisputeResponse]
@@ -493,6 +544,42 @@ func (c *verifierServiceClient) ListTrades(ctx context.Context, req *api.ListTra
 	return nil, err
 }
 
+// QuoteWithdrawal calls quayside.v1.VerifierService.QuoteWithdrawal.
+func (c *verifierServiceClient) QuoteWithdrawal(ctx context.Context, req *api.QuoteWithdrawalRequest) (*api.QuoteWithdrawalResponse, error) {
+	response, err := c.quoteWithdrawal.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// OfferSale calls quayside.v1.VerifierService.OfferSale.
+func (c *verifierServiceClient) OfferSale(ctx context.Context, req *api.OfferSaleRequest) (*api.OfferSaleResponse, error) {
+	response, err := c.offerSale.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PostTerms calls quayside.v1.VerifierService.PostTerms.
+func (c *verifierServiceClient) PostTerms(ctx context.Context, req *api.PostTermsRequest) (*api.PostTermsResponse, error) {
+	response, err := c.postTerms.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckPurchase calls quayside.v1.VerifierService.CheckPurchase.
+func (c *verifierServiceClient) CheckPurchase(ctx context.Context, req *api.CheckPurchaseRequest) (*api.CheckPurchaseResponse, error) {
+	response, err := c.checkPurchase.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListBlocks calls quayside.v1.VerifierService.ListBlocks.
 func (c *verifierServiceClient) ListBlocks(ctx context.Context, req *api.ListBlocksRequest) (*api.ListBlocksResponse, error) {
 	response, err := c.listBlocks.CallUnary(ctx, connect.NewRequest(req))
@@ -592,6 +679,15 @@ type VerifierServiceHandler interface {
 	GetStatement(context.Context, *api.GetStatementRequest) (*api.GetStatementResponse, error)
 	// A market's latest trades.
 	ListTrades(context.Context, *api.ListTradesRequest) (*api.ListTradesResponse, error)
+	// What providers would pay for a withdrawal now. It need not exist yet.
+	QuoteWithdrawal(context.Context, *api.QuoteWithdrawalRequest) (*api.QuoteWithdrawalResponse, error)
+	// Shows a signed sale to the providers whose terms it meets, and answers after the next block.
+	// A node forgets sales when it restarts, so call again until it is sold or past its last block.
+	OfferSale(context.Context, *api.OfferSaleRequest) (*api.OfferSaleResponse, error)
+	// For providers: takes their terms, and returns the sales that meet them.
+	PostTerms(context.Context, *api.PostTermsRequest) (*api.PostTermsResponse, error)
+	// For a provider's own verifier: all that the provider needs to sign a purchase.
+	CheckPurchase(context.Context, *api.CheckPurchaseRequest) (*api.CheckPurchaseResponse, error)
 	// Ledger blocks, with their use of slots and their rates.
 	ListBlocks(context.Context, *api.ListBlocksRequest) (*api.ListBlocksResponse, error)
 	// Sealed batches, with their roots and this node's verdict on each.
@@ -722,6 +818,32 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	verifierServiceQuoteWithdrawalHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceQuoteWithdrawalProcedure,
+		svc.QuoteWithdrawal,
+		connect.WithSchema(verifierServiceMethods.ByName("QuoteWithdrawal")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceOfferSaleHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceOfferSaleProcedure,
+		svc.OfferSale,
+		connect.WithSchema(verifierServiceMethods.ByName("OfferSale")),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServicePostTermsHandler := connect.NewUnaryHandlerSimple(
+		VerifierServicePostTermsProcedure,
+		svc.PostTerms,
+		connect.WithSchema(verifierServiceMethods.ByName("PostTerms")),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceCheckPurchaseHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceCheckPurchaseProcedure,
+		svc.CheckPurchase,
+		connect.WithSchema(verifierServiceMethods.ByName("CheckPurchase")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	verifierServiceListBlocksHandler := connect.NewUnaryHandlerSimple(
 		VerifierServiceListBlocksProcedure,
 		svc.ListBlocks,
@@ -816,6 +938,14 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceGetStatementHandler.ServeHTTP(w, r)
 		case VerifierServiceListTradesProcedure:
 			verifierServiceListTradesHandler.ServeHTTP(w, r)
+		case VerifierServiceQuoteWithdrawalProcedure:
+			verifierServiceQuoteWithdrawalHandler.ServeHTTP(w, r)
+		case VerifierServiceOfferSaleProcedure:
+			verifierServiceOfferSaleHandler.ServeHTTP(w, r)
+		case VerifierServicePostTermsProcedure:
+			verifierServicePostTermsHandler.ServeHTTP(w, r)
+		case VerifierServiceCheckPurchaseProcedure:
+			verifierServiceCheckPurchaseHandler.ServeHTTP(w, r)
 		case VerifierServiceListBlocksProcedure:
 			verifierServiceListBlocksHandler.ServeHTTP(w, r)
 		case VerifierServiceListBatchesProcedure:
@@ -899,6 +1029,22 @@ func (UnimplementedVerifierServiceHandler) GetStatement(context.Context, *api.Ge
 
 func (UnimplementedVerifierServiceHandler) ListTrades(context.Context, *api.ListTradesRequest) (*api.ListTradesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.ListTrades is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) QuoteWithdrawal(context.Context, *api.QuoteWithdrawalRequest) (*api.QuoteWithdrawalResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.QuoteWithdrawal is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) OfferSale(context.Context, *api.OfferSaleRequest) (*api.OfferSaleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.OfferSale is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) PostTerms(context.Context, *api.PostTermsRequest) (*api.PostTermsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.PostTerms is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) CheckPurchase(context.Context, *api.CheckPurchaseRequest) (*api.CheckPurchaseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.CheckPurchase is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) ListBlocks(context.Context, *api.ListBlocksRequest) (*api.ListBlocksResponse, error) {

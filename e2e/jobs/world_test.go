@@ -81,6 +81,7 @@ func TestJobs(t *testing.T) {
 	t.Parallel()
 	w := found(t)
 	t.Run("carrier", w.carrier)
+	t.Run("fast withdrawals", w.fastWithdrawals)
 	t.Run("market maker", w.marketMaker)
 	t.Run("clearing house", w.clearingHouse)
 	t.Run("accountant", w.accountant)
@@ -157,7 +158,7 @@ func found(t *testing.T) *world {
 	stop()
 
 	devnettest.Readdress(t, filepath.Join(w.dir, ".quayside"))
-	w.cluster = devnettest.Start(t, 8*time.Minute, devnet.Options{Dir: filepath.Join(w.dir, ".quayside"), Binary: filepath.Join(programs, "quayside")})
+	w.cluster = devnettest.Start(t, 8*time.Minute, devnet.Options{Dir: filepath.Join(w.dir, ".quayside"), Binary: filepath.Join(programs, "quayside"), Provider: true})
 	w.Client, w.ctx = must(client.New(w.cluster.Network))(t), w.cluster.Context()
 	t.Cleanup(w.Close)
 	w.wantBalance(t, w.accounts-1, opening)

@@ -15,6 +15,7 @@ type benchClusterCmd struct {
 
 	Faults     bool          `help:"Kill and restart a sequencer leader, a ledger node and a verifier, in turn, under the load."`
 	FalseRoots int           `help:"Back this many false roots under the load, and run on until they are decided."`
+	FastRate   float64       `help:"Also make this many fast withdrawals a second, through one provider."`
 	Ledger     int           `default:"7" help:"Ledger nodes."`
 	Verifiers  int           `default:"3" help:"Verifiers."`
 	Gateways   int           `help:"Gateways. If there are any, the load goes through them."`
@@ -34,7 +35,7 @@ func (c *benchClusterCmd) Run(ctx context.Context, out *Output) error {
 	r, err := bench.Cluster(ctx, bench.ClusterConfig{
 		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
 		Lifetime: c.Lifetime, Skew: c.Skew, SignAhead: c.SignAhead << 20, Series: c.Series,
-		Seed: seed, Faults: c.Faults, FalseRoots: c.FalseRoots,
+		Seed: seed, Faults: c.Faults, FalseRoots: c.FalseRoots, FastRate: c.FastRate,
 		Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, BlockTime: c.BlockTime, Keep: c.Keep, Progress: out.Progress,
 	})
 	if r == nil {

@@ -31,7 +31,7 @@ func (devnetCmd) Help() string {
 
 func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	file, faucet := filepath.Join(c.Dir, network.FileName), filepath.Join(c.Dir, devnet.FaucetFile)
-	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, Genesis: devnet.Sample(c.BlockTime)}
+	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, Provider: true, Genesis: devnet.Sample(c.BlockTime)}
 	if _, err := os.Stat(file); err != nil {
 		if err := c.use(options.Genesis, c.Ledger); err != nil {
 			return err
@@ -52,9 +52,12 @@ func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	explorer := serve.URL(cluster.Verifiers[0])
-	var gateways string
+	var others string
 	if len(cluster.Gateways) > 0 {
-		gateways = "\n  gateways    " + strings.Join(cluster.Gateways, " ")
+		others = "\n  gateways    " + strings.Join(cluster.Gateways, " ")
+	}
+	for _, provider := range cluster.Of(devnet.Provider) {
+		others += "\n  provider    " + provider.Address
 	}
 	err = out.Result(describeNetwork(cluster.Network, map[string]any{"network": file, "faucet_key": faucet, "explorer": explorer}),
 		`Chain %s is up, with a block every %v. Ctrl-C stops it.
@@ -64,7 +67,7 @@ func (c devnetCmd) Run(ctx context.Context, out *Output) error {
   ledger      %s
   sequencers  %s
   verifiers   %s%s`, cluster.Genesis.ID(), cluster.Genesis.BlockTime(), explorer, file, faucet,
-		strings.Join(cluster.Ledger, " "), strings.Join(cluster.Sequencers, " "), strings.Join(cluster.Verifiers, " "), gateways)
+		strings.Join(cluster.Ledger, " "), strings.Join(cluster.Sequencers, " "), strings.Join(cluster.Verifiers, " "), others)
 	if err != nil {
 		return err
 	}

@@ -113,7 +113,7 @@ func newParser(ctx context.Context, flags *root) *kong.Kong {
 func checkRepeats(command *kong.Context) error {
 	seen := map[string]bool{}
 	for _, step := range command.Path {
-		if step.Flag == nil || !slices.Contains([]string{"to", "from", "key", "account", "price", "reference"}, step.Flag.Name) {
+		if step.Flag == nil || !slices.Contains([]string{"to", "from", "key", "account", "price", "reference", "max-fee"}, step.Flag.Name) {
 			continue
 		}
 		if seen[step.Flag.Name] {

@@ -26,9 +26,24 @@ import (
 
 // nodeFlags are common to all roles.
 type nodeFlags struct {
-	Home       string `required:"" type:"existingdir" help:"The node's folder, with node.toml and genesis.json."`
-	Profile    string `type:"path" help:"Write a profile of the processor time of the whole run to this file, for go tool pprof."`
-	Supervised bool   `hidden:"" help:"Stop when standard input closes, so that the node does not outlive its devnet."`
+	Home    string `required:"" type:"existingdir" help:"The node's folder, with node.toml and genesis.json."`
+	Profile string `type:"path" help:"Write a profile of the processor time of the whole run to this file, for go tool pprof."`
+	supervisedFlag
+}
+
+type supervisedFlag struct {
+	Supervised bool `hidden:"" help:"Stop when standard input closes, so that the node does not outlive its devnet."`
+}
+
+func (f supervisedFlag) supervise(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancel(ctx)
+	if f.Supervised {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // any end of the pipe means the same
+			stop()
+		}()
+	}
+	return ctx, stop
 }
 
 // nodeConfig is any role's, each of which embeds a serve.Config.
@@ -61,14 +76,8 @@ func runNode[Config nodeConfig](ctx context.Context, out *Output, flags nodeFlag
 	if err := errors.Join(os.Chdir(flags.Home), network.TrustCA(flags.Home)); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := flags.supervise(ctx)
 	defer stop()
-	if flags.Supervised {
-		go func() {
-			_, _ = io.Copy(io.Discard, os.Stdin) // any end of the pipe means the same
-			stop()
-		}()
-	}
 	working, starve := context.WithCancelCause(ctx)
 	defer starve(nil)
 	vitals.Watch(working, home.DataDir, starve)

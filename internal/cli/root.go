@@ -31,6 +31,7 @@ type root struct {
 	Ledger    ledgerCmd    `cmd:"" group:"Run" help:"Run a base-ledger node."`
 	Sequencer sequencerCmd `cmd:"" group:"Run" help:"Run a sequencer."`
 	Gateway   gatewayCmd   `cmd:"" group:"Run" help:"Run a gateway, which takes clients for the sequencers."`
+	Provide   provideCmd   `cmd:"" group:"Run" help:"Buy withdrawals for a fee, so that their payees need not wait."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
 
 	Init        initCmd        `cmd:"" group:"Operate" help:"Found a chain, and write each machine's folder."`

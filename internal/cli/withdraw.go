@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,21 +18,31 @@ type withdrawCmd struct {
 	amountArg
 	To   *string `help:"The ledger address to pay. By default, the key's own."`
 	Wait bool    `help:"Wait until the money is on the ledger."`
+	fastFlags
 }
 
 func (withdrawCmd) Help() string {
-	return "Example:\n\n  quayside withdraw --key carrier.key 400 USD --wait"
+	return "Example:\n\n  quayside withdraw --key carrier.key 400 USD --fast --max-fee 0.5%"
 }
 
 func (w withdrawCmd) Run(unhurried context.Context, out *Output) error {
 	return w.with(unhurried, func(ctx context.Context, c *client.Client) error {
 		asset, units, err := w.parse(c)
-		if err != nil {
+		if err := cmp.Or(err, w.check()); err != nil {
 			return err
+		}
+		if w.Quote {
+			return showQuote(ctx, out, c, asset, units)
 		}
 		to, err := payee(ctx, c, w.To, w.Key)
 		if err != nil {
 			return err
+		}
+		sale := selling{clusterFlags: w.clusterFlags, fastFlags: w.fastFlags, key: w.Key, wait: w.Wait}
+		if w.Fast {
+			if err := sale.quoteFirst(ctx, out, c, to, asset, units); err != nil {
+				return err
+			}
 		}
 		tx, err := w.do(ctx, out, c, client.Withdraw(to, asset, units))
 		if err != nil && ctx.Err() != nil && !out.sent.Load() {
@@ -41,12 +52,18 @@ func (w withdrawCmd) Run(unhurried context.Context, out *Output) error {
 		}
 		number := tx.Operations[0].Withdrawal.GetNumber()
 		posted := fmt.Sprintf("Withdrawal %d, of %s, is posted in block %d.", number, c.FormatAmount(asset, units), tx.Height)
+		if w.Fast {
+			out.Progress("%s", posted)
+			return sale.run(unhurried, out, c, tx.Operations[0].Withdrawal)
+		}
 		if !w.Wait {
 			return out.Result(tx, "%s The ledger pays it after a window; `quayside withdrawal %d` shows the time left.", posted, number)
 		}
 		out.Progress("%s", posted)
-		if _, err := w.waitPaid(unhurried, out, c, number); err != nil {
+		if state, err := w.waitPaid(unhurried, out, c, number); err != nil {
 			return err
+		} else if state.Sale != nil || state.SaleUnknown {
+			return out.Result(tx, "%s", describeWithdrawal(c, state))
 		}
 		return out.Result(tx, "The ledger has paid %s to %s.", c.FormatAmount(asset, units), to.Checksummed())
 	})
@@ -62,11 +79,11 @@ func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Clien
 	for {
 		brief, cancel := context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("gave up after %v", f.Timeout))
 		now, err := c.Withdrawal(brief, number)
-		if err == nil && !now.Paid && window == 0 {
+		if err == nil && !hasMoney(now) && window == 0 {
 			window, err = c.Window(brief)
 		}
 		cancel()
-		if err != nil || now.Paid {
+		if err != nil || hasMoney(now) {
 			return now, stillPending(number, err)
 		}
 		height := now.Position.GetHeight()
@@ -133,24 +150,31 @@ type withdrawalCmd struct {
 	clusterFlags
 	Number uint64 `arg:"" help:"The number that 'quayside withdraw' printed."`
 	Wait   bool   `help:"Wait until the money is on the ledger."`
+	fastFlags
+	Key string `env:"QUAYSIDE_KEY" type:"path" help:"With --fast, the key file of the address that the withdrawal pays."`
 }
 
 func (withdrawalCmd) Help() string { return "Example:\n\n  quayside withdrawal 12 --wait" }
 
 func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 	return w.with(unhurried, func(ctx context.Context, c *client.Client) error {
+		if err := w.check(); err != nil {
+			return err
+		}
 		state, err := lookUp(ctx, c, whetherPosted, func() (*api.GetWithdrawalResponse, error) { return c.Withdrawal(ctx, w.Number) })
-		if err == nil && w.Wait && !state.Paid {
+		switch {
+		case err != nil || hasMoney(state):
+		case w.Quote:
+			return showQuote(ctx, out, c, uint16(state.Withdrawal.GetAsset()), state.Withdrawal.GetAmount())
+		case w.Fast:
+			sale := selling{clusterFlags: w.clusterFlags, fastFlags: w.fastFlags, key: w.Key, wait: w.Wait}
+			return sale.run(unhurried, out, c, state.Withdrawal)
+		case w.Wait:
 			state, err = w.waitPaid(unhurried, out, c, w.Number)
 		}
 		if err != nil {
 			return err
 		}
-		warnIfStale(out, state.Freshness)
-		what := ""
-		if payout := state.Withdrawal; payout.GetTo() != "" {
-			what = fmt.Sprintf(", of %s to %s,", c.FormatAmount(uint16(payout.Asset), payout.Amount), checksummed(payout.To))
-		}
-		return out.Result(state, "Withdrawal %d%s is %s.", w.Number, what, withdrawalState(c, state))
+		return showWithdrawal(out, c, state)
 	})
 }

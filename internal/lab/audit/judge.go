@@ -181,6 +181,7 @@ func (j *judge) block(b Block) {
 	j.checkInbox(b)
 	j.BadFrames += j.bad.mark(b)
 	j.replay(b)
+	j.checkSales(b)
 	j.checkPayouts(b)
 	j.checkGame(b)
 	j.money.state = b.State

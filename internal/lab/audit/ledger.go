@@ -20,6 +20,7 @@ type books struct {
 	placed, marked     uint64          // inbox items that have left it, and that the operator has asked for
 	unmarked           map[int]bool    // the last block's frames that left it with no marker
 	forced             map[uint64]exit // the unpaid, forced withdrawals
+	sales              sales
 	operator           genesis.Address
 	state              merkle.Hash
 }
@@ -38,7 +39,7 @@ type waiting struct {
 }
 
 func newBooks(g *genesis.Genesis) books {
-	return books{deposited: slices.Clone(g.Opening.Totals), paidOut: make([]uint64, len(g.Assets)), forced: map[uint64]exit{}, unmarked: map[int]bool{}, operator: g.Operator}
+	return books{deposited: slices.Clone(g.Opening.Totals), paidOut: make([]uint64, len(g.Assets)), forced: map[uint64]exit{}, unmarked: map[int]bool{}, sales: sales{deeds: map[claim]ledger.Deed{}}, operator: g.Operator}
 }
 
 func (j *judge) checkBlock(b Block) {
@@ -147,6 +148,7 @@ func (j *judge) checkPayouts(b Block) {
 		case p.Void || got != j.exchange.Withdrawals[p.Number]:
 			j.violate(PaidWhenFinal, "block %d pays withdrawal %d as %+v, and it was made as %+v", b.Height, p.Number, p, j.exchange.Withdrawals[p.Number])
 		}
+		j.checkWhoIsPaid(b.Height, p)
 		m.paid = p.Number + 1
 		if p.Void || int(p.Asset) >= len(m.paidOut) {
 			continue

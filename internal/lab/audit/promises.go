@@ -70,7 +70,7 @@ func Promises() []Promise {
 		{BooksFollow, "a book feed's changes give the book", "changes of a level"},
 		{FiltersExact, "a filtered feed has all that matches, and nothing else", "matches fed"},
 		{ProofsHold, "a proof shows the true balance under the last final root", "proofs"},
-		{PaidWhenFinal, "a withdrawal is paid once, in order, and only under a final root", "payouts"},
+		{PaidWhenFinal, "a withdrawal is paid once, in order, to its payee or its buyer, and only under a final root", "payouts"},
 		{PaidWithinEscrow, "payouts never exceed deposits", "payouts"},
 		{InboxOnTime, "an inbox item is placed once, in order, within its bound of blocks", "inbox items"},
 		{ExitAlone, "a forced withdrawal is paid with no help from a sequencer", "withdrawals paid that no marker placed"},
@@ -105,6 +105,8 @@ type Report struct {
 	Blocks       uint64     `json:"blocks"`
 	Transactions int        `json:"transactions"`
 	Calls        int64      `json:"calls"`
+	// Sales counts the withdrawals that were sold.
+	Sales int `json:"sales"`
 	// RevokedRefusals counts the answers that settled a transaction by its key's revocation.
 	RevokedRefusals int64 `json:"revoked_refusals"`
 	// LogIDs counts the ids that the sequencers' log had. It takes a new one when most of them restart together.

@@ -205,6 +205,9 @@ func (j *judge) faultInWithdrawal(number uint64, got *api.GetWithdrawalResponse)
 	if got.GetPaid() != paid || (got.GetState() == api.PostedState_POSTED_STATE_FINAL) != final {
 		return fmt.Sprintf("%v and paid %v, where the blocks have final %v and paid %v", got.GetState(), got.GetPaid(), final, paid)
 	}
+	if fault := j.faultInSale(number, got); fault != "" {
+		return fault
+	}
 	if w := j.exchange.Withdrawals[number]; !paid {
 		return differ([]*api.Payout{got.GetWithdrawal()}, []*api.Payout{{Number: number, To: hex.EncodeToString(w.To[:]), Asset: uint32(w.Asset), Amount: w.Amount}})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/lab/audit"
 	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/lab/workload"
@@ -35,6 +36,7 @@ type ClusterConfig struct {
 
 	Faults     bool
 	FalseRoots int
+	FastRate   float64 // fast withdrawals a second, on top of Rate
 
 	Ledgers, Verifiers int
 	Gateways           int
@@ -57,12 +59,15 @@ type ClusterResult struct {
 	// With false roots only.
 	Audit *audit.Report `json:"audit,omitempty"` // of a run with faults
 	*DisputeFigures
+	*SalesFigures
 }
 
 func (c *ClusterConfig) check() error {
 	switch {
 	case c.Accounts < 1 || c.Ledgers < 1 || c.Verifiers < 1 || c.FalseRoots < 0 || c.Gateways < 0:
 		return errors.New("a cluster needs at least one account, ledger node and verifier, and no negative count of false roots or gateways")
+	case c.FastRate != 0 && !(c.FastRate*c.Duration.Seconds() >= 1 && c.FastRate <= maxSalesRate && c.Accounts >= 2*sellerAccounts):
+		return fmt.Errorf("fast withdrawals need %d accounts, and a rate of at most %d that makes at least one", 2*sellerAccounts, maxSalesRate)
 	case c.Faults && c.Ledgers < 4:
 		return fmt.Errorf("a ledger of %d nodes halts when one is killed: faults need at least 4", c.Ledgers)
 	}
@@ -86,7 +91,7 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 		return nil, fmt.Errorf("%s is not empty, and a load needs a new chain", dir)
 	}
 
-	options := devnet.Options{Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers, Gateways: c.Gateways}
+	options := devnet.Options{Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers, Gateways: c.Gateways, Provider: c.FastRate > 0}
 	options.Genesis, options.Command = load.Genesis(c.BlockTime), lowerVerifiers
 	attack, err := c.planAttack(&options)
 	if err != nil {
@@ -135,8 +140,28 @@ func (c *ClusterConfig) planAttack(o *devnet.Options) (*Attack, error) {
 // drive runs the load, with the faults and the attack beside it.
 func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Population, attack *Attack, result *ClusterResult) error {
 	group, ctx := errgroup.WithContext(cluster.Context())
+	var fast *sellers
+	var reserved int
+	if c.FastRate > 0 {
+		users, err := client.New(cluster.Network)
+		if err != nil {
+			return err
+		}
+		defer users.Close()
+		fast, err = newSellers(ctx, users, population)
+		if err != nil {
+			return err
+		}
+		reserved = sellerAccounts
+	}
 	started := func() {
 		c.Progress("Offering %.0f operations a second for %v.", c.Rate, c.Duration)
+		if fast != nil {
+			group.Go(func() error {
+				fast.run(ctx, c)
+				return nil
+			})
+		}
 		if attack != nil {
 			group.Go(func() (err error) {
 				result.DisputeFigures, err = attack.Run(ctx, cluster)
@@ -156,7 +181,7 @@ func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Popu
 			Ledger: cluster.Ledger, Sequencers: cluster.Sequencers, Gateways: cluster.Gateways, Verifiers: cluster.Verifiers,
 			Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
 			Lifetime: c.Lifetime, Skew: c.Skew, SignAhead: c.SignAhead, Series: c.Series,
-			Depositor: cluster.Faucet, Record: c.Record, Started: started, Progress: c.Progress,
+			Reserved: reserved, Depositor: cluster.Faucet, Record: c.Record, Started: started, Progress: c.Progress,
 		})
 		if err == nil {
 			result.Result = measured
@@ -167,11 +192,18 @@ func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Popu
 	if cause := context.Cause(cluster.Context()); cause != nil {
 		return cause // such as a node that crashed, which explains any other error
 	}
+	if err == nil && fast != nil {
+		c.Progress("Checking the fast withdrawals against the ledger's blocks.")
+		return fast.check(cluster.Context(), c, cluster, result)
+	}
 	return err
 }
 
 func (r *ClusterResult) String() string {
 	text := fmt.Sprintf("%v\nthe largest of %d processes held %d MB", r.Result, r.Processes, r.PeakRSSMB)
+	if r.SalesFigures != nil {
+		text += fmt.Sprintf("\n%v", r.SalesFigures)
+	}
 	if r.DisputeFigures != nil {
 		text += fmt.Sprintf("\n%v", r.DisputeFigures)
 	}

@@ -63,6 +63,10 @@ func (s *service) Submit(ctx context.Context, r *api.LedgerSubmitRequest) (*api.
 		return nil, connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("the request has %d transactions; send at most %d at a time", len(r.Transactions), maxSubmitTxs))
 	}
+	if sales := ledger.SalesIn(r.Transactions); len(r.Transactions)+sales > maxSubmitTxs { // each has a signature to check
+		return nil, connect.NewError(connect.CodeInvalidArgument,
+			fmt.Errorf("the request has %d transactions and %d sales; send at most %d of both together", len(r.Transactions), sales, maxSubmitTxs))
+	}
 	if err := s.available(); err != nil {
 		return nil, err
 	}

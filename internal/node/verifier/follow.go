@@ -46,6 +46,8 @@ type facts struct {
 	fees        genesis.Fees  // in force
 	openingFee  uint64
 	backingFrom uint64
+	stateHash   merkle.Hash
+	salesClosed error                // why no withdrawal can be sold
 	overtime    *disputelog.Overtime // nil unless the next batch is undecided after its window
 }
 
@@ -56,6 +58,7 @@ func factsOf(base *ledger.State) facts {
 		duels: base.Game().Counts().Duels, inboxPlaced: base.InboxPlaced(),
 		excess: base.Excess(), slowed: base.Slowed(), image: base.Image(), signingID: base.SigningID(),
 		fees: base.Fees(), openingFee: base.OpeningFee(), backingFrom: base.BackingFrom(),
+		stateHash: base.Hash(), salesClosed: base.CheckSalesOpen(),
 		params: base.Game().Params(), overtime: disputelog.OvertimeOf(base.Game()),
 	}
 }
@@ -206,7 +209,7 @@ func newBlock(followed *follow.Block) *block {
 		summary.FrameBytes += uint64(len(placed.Bytes))
 	}
 	b := &block{facts: after, received: time.Now(), seals: effects.Sealed != nil, ended: followed.State.Game().Sealed()}
-	b.Block = history.Block{Summary: summary, Batch: after.sealed + 1, Frames: effects.Frames}
+	b.Block = history.Block{Summary: summary, Batch: after.sealed + 1, Frames: effects.Frames, Deeds: history.DeedsOf(effects)}
 	if effects.SigningID != followed.State.ID() {
 		b.SigningID = new(effects.SigningID)
 	}

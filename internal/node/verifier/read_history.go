@@ -3,7 +3,6 @@ package verifier
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -182,13 +181,13 @@ func (s *service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 		}
 		if w, ok := v.Withdrawal(r.Number); ok {
 			inState = true
-			out.Withdrawal = &api.Payout{Number: r.Number, To: hex.EncodeToString(w.To[:]), Asset: uint32(w.Asset), Amount: w.Amount}
+			out.Withdrawal = describePayout(r.Number, w.Withdrawal)
 		}
 	})
 	if err != nil {
 		return nil, err
 	} else if r.Number >= count {
-		return nil, s.notFound(h.Height, "there is no withdrawal %d: as of block %d there are %d, numbered from 0", r.Number, h.Height, count)
+		return nil, s.noWithdrawal(r.Number, count, h)
 	}
 	view, err := s.awaitRecorded(ctx, h)
 	if err != nil {
@@ -211,6 +210,9 @@ func (s *service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 		if r.Number >= final {
 			base := s.ledger.get()
 			out.Overtime, out.BackingFrom = base.overtime.Tell(base.Height, s.genesis.BlockTime()), base.backingFrom
+		}
+		if err := s.tellWhoIsPaid(out, h, view); err != nil {
+			return err
 		}
 		out.Position, out.Freshness = s.stamp(h.Position)
 		out.Partial = err != nil && (!inState || r.Number >= final)

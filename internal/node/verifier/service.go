@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/keyindex"
+	"github.com/tidewell/quayside/internal/node/saleboard"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
@@ -35,6 +36,7 @@ type service struct {
 	*node
 	chain *api.GetChainResponse
 	keys  keyindex.Index
+	board *saleboard.Board
 	ended endedOrders
 
 	readers          *budget.Turns
@@ -46,7 +48,7 @@ func (n *node) serve(ctx context.Context) error {
 	s := &service{
 		node: n, readers: budget.NewTurns(parallel.Cores() / coresPerReader),
 		feeds: budget.NewSeats(maxFeeds, "feeds"), snapshots: budget.NewSeats(maxSnapshotReaders, "downloads of a snapshot"),
-		exports: newExportLimiter(n.genesis.BlockTime()),
+		exports: newExportLimiter(n.genesis.BlockTime()), board: saleboard.New(n.genesis.BlockTime()),
 	}
 	var err error
 	if s.chain, err = describeChain(n.genesis); err != nil {
@@ -56,7 +58,7 @@ func (n *node) serve(ctx context.Context) error {
 	server.Standing = n.standing
 	server.Metrics.MustRegister(append(n.metrics.all, gauges{n})...)
 	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes),
-		connect.WithConditionalHandlerOptions(roomForReferences))
+		connect.WithConditionalHandlerOptions(roomForReferences), connect.WithConditionalHandlerOptions(roomForProviders))
 	server.Service(path, n.callsAfterMoves(serve.NameSigningID(handler, n.knownSigningID)))
 	server.Mux.HandleFunc("GET "+ledgerclient.RestoresPath, n.serveRestores)
 	if n.cfg.Explorer != nil {

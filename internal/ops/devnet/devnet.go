@@ -34,7 +34,7 @@ import (
 const FaucetFile = deploy.FaucetFile
 
 // Options shapes a new devnet. The zero value of each field but Dir is a fair choice.
-// For a folder that already holds one, only Dir, Binary and Command count.
+// For a folder that already holds one, only Dir, Binary, Provider and Command count.
 type Options struct {
 	Dir    string
 	Binary string // the quayside command; by default, this process's own
@@ -45,6 +45,7 @@ type Options struct {
 	VerifierBonds                  int // of each; 10 by default
 	FaucetBonds                    int // on top of its share of the supply
 	Grants                         []deploy.Grant
+	Provider                       bool // fund and run one, for fast withdrawals
 
 	// Genesis has the parameters, assets, markets and any ledger balances, and is
 	// completed in place, its bond included. By default it is Sample's, with 2 s blocks.
@@ -145,7 +146,17 @@ func Open(ctx context.Context, o Options) (*Cluster, error) {
 	c.ctx, c.crash = context.WithCancelCause(ctx)
 	c.options = o
 	c.Adopt(described)
-	return c, nil
+	if o.Provider {
+		err = c.addProvider()
+	}
+	return c, err
+}
+
+func (c *Cluster) newNode(name string, role deploy.Role, address string) *Node {
+	return &Node{
+		Name: name, Role: role, Address: address, Home: filepath.Join(c.Dir, name),
+		binary: c.options.Binary, command: c.options.Command, crashed: c.crash, http: serve.NewClient(),
+	}
 }
 
 // Adopt takes a newer description of the cluster, and returns the nodes that are new in it, which are not started. Their homes must be in Dir.
@@ -153,10 +164,7 @@ func (c *Cluster) Adopt(described *network.Network) (added []*Node) {
 	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Verifier, deploy.Gateway} {
 		for name, address := range deploy.Listed(described, role) {
 			if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Name == name }) {
-				added = append(added, &Node{
-					Name: name, Role: role, Address: address, Home: filepath.Join(c.Dir, name),
-					binary: c.options.Binary, command: c.options.Command, crashed: c.crash, http: serve.NewClient(),
-				})
+				added = append(added, c.newNode(name, role, address))
 			}
 		}
 	}
@@ -181,6 +189,11 @@ func found(o Options) (*network.Network, error) {
 	g.Devnet, g.Game = true, g.Game.Tolerating(o.Ledgers)
 	for i, asset := range g.Assets {
 		g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(faucet), Asset: uint16(i), Amount: asset.Supply / faucetShare})
+	}
+	if o.Provider {
+		if err := fundProvider(o.Dir, g, keyfile.Public(faucet)); err != nil {
+			return nil, err
+		}
 	}
 	if plan.Nodes, err = o.nodes(); err != nil {
 		return nil, err

@@ -32,6 +32,7 @@ type Node struct {
 	Home    string
 
 	binary  string
+	args    []string // in place of its role and home
 	command func(*Node, *exec.Cmd)
 	crashed func(error)
 	http    *http.Client
@@ -55,7 +56,11 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(n.binary, string(n.Role), "--home", n.Home, "--supervised")
+	args := []string{string(n.Role), "--home", n.Home}
+	if n.args != nil {
+		args = n.args
+	}
+	cmd := exec.Command(n.binary, append(args, "--supervised")...)
 	cmd.Stdout, cmd.Stderr = log, log
 	// In a group of its own, a node does not get the terminal's Ctrl-C, so it is
 	// stopped in order. If this process dies, the closed pipe stops it instead.

@@ -47,9 +47,10 @@ type Config struct {
 // Result is what has become of the account.
 type Result struct {
 	Account   uint64        `json:"account"`
-	Withdrawn []*api.Payout `json:"withdrawn"`  // by this run
-	PaidAsOf  uint64        `json:"paid_as_of"` // the block up to which all its withdrawals have been paid
-	Left      []string      `json:"left"`       // amounts that are in the account at the end
+	Withdrawn []*api.Payout `json:"withdrawn"`      // by this run
+	Sold      []uint64      `json:"sold,omitempty"` // the numbers of those that their payee sold meanwhile
+	PaidAsOf  uint64        `json:"paid_as_of"`     // the block up to which all its withdrawals have been paid
+	Left      []string      `json:"left"`           // amounts that are in the account at the end
 }
 
 type run struct {
@@ -95,7 +96,19 @@ func (r *run) leave(ctx context.Context) error {
 	if err := r.takeBondBack(ctx); err != nil {
 		return err
 	}
+	r.noteSold(ctx)
 	return r.noteLeft(ctx, entry.Account)
+}
+
+// noteSold says which payouts went to a buyer. The money has left, so a record that history has dropped is no failure.
+func (r *run) noteSold(ctx context.Context) {
+	for _, payout := range r.result.Withdrawn {
+		if w, _ := r.client.Withdrawal(ctx, payout.Number); w.GetSale() != nil {
+			r.result.Sold = append(r.result.Sold, payout.Number)
+			r.Tell("Withdrawal %d was sold for %s in block %d, so its payout went to the buyer.",
+				payout.Number, r.client.FormatAmount(uint16(payout.Asset), w.Sale.Price), w.Sale.Height)
+		}
+	}
 }
 
 func (r *run) entry(ctx context.Context) (entry *api.Key, err error) {

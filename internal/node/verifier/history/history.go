@@ -9,6 +9,7 @@
 //
 //	pages     up to 256 transactions each: bodies, outcomes and events, but no signatures
 //	batches   the story of each batch that the block made final
+//	deeds     the withdrawals that it sold, and the sold ones that it paid
 //	summary   the block's rates and slots
 //
 // A page is indexed by its transactions' ids and sequence numbers, and by the
@@ -27,6 +28,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
 )
 
@@ -41,6 +43,7 @@ const (
 	pageRecord segmentlog.Kind = iota + 1
 	batchRecord
 	disputeRecord
+	deedsRecord
 )
 
 // ListedRoots is the most roots that a batch has in a list of batches.
@@ -57,6 +60,7 @@ type Block struct {
 	SigningID *frame.ChainID
 	Results   *exchange.Recorder // of running Frames; nil if there are none
 	Decided   []*api.GetDisputeResponse
+	Deeds     []ledger.Bought
 }
 
 func (b *Block) before() Position {
@@ -84,6 +88,7 @@ func (e *blockEncoder) encode(b *Block) ([]segmentlog.Record, error) {
 		add(batchRecord, batchPrefix(story.Batch), Listed(story.Batch))
 		add(disputeRecord, batchPrefix(story.Batch), story)
 	}
+	records = appendDeedRecords(records, after, b.Deeds)
 	add(segmentlog.BlockEnd, nil, summary)
 	return records, err
 }

@@ -40,6 +40,7 @@ const (
 	tradedMarkets
 	withdrawals
 	deposits // by their numbers in the inbox
+	soldWithdrawals
 )
 
 func (s series) term(number uint64) segmentlog.Term {
@@ -87,6 +88,8 @@ func (x *indexer) terms(dst []segmentlog.Term, r *segmentlog.Record) ([]segmentl
 			return nil, err
 		}
 		return x.pageTerms(dst), nil
+	case r.Kind == deedsRecord:
+		return deedTerms(dst, r)
 	case r.Kind == segmentlog.BlockEnd:
 		return append(dst, heights.term(r.Height)), nil
 	case r.Kind > disputeRecord || len(r.Payload) < batchPrefixBytes:
