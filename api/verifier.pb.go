@@ -237,7 +237,7 @@ const (
 	Route_ROUTE_SEQUENCED   Route = 1
 	Route_ROUTE_DEPOSIT     Route = 2
 	Route_ROUTE_FORCED      Route = 3
-	// The ledger's mark where an upgrade's rules begin. It has no operations.
+	// The ledger's notice to the rules of an upgrade, an amendment, an act or a pause. It has no operations.
 	Route_ROUTE_UPGRADE Route = 4
 	// The admin's change of the catalog. Its one operation is list_asset, list_market, halt_market, reopen_market, close_market or set_fees.
 	Route_ROUTE_LISTING Route = 5
@@ -6689,7 +6689,9 @@ type Batch struct {
 	PeriodFirst uint64 `protobuf:"varint,17,opt,name=period_first,json=periodFirst,proto3" json:"period_first,omitempty"`
 	PeriodLast  uint64 `protobuf:"varint,18,opt,name=period_last,json=periodLast,proto3" json:"period_last,omitempty"`
 	// Later batches may still join the period, so no root can be backed yet.
-	PeriodOpen    bool `protobuf:"varint,19,opt,name=period_open,json=periodOpen,proto3" json:"period_open,omitempty"`
+	PeriodOpen bool `protobuf:"varint,19,opt,name=period_open,json=periodOpen,proto3" json:"period_open,omitempty"`
+	// The last block in which an act voided its backings, or 0. Its roots, duels and forfeits are only those since.
+	VoidedHeight  uint64 `protobuf:"varint,20,opt,name=voided_height,json=voidedHeight,proto3" json:"voided_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6855,6 +6857,13 @@ func (x *Batch) GetPeriodOpen() bool {
 		return x.PeriodOpen
 	}
 	return false
+}
+
+func (x *Batch) GetVoidedHeight() uint64 {
+	if x != nil {
+		return x.VoidedHeight
+	}
+	return 0
 }
 
 type RootClaim struct {
@@ -9467,7 +9476,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x03(\v2\x12.quayside.v1.BatchR\abatches\x12\x1f\n" +
 	"\vfinal_batch\x18\x04 \x01(\x04R\n" +
 	"finalBatch\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"\xb8\x05\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\xdd\x05\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.quayside.v1.PostedStateR\x05state\x12#\n" +
@@ -9492,7 +9501,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\vperiod_last\x18\x12 \x01(\x04R\n" +
 	"periodLast\x12\x1f\n" +
 	"\vperiod_open\x18\x13 \x01(\bR\n" +
-	"periodOpen\"\xfe\x01\n" +
+	"periodOpen\x12#\n" +
+	"\rvoided_height\x18\x14 \x01(\x04R\fvoidedHeight\"\xfe\x01\n" +
 	"\tRootClaim\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12.\n" +

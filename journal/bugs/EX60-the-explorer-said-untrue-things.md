@@ -10,3 +10,8 @@ Status: fixed
 | A market showed 12 prices and 12 trades as if that were all. | The lists were cut with no note. | A note says so. |
 
 **Tests.** `web/test/trouble.test.ts` and `explorer.test.ts`, in Chromium on a devnet.
+
+**Second reading,** in Chromium on real processes of 86ce690, on a chain with two acts, an amendment and a dispute of 2,500 stakes. The four cases above were not staged again. Two more of their kind showed:
+
+- A restore voided a dispute in which two stakes had been forfeited. The batch's page and `dispute show` then said "Nobody disputed it". A batch now has `voided_height`, and both say what is left out (`disputelog.TestAVoidedBatchStartsAfresh`, `web/test/holdup.test.ts`). The earlier story is still not kept.
+- The ledger's frame after an act or an amendment was called an upgrade's mark. It is now a notice of a change or a pause.

@@ -39,3 +39,8 @@ test("a valid root after a false one is called neither false, unchecked nor fina
   assert.equal(stageOf({ ...batch, finalRoot: "bb" }).word, "false root final");
   assert.equal(stageOf({ ...batch, state: PostedState.FINAL }).word, "final");
 });
+
+test("a batch whose backings an act voided is not called undisputed", () => {
+  const batch = create(BatchSchema, { state: PostedState.FINAL, voidedHeight: 21n });
+  assert.match(new Story(create(GetDisputeResponseSchema), batch).headline().text, /voided its backings in block 21,/);
+});

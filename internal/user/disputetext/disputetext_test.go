@@ -47,6 +47,7 @@ func TestReportSaysHowItStands(t *testing.T) {
 		{func(Teller) {}, []string{"1 false root against the valid one, with 1 stake still in", "1m30s", "cuts the 4,398,046,511,104 steps", "It is stake 2's move", "stake 2 has 100"}},
 		{prove, []string{"1 false root beaten", "`add a0, a1, a2`", "stake 2 loses, and forfeits $10", "in rules.pay, for transaction 77", "half to cc"}},
 		{func(t Teller) { t.Duels[0].End, t.Duels[0].Loser = api.Defeat_DEFEAT_CLOCK, 2 }, []string{"stake 2 runs out of time"}},
+		{func(t Teller) { t.Batch.State, t.Batch.VoidedHeight = api.PostedState_POSTED_STATE_FINAL, 21 }, []string{"voided its backings in block 21"}},
 		{func(t Teller) { t.Batch.TrueRoot = "" }, []string{"cannot say which root is valid"}},
 		{func(t Teller) { t.Rivals[0].Out, t.OutByClock = api.Defeat_DEFEAT_CLOCK, 1 }, []string{"No stake stands behind the valid root"}},
 		{func(t Teller) { t.Batch.FinalHeight = 300 }, []string{"did not compute is final"}},

@@ -88,6 +88,8 @@ func (t Teller) headline() string {
 		}
 	}
 	switch final := batch.State == api.PostedState_POSTED_STATE_FINAL; {
+	case final && batch.VoidedHeight != 0:
+		return fmt.Sprintf("The valid root is final since block %d. An act voided its backings in block %d, and any dispute before that is not shown.", batch.FinalHeight, batch.VoidedHeight)
 	case final && batch.RemovedRoots == 0:
 		return fmt.Sprintf("The valid root is final since block %d. Nobody disputed it.", batch.FinalHeight)
 	case final:

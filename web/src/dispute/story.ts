@@ -1,6 +1,6 @@
 /** What a dispute's record comes to. It draws nothing. */
 import { verifier } from "@tidewell/quayside";
-import { counted } from "../format.js";
+import { counted, number } from "../format.js";
 import type { Tone } from "../parts/states.js";
 import { falseRootIsFinal, followsFalseRoot, validRootRemoved } from "./holdup.js";
 
@@ -93,6 +93,10 @@ export class Story {
   headline(): { tone: Tone; text: string } {
     const { finalHeight, state, trueRoot, rootCount, invalidRoots, removedRoots } = this.batch;
     const falseRoots = counted(invalidRoots, "false root");
+    if (state === PostedState.FINAL && this.batch.voidedHeight > 0n) {
+      const act = `An act voided its backings in block ${number(this.batch.voidedHeight)}`;
+      return { tone: "good", text: `The valid root is final. ${act}, and any dispute before that is not shown.` };
+    }
     if (state === PostedState.FINAL) {
       const rest =
         removedRoots > 0 ? `The ledger threw out ${counted(removedRoots, "false root")}.` : "Nobody disputed it.";

@@ -134,7 +134,7 @@ export function hasAccount({ effect, route, operations }: verifier.Transaction):
 export function TransactionText({ tx }: { tx: verifier.Transaction }) {
   const [first, ...rest] = tx.operations;
   if (tx.route === verifier.Route.UPGRADE) {
-    return <span class="quiet">the ledger’s mark where an upgrade’s rules begin</span>;
+    return <span class="quiet">the ledger’s notice of a change or a pause</span>;
   }
   if (tx.effect === verifier.Effect.SKIPPED) {
     return <span class="quiet">skipped: its frame was malformed or wrongly signed</span>;

@@ -75,6 +75,7 @@ type Outline struct {
 	Game   game.Params // that it is played by; zero if an earlier release recorded it
 	Claims []Claim
 	Final  game.Final // zero until it is decided
+	Voided uint64     // the last block in which an act took its roots away, or 0
 	// Falls has, for each claim that the node's own live stakes back, the first height
 	// at which they could all have run out of time, or 0 if one of them has no duel.
 	Falls map[int]uint64
@@ -278,7 +279,10 @@ func (c *Chronicle) void(p game.Params) {
 	for i, b := range c.Batches {
 		if !b.decided() {
 			c.unindex(b)
-			c.Batches[i] = &batch{Batch: b.Batch, First: b.First, Earlier: b.Earlier, PeriodFrom: b.PeriodFrom, Game: p, Counts: b.Counts}
+			if len(b.Claims) > 0 {
+				b.Voided = c.Height
+			}
+			c.Batches[i] = &batch{Batch: b.Batch, First: b.First, Earlier: b.Earlier, PeriodFrom: b.PeriodFrom, Game: p, Counts: b.Counts, Voided: b.Voided}
 		}
 	}
 }

@@ -235,6 +235,7 @@ func (j Judge) describe(o *Outline, b ledger.Batch, first uint64) *api.Batch {
 	out := &api.Batch{
 		Number: b.Number, State: j.State(o), SealedHeight: b.Height, Frames: b.Count, FirstTransaction: first, Transactions: b.Posted - first,
 		WindowCloses: j.fork(o).closes, BlocksToFinal: j.BlocksToFinal(o), Overtime: o.WaitsFor.Tell(j.Height, j.BlockTime), FinalHeight: o.Final.Height,
+		VoidedHeight: o.Voided,
 	}
 	if root, checked := j.Truth.Root(b.Number); checked {
 		out.TrueRoot = root.String()

@@ -126,4 +126,5 @@ func TestAVoidedBatchStartsAfresh(t *testing.T) {
 	told := m.judge().Dispute(m.chronicle.Story(1))
 	require.Equal(t, first.String(), told.Batch.FinalRoot)
 	require.Equal(t, []uint32{1, 1, 0}, []uint32{told.Batch.RootCount, told.RivalCount, told.DuelCount})
+	require.EqualValues(t, 21, told.Batch.VoidedHeight)
 }
