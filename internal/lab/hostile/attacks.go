@@ -32,20 +32,26 @@ const (
 	Grants      Attack = "grants"      // as Queues, by trading keys under grants
 	Walls       Attack = "walls"       // as Grants, but new grants end the orders, and takers then meet them
 	Ended       Attack = "ended"       // as Walls, but each maker sweeps its own
+	Removals    Attack = "removals"    // as Walls, but a stranger removes each order
+	Kills       Attack = "kills"       // every book is filled at lone prices, and fill-or-kill orders then look along it in vain
 )
 
 // Attacks lists them all.
 func Attacks() []Attack {
 	return []Attack{
 		Signatures, Transfers, Keys, Withdrawals, References, Aliases, Dust, Young, Revocations,
-		Sweeps, Cancels, Singles, Queues, Takers, Combs, Replaces, Grants, Walls, Ended,
+		Sweeps, Cancels, Singles, Queues, Takers, Combs, Replaces, Grants, Walls, Ended, Removals, Kills,
 	}
 }
 
 // NeedsPreparing reports whether the attack works only after [Operator.Prepare].
-func (a Attack) NeedsPreparing() bool { return a == Grants || a == Walls || a == Ended }
+func (a Attack) NeedsPreparing() bool { return a == Grants || a.endsOrders() }
 
-func (a Attack) isOfEdition2() bool { return a == Aliases || a == Replaces || a.NeedsPreparing() }
+func (a Attack) endsOrders() bool { return a == Walls || a == Ended || a == Removals }
+
+func (a Attack) isOfEdition2() bool {
+	return a == Aliases || a == Replaces || a == Kills || a.NeedsPreparing()
+}
 
 // Unfinished reports whether the attack has yet to reach its worst, as dust has until every account holds every asset.
 func (o *Operator) Unfinished() bool { return o.Attack == Dust && o.dusted < o.allDust() }

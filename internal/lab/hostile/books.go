@@ -79,7 +79,7 @@ func (o *Operator) hasWork(attack Attack, m *market) bool {
 	case filling:
 		return len(m.free) > 0 && m.resting < o.room()
 	case ending:
-		return (attack == Walls || attack == Ended) && len(m.quoted) > 0
+		return attack.endsOrders() && len(m.quoted) > 0
 	default:
 		return m.resting > 0
 	}
@@ -132,6 +132,12 @@ func (o *Operator) empty(attack Attack, m *market, op frame.Op) tx {
 		op.Kind = frame.Replace
 		return o.quotes(attack, m.quoted[o.rng.IntN(len(m.quoted))], op)
 	}
+	if attack == Kills {
+		looks := min(sweepLots, m.resting)
+		op.Kind, op.Side, op.TimeInForce = frame.PlaceOrder, frame.Buy, frame.FillOrKill
+		op.Price, op.Lots = 1<<(4*sweptDigits), uint64(looks+1)
+		return tx{o.dealers[0], []frame.Op{op}, looks * exchange.FillWork}
+	}
 	if attack.buys() {
 		return o.buy(m, op)
 	}
@@ -141,6 +147,9 @@ func (o *Operator) empty(attack Attack, m *market, op frame.Op) tx {
 	case Singles:
 		op.Kind, op.OrderID = frame.Cancel, 1
 		return tx{o.move(&m.quoted, &m.free), []frame.Op{op}, 0}
+	case Removals:
+		op.Kind, op.Account = frame.RemoveEnded, o.accountOf(o.move(&m.ended, &m.free))
+		return o.quotes(attack, o.anyone(), op)
 	case Ended:
 		key := o.move(&m.ended, &m.free)
 		return tx{key, []frame.Op{{Kind: frame.Sweep, Key: key}}, orders * exchange.FillWork}
@@ -187,7 +196,7 @@ func (o *Operator) anchor(m *market, op frame.Op) tx {
 func (o *Operator) quotes(attack Attack, maker uint64, op frame.Op) tx {
 	const scattered = 3
 	forks, forked := digits-scattered, uint64(0x11111)
-	if attack == Sweeps {
+	if attack == Sweeps || attack == Kills {
 		forks, forked = sweptDigits-scattered, 0xff
 	}
 	id, near := uint64(1), uint64(0)

@@ -34,7 +34,7 @@ func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 	block, bytes := ledger.Load{Frames: 400, Signatures: 40_000, Work: 12 * frame.MaxFrameWork}, 2<<20
 	expected := map[Attack][]exchange.Outcome{
 		Sweeps: {exchange.CutShort}, Takers: {exchange.CutShort}, // a dealer may meet its own orders
-		Combs: {exchange.NoSuchKey, exchange.OwnKey},
+		Kills: {exchange.Unfilled, exchange.CutShort}, Removals: {exchange.More},
 		Walls: {exchange.More, exchange.CutShort, exchange.Unfilled}, Ended: {exchange.More}, Revocations: {exchange.NoSuchKey, exchange.OwnKey},
 	}
 	for _, attack := range Attacks() {
