@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,10 +34,11 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 			if state.Edition() == 0 {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")
 			}
-			t.Limits.UseDefaultCaps()
-		}
-		if err := useDrilledCaps(&t.Limits, c.Caps); err != nil {
-			return err
+			size, err := drilledSize(c.Caps)
+			if err != nil {
+				return err
+			}
+			t.UseSize(size)
 		}
 		for name, value := range c.Set {
 			if !strings.HasPrefix(name, "limits.") {
@@ -51,21 +53,17 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-// useDrilledCaps gives a chain the caps of that name, if there is one.
-func useDrilledCaps(l *genesis.Limits, name string) error {
-	if name == "" {
-		return nil
+// drilledSize returns the caps of that name, or with none a new chain's.
+func drilledSize(name string) (genesis.Size, error) {
+	size, err := genesis.SizeNamed(cmp.Or(name, genesis.DefaultLimits().Size().Name))
+	if err == nil && !size.Drilled {
+		err = fmt.Errorf("no verifier has passed the drill at the caps %s, so a false root could become final under them; "+
+			"if yours passes `quayside bench drill --caps %[1]s`, give them with --set", size.Name)
 	}
-	size, err := genesis.SizeNamed(name)
 	if err != nil {
-		return usage(err)
+		return size, usage(err)
 	}
-	if !size.Drilled {
-		return usage(fmt.Errorf("no verifier has passed the drill at the caps %s, so a false root could become final under them; "+
-			"if yours passes `quayside bench drill --caps %[1]s`, give them with --set", size.Name))
-	}
-	l.UseSize(size)
-	return nil
+	return size, nil
 }
 
 type decreeDebtsCmd struct{ clusterFlags }

@@ -44,6 +44,15 @@ func (l *Limits) UseSize(s Size) {
 	l.BlockBytes = l.GameLane.Bytes + l.DataLane.Bytes + l.OrdinaryLane.Bytes
 }
 
+// UseSize is [Limits.UseSize], but a long window takes half.
+func (t *Terms) UseSize(s Size) {
+	t.Limits.UseSize(s)
+	if intake := t.Limits.InboxWork; t.Game.IsLong() {
+		t.Limits = t.Limits.halved()
+		t.Limits.InboxWork = intake
+	}
+}
+
 // Size returns the smallest that has l's floor of signatures and work, or else the largest.
 func (l Limits) Size() (size Size) {
 	floor := l.AtFloor()

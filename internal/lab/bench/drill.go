@@ -196,8 +196,9 @@ func (c *DrillConfig) limitVerifier(node *devnet.Node, cmd *exec.Cmd) {
 	if node.Role != deploy.Verifier {
 		return
 	}
-	// It takes more memory for duels if that is spare, so it must not count this machine's. A sixteenth is for what Go does not count.
-	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMEMLIMIT=", int64(c.MemoryGB)*1e9/16*15))
+	// It takes more memory for duels if that is spare, so it must not count this machine's.
+	// The limit is in GiB, as a machine's is, so the collector works harder only once the drill has failed on memory.
+	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMEMLIMIT=", c.MemoryGB, "GiB"))
 	if c.NoAVX512 {
 		cmd.Env = append(cmd.Environ(), "GODEBUG=cpu.avx512f=off,cpu.avx512vl=off,cpu.avx512bw=off")
 	}
@@ -289,7 +290,7 @@ func (w *drillWatch) run(ctx context.Context) (*DrillResult, error) {
 	w.operator.key, w.operator.Chain = w.Operator, g.ID()
 	// The first batch is to be full, and the operator needs a few blocks to get ahead.
 	every, ready := g.Limits.BatchBlocks, at.Height+drillAhead
-	from := ready - ready%every + every + 1
+	from := ready - ready%every + every + 2
 	if w.Overtime {
 		w.Liars.Batches = min(max(w.Liars.Batches, int(ledger.BacklogLimit(g.Terms())/every)), g.Game.Open)
 		w.Liars.Delay = uint64(w.Liars.Batches-1) * every

@@ -76,6 +76,9 @@ func (d *defender) act(ctx context.Context, base *ledger.State, effects *ledger.
 	}
 	status := d.played.Load().status
 	status.Shortage = d.memory.review(d.node, status.Duels)
+	if g := d.node.genesis; !g.Devnet && d.node.cfg.MayBack == nil { // a devnet's short blocks would outrun any machine
+		status.Slowness = challenger.MachineSpeed().Shortfall(base.Limits(), g.BlockTime())
+	}
 	return status
 }
 

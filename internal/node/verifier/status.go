@@ -94,7 +94,7 @@ func (n *node) status() *api.GetVerifierStatusResponse {
 type alert struct{ name, text string }
 
 var alertNames = []string{
-	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_clock", "spending_allowance", "low_allowance", "slow_link", "low_memory",
+	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_clock", "spending_allowance", "low_allowance", "slow_link", "low_memory", "too_slow",
 	"short_history", "low_disk", "braking", "barred", "unsurveyed", "no_spare_bond", "history_failed", "rolled_back", "lost_history",
 }
 
@@ -139,6 +139,7 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 		add(c.Spare != "", "no_spare_bond", "%s", c.Spare)
 		add(c.BarredFrom != 0, "barred", "a decree bars this node's stake from braking after block %d; it then needs a second bond to brake", c.BarredFrom)
 		add(c.Shortage != "", "low_memory", "%s", c.Shortage)
+		add(c.Slowness != "", "too_slow", "%s", c.Slowness)
 		owed := n.engine.Unsurveyed(a.view.final.Batch)
 		add(owed > 0, "unsurveyed", "%d undecided batches still need their survey, which a duel would pay for from its clock", owed)
 		// The challenger speaks only after a block, so it cannot say that none comes.

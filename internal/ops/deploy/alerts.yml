@@ -89,6 +89,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} would run out of memory in a duel."
+      - alert: TooSlow
+        expr: quayside_verifier_alert{name="too_slow"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is too slow for the chain's caps, so a hostile operator could outrun it."
       - alert: SurveysOwed
         expr: quayside_verifier_alert{name="unsurveyed"} == 1
         for: 2m

@@ -120,7 +120,8 @@ func (s Survey) Diagnose() Report {
 
 // degrades reports whether a warning is more than advice, which no wait would end.
 func degrades(warning string) bool {
-	return !strings.Contains(warning, challenger.NoSpareBond) && !strings.HasSuffix(warning, lastingGap) && !strings.HasSuffix(warning, follow.KeptAside)
+	return !strings.Contains(warning, challenger.NoSpareBond) && !strings.Contains(warning, challenger.TooSlow) &&
+		!strings.HasSuffix(warning, lastingGap) && !strings.HasSuffix(warning, follow.KeptAside)
 }
 
 const lastingGap = "no node that is up offers them; keep every backup and old disk"

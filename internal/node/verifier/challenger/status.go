@@ -30,6 +30,7 @@ type Status struct {
 	Spare    string // why it could not replace its stake
 	Delay    string // why its moves are slower than the game allows for
 	Shortage string // why its machine could not fight a duel; the node fills this in
+	Slowness string // why it could not keep up with the caps; likewise
 
 	RecentDelay string // Delay, or one that ended a moment ago; a [Challenger] fills this in
 }

@@ -1,0 +1,30 @@
+package challenger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
+)
+
+func TestAMachineIsTooSlowByItsCoresTheirSpeedTheCapsAndTheBlockTime(t *testing.T) {
+	const usual = 2 * time.Second
+	for _, size := range genesis.Sizes() {
+		l := genesis.DefaultLimits()
+		l.UseSize(size)
+		require.Empty(t, Speed{size.Cores, 1}.Shortfall(l, usual))
+		require.Contains(t, Speed{size.Cores / 2, 1}.Shortfall(l, usual), TooSlow)
+		require.Contains(t, Speed{size.Cores, 0.5}.Shortfall(l, usual), TooSlow)
+		require.Contains(t, Speed{size.Cores, 1}.Shortfall(l, usual/2), TooSlow)
+		l.BlockWork, l.Floor.Work = 2*l.BlockWork, 2*l.BlockWork
+		require.Contains(t, Speed{size.Cores * 7 / 8, 1}.Shortfall(l, usual), TooSlow)
+	}
+}
+
+func TestAMachineCanTimeItself(t *testing.T) {
+	speed := MachineSpeed()
+	require.Positive(t, speed.Cores)
+	require.True(t, speed.Each > 0 && speed.Each < 10, speed)
+}
