@@ -70,3 +70,9 @@ func TestAMarketOrderStaysWithinItsSlippageAndItsPrice(t *testing.T) {
 		})
 	}
 }
+
+func TestAMarketSaleIsValuedAtThePriceThatItFinds(t *testing.T) {
+	x := open(t)
+	x.expect(exchange.OK, 1, buy(1, 1<<31, 1))
+	x.expect(exchange.Overflow, 2, atMarket(0, ioc(sell(1, 1, 1<<33))))
+}

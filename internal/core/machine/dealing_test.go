@@ -31,6 +31,10 @@ func deal(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 		case n == frames/4:
 			item := frame.UpgradeItem{Image: Editions()[exchange.Edition].Hash(), TradesFrom: p.Height + 5, DayBlocks: 2, ReferenceRoom: 24}
 			p.Kind, p.Bytes = frame.Upgrade, item.Append(nil)
+		case n > frames/4 && n%40 == 0:
+			fees := frame.ListingItem{Action: frame.SetFees, Number: uint16(random.IntN(3)), FeeAccount: random.Uint64N(4)}
+			fees.MakerFee, fees.TakerFee = uint16(random.IntN(3)*frame.MaxFeeRate/2), uint16(random.IntN(3)*frame.MaxFeeRate/2)
+			p.Kind, p.Bytes = frame.Listing, fees.Append(nil)
 		case random.IntN(12) == 0:
 			tx := frame.OperatorTx(0, []frame.Op{dealing.Operators(), dealing.Operators(), ops[0]})
 			p.Bytes = frame.AppendFrame(nil, [][]byte{tx}, new([frame.ScalarSize]byte), random.Uint32N(200))
@@ -83,6 +87,7 @@ func TestGuestNativeAndModelAgreeOnDealing(t *testing.T) {
 		{Kind: exchange.Reduced}, {Kind: exchange.Dropped}, {Kind: exchange.Cancelled, Reason: exchange.ByReplacement},
 		{Kind: exchange.Cancelled, Reason: exchange.ByRevocation}, {Kind: exchange.Cancelled, Reason: exchange.ByNewGrant},
 		{Kind: exchange.Cancelled, Reason: exchange.ByExpiry}, {Kind: exchange.Cancelled, Reason: exchange.BySwitch},
+		{Kind: exchange.Debited, Reason: exchange.ByTradingFee}, {Kind: exchange.Credited, Reason: exchange.ByTradingFee},
 	} {
 		require.True(t, slices.ContainsFunc(events, func(e exchange.Event) bool { return e.Kind == want.Kind && e.Reason == want.Reason }), "%+v", want)
 	}

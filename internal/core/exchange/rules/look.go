@@ -55,8 +55,9 @@ func (l *look) isWithin(op *frame.Op) bool {
 	return l.at != 0 && rank(l.side, l.price) <= rank(l.side, uint32(op.Price))
 }
 
-// limitSlippage tightens a market order's price to its slippage from the best that it can trade at. It reports whether the work was enough.
-func (x *exchange) limitSlippage(m *market, op *frame.Op) bool {
+// limitSlippage tightens a market order's price to its slippage from the best that it can trade at.
+// That raises a sale's value, so it is checked again.
+func (x *exchange) limitSlippage(m *market, op *frame.Op) Outcome {
 	var l look
 	for m.startLook(&l, op.Side.Opposite()); l.isWithin(op); m.advance(&l) {
 		if x.offered(m, &l) != 0 {
@@ -69,10 +70,10 @@ func (x *exchange) limitSlippage(m *market, op *frame.Op) bool {
 			break
 		}
 		if !x.work.fill() {
-			return false
+			return CutShort
 		}
 	}
-	return true
+	return m.checkOrder(op)
 }
 
 // fillOrKill trades all of an order, or changes nothing. It pays to meet each order as it looks at it, so the work cannot run out half way.

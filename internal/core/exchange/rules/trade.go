@@ -84,8 +84,10 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 	if m.find(&name, ordersOf(x.account), m.orderKey(x.account, op.OrderID)) {
 		return DuplicateOrder
 	}
-	if op.AtMarket && !x.limitSlippage(m, op) {
-		return CutShort
+	if op.AtMarket {
+		if outcome := x.limitSlippage(m, op); outcome != OK {
+			return outcome
+		}
 	}
 	var n need
 	n.asset, n.amount = m.hold(op.Side, uint32(op.Price), op.Lots, m.fees.worstRate(op))

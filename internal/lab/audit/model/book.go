@@ -203,6 +203,8 @@ func (x *Exchange) place(signer uint64, p *op) string {
 		return "duplicate_order"
 	case p.atMarket && !x.limitSlippage(o, p.slippage):
 		return "cut_short"
+	case x.checkNumbers(o) != outcomeOK:
+		return "overflow"
 	case past(o.LastBlock, x.height):
 		return outcomeExpired
 	case !ioc && past(x.Account(account).CancelAfter, x.height):
