@@ -17,7 +17,7 @@ import (
 // deal runs every kind of order, grants, revocations and the operator's frames natively, in the guest and in the model. Odd seeds begin on edition 1.
 // Frames often have too little work, so that ended orders stay in the books.
 func deal(t *testing.T, seed uint64, frames int) *exchange.Recorder {
-	setup := testSetup(exchange.Room{NewKeys: 200, Orders: 60, CrowdFee: 5, Outbox: 1})
+	setup := testSetup(exchange.Room{NewKeys: 200, Orders: 45, CrowdFee: 5, Outbox: 1})
 	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = exchange.Edition-uint32(seed%2), 2, 24
 	x, random := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 3)), rand.New(rand.NewPCG(seed, 1))
 	view := exchange.NewView(x.host.State)
