@@ -178,6 +178,9 @@ func (s *State) earlierSignings() (earlier []signing) {
 func (s *State) completeRecords(earlier []signing) {
 	for _, b := range s.records() {
 		b.Chain, b.Image = s.SigningID(), s.image
+		if b.Number <= s.hold.Through {
+			b.Image = s.hold.Image
+		}
 		if at := slices.IndexFunc(earlier, func(e signing) bool { return e.Through >= b.Number }); at >= 0 {
 			b.Chain = earlier[at].ID
 		}

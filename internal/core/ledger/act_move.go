@@ -57,8 +57,8 @@ func (s *State) MustMove() bool {
 	return s.moved.BackingFrom == 0 && (s.game.Params().Ranked() || !s.Limits().References() || s.Edition() == 0)
 }
 
-// BackingFrom returns the first block that takes backings after a move, or 0 if the chain has had none.
-func (s *State) BackingFrom() uint64 { return s.moved.BackingFrom }
+// BackingFrom returns the first block that takes backings after a move, or the soonest that can for the periods behind a [Hold]. Otherwise it is 0.
+func (s *State) BackingFrom() uint64 { return max(s.moved.BackingFrom, s.holdEnds()) }
 
 // checkMove says why the chain could not carry out an act's move. It changes nothing.
 func (s *State) checkMove(a *era.Act) error {

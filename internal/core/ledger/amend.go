@@ -12,7 +12,7 @@ import (
 
 // Amendment is a change of the chain's terms. From Height on, no frame is placed
 // until all earlier batches are final, as for an [Upgrade], and one pause can serve
-// both. Then the terms switch. If the game's have changed, every stake is paid back.
+// both. Then the terms switch. If the game's have changed, every stake is paid back. A long window has a [Hold] instead.
 type Amendment struct {
 	Height uint64 `json:"height"`
 	genesis.Terms
@@ -80,6 +80,9 @@ func (s *State) pausedAt(height uint64) bool {
 func (s *State) CheckAmendment(a Amendment) error {
 	if err := s.checkKnown(&Decree{Action: ScheduleAmendment}); err != nil {
 		return err
+	}
+	if s.hold.Amendment != nil {
+		return fmt.Errorf("%w: the last amendment is under way until batch %d is final", ErrTerms, s.hold.Through)
 	}
 	if a.ChangesExchange() && s.Edition() < amendableEdition {
 		return fmt.Errorf("%w: fees and rooms can be amended once the rules have been upgraded to edition %d", ErrTerms, amendableEdition)
@@ -161,9 +164,13 @@ func (s *State) schedule(a Amendment) {
 // finishAmendment switches terms once the old ones have nothing left to decide.
 func (s *State) finishAmendment(e *Effects) {
 	a := s.amendment
-	if a == nil || s.height < a.Height || len(s.sealed) > 0 {
-		return
+	if a != nil && s.height >= a.Height {
+		s.amend(a, e)
+		s.amendment = nil
 	}
+}
+
+func (s *State) amend(a *Amendment, e *Effects) {
 	if a.Game != s.game.Params() {
 		s.settle(s.game.Reopen(a.Game), e)
 	}
@@ -171,5 +178,5 @@ func (s *State) finishAmendment(e *Effects) {
 		s.giveBack(back.Address, back.Amount)
 	}
 	s.inForce.Store(&a.Terms)
-	s.amendment, e.Amended = nil, true
+	e.Amended = true
 }

@@ -18,6 +18,8 @@ type annex struct {
 	Excess     uint64        `json:"excess,omitempty"`
 	Sized      bool          `json:"sized,omitempty"`
 	Periods    *periods      `json:"periods,omitempty"`
+	Hold       Hold          `json:"hold,omitzero"`
+	HeldBack   uint64        `json:"held_back,omitempty"`
 	Listed     merkle.Hash   `json:"listed,omitzero"`
 
 	// Era 0 has none of these.
@@ -32,7 +34,7 @@ type annex struct {
 func (s *State) encodeAnnex() []byte {
 	a := annex{Amendment: s.amendment, Reserved: s.reserved, Weights: s.weights.sealed, OpenWeight: s.weights.open, Excess: s.excess, Sized: s.sized}
 	a.Listed = s.listed.hash
-	a.Periods = s.encodePeriods()
+	a.Periods, a.Hold, a.HeldBack = s.encodePeriods(), s.hold, s.heldBack
 	if s.Terms() != s.genesis.Terms() {
 		a.Terms = s.Terms()
 	}
@@ -55,6 +57,7 @@ func (s *State) readAnnex(r *reader) (a annex) {
 	s.amendment, s.reserved, s.weights = a.Amendment, a.Reserved, weights{a.Weights, a.OpenWeight}
 	s.excess, s.skip, s.moved, s.sized = a.Excess, a.Skip, a.Moved, a.Sized
 	s.listed.changed = a.Listed != merkle.Hash{}
+	s.hold, s.heldBack = a.Hold, a.HeldBack
 	if a.Era != nil {
 		s.era.Store(a.Era)
 	}

@@ -55,7 +55,7 @@ func (s *State) Apply(txs [][]byte, data ...*Data) (*Effects, error) {
 		return nil, err
 	}
 	s.proposal = nil
-	e := &Effects{Height: p.height, Txs: p.txs, Lanes: p.lanes, Image: s.image, SigningID: s.SigningID(), Era: p.opens}
+	e := &Effects{Height: p.height, Txs: p.txs, Lanes: p.lanes, Image: s.judge(), SigningID: s.SigningID(), Era: p.opens}
 	s.placeFrames(p, e)
 	for _, tx := range p.txs {
 		s.commit(tx, e)
@@ -178,9 +178,10 @@ func (s *State) endBlock(p *plan, e *Effects) {
 		s.requeue(e)
 	}
 	s.sized = s.renewed() // before the upgrade, since an earlier release runs the block that ends with it, and saves the state
-	s.finishAmendment(e)
-	s.finishUpgrade(e)
+	s.finishDecrees(e)
+	s.postponeDecrees()
 	s.reopen(p, e)
+	s.endHold(e)
 	s.scheduleSkip()
 	s.rememberBasis()
 	s.rehash()

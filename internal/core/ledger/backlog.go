@@ -26,6 +26,9 @@ const calmPeriods = 2
 // inboxReserve is the weight by which the inbox may pass the limit, so that users can still cancel and withdraw once the operator's chunks have filled it.
 const inboxReserve = 30
 
+// inboxReserveOf is longer under a long window, where a stop can last for days.
+func inboxReserveOf(t genesis.Terms) uint64 { return max(inboxReserve, t.Game.Long.Allowance) }
+
 // weights has the weight of each undecided period, and of the frames since the last seal.
 type weights struct {
 	sealed []uint64
@@ -54,8 +57,14 @@ func BacklogLimit(t genesis.Terms) uint64 {
 	return t.Game.Window + max(calmBatches*t.Limits.BatchBlocks, calmPeriods*t.Game.Long.Period)
 }
 
-// MostBacklog is [BacklogLimit] with what the inbox can add.
-func MostBacklog(t genesis.Terms) uint64 { return BacklogLimit(t) + inboxReserve }
+// MostBacklog is [BacklogLimit] with what the inbox and a [Hold] can add.
+func MostBacklog(t genesis.Terms) uint64 {
+	most := BacklogLimit(t) + inboxReserveOf(t)
+	if t.Game.IsLong() {
+		most += t.Game.Window
+	}
+	return most
+}
 
 func loadOfAll(frames []frame.Placed) (load Load, size int) {
 	for _, f := range frames {
@@ -89,14 +98,18 @@ func (s *State) Backlog() (weight, limit uint64) {
 	for _, batch := range s.weights.sealed {
 		weight += batch
 	}
-	return weight / game.FloorBlock, BacklogLimit(s.Terms())
+	limit = BacklogLimit(s.Terms())
+	if s.heldBack != 0 {
+		limit += s.Terms().Game.Window
+	}
+	return weight / game.FloorBlock, limit
 }
 
 // Backlogged reports whether the next block can take no chunk, until a batch is decided.
 func (s *State) Backlogged() bool { return s.backloggedBy(0) }
 
 // InboxBacklogged reports whether the inbox has used up its reserve, and so is closed too.
-func (s *State) InboxBacklogged() bool { return s.backloggedBy(inboxReserve) }
+func (s *State) InboxBacklogged() bool { return s.backloggedBy(inboxReserveOf(s.Terms())) }
 
 func (s *State) backloggedBy(reserve uint64) bool {
 	weight, limit := s.Backlog()

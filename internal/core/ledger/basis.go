@@ -40,7 +40,8 @@ func (s *State) basis(number uint64, split []byte) game.Basis {
 	if s.game.Params().IsLong() {
 		record = append(record, batch.EarlierRoot[:]...)
 	}
-	hash := merkle.Leaf(s.image[:], record, split)
+	image := s.judge()
+	hash := merkle.Leaf(image[:], record, split)
 	return game.Basis(hash[:])
 }
 

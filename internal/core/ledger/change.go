@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -93,10 +94,11 @@ func (s *State) checkSet(next, old era.Set) error {
 	if err := s.Terms().CheckValidators(len(next)); err != nil {
 		return fmt.Errorf("%w: amend the game first, since with %d validators: %w", ErrTerms, len(next), err)
 	}
-	if s.amendment == nil {
+	pending := cmp.Or(s.amendment, s.hold.Amendment)
+	if pending == nil {
 		return nil
 	}
-	if err := s.amendment.CheckValidators(len(next)); err != nil {
+	if err := pending.CheckValidators(len(next)); err != nil {
 		return fmt.Errorf("%w: cancel or replace the pending amendment first, since with %d validators: %w", ErrTerms, len(next), err)
 	}
 	return nil

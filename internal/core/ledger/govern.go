@@ -61,7 +61,7 @@ const (
 const expires Action = 0x80
 
 // Upgrade is a change of the guest image. From Height on, no frame is placed
-// until all earlier batches are final. Later batches are judged by Image.
+// until all earlier batches are final. Later batches are judged by Image. A long window has a [Hold] instead.
 type Upgrade struct {
 	Image  merkle.Hash
 	Height uint64
@@ -277,10 +277,10 @@ func (s *State) checkEdition(u Upgrade) error {
 	return nil
 }
 
-// finishUpgrade switches images once the old one has nothing left to judge. The
+// finishUpgrade switches images, if that is due. The
 // next frame is the upgrade's own, which tells the native rules to switch too.
 func (s *State) finishUpgrade(e *Effects) {
-	if s.upgrade != nil && s.height >= s.upgrade.Height && len(s.sealed) == 0 && (!s.renewed() || !s.ownFrameWaits()) {
+	if s.upgrade != nil && s.height >= s.upgrade.Height && (!s.renewed() || !s.ownFrameWaits()) {
 		s.switchTo(s.upgrade.Image, e)
 		s.upgrade, e.Upgraded = nil, true
 	}

@@ -29,14 +29,14 @@ func BuiltIn() Machines {
 // CheckImage returns [ErrUnknownImage] if this build cannot go on. The state may then differ
 // from the validators', since only a build that has an image knows what the switch to it queues.
 func (s *State) CheckImage() error {
-	_, err := s.machine()
+	_, err := s.machine(s.image)
 	return err
 }
 
-func (s *State) machine() (Machine, error) {
-	run, ok := s.machines[s.image]
+func (s *State) machine(image merkle.Hash) (Machine, error) {
+	run, ok := s.machines[image]
 	if !ok {
-		return nil, fmt.Errorf("%w: from block %d it is %s; install the release that has it", ErrUnknownImage, s.height+1, s.image)
+		return nil, fmt.Errorf("%w: from block %d it is %s; install the release that has it", ErrUnknownImage, s.height+1, image)
 	}
 	return run, nil
 }

@@ -112,7 +112,7 @@ func (s *State) checkInbox(b *Inbox) error {
 }
 
 func (s *State) checkInboxOpen() error {
-	return s.checkData(s.height+1+s.Limits().InboxBlocks, inboxReserve)
+	return s.checkData(s.height+1+s.Limits().InboxBlocks, inboxReserveOf(s.Terms()))
 }
 
 func (p *plan) addInbox(tx *Tx, b *Inbox) error {

@@ -24,7 +24,7 @@ func decodePlay(r *reader) (Body, error) {
 }
 
 func (s *State) gameConfig() game.Config {
-	config := game.Config{Params: s.Terms().Game, Opening: s.genesis.Opening.Root, BackingFrom: s.moved.BackingFrom}
+	config := game.Config{Params: s.Terms().Game, Opening: s.genesis.Opening.Root, BackingFrom: s.moved.BackingFrom, HoldAfter: s.hold.Through}
 	config.PaysAtOnce = func() bool { return s.Edition() < 2 }
 	if !config.Params.Ranked() {
 		return config
@@ -55,7 +55,7 @@ func (s *State) step(number, position uint64, pre merkle.Hash, proof []byte) (me
 	if post, ok := s.steps.Get(key); ok {
 		return post, nil
 	}
-	run, err := s.machine()
+	run, err := s.machine(batch.Image)
 	if err != nil {
 		return merkle.Hash{}, err
 	}

@@ -49,6 +49,8 @@ type State struct {
 
 	inForce   atomic.Pointer[genesis.Terms]
 	amendment *Amendment
+	hold      Hold
+	heldBack  uint64 // the last batch that a hold has delayed, until it is final
 	reserved  uint64
 	weights   weights
 	excess    uint64

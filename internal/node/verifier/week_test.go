@@ -14,7 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/lab/liar"
 )
 
@@ -195,4 +198,35 @@ func TestMovesDoNotWaitForTheReplayOfAnOutage(t *testing.T) {
 	w.stalled = false
 	w.catchUp(p)
 	w.awaitBeaten(p, thief)
+}
+
+// Every batch's withdrawal goes through the inbox, so the test fails if that closes for longer than the decree's own blocks.
+func TestAnUpgradeInMidDisputeStopsNoData(t *testing.T) {
+	t.Parallel()
+	w := newWeek(t, shortDay, func(g *genesis.Genesis) { g.Image = retired.Images()[1].Hash })
+	at, terms := 14*w.day+w.day/2+w.g.Limits.BatchBlocks-1, w.g.Terms()
+	terms.Game.Clock++
+	w.decree(ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: machine.ImageHash(), Height: at}})
+	w.decree(ledger.Decree{Action: ledger.ScheduleAmendment, Amendment: ledger.Amendment{Height: at, Terms: terms}})
+	p := w.challenger("honest").start()
+	before, after := w.attack("first gang", liar.InHeaviest, 2, 14), w.attack("last gang", liar.InHeaviest, 2, 16)
+
+	w.awaitRoots(p, before)
+	w.cutOff(p, w.day)
+	require.EqualValues(t, 2, must(p.GetChain(t.Context(), &api.GetChainRequest{})).RulesEdition)
+	w.awaitBeaten(p, before)
+
+	w.runTo(17)
+	held := p.dispute(after.batch)
+	require.Zero(t, held.RivalCount)
+	require.InDelta(t, 29*w.day, held.Position.Height+held.Batch.BlocksToFinal, float64(w.day), "the old periods' window, and then its own")
+	w.runTo(22)
+	w.hurryWhile(func(context.Context) bool { return p.status().BackingFrom != 0 })
+	w.awaitRoots(p, after)
+	w.restart(p)
+	w.awaitBeaten(p, after)
+	require.Equal(t, terms.Game.Clock, p.dispute(after.batch).ClockBlocks)
+
+	w.runTo(29)
+	w.hurryWhile(func(context.Context) bool { return p.status().AgreedBatch < after.batch })
 }

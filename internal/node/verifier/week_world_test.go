@@ -40,9 +40,15 @@ type week struct {
 	stalled        bool // the test holds up replay, so blocks do not wait for it
 }
 
-func newWeek(t *testing.T, day uint64) *week {
+func newWeek(t *testing.T, day uint64, edits ...func(*genesis.Genesis)) *week {
 	w := &week{day: day, liars: 6, nodes: map[*peer]*atomic.Pointer[node]{}}
-	w.world = newWorld(t, setup{genesis: w.terms, ledger: func(g *genesis.Genesis, keys []ed25519.PrivateKey, opening []byte) (*validatortest.Cluster, *ledgerclient.Client) {
+	terms := func(g *genesis.Genesis) {
+		w.terms(g)
+		for _, edit := range edits {
+			edit(g)
+		}
+	}
+	w.world = newWorld(t, setup{genesis: terms, ledger: func(g *genesis.Genesis, keys []ed25519.PrivateKey, opening []byte) (*validatortest.Cluster, *ledgerclient.Client) {
 		w.solo = storytest.NewSolo(t, g, keys, opening)
 		addresses := []string{w.solo.Address}
 		up := must(ledgerclient.New(g, addresses))
@@ -171,14 +177,25 @@ func (w *week) block() (took time.Duration) {
 		op := frame.Op{Kind: frame.Withdraw, Amount: 1, PublicKey: keyfile.Public(validatortest.Key("carrier"))}
 		forced := frame.Sign(w.people.PrivateKey(1), w.signingID, frame.DomainForced, 1, w.forced, []frame.Op{op})
 		tx := ledger.Sign(validatortest.Key("rich"), w.signingID, &ledger.Inbox{Sequence: w.forced, Forced: [][]byte{forced}})
-		if refused := must(w.solo.Submit(w.t.Context(), &api.LedgerSubmitRequest{Transactions: [][]byte{tx}})).Refusals; refused != nil {
-			w.t.Fatal(refused)
-		}
+		w.submit(tx)
 		w.forced++
 	}
 	_, took = w.solo.Make()
 	w.height++
 	return took
+}
+
+func (w *week) submit(tx []byte) {
+	if refused := must(w.solo.Submit(w.t.Context(), &api.LedgerSubmitRequest{Transactions: [][]byte{tx}})).Refusals; refused != nil {
+		w.t.Fatal(refused)
+	}
+}
+
+func (w *week) decree(d ledger.Decree) {
+	w.solo.Read(func(s *ledger.State) { d.Serial = s.Decrees() })
+	d.Votes = []ledger.Vote{d.Vote(validatortest.Keys(1)[0], w.signingID)}
+	w.submit(ledger.Sign(validatortest.Key("rich"), w.signingID, &d))
+	w.block()
 }
 
 func (w *week) awaitPool(pooled <-chan struct{}, patience time.Duration) {

@@ -60,7 +60,7 @@ func (r *run) awaitPayout(ctx context.Context, account uint64) error {
 		case w.State == api.PostedState_POSTED_STATE_CLAIMED:
 			r.remind("claimed", "Its root is backed, with about %v left until it is final.", r.blocks(max(1, w.BlocksToFinal)))
 		case w.Position.GetHeight() < w.BackingFrom:
-			r.remind("notice", "The chain has been moved, and no root can be backed before block %d.", w.BackingFrom)
+			r.remind("notice", "The chain has been moved or changed, and no new root can be backed before block %d, in %v.", w.BackingFrom, r.blocks(w.BackingFrom-w.Position.GetHeight()))
 		case w.Partial:
 			r.remind("unknown", "Waiting until its root is final. History has dropped its record, so the time left is unknown.")
 		default:

@@ -104,12 +104,12 @@ func (s *State) Move(p Params, from uint64) Effects {
 	return voided
 }
 
-// Reopen moves a game with no undecided batch to the open game's parameters p. It
+// Reopen moves a game with no batch that can be backed to the open game's parameters p. It
 // keeps the final root and the counters. Every stake is retired, and paid back whole at once:
 // a verifier may need that money for its new bond, and a crowd could keep its release out of every block.
 func (s *State) Reopen(p Params) Effects {
-	if s.sealed != s.final.Batch || p.Ranked() {
-		panic("game: only a game with every batch decided can move, and only to the open game")
+	if len(s.batches) > 0 || p.Ranked() {
+		panic("game: only a game with every open batch decided can move, and only to the open game")
 	}
 	s.adopt(p)
 	for _, k := range slices.Collect(s.stakes.all()) {

@@ -88,7 +88,7 @@ func (c *claim) addLive(n int) {
 
 // openBatches lets in periods that have ended, up to the first Open that are undecided.
 func (s *State) openBatches() {
-	for s.now() >= s.backingFrom && len(s.batches) < s.params.Open && s.LastOpen() < s.sealed {
+	for s.now() >= s.backingFrom && len(s.batches) < s.params.Open && s.LastOpen() < cmp.Or(s.holdAfter, s.sealed) {
 		s.batches = append(s.batches, &batch{Period: s.PeriodOf(s.LastOpen() + 1), forks: map[merkle.Hash]*fork{}, claims: map[claimName]*claim{}})
 	}
 }

@@ -50,6 +50,12 @@ func (s *State) EndPeriod(last uint64) {
 	s.openBatches()
 }
 
+// HoldAfter keeps the periods after one that has ended from being backed, until it is called with 0.
+func (s *State) HoldAfter(period uint64) {
+	s.holdAfter = period
+	s.openBatches()
+}
+
 // fits reports whether a duel's trace has room for the batches after one number and through another.
 func (p Params) fits(after, last uint64) bool { return last > after && last-after <= p.periodBatches() }
 

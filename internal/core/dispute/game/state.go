@@ -14,6 +14,8 @@ type Config struct {
 	Opening  merkle.Hash // the root of batch 0
 	// BackingFrom is as given to [State.Move], if the game has been moved.
 	BackingFrom uint64
+	// HoldAfter is as last given to [State.HoldAfter].
+	HoldAfter uint64
 	// PaysAtOnce, if it is set, says whether the chain still runs the rules that paid half of a forfeit to whoever won the duel.
 	PaysAtOnce func() bool
 }
@@ -44,6 +46,7 @@ type State struct {
 	paysAtOnce func() bool
 	// backingFrom is the first block in which a batch can be backed.
 	backingFrom uint64
+	holdAfter   uint64
 
 	height    uint64 // blocks ended
 	final     Final
@@ -78,6 +81,7 @@ func New(cfg Config) *State {
 		paysAtOnce:  cfg.PaysAtOnce,
 		rewards:     rewardTable{byLoser: map[StakeID]reward{}},
 		backingFrom: cfg.BackingFrom,
+		holdAfter:   cfg.HoldAfter,
 		final:       Final{Root: cfg.Opening},
 		stakes:      stakeTable{byOwner: map[Key]map[uint32]*stake{}},
 		chartered:   map[Key]bool{},

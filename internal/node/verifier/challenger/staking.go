@@ -22,7 +22,12 @@ func (s *Scheduler) funds(state *ledger.State) uint64 {
 // shortOfNextBond says why the key could not stake after a decree that is pending, or the notice of a move, if it could not.
 func (s *Scheduler) shortOfNextBond(state *ledger.State) string {
 	next, pending := state.Amendment()
-	if from := state.BackingFrom(); state.Height() < from {
+	hold, held := state.Hold()
+	if hold.Amendment != nil {
+		next, pending = *hold.Amendment, true
+		next.Height = max(state.BackingFrom(), state.Height())
+	}
+	if from := state.BackingFrom(); state.Height() < from && !held {
 		next = ledger.Amendment{Height: from, Terms: state.Terms()}
 	} else if !pending || next.Game == state.Game().Params() {
 		return ""

@@ -128,6 +128,9 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 		return
 	}
 	c.Clock = g.Params().Clock
+	if b.Game.IsLong() { // a decree may have held it back until the game had changed
+		b.Game = g.Params()
+	}
 	i, known := c.claims[e.Entry]
 	if !known {
 		i, b.Claims = len(b.Claims), append(b.edit(), Claim{Parent: e.Parent, Root: e.Root, First: e.At})
