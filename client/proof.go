@@ -26,7 +26,7 @@ var ErrBadProof = errors.New("the proof is wrong")
 // ErrProofUnconfirmed means that the ledger could not say whether it has a proof's block.
 var ErrProofUnconfirmed = errors.New("the ledger did not confirm the proof")
 
-// BalanceProof shows all of an account's balances at a final root. It can be
+// BalanceProof shows an account's balances at a final root. It can be
 // saved as JSON and checked anywhere, with nothing but the genesis:
 //
 //	genesis → handovers → validators' signatures → block header → final root → the account's cells
@@ -40,6 +40,8 @@ type BalanceProof struct {
 	SignedHeader string            `json:"signed_header"`       // a tendermint.types.SignedHeader, in hex
 	FinalRoot    wallet.FinalProof `json:"final_root"`
 	Cells        []ProvedCell      `json:"cells"`
+	// ListedCells show the balances of assets that were listed after genesis, and their symbols.
+	ListedCells []ProvedCell `json:"listed_cells,omitempty"`
 }
 
 // ProvedCell is a cell of the state, with the siblings that tie it to the root.
@@ -53,10 +55,15 @@ type ProvedCell struct {
 type Proved struct {
 	Account  uint64
 	Balances []*api.Balance // those that are not zero
-	Batch    uint64
-	Root     string
-	AsOf     uint64    // the last ledger block that the root covers
-	Signed   time.Time // when the validators signed that it was the newest final root
+	// Assets has the symbol and the decimals of each balance's asset.
+	Assets map[uint16]AssetInfo
+	// Whole means that the account had no others. OnlyFounding means that the proof covers just the genesis's assets, as it does until others are listed.
+	Whole, OnlyFounding bool
+
+	Batch  uint64
+	Root   string
+	AsOf   uint64    // the last ledger block that the root covers
+	Signed time.Time // when the validators signed that it was the newest final root
 	// Retired means that so many of the signers have since been replaced that their old keys could have forged the proof.
 	Retired bool
 	// Confirmed means that the ledger has the signed block now, so the proof is neither forged nor of a lost history. Only [Client.CheckProof] sets it.
@@ -91,18 +98,58 @@ func (c *Client) ProveBalance(ctx context.Context, account uint64) (*BalanceProo
 		for _, h := range handovers[:len(handovers)-len(eras.After(eras.At(root.Height+1).Number))] {
 			proof.Version, proof.Handovers = proofVersion, append(proof.Handovers, hex.EncodeToString(h.Encode()))
 		}
-		for _, cell := range told.Cells {
-			proved := ProvedCell{Index: cell.Index, Cell: cell.Cell, Siblings: make([]merkle.Hash, len(cell.Siblings))}
-			for i, sibling := range cell.Siblings {
-				_ = proved.Siblings[i].UnmarshalText([]byte(sibling)) // a bad one fails the check
-			}
-			proof.Cells = append(proof.Cells, proved)
+		proof.Cells, proof.ListedCells = provedCells(told.Cells), provedCells(told.ListedCells)
+		if len(proof.ListedCells) > 0 {
+			proof.Version = proofVersion
 		}
 		if _, err := proof.Check(c.genesis); err != nil {
 			return nil, false, err
 		}
 		return proof, false, nil
 	})
+}
+
+func provedCells(told []*api.CellProof) (cells []ProvedCell) {
+	for _, cell := range told {
+		proved := ProvedCell{Index: cell.Index, Cell: cell.Cell, Siblings: make([]merkle.Hash, len(cell.Siblings))}
+		for i, sibling := range cell.Siblings {
+			_ = proved.Siblings[i].UnmarshalText([]byte(sibling)) // a bad one fails the check
+		}
+		cells = append(cells, proved)
+	}
+	return cells
+}
+
+func decodeCells(proved []ProvedCell) (cells []exchange.ProvedCell, _ error) {
+	for _, cell := range proved {
+		content, err := hex.DecodeString(cell.Cell)
+		if err != nil || len(content) != state.CellBytes {
+			return nil, fmt.Errorf("%w: a cell is %d bytes in hex", ErrBadProof, state.CellBytes)
+		}
+		cells = append(cells, exchange.ProvedCell{Index: state.Index(cell.Index), Cell: state.Cell(content), Siblings: cell.Siblings})
+	}
+	return cells, nil
+}
+
+// addListed completes what a proof shows of the genesis's assets.
+func (p *Proved) addListed(g *Genesis, root merkle.Hash, proved []ProvedCell) error {
+	cells, err := decodeCells(proved)
+	if err != nil {
+		return err
+	}
+	balances, whole, err := exchange.VerifyListed(root, p.Account, cells)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBadProof, err)
+	}
+	p.Assets, p.Whole, p.OnlyFounding = map[uint16]AssetInfo{}, whole, len(cells) == 0
+	for number, asset := range g.Assets {
+		p.Assets[uint16(number)] = asset
+	}
+	for _, b := range balances {
+		p.Assets[b.Asset] = AssetInfo{Symbol: b.Symbol, Decimals: b.Decimals}
+		p.Balances = append(p.Balances, &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held})
+	}
+	return nil
 }
 
 // eras returns what the known handovers prove, and then the proof's own.
@@ -152,13 +199,9 @@ func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 	if err := checkDate(eras, signers, root.Time); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
 	}
-	var cells []exchange.ProvedCell
-	for _, cell := range p.Cells {
-		content, err := hex.DecodeString(cell.Cell)
-		if err != nil || len(content) != state.CellBytes {
-			return nil, fmt.Errorf("%w: a cell is %d bytes in hex", ErrBadProof, state.CellBytes)
-		}
-		cells = append(cells, exchange.ProvedCell{Index: state.Index(cell.Index), Cell: state.Cell(content), Siblings: cell.Siblings})
+	cells, err := decodeCells(p.Cells)
+	if err != nil {
+		return nil, err
 	}
 	account, exists, err := exchange.VerifyAccount(root.Root, p.Account, cells)
 	if err != nil {
@@ -171,6 +214,9 @@ func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 	proved.Retired = len(set.Without(eras.Newest().Validators))+set.Faulty() >= set.Quorum()
 	for _, b := range account.Balances {
 		proved.Balances = append(proved.Balances, &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held})
+	}
+	if err := proved.addListed(g, root.Root, p.ListedCells); err != nil {
+		return nil, err
 	}
 	return proved, nil
 }

@@ -82,6 +82,8 @@ func (c rotateCmd) Run(ctx context.Context, out *Output) error {
 
 type decreeCmd struct {
 	Operator  decreeOperatorCmd  `cmd:"" help:"Draft a decree that replaces a lost or stolen posting key."`
+	Admin     decreeAdminCmd     `cmd:"" help:"Draft a decree that names the key which lists assets and markets."`
+	Issuer    decreeIssuerCmd    `cmd:"" help:"Draft a decree that names or replaces an issuer."`
 	Validator decreeValidatorCmd `cmd:"" help:"Draft a decree that adds, removes or replaces one validator."`
 	Upgrade   decreeUpgradeCmd   `cmd:"" help:"Draft a decree that schedules this release's rules."`
 	Game      decreeGameCmd      `cmd:"" help:"Draft a decree that moves the chain to the open game, or changes its bond or clock."`

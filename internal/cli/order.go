@@ -162,7 +162,7 @@ func (o orderWatchCmd) Run(unhurried context.Context, out *Output) error {
 		next := *cmp.Or(o.From, &now.Position.Transactions)
 		return followFeed(unhurried, out, c.WatchOrders(unhurried, next, account), next, func(update *api.WatchOrdersResponse) (lines []string) {
 			for _, e := range update.Events {
-				lines = append(lines, fmt.Sprintf("  block %d, %s, %s", e.Height, c.Genesis().Markets[e.Market].Name, describeEvent(c, e)))
+				lines = append(lines, fmt.Sprintf("  block %d, %s, %s", e.Height, c.MarketName(uint16(e.Market)), describeEvent(c, e)))
 			}
 			return lines
 		})
@@ -204,5 +204,5 @@ func (o orderListCmd) Run(ctx context.Context, out *Output) error {
 
 func describeOrder(c *client.Client, market uint32, side api.OrderSide, lots, price uint64) string {
 	m := uint16(market)
-	return fmt.Sprintf("%s %s at %s in %s", word(side, "ORDER_SIDE_"), c.FormatLots(m, lots), c.FormatPrice(m, price), c.Genesis().Markets[m].Name)
+	return fmt.Sprintf("%s %s at %s in %s", word(side, "ORDER_SIDE_"), c.FormatLots(m, lots), c.FormatPrice(m, price), c.MarketName(m))
 }

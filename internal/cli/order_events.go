@@ -45,7 +45,8 @@ func describeEvent(c *client.Client, e *api.OrderEvent) string {
 		return fmt.Sprintf("order %d: %s rests at %s", e.OrderId, lots, price)
 	case "filled":
 		if e.Fee > 0 {
-			price += ", for a fee of " + c.FormatAmount(uint16(c.Genesis().Markets[e.Market].Quote), e.Fee)
+			market, _ := c.MarketInfo(uint16(e.Market))
+			price += ", for a fee of " + c.FormatAmount(market.Quote, e.Fee)
 		}
 		return fmt.Sprintf("order %d: traded %s at %s", e.OrderId, lots, price)
 	case "reduced":

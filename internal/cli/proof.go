@@ -133,7 +133,7 @@ func showProof(out *Output, g *genesis.Genesis, proved *client.Proved, err error
 	case err != nil && proved.Retired:
 		return fmt.Errorf("its signers have retired, so their keys could have forged it, and %w. Ask for a new proof, or check the signatures alone with --genesis", err)
 	}
-	assets, balances := amount.Of(g.Assets), []map[string]string{}
+	balances := []map[string]string{}
 	heading := "Proved"
 	if proved.Retired && !proved.Confirmed {
 		heading = "Signed by retired validators, and not proved"
@@ -143,17 +143,18 @@ func showProof(out *Output, g *genesis.Genesis, proved *client.Proved, err error
 	}
 	lines := []string{fmt.Sprintf("%s: after block %d, account %d had", heading, proved.AsOf, proved.Account)}
 	for _, balance := range proved.Balances {
-		asset := uint16(balance.Asset)
-		lines = append(lines, describeBalance(assets.Format, balance))
+		asset := proved.Assets[uint16(balance.Asset)]
+		unit := amount.Unit(asset.Decimals)
+		lines = append(lines, describeBalance(func(_ uint16, units uint64) string { return unit.Format(units) + " " + asset.Symbol }, balance))
 		balances = append(balances, map[string]string{
-			"asset": assets.Symbol(asset), "available": assets.Unit(asset).Plain(balance.Available), "held": assets.Unit(asset).Plain(balance.Held),
+			"asset": asset.Symbol, "available": unit.Plain(balance.Available), "held": unit.Plain(balance.Held),
 		})
 	}
 	return out.Result(map[string]any{
-		"chain_id": g.ID().String(), "devnet": g.Devnet, "account": proved.Account, "balances": balances,
+		"chain_id": g.ID().String(), "devnet": g.Devnet, "account": proved.Account, "balances": balances, "whole": proved.Whole,
 		"batch": proved.Batch, "root": proved.Root, "as_of_height": proved.AsOf, "signed": proved.Signed, "signers_retired": proved.Retired, "confirmed": proved.Confirmed,
 	}, "%s\nThe validators of chain %s signed at %s that batch %d's root, %.16s, was the newest final one.\n%s",
-		orNothing(lines), g.ID().String(), proved.Signed.Format(time.RFC3339), proved.Batch, proved.Root, standingOf(proved, err))
+		orNothing(lines)+coverage(proved), g.ID().String(), proved.Signed.Format(time.RFC3339), proved.Batch, proved.Root, standingOf(proved, err))
 }
 
 // standingOf says what the signatures alone leave open.
@@ -168,4 +169,15 @@ func standingOf(proved *client.Proved, unconfirmed error) string {
 		return fmt.Sprintf("But %v.\n%s", unconfirmed, open)
 	}
 	return "The ledger was not asked. " + open
+}
+
+// coverage says what a proof leaves open.
+func coverage(proved *client.Proved) string {
+	switch {
+	case proved.Whole:
+		return ""
+	case proved.OnlyFounding:
+		return "\nThat covers every asset of the genesis, and none that may have been listed since."
+	}
+	return "\nIt had more of the assets that were listed after genesis than this proof shows."
 }

@@ -70,12 +70,16 @@ func (t txCmd) Run(ctx context.Context, out *Output) error {
 
 func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation) string {
 	// Anyone can post an operation for an asset or a market that does not exist.
-	g := c.Genesis()
-	if int(op.Asset) >= len(g.Assets) {
+	if _, known := c.AssetInfo(uint16(op.Asset)); !known {
 		return fmt.Sprintf("%s of asset %d", op.Kind, op.Asset)
 	}
-	amount, known := c.FormatAmount(uint16(op.Asset), op.Amount), int(op.Market) < len(g.Markets)
+	amount, market := c.FormatAmount(uint16(op.Asset), op.Amount), uint16(op.Market)
+	m, known := c.MarketInfo(market)
 	switch {
+	case op.Kind == client.ListAsset.String():
+		return "list asset " + c.Symbol(uint16(op.Asset))
+	case tx.Route == api.Route_ROUTE_LISTING:
+		return strings.ReplaceAll(op.Kind, "_", " ") + " " + m.Name
 	case op.Kind == "transfer" && op.Reference != "":
 		return fmt.Sprintf("transfer of %s to account %s, for %q", amount, client.FormatAccount(op.To), op.Reference)
 	case op.Kind == "transfer":
@@ -93,7 +97,6 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 	case op.Kind == "replace" && known:
 		return fmt.Sprintf("replace order %d, to %s, %s", op.OrderId, describeOrder(c, op.Market, op.Side, op.Lots, op.Price), describeTerms(op))
 	case op.Kind == "grant" && known:
-		m, market := g.Markets[op.Market], uint16(op.Market)
 		return fmt.Sprintf("let key %d lose %s in %s, against a price of %s, with a position of up to %s",
 			op.Key, c.FormatAmount(m.Quote, op.Amount), m.Name, c.FormatPrice(market, op.Price), c.FormatLots(market, op.Lots))
 	case op.Kind == "cancel_after" && op.LastBlock == 0:
@@ -101,15 +104,15 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 	case op.Kind == "cancel_after":
 		return fmt.Sprintf("end all orders with block %d", op.LastBlock)
 	case op.Kind == "remove_ended" && known:
-		return fmt.Sprintf("remove ended order %d of account %s in %s", op.OrderId, client.FormatAccount(op.To), g.Markets[op.Market].Name)
+		return fmt.Sprintf("remove ended order %d of account %s in %s", op.OrderId, client.FormatAccount(op.To), m.Name)
 	case op.Kind == "collect_fees" && known:
-		return "collect the fees of " + g.Markets[op.Market].Name
+		return "collect the fees of " + m.Name
 	case op.Kind == "sweep":
 		return fmt.Sprintf("sweep ended orders, for key %d", op.Key)
 	case op.Kind == "cancel" && known:
-		return fmt.Sprintf("cancel order %d in %s", op.OrderId, g.Markets[op.Market].Name)
+		return fmt.Sprintf("cancel order %d in %s", op.OrderId, m.Name)
 	case op.Kind == "cancel_all" && known:
-		return "cancel all in " + g.Markets[op.Market].Name
+		return "cancel all in " + m.Name
 	case op.Kind == "revoke_key":
 		return fmt.Sprintf("revoke key %d", op.Key)
 	}

@@ -42,7 +42,7 @@ function page([name, first = "", second]: string[]): ComponentChildren {
     tx: transaction !== undefined && <Transaction which={transaction} />,
     account: account !== undefined && <Account account={account} />,
     withdrawal: n !== undefined && <Withdrawal which={n} />,
-    markets: <Markets />,
+    markets: <Markets page={first} />,
     market: <Market name={first} />,
     search: <Search query={first} />,
   };

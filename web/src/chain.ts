@@ -65,15 +65,15 @@ export class Chain {
 
   // A posted operation can name any asset or market, and then has an outcome that says so.
   amount(asset: number, units: bigint): string {
-    return this.params.assets[asset] ? this.catalog.formatAmount(asset, units) : `${units} units of asset ${asset}`;
+    return this.catalog.assets[asset] ? this.catalog.formatAmount(asset, units) : `${units} units of asset ${asset}`;
   }
 
   market(market: number): string {
-    return this.params.markets[market]?.name ?? `market ${market}`;
+    return this.catalog.markets[market]?.name ?? `market ${market}`;
   }
 
   deal({ market, lots, price }: { market: number; lots: bigint; price: bigint }): string {
-    return this.params.markets[market]
+    return this.catalog.markets[market]
       ? `${this.catalog.formatLots(market, lots)} at ${this.catalog.formatPrice(market, price)}`
       : `${counted(lots, "lot")} at ${counted(price, "tick")} in market ${market}`;
   }

@@ -185,6 +185,7 @@ const (
 var (
 	VerifyAccount = rules.VerifyAccount
 	VerifyListed  = rules.VerifyListed
+	ListedCells   = rules.ListedCells
 	ErrBadProof   = rules.ErrBadProof
 	NameOf        = rules.NameOf
 	MostKeys      = rules.MostKeys

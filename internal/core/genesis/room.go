@@ -39,7 +39,7 @@ func (g *Genesis) WorstCells(room exchange.Room) uint64 {
 		quarters += 2
 	}
 	return accounts*quarters/4 + keys - g.Opening.Accounts + orderCells*uint64(room.Orders) + marketCells*uint64(len(g.Markets)) +
-		uint64(room.Outbox) + ringCells*uint64(g.Setup().ReferenceRoom)
+		uint64(room.Outbox) + ringCells*uint64(g.Setup().ReferenceRoom) + exchange.ListedCells(room)
 }
 
 // WorstMemoryGB returns the memory in which a verifier can defend the worst state of that room.

@@ -84,7 +84,7 @@ func (j *judge) isBook(s *bookStep) bool {
 func (j *judge) levelsOf(market uint32, depth func(market uint16, sell bool) []model.Level) levels {
 	book := levels{}
 	for _, sell := range [...]bool{false, true} {
-		if int(market) < len(j.genesis.Markets) {
+		if _, markets := j.exchange.Counts(); int(market) < markets {
 			for _, l := range depth(uint16(market), sell) {
 				book[level{sideOf(sell), l.Price}] = l.Lots
 			}

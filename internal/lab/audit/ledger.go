@@ -35,7 +35,7 @@ type exit struct {
 type waiting struct {
 	since   uint64
 	deposit model.Deposit
-	forced  []byte // nil for a deposit
+	forced  []byte // or a listing's frame; nil for a deposit
 }
 
 func newBooks(g *genesis.Genesis) books {
@@ -97,6 +97,9 @@ func (j *judge) checkInbox(b Block) {
 		if chunk, ok := tx.Body.(*ledger.Chunk); ok {
 			m.marked = max(m.marked, min(chunk.Inbox, added))
 		}
+		if list, ok := tx.Body.(*ledger.List); ok {
+			m.list(b.Height, list)
+		}
 		inbox, ok := tx.Body.(*ledger.Inbox)
 		if !ok {
 			continue
@@ -110,7 +113,7 @@ func (j *judge) checkInbox(b Block) {
 		}
 	}
 	for i, placed := range b.Frames {
-		if placed.Kind != frame.Deposit && placed.Kind != frame.Forced {
+		if placed.Kind == frame.Sequenced || placed.Kind == frame.Upgrade {
 			continue
 		}
 		j.exercise(InboxOnTime, 1)
@@ -127,7 +130,7 @@ func (j *judge) checkInbox(b Block) {
 }
 
 func (w waiting) is(placed frame.Placed) bool {
-	if placed.Kind == frame.Forced {
+	if placed.Kind != frame.Deposit {
 		return bytes.Equal(w.forced, placed.Bytes)
 	}
 	deposit, ok := model.DecodeDeposit(placed.Bytes)

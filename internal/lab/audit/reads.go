@@ -144,8 +144,8 @@ func mayLackFilled(edition int, orders []*api.Order) bool {
 }
 
 func (j *judge) faultInLevels(market uint32, sell bool, got []*api.Level, book *api.GetBookResponse) string {
-	if int(market) >= len(j.genesis.Markets) {
-		return "a market that genesis lacks"
+	if _, markets := j.exchange.Counts(); int(market) >= markets {
+		return "a market that is not listed"
 	}
 	var want []*api.Level
 	for _, level := range j.exchange.LiveDepth(uint16(market), sell, book.GetPosition().GetHeight()) {

@@ -143,6 +143,8 @@ func (j *judge) replay(b Block) {
 		switch {
 		case placed.Kind == frame.Deposit:
 			j.runDeposit(b, placed.Bytes)
+		case placed.Kind == frame.Listing:
+			j.runListing(b, placed.Bytes)
 		case placed.Kind == frame.Upgrade:
 			j.exchange.Upgrade(placed.Bytes)
 			j.post(posted{route: uint8(api.Route_ROUTE_UPGRADE), outcomes: digestOutcomes(nil)}, nil)
@@ -179,7 +181,8 @@ func (j *judge) post(p posted, trades []model.Trade) {
 
 func (j *judge) runDeposit(b Block, data []byte) {
 	tx := posted{route: uint8(api.Route_ROUTE_DEPOSIT)}
-	if deposit, ok := model.DecodeDeposit(data); ok && int(deposit.Asset) < len(j.genesis.Assets) {
+	assets, _ := j.exchange.Counts()
+	if deposit, ok := model.DecodeDeposit(data); ok && int(deposit.Asset) < assets {
 		outcome := j.exchange.Credit(deposit)
 		j.Outcomes[outcome]++
 		tx.outcomes = digestOutcomes([]string{outcome})

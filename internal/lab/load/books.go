@@ -250,7 +250,9 @@ func (b *books) compare(ctx context.Context, v *verifiers, account uint64, r *Re
 // checkMoney holds that escrow is exactly what the exchange owes: its accounts'
 // balances, withdrawals not yet paid, and deposits not yet credited.
 func (b *books) checkMoney() error {
-	owed := b.view.Totals()
+	listed := b.state.Catalog().Assets // the rules may have yet to hear of the last
+	owed := make([]uint64, len(listed))
+	copy(owed, b.view.Totals())
 	_, count := b.view.Outbox()
 	for number := b.state.Paid(); number < count; number++ {
 		w, _ := b.view.Withdrawal(number)
@@ -263,7 +265,7 @@ func (b *books) checkMoney() error {
 	}
 	for asset, escrow := range b.state.Escrows() {
 		if escrow.Held != owed[asset] {
-			return fmt.Errorf("escrow holds %d units of %s, and the exchange owes %d", escrow.Held, b.Genesis.Assets[asset].Symbol, owed[asset])
+			return fmt.Errorf("escrow holds %d units of %s, and the exchange owes %d", escrow.Held, listed[asset].Symbol, owed[asset])
 		}
 	}
 	return b.state.CheckMoney()

@@ -27,7 +27,7 @@ const (
 var errFeedStale = errors.New("this node's provisional state is not current; try another node")
 
 func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisionalRequest, stream *connect.ServerStream[api.ProvisionalUpdate]) error {
-	wanted, err := s.newFilter(request)
+	wanted, err := newFilter(request)
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -83,7 +83,7 @@ type filter struct {
 	markets  map[uint16]bool
 }
 
-func (s service) newFilter(request *api.WatchProvisionalRequest) (*filter, error) {
+func newFilter(request *api.WatchProvisionalRequest) (*filter, error) {
 	if len(request.Accounts) > maxFiltered {
 		return nil, fmt.Errorf("a feed follows at most %d accounts, not %d", maxFiltered, len(request.Accounts))
 	}
@@ -92,8 +92,8 @@ func (s service) newFilter(request *api.WatchProvisionalRequest) (*filter, error
 		f.accounts[account] = true
 	}
 	for _, market := range request.Markets {
-		if uint64(market) >= uint64(len(s.genesis.Markets)) {
-			return nil, fmt.Errorf("there is no market %d; the chain has %d, numbered from 0", market, len(s.genesis.Markets))
+		if market >= frame.MaxMarkets { // any other may have been listed in a block that this node has yet to see
+			return nil, fmt.Errorf("there is no market %d; a chain has at most %d, numbered from 0", market, frame.MaxMarkets)
 		}
 		f.markets[uint16(market)] = true
 	}

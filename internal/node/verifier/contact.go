@@ -46,6 +46,8 @@ type contact struct {
 	// beyond. It counts once called is set.
 	floor  atomic.Uint64
 	called atomic.Bool
+	// revision is that of the head's catalog, which has all that any answer names.
+	revision atomic.Uint64
 }
 
 func newContact(g *genesis.Genesis, up *ledgerclient.Client) *contact {
@@ -140,7 +142,7 @@ func (c *contact) unseen() uint64 {
 
 // freshness describes an answer from a height.
 func (c *contact) freshness(height uint64) *api.Freshness {
-	f := &api.Freshness{BlocksBehind: max(c.up.Tip().Height, height) - height}
+	f := &api.Freshness{BlocksBehind: max(c.up.Tip().Height, height) - height, CatalogRevision: c.revision.Load()}
 	switch assured := c.assured.Load(); {
 	case assured == nil:
 		f.Reason = "the node has not heard from the ledger yet"

@@ -88,7 +88,7 @@ func (s *service) WatchOutcomes(ctx context.Context, r *api.WatchOutcomesRequest
 // WatchTrades implements the API.
 func (s *service) WatchTrades(ctx context.Context, r *api.WatchTradesRequest, stream *connect.ServerStream[api.WatchTradesResponse]) error {
 	if r.Market != nil {
-		if err := s.checkMarket(*r.Market); err != nil {
+		if err := s.checkMarket(*r.Market, nil); err != nil {
 			return err
 		}
 	}
@@ -107,7 +107,7 @@ func (s *service) WatchOrders(ctx context.Context, r *api.WatchOrdersRequest, st
 
 // WatchBook implements the API.
 func (s *service) WatchBook(ctx context.Context, r *api.WatchBookRequest, stream *connect.ServerStream[api.WatchBookResponse]) error {
-	if err := s.checkMarket(r.Market); err != nil {
+	if err := s.checkMarket(r.Market, nil); err != nil {
 		return err
 	}
 	return feed(ctx, s, stream, r.From, s.bookFeed(uint16(r.Market)),

@@ -35,6 +35,7 @@ type facts struct {
 	final   ledger.Final
 	paid    uint64
 	escrows []ledger.Escrow
+	catalog genesis.Catalog
 	duels   int
 
 	excess      uint64
@@ -54,7 +55,7 @@ type facts struct {
 func factsOf(base *ledger.State) facts {
 	return facts{
 		Height: base.Height(), Transactions: base.Posted(),
-		sealed: base.Sealed(), final: base.Final(), paid: base.Paid(), escrows: base.Escrows(),
+		sealed: base.Sealed(), final: base.Final(), paid: base.Paid(), escrows: base.Escrows(), catalog: base.Catalog(),
 		duels: base.Game().Counts().Duels, inboxPlaced: base.InboxPlaced(),
 		excess: base.Excess(), slowed: base.Slowed(), image: base.Image(), signingID: base.SigningID(),
 		fees: base.Fees(), openingFee: base.OpeningFee(), backingFrom: base.BackingFrom(),

@@ -139,7 +139,7 @@ func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
 		view.resumed = new(f.defender.Status(base))
 	}
 	f.ledger.set(view)
-	f.head.set(&head{facts: factsOf(base), truth: saved.Truth, agreed: f.agreedThrough(saved.Agreed)})
+	f.setHead(&head{facts: factsOf(base), truth: saved.Truth, agreed: f.agreedThrough(saved.Agreed)})
 	f.log.Info("replaying", "from_block", base.Height()+1, "batch", saved.Batch, "challenger", f.key != nil)
 	if f.key != nil {
 		f.checkDiskForDisputes(base.Terms())

@@ -8,8 +8,10 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/sys/catalog"
 )
 
 func describeChain(g *genesis.Genesis) (*api.GetChainResponse, error) {
@@ -17,12 +19,6 @@ func describeChain(g *genesis.Genesis) (*api.GetChainResponse, error) {
 	out := &api.GetChainResponse{
 		ChainId: g.ID().String(), BlockTimeMs: uint64(g.BlockMillis), BlockSlots: uint32(g.Limits.BlockTxs), BatchBlocks: g.Limits.BatchBlocks,
 		GenesisJson: string(text), FeeAsset: exchange.FeeAsset,
-	}
-	for id, asset := range g.Assets {
-		out.Assets = append(out.Assets, &api.Asset{Id: uint32(id), Symbol: asset.Symbol, Decimals: uint32(asset.Decimals)})
-	}
-	for id, m := range g.Markets {
-		out.Markets = append(out.Markets, &api.Market{Id: uint32(id), Name: m.Name, Base: uint32(m.Base), Quote: uint32(m.Quote), Lot: m.Lot, Tick: m.Tick})
 	}
 	for outcome := range exchange.Outcomes {
 		out.OutcomeNames = append(out.OutcomeNames, outcome.String())
@@ -36,11 +32,13 @@ func (s *service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 	if s.head.get() == nil {
 		return nil, refuse(connect.CodeUnavailable, "this node is loading its state; retry, or ask another verifier")
 	}
-	s.readHead(func(v exchange.View) {
+	h := s.readHead(func(v exchange.View) {
 		fees := v.Setup().Fees
 		out.RulesEdition, out.AddKeyFee, out.OpenAccountFee, out.WithdrawalFee = v.Edition(), v.KeyFee(), fees.OpenAccount, fees.Withdrawal
 		out.UsualAddKeyFee, out.CrowdFee = fees.AddKey, uint64(v.Setup().Room.CrowdFee)
 	})
+	out.CatalogRevision = h.catalog.Revision
+	out.Assets, out.Markets = catalog.Assets(h.catalog, 0, frame.MaxAssets), catalog.Markets(h.catalog, 0, frame.MaxMarkets)
 	view := s.ledger.get()
 	out.LedgerFee, out.InboxItemFee, out.DepositToKeyFee = view.fees.Ledger, view.fees.InboxItem, view.openingFee
 	out.SigningId = s.up.Eras.List().Newest().SigningID.String()

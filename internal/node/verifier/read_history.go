@@ -235,7 +235,7 @@ func (s *service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 	if !exists {
 		return nil, s.noAccount(r.Account, h.Position)
 	}
-	holdings := history.Holdings{Account: r.Account, At: h.Transactions, Amounts: make([]uint64, len(s.genesis.Assets))}
+	holdings := history.Holdings{Account: r.Account, At: h.Transactions, Amounts: make([]uint64, len(h.catalog.Assets))}
 	for _, balance := range account.Balances {
 		holdings.Amounts[balance.Asset] = balance.Total()
 	}
@@ -284,7 +284,7 @@ func statement(view *history.View, holdings history.Holdings, r *api.GetStatemen
 func (s *service) ListTrades(ctx context.Context, r *api.ListTradesRequest) (*api.ListTradesResponse, error) {
 	limit, err := limitOf(r.Limit, 50, 1000)
 	if err == nil {
-		err = s.checkMarket(r.Market)
+		err = s.checkMarket(r.Market, r.AtLeast)
 	}
 	if err != nil {
 		return nil, err

@@ -130,7 +130,7 @@ func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 	limit, err := limitOf(r.Limit, 1000, maxListed)
 	market := uint16(frame.AllMarkets)
 	if err == nil && r.Market != nil {
-		market, err = uint16(*r.Market), s.checkMarket(*r.Market)
+		market, err = uint16(*r.Market), s.checkMarket(*r.Market, r.AtLeast)
 	}
 	if err == nil {
 		_, err = s.awaitHead(ctx, r.AtLeast)
@@ -164,7 +164,7 @@ func (s *service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 func (s *service) GetBook(ctx context.Context, r *api.GetBookRequest) (*api.GetBookResponse, error) {
 	depth, err := limitOf(r.Depth, 50, maxListed)
 	if err == nil {
-		err = s.checkMarket(r.Market)
+		err = s.checkMarket(r.Market, r.AtLeast)
 	}
 	if err == nil {
 		_, err = s.awaitHead(ctx, r.AtLeast)
@@ -205,31 +205,48 @@ func (s *service) readFinal(read func(replay.Checkpoint, exchange.View)) error {
 
 // ProveBalance implements the API.
 func (s *service) ProveBalance(ctx context.Context, r *api.ProveBalanceRequest) (*api.ProveBalanceResponse, error) {
-	if count := len(s.genesis.Assets); int(r.Asset) >= count {
-		return nil, refuse(connect.CodeInvalidArgument, "there is no asset %d: this chain has %d, numbered from 0", r.Asset, count)
+	if err := s.checkAsset(r.Asset, r.AtLeast); err != nil {
+		return nil, err
 	}
+	var out *api.ProveBalanceResponse
+	_, err := s.awaitHead(ctx, r.AtLeast)
+	if err == nil {
+		err = s.heavy(ctx, func() (err error) {
+			out, err = s.proveBalance(ctx, r)
+			return err
+		})
+	}
+	return out, err
+}
+
+func (s *service) proveBalance(ctx context.Context, r *api.ProveBalanceRequest) (*api.ProveBalanceResponse, error) {
 	out, exists := new(api.ProveBalanceResponse), false
-	var proof []exchange.ProvedCell
+	var proof, listed []exchange.ProvedCell
 	h, err := s.atFinal(ctx, r.AtLeast, func(at replay.Checkpoint, v exchange.View) {
 		var account exchange.Account
 		account, exists = v.Account(r.Account)
 		out.Batch, out.Root, out.Balance = at.Batch, at.Root.String(), describeBalance(account.Balance(uint16(r.Asset)))
-		proof = v.ProveAccount(r.Account)
+		proof, listed = v.ProveAccount(r.Account), v.ProveListed(r.Account, uint16(r.Asset))
 	})
 	if err != nil {
 		return nil, err
 	} else if !exists {
 		return nil, s.notFound(h.Height, "there is no account %d at the final root, which is batch %d's; a new account gets there after the window", r.Account, out.Batch)
 	}
+	out.Cells, out.ListedCells = describeCells(proof), describeCells(listed)
+	out.Position, out.Freshness = s.stamp(h.Position)
+	return out, nil
+}
+
+func describeCells(proof []exchange.ProvedCell) (cells []*api.CellProof) {
 	for _, cell := range proof {
 		told := &api.CellProof{Index: uint64(cell.Index), Cell: hex.EncodeToString(cell.Cell[:])}
 		for _, sibling := range cell.Siblings {
 			told.Siblings = append(told.Siblings, sibling.String())
 		}
-		out.Cells = append(out.Cells, told)
+		cells = append(cells, told)
 	}
-	out.Position, out.Freshness = s.stamp(h.Position)
-	return out, nil
+	return cells
 }
 
 // atFinal calls read with the state at the head's final root, and returns that head.

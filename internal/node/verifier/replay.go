@@ -85,7 +85,7 @@ func (n *node) apply(b *block) error {
 		return err
 	}
 	h.agreed = n.agreedThrough(max(before.agreed, b.final.Batch))
-	if err := n.engine.Publish(b.prepared, func() { n.head.set(new(h)) }); err != nil {
+	if err := n.engine.Publish(b.prepared, func() { n.setHead(new(h)) }); err != nil {
 		return err
 	}
 	if before.final.Batch < min(before.agreed, b.final.Batch) { // the snapshot that it started from was ahead of this decision
@@ -105,7 +105,7 @@ func (n *node) apply(b *block) error {
 			return err
 		}
 		h.truth = h.truth.With(root)
-		n.head.set(new(h))
+		n.setHead(new(h))
 		n.log.Debug("checked a batch", "batch", b.sealed, "root", root)
 	}
 	n.engine.EndPeriod(b.ended)
@@ -120,4 +120,9 @@ func (n *node) apply(b *block) error {
 	}
 	b.decided = nil
 	return nil
+}
+
+func (n *node) setHead(h *head) {
+	n.contact.revision.Store(h.catalog.Revision)
+	n.head.set(h)
 }

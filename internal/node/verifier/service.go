@@ -176,13 +176,6 @@ func limitOf(asked uint32, usual, most int) (int, error) {
 	return int(asked), nil
 }
 
-func (s *service) checkMarket(market uint32) error {
-	if count := len(s.genesis.Markets); int(market) >= count {
-		return refuse(connect.CodeInvalidArgument, "there is no market %d: this chain has %d, numbered from 0", market, count)
-	}
-	return nil
-}
-
 // GetVerifierStatus implements the API.
 func (s *service) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
 	return s.status(), nil

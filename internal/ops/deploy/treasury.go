@@ -15,6 +15,12 @@ const (
 	FaucetFile   = "faucet.key" // on a devnet
 )
 
+// AdminFile is the key that lists assets and markets. The treasury gives it adminFunds for fees, which list 10,000.
+const (
+	AdminFile  = "admin.key"
+	adminFunds = 100_000
+)
+
 // Grant is ledger money that is counted in bonds, since the bond is not known until the chain's money is.
 type Grant struct {
 	Address genesis.Address
@@ -92,6 +98,11 @@ func (t Treasury) takeRest(g *genesis.Genesis) error {
 	} else if idle > 0 {
 		rest[genesis.BondAsset] -= idle
 		g.Reserves = append(g.Reserves, genesis.Reserve{Address: t.Address, Amount: idle})
+	}
+	if g.Admin != (genesis.Address{}) {
+		funds := min(rest[genesis.BondAsset], adminFunds)
+		rest[genesis.BondAsset] -= funds
+		give(g, g.Admin, genesis.BondAsset, funds)
 	}
 	for asset, amount := range rest {
 		give(g, t.Address, uint16(asset), amount)

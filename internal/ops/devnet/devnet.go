@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/node/sequencer"
@@ -30,7 +31,7 @@ import (
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
-// FaucetFile is the key, in a devnet's folder, to a store of every asset on the ledger.
+// FaucetFile is the key, in a devnet's folder, to a store of every asset on the ledger. It is the admin too.
 const FaucetFile = deploy.FaucetFile
 
 // Options shapes a new devnet. The zero value of each field but Dir is a fair choice.
@@ -187,6 +188,9 @@ func found(o Options) (*network.Network, error) {
 	g := plan.Genesis
 	plan.Grants = append(slices.Clone(o.Grants), deploy.Grant{Address: keyfile.Public(faucet), Bonds: o.FaucetBonds})
 	g.Devnet, g.Game = true, g.Game.Tolerating(o.Ledgers)
+	if g.Setup().Edition >= frame.ListingEdition { // an earlier release could not read the field
+		g.Admin = cmp.Or(g.Admin, keyfile.Public(faucet))
+	}
 	for i, asset := range g.Assets {
 		g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(faucet), Asset: uint16(i), Amount: asset.Supply / faucetShare})
 	}

@@ -211,6 +211,9 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 	if err != nil {
 		return false, fmt.Errorf("it may have taken effect, and is safe to send again: %w", err)
 	}
+	if o.appoints() {
+		return o.showsInCatalog(state.Catalog()), nil
+	}
 	if o.Action == Amend || o.Action == CancelAmendment {
 		return o.showsInTerms(state)
 	}

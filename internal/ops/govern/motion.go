@@ -1,6 +1,7 @@
 package govern
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -32,12 +33,15 @@ const (
 	Forgive          Action = "forgive"
 	Bar              Action = "bar"
 	ChangeValidators Action = "validator"
+	SetAdmin         Action = "admin"
+	SetIssuer        Action = "issuer"
+	ReplaceIssuer    Action = "replace-issuer"
 )
 
 var actions = map[Action]ledger.Action{
 	SetOperator: ledger.SetOperator, Upgrade: ledger.ScheduleUpgrade, Cancel: ledger.CancelUpgrade,
 	Amend: ledger.ScheduleAmendment, CancelAmendment: ledger.CancelAmendment, Forgive: ledger.ForgiveDebt, Bar: ledger.BarStake,
-	ChangeValidators: ledger.ChangeValidators,
+	ChangeValidators: ledger.ChangeValidators, SetAdmin: ledger.SetAdmin, SetIssuer: ledger.SetIssuer, ReplaceIssuer: ledger.ReplaceIssuer,
 }
 
 var errSameKey = errors.New("that is the posting key already, so nothing would change; make another with `quayside key new`")
@@ -56,6 +60,9 @@ type Order struct {
 	Stake    game.StakeID    `json:"stake,omitzero"`
 	Add      genesis.Address `json:"add,omitzero"`
 	Remove   genesis.Address `json:"remove,omitzero"`
+
+	Appointee genesis.Address `json:"appointee,omitzero"`
+	Asset     uint16          `json:"asset,omitzero"`
 }
 
 func (o Order) String() string {
@@ -80,6 +87,8 @@ func (o Order) String() string {
 		return fmt.Sprintf("bar stake %d from braking, after two windows", o.Stake)
 	case ChangeValidators:
 		return o.describeChange()
+	case SetAdmin, SetIssuer, ReplaceIssuer:
+		return o.describeAppointment()
 	case CancelAmendment:
 		return "cancel the scheduled change of the game"
 	default:
@@ -153,6 +162,8 @@ func Draft(state *ledger.State, o Order, handovers ...era.Handover) (*Motion, er
 	switch earliest := state.Height() + 1 + 2*state.Game().Params().Window; {
 	case o.Action == SetOperator && state.Operator() == o.Operator:
 		return nil, errSameKey
+	case o.appoints() && o.showsInCatalog(state.Catalog()):
+		return nil, errors.New("that key has that office already, so nothing would change")
 	case o.Action == Upgrade && state.Image() == o.Image:
 		return nil, fmt.Errorf("image %s is in force already; draft the upgrade with the new release", o.Image)
 	case o.Action == Amend && o.Terms == state.Terms() && o.Return.Amount == 0:
@@ -189,6 +200,9 @@ func Draft(state *ledger.State, o Order, handovers ...era.Handover) (*Motion, er
 		return nil, errors.New("the validators have changed meanwhile; draft it again")
 	}
 	decree, err := m.decree(state.Genesis())
+	if err == nil && o.appoints() {
+		err = cmp.Or(state.CheckAppointment(decree), devkeys.Check(state.Genesis(), o.Appointee))
+	}
 	if err != nil || o.Action != ChangeValidators {
 		return m, err
 	}
@@ -275,6 +289,7 @@ func (m *Motion) decree(g *genesis.Genesis) (*ledger.Decree, error) {
 		}
 	}
 	d := &ledger.Decree{Serial: m.Serial, Until: m.Until, Action: actions[m.Action], Operator: m.Operator, Upgrade: ledger.Upgrade{Image: m.Image, Height: m.Height}}
+	d.Appointee, d.Replaced, d.Asset = m.Appointee, m.Remove, m.Asset
 	d.Amendment, d.Stake = m.Amendment(), m.Stake
 	if m.Action == ChangeValidators {
 		var err error

@@ -197,7 +197,7 @@ func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
 			}
 		}
 		failed, last = client.Failure(tx), p
-		done = failed == nil
+		done = failed == nil && !p.partial
 	}
 }
 

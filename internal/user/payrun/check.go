@@ -140,7 +140,7 @@ func (r *Run) checkFunds(ctx context.Context, due []*Row) error {
 	if err != nil {
 		return err
 	}
-	need, have := make([]uint64, len(r.File.Totals)), make([]uint64, len(r.File.Totals))
+	need, have := make([]uint64, len(r.File.Totals)), map[int]uint64{}
 	for _, row := range due {
 		need[row.Asset] += row.Amount
 	}
@@ -151,7 +151,7 @@ func (r *Run) checkFunds(ctx context.Context, due []*Row) error {
 		withFees[genesis.BondAsset] = ", with the fee for their references"
 	}
 	for _, balance := range account.Balances {
-		have[balance.Asset] = balance.Available
+		have[int(balance.Asset)] = balance.Available
 	}
 	var short []error
 	for i := range need {

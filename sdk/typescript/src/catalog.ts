@@ -8,6 +8,12 @@ export interface Amount {
   units: Whole;
 }
 
+interface Listed {
+  assets: readonly Asset[];
+  markets: readonly Market[];
+  catalogRevision: bigint;
+}
+
 /** What a count of one (a unit, a lot or a tick) is worth as people write it: `over / under` of `symbol`. */
 interface Step {
   over: bigint;
@@ -18,16 +24,38 @@ interface Step {
 /** Digits with an optional decimal point, and commas only between thousands. */
 const NUMBER = /^(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))?$/;
 const SCIENTIFIC = /^\d+(\.\d+)?e[+-]?\d+$/i;
+const MOST_NAMED = 32;
 const LONGEST_NUMBER = 60;
 /** For a step, such as a third, that no number of decimals shows exactly. */
 const INEXACT_PLACES = 9;
 
 /** A chain's assets and markets, and their amounts as people write them. Nothing that it reads is ever rounded. */
 export class Catalog {
-  constructor(
-    readonly assets: readonly Asset[],
-    readonly markets: readonly Market[],
-  ) {}
+  #listed: Listed;
+
+  constructor(assets: readonly Asset[], markets: readonly Market[], catalogRevision = 0n) {
+    this.#listed = { assets, markets, catalogRevision };
+  }
+
+  get assets(): readonly Asset[] {
+    return this.#listed.assets;
+  }
+
+  get markets(): readonly Market[] {
+    return this.#listed.markets;
+  }
+
+  /** It rises with each listing, halt, reopening and close. */
+  get revision(): bigint {
+    return this.#listed.catalogRevision;
+  }
+
+  /** Takes a newer revision. A reader does so by itself, before it returns an answer that needs one. */
+  update(listed: Listed): void {
+    if (listed.catalogRevision > this.revision) {
+      this.#listed = listed;
+    }
+  }
 
   /** Finds an asset by its number, or by its symbol in any letter case. */
   asset(name: string | number): Asset {
@@ -93,7 +121,9 @@ function find<T>(kind: string, all: readonly T[], name: string | number, nameOf:
   const found =
     typeof name === "number" ? all[name] : all.find((item) => nameOf(item).toUpperCase() === name.toUpperCase());
   if (found === undefined) {
-    throw new InputError(`there is no ${kind} ${JSON.stringify(name)}; the ${kind}s are ${all.map(nameOf).join(", ")}`);
+    const known = all.slice(0, MOST_NAMED).map(nameOf).join(", ");
+    const others = all.length > MOST_NAMED ? ` and ${all.length - MOST_NAMED} more` : "";
+    throw new InputError(`there is no ${kind} ${JSON.stringify(name)}; the ${kind}s are ${known}${others}`);
   }
   return found;
 }

@@ -129,7 +129,7 @@ function byte(name: string, value: number): number {
 
 /** What comes before an operation whose asset or market does not fit its byte. */
 function highByte(op: Operation): number[] {
-  const number = Number(op.kind === "transfer" || op.kind === "withdraw" ? op.asset : "market" in op ? op.market : 0);
+  const number = op.kind === "transfer" || op.kind === "withdraw" ? op.asset : "market" in op ? op.market : 0;
   return number >= 0xff && number !== ALL_MARKETS ? [WIDE_TAG, number >> 8] : [];
 }
 

@@ -110,6 +110,7 @@ export async function openSession(options: ReaderOptions): Promise<Session> {
 export class Reader {
   /** The chain's id, fees and parameters, as they were on connecting. {@link keyFee} has the price of a key now. */
   readonly chain: GetChainResponse;
+  /** It keeps up with every answer that this reader gives. See {@link refreshCatalog} too. */
   readonly catalog: Catalog;
   protected readonly life: Life;
   readonly #verifiers: Ring<typeof VerifierService>;
@@ -123,7 +124,7 @@ export class Reader {
     this.life = life;
     this.#verifiers = verifiers;
     this.chain = chain;
-    this.catalog = new Catalog(chain.assets, chain.markets);
+    this.catalog = new Catalog(chain.assets, chain.markets, chain.catalogRevision);
   }
 
   static async connect(options: ReaderOptions): Promise<Reader> {
@@ -175,6 +176,13 @@ export class Reader {
     return this.verifiedHeight + blocks;
   }
 
+  /** Brings {@link catalog} up to date, for a name that may have been listed since the last read. */
+  async refreshCatalog(options?: CallOptions): Promise<Catalog> {
+    checkCall(options);
+    await this.#read(options, (node, atLeast, call) => node.getKey({ atLeast }, call));
+    return this.catalog;
+  }
+
   /** What `addKey` costs now, in units of asset 0. Once the key table is full, it doubles with each lot of spare keys. */
   async keyFee(options?: CallOptions): Promise<bigint> {
     checkCall(options);
@@ -211,21 +219,29 @@ export class Reader {
   async orders(account: Whole, options: CallOptions & { market?: string | number; limit?: number } = {}) {
     checkCall(options, "market", "limit");
     const limit = size("limit", options.limit ?? LONGEST_LIST);
-    const request = { account: whole("account", account), market: this.#marketId(options.market), limit };
+    const request = {
+      account: whole("account", account),
+      market: await this.#findMarket(options.market, options),
+      limit,
+    };
     return this.#read(options, (node, atLeast, call) => node.listOrders({ ...request, atLeast }, call));
   }
 
   /** A market's best price levels: by default, 50 on each side. */
   async book(market: string | number, options: CallOptions & { depth?: number } = {}) {
     checkCall(options, "depth");
-    const request = { market: this.#marketId(market), depth: size("depth", options.depth) };
+    const request = { market: await this.#findMarket(market, options), depth: size("depth", options.depth) };
     return this.#read(options, (node, atLeast, call) => node.getBook({ ...request, atLeast }, call));
   }
 
   /** A market's latest trades, oldest first. `partial` is set if no verifier keeps all of them. */
   async trades(market: string | number, options: CallOptions & { limit?: number } = {}) {
     checkCall(options, "limit");
-    const request = { market: this.#marketId(market), limit: size("limit", options.limit), partial: true };
+    const request = {
+      market: await this.#findMarket(market, options),
+      limit: size("limit", options.limit),
+      partial: true,
+    };
     return this.#read(options, (node, atLeast, call) => node.listTrades({ ...request, atLeast }, call));
   }
 
@@ -360,7 +376,7 @@ export class Reader {
   }
 
   async *#followBook(name: string | number, signal: AbortSignal): AsyncGenerator<Book, void> {
-    const market = this.#marketId(name);
+    const market = await this.#findMarket(name, { signal, timeoutMs: Infinity });
     const start = await this.book(name, { depth: LONGEST_LIST, signal, timeoutMs: Infinity });
     if (start.more) {
       throw new RangeError(`the book of ${name} has over ${LONGEST_LIST} levels on a side; poll book() for its top`);
@@ -387,6 +403,30 @@ export class Reader {
       }
     } finally {
       release();
+    }
+  }
+
+  /** Refreshes the catalog for a market that it lacks. */
+  async #findMarket(market: string | number | undefined, options: CallOptions): Promise<number | undefined> {
+    try {
+      return this.#marketId(market);
+    } catch {
+      await this.#read(options, (node, atLeast, call) => node.getKey({ atLeast }, call));
+      return this.#marketId(market);
+    }
+  }
+
+  async #keepUp({ freshness }: { freshness?: Freshness }, options?: CallOptions): Promise<void> {
+    const behind = () => this.catalog.revision < (freshness?.catalogRevision ?? 0n);
+    if (behind()) {
+      await this.life.run(options, (signal) =>
+        this.#verifiers.call(signal, async (node, call) => {
+          this.catalog.update(await node.getChain({}, call));
+          if (behind()) {
+            throw new Error("its catalog is out of date");
+          }
+        }),
+      );
     }
   }
 
@@ -431,6 +471,7 @@ export class Reader {
   async #read<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
     const answer = await this.#ask(options, this.#seen, ask);
     this.saw(answer.position);
+    await this.#keepUp(answer, options);
     this.#verifiedHeight = max(this.#verifiedHeight, answer.position?.height ?? 0n);
     return answer;
   }
@@ -466,6 +507,7 @@ export class Reader {
       this.#verifiedHeight = max(this.#verifiedHeight, height);
       // The caller's own start may lie in the future, and must not hold up reads.
       this.saw({ height, transactions: next > first ? next : 0n });
+      await this.#keepUp(message, { signal, timeoutMs: Infinity });
       yield message;
     }
   }

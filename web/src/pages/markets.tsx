@@ -1,4 +1,4 @@
-import type { verifier } from "@tidewell/quayside";
+import { verifier } from "@tidewell/quayside";
 import { type Chain, useChain } from "../chain.js";
 import { bare, compact, number } from "../format.js";
 import { Card, percent, Stat, Table, Title } from "../parts/layout.js";
@@ -7,12 +7,20 @@ import { Loaded, Nothing } from "../parts/states.js";
 import { AccountLink, Side, TransactionLink } from "../parts/terms.js";
 import { BlockTime } from "../parts/time.js";
 import { usePoll } from "../poll.js";
-import { href } from "../route.js";
+import { href, wholeNumber } from "../route.js";
 
 const CHARTED_LEVELS = 100;
 const LISTED_LEVELS = 12;
 /** The list asks twice about each market, so it waits longer when there are many. */
 const PAUSE_MS_PER_MARKET = 200;
+const MARKETS_PER_PAGE = 20;
+
+const { MarketStatus } = verifier;
+
+function statusText({ catalog }: Chain, market: number): string {
+  const { status } = catalog.market(market);
+  return status === MarketStatus.OPEN ? "" : ` (${MarketStatus[status].toLowerCase()})`;
+}
 
 function priceText({ catalog }: Chain, market: number, ticks: bigint | undefined): string {
   return ticks === undefined ? "–" : catalog.formatPrice(market, ticks);
@@ -22,20 +30,30 @@ function spread({ bids: [bid], asks: [ask] }: verifier.GetBookResponse): bigint 
   return bid && ask && ask.price - bid.price;
 }
 
-export function Markets() {
+/** One page of the markets, with the closed ones last. */
+function pageOf(markets: readonly verifier.Market[], page: number): verifier.Market[] {
+  const closed = (market: verifier.Market) => Number(market.status === MarketStatus.CLOSED);
+  return [...markets]
+    .sort((a, b) => closed(a) - closed(b))
+    .slice((page - 1) * MARKETS_PER_PAGE, page * MARKETS_PER_PAGE);
+}
+
+export function Markets({ page: asked }: { page: string }) {
   const chain = useChain();
-  const { reader, params } = chain;
+  const { reader, catalog } = chain;
+  const page = Math.max(Number(wholeNumber(asked) ?? 1), 1);
+  const pages = Math.ceil(catalog.markets.length / MARKETS_PER_PAGE);
   const polled = usePoll(
-    (call) =>
+    async (call) =>
       Promise.all(
-        params.markets.map(async ({ id, name }) => {
+        pageOf((await reader.refreshCatalog(call)).markets, page).map(async ({ id, name }) => {
           const book = await reader.book(id, { ...call, depth: 1 });
           const { trades } = await reader.trades(id, { ...call, limit: 1 });
           return { id, name, book, last: trades[0] };
         }),
       ),
-    [],
-    () => PAUSE_MS_PER_MARKET * params.markets.length,
+    [page],
+    () => PAUSE_MS_PER_MARKET * Math.min(catalog.markets.length + 1, MARKETS_PER_PAGE),
   );
   return (
     <>
@@ -47,7 +65,15 @@ export function Markets() {
               rows={rows}
               empty="This chain has no markets"
               columns={[
-                { head: "Market", cell: ({ name }) => <a href={href("market", name)}>{name}</a> },
+                {
+                  head: "Market",
+                  cell: ({ id, name }) => (
+                    <>
+                      <a href={href("market", name)}>{name}</a>
+                      {statusText(chain, id)}
+                    </>
+                  ),
+                },
                 {
                   head: "Bid",
                   kind: "number",
@@ -62,6 +88,12 @@ export function Markets() {
                 { head: "Last trade", kind: "number", cell: ({ last }) => (last ? chain.deal(last) : "–") },
               ]}
             />
+            {pages > 1 && (
+              <p class="legend">
+                {page > 1 && <a href={href("markets", page - 1)}>Previous</a>} Page {page} of {pages}{" "}
+                {page < pages && <a href={href("markets", page + 1)}>Next</a>}
+              </p>
+            )}
           </Card>
         )}
       </Loaded>
@@ -70,8 +102,19 @@ export function Markets() {
 }
 
 export function Market({ name }: { name: string }) {
-  const market = useChain().params.markets.find((known) => known.name.toUpperCase() === name.toUpperCase());
-  return market ? <OneMarket market={market} /> : <Nothing title="Not found">There is no market “{name}”.</Nothing>;
+  const { reader, catalog } = useChain();
+  const find = () => catalog.markets.find((known) => known.name.toUpperCase() === name.toUpperCase());
+  const polled = usePoll(
+    async (call) => find() ?? (await reader.refreshCatalog(call)),
+    [name],
+    () => PAUSE_MS_PER_MARKET * MARKETS_PER_PAGE,
+  );
+  const market = find();
+  return market ? (
+    <OneMarket market={market} />
+  ) : (
+    <Loaded from={polled}>{() => <Nothing title="Not found">There is no market “{name}”.</Nothing>}</Loaded>
+  );
 }
 
 function OneMarket({ market: { id, name } }: { market: verifier.Market }) {
@@ -88,7 +131,7 @@ function OneMarket({ market: { id, name } }: { market: verifier.Market }) {
   );
   return (
     <>
-      <Title text={name} />
+      <Title text={name + statusText(chain, id)} />
       <Loaded from={polled}>
         {([book, { trades }]) => (
           <>

@@ -78,7 +78,9 @@ function byNumber(reader: Reader, kind: string, n: bigint, call: CallOptions): P
   const lookups = {
     account: async () => {
       const { openOrders } = await reader.account(n, call);
-      return [{ name: `Account ${formatAccount(n)}`, to: href("account", n), detail: counted(openOrders, "open order") }];
+      return [
+        { name: `Account ${formatAccount(n)}`, to: href("account", n), detail: counted(openOrders, "open order") },
+      ];
     },
     batch: async () => {
       const { batch } = await reader.dispute(n, { ...call, limit: 1 });
@@ -130,7 +132,7 @@ async function search(reader: Reader, query: string, call: CallOptions) {
   if (!hash && account !== undefined) {
     lookups.push(...byNumber(reader, "account", account, call));
   }
-  const markets = reader.chain.markets
+  const markets = (await reader.refreshCatalog(call)).markets
     .filter(({ name }) => name.toUpperCase().includes(query.toUpperCase().replace("/", "-")))
     .map(({ name }) => ({ name, to: href("market", name), detail: "market" }));
   const { matches, dropped } = await gather(lookups);

@@ -140,10 +140,14 @@ func (h *Host) scoutOrder(market uint16, account, id uint32, g goal) {
 func (h *Host) scoutPrice(market uint16, side frame.Side, price uint32, g goal) {
 	const nearBits, smallBook = 8, 1 << 16
 	base, key := h.partOf(market), uint64(rank(side, price))
+	if market >= h.founded { // a thousand books do not fit
+		h.search(h.site(market).roots.in(base), g, market, key).root = 1 + uint8(side&1)
+		return
+	}
 	m := as[marketCell](h.Peek(marketsStart + uint64(market%frame.MaxMarkets)))
 	front := m.front[side&1]
 	if front != 0 && (m.orders > smallBook || (*as[uint64](h.Peek(front.in(base)))-key+1<<nearBits)>>(nearBits+1) != 0) {
-		h.follow(as[fork](h.Peek(h.site(market).roots.in(base)))[side&1], g, market, key)
+		h.follow(as[fork](h.Peek(pricesAt.in(base)))[side&1], g, market, key)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/core/exchange/opening"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
@@ -129,4 +130,11 @@ func VerifyListed(root merkle.Hash, number uint64, proof []ProvedCell) (balances
 	}
 	slices.SortFunc(balances, func(a, b ListedBalance) int { return cmp.Compare(a.Asset, b.Asset) })
 	return balances, whole, nil
+}
+
+// ListedCells returns the most cells that listed assets and markets can take, with that room.
+func ListedCells(room opening.Room) uint64 {
+	const orderCells = 4 + 1 // and the holding that its fill may make, past the room for those
+	p := params{room: room}
+	return frame.MaxAssets + 2*frame.MaxMarkets + uint64(pricesAt) + orderCells*uint64(p.commonRoom()) + uint64(p.holdingRoom())
 }
