@@ -172,6 +172,11 @@ func (c *initCmd) found(ctx context.Context, plan deploy.Plan) (*network.Network
 	if err != nil {
 		return nil, err
 	}
+	admin, err := keyfile.Generate(filepath.Join(c.Dir, deploy.AdminFile))
+	if err != nil {
+		return nil, err
+	}
+	plan.Genesis.Admin = keyfile.Public(admin)
 	if plan.Accounts == nil { // the treasury has account 0
 		plan.Accounts = slices.Values([]exchange.OpeningAccount{{PublicKey: keyfile.Public(treasury)}})
 	}

@@ -68,7 +68,7 @@ export function OperationText({ op }: { op: verifier.Operation }) {
         </>
       );
     case "grant": {
-      const quote = chain.params.markets[op.market]?.quote;
+      const quote = chain.catalog.markets[op.market]?.quote;
       const loss = quote === undefined ? counted(op.amount, "unit") : chain.amount(quote, op.amount);
       return (
         <>
@@ -88,6 +88,23 @@ export function OperationText({ op }: { op: verifier.Operation }) {
       return <>collect the fees of {chain.market(op.market)}</>;
     case "sweep":
       return <>remove ended orders, for key {op.key}</>;
+    case "list_asset":
+      return <>list asset {chain.catalog.assets[op.asset]?.symbol ?? op.asset}</>;
+    case "list_market":
+    case "halt_market":
+    case "reopen_market":
+    case "close_market":
+      return (
+        <>
+          {spaced(op.kind)} {chain.market(op.market)}
+        </>
+      );
+    case "set_fees":
+      return (
+        <>
+          set the fees of {chain.market(op.market)}, for <AccountLink to={op.to} />
+        </>
+      );
     case "revoke_key":
       return <>revoke key {op.key}</>;
     default:
@@ -98,6 +115,7 @@ export function OperationText({ op }: { op: verifier.Operation }) {
 const causes: Record<string, string> = {
   self_trade: "an order of the same account met it",
   revoked: "its key was revoked",
+  closed: "its market was closed",
   new_grant: "its key has a new limit",
   expired: "its last block had come",
   cancel_after: "the dead man’s switch had tripped",
@@ -125,6 +143,7 @@ export function hasAccount({ effect, route, operations }: verifier.Transaction):
   return (
     effect !== verifier.Effect.SKIPPED &&
     route !== verifier.Route.UPGRADE &&
+    route !== verifier.Route.LISTING &&
     route !== verifier.Route.OPERATOR &&
     !refunded
   );
