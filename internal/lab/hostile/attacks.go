@@ -28,6 +28,7 @@ const (
 	Queues      Attack = "queues"      // as Cancels, at the prices where resting costs the least work
 	Takers      Attack = "takers"      // as Queues, and then the orders are bought
 	Combs       Attack = "combs"       // orders at the ends of the longest cold paths are cancelled and placed again
+	Lanes       Attack = "lanes"       // as Combs, in thousands of listed markets
 	Replaces    Attack = "replaces"    // every book is filled, and its orders then move for ever
 	Grants      Attack = "grants"      // as Queues, by trading keys under grants
 	Walls       Attack = "walls"       // as Grants, but new grants end the orders, and takers then meet them
@@ -40,12 +41,14 @@ const (
 func Attacks() []Attack {
 	return []Attack{
 		Signatures, Transfers, Keys, Withdrawals, References, Aliases, Dust, Young, Revocations,
-		Sweeps, Cancels, Singles, Queues, Takers, Combs, Replaces, Grants, Walls, Ended, Removals, Kills,
+		Sweeps, Cancels, Singles, Queues, Takers, Combs, Lanes, Replaces, Grants, Walls, Ended, Removals, Kills,
 	}
 }
 
 // NeedsPreparing reports whether the attack works only after [Operator.Prepare].
-func (a Attack) NeedsPreparing() bool { return a == Grants || a.endsOrders() }
+func (a Attack) NeedsPreparing() bool { return a == Lanes || a.usesGrants() }
+
+func (a Attack) usesGrants() bool { return a == Grants || a.endsOrders() }
 
 func (a Attack) endsOrders() bool { return a == Walls || a == Ended || a == Removals }
 
@@ -77,7 +80,7 @@ func (o *Operator) heavyTx(attack Attack) tx {
 		return o.references(o.dealers[0], 0)
 	case Aliases:
 		return o.references(o.dealers[0], frame.MaxAliases)
-	case Combs:
+	case Combs, Lanes:
 		return o.combTx()
 	default:
 		return o.bookTx(attack)

@@ -57,7 +57,7 @@ func (a Attack) ordersEach() int {
 	return digits + 1
 }
 
-func (a Attack) isNear() bool { return a == Queues || a == Takers || a.NeedsPreparing() }
+func (a Attack) isNear() bool { return a == Queues || a == Takers || a.usesGrants() }
 
 func (a Attack) buys() bool { return a == Sweeps || a == Takers || a == Walls }
 
@@ -65,7 +65,7 @@ func (a Attack) buys() bool { return a == Sweeps || a == Takers || a == Walls }
 func (o *Operator) room() int {
 	room, _ := o.rooms()
 	orders := int(room.Orders) * 9 / 10
-	if o.Attack.NeedsPreparing() {
+	if o.Attack.usesGrants() {
 		orders = int(room.Orders) * 8 / 10
 	}
 	return max(min(o.Resting, orders)/len(o.books.markets), 1)

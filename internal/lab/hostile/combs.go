@@ -2,6 +2,8 @@ package hostile
 
 import "github.com/tidewell/quayside/internal/core/frame"
 
+const teeth = digits
+
 // A comb is orders of one dealer in one market, whose ids share their first digit and fork at each of the others.
 // So 8 orders make a path of 7 cells that nothing else keeps in the cache, and its last order costs 4 units to cancel or place.
 // A transaction does that once in each of a dealer's combs. It leaves nearly all of a block's signatures
@@ -11,15 +13,22 @@ type combs struct {
 	built int   // transactions that have added an order for good
 }
 
+// combShape returns how many dealers have combs, and how many each has.
+func (o *Operator) combShape() (dealers, each int) {
+	const firstDigits = 16
+	dealers = max(1, min(len(o.dealers)-1, o.room()/teeth))
+	each = max(1, min(firstDigits, o.room()/teeth/dealers)) * len(o.books.markets)
+	return dealers, min(each, lanesEach)
+}
+
 func (o *Operator) combTx() tx {
 	for number := range o.books.markets {
-		if m := &o.books.markets[number]; m.anchors < o.nearPrices() {
+		if m := &o.books.markets[number]; m.anchors < o.nearPrices() && o.Attack == Combs {
 			return o.anchor(m, inMarket(number))
 		}
 	}
-	const teeth, firstDigits = digits, 16
 	c, markets := &o.combs, len(o.books.markets)
-	dealers := max(1, min(len(o.dealers)-1, o.room()/teeth))
+	dealers, each := o.combShape()
 	if c.steps == nil {
 		c.steps = make([]int, dealers)
 	}
@@ -35,10 +44,13 @@ func (o *Operator) combTx() tx {
 	if step >= teeth && (step-teeth)%2 == 0 {
 		kind = frame.Cancel
 	}
-	each, near, nth := max(1, min(firstDigits, o.room()/teeth/dealers)), uint64(o.nearPrices()), 0
-	return o.repeat(o.dealers[1+dealer], min(frame.MaxOps, each*markets), func() frame.Op {
+	near, nth := uint64(o.nearPrices()), 0
+	return o.repeat(o.dealers[1+dealer], each, func() frame.Op {
 		op := inMarket(nth % markets)
 		op.Kind, op.OrderID, op.Price = kind, uint32(nth/markets)<<(4*(digits-1))|tooth, nearFrom+o.rng.Uint64N(near)
+		if o.Attack == Lanes {
+			op.Market, op.Price = uint16(o.laneOf(dealer, nth)), lanePrices[op.Price%2]
+		}
 		nth++
 		return op
 	})

@@ -21,7 +21,10 @@ func (o *Operator) Prepare(ctx context.Context, store *state.Store) error {
 	go func() {
 		defer close(runs)
 		p := preparer{o, ctx, runs}
-		if o.Attack.NeedsPreparing() {
+		if o.Attack == Lanes {
+			p.listLanes()
+		}
+		if o.Attack.usesGrants() {
 			p.hireMakers()
 		}
 		if o.Swell > 0 {
@@ -105,6 +108,18 @@ func (p preparer) swell() {
 	const referencesEach = frame.TxWork / (exchange.ReferenceWork + aliases*exchange.AliasWork)
 	payments := share(references) / referencesEach
 	p.block(payments, func(i int) tx { return p.references(p.dealers[i*len(p.dealers)/payments], aliases) })
+
+	if p.Attack == Lanes { // only a chain that lists has room for balances of listed assets
+		const perOrder, perComb = 4, 5
+		dealers, each := p.combShape()
+		given = 0
+		p.block((perOrder*share(room.Orders)-perComb*dealers*each-frame.MaxAssets)/frame.MaxOps, func(int) tx {
+			return p.repeat(p.dealers[0], frame.MaxOps, func() frame.Op {
+				given++
+				return payment(p.Setup.Assets+given/p.Population.Size(), uint64(given%p.Population.Size()), 1)
+			})
+		})
+	}
 
 	// Orders at scattered prices take the most cells. Once cancelled, they leave their market's free cells in no order.
 	makers := 0
