@@ -19,6 +19,7 @@ Each was played on the production game, with 20,000 stakes, by liars who chose e
 | rows with no weights | 34 days. |
 | a full allowance for late backers | One bond bought 4.5 days. |
 | a charge for each stalled duel | One outage was paid for many times. The verifier lost 13 of 300 games. |
+| upgrades that hold nothing back | An old and a new period could be final in one block, and the new image could then rewrite unpaid withdrawals. This was only argued. |
 | 64 periods of 4 hours | 1.3 million duels could run at once. This was only counted. |
 
 We also tried to keep one game, with rounds and rows at 300 blocks too. With no room the clock had to be 3,232 blocks, and not 159. With a room it was the tables again, but slower:
@@ -39,6 +40,8 @@ Two faults were found only by a later reader of the design:
 | empty batches after a period's last | padding, which the game steps itself | No machine and no proof of a batch that does not exist. |
 | the ledger keeps each undecided batch's record | it keeps each period's last, and a Merkle root of the rest | Hashing 20,160 records took 15 ms a block. A running digest mends that, but each checkpoint would still have held 1.25 MB, and a verifier keeps one for every batch. A step proof is now up to 448 bytes longer. |
 | a restart fetches the ledger, and moves before it replays | a scout follows the game ahead of replay | The first stage queues each block for replay, and so could get only 4,096 blocks ahead. At 0.7 of a block time, an outage of a day would have cost 3.3 days of allowance. |
+| data goes straight on through a decree | it stops for 5 blocks | The pause already drains the inbox and the sequencers, so that nothing accepted under old rules is posted under new ones. A hold only ends it early, and no sequencer or client changed. |
+| no decree is scheduled during a hold | one that falls due is put off | Two can be pending before the first begins, and the second would have paused trade for two weeks. |
 | waiting moves are sent again every 100 blocks | every block, as before | With S at 2,048 they come to 4.5 MB at most, against 2.7 under a short window. |
 
 A verifier's checkpoint held every undecided batch's root, story and frame counts, which would have been 190 MB for each seal. The chronicle now has one story for each period, and roots and records go to pages of 256 that are written once.

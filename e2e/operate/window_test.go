@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/lab/liar"
 	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/lab/workload"
@@ -30,19 +31,60 @@ func TestAChainMovesToALongWindowAndOutlastsItsVerifiersOutage(t *testing.T) {
 	}
 }
 
+func TestADecreeUnderALongWindowStopsPaymentsOnlyForAMoment(t *testing.T) {
+	if !*week {
+		t.Skip("needs -week")
+	}
+	devnettest.Parallel(t)
+	g := load.Genesis(50 * time.Millisecond)
+	g.UseWindow(700, 1)
+	s := oneOfEach(t, g)
+	traffic := s.pay()
+	at := decode[govern.Motion](t, s.run("decree", "game", "clock.json", "--set", "game.clock=160", "--at", fmt.Sprint(s.settle().Height+1600), "--json")).Height
+	s.decree("clock.json")
+	s.status(0, "no new root can be backed")
+	traffic.flows()
+	held := s.settle()
+	require.NotZero(t, held.BackingFrom, "payments were posted during the hold")
+
+	s.until("what was held back is final", func() bool { return s.settle().FinalBatch >= held.SealedBatch })
+	up, err := ledgerclient.New(s.Genesis, s.Ledger)
+	require.NoError(t, err)
+	defer up.Close()
+	var empty []int
+	for height := at - 10; height <= at+40; height++ {
+		block, err := up.Block(s.ctx, height)
+		require.NoError(t, err)
+		if len(block.Data) == 0 {
+			empty = append(empty, int(height)-int(at))
+		}
+	}
+	t.Logf("blocks with no chunk, counted from the decree's: %v", empty)
+	story, err := s.client.Dispute(s.ctx, held.SealedBatch)
+	require.NoError(t, err)
+	require.EqualValues(t, 160, story.ClockBlocks)
+	traffic.finish()
+}
+
+// oneOfEach starts a chain with one validator, which can make short blocks, and one verifier.
+func oneOfEach(t *testing.T, g *genesis.Genesis) *site {
+	s := &site{t: t, dir: t.TempDir(), binary: devnettest.Binary(t)}
+	s.Cluster = devnettest.Start(t, 3*patience, devnet.Options{
+		Dir: s.path("cluster"), Binary: s.binary, Genesis: g, Ledgers: 1, Verifiers: 1, Accounts: workload.NewPopulation(loadSeed, 100).Opening(),
+	})
+	s.ctx, s.client = s.Context(), s.dial()
+	return s
+}
+
 // outlast freezes the only verifier for its whole allowance, in so many slices.
-func outlast(t *testing.T, slices uint64) {
+func outlast(t *testing.T, cuts uint64) {
 	devnettest.Parallel(t)
 	g, window, liars := load.Genesis(50*time.Millisecond), 700, 4
 	if *week {
 		g.BlockMillis, window, liars = 30, 15_120, 200
 	}
 	g.UseWindow(100, 1)
-	s := &site{t: t, dir: t.TempDir(), binary: devnettest.Binary(t)}
-	s.Cluster = devnettest.Start(t, 3*patience, devnet.Options{
-		Dir: s.path("cluster"), Binary: s.binary, Genesis: g, Ledgers: 1, Verifiers: 1, Accounts: workload.NewPopulation(loadSeed, 100).Opening(),
-	})
-	s.ctx, s.client = s.Context(), s.dial()
+	s := oneOfEach(t, g)
 	up, err := ledgerclient.New(s.Genesis, s.Ledger)
 	require.NoError(t, err)
 	defer up.Close()
@@ -84,9 +126,9 @@ func outlast(t *testing.T, slices uint64) {
 	await("the verifier has a duel", func() bool {
 		return len(story.Duels) > 0 && story.Rivals[0].Verdict == api.Verdict_VERDICT_VALID && (story.Duels[0].Higher == story.Rivals[0].Stake || story.Duels[0].Lower == story.Rivals[0].Stake)
 	})
-	for range slices {
+	for range cuts {
 		verifier.Pause()
-		back := reach(reach(0) + terms.Long.Allowance/slices)
+		back := reach(reach(0) + terms.Long.Allowance/cuts)
 		verifier.Resume()
 		reach(back + terms.Clock/4)
 	}

@@ -128,10 +128,7 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 		}
 		if order.Pauses() && order.Height < govern.Never {
 			deadline = ", and must be sent within " + clock.Blocks(order.Height-2*window-state.Height(), g.BlockTime()).FromNow()
-			if state.Game().Params().IsLong() {
-				deadline += fmt.Sprintf(".\nTrade then stops in %s, for a whole window of %v",
-					clock.Blocks(order.Height-state.Height(), g.BlockTime()).FromNow(), clock.Blocks(window, g.BlockTime()))
-			}
+			deadline += describePause(state, order)
 		}
 		handovers, err := chain.Handovers(ctx, state)
 		if err != nil {

@@ -31,7 +31,7 @@ func (r rootsCmd) Run(ctx context.Context, out *Output) error {
 		lines := []string{fmt.Sprintf("Batches as of block %d:", list.Position.Height)}
 		for _, batch := range list.Batches {
 			line := fmt.Sprintf("  batch %d: %s, %s", batch.Number, amount.Counted(batch.Transactions, "transaction"), word(batch.State, "POSTED_STATE_"))
-			if batch.PeriodFirst != 0 {
+			if batch.PeriodFirst < batch.PeriodLast {
 				line = fmt.Sprintf("  batches %d to %d: %s", batch.PeriodFirst, batch.Number, word(batch.State, "POSTED_STATE_"))
 			}
 			if batch.PeriodOpen {

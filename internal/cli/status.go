@@ -10,7 +10,9 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/tidewell/quayside/internal/ops/govern"
 	"github.com/tidewell/quayside/internal/ops/health"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // Exit codes of status.
@@ -75,11 +77,20 @@ func statusScreen(r health.Report) string {
 	if r.Image != "" {
 		fmt.Fprintf(&text, "Batch %d is sealed and %d is final. Posting key %.8s, image %.8s.\n", r.SealedBatch, r.FinalBatch, r.Operator, r.Image)
 	}
+	when := func(height uint64) string {
+		if wait := clock.Blocks(height-min(height, r.Height), time.Duration(r.BlockMillis)*time.Millisecond); height < govern.Never && time.Duration(wait) >= time.Hour {
+			return fmt.Sprintf("block %d, in %s", height, wait.FromNow())
+		}
+		return fmt.Sprint("block ", height)
+	}
+	if r.BackingFrom != 0 {
+		fmt.Fprintf(&text, "The chain has been changed, so no new root can be backed before %s.\n", when(r.BackingFrom))
+	}
 	if r.UpgradeHeight != 0 {
-		fmt.Fprintf(&text, "An upgrade to image %.8s pauses data from block %d.\n", r.UpgradeImage, r.UpgradeHeight)
+		fmt.Fprintf(&text, "An upgrade to image %.8s pauses data from %s.\n", r.UpgradeImage, when(r.UpgradeHeight))
 	}
 	if r.GameMoveHeight != 0 {
-		fmt.Fprintf(&text, "A decree pauses data from block %d, and then changes the game's terms.\n", r.GameMoveHeight)
+		fmt.Fprintf(&text, "A decree pauses data from %s, and then changes the game's terms.\n", when(r.GameMoveHeight))
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tRELEASE\tBLOCK\t")

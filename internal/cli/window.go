@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/verifier"
+	"github.com/tidewell/quayside/internal/ops/govern"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/user/amount"
 )
@@ -67,6 +68,19 @@ func (f windowFlag) amend(state *ledger.State, t *genesis.Terms) error {
 		t.Fees, t.Room, t.MemoryGB = state.Fees(), room, max(g.MemoryUnder(*t), g.WorstMemoryGB(room))
 	}
 	return nil
+}
+
+// describePause adds to a sentence what a decree will do to trade, if the window is long.
+func describePause(state *ledger.State, order govern.Order) string {
+	p, blockTime := state.Game().Params(), state.Genesis().BlockTime()
+	if !p.IsLong() {
+		return ""
+	}
+	when := clock.Blocks(order.Height-state.Height(), blockTime).FromNow()
+	if order.Action == govern.Amend && state.PausesLong(new(order.Amendment())) {
+		return fmt.Sprintf(".\nIn %s it stops all trade for %v or more, since its terms do not suit the periods that are open", when, clock.Blocks(p.Window, blockTime))
+	}
+	return fmt.Sprintf(".\nIt takes effect in %s. Data stops for a few blocks, and cancels then go first for %v", when, clock.Blocks(state.Limits().ReopeningBlocks(), blockTime))
 }
 
 // diskGB returns the disk that a challenger and a ledger node that prunes can need, when full blocks wait for a decision up to R12's limit.

@@ -127,8 +127,9 @@ func withdrawalState(c *client.Client, w *api.GetWithdrawalResponse) string {
 		return "final, and waits for a challenger to send the payout"
 	case w.Overtime != nil:
 		return word(w.State, "POSTED_STATE_") + ", and waits for a dispute. " + strings.TrimSuffix(printable(w.Overtime.Reason), ".")
-	case w.Position.GetHeight() < w.BackingFrom:
-		return fmt.Sprintf("posted, and waits until block %d: the chain has been moved, and no root can be backed before then", w.BackingFrom)
+	case w.Position.GetHeight() < w.BackingFrom && w.State == api.PostedState_POSTED_STATE_POSTED:
+		return fmt.Sprintf("posted, and waits until block %d: the chain has been moved or changed, and no new root can be backed before then, which is in %s",
+			w.BackingFrom, blocksTime(c, w.BackingFrom-w.Position.GetHeight()))
 	case w.Partial:
 		return "not final yet; no verifier keeps its record, so the time left is unknown"
 	}

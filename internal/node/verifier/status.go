@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
@@ -156,7 +157,7 @@ func (n *node) alerts(a assessment) (alerts []alert) {
 		add(allowed.Spending || allowed.Full > 0 && c.Duels > 0 && unseen > params.Clock, "spending_allowance",
 			"this node's moves are past their clock, so it is spending its allowance; after block %d it had %s left", a.view.Height, lasts)
 		add(current && allowed.Left < allowed.Full/3, "low_allowance",
-			"this node can be cut off for only %s until batch %d is final; keep another verifier running until then", lasts, allowed.Period)
+			"this node %s %s until batch %d is final; keep another verifier running until then", challenger.ShortAllowance, lasts, allowed.Period)
 	}
 	return alerts
 }

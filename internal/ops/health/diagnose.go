@@ -46,7 +46,10 @@ type Report struct {
 	UpgradeImage   string `json:"upgrade_image,omitempty"`
 	UpgradeHeight  uint64 `json:"upgrade_height,omitempty"`
 	GameMoveHeight uint64 `json:"game_move_height,omitempty"` // from which data pauses for an amendment
-	Slowed         string `json:"slowed,omitempty"`           // why the ledger is held to its floor
+	// BackingFrom is the soonest block in which new roots can be backed, while a decree or a move holds them back.
+	BackingFrom uint64 `json:"backing_from,omitempty"`
+	BlockMillis int    `json:"block_millis"`
+	Slowed      string `json:"slowed,omitempty"` // why the ledger is held to its floor
 	// Replayed is set if every verifier that answers stands at Height, and one of them is a challenger.
 	Replayed bool `json:"replayed"`
 
@@ -70,6 +73,7 @@ func (s Survey) Diagnose() Report {
 	r := Report{Chain: s.Genesis.ID().String(), Stuck: []string{}, Warnings: []string{}}
 	var cursors *api.LedgerGetCursorsResponse
 	for _, a := range s.Nodes {
+		r.BackingFrom = max(r.BackingFrom, a.Verifier.GetBackingFrom())
 		r.Nodes = append(r.Nodes, a.row(s.Genesis.BlockTime()))
 		if a.Err == nil && a.Role == deploy.Ledger {
 			r.Height = max(r.Height, a.Ledger.Height)
@@ -81,7 +85,10 @@ func (s Survey) Diagnose() Report {
 	r.SealedBatch, r.FinalBatch, r.UpgradeHeight = cursors.GetSealedBatch(), cursors.GetFinalBatch(), cursors.GetUpgradeHeight()
 	r.Operator, r.Image = hex.EncodeToString(cursors.GetOperator()), hex.EncodeToString(cursors.GetImage())
 	r.UpgradeImage = hex.EncodeToString(cursors.GetUpgradeImage())
-	r.GameMoveHeight = cursors.GetGameMoveHeight()
+	r.GameMoveHeight, r.BlockMillis = cursors.GetGameMoveHeight(), s.Genesis.BlockMillis
+	if r.BackingFrom <= r.Height {
+		r.BackingFrom = 0
+	}
 
 	var unreplayed string
 	r.Replayed, unreplayed = s.replayed(r.Height)
@@ -121,7 +128,7 @@ func (s Survey) Diagnose() Report {
 // degrades reports whether a warning is more than advice, which no wait would end.
 func degrades(warning string) bool {
 	return !strings.Contains(warning, challenger.NoSpareBond) && !strings.Contains(warning, challenger.TooSlow) &&
-		!strings.HasSuffix(warning, lastingGap) && !strings.HasSuffix(warning, follow.KeptAside)
+		!strings.Contains(warning, challenger.ShortAllowance) && !strings.HasSuffix(warning, lastingGap) && !strings.HasSuffix(warning, follow.KeptAside)
 }
 
 const lastingGap = "no node that is up offers them; keep every backup and old disk"

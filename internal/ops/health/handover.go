@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -34,8 +35,8 @@ func (s Survey) CanSpare(names ...string) error {
 		return errors.New("keep " + leaving.Name + " running: no other verifier is ready with a stake")
 	}
 	if c := staying.Verifier.Challenger; c.AllowanceBlocks < leaving.Verifier.Challenger.AllowanceBlocks {
-		return fmt.Errorf("keep %s running: %s can be cut off for only %v, until batch %d is final at the soonest",
-			leaving.Name, staying.Name, clock.Blocks(c.AllowanceBlocks, s.Genesis.BlockTime()), c.AllowanceBatch)
+		return fmt.Errorf("keep %s running: %s %s %v, until batch %d is final at the soonest",
+			leaving.Name, staying.Name, challenger.ShortAllowance, clock.Blocks(c.AllowanceBlocks, s.Genesis.BlockTime()), c.AllowanceBatch)
 	}
 	return nil
 }

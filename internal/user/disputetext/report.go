@@ -30,7 +30,7 @@ func (t Teller) Report(blockTime time.Duration, limit int) []string {
 	batch := t.Batch
 	l.add("Batch %d, as of block %d: %s, sealed in block %d.",
 		batch.Number, t.GetPosition().GetHeight(), amount.Counted(batch.Transactions, "transaction"), batch.SealedHeight)
-	if batch.PeriodFirst != 0 {
+	if batch.PeriodFirst < batch.PeriodLast {
 		l.add("Batches %d to %d are one period, which is backed and decided by its last root.", batch.PeriodFirst, batch.Number)
 	}
 	l.add("%s", t.headline())

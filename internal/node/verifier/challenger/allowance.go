@@ -1,8 +1,9 @@
 package challenger
 
-import (
-	"github.com/tidewell/quayside/internal/core/dispute/game"
-)
+import "github.com/tidewell/quayside/internal/core/dispute/game"
+
+// ShortAllowance is in every warning that an allowance is low. That lasts for days, so it is only advice.
+const ShortAllowance = "can be cut off for only"
 
 // Allowance is how long a challenger can be cut off, under a long window. One lost clock puts its stake out
 // of every period, so what counts is the least that it has in any.
